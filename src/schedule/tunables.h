@@ -33,6 +33,10 @@ inline constexpr double kStintPerYieldTime = 10;
 // add up to this. Most failures are over, or some job has ended, by then; and the other half of the
 // promised minute is left for noticing a hang, and for those jobs' checkpoints.
 inline constexpr Seconds kStruckPatience{30};
+// Room is made for this many at once.
+inline constexpr std::size_t kStruckJobsPerRound = 8;
+// One whose tries have failed for this long goes on trying, but no longer at others' expense.
+inline constexpr Seconds kVainTriesTime{60};
 // Of the disks' room that the job with the largest sums leaves, other jobs' sums may take this
 // share; the rest is for the results and checkpoints that come meanwhile. Small sums can always use
 // the room that the large job needs only at its end.

@@ -58,18 +58,15 @@ bool grow(std::vector<Applicant>& jobs, IdleNodes& idle, std::size_t kept_idle) 
 
 // Tells each job that has nodes to give back who is waiting for them. A job whose own gangs still
 // run has lost nothing yet, and is not struck.
-void set_haste(std::vector<Applicant>& jobs, const Nodes& nodes) {
+void set_haste(std::vector<Applicant>& jobs, const Capacity& capacity) {
   for (Applicant& job : jobs) {
     job.loan.haste = Haste::kNobody;
     if (job.loan.recalled.empty()) continue;
     for (const Applicant& other : jobs) {
       if (&other == &job || other.target == 0 || other.running()) continue;
-      const auto would_serve = [&](const NodeRef& recalled) {
-        const LiveNode* node = find_live(nodes, recalled);
-        return node && other.can_use(*node) && !other.shuns(recalled);
-      };
+      const auto would_serve = [&](const NodeRef& one) { return capacity.would_serve(other, one); };
       if (std::ranges::none_of(job.loan.recalled, would_serve)) continue;
-      const bool struck = other.owed_a_resume() && other.loan.recalled.empty();
+      const bool struck = other.urgent() && other.loan.recalled.empty();
       job.loan.haste = std::max(job.loan.haste, struck ? Haste::kStruckJob : Haste::kWaitingJob);
     }
   }
@@ -161,6 +158,7 @@ Loans allocate(const Queue& queue, const Loans& before, const Nodes& live, const
     hold_back_for_disks(jobs);
   } while (preempt(jobs, capacity, now));
   admit(jobs, capacity, now);
+  const std::set<NodeId> shunned = capacity.shunned_by_waiting(jobs);
   share_out(jobs, capacity);
   for (Applicant& job : jobs) {
     hold_back_if_moving(job, live);
@@ -169,10 +167,11 @@ Loans allocate(const Queue& queue, const Loans& before, const Nodes& live, const
 
   // A job keeps more than its share until another lacks nodes, since regrouping costs time.
   IdleNodes idle(nodes, full, jobs, allocator);
-  const bool nodes_are_scarce =
-      meet_needs(jobs, idle) || grow(jobs, idle, capacity.kept_idle(jobs));
+  bool nodes_are_scarce = meet_needs(jobs, idle);
+  idle.withhold(shunned);
+  nodes_are_scarce = nodes_are_scarce || grow(jobs, idle, capacity.kept_idle(jobs));
   for (Applicant& job : jobs) job.recall_down_to(nodes_are_scarce ? job.target : job.most());
-  set_haste(jobs, nodes);
+  set_haste(jobs, capacity);
   place_coordinators(jobs, nodes, allocator);
   note_stints(jobs, now);
   estimate_starts(jobs, capacity, now);

@@ -337,6 +337,63 @@ TEST_F(Allocate, InAFullClusterTheNewestJobMakesWayForAStruckOneAndTheyTakeNoTur
   }
 }
 
+TEST_F(Allocate, AStruckJobGetsALargeDiskFromOneThatCouldUseASmallOne) {
+  add_nodes(2);
+  submit("struck", "ann", 1, 1).demand.least_disk = GiB;
+  submit("other", "bob", 1, 1, 1e6);
+  wait(Seconds{1});
+  add_nodes(1);
+  nodes_.rbegin()->second.profile.disk_size = MiB;
+  nodes_.erase(loan("struck").nodes[0].node.id);
+  wait(kStruckPatience);
+  EXPECT_EQ(held("struck"), 1u);
+  EXPECT_EQ(held("other"), 1u);
+}
+
+TEST_F(Allocate, RoomIsMadeForTwoStruckJobsAtOnce) {
+  add_nodes(8);
+  for (const char* job : {"first", "second", "third", "fourth"}) {
+    submit(job, job, 2, 2, 1e6);
+    wait(Seconds{1});
+  }
+  for (const char* job : {"first", "second"}) {
+    for (const Borrowed& one : loan(job).nodes) nodes_.erase(one.node.id);
+  }
+  decide();
+  now_ += kStruckPatience;
+  decide();
+  EXPECT_EQ(loan("third").recalled.size() + loan("fourth").recalled.size(), 4u);
+}
+
+TEST_F(Allocate, AJobThatIsItselfRecoveringIsTheLastToMakeWay) {
+  add_nodes(6);
+  for (const char* job : {"struck", "sound", "recovering"}) {
+    submit(job, job, 2, 2, 1e6);
+    wait(Seconds{1});
+  }
+  queue_[JobId{"recovering"}].demand.held_up_since = now_;
+  nodes_.erase(loan("struck").nodes[0].node.id);
+  wait(kStruckPatience);
+  EXPECT_EQ(held("struck"), 2u);
+  EXPECT_EQ(held("recovering"), 2u);
+}
+
+TEST_F(Allocate, TheSuspectOfAWaitingJobIsNotLentToAndFro) {
+  add_nodes(4);
+  submit("grows", "bob", 1, 4, 1e6);
+  submit("struck", "ann", 3, 3);
+  wait(Seconds{5});
+  queue_[JobId{"struck"}].demand.excluded = {loan("struck").nodes.back().node};
+  std::size_t recalls = 0;
+  for (int round = 0; round < 20; ++round) {
+    decide();
+    recalls += !loan("grows").recalled.empty();
+    for (auto& [job, entry] : queue_) entry.demand.loan_number = loans_[job].number;
+  }
+  EXPECT_EQ(recalls, 0u);
+  EXPECT_EQ(held("grows"), 3u);
+}
+
 TEST_F(Allocate, AJobThatPassedAWideOneBeforeThatWasDueMakesWayForItToo) {
   add_nodes(7);
   submit("first", "ann", 3, 3, 3e3);

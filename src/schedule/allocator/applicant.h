@@ -8,6 +8,7 @@
 
 #include "ledger/jobs/records.h"
 #include "schedule/rooms.h"
+#include "schedule/tunables.h"
 
 namespace harrow::schedule {
 
@@ -58,6 +59,14 @@ struct Applicant {
   // It has begun, and has made way for no other job. So if it is not running, a failure stopped it,
   // and the promise to resume applies.
   bool owed_a_resume() const { return demand().started && loan.yield == Yield::kNone; }
+  // It has not yet got going since a failure.
+  bool recovering() const { return demand().held_up_since.has_value(); }
+  // It has been given nodes again and again, for longer than a resume may take, to no avail.
+  bool fails_for_good() const {
+    return recovering() && loan.stopped_at - *demand().held_up_since > kVainTriesTime;
+  }
+  // Others must give way to it quickly, whatever that costs them.
+  bool urgent() const { return owed_a_resume() && !fails_for_good(); }
 
   Seconds time_on(std::size_t nodes) const { return demand().remaining_work / nodes; }
   // For how long it has been running.

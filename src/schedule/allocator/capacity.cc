@@ -74,15 +74,20 @@ std::size_t Capacity::with_memory_for(const Applicant& job) const {
   return std::ranges::partition_point(by_cap_, has_room) - by_cap_.begin();
 }
 
+bool Capacity::would_serve(const Applicant& job, const NodeRef& node) const {
+  const LiveNode* live = find_live(nodes_, node);
+  return live && job.can_use(*live) && !job.shuns(node);
+}
+
 std::size_t Capacity::usable_by(const Applicant& job) const {
   if (disks_matter_to(job)) {
     return std::ranges::count_if(by_cap_, [&](const LiveNode* node) { return job.can_use(*node); });
   }
-  const auto would_serve = [&](const NodeRef& excluded) {
+  const auto has_memory = [&](const NodeRef& excluded) {
     const LiveNode* node = find_live(nodes_, excluded);
     return node && room_of(job.entry->shape, node->profile.memory_cap) > 0;
   };
-  return with_memory_for(job) - std::ranges::count_if(job.demand().excluded, would_serve);
+  return with_memory_for(job) - std::ranges::count_if(job.demand().excluded, has_memory);
 }
 
 bool Capacity::has_room_beside(const Applicant& job, const std::set<NodeId>& taken) const {
@@ -117,6 +122,16 @@ std::set<NodeId> Capacity::idle_but_shunned_by(const Applicant& job) const {
         continue;
       if (job.takes_full_nodes || !full_disks_.contains(node.id)) shunned.insert(node.id);
     }
+  }
+  return shunned;
+}
+
+std::set<NodeId> Capacity::shunned_by_waiting(const std::vector<Applicant>& jobs) const {
+  std::set<NodeId> shunned;
+  for (const Applicant& job : jobs) {
+    if (job.running() || job.stranded()) continue;
+    std::set<NodeId> its = idle_but_shunned_by(job);
+    if (its.size() <= kFaultyNodes) shunned.merge(its);
   }
   return shunned;
 }

@@ -40,7 +40,7 @@ class Capacity {
     return needed_by_others + job.need() <= open_to(job);
   }
 
-  // Where caps differ, a count of nodes does not settle that: whether those not `taken` hold it.
+  // Where nodes differ, a count of them does not settle that: whether those not `taken` hold it.
   bool has_room_beside(const Applicant& job, const std::set<NodeId>& taken) const;
 
   // How many spare nodes are kept idle while several jobs are admitted, and not even lent for
@@ -49,11 +49,15 @@ class Capacity {
   std::size_t kept_idle(const std::vector<Applicant>& jobs) const;
 
   std::size_t with_memory_for(const Applicant& job) const;
+  bool would_serve(const Applicant& job, const NodeRef& node) const;
   std::size_t usable_by(const Applicant& job) const;
   bool needs_full_nodes(const Applicant& job) const;
   bool needs_suspects(const Applicant& job) const;
   // The idle nodes that it shuns, beyond those that are set aside.
   std::set<NodeId> idle_but_shunned_by(const Applicant& job) const;
+  // Those of all jobs that wait, as far as they are few enough to be faulty. No job grows onto
+  // them, since they would then count as room, be recalled, and be lent again, without end.
+  std::set<NodeId> shunned_by_waiting(const std::vector<Applicant>& jobs) const;
   // Whether some live node's disk is too small for it.
   bool disks_matter_to(const Applicant& job) const { return job.demand().least_disk > least_disk_; }
 

@@ -36,6 +36,10 @@ IdleNodes::IdleNodes(const Nodes& nodes, const FullDisks& full, const std::vecto
   for (const auto& [rank, node] : ranked) nodes_.push_back(node);
 }
 
+void IdleNodes::withhold(const std::set<NodeId>& nodes) {
+  std::erase_if(nodes_, [&](const LiveNode* node) { return nodes.contains(node->profile.id); });
+}
+
 std::vector<Borrowed> IdleNodes::take(const Applicant& job, std::size_t count) {
   return take_until(job, Suspects::kLast, [&](const auto& taken) { return taken.size() == count; });
 }

@@ -20,6 +20,8 @@ class IdleNodes {
   std::vector<Borrowed> take(const Applicant& job, std::size_t count);
   // Removes as many as serve the job together with its own; or all that it can use, if too few.
   std::vector<Borrowed> take_enough(const Applicant& job);
+  // These stay idle.
+  void withhold(const std::set<NodeId>& nodes);
 
  private:
   using Satisfied = std::function<bool(const std::vector<Borrowed>& taken)>;

@@ -36,7 +36,7 @@ bool ends_soon(const Applicant& job) {
 // starts meanwhile begins another. But a job that has been stopped before gets the time to read its
 // checkpoint and go on, or one that fails again and again would keep it from ever ending.
 bool has_run_long_enough(const Applicant& holder, const Applicant& waiting, WallTime now) {
-  if (!waiting.owed_a_resume()) return holder.stint(now) > least_stint(holder);
+  if (!waiting.urgent()) return holder.stint(now) > least_stint(holder);
   return holder.loan.stopped_at == WallTime{} || holder.stint(now) > yield_time(holder);
 }
 
@@ -48,12 +48,6 @@ bool is_late_to_resume(const Applicant& job, WallTime now) {
   return now - since + resuming >= kStruckPatience;
 }
 
-bool holds_a_node_for(const Applicant& holder, const Applicant& waiting) {
-  return std::ranges::any_of(holder.loan.nodes, [&](const Borrowed& one) {
-    return room_of(waiting.entry->shape, one.memory_cap) > 0;
-  });
-}
-
 class Preemption {
  public:
   Preemption(std::vector<Applicant>& jobs, const Capacity& capacity, WallTime now)
@@ -62,7 +56,7 @@ class Preemption {
       if (!job.running()) continue;
       needed_ += job.need();
       owners_[job.entry->owner] += job.need();
-      if (capacity.caps_differ()) taken_.merge(job.kept_at(job.need()));
+      taken_.merge(job.kept_at(job.need()));
       candidates_.push_back(&job);
     }
     std::ranges::stable_sort(candidates_, std::greater(), [&](const Applicant* job) {
@@ -73,20 +67,27 @@ class Preemption {
 
   // From those that took its nodes, and before long from any. A promise is at stake, so their
   // predicted ends do not count. Those that make way are owed no resume, so they do not strike
-  // back.
+  // back. One that is itself recovering is the last to, since it is owed the same.
   bool for_a_resume(const Applicant& job) {
     if (job.loan.running_since) return false;  // It stops only in this round.
     const auto took_its_nodes = [&](const Applicant& other) {
-      return other.loan.running_since >= job.loan.stopped_at && !share_a_suspect(job, other);
+      return other.loan.running_since >= job.loan.stopped_at && !other.recovering() &&
+             !share_a_suspect(job, other);
     };
     if (make_room(job, Yield::kBriefly, took_its_nodes)) return true;
     // Struck jobs are served in turn, so any of them can be the one that is late.
     const auto is_late = [&](const Applicant& one) { return is_late_to_resume(one, now_); };
     if (std::ranges::none_of(jobs_, is_late)) return false;
-    std::ranges::stable_sort(candidates_, std::greater(),
-                             [](const Applicant* one) { return one->entry->accepted_at; });
+    std::ranges::stable_sort(candidates_, std::greater(), [](const Applicant* one) {
+      return std::pair(!one->recovering(), one->entry->accepted_at);
+    });
     return make_room(job, Yield::kBriefly,
                      [&](const Applicant& other) { return !share_a_suspect(job, other); });
+  }
+
+  // For a job that goes first, and is only waiting for nodes to be given back.
+  void keep_room_for(const Applicant& job) {
+    if (capacity_.has_nodes_for(job, needed_)) needed_ += job.need();
   }
 
   // They have already been wrong about their ends, so those do not count here either.
@@ -130,6 +131,12 @@ class Preemption {
     });
   }
 
+  bool holds_a_node_for(const Applicant& holder, const Applicant& waiting) const {
+    return std::ranges::any_of(holder.loan.nodes, [&](const Borrowed& one) {
+      return capacity_.would_serve(waiting, one.node);
+    });
+  }
+
   Seconds wait_of(const Applicant& job) const {
     return job.loan.expected_start.value_or(now_) - now_;
   }
@@ -140,9 +147,11 @@ class Preemption {
     std::vector<Applicant*> chosen;
     std::size_t needed = needed_;
     std::set<NodeId> taken = taken_;
+    taken.merge(capacity_.idle_but_shunned_by(job));
+    const bool nodes_differ = capacity_.caps_differ() || capacity_.disks_matter_to(job);
     const auto has_room = [&] {
       return capacity_.has_nodes_for(job, needed) &&
-             (!capacity_.caps_differ() || capacity_.has_room_beside(job, taken));
+             (!nodes_differ || capacity_.has_room_beside(job, taken));
     };
     for (Applicant* other : candidates_) {
       if (!has_run_long_enough(*other, job, now_) || !holds_a_node_for(*other, job)) continue;
@@ -166,7 +175,7 @@ class Preemption {
   const Capacity& capacity_;
   const WallTime now_;
   std::size_t needed_ = 0;  // By the running jobs together.
-  std::set<NodeId> taken_;  // Which nodes those are, if their caps differ.
+  std::set<NodeId> taken_;  // Which nodes those are.
   OwnerNodes owners_;
   std::vector<Applicant*> candidates_;  // Those that should yield soonest come first.
 };
@@ -174,10 +183,21 @@ class Preemption {
 }  // namespace
 
 bool preempt(std::vector<Applicant>& jobs, const Capacity& capacity, WallTime now) {
+  // Each struck job has its own minute, so none waits for another to resume.
+  std::optional<Preemption> for_resumes;
+  std::size_t struck = 0;
+  for (const Applicant& job : jobs) {
+    if (job.running() || job.stranded() || !job.owed_a_resume()) continue;
+    if (!for_resumes) for_resumes.emplace(jobs, capacity, now);
+    if (for_resumes->for_a_resume(job)) return true;
+    for_resumes->keep_room_for(job);
+    if (++struck == kStruckJobsPerRound) break;
+  }
+  if (struck > 0) return false;
+
   std::vector<const Applicant*> waiting;
   for (const Applicant& job : jobs) {
     if (job.running() || job.stranded()) continue;
-    if (job.owed_a_resume()) return Preemption(jobs, capacity, now).for_a_resume(job);
     // These would take the nodes first.
     if (job.favoured || job.interrupted()) {
       return Preemption(jobs, capacity, now).for_a_job_that_was_passed(job);

@@ -238,7 +238,7 @@ void share_out(std::vector<Applicant>& jobs, const Capacity& capacity) {
   OwnerNodes owners;
   std::vector<Applicant*> growing;
   std::size_t shared = 0;
-  std::set<NodeId> shunned;  // By the jobs that are yet to get their nodes.
+  std::set<NodeId> shunned = capacity.shunned_by_waiting(jobs);
   for (Applicant& job : jobs) {
     if (job.target > 0 && !job.running()) shunned.merge(capacity.idle_but_shunned_by(job));
     owners[job.entry->owner] += job.target;

@@ -60,6 +60,7 @@ Coordinator::Coordinator(const Claim& claim, CoordinatorSettings settings, Secon
       (progress_.first_attempt.runs == 0 || progress_.steps_done > progress_.first_attempt.steps ||
        claim.gangs_cut_short > 0);
   const std::size_t cut_short = has_begun ? std::max<std::size_t>(claim.gangs_cut_short, 1) : 0;
+  if (cut_short > 0) note_held_up({});
   for (TaskSet rest = pending_; !rest.empty() && interrupted_.size() < cut_short;) {
     interrupted_.insert(rest.take_first());
   }

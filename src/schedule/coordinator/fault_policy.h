@@ -66,6 +66,7 @@ class FaultPolicy {
   bool expects_replacement(Seconds now) const { return now < replacement_due_; }
   // Node after node has failed, so the job forms no gang for a while.
   bool resting(Seconds now) const { return now < rest_until_; }
+  bool has_rested() const { return rests_ > 0; }  // Since it last saved work.
   // Whether so many more nodes could have troubles of their own, and still be the ones at fault.
   bool could_blame(std::size_t more_nodes) const;
   // A gang whose members have all waited this long for each other counts as broken.

@@ -71,7 +71,7 @@ void Coordinator::take_pace(Gang& gang) {
       collapsed && traffic < kIdleTraffic && 5 * health.idle_looks >= 4 * health.looks;
   health.ailing = collapsed || unsaved;
   health.collapsed_for = collapsed ? health.collapsed_for + window : Seconds{};
-  if (!collapsed) held_up_since_.reset();
+  if (!collapsed && !faults_.has_rested()) held_up_since_.reset();
   health.idle_for = idle ? health.idle_for + window : Seconds{};
   health.still_for = work > 0 || !gang.has_task() ? Seconds{} : health.still_for + window;
   health.window_began = now_;
@@ -163,7 +163,7 @@ bool Coordinator::can_do_without(const Gang& gang, bool (*unfit)(const GangMembe
 
 // A job that has only just stopped may have used up much of its 60 s.
 void Coordinator::note_held_up(Seconds already) {
-  if (!held_up_since_) held_up_since_ = wall_time() - already;
+  held_up_since_ = std::min(held_up_since_.value_or(wall_time()), wall_time() - already);
 }
 
 void Coordinator::test_own_links() {
