@@ -268,6 +268,11 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N65](bug-N65-tensors-fill-every-disk.md) | The tensors of one user's running jobs filled the disks |
 | [N66](bug-N66-two-tests-that-raced.md) | Two tests raced with a node that was still clearing up |
 | [N90](bug-N90-dagger-of-a-dropped-gate.md) | Open: `dagger=True` on a gate that quimb's split drops is missed |
+| [N91](bug-N91-large-disk-is-not-taken-back.md) | A struck job waited for another's end, beside idle nodes whose disks were too small for it |
+| [N92](bug-N92-two-struck-jobs.md) | Of two struck jobs, one waited for the other to resume, or was stopped for it |
+| [N93](bug-N93-suspect-lent-to-and-fro.md) | A sound job was regrouped every two seconds while another waited beside a half-dead node |
+| [N94](bug-N94-vain-tries-stop-others.md) | A job that failed again and again kept another from ever ending |
+| [N95](bug-N95-half-dead-node-handed-round.md) | In a full cluster, a half-dead node is handed from job to job (open) |
 | [N100](bug-N100-base-changed-by-qpy.md) | A controlled gate from a QPY file got a wrong amplitude |
 | [N110](bug-N110-stale-views.md) | After two damaged voters had been replaced, no job ran, and a node that served was not listed |
 

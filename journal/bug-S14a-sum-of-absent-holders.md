@@ -21,3 +21,6 @@ replacement of one that was neither lost nor away.
 Up to 35 s of waiting if all three holders are gone for good. A new coordinator must find out again which sums are out of reach.
 
 Checked independently of the code: by reading, for a range that counts twice or not at all when a holder returns during or after its replacement. None was found.
+
+Checked independently of the code: every change to the simulator's checker, seeds and limits was read. No old seed or limit has changed. No sum may now be withdrawn, or be uncommitted at an assembly, which is stricter.
+A second commit is allowed once, under the same key, and only for a sum that the test has lost or hidden.

@@ -23,3 +23,5 @@ A job can run on one or two nodes fewer for five minutes after a false suspicion
 ## What failed
 
 In a full cluster, the job that made way was then lent the half-dead node, was struck in its turn, and took its nodes back. They took turns every minute. Now no job makes way for one that has been left with a suspect of its own.
+
+Checked independently of the code: simulated full clusters with lasting faults showed [N93](bug-N93-suspect-lent-to-and-fro.md) and [N95](bug-N95-half-dead-node-handed-round.md).

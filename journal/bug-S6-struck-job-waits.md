@@ -23,3 +23,5 @@ They now set them within the 15 s, and assert what they did before.
 ## Cost
 
 Another job waits in the struck one's place, until a node returns or a job ends: see [S12](bug-S12-made-way-and-waits.md).
+
+Checked independently of the code: by reading, both changed tests assert what they did before, in scenes that still need the rule that they are about. Simulated full clusters with mixed caps, uneven disks and two faults showed [N91](bug-N91-large-disk-is-not-taken-back.md) and [N92](bug-N92-two-struck-jobs.md).

@@ -23,3 +23,5 @@ A job is shown as `running`, with the reason, until its gangs have stopped.
 
 A job that cannot save in time loses its unsaved work. A new job may wait for as long as such a job has already lost. A drain still waits for a checkpoint or the range's end, since it promises to cost nothing.
 With a checkpoint interval of over 10 s, a gang agrees on whether to save at least every 5 s, and not only twice in an interval. `Loan`, `Order` and `Progress` have new fields.
+
+Checked independently of the code: a job that fails at every try showed [N94](bug-N94-vain-tries-stop-others.md).

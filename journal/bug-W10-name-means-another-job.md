@@ -25,3 +25,5 @@ rightly delete a job and use its key again. The library also closes the connecti
 
 Two more reads of the ledger for each submission. About 100 bytes stay in the ledger for each call, for good: 1.5 MB a year at 40 jobs a night. An id no longer tells the time.
 A client of one's own is safe from late attempts only if it sends the header.
+
+Checked independently of the code: `test_the_client_marks_all_attempts_of_a_call_alike` now intercepts `send_while_healthy`, through which each attempt of a submission goes. It asserts the same, and fails if it sees fewer than two attempts.

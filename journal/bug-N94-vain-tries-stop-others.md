@@ -1,0 +1,22 @@
+# N94. A job that failed again and again kept another from ever ending
+
+## How it showed
+
+In the simulator, a job needed all six nodes, of which one was cut off from the others. Each time it tried again, a job that could not save was stopped for it and lost all its work. That job's 200 s of work were not done after 1,500 s.
+
+## Cause
+
+A struck job's recall has a fixed deadline of 15 s, and every new try counted as a struck job's.
+
+## Fix
+
+A job that loses its nodes again over 60 s after it was first held up is no longer urgent (`Applicant::urgent`). It goes on trying, but others have their usual stint, and the deadline that grows with each loss.
+A job that has rested counts as held up until it saves work.
+
+## Test
+
+`FullCluster.AJobThatTriesInVainDoesNotKeepAnotherFromEnding`, which fails without the fix.
+
+## Cost
+
+Once such a job's fault is mended, it waits for the others' stints and checkpoints, which can take over 60 s where those are large or cannot be saved. The rule compares the coordinator's clock with the allocator's.
