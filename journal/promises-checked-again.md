@@ -61,7 +61,7 @@ each got as far as time allowed: 21007 passed its failing episode, and 20005 and
 | e510120 | 21007 | 28 | 171 | A stall of 73 s (i). |
 | e510120 | 31000, with the new episodes | 53 | 112 | A stall of 94 s (h). |
 
-- **(h)** With two nodes failed, a job said that it was waiting for nodes that other jobs held. All three lasted 94 s. The cause was not found.
+- **(h)** During or after a pair of faults, a job said that it was waiting for nodes that other jobs held. All three lasted 94 s. The cause was not found.
 - **(i)** At a load of 700 to 1,400, nodes missed each other's reports, and gangs were slow to complete a first step. In two of them a gang was recalled before that step, and stopped at its deadline, so the next began again.
 
 These stalls are open: none was repeated on a quiet host.
