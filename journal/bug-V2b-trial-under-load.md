@@ -21,4 +21,7 @@ confirmed it. No run lost a job, gave a wrong number or needed the operator. In 
 Round 1, a restart, passed in 63 s. The run **failed** in round 2: a client had no news of its job for 180 s, and its last error was that no voter had served in 5 s. The nodes' logs were not kept.
 
 The kernel's accounts for 20 s of that run show starvation. The nodes' service threads ran for 0.9 s and waited for a processor for 138 s; etcd ran for 5 s and waited for 79 s.
-That would explain the earlier three failures too, but does not prove it. **The trial has still not been run on a quiet host.**
+That would explain the earlier three failures too, but does not prove it.
+
+Two shorter runs followed, with the fix of N110 too, once the load average had fallen to about 80. Seed 0 made six restarts and six drains, and seed 2 five of each. Both passed, and all 376 jobs were right.
+**No single run has yet passed 50 restarts and 50 drains.**
