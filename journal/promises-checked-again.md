@@ -3,7 +3,7 @@
 While the bugs of [the index](README.md#bugs) were being fixed, the promises were checked again, independently of the code. Every run is here, the failed ones too.
 None had a wrong number, a lost job or result, progress that went back, or a node that crashed or passed its cap. Some jobs stood still for over 60 s, and one checkpoint was lost.
 
-All ran on one host of 32 cores that was badly overloaded: its load was 150 to 480 for the first commits, and 400 to 1,400 from e510120 on.
+All ran on one host of 32 cores that was badly overloaded: its load was 150 to 480 for the first commits, and 300 to 1,400 from e510120 to 676e508. At a16149b it was 73 when the runs began.
 So a stall may be the host's, and a run without one is no proof of speed.
 
 ## The independent check
@@ -30,8 +30,10 @@ late returns, damaged databases, crawling links and small disks. With *images*, 
 | 676e508 | 405, aimed at (a) and (d) | 62 | 266 | None. |
 | 676e508 | 411, light, aimed at (f) | 45 | 95 | None. |
 | 676e508 | 412, light, aimed at (f) | 72 | 102 | Not whole after 120 s (g). |
+| a16149b | 501, images, light, aimed at (f) | 99 | 144 | None. |
+| a16149b | 502, light | 26 | 148 | None. |
 
-That is 658 faults under 2,040 jobs at 676e508, with six reports. Later commits were not checked in this way. Seeds 201 and 202 each first failed to start, through mistakes in the check.
+That is 658 faults under 2,040 jobs at 676e508, with six reports. After that there were only the two short runs at a16149b, which has the fix for (f). Seeds 201 and 202 each first failed to start, through mistakes in the check.
 
 - **(a)** Three holders of a checkpoint were wiped or cut off, and every member that could not read it was excluded for that. Fixed since, as N32.
 - **(b)** Three or four holders of a checkpoint were away or wiped, so the job set it aside and began again, as [the failure model](../docs/failure-model.md#what-needs-the-operator) says. In seeds 202 and 401 it was seen to go back to the checkpoint when they returned.
@@ -39,7 +41,7 @@ That is 658 faults under 2,040 jobs at 676e508, with six reports. Later commits 
 - **(d)** The leader had lost two links, and a voter was dead. The other voters' nodes took 3 to 5 s to answer, even themselves, so six gangs broke in 28 s. The overload is the likely cause, but that was not shown.
 - **(e)** Two of its holders were rolled back, and a third was cut off; one more disk had been wiped just before. The cluster counted as repaired in between, but *repaired* does not wait for a checkpoint's shards. The job began that range again, and its answer was right.
 - **(f)** After a power cut that had damaged two voters' databases, the ledger restarted and both were replaced. But one node was never listed as alive, and no coordinator started, until all nodes were restarted. It came once in about 20 such power cuts.
-  The likely cause, read from the code and not proven, is that the list of live nodes and a node's own registration were not read again after a damaged member had served them. This is N110.
+  The likely cause, read from the code and not proven, is that the list of live nodes and a node's own registration were not read again after a damaged member had served them. This is [N110](bug-N110-stale-views.md). Eleven such power cuts passed after its fix, which is too few to prove it.
 - **(g)** After the same fault, the lead passed five times in a minute among voters whose nodes were taken for failed, and repairs timed out. The cluster shared its three cores with another. The cause was not found.
 
 ## The soak
