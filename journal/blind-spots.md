@@ -5,15 +5,15 @@ They are real and complex, take tolerances from 1e-5 to 1e-12, and are judged in
 
 | families | trials | `bounded` | errors above the tolerance that were missed | estimates too low | alarms among errors below 1e-12 |
 |---|---|---|---|---|---|
-| underflow (W2, W11), five families | 973 | 98 | 0 of 225 | 0 | 74 of 733 (10.1%) |
-| remainders of small sums (W4), three | 591 | 0 | 0 of 151 | 0 | 7 of 309 (2.3%) |
-| absorbed terms (W12) | 188 | 37 | 0 of 1 | 0 | 2 of 185 (1.1%) |
-| the older families | 975 | 26 | 0 of 203 | 0 | 2 of 533 (0.4%) |
-| all | 2,727 | 161 | 0 of 580 | 0 | 85 of 1,760 (4.8%) |
+| underflow (W2, W11), five families | 1,680 | 179 | 0 of 358 | 0 | 123 of 1,290 (9.5%) |
+| remainders of small sums (W4), three | 1,008 | 0 | 0 of 262 | 0 | 13 of 524 (2.5%) |
+| absorbed terms (W12) | 336 | 60 | 0 of 1 | 0 | 2 of 330 (0.6%) |
+| the older families | 2,598 | 65 | 0 of 509 | 0 | 7 of 1,461 (0.5%) |
+| all | 5,622 | 304 | 0 of 1130 | 0 | 145 of 3,605 (4.0%) |
 
-The seed was 0. These are a random part of 336 trials of each new family and 44 of each older one: the machine was overloaded, and the run was ended for lack of time.
-The first 1,185 ran before the fix of [N51](bug-N51-hidden-bias-of-short-sums.md), and the others after it. Nearly all of the later ones left out the ways that need a cluster, and of the older families the widened, wide and split trials.
-112 trials of the new families were distributed, and 413 were sliced.
+The seed was 0, with 336 trials of each new family. Of the 3,696 older trials, those that are missing were left out for lack of time: most of the distributed, widened, wide and split ones.
+The first 1,185 trials ran before the fix of [N51](bug-N51-hidden-bias-of-short-sums.md), and the others after it.
+551 trials of the new families were distributed, and 823 were sliced.
 
 **The limit of 1% for false alarms is not met,** so a whole run of `bench.accuracy` is to be expected to fail on that count. Most of them are [N52](bug-N52-alarms-near-underflow.md).
 The count also has alarms at a tolerance of 1e-12, where an error just below that is rightly in doubt.
