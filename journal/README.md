@@ -124,6 +124,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [The baseline](baseline.md) | Speed is measured against `fbad079`, where the workloads were frozen. |
 | [The night with every answer checked](checked-night.md) | Faster than before where the networks have structure, and slower where they hide it. Every run, a profile, and what holds it back. |
 | [The night, timed again](night-timed-again.md) | The latest figures beside their targets, with every run. The checked night is 1.3 times as fast as the baseline's unchecked one. |
+| [What the fixes cost](what-the-fixes-cost.md) | The small night takes about a quarter longer. Each change of format, and what an operator must do about it. |
 | [The night](night.md) | Every run against the baseline, a profile, and why two threads share a core. |
 | [One job](one-job.md) | Every run of the single workloads against their targets. |
 | [The peers at their best](peers.md) | How cotengra, Cyclops, Qulacs and Aer were tuned, and three comparisons with them. |
@@ -226,6 +227,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [S14f](bug-S14f-wide-gang-does-not-form.md) | A wide gang could fail to form on sound machines |
 | [T1](bug-T1-member-dropped-under-load.md) | A test of checkpoints' room failed on a busy machine, with 8 of its 10 members left |
 | [T2](bug-T2-eased-trials.md) | Two things in the fault trials had been eased after they failed |
+| [T3](bug-T3-never-run.md) | The sanitizers, the fuzzers and the mutants had not been run on this code |
 | [T4](bug-T4-what-the-soak-lacked.md) | The soak reported none of the bugs that lost data or stopped the ledger |
 | [N10](bug-N10-unregistered-after-a-recovery.md) | After a recovery, a node could stay out of the cluster for good |
 | [N11](bug-N11-only-the-removed-voter-knows.md) | Two failures just after a sixth voter's removal could stop the ledger for good |

@@ -19,3 +19,4 @@ A controlled gate of up to 12 qubits whose base is not made of standard gates is
 ## Cost
 
 qiskit simulates each such gate once. Larger gates are not compared, and nor are those that hold a `PauliEvolutionGate`, whose Trotter steps may rightly be far from it.
+Those are refused if they hold one of the two kinds of gate that QPY has been seen to change, `StatePreparation` and `QuadraticFormGate`, even if they came from no file. `test_nor_is_one_that_also_holds_an_evolution` shows that.

@@ -1,5 +1,6 @@
 """The state of a qiskit or a quimb circuit is the one that its own numbers make."""
 
+import contextlib
 import io
 
 import numpy as np
@@ -334,3 +335,18 @@ def test_a_controlled_gate_whose_base_a_qpy_file_has_changed_is_not_taken_on_tru
     except harrow.Refused as refusal:
         assert "QPY" in str(refusal)
         assert abs(harrow.amplitude(loaded.decompose(), "111").value - expected) < 1e-10
+
+
+def test_nor_is_one_that_also_holds_an_evolution():
+    library = qiskit.circuit.library
+    base = qiskit.QuantumCircuit(2)
+    base.append(library.StatePreparation(np.array([1, 2j, 2, 4]) / 5).inverse(), range(2))
+    base.append(library.PauliEvolutionGate(SparsePauliOp("ZZ"), 0.3), range(2))
+    circuit = qiskit.QuantumCircuit(3)
+    circuit.h(range(3))
+    circuit.append(base.to_gate().control(1, annotated=False), range(3))
+    qiskit.qpy.dump(circuit, file := io.BytesIO())
+    (loaded,) = qiskit.qpy.load(io.BytesIO(file.getvalue()))
+    with contextlib.suppress(harrow.Refused):
+        found = harrow.amplitude(loaded, "111").value
+        assert abs(found - harrow.amplitude(circuit, "111").value) < 1e-10

@@ -37,6 +37,7 @@ def _library(*names: str) -> tuple[type, ...]:
 
 
 _EXACTLY_DEFINED = _library("QFTGate", "PauliGate", "PauliProductRotationGate")
+_CHANGED_BY_QPY = _library("StatePreparation", "QuadraticFormGate")
 # Not their subclasses, some of which leave relative phases or use ancillas.
 _PLAINLY_CONTROLLED = (
     qiskit.ControlledGate,
@@ -203,31 +204,33 @@ def _plainly_controlled(gate: Any, qubits: list[int]) -> list[Gate] | None:
 
 def _require_agreement(gate: Any, parts: list[Gate], qubits: list[int]) -> None:
     """A QPY file keeps a controlled gate's definition, but not all the numbers of its base."""
-    if (
-        len(qubits) > _MOST_QUBITS_OF_A_COMPARISON
-        or gate._definition is None
-        or _has_evolution(gate.base_gate)
-    ):
+    if gate._definition is None:
         return
-    start = random_statevector(2 ** len(qubits), seed=0)
-    ours = functools.reduce(lambda state, part: _applied(state, part, qubits), parts, start)
-    if np.linalg.norm(ours.data - start.evolve(gate.definition).data) > _GROSS_DIFFERENCE:
+    # An evolution's definition may rightly be far from it.
+    if len(qubits) > _MOST_QUBITS_OF_A_COMPARISON or _holds(gate, library.PauliEvolutionGate):
+        agrees = not _holds(gate, _CHANGED_BY_QPY)
+    else:
+        start = random_statevector(2 ** len(qubits), seed=0)
+        ours = functools.reduce(lambda state, part: _applied(state, part, qubits), parts, start)
+        agrees = np.linalg.norm(ours.data - start.evolve(gate.definition).data) <= _GROSS_DIFFERENCE
+    if not agrees:
         raise Refused(
-            f"'{gate.name}' is not the gate that it says it controls, as happens in a QPY file; "
-            "make it again, or `decompose` it"
+            f"'{gate.name}' may not be the gate that it says it controls, as happens in a QPY "
+            "file; `decompose` it"
         )
 
 
-def _has_evolution(gate: Any) -> bool:
-    """Whether its definition may rightly be far from it."""
-    if isinstance(gate, library.PauliEvolutionGate):
+def _holds(gate: Any, kinds: type | tuple[type, ...]) -> bool:
+    if isinstance(gate, kinds):
         return True
     if inner := getattr(gate, "base_gate", None) or getattr(gate, "base_op", None):
-        return _has_evolution(inner)
-    if _is_standard(gate) or isinstance(gate, library.UnitaryGate):
+        return _holds(inner, kinds)
+    if _is_from(gate, "qiskit.circuit.library.standard_gates") or isinstance(
+        gate, library.UnitaryGate | library.PauliEvolutionGate
+    ):
         return False
     definition = getattr(gate, "definition", None)
-    return definition is not None and any(_has_evolution(one.operation) for one in definition.data)
+    return definition is not None and any(_holds(one.operation, kinds) for one in definition.data)
 
 
 def _is_standard(gate: Any) -> bool:

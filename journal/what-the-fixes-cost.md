@@ -1,0 +1,35 @@
+# What the fixes cost
+
+**The small night takes about a quarter longer.** Each bug's own file has its own costs; this page has the total, and what an operator must do.
+
+## Time
+
+`6b9627d` and `3583129` ran in alternation, with seed 70731, on a virtual machine of 32 cores that ran nothing else. Its host was busy: the processors waited for it a sixth to a third of the time,
+and the night took three times as long as [it has elsewhere](night-timed-again.md). So trust only the ratios, and those roughly. Some later fixes, N51's among them, are not in these figures.
+
+| seconds | `6b9627d` | `3583129` |
+|---|---|---|
+| `night --small` | not ended when stopped after 150 s; 92.6; 85.8 | 104.0; 110.6; 115.9 |
+| its planning, summed over the jobs | 62.6; 65.2 | 90.7; 97.9; 101.6 |
+| its TFlop | 38.2; 38.6 | 39.5; 39.8; 44.3 |
+| `strip --small` | not reached; 7.3; 7.7 | 5.0; 5.0; 5.3 |
+
+No fix explains the quicker strip. The machine's own rate of zgemm varied by half between runs.
+
+Every answer was right. **But the night reported itself as not `ok` in one of the old code's two finished runs, and in all three of the new code's.** With every answer right, the only other cause of that is a node above
+its memory cap. Which nodes, and by how much, was not kept. One try to repeat it, beside other work, did not end in 170 s. It is in [the known issues](../README.md#known-issues).
+
+## Formats and protocols
+
+| change | what to do |
+|---|---|
+| The format is 5. Records, messages and the ledger's keys have changed, and a folder names its node and its cluster. | [Upgrade](../docs/operations.md#upgrade) as for any other format. A folder of format 4 is refused untouched. |
+| On a cluster without TLS, the library and the command verify a node before they send a token. | Upgrade clients with the cluster. curl works as before. |
+| Users' tokens are longer. | Issue them again, as after any change of format. |
+| A folder is refused under another `--id`, or if another user owns it or its path. | Start the node with its old id, in a folder of its own. |
+| After a power cut in a cluster of ten or more, the five voters alone no longer restart the ledger. | Start the other nodes too. |
+| `harrow recover` keeps the old logs, in `member/set-aside`. | Remove them by hand once you no longer want them. |
+| etcd has no quota. New jobs are refused once the ledger has 8 GiB. | Delete old jobs. |
+| A user's results may take half of the disks that others leave. | Delete old results. |
+| A key that is used again for another network is refused. Ids no longer tell the time. `GET /v1/jobs` has pages. | Clients of your own should send `Harrow-Call`, and follow `next`. |
+| Inputs that were misread are now read rightly, or refused. | Follow the refusal's advice. |
