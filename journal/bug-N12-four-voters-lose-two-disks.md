@@ -31,3 +31,10 @@ Until a fourth voter has joined, a write may be on only two disks; no job is tak
 ## What was not chosen
 
 Running a recovery unasked. Its new era would override the true ledger if these voters were retired ones ([L8](bug-L8-retired-voters-revive-an-old-ledger.md)).
+
+## Checked independently of the code
+
+A reading found no lost write and no second history with up to two bad disks. It left two remarks, neither yet tried on real nodes.
+
+- A log that cannot be read for a passing reason, such as too many open files, counts as gone, so a sound voter can be removed. Two real losses of disks before a fourth voter has joined could then lose writes.
+- It widens [L8's remainder](bug-L8-retired-voters-revive-an-old-ledger.md): two stale disks and two empty ones can now restart an old ledger, where three stale ones were needed.

@@ -14,5 +14,5 @@ It is given up when two checkpoints in a row have found no room, and the second 
 `HoldersAway.TheirCheckpointMakesRoomOnTightDisksOnceTheJobHasPassedItAndNoSooner`. It was not tried on real processes.
 
 ## Cost
-This is an exception to that rule. If the gang breaks before its next checkpoint, the job goes on from the earlier one even if the holders have just returned.
+This is an exception to that rule. If the gang breaks before its next checkpoint, the job goes on from the earlier one even if the holders have just returned. If there is no earlier one, its range starts again.
 Until it has passed the one that is set aside, it still saves only once on such disks.

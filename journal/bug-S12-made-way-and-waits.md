@@ -38,3 +38,5 @@ The argument was checked independently of the code, and holds. Taking turns is p
 The night uses the same check. Its own, `each_struck_job_resumes`, is only about struck jobs, and is unchanged. `making_way` in `tests/faults/test_checker.py` has ten histories that are reported, and four that are not.
 
 The excuse itself was checked independently of its author: it was read against these four conditions, and asks for each of them. A job that is shown as `running`, or gives another reason, is never excused.
+
+A second reading found one small hole in the checker's excuse: it asks whether the other job had begun when "made way" was first *seen*. A new job that wrongly displaced it, and was polled first, would be excused.

@@ -67,3 +67,7 @@ each got as far as time allowed: 21007 passed its failing episode, and 20005 and
 - **(i)** At a load of 700 to 1,400, nodes missed each other's reports, and gangs were slow to complete a first step. In two of them a gang was recalled before that step, and stopped at its deadline, so the next began again.
 
 These stalls are open: none was repeated on a quiet host.
+
+## After the last fixes to the engine
+
+The independent check ran once more at `70603f2`, for 400 s on each of two clusters. Seed 901, on disks that drop unsynced writes, made 47 faults under 331 jobs. Seed 902 made 69 under 381. Neither had a violation.

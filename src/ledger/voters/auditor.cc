@@ -39,7 +39,7 @@ std::set<MemberId> Auditor::audit(const std::vector<MemberView>& views, std::sto
     }
   }
 
-  // There are fewer than four voters only after an operator's recovery.
+  // There are fewer than four voters only after a recovery, or a restart that removed one.
   const std::size_t needed = quorum_of(std::min(voters, context_.full_set()));
   // If none differ, the rest are probably just slow, and are waited for longer.
   const Seconds patience = disputed ? kVoterSilence : kUnauditedAllowance;
