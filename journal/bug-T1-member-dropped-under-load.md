@@ -32,6 +32,16 @@ At a load of 150, `test_steps_between_slow_calls_do_not_keep_a_member_in_its_gan
 Its plan depends on the measured rates. With links of 300 MB/s or more it needs four of the seven nodes, but with 20 MB/s only two. The check then runs beside the answer, and its gang can
 finish a lagging range as a duplicate, which is no recovery. The test was wrong to assume one gang, so `tests/test_hangs.py` now gives its cluster a link rate, that of an idle machine. Its jobs, faults and limits are unchanged.
 
+## Three more, with whole test suites running side by side
+
+- The trial `too_few_nodes` reported a gang that "computed for 19 s after checkpoint 2553". That gang went from step 1473 to 2553: another gang had saved the work that their slices share, so nothing was unsaved.
+  The checker now counts only steps beyond the checkpoint. Its limit is unchanged, and two made-up histories show both sides.
+- `test_a_checkpoint_is_kept_while_three_of_its_holders_are_away` found two resumes from step 0 at its first look. It looks every 50 ms and stops at the first, so both probably came before its fault. It now counts only
+  those after the fault, and prints why gangs broke. Why they broke that time is not known: the logs were gone, and four more runs did not repeat it.
+- `test_no_node_exceeds_the_bound_of_a_random_plan` once found two voters at 15.6 MiB, against a bound of 14.7, at a load of 400. On a quiet machine they reach 12.3, and 11.6 at `6b9627d`. Its cause is not known, and it is unchanged.
+
+Both replacements were checked independently of the code.
+
 The two fault trials and five other tests that had failed earlier beside a compile left no logs, so their causes are not known.
 
 Checked independently of the code: the calls in which held threads stop were sampled for a minute, at a load of 450. A call that does not mean a disk, such as a send, still counts against one, but no thread was in

@@ -3,6 +3,8 @@
 import re
 import shutil
 import subprocess
+import warnings
+from collections import Counter
 from pathlib import Path
 
 import pytest
@@ -66,16 +68,23 @@ def test_a_checkpoint_is_kept_while_three_of_its_holders_are_away():
 
         with held_job(nodes) as hold:
             hold.advance_until(lambda: saved_step(job) > 500)
-            saved = saved_step(job)
+            # On a busy machine a gang may have broken before there was a checkpoint.
+            saved, earlier = saved_step(job), Counter(resumed_from(cluster))
+            if earlier:
+                warnings.warn(f"gangs broke early: {logged(cluster, 'broke at .*')}", stacklevel=1)
             for entry in late:
                 kill(entry)
-        eventually(lambda: logging(cluster, "is set aside") or resumed_from(cluster))
-        assert not resumed_from(cluster)
+
+        def resumed_since() -> Counter[int]:
+            return Counter(resumed_from(cluster)) - earlier
+
+        eventually(lambda: logging(cluster, "is set aside") or resumed_since())
+        assert not resumed_since(), logged(cluster, "broke at .*")
         eventually(lambda: job.status().state == "paused")
         for entry in late:
             restart(entry)
         assert_right(problem, job.result(PATIENCE_SECONDS))
-        assert min(resumed_from(cluster)) >= saved
+        assert min(resumed_since()) >= saved
 
 
 @pytest.mark.skipif(SANITIZED or not shutil.which("cc"), reason="needs LD_PRELOAD")

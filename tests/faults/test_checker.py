@@ -99,6 +99,13 @@ def computing(checkpoint_every: int, steps_a_second: int = 1, **changes: dict) -
     return story(resumed=45, **lines | changes)
 
 
+def computing_beside_a_checkpoint(checkpoint: int) -> Record:
+    """As above, but another gang has saved the work that they share up to that step."""
+    shown = [gang(3, step, checkpoint) | {"range": 1} for step in range(30)]
+    lines = {f"step {step}": sight(10 + step, job(50, one)) for step, one in enumerate(shown)}
+    return computing(checkpoint_every=100, **lines)
+
+
 def lossy(result: dict, error: float) -> Record:
     key = "key-lossy"
     return story(
@@ -320,6 +327,7 @@ BREACHES = {
     "long_jobs_take_checkpoints": [
         computing(checkpoint_every=100),
         computing(checkpoint_every=25),
+        computing_beside_a_checkpoint(5),
         computing(checkpoint_every=100, steps_a_second=3),
         computing(checkpoint_every=100, strike=strike(1, -9, "n6")),
     ],
@@ -343,6 +351,7 @@ INNOCENT = {
     "nothing amiss": story(),
     "resumed just in time": story(resumed=69.5),
     "checkpoints come a little late": computing(checkpoint_every=15),
+    "a gang is behind its checkpoint": computing_beside_a_checkpoint(40),
     "a short run takes none": computing(checkpoint_every=100, steps_a_second=5),
     "a full disk takes no checkpoint": computing(100, strike=strike(1, 5, "n3", kind="fill")),
     "a job that loses digits says so": lossy(ALARM, error=1e-7),

@@ -61,7 +61,9 @@ def unsaved_stretches(job: Job) -> list[Stretch]:
             step, now = shown["current_step"], sight.returned
             stretch = stretches.setdefault((shown["epoch"], *name), Stretch(*name, step, now))
             if step > stretch.step:
-                stretch.work.append((max(stretch.seen, now - LONGEST_STEP_SECONDS), now))
+                # Another gang may have saved more of the work that their slices share.
+                if step > stretch.checkpoint_step:
+                    stretch.work.append((max(stretch.seen, now - LONGEST_STEP_SECONDS), now))
                 stretch.step, stretch.seen = step, now
     return list(stretches.values())
 
