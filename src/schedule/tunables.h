@@ -167,9 +167,9 @@ inline constexpr Seconds kIdleLimit{16};
 inline constexpr Seconds kFastLink{0.1};
 // A member is left once all the others have waited this long for it in the middle of their work. It
 // doubles each time, since a block may really take longer. Where blocks are small, a node finds its
-// own spinning thread in about half a minute. That goes first, since only such findings end a job
+// own spinning thread in about 40 s. That goes first, since only such findings end a job
 // that spins wherever it runs.
-inline constexpr Seconds kLongestWaitForOne{45};
+inline constexpr Seconds kLongestWaitForOne{50};
 // A job's status mentions a gang that has shown no progress for this long.
 inline constexpr Seconds kStandstillWorthMentioning{45};
 
