@@ -169,7 +169,7 @@ inline constexpr Seconds kFastLink{0.1};
 // doubles each time, since a block may really take longer. Where blocks are small, a node finds its
 // own spinning thread in about 40 s. That goes first, since only such findings end a job
 // that spins wherever it runs.
-inline constexpr Seconds kLongestWaitForOne{50};
+inline constexpr Seconds kLongestWaitForOne{45};
 // A job's status mentions a gang that has shown no progress for this long.
 inline constexpr Seconds kStandstillWorthMentioning{45};
 
