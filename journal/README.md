@@ -277,6 +277,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N95](bug-N95-half-dead-node-handed-round.md) | In a full cluster, a half-dead node is handed from job to job (open) |
 | [N100](bug-N100-base-changed-by-qpy.md) | A controlled gate from a QPY file got a wrong amplitude |
 | [N110](bug-N110-stale-views.md) | After two damaged voters had been replaced, no job ran, and a node that served was not listed |
+| [N180](bug-N180-a-minute-in-which-nobody-asked.md) | The checker reported a minute without submissions as a minute of refusals |
 
 ## Older names
 

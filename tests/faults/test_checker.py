@@ -39,7 +39,7 @@ def done(**changes: object) -> dict:
 
 def request(event: str, time: float, status: int = 200, **fields: object) -> dict:
     line = {"event": event, "invoked": time - 0.1, "time": time, "node": "n0", "status": status}
-    return line | {"job": "j", "key": "key", "complaint": "only 4 nodes"} | fields
+    return line | {"client": "c", "job": "j", "key": "key", "complaint": "only 4 nodes"} | fields
 
 
 def sight(time: float, status: dict, **fields: object) -> dict:
@@ -84,9 +84,14 @@ def queued(until: float, others: list[dict], before: dict | None = None) -> Reco
     return story(resumed=until, before=before, strike=None, **lines)
 
 
-def turned_away(at: str) -> Record:
-    lines = {str(time): request("submit", time, 503, job=None, node=at) for time in (11, 40, 72)}
-    return story(resumed=30, **lines)
+def turned_away(at: str, times: tuple = (11, 40, 72), **changes: dict) -> Record:
+    refusal = {"client": "d", "job": None, "node": at}
+    lines = {str(time): request("submit", time, 503, **refusal) for time in times}
+    return story(resumed=30, **lines | changes)
+
+
+def repeat_by(client: str, time: float) -> dict:
+    return request("submit", time, client=client, reply=job(50))
 
 
 def computing(checkpoint_every: int, steps_a_second: int = 1, **changes: dict) -> Record:
@@ -343,7 +348,11 @@ BREACHES = {
         story(refused=request("submit", 12, 400, job=None)),
         story(gave_up=event("library", 12, invoked=11, raised="Unavailable", complaint="")),
     ],
-    "submissions_get_through": [turned_away(at="n0")],
+    "submissions_get_through": [
+        turned_away(at="n0"),
+        turned_away(at="n0", times=(11, 72)),
+        turned_away(at="n0", served=repeat_by("another client", 12)),
+    ],
     "the_cluster_repairs_itself": [story(stuck=event("unrepaired", 50, trouble="4 vote"))],
     "the_history_is_whole": [story(end=None)],
 }
@@ -378,6 +387,12 @@ INNOCENT = {
     "a first turn on the smaller nodes": among_mixed_nodes(says=6),
     "a first turn at the processors": on_one_host(),
     "only the failed node takes no job": turned_away(at="n1"),
+    "a refused client was served, and nobody asked for a minute": turned_away(
+        at="n0", times=(11, 72), served=repeat_by("d", 12)
+    ),
+    "a submission lost the race against its twin": turned_away(
+        at="n0", times=(11.05, 72), served=repeat_by("d", 11)
+    ),
     "a slow reply overlaps a newer one": story(slow=sight(12, job(30), invoked=8)),
     "a deleted job is gone": story(delete=request("delete", 30), gone=request("status", 31, 404)),
     "paused until the nodes returned": story(

@@ -344,21 +344,32 @@ def jobs_are_refused_only_when_nodes_are_short(record: Record) -> Breaches:
 
 
 def submissions_get_through(record: Record) -> Breaches:
-    """Nodes that are well may turn clients away for 60 s after a strike, if they take no job."""
+    """Nodes that are well may turn clients away for 60 s after a strike, if they take no job.
+
+    A refusal stands until some job is accepted, or that client is served for that key. Serving any
+    other repeat ends nothing, since a cluster that takes no job may still know the old ones.
+    """
     strikes = [fault.struck for fault in record.faults]
     acceptances = {job.acceptance["time"] for job in record.accepted_jobs()}
-    since = None
+    served: set[tuple] = set()
+    refused_since: dict[tuple, float] = {}
     for request in record.events("submit"):
-        now = request["time"]
+        now, call = request["time"], (request["client"], request["key"])
         faults = record.faults_during(request["invoked"], now)
+        if request["status"] == 200:
+            served.add(call)
+            refused_since.pop(call, None)
         if now in acceptances or len(victims(faults)) > TOLERATED_FAILURES:
-            since = None
+            refused_since.clear()
         elif request["status"] != 200 and request["node"] not in victims(faults):
-            if since is None or any(since < strike < now for strike in strikes):
-                since = now
+            since = min(refused_since.values(), default=now)
+            if any(since < strike < now for strike in strikes):
+                refused_since = dict.fromkeys(refused_since, now)
             elif now - since > RESUME_SECONDS:
                 yield since, f"no job was accepted for {now - since:.0f} s: {request['complaint']}"
-                since = None
+                refused_since.clear()
+            if call not in served:  # Or it has only lost the race against its own twin.
+                refused_since.setdefault(call, now)
 
 
 def the_cluster_repairs_itself(record: Record) -> Breaches:
