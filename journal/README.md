@@ -222,7 +222,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [S14a](bug-S14a-sum-of-absent-holders.md) | A committed sum was withdrawn while its holders were merely away |
 | [S14b](bug-S14b-two-nodes-of-one-id.md) | Two live nodes with one id evicted each other without end |
 | [S14c](bug-S14c-slow-disk.md) | A slow disk could slow a job without limit, and without a word |
-| [S14d](bug-S14d-spinning-thread.md) | A looping thread could hold a job for hours on a large node (partly fixed) |
+| [S14d](bug-S14d-spinning-thread.md) | A looping thread could hold a job for hours on a large node |
 | [S14e](bug-S14e-slow-resume.md) | A job whose checkpoint is too large for its hardware cannot resume in 60 s (open) |
 | [S14f](bug-S14f-wide-gang-does-not-form.md) | A wide gang could fail to form on sound machines |
 | [T1](bug-T1-member-dropped-under-load.md) | A test of checkpoints' room failed on a busy machine, with 8 of its 10 members left |

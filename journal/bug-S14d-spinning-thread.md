@@ -1,28 +1,33 @@
-# S14d. A looping thread could hold a job for hours on a large node (partly fixed)
+# S14d. A looping thread could hold a job for hours on a large node
 
 ## How it showed
 
-The documents admitted it. In the simulator, a member that reports but never computes held its job for as long as it was watched.
+The documents admitted it. On nodes of 2 GiB, a gang's first member whose compute thread was sent into an endless loop held its job for the whole minute that it was watched.
 
 ## Cause
 
-Only its own node noticed, by a budget of a thousand times the predicted processor time. For a node of 256 GB that is up to nine hours.
+Only its own node noticed, by a budget of a thousand times the predicted processor time of a block. For a node of 256 GB that is up to nine hours.
 
 ## Fix
 
-If all other members have waited 45 s for one that has begun to compute and waits for nobody, it is excluded. The limit doubles each time, in case a block really takes that long.
+Every loop whose length grows with a tensor now *ticks*: the three kinds of pass, the matrix product, the sweeps that measure, scale, add, convert, copy or checksum a block, the reading of leaves,
+and the loops over pieces and messages. No job calls BLAS. A thread that computes spins once it has run for 15 s outside the kernel with no tick, whatever the size of its node, and whatever its rank.
+Time in the kernel is left out, since one tile can meet thousands of page faults.
 
-That does not cover rank 0, or a gang of one. Rank 0 also stores sums while the others wait, and a gang of one reports nothing within a batch of slices. The coordinator cannot tell either from a loop, and a wrong guess would throw the same work away again and again.
-Such a job says after 45 s that it shows no progress.
+The old budget stays. It finds a loop that keeps ticking, or that is mostly in the kernel, but as late as before. A tick is not a beat, so that it cannot hide a hung disk either.
+
+A gang also leaves a member other than its first once all the others have waited 45 s for it. The limit doubles each time, in case a block really takes that long.
 
 ## Test
 
-`Standstill.AMemberThatSpinsUnnoticedByItsNodeIsLeft`. `Standstill.AFirstMemberThatSpinsUnnoticedByItsNodeIsNotYetLeft` is expected to fail. Both are in the simulator only.
+`tests/test_spinning.py`, which fails without the ticks; `HangDetection.WorkThatStopsTickingSpinsHoweverLargeItsAllowance`; `Ticks`, for the kernels; `Standstill.AMemberThatSpinsUnnoticedByItsNodeIsLeft`.
 
 ## Cost
 
-A job in which one member really works alone for minutes is moved a few times, until the limit has grown.
+A tick is one addition in memory. A new loop over a tensor must tick, or else a large enough block is taken for a spin.
+A job in which one member really works alone for minutes is moved a few times, until the gang's limit has grown.
 
-The limit was first 30 s. That is less than the budget of a block of `strip`, about 41 s of processor time, so this rule came before the node's own finding, and `test_a_member_whose_compute_thread_spins_is_left_out_and_withdraws` failed in most runs.
-Only a node's own finding counts towards failing a job that spins everywhere, so the limit was raised, and the test is unchanged. It leaves a large node 15 s of the minute for its restore.
-A limit of 50 s was tried, and missed the minute in the simulator. So the margin is small: that test can still fail if the spinning thread gets under nine tenths of a processor.
+## What failed
+
+The gang's rule alone. It cannot cover rank 0, which also stores sums while the others wait, nor a gang of one. And it raced with the node's own finding, which alone counts towards failing a job that spins everywhere:
+that took 41 s of processor time on nodes of 64 MiB, so a limit of 30 s came first, and one of 50 s missed the minute. The node now needs about 17 s.

@@ -100,8 +100,8 @@ a computing thread in arrears, or 0.2 s of processor time past a beat, and no tr
 
 ## What it does not see
 
-- A spin that keeps beating, or keeps moving files. And any spin is seen late where its allowance is large: on a node of 256 GB,
-  hours if it is between two blocks.
+- A spin that keeps beating, or keeps moving files. One that keeps [ticking](bug-S14d-spinning-thread.md) is seen only when its allowance
+  is spent.
 - A deadlock among threads that are not on duty, such as the watches on the ledger, until one on duty joins it.
 - Anything, where `/proc/self/task` is hidden.
 - A disk for which the work waits less than half of the time, or that moves more than 18 MB/s; a holder that moves more than 4 MB/s.

@@ -9,6 +9,7 @@
 #include <charconv>
 
 #include "base/error.h"
+#include "base/hang_detection/tick.h"
 #include "base/vector_state.h"
 
 namespace harrow {
@@ -25,7 +26,9 @@ ChecksumStream::ChecksumStream(std::uint64_t seed)
 
 void ChecksumStream::add(std::span<const std::byte> bytes) {
   const VectorStateGuard guard;
-  XXH3_64bits_update(state_.get(), bytes.data(), bytes.size());
+  hang_detection::in_portions(bytes.size(), [&](auto first, auto count) {
+    XXH3_64bits_update(state_.get(), bytes.data() + first, count);
+  });
 }
 
 Checksum ChecksumStream::finish() const {

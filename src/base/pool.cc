@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/hang_detection/tick.h"
 #include "base/hang_detection/watched_thread.h"
 #include "base/pages.h"
 
@@ -31,12 +32,15 @@ Allocation::~Allocation() {
 }
 
 void Allocation::copy_to(std::byte* target) const {
-  for (std::span<std::byte> stretch : stretches_) target = std::ranges::copy(stretch, target).out;
+  for (std::span<std::byte> stretch : stretches_) {
+    hang_detection::copy_ticking(stretch.data(), stretch.size(), target);
+    target += stretch.size();
+  }
 }
 
 void Allocation::copy_from(const std::byte* source) {
   for (std::span<std::byte> stretch : stretches_) {
-    std::copy_n(source, stretch.size(), stretch.data());
+    hang_detection::copy_ticking(source, stretch.size(), stretch.data());
     source += stretch.size();
   }
 }
@@ -89,7 +93,10 @@ void Pool::compact(std::span<Allocation* const> allocations) {
   for (Allocation* allocation : allocations) {
     for (auto& stretch : allocation->stretches_) stretches.emplace_back(&stretch, allocation->pin_);
   }
-  std::ranges::sort(stretches, {}, [](const auto& entry) { return entry.first->data(); });
+  std::ranges::sort(stretches, {}, [](const auto& entry) {
+    hang_detection::tick();
+    return entry.first->data();
+  });
   for (const auto& [stretch, pin] : stretches) move_down(*stretch, pin);
   drop_exceptions();  // The holes have moved up from where they were noted.
 }
@@ -111,6 +118,7 @@ bool Pool::is_pinned(std::uint64_t pin) const {
 }
 
 void Pool::await_release(std::uint64_t pin) {
+  hang_detection::tick();
   if (!is_pinned(pin)) return;
   const hang_detection::Waiting for_reader;
   const Clock::time_point start = Clock::now();
@@ -137,6 +145,7 @@ void Pool::unpark_first() {
 }
 
 void Pool::move_down(std::span<std::byte>& stretch, std::uint64_t pin) {
+  hang_detection::tick();
   const auto next = free_.lower_bound(stretch.data());
   if (next == free_.begin()) return;
   const auto [hole, length] = *std::prev(next);
@@ -144,7 +153,7 @@ void Pool::move_down(std::span<std::byte>& stretch, std::uint64_t pin) {
   await_release(pin);
 
   ASAN_UNPOISON_MEMORY_REGION(hole, length);
-  std::ranges::copy(stretch, hole);
+  hang_detection::copy_ticking(stretch.data(), stretch.size(), hole);
   ASAN_POISON_MEMORY_REGION(hole, length);
   give_back(stretch);
   stretch = take(free_.find(hole), stretch.size());
@@ -184,6 +193,7 @@ void Pool::drop_exceptions() {
 }
 
 std::span<std::byte> Pool::take(FreeList::iterator stretch, Bytes bytes) {
+  hang_detection::tick();
   const Bytes rounded = round_up(bytes, kGrain);
   auto entry = free_.extract(stretch);
   const std::span<std::byte> taken(entry.key(), bytes);
@@ -196,6 +206,7 @@ std::span<std::byte> Pool::take(FreeList::iterator stretch, Bytes bytes) {
 }
 
 void Pool::give_back(std::span<std::byte> stretch) {
+  hang_detection::tick();
   ASAN_POISON_MEMORY_REGION(stretch.data(), stretch.size());
   std::byte* start = stretch.data();
   Bytes length = round_up(stretch.size(), kGrain);

@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "base/codec.h"
+#include "base/hang_detection/tick.h"
 #include "base/hang_detection/watched_thread.h"
 #include "execute/transfers.h"
 #include "execute/tunables.h"
@@ -173,8 +174,10 @@ class RecordReader {
   }
 
   void fetch(std::span<std::byte> into) {
-    read_(rank_, next_, into);
-    hang_detection::beat();
+    hang_detection::in_portions(into.size(), [&](auto first, auto count) {
+      read_(rank_, next_ + first, into.subspan(first, count));
+      hang_detection::beat();
+    });
     next_ += into.size();
   }
 

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/error.h"
+#include "base/hang_detection/tick.h"
 #include "base/hang_detection/watched_thread.h"
 #include "execute/tunables.h"
 
@@ -49,7 +50,9 @@ class CaptureImage::Appender {
 
   void write(Section& section, std::span<const std::byte> bytes) {
     section.file.write(section.spilled.end + written_, bytes);
-    section.written.add(bytes);
+    hang_detection::in_portions(bytes.size(), [&](auto first, auto count) {
+      section.written.add(bytes.subspan(first, count));
+    });
     written_ += bytes.size();
   }
 
@@ -97,6 +100,7 @@ void CaptureImage::write(Buffers record, Checksum checksum) {
 }
 
 void CaptureImage::refer_to(Piece& piece, Checksum checksum) {
+  hang_detection::tick();
   if (records_.empty()) flush_written();
   Section& section = section_with_room();
   if (section.next == section.end) section.next = records_.size();

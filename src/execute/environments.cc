@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/hang_detection/tick.h"
 #include "tensor/noise.h"
 
 namespace harrow {
@@ -35,6 +36,7 @@ void OutputAdder::add(std::uint64_t block, ElementType type, const Part& part,
     std::ranges::fill(term, std::byte());
   };
   for (std::uint64_t number = 0, count = volume(inner_); number < count; ++number) {
+    hang_detection::tick();
     const ArrayMap::Place place = target_(number);
     if (!map_.holds(start, place)) continue;
     const std::uint64_t offset = start.offset + place.offset;

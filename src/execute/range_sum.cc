@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/hang_detection/tick.h"
 #include "execute/tunables.h"
 #include "plan/geometry.h"
 #include "tensor/dither.h"
@@ -108,6 +109,7 @@ Magnitude RangeSum::magnitude_of(std::uint64_t first, std::uint64_t end) {
 }
 
 const Part& RangeSum::read(std::uint64_t chunk) {
+  hang_detection::tick();
   if (held_ == chunk) return part_;
   flush();
   held_.reset();

@@ -1,5 +1,7 @@
 #include "execute/transfers.h"
 
+#include "base/hang_detection/tick.h"
+
 namespace harrow {
 
 Transfers::~Transfers() {
@@ -32,12 +34,14 @@ void Transfers::finish() {
 }
 
 Transport::Ticket Transfers::enrol(Done done) {
+  hang_detection::tick();
   pending_.emplace(next_ticket_, std::move(done));
   return next_ticket_++;
 }
 
 void Transfers::complete(const std::vector<Transport::Ticket>& tickets) {
   for (Transport::Ticket ticket : tickets) {
+    hang_detection::tick();
     auto entry = pending_.extract(ticket);
     HARROW_CHECK(!entry.empty());
     if (entry.mapped()) entry.mapped()();

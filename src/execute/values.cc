@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "base/hang_detection/tick.h"
 #include "plan/geometry.h"
 #include "plan/memory_bound.h"
 
@@ -75,7 +76,8 @@ void Values::copy_live_values(const Values& other, std::size_t operation) {
   for (const ValueId id : live_before(operation)) {
     const Value& value = program_.values[id];
     if (!value.blocked()) {
-      std::copy_n(other.replicated_[id].data, bytes(volume(value.modes)), replicated_[id].data);
+      hang_detection::copy_ticking(other.replicated_[id].data, bytes(volume(value.modes)),
+                                   replicated_[id].data);
       replicated_[id].magnitude = other.replicated_[id].magnitude;
       continue;
     }

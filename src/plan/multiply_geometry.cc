@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/hang_detection/tick.h"
 #include "plan/liveness.h"
 
 namespace harrow {
@@ -77,6 +78,7 @@ BlockRange MultiplyGeometry::first_group(Rank rank, const BlockMap& block_map) c
 }
 
 Round MultiplyGeometry::round(BlockRange group) const {
+  hang_detection::tick();
   const Uses left(left_.from_result, group), right(right_.from_result, group);
   const Panel left_panel{left.blocks.size(), left_.block_elements};
   const Panel right_panel{right.blocks.size(), right_.block_elements};

@@ -166,9 +166,9 @@ inline constexpr double kIdleTraffic = 4e6;
 inline constexpr Seconds kIdleLimit{16};
 inline constexpr Seconds kFastLink{0.1};
 // A member is left once all the others have waited this long for it in the middle of their work. It
-// doubles each time, since a block may really take longer. Where blocks are small, a node finds its
-// own spinning thread in about 40 s. That goes first, since only such findings end a job
-// that spins wherever it runs.
+// doubles each time, since a block may really take longer. A node finds its own spinning thread in
+// about 17 s of processor time. That goes first, since only such findings end a job that spins
+// wherever it runs.
 inline constexpr Seconds kLongestWaitForOne{45};
 // A job's status mentions a gang that has shown no progress for this long.
 inline constexpr Seconds kStandstillWorthMentioning{45};

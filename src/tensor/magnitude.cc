@@ -3,6 +3,7 @@
 #include <cmath>
 #include <type_traits>
 
+#include "base/hang_detection/tick.h"
 #include "tensor/noise.h"
 #include "tensor/scaling.h"
 #include "tensor/simd/simd.h"
@@ -37,9 +38,11 @@ void convert(ElementType from_type, const Part& from, ElementType to_type, Part&
     const UnderflowWatch watch(to_type);
     visit_element(from_type, [&]<class From>(From) {
       visit_element(to_type, [&]<class To>(To) {
-        for (std::uint64_t i = 0; i < elements; ++i) {
-          to.as<To>()[i] = cast_element<To>(Complex(from.as<From>()[i]) * scale);
-        }
+        hang_detection::in_portions(elements, [&](std::uint64_t first, std::uint64_t count) {
+          for (std::uint64_t i = first; i < first + count; ++i) {
+            to.as<To>()[i] = cast_element<To>(Complex(from.as<From>()[i]) * scale);
+          }
+        });
       });
     });
     if (watch.underflowed()) cover_underflow(to_type, {&to, 1}, elements, to.magnitude);

@@ -1,6 +1,7 @@
 #include "tensor/run.h"
 
 #include "base/error.h"
+#include "base/hang_detection/tick.h"
 #include "tensor/passes/arrangement.h"
 #include "tensor/passes/direct_pass.h"
 #include "tensor/passes/panel_pass.h"
@@ -78,6 +79,7 @@ struct Run::Compiled {
 };
 
 RunCost run_cost(const RunShape& shape, unsigned threads) {
+  hang_detection::tick();
   return RunPlan::of(shape, threads).cost();
 }
 

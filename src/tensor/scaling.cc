@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/hang_detection/tick.h"
 #include "tensor/noise.h"
 
 namespace harrow {
@@ -47,7 +48,9 @@ void keep_in_range(ElementType type, std::span<Part> parts, std::uint64_t elemen
 void multiply_by(ElementType type, std::span<std::byte> elements, double factor) {
   visit_element(type, [&]<class T>(T) {
     auto* const numbers = reinterpret_cast<RealOf<T>*>(elements.data());
-    for (auto& number : std::span(numbers, elements.size() / sizeof(*numbers))) number *= factor;
+    hang_detection::in_portions(elements.size() / sizeof(*numbers), [&](auto first, auto count) {
+      for (auto& number : std::span(numbers + first, count)) number *= factor;
+    });
   });
 }
 
@@ -57,6 +60,7 @@ Magnitude whole_of(std::span<const Part> parts) {
       parts, {}, [](const Part& part) { return claim(levelled(part.magnitude)); });
   Magnitude whole = leader.magnitude;
   for (const Part& part : parts) {
+    hang_detection::tick();
     if (&part != &leader) whole = joined(whole, part.magnitude);
   }
   const double mean = 1 / std::sqrt(static_cast<double>(parts.size()));

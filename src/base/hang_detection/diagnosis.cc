@@ -17,6 +17,12 @@ bool has_advanced(const ThreadSample& before, const ThreadSample& after) {
   return after.pulse->beats != before.pulse->beats;
 }
 
+// Only a thread that computes has to tick.
+bool owes_a_tick(const ThreadSample& before, const ThreadSample& after) {
+  return before.pulse && after.pulse && after.pulse->computes && !has_advanced(before, after) &&
+         after.pulse->ticks == before.pulse->ticks;
+}
+
 bool is_held_up(const ThreadSample& thread) {
   return thread.state == State::kStopped || thread.state == State::kHeld;
 }
@@ -75,7 +81,8 @@ void Diagnosis::LostTime::clear(Bytes file_bytes) {
 }
 
 Seconds Diagnosis::History::excess_cpu() const {
-  return spin.time - last.pulse.value_or(Pulse{}).most_cpu_per_beat;
+  return std::max(spin.time - last.pulse.value_or(Pulse{}).most_cpu_per_beat,
+                  without_tick.time - kMostCpuPerTick);
 }
 
 Diagnosis::History Diagnosis::continued(History history, const ThreadSample& thread,
@@ -89,6 +96,8 @@ Diagnosis::History Diagnosis::continued(History history, const ThreadSample& thr
   history.crawl.add(thread.stopped_off_disk ? -elapsed : lost, file_bytes);
   // A virtual machine may charge a pause of its own to the thread that was running.
   history.spin.add(std::min(thread.cpu - before.cpu, elapsed), file_bytes);
+  history.without_tick.add(std::min(thread.user_cpu - before.user_cpu, elapsed), file_bytes);
+  if (!owes_a_tick(before, thread)) history.without_tick.clear(file_bytes);
   if (has_advanced(before, thread)) {
     history.hang.clear(file_bytes);
     history.spin.clear(file_bytes);

@@ -10,7 +10,8 @@
 // For example, a thread that waits for a failing disk in three samples of four, and never beats,
 // loses 2 s in every 4, and is hung after 30 s. One that waits in every second sample never is.
 //
-// A thread is also hung if it has spent more processor time without a beat than it said it could.
+// A thread is also hung if it has spent more processor time without a beat than it said it could,
+// or if it computes and has stopped ticking (tick.h).
 // But one that is merely starved of a processor is never hung, and nor is a long step.
 #pragma once
 
@@ -47,9 +48,10 @@ class Diagnosis {
     LostTime hang{kLeastBytes};
     LostTime crawl{kLeastBytesOfASoundDisk};
     LostTime spin{kLeastBytes, Seconds::max()};
+    LostTime without_tick{kLeastBytes, Seconds::max()};
 
     bool computes() const { return last.pulse && last.pulse->computes; }
-    // Over what its WatchedThread allows. Negative if it is within that.
+    // Over what its WatchedThread or kMostCpuPerTick allows. Negative if it is within both.
     Seconds excess_cpu() const;
   };
 

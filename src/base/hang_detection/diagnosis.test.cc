@@ -145,6 +145,30 @@ TEST_F(HangDetection, WorkSpinsOncePastItsAllowanceAndIsHungOnlyLater) {
   EXPECT_THAT(after(kHungAfter, run), HasSubstr("without getting anywhere"));
 }
 
+TEST_F(HangDetection, WorkThatStopsTickingSpinsHoweverLargeItsAllowance) {
+  thread_.pulse = {.most_cpu_per_beat = 9 * kHour, .computes = true};
+  const auto in_kernel = [&] { thread_.cpu += kLookInterval; };
+  const auto run = [&] { in_kernel(), thread_.user_cpu += kLookInterval; };
+  EXPECT_EQ(after(kHour, [&] { run(), ++thread_.pulse->ticks; }), "");
+  EXPECT_EQ(after(kHour, in_kernel), "");
+  EXPECT_EQ(after(kHour), "");  // Starved.
+  after(kMostCpuPerTick - kLookInterval, run);
+  EXPECT_FALSE(diagnosis_.symptoms().work_spins);
+  EXPECT_EQ(after(4 * kLookInterval, run), "");
+  EXPECT_TRUE(diagnosis_.symptoms().work_spins);
+  EXPECT_THAT(after(kHungAfter, run), HasSubstr("without getting anywhere"));
+}
+
+TEST_F(HangDetection, TicksExcuseNeitherAnEndlessLoopNorAHungDisk) {
+  thread_.pulse = {.most_cpu_per_beat = kHour, .computes = true};
+  after(kHour + kSoon, [&] { thread_.cpu += kLookInterval, ++thread_.pulse->ticks; });
+  EXPECT_TRUE(diagnosis_.symptoms().work_spins);
+  ++thread_.pulse->beats;
+  EXPECT_EQ(after(kHour), "");
+  thread_.state = State::kHeld;
+  EXPECT_THAT(after(kSoon, [&] { ++thread_.pulse->ticks; }), HasSubstr("disk"));
+}
+
 TEST_F(HangDetection, TheInnermostAllowanceHolds) {
   const WatchedThread watched;
   const auto pulse = [] { return read_pulses().at(::gettid()); };

@@ -25,10 +25,11 @@ std::string start_of(const std::filesystem::path& file) {
   return std::string(text.data(), std::max<ssize_t>(count, 0));
 }
 
+enum class CpuClock : unsigned { kOutsideKernel = 5, kAll = 6 };
+
 // The kernel's name for a thread's clock. pthread_getcpuclockid would need the thread's handle.
-std::optional<Seconds> cpu_time(pid_t thread) {
-  constexpr unsigned kExactTimeOfOneThread = 6;
-  const auto clock = static_cast<clockid_t>(~unsigned(thread) << 3 | kExactTimeOfOneThread);
+std::optional<Seconds> cpu_time(pid_t thread, CpuClock kind = CpuClock::kAll) {
+  const auto clock = static_cast<clockid_t>(~unsigned(thread) << 3 | unsigned(kind));
   timespec time;
   if (::clock_gettime(clock, &time) != 0) return std::nullopt;
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
@@ -114,7 +115,10 @@ std::vector<ThreadSample> sample_threads(const std::vector<ThreadSample>& earlie
     const bool known = last != earlier.end() && !pulses.contains(id) && is_still_idle(*last);
     std::optional<ThreadSample> sample = known ? *last : sample_thread(task->path());
     if (!sample) continue;
-    if (pulses.contains(sample->id)) sample->pulse = pulses.at(sample->id);
+    if (pulses.contains(id)) {
+      sample->pulse = pulses.at(id);
+      sample->user_cpu = cpu_time(id, CpuClock::kOutsideKernel).value_or(Seconds{});
+    }
     samples.push_back(std::move(*sample));
   }
   return samples;

@@ -24,6 +24,7 @@ struct ThreadSample {
   Seconds cpu{};
   std::optional<Pulse> pulse;     // If it is watched.
   bool stopped_off_disk = false;  // It is kStopped, and not in a call that means a disk.
+  Seconds user_cpu{};             // The part of `cpu` outside the kernel. Only if it is watched.
 };
 
 // Leaves out what the system does not show. A thread that was harmlessly idle in an `earlier`

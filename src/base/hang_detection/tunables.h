@@ -14,6 +14,11 @@ inline constexpr Seconds kCrawlsAfter{12};
 // A thread is hung only if at least ten looks find it stuck.
 inline constexpr Seconds kLookInterval{1.5};
 
+// A thread that computes spins once it has run for this long without a tick, a beat or a file's
+// bytes. That is a thousand times the work between two ticks, which leaves room for sanitizers and
+// subnormal numbers. Time in the kernel does not count, since nothing bounds that of a page fault.
+inline constexpr Seconds kMostCpuPerTick{15};
+
 // Moving this much to or from files in those times is as good as a beat. A disk under 280 kB/s is
 // hung. One under 18 MB/s only crawls: that may be a fault, or a disk that many nodes share.
 inline constexpr Bytes kLeastBytes = 4 * MiB;

@@ -80,8 +80,9 @@ std::map<pid_t, Pulse> read_pulses() {
   for (const auto& [thread, watched] : roll().watched_threads) {
     const Seconds allowance = watched->allowance_;  // Before the beats.
     const bool computes = allowance != WatchedThread::kNoAllowance;
-    pulses[thread] = {watched->beats_, watched->file_bytes_, watched->waiting_,
-                      computes ? allowance : watched->most_cpu_per_beat_, computes};
+    pulses[thread] = {watched->beats_,   watched->file_bytes_,
+                      watched->waiting_, computes ? allowance : watched->most_cpu_per_beat_,
+                      computes,          watched->ticks_};
   }
   return pulses;
 }

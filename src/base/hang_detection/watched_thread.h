@@ -9,6 +9,7 @@
 #include <atomic>
 #include <map>
 
+#include "base/hang_detection/tick.h"
 #include "base/units.h"
 
 namespace harrow::hang_detection {
@@ -19,6 +20,7 @@ struct Pulse {
   bool waiting = false;
   Seconds most_cpu_per_beat = Seconds::max();
   bool computes = false;  // It has an Allowance.
+  std::uint64_t ticks = 0;
 };
 
 // While this lives, others depend on its thread. The thread promises never to sleep on a lock or a
@@ -44,6 +46,7 @@ class WatchedThread {
   std::atomic<std::uint64_t> beats_ = 0;
   std::atomic<bool> waiting_ = false;
   std::atomic<Bytes> file_bytes_ = 0;
+  const std::atomic<std::uint64_t>& ticks_ = own_ticks;
 };
 
 // The rest do nothing on a thread that is not watched.
@@ -57,7 +60,8 @@ class Waiting {
 };
 
 // A piece of a gang's work, which needs nowhere near this much processor time between two beats. It
-// begins and ends with one. Allowances nest, and the innermost holds.
+// begins and ends with one. Allowances nest, and the innermost holds. Meanwhile the thread must
+// also tick: see tick.h.
 class Allowance {
  public:
   explicit Allowance(Seconds most_cpu_per_beat);

@@ -3,6 +3,7 @@
 #include <initializer_list>
 
 #include "base/checksum.h"
+#include "base/hang_detection/tick.h"
 #include "execute/accuracy/tunables.h"
 
 namespace harrow {
@@ -44,6 +45,7 @@ void perturb_leaf(std::span<std::byte> values, Rounding rounding, std::uint32_t 
   const bool single = rounding == Rounding::kSingle;
   const double move = factor * kPerturbation * (single ? kSingleRoundoffRatio : 1);
   for (double& number : numbers) {
+    hang_detection::tick();
     number = (single ? shortened(number) : number) * (factor + move * draws.next());
   }
 }

@@ -4,6 +4,7 @@
 #include <cstring>
 #include <ranges>
 
+#include "base/hang_detection/tick.h"
 #include "execute/tunables.h"
 #include "plan/cost/gang_rates.h"
 
@@ -118,6 +119,7 @@ std::uint64_t Exchange::choose_blocks_per_message(const ExchangeShape& shape,
 
 // The cutting modes are in the result's order, so a block's pieces go to ascending blocks.
 BlockRange Exchange::pieces_for(Rank member, std::uint64_t block) const {
+  hang_detection::tick();
   const BlockRange owned = context_.block_map.owned(member, result_blocks_);
   const std::uint64_t base = staying_(block);
   const auto pieces = std::views::iota(std::uint32_t{0}, std::uint32_t(pieces_per_block_));
@@ -156,6 +158,7 @@ std::vector<Exchange::Message> Exchange::list_incoming() const {
 }
 
 Piece& Exchange::destination(std::uint64_t block, std::uint64_t piece) {
+  hang_detection::tick();
   return result_.block(staying_(block) + arriving_(piece))[leaving_(block) + within_(piece)];
 }
 

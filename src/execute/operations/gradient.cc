@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/hang_detection/tick.h"
 #include "base/hang_detection/watched_thread.h"
 #include "execute/allowance.h"
 #include "execute/operations/block_threads.h"
@@ -113,7 +114,9 @@ class Lane {
                     .part_elements = volume(modes) / volume(step.operand_blocks)};
     std::byte* data = number_ == 0 ? values_.replicated(shared_.gradient.operand_adjoints[i]).data
                                    : place(step.sum_offset);
-    std::fill_n(data, values_.bytes(volume(modes)), std::byte());
+    hang_detection::in_portions(values_.bytes(volume(modes)), [&](auto first, auto count) {
+      std::fill_n(data + first, count, std::byte());
+    });
     for (Part& part : operand.adjoint) {
       part.data = std::exchange(data, data + values_.bytes(operand.part_elements));
     }
@@ -165,7 +168,8 @@ class Lane {
           [&] { piece.elements = values_.pool().allocate(share.piece_bytes); });
       return piece.update(adjoint);
     }
-    std::copy_n(adjoint.data, values_.bytes(volume(value.modes)), values_.replicated(id).data);
+    hang_detection::copy_ticking(adjoint.data, values_.bytes(volume(value.modes)),
+                                 values_.replicated(id).data);
     values_.replicated(id).magnitude = adjoint.magnitude;
   }
 
@@ -322,7 +326,10 @@ void execute_ones(Context& context, const Ones& ones) {
   Values& values = context.values;
   Part& part = values.replicated(ones.result);
   const std::uint64_t elements = volume(context.program.values[ones.result].modes);
-  visit_element(values.element(), [&]<class T>(T) { std::fill_n(part.as<T>(), elements, T(1)); });
+  hang_detection::in_portions(elements, [&](std::uint64_t first, std::uint64_t count) {
+    visit_element(values.element(),
+                  [&]<class T>(T) { std::fill_n(part.as<T>() + first, count, T(1)); });
+  });
   part.magnitude = normalize(values.element(), {part.data, values.bytes(elements)});
 }
 

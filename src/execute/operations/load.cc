@@ -7,6 +7,7 @@
 #include <numeric>
 #include <utility>
 
+#include "base/hang_detection/tick.h"
 #include "execute/accuracy/rounding_mode.h"
 #include "execute/tunables.h"
 #include "tensor/noise.h"
@@ -142,6 +143,7 @@ class LeafScan {
   }
 
   Complex read(const Place& start, const Element& element) {
+    hang_detection::tick();
     if (!map_.holds(start, element.source)) return 0;
     const std::uint64_t offset = start.offset + element.source.offset;
     if (offset - at_hand_from_ >= at_hand_.size()) {
@@ -291,7 +293,7 @@ void Loader::convert_to_single(ValueId id) {
   if (!value.blocked()) {
     Part& part = values.replicated(id);
     part.magnitude = converted(part, staging).magnitude;
-    std::copy_n(staging, values.bytes(elements), part.data);
+    hang_detection::copy_ticking(staging, values.bytes(elements), part.data);
     return;
   }
   Share& share = values.share(id);

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/hang_detection/tick.h"
 #include "base/hang_detection/watched_thread.h"
 #include "execute/allowance.h"
 #include "execute/transfers.h"
@@ -73,6 +74,7 @@ class Summa {
   }
 
   void send_round(Rank member, const Round& round, std::uint64_t term) {
+    hang_detection::tick();
     for (const Round::Need& need : round.needs) {
       const std::uint64_t block = need.block + geometry_.shift(need.side, term);
       if (!share(need.side).blocks.contains(block)) continue;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/hang_detection/tick.h"
 #include "base/hang_detection/watched_thread.h"
 #include "execute/allowance.h"
 #include "execute/operations/exchange.h"
@@ -223,8 +224,8 @@ void CompiledPhase::find_input(std::uint64_t block, BlockScratch& scratch) const
   const std::byte* start = whole.data + values.bytes(input_start_(block));
   const std::uint64_t row = input_elements_at_.contiguous();
   for (std::uint64_t element = 0; element < input_elements_; element += row) {
-    std::copy_n(start + values.bytes(input_elements_at_(element)), values.bytes(row),
-                staging + values.bytes(element));
+    hang_detection::copy_ticking(start + values.bytes(input_elements_at_(element)),
+                                 values.bytes(row), staging + values.bytes(element));
   }
   input.push_back({staging, whole.magnitude});
 }

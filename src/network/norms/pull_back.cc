@@ -4,6 +4,7 @@
 #include <cmath>
 #include <limits>
 
+#include "base/hang_detection/tick.h"
 #include "network/norms/small_tensor.h"
 
 namespace harrow::norms {
@@ -21,6 +22,7 @@ PulledBack zeros(TensorId tensor, std::size_t elements, const std::vector<Comple
                  std::size_t legs) {
   PulledBack pulled{tensor, std::vector<Wide>(elements)};
   for (const Wide value : other) {
+    hang_detection::tick();
     pulled.typical_gain = std::hypot(pulled.typical_gain, std::abs(value));
     pulled.most_gain += std::ldexp(std::abs(value), legs);
   }
@@ -35,6 +37,7 @@ long double size_of_parts(Wide number) {
 // (Higham, Accuracy and Stability of Numerical Algorithms, 3.3). The addition is off by at most the
 // size of the sum. The term has had three roundings, each of at most the size of its products.
 void add_term(Wide a, Wide b, Wide& entry, long double& bound) {
+  hang_detection::tick();
   entry += times(a, b);
   bound += size_of_parts(entry) + 3 * size_of_parts(a) * size_of_parts(b);
 }

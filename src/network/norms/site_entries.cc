@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/hang_detection/tick.h"
 #include "network/norms/small_tensor.h"
 
 namespace harrow::norms {
@@ -30,6 +31,7 @@ std::vector<Element> contract_layer(const Network& network, LeafReader& leaves,
 
     std::vector<Element> product(elements.size() / inner * columns);
     for (std::size_t place = 0; place < product.size(); ++place) {
+      hang_detection::tick();
       const std::size_t column = place / stride % columns;
       const std::size_t first = place / stride / columns * inner * stride + place % stride;
       auto& [real, imaginary] = product[place];

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/hang_detection/tick.h"
 #include "network/leaf_file.h"
 #include "network/network.h"
 
@@ -41,6 +42,7 @@ class Odometer {
 
   // Returns false when it has come round to zero.
   bool advance() {
+    hang_detection::tick();
     for (std::size_t axis = digits_.size(); axis-- > 0;) {
       if (++digits_[axis] < sizes_[axis]) return true;
       digits_[axis] = 0;

@@ -5,6 +5,7 @@
 #include <map>
 #include <ranges>
 
+#include "base/hang_detection/tick.h"
 #include "plan/check/rules.h"
 #include "plan/geometry.h"
 #include "plan/liveness.h"
@@ -173,6 +174,7 @@ void check_prediction(const Prediction& prediction) {
 }  // namespace
 
 void check_modes(const Program& program, const Modes& modes) {
+  hang_detection::tick();
   double elements = 1;
   for (auto mode = modes.begin(); mode != modes.end(); ++mode) {
     require(mode->id < program.modes.size() && *mode == program.modes[mode->id],

@@ -39,8 +39,7 @@ void Coordinator::check_health() {
   }
 }
 
-// Its own node finds a thread that spins only by a budget of processor time, which is hours where
-// blocks are large.
+// Its own node finds a thread that spins only by its processor time, of which it may get little.
 void Coordinator::drop_a_holdout() {
   const Seconds limit = kLongestWaitForOne * std::exp2(holdouts_);
   for (auto& [epoch, gang] : gangs_) {

@@ -3,6 +3,8 @@
 #include <cstring>
 #include <limits>
 
+#include "base/hang_detection/tick.h"
+
 namespace harrow {
 namespace {
 
@@ -82,6 +84,7 @@ inline typename DirectPass<T>::Sum DirectPass<T>::sum_terms(const Factors& facto
   Sum sum;
   double input = 0, operand = 0, terms = 0;
   while (first < end) {
+    hang_detection::tick();
     Sum some;
     for (const auto stop = std::min(end, first + kTermsAtOnce); first < stop; ++first) {
       const T a = factors.input.template at<T>(element[0] + term[0]);

@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "base/hang_detection/tick.h"
 #include "tensor/noise.h"
 #include "tensor/simd/three.h"
 
@@ -64,6 +65,7 @@ class PanelPass::Panel {
       }
       pack_columns(column_factor);
       for (std::uint64_t group = 0; group < groups_; group += kChunkGroups) {
+        hang_detection::tick();
         pack_rows(row_factor, group);
         multiply(group, lines_of(row_factor, group + kChunkGroups), done);
       }

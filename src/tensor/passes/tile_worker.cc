@@ -1,5 +1,6 @@
 #include "tensor/passes/tile_worker.h"
 
+#include "base/hang_detection/tick.h"
 #include "tensor/noise.h"
 
 namespace harrow {
@@ -95,6 +96,7 @@ void TileWorker::apply_stages(const Tile& tile, const Tile& next) {
   writing_.move_to(tile.output);
   for (std::size_t stage = 0; stage < tables_.stages.size(); ++stage) {
     for (std::size_t chunk = 0; chunk < tables_.stages[stage].chunk_rows.size(); ++chunk) {
+      hang_detection::tick();
       apply_stage(stage, chunk, tile, next);
     }
   }

@@ -6,6 +6,7 @@ void add(std::span<std::byte> sums, double sum_scale, const std::byte* terms, do
   using V = Vector<Real>;
   const Dither own = dither;  // So that the compiler knows that no store changes it.
   for (std::size_t done = 0; done < sums.size(); done += sizeof(V)) {
+    hang_detection::tick();
     const std::size_t count = (sums.size() - done) / sizeof(Real);
     const V sum = summation::add_without_bias(
         summation::read<V>(&sums[done], count) * Real(sum_scale),
@@ -31,6 +32,7 @@ template <class Real>
 void add_floor(std::span<std::byte> elements, const Dither& dither) {
   using V = Vector<Real>;
   for (std::size_t done = 0; done < elements.size(); done += sizeof(V)) {
+    hang_detection::tick();
     const std::size_t count = std::min(elements.size() - done, sizeof(V)) / sizeof(Real);
     const V sum =
         summation::read<V>(&elements[done], count) + floor_noise<Real>(dither, done / sizeof(Real));

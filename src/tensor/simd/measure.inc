@@ -59,6 +59,7 @@ Extent measure(std::span<const std::byte> elements) {
   V largest[kChains] = {};
   alignas(V) std::byte padded[kBytesAtOnce];
   for (std::size_t done = 0; done < elements.size(); done += kBytesAtOnce) {
+    hang_detection::tick();
     const std::byte* numbers = elements.data() + done;
     if (HWY_UNLIKELY(elements.size() - done < kBytesAtOnce)) {
       std::memset(padded, 0, kBytesAtOnce);

@@ -6,6 +6,7 @@
 #include <new>
 #include <optional>
 
+#include "base/hang_detection/tick.h"
 #include "base/pool.h"
 #include "tensor/tunables.h"
 

@@ -66,6 +66,7 @@ bool multiply_strips(const MatrixProduct& product, const Panel& panel, Packed& p
   const Real* left = static_cast<const Real*>(product.left) + kParts * panel.first_inner;
   bool left_out = false;
   for (std::size_t row = 0; row < product.rows; row += kPatchRows) {
+    hang_detection::tick();
     const std::size_t rows = std::min(kPatchRows, product.rows - row);
     const Strip strip{left + row * left_stride, left_stride, rows, panel.depth};
     const bool is_mixed = pack_strip<kParts>(strip, product.left_scale, packed.strip);
@@ -139,6 +140,7 @@ Extent multiply_column(const MatrixProduct& product) {
   for (std::size_t row = 0; row < product.rows; ++row, left += kParts * product.inner) {
     summation::CompensatedSum<Numbers> parts[2];
     for (std::size_t k = 0; k < product.inner; k += kWidth) {
+      hang_detection::tick();
       const std::size_t count = product.inner - k;
       const auto [a, b] = load_split<kParts>(left + kParts * k, count, product.left_scale);
       const auto [c, d] = load_split<kParts>(right + kParts * k, count, product.right_scale);
@@ -158,6 +160,7 @@ Extent multiply_column(const MatrixProduct& product) {
   }
   SumExtent written;
   for (std::size_t i = 0; i < kParts * product.rows; i += kWidth) {
+    hang_detection::tick();
     written.include(load_some(sums + i, kParts * product.rows - i));
   }
   return written.extent();

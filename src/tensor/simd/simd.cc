@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/hang_detection/tick.h"
 
 // Highway includes this file again for each instruction set. Rows need vectors of a known size.
 #define HWY_DISABLED_TARGETS \

@@ -3,6 +3,7 @@
 #include <boost/container/static_vector.hpp>
 #include <climits>
 
+#include "base/hang_detection/tick.h"
 #include "wire/tunables.h"
 
 namespace harrow::wire {
@@ -38,6 +39,7 @@ void Channel::walk(Cursor& cursor, Bytes end, Visit visit) {
 
 void Channel::advance(Socket& socket, Bytes most, std::vector<Transport::Ticket>& completed) {
   for (Bytes moved = 0; !queue_.empty() && moved < most;) {
+    hang_detection::tick();
     if (!begun_) begin_stripe();
     const Bytes count = move_some(socket);
     if (count == 0) return;
