@@ -19,11 +19,4 @@ class Room:
 
     def enough_for(self, job: dict) -> int:
         """Its `min_nodes` counts the largest nodes."""
-        return self._on_largest(job["plan"]["min_nodes"])
-
-    def too_little_for(self, job: dict) -> int:
-        """What it really needs lies above this, and at most at `enough_for`."""
-        return self._on_largest(job["plan"]["min_nodes"] - 1)
-
-    def _on_largest(self, count: int) -> int:
-        return self.on(sorted(self.caps, key=self.caps.get, reverse=True)[:count])
+        return self.on(sorted(self.caps, key=self.caps.get)[-job["plan"]["min_nodes"] :])

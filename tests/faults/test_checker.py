@@ -30,7 +30,8 @@ def job(steps: int, *gangs: dict, **changes: object) -> dict:
     status |= {"steps_done": steps, "steps_total": 100, "slices_done": 0, "slices_total": 1}
     status |= {"fraction_done": steps / 100}
     status |= {"coordinator": None}
-    return status | {"gangs": list(gangs), "plan": {"min_nodes": 6}} | changes
+    plan = {"min_nodes": 6, "min_nodes_peak_bytes": 60 << 20}
+    return status | {"gangs": list(gangs), "plan": plan} | changes
 
 
 def done(**changes: object) -> dict:
@@ -151,8 +152,9 @@ def on_one_host(
     )
 
 
-def among_mixed_nodes(says: int) -> Record:
+def among_mixed_nodes(says: int, runs_on: list[str] = NODES[:6]) -> Record:
     """The largest node is away. The other six may or may not hold the job, and are not all free."""
+    formed, resumed = (gang(2, step, 40, resumed_at=40) | {"nodes": runs_on} for step in (40, 41))
     caps = {name: (80 if name == "n6" else 64) << 20 for name in NODES}
     waiting = job(0, state="queued", reason=f"waiting for its turn at {says} nodes")
     return story(
@@ -160,6 +162,8 @@ def among_mixed_nodes(says: int) -> Record:
         settings=event("settings", 0, caps=caps),
         before=sight(9, waiting),
         strike=strike(1, 5, "n6"),
+        formed=sight(99, job(50, formed)),
+        first_step=sight(99.5, job(50, resumed)),
         **{f"other {number}": line for number, line in enumerate(OTHER_UNTIL_90)},
     )
 
@@ -269,6 +273,7 @@ BREACHES = {
         # It has run before, though nobody saw it running.
         queued(100, OTHER_UNTIL_90, before=sight(9, job(50, state="queued"))),
         among_mixed_nodes(says=7),
+        among_mixed_nodes(says=6, runs_on=NODES[1:]),  # Nothing shows that the small ones would do.
         # The new gang is listed in time, but takes too long to read its checkpoint.
         story(resumed=80, formed=sight(50, job(50, gang(2, 40, 40)))),
         struck_among_mixed_nodes("waiting for its turn at 6 nodes"),
@@ -301,6 +306,13 @@ BREACHES = {
         ),
         # It waits for a job that is newer, and that began only after it had made way.
         making_way(NEWCOMER),
+        # The same, but the newcomer is seen to run before the job is seen to have made way.
+        making_way([other_job(12, id="newcomer"), *NEWCOMER]),
+        # Or even before a slow reply shows the job's last step.
+        making_way(
+            [other_job(12, id="newcomer"), *NEWCOMER],
+            last=sight(13, job(50, gang(1, 51, 40)), invoked=10),
+        ),
         # It is the struck one, even if a last step is reported after the strike.
         making_way(OTHER_UNTIL_90, strike=strike(1, 10, "n2"), heal=event("heal", 11, fault=1)),
         making_way(

@@ -128,7 +128,8 @@ def _rightly_making_way(record: Record, job: Job, begin: float, end: float) -> I
     """Where two jobs that have begun cannot both fit, one must wait. These are the moments when
     the job says that it has made way, and the nodes that are well cannot hold it beside the others.
 
-    Those count at their fewest nodes, and only if they had begun or are older than the job.
+    Those count at their fewest nodes, and only if they are older than the job, or had begun while
+    it still had a gang.
     """
     said = [
         sight.returned
@@ -139,12 +140,14 @@ def _rightly_making_way(record: Record, job: Job, begin: float, end: float) -> I
     ]
     if not said or _is_owed_a_resume(record, job, begin, end):
         return
+    asked = (sight.invoked for sight in job.sights if sight.gangs and sight.returned <= begin)
+    last_ran = max(asked, default=-math.inf)
     others = [
         other
         for other in record.jobs.values()
         if other is not job
         and other.sights[-1].returned > said[0]
-        and (other.sights[0].returned < job.sights[0].returned or _had_begun(other, said[0]))
+        and (other.sights[0].returned < job.sights[0].returned or _had_begun(other, last_ran))
     ]
     for time in said:
         away = victims(record.faults_during(time, time))
@@ -184,14 +187,31 @@ def _room_due_to(record: Record, job: Job, time: float, away: set[str]) -> int:
 
 
 def _may_fit(record: Record, job: Job, time: float) -> bool:
-    """Among mixed nodes only bounds on its need are known. Between them, it must itself say that
-    it waits for no more nodes than are present."""
+    """Among mixed nodes a job may need less room than its largest nodes have. It must then say that
+    it waits for no more nodes than are present, and the record must prove that those would do."""
     away = victims([f for f in record.faults_during(time, time) if f.kind in ABSENCES])
     present, accepted = record.room.without(away), job.acceptance["reply"]
     if present >= record.room.enough_for(accepted):
         return True
     few_enough = _nodes_waited_for(job, time) <= len(record.nodes) - len(away)
-    return few_enough and present > record.room.too_little_for(accepted)
+    return few_enough and _has_computed_in(record, job, present)
+
+
+def _has_computed_in(record: Record, job: Job, room: int) -> bool:
+    """At some time, it or a job of the same needs had a gang of no more room, which got on."""
+
+    def needs(one: Job) -> tuple[int, int]:
+        plan = one.acceptance["reply"]["plan"]
+        return plan["min_nodes"], plan["min_nodes_peak_bytes"]
+
+    return any(
+        len(gang.nodes) >= needs(job)[0]
+        and record.room.on(gang.nodes) <= room
+        and gang.first_step_seen < math.inf
+        for alike in record.accepted_jobs()
+        if needs(alike) == needs(job)
+        for gang in gangs_of(alike)
+    )
 
 
 def _nodes_waited_for(job: Job, time: float) -> float:
