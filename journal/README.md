@@ -226,7 +226,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [S14e](bug-S14e-slow-resume.md) | A job whose checkpoint is too large for its hardware cannot resume in 60 s (open) |
 | [S14f](bug-S14f-wide-gang-does-not-form.md) | A wide gang could fail to form on sound machines |
 | [T1](bug-T1-member-dropped-under-load.md) | A test of checkpoints' room failed on a busy machine, with 8 of its 10 members left |
-| [T2](bug-T2-eased-trials.md) | Two things in the fault trials had been eased after they failed |
+| [T2](bug-T2-eased-trials.md) | Three things in the fault trials had been eased after they failed |
 | [T3](bug-T3-never-run.md) | The sanitizers, the fuzzers and the mutants had not been run on this code |
 | [T4](bug-T4-what-the-soak-lacked.md) | The soak reported none of the bugs that lost data or stopped the ledger |
 | [N10](bug-N10-unregistered-after-a-recovery.md) | After a recovery, a node could stay out of the cluster for good |

@@ -24,3 +24,5 @@ Four histories in `tests/faults/test_checker.py`. The old check reports the two 
 ## Cost
 
 None.
+
+Checked independently of the code: the change was read against the recorder's clients. Each uses a key for one call only, and asks until it is served, so a client that waits over 60 s while no job is accepted is still reported.

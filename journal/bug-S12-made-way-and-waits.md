@@ -32,11 +32,12 @@ The argument was checked independently of the code, and holds. Taking turns is p
 
 - The job is `paused`, and says that it has made way.
 - The nodes that are well cannot hold it beside the jobs that are running, each counted at its fewest nodes.
-- Only jobs count that had begun when it made way, or that are older than it. So the second fault above is still reported.
+- Only jobs count that had begun while it still had a gang, or that are older than it. So the second fault above is still reported.
 - No fault has met the job's own nodes, or it went on with a new gang after that.
 
-The night uses the same check. Its own, `each_struck_job_resumes`, is only about struck jobs, and is unchanged. `making_way` in `tests/faults/test_checker.py` has ten histories that are reported, and four that are not.
+The night uses the same check. Its own, `each_struck_job_resumes`, is only about struck jobs, and is unchanged. `making_way` in `tests/faults/test_checker.py` has twelve histories that are reported, and four that are not.
 
 The excuse itself was checked independently of its author: it was read against these four conditions, and asks for each of them. A job that is shown as `running`, or gives another reason, is never excused.
 
-A second reading found one small hole in the checker's excuse: it asks whether the other job had begun when "made way" was first *seen*. A new job that wrongly displaced it, and was polled first, would be excused.
+A second reading found one small hole in the checker's excuse: it asked whether the other job had begun when "made way" was first *seen*. A new job that wrongly displaced it, and was polled first, was excused.
+The other job must now have been seen running before the last request was made that showed this job's gang. Two of the histories are of that hole, and passed unreported before.

@@ -40,7 +40,7 @@ finish a lagging range as a duplicate, which is no recovery. The test was wrong 
   those after the fault, and prints why gangs broke. Why they broke that time is not known: the logs were gone, and four more runs did not repeat it.
 - `test_no_node_exceeds_the_bound_of_a_random_plan` once found two voters at 15.6 MiB, against a bound of 14.7, at a load of 400. On a quiet machine they reach 12.3, and 11.6 at `6b9627d`. Its cause is not known, and it is unchanged.
 
-Both replacements were checked independently of the code.
+Both replacements were checked independently of the code. A gang that redoes saved work of its own range is still reported, by `only_work_since_the_checkpoint_is_redone`.
 
 The two fault trials and five other tests that had failed earlier beside a compile left no logs, so their causes are not known.
 

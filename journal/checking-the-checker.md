@@ -101,7 +101,7 @@ Their history was read independently of the code's writing. Only what was commit
 | The test of memory bounds waits for the survey of rates (4c881ef) | The test was wrong: on a busy host it counted the survey's buffers, from before the job, against the job's bound. Its bounds, plans and seeds are kept, and where the survey ends within the 10 s that `harrow up` waits, nothing changes. Lost is a case that it met only by chance: a gang that interrupts a survey, and must then be within its bound. No test aims at that. |
 | The test of a kill in the backward sweep had an assertion replaced after it failed, and its job shrunk (59eca05, d6cb972, 71a4b60) | The new assertion is right. The old one demanded exactly one resume, but a held member looks slow, so its gang may be dealt again, which is no fault. The bound became stricter: every resume is from the checkpoint that was seen, or a later one. But the smaller job was not as strict. All its snapshots fitted, so nothing was computed again, and it raced its job: in a trial run the kill came at step 515 of 563. It was replaced by one with about 70 times the work, which repeats steps and was struck at step 938 of 1,951. That also strikes the member that holds the sums, and has a second case with no checkpoints. |
 | That replacement (1df1cd0), read independently | Stricter. The checkpoint must now lie a quarter further on, the victim is surely a member, and every other assertion stays. The case without checkpoints is an addition, in which the bound on the resumed step is empty, and the answer is what counts. |
-| Among mixed nodes, a job may be queued on less room than its largest nodes have (f14a57e) | As strict on equal nodes: the two conditions agree for every count from 5 to 39 nodes. On mixed ones it excuses more, and rightly, since the old one demanded a pause of a job that fitted. The price is a band in which a job that should say *paused* may say *queued*, while others run: 18 of the 203 pairs of a `min_nodes` and up to two absent nodes. Only a status that gave the job's need in bytes would close it. |
+| Among mixed nodes, a job may be queued on less room than its largest nodes have (f14a57e) | As strict on equal nodes: the two conditions agree for every count from 5 to 39 nodes. On mixed ones it excuses more, and rightly, since the old one demanded a pause of a job that fitted. The price is a band in which a job that should say *paused* may say *queued*, while others run: 18 of the 203 pairs of a `min_nodes` and up to two absent nodes. It has since been [closed](bug-T2-eased-trials.md): the record must prove that the job fits. |
 | The test of a result with no room accepts KiB in the reason (510c1d5) | As strict. It still demands the pause, both figures, and the exact answer afterwards, and no unit was ever promised. The job became real, so its sums fell from 1 MiB to 516 KiB. With a complex vector the old pattern still matches. Either way the reason begins "it needs 1 nodes", and names the disk only at its end. |
 | The soak's jobs of environments were shrunk after one was never accepted (e8b818a) | **Not as strict:** it steps round a weakness of the system, which is [documented](../docs/environments.md#limits) but not cured. No check would have reported it, since other clients' jobs got through. Jobs of 540 to 640 tensors were [soaked separately](soaks.md#the-runs). The jobs have their old sizes again, and the weakness is [cured](bug-C9-running-job-keeps-submissions-out.md). |
 | Their check sums each environment against its tensor (0358f81) | An addition. It divides the error by the sum's cancellation, which is sound but lenient. The separate soak did not divide. |
