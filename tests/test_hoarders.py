@@ -84,3 +84,25 @@ def test_a_user_keeps_nobody_out_and_can_be_revoked(cluster, client, conduct):
         hoard(held, cluster, request * times)
         assert_serves_the_others(cluster, modest)
         cluster.client("n0", patience=0).revoke_token(greedy.id)
+
+
+def test_a_gangs_tests_of_its_links_to_one_node_keep_no_other_call_out(cluster, client):
+    secret = (cluster.directory / "cluster.secret").read_text().strip()
+    headers = f"Authorization: Bearer {secret}\r\nExpect: 100-continue\r\n"
+    echo = bytes(64 * 1024)
+    head = http("POST", "/cluster/echo", headers, echo).removesuffix(echo)
+    with contextlib.ExitStack() as held:
+        members = []
+        for _ in range(40):
+            member = held.enter_context(socket.create_connection(endpoint(cluster)))
+            member.settimeout(PATIENCE_SECONDS)
+            if cluster.ca_file:
+                member = held.enter_context(careless().wrap_socket(member))
+            member.sendall(head)
+            assert member.recv(1024).startswith(b"HTTP/1.1 100")
+            members.append(member)
+        assert_serves_the_others(cluster, client.issue_token("modest").token)
+        for member in members:
+            member.sendall(echo)
+            with member.makefile("rb") as reply:
+                assert reply.read().endswith(b"\r\n\r\n" + echo)

@@ -1,12 +1,13 @@
-// The program's `operator new` and `operator delete`: the C library's, but for base/confinement.h.
-// The forms for arrays, and those that throw nothing, call these. They are weak, and alone in their
-// file, so that a sanitizer or a test can put its own in their place.
+// The program's `operator new` and `operator delete`: the C library's, but for base/confinement.h
+// and base/heap_holes.h. The forms for arrays, and those that throw nothing, call these. They are
+// weak, and alone in their file, so that a sanitizer or a test can put its own in their place.
 #include <malloc.h>
 
 #include <algorithm>
 #include <cstdlib>
 
 #include "base/confinement.h"
+#include "base/heap_holes.h"
 
 namespace {
 
@@ -22,6 +23,7 @@ Bytes footprint_of(void* block) {
 
 // A block takes no memory until it is written to, so it can be counted after it has been found.
 [[gnu::weak]] void* operator new(std::size_t size) {
+  harrow::note_allocation(size);
   void* const block = std::malloc(size == 0 ? 1 : size);
   if (Confinement* const confinement = Confinement::current()) {
     try {

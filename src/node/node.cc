@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/heap_holes.h"
 #include "base/priority.h"
 #include "base/rest.h"
 #include "ledger/ledger_service.h"
@@ -183,6 +184,7 @@ struct Node::Parts {
 };
 
 Node::Node(NodeConfig config) : parts_(new Parts{.config = std::move(config)}) {
+  give_back_holes_every(parts_->config.memory_cap / kCapPerHole);
   serve_usage(parts_->shared);
   serve_status_page(parts_->server);
   serve_metrics(parts_->config, parts_->shared, parts_->ledger_service);

@@ -21,6 +21,8 @@ inline constexpr int kMallocArenas = 2;
 // Larger blocks get a mapping of their own, which `free` gives back at once.
 inline constexpr int kMallocMapThreshold = 128 * KiB;
 inline constexpr int kMallocTrimThreshold = 256 * KiB;
+// Holes in the heap take at most one part in so many of the cap.
+inline constexpr Bytes kCapPerHole = 128;
 
 // The bound was fitted to Debian 12, with OpenSSL 3.0. On Debian 13 a node holds 1 to 2 MiB more,
 // mostly for its connections to etcd (journal/memory-bound.md).

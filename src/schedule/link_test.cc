@@ -148,10 +148,13 @@ std::vector<LinkTime> ask_witnesses(const NodeParts& parts, const std::vector<Pe
 }  // namespace
 
 void answer_link_tests(const NodeParts& parts) {
-  parts.server.route({.method = "POST", .path = kEchoRoute, .body_limit = kEchoBytes},
-                     [](const HttpRequest& request) {
-                       return HttpResponse{.content_type = kBinaryType, .body = request.body};
-                     });
+  // All members of a gang may test their links to the one that they wait for.
+  parts.server.route(
+      {.method = "POST", .path = kEchoRoute, .body_limit = kEchoBytes, .drops_body = true},
+      [](const HttpRequest& request) {
+        return HttpResponse{.content_type = kBinaryType,
+                            .padding = request.content_length.value_or(0)};
+      });
   serve<TimeYourLinks>(parts.server, Lane::kSlow, [&parts](const TimeYourLinks& request) {
     std::vector<Peer> peers;
     for (const Borrowed& one : request.peers) {

@@ -3,11 +3,16 @@
 #include <cerrno>
 #include <cmath>
 
+#include "base/heap_holes.h"
+#include "wire/tunables.h"
+
 namespace harrow::wire {
 
 CurlRequest::CurlRequest(const std::string& source_ip, BodyReader read_body)
     : read_body_(std::move(read_body)) {
   if (!handle_) throw Unavailable("libcurl cannot start a request");
+  note_allocation(kCurlRequestBytes);
+  set(CURLOPT_UPLOAD_BUFFERSIZE, long{kLeastCurlBuffer});  // It makes one for any body.
   set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
   set(CURLOPT_NOSIGNAL, 1L);
   set(CURLOPT_PROXY, "");

@@ -150,7 +150,7 @@ std::size_t HttpBatch::in_flight() const {
 }
 
 bool HttpBatch::has_room() const {
-  return in_flight() < driver_->limit();
+  return in_flight() < std::min(driver_->limit(), wire::kFanOut);
 }
 
 Seconds HttpBatch::silence(Tag tag) const {

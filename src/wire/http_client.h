@@ -125,7 +125,7 @@ class HttpBatch {
   void start(Tag tag, HttpCall call);
   void cancel(Tag tag);
   std::size_t in_flight() const;
-  // Whether a further request would begin at once.
+  // Whether a further request would begin at once, and stay within a fan-out's memory.
   bool has_room() const;
   // Since this request last moved a byte.
   Seconds silence(Tag tag) const;

@@ -57,6 +57,7 @@ struct HttpResponse {
   // If given, the file is sent whole, and the connection is broken before its last byte unless the
   // bytes sent have this digest.
   std::optional<Digest> file_digest;
+  Bytes padding = 0;  // So many zeros follow `body`. They take no memory.
 
   static HttpResponse error(int status, std::string_view message);
   static HttpResponse error(const std::exception& failure);
@@ -100,6 +101,8 @@ struct Route {
   bool confirms_token = false;
   // For a handler that may work for long: see HttpRequest::abandoned.
   bool watches_client = false;
+  // The body is read and not kept, so it takes nothing from the budget that other requests need.
+  bool drops_body = false;
 };
 
 struct HttpServerOptions {

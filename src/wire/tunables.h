@@ -86,7 +86,10 @@ inline constexpr Seconds kAcceptPause{0.1};
 
 // ---- The client ----
 
-// Requests of one fan-out in flight at once: about 30 KiB each.
+// What libcurl holds for a request, with its smallest buffers.
+inline constexpr Bytes kCurlRequestBytes = 48 * KiB;
+inline constexpr Bytes kLeastCurlBuffer = 16 * KiB;
+// Requests of one fan-out in flight at once.
 inline constexpr std::size_t kFanOut = 64;
 
 // The client keeps this many idle sets of connections, one set for each concurrent caller.

@@ -97,7 +97,7 @@ void Intake::open_body() {
   if (core_.tls && (announced > 0 || !request_.content_length)) charge(kTlsRecord);
   if (route().open_upload) {
     open_upload();
-  } else {
+  } else if (!route().drops_body) {
     charge(announced);
     request_.body.reserve(announced);
   }
@@ -119,7 +119,7 @@ void Intake::add_body(std::string_view bytes) {
     if (route().grow_upload) route().grow_upload(body_size_, bytes.size());
     request_.upload->write(body_size_, bytes_of(bytes));
     upload_checksum_->add(bytes_of(bytes));
-  } else {
+  } else if (!route().drops_body) {
     if (!request_.content_length) charge(2 * bytes.size());  // A string grows by doubling.
     request_.body += bytes;
   }

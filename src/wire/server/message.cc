@@ -153,7 +153,7 @@ std::string percent_decode(std::string_view text) {
 }
 
 OutgoingReply format_reply(HttpResponse response, const ReplyTerms& terms) {
-  OutgoingReply reply{.file = response.file};
+  OutgoingReply reply{.file = response.file, .end = response.padding};
   if (reply.file) {
     reply.end = reply.file->size();
     reply.expected = response.file_digest;
@@ -162,7 +162,7 @@ OutgoingReply format_reply(HttpResponse response, const ReplyTerms& terms) {
   }
   if (!terms.request_id.empty()) response.headers[kRequestIdHeader] = terms.request_id;
   const std::string_view reason = http::obsolete_reason(http::int_to_status(response.status));
-  const Bytes length = reply.file ? reply.end - reply.offset : response.body.size();
+  const Bytes length = reply.end - reply.offset + (reply.file ? 0 : response.body.size());
   reply.text = fmt::format("HTTP/1.1 {} {}\r\ncontent-type: {}\r\ncontent-length: {}\r\n",
                            response.status, reason, response.content_type, length);
   for (const auto& [name, value] : response.headers) {

@@ -14,6 +14,14 @@ bool send_text(OutgoingReply& reply, Stream& stream) {
   return count > 0;
 }
 
+bool send_padding(OutgoingReply& reply, Stream& stream) {
+  static constexpr std::array<std::byte, kTlsRecord> kZeros{};
+  const Bytes size = std::min<Bytes>(reply.end - reply.offset, kZeros.size());
+  const std::size_t count = stream.write(std::span(kZeros).first(size));
+  reply.offset += count;
+  return count > 0;
+}
+
 bool send_file(OutgoingReply& reply, Stream& stream) {
   const std::size_t count = stream.write(*reply.file, reply.offset, reply.end - reply.offset);
   reply.offset += count;
@@ -45,6 +53,7 @@ bool is_sent(const OutgoingReply& reply, const Stream& stream) {
 bool send_some(OutgoingReply& reply, Stream& stream) {
   if (stream.has_unsent()) return stream.send_some();
   if (reply.text_sent < reply.text.size()) return send_text(reply, stream);
+  if (!reply.file) return send_padding(reply, stream);
   stream.limit_bytes_in_flight();
   return reply.expected ? send_checked_file(reply, stream) : send_file(reply, stream);
 }
