@@ -278,6 +278,8 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N100](bug-N100-base-changed-by-qpy.md) | A controlled gate from a QPY file got a wrong amplitude |
 | [N110](bug-N110-stale-views.md) | After two damaged voters had been replaced, no job ran, and a node that served was not listed |
 | [N180](bug-N180-a-minute-in-which-nobody-asked.md) | The checker reported a minute without submissions as a minute of refusals |
+| [N260](bug-N260-holes-in-the-heap.md) | A node that planned, coordinated and computed went over its memory cap |
+| [N261](bug-N261-tests-of-links-crowd-out-calls.md) | A large gang's tests of its links kept other nodes' calls from the member that it waited for |
 
 ## Older names
 
