@@ -261,7 +261,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N49](bug-N49-order-of-a-trees-output.md) | A tree's order of the open indices was dropped, which transposed the result |
 | [N50](bug-N50-equal-steps-round-alike.md) | Hundreds of equal steps were rounded alike, and one estimate in thirty was too low |
 | [N51](bug-N51-hidden-bias-of-short-sums.md) | A bias of many short sums passed the check in single precision |
-| [N52](bug-N52-alarms-near-underflow.md) | Open: a right result raises `Inexact` if numbers that matter are close to underflow |
+| [N52](bug-N52-alarms-near-underflow.md) | A right result raised `Inexact` if numbers that matter were close to underflow |
 | [N60](bug-N60-planner-lists-every-group.md) | Pricing a huge multiply took gigabytes |
 | [N61](bug-N61-misread-option.md) | One misread bit changed a job's options |
 | [N62](bug-N62-one-user-fills-the-ledger.md) | One user's tiny jobs, or mere repeats of one, could fill the ledger, and nobody could submit |

@@ -14,7 +14,7 @@ The answer's errors add up in proportion to the number of steps. Those of the ch
 An estimate from single precision has a further part: the plain additions of the plan's steps, times the cancellation that the running estimate has seen. If that leaves a doubt, a check in doubles decides. It contains the answer's own error.
 
 That was not enough where the cancellation shows in no single step. So the first check is in doubles if many leaves are lopsided: as many as the square root of their number, each with
-at least three entries, and a ninth of them, below 2^-12 of its largest. [N51](bug-N51-hidden-bias-of-short-sums.md) has since widened that rule.
+at least three entries, and a ninth of them, below 2^-12 of its largest. [N51](bug-N51-hidden-bias-of-short-sums.md) has since replaced both by a check in doubles for every network.
 
 ## Test
 

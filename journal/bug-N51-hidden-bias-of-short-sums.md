@@ -15,24 +15,27 @@ Neither safeguard of N50 applied: too few leaves had tiny entries, and no step c
 
 ## Fix
 
-A check in doubles contains the answer's own error, whatever its cause. It now comes first for every network that has what a bias needs. `may_round_alike` counts the leaves that have zeros, tiny
-entries or entries of equal size (a large one counts once for every 16 entries); the third and later leaves whose sizes are the same; and the fourth and later tensors on one index.
-Four are needed, and one more for every 256 leaves.
+Every check is in doubles. Its distance from the answer then contains the answer's own error, whatever the cause, and no rule has to guess which networks are prone to a bias.
+The allowance that [N50](bug-N50-equal-steps-round-alike.md) added to estimates from single precision is gone too.
 
-It is a choice and no proof. A large leaf is only sampled. And by a rough count, the few small leaves that it allows could still make one estimate in a hundred too low, if each dropped all that it can.
-No such network has been made.
+The engine can still run a plan in single precision. A job that was accepted with such a run makes it, and is then checked in doubles.
 
 ## Test
 
-`tests/test_hidden_bias.py`, whose four cases all failed before, and the last case of `test_what_many_short_sums_drop_is_covered_if_it_is_amplified`, which was expected to fail.
+`tests/test_hidden_bias.py`, whose five cases all failed before, and the last case of `test_what_many_short_sums_drop_is_covered_if_it_is_amplified`, which was expected to fail. `Verdict.OnlyARunInDoublesLetsAnAnswerPass`
+replaces two tests of what single precision may let pass.
 
 `test_digits_that_whole_tensors_lose_too_raise_an_alarm` counted a run in single precision, which its network no longer has. It now asks for one run fewer, and for the flops that only whole tensors take.
+The test that a check sends half the answer's bytes now asks for just as many.
 
 ## Cost
 
-Plain circuits, uniform lattices and tensors with a symmetry are checked in doubles. That check has the flops and bytes of the answer's run, where one in single precision took 0.6 of its time. So such a job
-takes at least a quarter longer; a Trotter quench of 18 spins took 0.39 s of processor time, where it took 0.22 (one run each, on a busy machine). The standard workloads have no such structure: counted by the same rule, the six small single jobs that were tried and 14 of the small night's stay in single precision.
+A check has the flops and bytes of the answer's run, where one in single precision took 0.6 of its time. So a checked job takes about a quarter longer, and so does the night. Its checkpoints are as large as the answer's.
+A job in doubt, or one that raises `Inexact`, takes one run fewer.
 
-## What was not taken
+## What failed
 
-A margin wide enough for the worst bias would leave every sound network of 4,000 tensors in doubt after its run in single precision. Doubles for every job would cost the night a quarter. (Both reasoned.)
+The first fix kept single precision unless the network had what a bias needs: leaves with zeros, tiny or equal entries, repeated leaves, or hyper-indices. It sampled large leaves, and allowed a few small ones.
+Checked independently of the code, it gave way to one step of 262,144 rows of which 256 were random: the error was 7.3e-13, and the estimate 3.0e-13. That is the fifth case of the test.
+
+No margin can save single precision. Its noise grows with the root of the number of roundings, and a bias with the number itself, so a safe margin would leave every large network in doubt. (Reasoned.)

@@ -20,7 +20,7 @@ That holds for every kind of check and of output. An answer that underflowed nee
 
 ## Cost
 
-A measured job whose answer underflows takes at least three runs. It raises a false alarm if the loss comes within 2^114 of mattering, unless it has no negative numbers. [W12](bug-W12-absorbed-terms.md) has the figures of the trials.
+A measured job whose answer underflows takes at least three runs. It raises a false alarm if the loss comes within 2^114 of mattering, unless it has no negative numbers ([since cured](bug-N52-alarms-near-underflow.md)). [W12](bug-W12-absorbed-terms.md) has the figures of the trials.
 
 ## What was not taken
 

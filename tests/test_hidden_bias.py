@@ -1,6 +1,6 @@
 """Many sums round the same way, and a cancellation that no single step shows lays that bare.
 
-A check in single precision cannot see such a bias, so these networks must be checked in doubles.
+A check in single precision cannot see such a bias, so every network is checked in doubles.
 """
 
 import math
@@ -57,6 +57,23 @@ def test_what_one_step_drops_in_each_of_many_rows_is_covered():
     inputs = [("row", "term"), ("term",), ("row", "pick"), ("pick",)]
     result, cause = outcome(arrays, inputs, optimize=sweep_path(len(arrays)), tolerance=1e-8)
     exact = math.fsum(large) * rest + pairs * 15 * small
+    assert cause is None
+    assert abs(result.value / exact - 1) < result.error_estimate
+
+
+def test_a_bias_is_covered_though_samples_of_every_tensor_look_random():
+    """As above, but no two weights are equal, and rows at regular intervals are plain noise."""
+    pairs, rest, rng = 2**17, 2.0**-9, np.random.default_rng(0)
+    left, right = np.zeros((2 * pairs, 16)), rng.uniform(1, 1.01, 16)
+    left[:, 0], left[::2, 1:] = np.repeat(rng.uniform(1, 1.1, pairs), 2), 1e-16
+    weights = np.outer(rng.uniform(1, 1.1, pairs), [1, rest - 1]).ravel()
+    noisy = np.arange(2 * pairs) % 4096 < 4
+    left[noisy] = rng.uniform(0.01, 0.02, left[noisy].shape)
+    beside = np.stack([weights, rng.uniform(1, 2, 2 * pairs)], axis=1)
+    arrays = [left, right, beside, np.array([1.0, 0])]
+    inputs = [("row", "term"), ("term",), ("row", "pick"), ("pick",)]
+    result, cause = outcome(arrays, inputs, optimize=sweep_path(len(arrays)), tolerance=1e-8)
+    exact = ((left.astype(np.longdouble) @ right) * weights).sum()
     assert cause is None
     assert abs(result.value / exact - 1) < result.error_estimate
 

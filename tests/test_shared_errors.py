@@ -73,11 +73,27 @@ def test_a_sector_that_underflows_for_good_raises_nothing(phase, rows):
     assert np.allclose(result.value, -phase, 1e-10, 0)
 
 
-@pytest.mark.xfail(strict=True, reason="N52: the noise that stands for an underflow is too large")
 def test_a_sector_that_stays_just_within_the_doubles_raises_nothing():
     result, cause = outcome(**two_sectors([2.0**-50] * 20 + [2.0**50] * 20, 1))
     assert result.value == pytest.approx(3, rel=1e-14)
     assert cause is None
+
+
+@PHASES
+@pytest.mark.parametrize("rows", [0, 64])
+def test_at_the_end_of_the_doubles_an_alarm_is_raised_just_if_digits_are_lost(phase, rows):
+    """The sector falls in many steps, or in one whose own tensor spans the whole range."""
+
+    def judge(depth):
+        for falls in (1, 20):
+            gains = [2 ** (-depth / falls) * 1.1] * falls + [2 ** (depth / 20)] * 20
+            result, cause = outcome(**two_sectors(gains, phase, rows))
+            exact = phase * float(4 * math.prod(Fraction(gain / 4) * 4 for gain in gains) - 1)
+            error = abs(np.asarray(result.value) / exact - 1).max()
+            assert cause is None or error > 1e-11, (depth, falls)
+            assert cause == "underflow" or error < result.error_estimate, (depth, falls)
+
+    for_each_seed(judge, range(940, 1070, 6), CORES)
 
 
 def test_a_signed_sector_that_underflows_while_its_moduli_do_not_raises():

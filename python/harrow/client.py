@@ -101,7 +101,7 @@ class Client:
                 atol: An absolute error that passes too, for a value that may be zero: a number,
                     or a Result such as `1e-12 * norm`.
                 verify: By default the error is bounded or measured, whichever is cheaper. True
-                    always measures it in doubles. False runs once, and leaves it unchecked.
+                    always measures it. False runs once, and leaves it unchecked.
                 environments: Also give the value's derivative by every tensor, in the result's
                     `environments`. The network must have no open index.
                 whole_tensors: Contract the tensors as they are: make no use of diagonal gates or

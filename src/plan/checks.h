@@ -11,8 +11,8 @@ namespace harrow {
 
 // What the user asks for. A result passes if its error is within either of the two limits.
 struct AccuracyGoal {
-  // None takes the cheapest way to a bounded or measured error, true always measures it in doubles,
-  // and false runs the job once with no check.
+  // None takes the cheapest way to a bounded or measured error, true always measures it, and
+  // false runs the job once with no check.
   std::optional<bool> verify;
   double tolerance = 1e-10;  // Relative to the result's largest element.
   // The absolute limit is atol * 2^atol_exp2, since results can be far beyond the doubles' range.
@@ -32,7 +32,7 @@ enum class Rounding {
   kPerturbed,  // To the nearest, from leaves that were changed so that every rounding differs.
   kUpward,     // These two enclose the exact value of a network without negative numbers.
   kDownward,
-  kSingle,  // Perturbed, and in single precision: about half the time, and half the bytes sent.
+  kSingle,  // Perturbed, and in single precision. Only older plans have it, and it decides nothing.
   // Perturbed, and from the copy of each leaf that has the run's number, if it has several: see
   // network/shifted_halves.h. Runs 1 and 2 are a pair, whose mean counts as one check, and so on.
   kShifted,

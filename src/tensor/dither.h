@@ -7,8 +7,9 @@
 //   compensation, or each addition is rounded up or down at random, without bias.
 // - An addition that cancels leaves a whole number of last places, which is often exactly zero. So
 //   a check adds a random fraction of the last place of the *terms*.
-// - What underflows is lost in every run. So wherever a check underflows, it adds noise far larger
-//   than the loss, which then grows as the lost numbers would have.
+// - What underflows is lost in every run. So a check keeps its tensors larger (level_log2() in
+//   scaling.h), and wherever it still underflows it adds noise far larger than the loss, which then
+//   grows as the lost numbers would have.
 //
 // The numbers depend only on where in the job they are used, and never on a thread or a clock.
 #pragma once

@@ -124,22 +124,51 @@ TEST(Dither, ACheckSeldomCancelsToExactlyZero) {
   });
 }
 
-// Each sum has one term that is not zero, and that is tiny squared. The verdict lets runs that
-// agree excuse an underflow, so the noise must exceed the most that one can take: in doubles a
-// dropped block, stored at up to 2^42; and in single precision the rounding of such a block.
+// Each sum has one term that is not zero, and that is the product of two tiny numbers.
+std::vector<Precise> tiny_products(const Kernel& kernel, ElementType type, double on_the_left,
+                                   double on_the_right) {
+  const Entry left = [&](auto, auto term) { return term == 0 ? 1 : term == 1 ? on_the_left : 0; };
+  const Entry right = [&](auto, auto term) { return term == 2 ? 1 : term == 1 ? on_the_right : 0; };
+  return product(kernel, type, 4, left, right);
+}
+
+// The verdict lets runs that agree excuse an underflow, so the noise must far exceed what one can
+// take: in doubles a rounding to 2^-1074, of a factor whose largest is 2^200.
 TEST(Dither, ACheckPutsMoreNoiseWhereItUnderflowsThanItLoses) {
   for (const Role role : {Role::kDoubleCheck, Role::kSingleCheck}) {
     const bool single = role == Role::kSingleCheck;
-    const double tiny = single ? 0x1p-80 : 0x1p-600, most_lost = single ? 0x1p-108 : 0x1p-980;
-    const Entry left = [&](auto, auto term) { return term == 0 ? 1 : term == 1 ? tiny : 0; };
-    const Entry right = [&](auto, auto term) { return term == 2 ? 1 : term == 1 ? tiny : 0; };
+    const double tiny = single ? 0x1p-80 : 0x1p-900;
+    const long double least_noise = single ? 0x1p-108L : 0x1p-1180L;
     const DitherScope check(Dither{role});
     for_every_kernel([&](const Kernel& kernel, ElementType type) {
-      for (const Precise sum : product(kernel, single ? in_single(type) : type, 4, left, right)) {
-        ASSERT_GE(std::abs(sum), most_lost);
+      for (const Precise sum : tiny_products(kernel, single ? in_single(type) : type, tiny, tiny)) {
+        ASSERT_GE(std::abs(sum), least_noise);
       }
     });
   }
+}
+
+TEST(Dither, ACheckKeepsAllDigitsOfTheLeastNumberThatTheAnswerCanHold) {
+  const DitherScope check(Dither{Role::kDoubleCheck});
+  for_every_kernel([](const Kernel& kernel, ElementType type) {
+    for (const int on_the_left : {1, 537, 1073}) {
+      const double left = std::ldexp(1.5, -on_the_left),
+                   right = std::ldexp(1.5, on_the_left - 1074);
+      for (const Precise sum : tiny_products(kernel, type, left, right)) {
+        ASSERT_LT(std::abs(sum / (Precise(left) * Precise(right)) - 1.0L), 1e-14) << on_the_left;
+      }
+    }
+  });
+}
+
+// The second part is stored large, and its true value is just within the range of the first's.
+TEST(Dither, NoPartIsDroppedWhileItsNumbersCanBeHeld) {
+  constexpr ElementType kType = ElementType::kFloat64;
+  Elements elements(kType, std::vector<Complex>{1, 0x1p40});
+  Part parts[] = {{elements.at(0), {.largest = 1, .rms = 1}},
+                  {elements.at(1), {.exp2 = -1040, .largest = 0x1p40, .rms = 0x1p40}}};
+  parts[1].magnitude = unify(kType, parts, 1);
+  EXPECT_EQ(true_values({&parts[1], 1}, 1, kType)[0].real(), 0x1p-1000);
 }
 
 TEST(Dither, ASumOverManySlicesKeepsItsSmallTerms) {

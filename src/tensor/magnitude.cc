@@ -15,13 +15,10 @@ static_assert(std::is_trivially_copyable_v<Magnitude> && sizeof(Magnitude) == 48
 Magnitude normalize(ElementType type, std::span<std::byte> values) {
   const double largest = simd(type).measure(values).largest;
   if (largest == 0) return {};
-  Magnitude magnitude{.exp2 = std::ilogb(largest)};
+  Magnitude magnitude{.exp2 = std::ilogb(largest) - level_log2()};
   if (magnitude.exp2 != 0) {
     const UnderflowWatch watch(type);
-    // The whole factor may be beyond the doubles; its halves are not.
-    const std::int64_t first = std::abs(magnitude.exp2) > 1000 ? magnitude.exp2 / 2 : 0;
-    if (first != 0) multiply_by(type, values, power_of_two(-first));
-    multiply_by(type, values, power_of_two(first - magnitude.exp2));
+    multiply_by(type, values, Scale<>::of_log2(-magnitude.exp2));
     const Part whole{values.data()};
     if (watch.underflowed())
       cover_underflow(type, {&whole, 1}, values.size() / size_of(type), magnitude);
@@ -33,14 +30,15 @@ Magnitude normalize(ElementType type, std::span<std::byte> values) {
 void convert(ElementType from_type, const Part& from, ElementType to_type, Part& to,
              std::uint64_t elements) {
   to.magnitude = levelled(from.magnitude);
-  const double scale = scale_for(from.magnitude, to.magnitude.exp2);
+  const Scale scale = scale_for(from.magnitude, to.magnitude.exp2);
   {
     const UnderflowWatch watch(to_type);
     visit_element(from_type, [&]<class From>(From) {
       visit_element(to_type, [&]<class To>(To) {
         hang_detection::in_portions(elements, [&](std::uint64_t first, std::uint64_t count) {
           for (std::uint64_t i = first; i < first + count; ++i) {
-            to.as<To>()[i] = cast_element<To>(Complex(from.as<From>()[i]) * scale);
+            to.as<To>()[i] =
+                cast_element<To>(Complex(from.as<From>()[i]) * scale.excess * scale.most);
           }
         });
       });

@@ -38,6 +38,13 @@ void add_product(const ProductShape& shape, const Part& left, const Part& right,
   const Magnitude product = expected_product(shape, left_level, right_level);
   Magnitude total = joined(sum.magnitude, product);
 
+  // The kernel takes one factor for each. The product's excess goes to its left operand, and the
+  // sum's is applied at once.
+  const std::uint64_t elements = shape.batch * shape.rows * shape.columns;
+  const Scale sum_scale = scale_for(sum.magnitude, total.exp2);
+  if (sum_scale.excess != 1) {
+    multiply_by(type, {sum.data, elements * size_of(type)}, {.excess = sum_scale.excess});
+  }
   const std::uint64_t threads = std::clamp<double>(
       shape.multiply_adds() * time_per_multiply_add(type) / kMultiplyAddsPerThread, 1,
       workers.threads());
@@ -52,23 +59,23 @@ void add_product(const ProductShape& shape, const Part& left, const Part& right,
     if (rows == 0) return Tally{};
     const Bytes size = size_of(type);
     const UnderflowWatch watch(type);
-    const Extent extent =
-        multiply_matrices(type, {.left = left.data + first * shape.inner * size,
-                                 .right = right.data + batch * shape.inner * shape.columns * size,
-                                 .sum = sum.data + first * shape.columns * size,
-                                 .rows = rows,
-                                 .inner = shape.inner,
-                                 .columns = shape.columns,
-                                 .left_scale = scale_for(left.magnitude, left_level.exp2),
-                                 .right_scale = scale_for(right.magnitude, right_level.exp2),
-                                 .scale = scale_for(product, total.exp2),
-                                 .sum_scale = scale_for(sum.magnitude, total.exp2),
-                                 .dither = thread_dither(),
-                                 .first_row = first});
+    const Scale scale = scale_for(product, total.exp2);
+    const Extent extent = multiply_matrices(
+        type, {.left = left.data + first * shape.inner * size,
+               .right = right.data + batch * shape.inner * shape.columns * size,
+               .sum = sum.data + first * shape.columns * size,
+               .rows = rows,
+               .inner = shape.inner,
+               .columns = shape.columns,
+               .left_scale = scale_for(left.magnitude, left_level.exp2).most * scale.excess,
+               .right_scale = scale_for(right.magnitude, right_level.exp2).most,
+               .scale = scale.most,
+               .sum_scale = scale_for(sum.magnitude, total.exp2).most,
+               .dither = thread_dither(),
+               .first_row = first});
     return Tally{extent, watch.underflowed()};
   });
 
-  const std::uint64_t elements = shape.batch * shape.rows * shape.columns;
   set_extent(total, tally.sum, elements);
   note_rounding(total, total.rms);
   if (tally.underflowed) cover_underflow(type, {&sum, 1}, elements, total);

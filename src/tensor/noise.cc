@@ -94,16 +94,17 @@ void note_underflow(ElementType type, Magnitude& magnitude) {
 }
 
 void cover_underflow(ElementType type, std::span<const Part> parts, std::uint64_t elements,
-                     Magnitude& magnitude) {
+                     Magnitude& magnitude, std::int64_t gain_log2) {
   note_underflow(type, magnitude);
   Dither dither = thread_dither();
   if (!dither.checks()) return;
+  const double floor = range_of(type).floor * power_of_two(gain_log2);
   for (const Part& part : parts) {
     dither = dither.at(0);
-    simd(type).add_floor({part.data, elements * size_of(type)}, dither);
+    simd(type).add_floor({part.data, elements * size_of(type)}, floor, dither);
   }
-  magnitude.largest += 2 * range_of(type).floor;
-  magnitude.rms = std::max(magnitude.rms, range_of(type).floor);
+  magnitude.largest += 2 * floor;
+  magnitude.rms = std::max(magnitude.rms, floor);
 }
 
 bool take_underflow_flag() {

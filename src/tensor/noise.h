@@ -49,9 +49,10 @@ void note_rounding(Magnitude& magnitude, double terms);
 void note_underflow(ElementType type, Magnitude& magnitude);
 
 // Notes it of these parts, which have just been written, of `elements` each and with one magnitude.
-// In a check it also adds noise to them, to stand for what they may have lost: see dither.h.
+// In a check it also adds noise to them, to stand for what they may have lost: see dither.h. A loss
+// in one factor of a product has since been multiplied by the other, whose level is 2^gain_log2.
 void cover_underflow(ElementType type, std::span<const Part> parts, std::uint64_t elements,
-                     Magnitude& magnitude);
+                     Magnitude& magnitude, std::int64_t gain_log2 = 0);
 
 // Whether this thread has underflowed since it last asked, or since its watch began. If it has, the
 // watch will no longer say so.

@@ -54,7 +54,7 @@ std::uint64_t count_parts(const Modes& modes, std::size_t part_modes) {
 Magnitude magnitude_to_read(std::span<const Part> input) {
   const Magnitude& first = input.front().magnitude;
   const bool as_stored =
-      input.size() == 1 && std::abs(exponent_of(first.largest)) <= kNearlyLevelLog2;
+      input.size() == 1 && std::abs(exponent_of(first.largest) - level_log2()) <= kNearlyLevelLog2;
   return as_stored ? first : whole_of(input);
 }
 

@@ -3,7 +3,9 @@
 #include <cmath>
 
 #include "base/hang_detection/tick.h"
+#include "tensor/dither.h"
 #include "tensor/noise.h"
+#include "tensor/tunables.h"
 
 namespace harrow {
 
@@ -12,18 +14,24 @@ void flag_underflow() {
   tiny = tiny * tiny;
 }
 
+std::int64_t level_log2() {
+  const Role role = thread_dither().role;
+  return role == Role::kDoubleCheck || role == Role::kEnclosure ? kCheckLevelLog2 : 0;
+}
+
 Magnitude with_exponent(const Magnitude& magnitude, std::int64_t exp2) {
   if (exp2 == magnitude.exp2) return magnitude;
-  const double scale = power_of_two(magnitude.exp2 - exp2);
+  const auto scale = Scale<>::of_log2(magnitude.exp2 - exp2);
+  const auto scaled = [&](double size) { return size * scale.excess * scale.most; };
   Magnitude result = magnitude;
   result.exp2 = exp2;
-  result.largest *= scale;
-  result.rms *= scale;
-  result.noise = std::min(magnitude.noise * scale, kLargestNoise);
-  result.fresh_noise = std::min(magnitude.fresh_noise * scale, kLargestNoise);
+  result.largest = scaled(magnitude.largest);
+  result.rms = scaled(magnitude.rms);
+  result.noise = std::min(scaled(magnitude.noise), kLargestNoise);
+  result.fresh_noise = std::min(scaled(magnitude.fresh_noise), kLargestNoise);
   result.lost_log2 += magnitude.exp2 - exp2;
   if (magnitude.largest > 0 && result.largest < 0x1p-560) {
-    // Elements that are stored large may need a scale below the doubles, and then all are lost.
+    // So far down, all the elements may be lost.
     result.lost_log2 = std::max<float>(result.lost_log2, exponent_of(result.largest) + 1);
   }
   return result;
@@ -31,7 +39,8 @@ Magnitude with_exponent(const Magnitude& magnitude, std::int64_t exp2) {
 
 Magnitude levelled(const Magnitude& magnitude) {
   const double level = magnitude.largest > 0 ? magnitude.largest : magnitude.noise;
-  return level > 0 ? with_exponent(magnitude, magnitude.exp2 + exponent_of(level)) : magnitude;
+  if (!(level > 0)) return magnitude;
+  return with_exponent(magnitude, magnitude.exp2 + exponent_of(level) - level_log2());
 }
 
 void keep_in_range(ElementType type, std::span<Part> parts, std::uint64_t elements) {
@@ -45,11 +54,13 @@ void keep_in_range(ElementType type, std::span<Part> parts, std::uint64_t elemen
   for (Part& part : parts) part.magnitude = level;
 }
 
-void multiply_by(ElementType type, std::span<std::byte> elements, double factor) {
+void multiply_by(ElementType type, std::span<std::byte> elements, Scale<> scale) {
   visit_element(type, [&]<class T>(T) {
     auto* const numbers = reinterpret_cast<RealOf<T>*>(elements.data());
     hang_detection::in_portions(elements.size() / sizeof(*numbers), [&](auto first, auto count) {
-      for (auto& number : std::span(numbers + first, count)) number *= factor;
+      for (auto& number : std::span(numbers + first, count)) {
+        number = number * scale.excess * scale.most;
+      }
     });
   });
 }

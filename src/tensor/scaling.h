@@ -29,17 +29,34 @@ inline std::int64_t exponent_of(double value) {
 // Raises this thread's underflow flag.
 void flag_underflow();
 
-// What to multiply stored elements by, to express them with the exponent `exp2`.
-inline double scale_for(const Magnitude& magnitude, std::int64_t exp2) {
-  if (magnitude.largest == 0) return 0;
+// A power of two that may be beyond the doubles, as two factors. Multiply by them in this order.
+template <class Real = double>
+struct Scale {
+  static Scale of_log2(std::int64_t log2) {
+    const std::int64_t most = std::clamp<std::int64_t>(log2, -1022, 1023);
+    return {static_cast<Real>(power_of_two(log2 - most)), static_cast<Real>(power_of_two(most))};
+  }
+
+  Real excess = 1, most = 1;
+};
+
+// What to multiply stored elements by, to express them with the exponent `exp2`. So each loses no
+// more than its own rounding to the least double, however large it was stored.
+template <class Real = double>
+Scale<Real> scale_for(const Magnitude& magnitude, std::int64_t exp2) {
+  if (magnitude.largest == 0) return {1, 0};
   if (magnitude.exp2 - exp2 < -1022) flag_underflow();  // Multiplying by zero would not.
-  return power_of_two(magnitude.exp2 - exp2);
+  return Scale<Real>::of_log2(magnitude.exp2 - exp2);
 }
+
+// The power of two at which this thread's run keeps the largest element of a tensor. A run that
+// checks the answer keeps it higher, and so holds every number that the answer can, to spare.
+std::int64_t level_log2();
 
 // The same true values, described for another exponent. Notes it if they underflow.
 Magnitude with_exponent(const Magnitude& magnitude, std::int64_t exp2);
 
-// The same true values, with the exponent that puts `largest` in [1, 2); of zeros, their noise.
+// The same true values, with the exponent that puts `largest` at the level; of zeros, their noise.
 Magnitude levelled(const Magnitude& magnitude);
 
 // Orders levelled magnitudes by their claim to set a common exponent. Noise alone has the weaker
@@ -53,10 +70,10 @@ inline auto claim(const Magnitude& magnitude) {
 struct Range {
   std::int64_t least_exp2;  // Of a normal number.
   // The largest stored element of a part stays between these. So the power of two that levels it is
-  // a normal number, and one that is not loses no more than underflow does anyway:
+  // a normal number.
   double least_kept, most_kept;
-  float lost_log2;  // this much, from a sum of many terms.
-  double faint;     // A tile of smaller elements has used up too much of the range.
+  float lost_log2;  // What underflow takes from a sum of many terms.
+  double faint;     // A tile that is so much below the level has used up too much of the range.
   double floor;     // The least noise that a check adds where it underflows: more than any loss.
 };
 
@@ -70,7 +87,7 @@ constexpr Range range_of(ElementType type) {
 void keep_in_range(ElementType type, std::span<Part> parts, std::uint64_t elements);
 
 // Multiplies in doubles, so the factor may be beyond the type's range.
-void multiply_by(ElementType type, std::span<std::byte> elements, double factor);
+void multiply_by(ElementType type, std::span<std::byte> elements, Scale<> scale);
 
 // The levelled magnitude of the parts of one tensor taken together.
 Magnitude whole_of(std::span<const Part> parts);

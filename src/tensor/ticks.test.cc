@@ -72,9 +72,9 @@ TEST(Ticks, EverySweepOverABlockTicks) {
   const std::span<std::byte> bytes = std::as_writable_bytes(std::span(elements));
   std::byte* const other = reinterpret_cast<std::byte*>(others.data());
   EXPECT_GT(ticks_in([&] { simd(kType).measure(bytes); }), 0u);
-  EXPECT_GT(ticks_in([&] { simd(kType).add(bytes, 1, other, 1, {}); }), 0u);
-  EXPECT_GT(ticks_in([&] { simd(kType).add_floor(bytes, {}); }), 0u);
-  EXPECT_GT(ticks_in([&] { multiply_by(kType, bytes, 2); }), 0u);
+  EXPECT_GT(ticks_in([&] { simd(kType).add(bytes, {}, other, {}, {}); }), 0u);
+  EXPECT_GT(ticks_in([&] { simd(kType).add_floor(bytes, 0x1p-960, {}); }), 0u);
+  EXPECT_GT(ticks_in([&] { multiply_by(kType, bytes, {.most = 2}); }), 0u);
 }
 
 }  // namespace

@@ -56,7 +56,12 @@ inline constexpr std::size_t kStepsPerPass = 64;
 // that its squares cannot overflow in single precision.
 inline constexpr double kMostGrowthLog2 = 32;
 
-// The input of a pass is not levelled if its largest element is within this power of two of 1.
+// A check in doubles keeps a tensor's largest element at this power of two, and not at 1. The noise
+// that stands for its underflows is then 2^86 below the least number that the answer can hold. It
+// cannot be much higher: sums of products of two such elements are squared.
+inline constexpr std::int64_t kCheckLevelLog2 = 200;
+
+// The input of a pass is not levelled if its largest element is within this power of two of level.
 inline constexpr std::int64_t kNearlyLevelLog2 = 8;
 
 // A tile is weighed step by step if its squares exceed those of all weighed tiles by this factor.

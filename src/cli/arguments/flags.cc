@@ -66,8 +66,7 @@ void add_whole_tensors(CLI::App& flags, Submission& submission) {
 
 void add_verify(CLI::App& flags, AccuracyGoal& goal) {
   flags.add_flag_callback(
-      "--verify", [&goal] { goal.verify = true; },
-      "Always measure the error by a second run in doubles");
+      "--verify", [&goal] { goal.verify = true; }, "Always measure the error by a second run");
   flags
       .add_flag_callback(
           "--no-verify", [&goal] { goal.verify = false; },

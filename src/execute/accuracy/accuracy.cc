@@ -12,7 +12,6 @@
 #include "execute/accuracy/tunables.h"
 #include "execute/environments.h"
 #include "execute/given_environments.h"
-#include "tensor/noise.h"
 
 namespace harrow {
 namespace {
@@ -114,9 +113,6 @@ Checks choose_checks(const Plan& plan, const std::optional<Path>& leaf_file,
   } else {
     checks.assurance = Assurance::kMeasured;
     checks.first_runs = 2;
-    const bool in_doubles =
-        goal.verify == true || (leaf_file && may_round_alike(plan.network, *leaf_file));
-    if (!in_doubles) checks.runs.push_back(Rounding::kSingle);
     checks.runs.insert(checks.runs.end(), kMargins.size(), Rounding::kPerturbed);
   }
   if (monotonic) checks.runs.insert(checks.runs.end(), {Rounding::kUpward, Rounding::kDownward});
@@ -159,15 +155,10 @@ Conclusion conclude(const Plan& plan, const std::vector<std::uint32_t>& further_
     return compare_outputs(plan, answer, result_file,
                            {{run, scratch_file, add_up(run, scratch_file)}});
   };
-  const double bias = bias_of_plain_sums(plan);
-  // The running estimate, over what it is in a sound network, gives the size of the terms.
-  const double if_sound = kUsualAmplification * kRounding * std::sqrt(plan.network.inputs.size());
   std::vector<Evidence> evidence(answer.outputs());
   for (std::size_t i = 0; i < evidence.size(); ++i) {
     const ResultSummary& output = answer.output(i);
-    const double terms = std::max(output.largest, output.running.rounding / if_sound);
-    evidence[i] = {
-        .runs = runs, .largest = output.largest, .running = output.running, .bias = bias * terms};
+    evidence[i] = {.runs = runs, .largest = output.largest, .running = output.running};
   }
   if (auto downward = made(Rounding::kDownward); !downward.empty()) {
     const std::vector<double> above = compare(made(Rounding::kUpward).front());
@@ -189,10 +180,6 @@ Conclusion conclude(const Plan& plan, const std::vector<std::uint32_t>& further_
                         {{run - 1, twin_file, add_up(run - 1, twin_file)},
                          {run, scratch_file, add_up(run, scratch_file)}});
     for (std::size_t i = 0; i < found.size(); ++i) evidence[i].distances.push_back(found[i]);
-  }
-  if (evidence[0].distances.empty() && plan.checks.assurance == Assurance::kMeasured) {
-    const std::vector<double> found = compare(made(Rounding::kSingle).front());
-    for (std::size_t i = 0; i < found.size(); ++i) evidence[i].single = found[i];
   }
   return judge_outputs(plan.checks, evidence, std::move(answer), result_file);
 }

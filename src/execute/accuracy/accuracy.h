@@ -7,10 +7,10 @@
 //   A network without negative or complex numbers cannot cancel, so the count of its roundings
 //   bounds its error, and one run is enough (bound.h).
 //
-//   Any other network is run again in single precision (perturbation.h), which loses as many digits
-//   as the answer did, at about half the cost. If that leaves the answer a thousand times better
-//   than the tolerance asks, it passes. If not, further runs in doubles narrow that margin until it
-//   passes or no longer can (verdict.h).
+//   Any other network is run again from perturbed leaves (perturbation.h). That run is in doubles,
+//   so that its distance from the answer contains the answer's own error, whatever caused that. If
+//   that leaves the answer a thousand times better than the tolerance asks, it passes. If not,
+//   further runs narrow that margin until it passes or no longer can (verdict.h).
 //
 //   A network whose tensors were split with rounding is not quite the user's. Its checks are pairs
 //   of runs in doubles, whose mean is the user's network's value plus noise

@@ -19,34 +19,6 @@ inline constexpr double kSingleRoundoffRatio = 0x1p29;
 // at the edge of a doubt, though only products of leaves are rounded in the answer, and not leaves.
 inline constexpr int kCoherentBits = 26;
 
-// A run in single precision that is off by more than this share of the answer has seen only noise,
-// which need not be in proportion to the answer's error.
-inline constexpr double kMostSingleDistance = 0x1p-6;
-
-// The noise that stands for an underflow is so much larger than the loss that, if it matters, it
-// nearly always swamps the result. An alarm names underflow if a check is off by this share.
-inline constexpr double kSwampedDistance = 0x1p-10;
-
-// With so many leaves that may_round_alike() counts, the first check is in doubles. A large network
-// may have one more for so many of its leaves, since random real ones have a tiny entry by chance.
-inline constexpr std::size_t kLeastStructuredLeaves = 4, kLeavesPerChance = 256;
-
-// A leaf counts if its tiny or repeated entries are this share of the others: a large random tensor
-// has a few by chance. A large one counts as many, since a check's noise averages out over its
-// entries and a bias does not.
-inline constexpr double kLeastStructuredShare = 0.125;
-inline constexpr std::uint64_t kEntriesAsOneLeaf = 16;
-
-// An index on so many tensors spreads the terms of its sum too little for any to be dropped.
-inline constexpr std::uint8_t kMostPlainEnds = 3;
-
-// A large leaf is judged by so many windows of so many entries, and so costs at most 64 pages.
-inline constexpr std::uint64_t kSampleWindows = 64, kSampleWindow = 64;
-
-// The running estimate is this much higher if each step cancels by a factor of 2, as those of a
-// random state do without harm: see tensor/noise.h.
-inline constexpr double kUsualAmplification = 16;
-
 // After n perturbed runs, the error is taken to be kMargins[n - 1] times the root mean square of
 // their distances from the answer. That is too low with a chance of at most 0.5 / margin^n: 1 in
 // 2,000 for the first, and under 1 in 5,000 for the others. The first cannot be much wider, since

@@ -16,8 +16,7 @@ class Judge {
   AccuracyVerdict verdict() const {
     const RunningErrors& running = evidence_.running;
     if (checks_.assurance == Assurance::kBounded) return bounded();
-    if (checks_.assurance == Assurance::kMeasured)
-      return evidence_.single ? by_single() : measured();
+    if (checks_.assurance == Assurance::kMeasured) return measured();
     return accuracy(running.rounding, running.underflow);
   }
 
@@ -26,25 +25,22 @@ class Judge {
 
   AccuracyVerdict bounded() const {
     if (!underflowed()) return accuracy(checks_.rounding_bound * evidence_.largest, 0);
-    if (evidence_.enclosure) return accuracy(0, *evidence_.enclosure);
+    if (evidence_.enclosure) return enclosed();
     return enclosing_run().value();
   }
 
-  AccuracyVerdict by_single() const {
-    const double distance = *evidence_.single;
-    if (!underflowed() && distance <= kMostSingleDistance * evidence_.largest) {
-      const double rounding = kMargins[0] * distance / kSingleRoundoffRatio + evidence_.bias;
-      const Accuracy so_far = accuracy(std::max(rounding, evidence_.running.rounding), 0);
-      if (so_far.inexactness == Inexactness::kNone) return so_far;
-    }
-    return unmade(Rounding::kPerturbed).value();
+  // An enclosure can be tight, so allow for an exact value below the answer, and for rounding here.
+  Accuracy enclosed() const {
+    const double distance = *evidence_.enclosure;
+    return accuracy(0, distance / std::max(0.5, 1 - distance / evidence_.largest - 0x1p-50));
   }
 
   AccuracyVerdict measured() const {
+    // A plan that was accepted earlier may begin with a run in single precision.
+    if (evidence_.distances.empty()) return unmade(Rounding::kPerturbed).value();
     const double error = measured_error();
-    if (evidence_.enclosure && *evidence_.enclosure < error)
-      return accuracy(0, *evidence_.enclosure);
-    const Accuracy so_far = is_swamped() ? accuracy(0, error) : accuracy(error, 0);
+    if (evidence_.enclosure && *evidence_.enclosure < error) return enclosed();
+    const Accuracy so_far = blames_underflow() ? accuracy(0, error) : accuracy(error, 0);
     if (so_far.inexactness == Inexactness::kNone) return so_far;
 
     std::optional<NextRun> next;
@@ -56,11 +52,9 @@ class Judge {
   }
 
   // Whether underflow, and not cancellation, is the likely cause of the checks' distances.
-  bool is_swamped() const {
-    const RunningErrors& running = evidence_.running;
+  bool blames_underflow() const {
     const double distance = std::ranges::max(evidence_.distances);
-    return underflowed() && distance > kSwampedDistance * evidence_.largest &&
-           distance > kMargins[0] * running.rounding;
+    return underflowed() && distance > kMargins[0] * evidence_.running.rounding;
   }
 
   std::optional<NextRun> unmade(Rounding rounding) const {

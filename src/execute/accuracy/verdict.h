@@ -12,13 +12,11 @@
 //   2e-12, 3e-12, 1e-12           16 * 2.2e-12      passes
 //   1e-9                        1024 * 1e-9         fails, since no further run could save it
 //
-// By default a run in single precision comes before these. Its distance, times 2^-29, counts as a
-// first sample. It can only let the answer pass: if it leaves a doubt it is forgotten, and the runs
-// in doubles decide. So they do if it saw only noise, or if the answer has underflowed.
+// Only runs in doubles count. One in single precision cannot see roundings that all go one way.
 //
 // The running estimate is certain about whether anything underflowed, but not about how that loss
 // grows, so no checked result relies on its figure. A perturbed run measures the loss along with
-// the roundings (tensor/dither.h), and overstates it. If that leaves a doubt, or there is no such
+// the roundings (tensor/dither.h), or overstates it. If that leaves a doubt, or there is no such
 // run, a network without negative numbers is contracted rounding upward and then downward. Every
 // operation is monotonic, so the exact value lies between the two.
 #pragma once
@@ -37,9 +35,7 @@ struct Evidence {
   std::vector<std::uint32_t> runs;  // Those that have been made.
   double largest = 0;               // The answer's largest modulus.
   RunningErrors running;
-  double bias = 0;  // What single precision cannot see: bias_of_plain_sums() in bound.h.
   std::vector<double> distances;    // From the answer, of each perturbed run or shifted pair.
-  std::optional<double> single;     // Of the run in single precision, while there is no other.
   std::optional<double> enclosure;  // Of the upward run or the downward one, whichever is farther.
 };
 

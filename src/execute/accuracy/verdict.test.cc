@@ -86,23 +86,18 @@ TEST(Verdict, WithoutRoomForFurtherRunsADoubtIsAnAlarm) {
   EXPECT_LE(runs, checks.runs.size());
 }
 
-TEST(Verdict, SinglePrecisionLetsAnAnswerPassButLeavesAnyDoubtToDoubles) {
-  const Checks checks = choose_checks({}, std::nullopt, {});
-  const auto verdict = [&](double single, double underflow = 0) {
-    return weigh(
-        checks,
-        {.runs = {0, 1}, .largest = 1, .running = {.underflow = underflow}, .single = single});
-  };
-  EXPECT_EQ(std::get<Accuracy>(verdict(1e-5)).inexactness, Inexactness::kNone);
-  for (const AccuracyVerdict& doubt : {verdict(1e-4), verdict(INFINITY), verdict(1e-7, 1e-300)}) {
-    EXPECT_EQ(checks.runs.at(std::get<NextRun>(doubt).run), Rounding::kPerturbed);
-  }
+TEST(Verdict, OnlyARunInDoublesLetsAnAnswerPass) {
+  Checks checks = choose_checks({}, std::nullopt, {});
+  EXPECT_EQ(checks.runs.at(1), Rounding::kPerturbed);
+  checks.runs[1] = Rounding::kSingle;
+  const AccuracyVerdict verdict = weigh(checks, {.runs = {0, 1}, .largest = 1});
+  EXPECT_EQ(checks.runs.at(std::get<NextRun>(verdict).run), Rounding::kPerturbed);
 }
 
-TEST(Verdict, SinglePrecisionThatSawOnlyNoiseLetsNothingPass) {
-  const Checks checks = choose_checks({}, std::nullopt, {.tolerance = 1e-5});
-  EXPECT_TRUE(
-      std::holds_alternative<NextRun>(weigh(checks, {.runs = {0, 1}, .largest = 1, .single = 1})));
+TEST(Verdict, ATightEnclosureAlsoBoundsTheErrorRelativeToTheExactValue) {
+  const Checks checks{.goal = {.tolerance = 1e-3}, .assurance = Assurance::kBounded};
+  const Evidence evidence{.largest = 1, .running = {.underflow = 1e-300}, .enclosure = 1e-4};
+  EXPECT_GE(std::get<Accuracy>(weigh(checks, evidence)).error_estimate, 1e-4 / (1 - 1e-4));
 }
 
 TEST(Verdict, NoAbsoluteToleranceAcceptsAnErrorThatOverflows) {

@@ -25,7 +25,7 @@ template <class T>
 struct DirectPass<T>::Factors {
   Source input;
   const T* operand;
-  RealOf<T> operand_scale;
+  Scale<RealOf<T>> operand_scale;
   Dither dither;
 };
 
@@ -88,7 +88,8 @@ inline typename DirectPass<T>::Sum DirectPass<T>::sum_terms(const Factors& facto
     Sum some;
     for (const auto stop = std::min(end, first + kTermsAtOnce); first < stop; ++first) {
       const T a = factors.input.template at<T>(element[0] + term[0]);
-      const T b = factors.operand[element[1] + term[1]] * factors.operand_scale;
+      const T b = factors.operand[element[1] + term[1]] * factors.operand_scale.excess *
+                  factors.operand_scale.most;
       some.add_product(a, b);
       input += square_of(a);
       operand += square_of(b);
@@ -159,8 +160,7 @@ Magnitude DirectPass<T>::execute(const PassData& data, Workers& workers) const {
   const Part& stored = data.operands.front();
   const Magnitude operand = levelled(stored.magnitude);
   const Factors factors{data.input, stored.as<T>(),
-                        static_cast<RealOf<T>>(scale_for(stored.magnitude, operand.exp2)),
-                        thread_dither()};
+                        scale_for<RealOf<T>>(stored.magnitude, operand.exp2), thread_dither()};
   const bool long_sums = terms_ >= kPiecesOfSum * kTermsAtOnce && outputs_ < kPiecesOfSum;
   const Tally tally = long_sums       ? share_terms(factors, data.output, workers)
                       : threads_ == 1 ? compute(factors, data.output, 0, outputs_)
@@ -175,7 +175,7 @@ Magnitude DirectPass<T>::execute(const PassData& data, Workers& workers) const {
       after_step(data.magnitude, operand, StepGains::from(shape_, norms, tally.underflowed));
   set_extent(result, tally.output, outputs_);
   if (tally.underflowed)
-    cover_underflow(data.element, data.output, outputs_ / data.output.size(), result);
+    cover_underflow(data.element, data.output, outputs_ / data.output.size(), result, level_log2());
   return result;
 }
 

@@ -128,8 +128,8 @@ class PanelPass::Panel {
                     .dither = dither,
                     .to_read = to_read});
     if (first_term == 0) return;
-    simd_.add(std::as_writable_bytes(std::span(sums, groups * columns_)), 1,
-              later_terms_.front().bytes, 1, dither.at(0));
+    simd_.add(std::as_writable_bytes(std::span(sums, groups * columns_)), {},
+              later_terms_.front().bytes, {}, dither.at(0));
   }
 
   // Where each row of a chunk ends. Its start is in the same line, or came with the row before.
@@ -270,7 +270,7 @@ Magnitude PanelPass::execute(const PassData& data, Workers& workers) const {
   const std::uint64_t elements = shape.batch * shape.rows * shape.columns;
   set_extent(result, tally.output, elements);
   if (tally.underflowed)
-    cover_underflow(data.element, data.output, elements / data.output.size(), result);
+    cover_underflow(data.element, data.output, elements / data.output.size(), result, level_log2());
   return result;
 }
 

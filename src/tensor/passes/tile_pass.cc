@@ -54,9 +54,23 @@ double pack(ElementType type, const TileStep& step, const Part& operand, PackedO
   return most_squares;
 }
 
-// Each operand is levelled, and then made smaller by as much as the steps before it have enlarged
-// the tile. Two figures say how much that is: what they would do to random numbers, which keeps a
-// usual tile near 1, and a bound from their Frobenius norms, which keeps any tile from overflowing.
+// In a check the tile is at the level, and an operand is at 1, so that the tile stays there. One
+// that underflows at 1 is packed again at the level, and the next step takes that factor out.
+void raise_to_level(ElementType type, const TileStep& step, const Part& operand, bool is_last,
+                    PackedOperand& packed) {
+  packed.level_log2 = level_log2();
+  packed.boost_log2 = is_last ? 0 : -packed.level_log2;
+  packed.magnitude = with_exponent(packed.magnitude, packed.magnitude.exp2 - packed.level_log2);
+  packed.squares = 0;
+  packed.shared = nullptr;
+  pack(type, step, operand, packed);
+  packed.underflowed = true;  // The noise also stands for what taking the factor out may lose.
+}
+
+// Each operand is brought to 1, and then made smaller by as much as the steps before it have
+// enlarged the tile. Two figures say how much that is: what they would do to random numbers, which
+// keeps a usual tile near 1, and a bound from their Frobenius norms, which keeps any tile from
+// overflowing.
 PackedOperands pack_all(const std::vector<TileStep>& steps, const PassData& data, Row* room) {
   PackedOperands operands;
   std::byte* free = room->bytes;
@@ -66,16 +80,21 @@ PackedOperands pack_all(const std::vector<TileStep>& steps, const PassData& data
     const std::uint64_t terms = matrices * steps[i].inner, columns = steps[i].column_offsets.size();
     const Magnitude level = levelled(data.operands[i].magnitude);
     const auto shift = static_cast<int>(std::max(usual_log2, bound_log2 - kMostGrowthLog2 + 1));
-    PackedOperand& packed =
-        operands.emplace_back(PackedOperand{.magnitude = with_exponent(level, level.exp2 + shift),
-                                            .elements = free + terms * sizeof(double),
-                                            .weights = reinterpret_cast<double*>(free)});
+    PackedOperand& packed = operands.emplace_back(
+        PackedOperand{.magnitude = with_exponent(level, level.exp2 + level_log2() + shift),
+                      .elements = free + terms * sizeof(double),
+                      .weights = reinterpret_cast<double*>(free)});
     free =
         packed.elements + round_up(room_for_matrix(data.element, terms * columns), sizeof(double));
 
     const double most_squares = pack(data.element, steps[i], data.operands[i], packed);
-    if (i + 1 == steps.size() || packed.squares == 0) continue;
-    usual_log2 = std::max(0.0, usual_log2 + std::log2(packed.squares / (matrices * columns)) / 2);
+    const double squares = packed.squares;
+    const bool is_last = i + 1 == steps.size();
+    if (packed.underflowed && level_log2() > 0) {
+      raise_to_level(data.element, steps[i], data.operands[i], is_last, packed);
+    }
+    if (is_last || squares == 0) continue;
+    usual_log2 = std::max(0.0, usual_log2 + std::log2(squares / (matrices * columns)) / 2);
     bound_log2 = std::max(0.0, bound_log2 + std::log2(most_squares) / 2);
   }
   return operands;
@@ -83,9 +102,9 @@ PackedOperands pack_all(const std::vector<TileStep>& steps, const PassData& data
 
 // The first step that nearly underflowed, if a boost may still help it.
 std::optional<std::size_t> faint_step(const TileTally& tally, const PackedOperands& operands,
-                                      const Range& range) {
+                                      const Range& range, double faint) {
   for (std::size_t i = 0; tally.underflowed && i < operands.size(); ++i) {
-    if (tally.before[i + 1].squares >= range.faint * range.faint) continue;
+    if (tally.before[i + 1].squares >= faint * faint) continue;
     if (operands[i].boost_log2 == -range.least_exp2) break;
     return i;
   }
@@ -136,13 +155,16 @@ Magnitude TilePass::execute(const PassData& data, Workers& workers) const {
   const Range range = range_of(data.element);
   Weigh weigh = is_single(data.element) ? Weigh::kNoTiles : Weigh::kHeavyTiles;
   TileTally tally = process_tiles(data, operands, weigh, workers);
-  if (tally.underflowed && tally.output.largest < range.faint) {
+  const double faint = range.faint * power_of_two(level_log2());
+  if (tally.underflowed &&
+      tally.output.largest < faint * power_of_two(operands.back().level_log2)) {
     // A boost must rest on all the tiles, or one that was not weighed could overflow.
     weigh = Weigh::kAllTiles;
     tally = process_tiles(data, operands, weigh, workers);
-    while (const std::optional<std::size_t> faint = faint_step(tally, operands, range)) {
-      std::int64_t& boost_log2 = operands[*faint].boost_log2;
-      boost_log2 -= std::max(exponent_of(tally.before[*faint + 1].squares), range.least_exp2) / 2;
+    while (const std::optional<std::size_t> step = faint_step(tally, operands, range, faint)) {
+      std::int64_t& boost_log2 = operands[*step].boost_log2;
+      const double squares = tally.before[*step + 1].squares;
+      boost_log2 += level_log2() - std::max(exponent_of(squares), range.least_exp2) / 2;
       boost_log2 = std::min(boost_log2, -range.least_exp2);
       tally = process_tiles(data, operands, weigh, workers);
     }

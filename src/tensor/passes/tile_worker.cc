@@ -7,7 +7,7 @@ namespace harrow {
 namespace {
 
 void boost(ElementType type, std::span<Row> rows, std::int64_t log2) {
-  if (log2 != 0) multiply_by(type, std::as_writable_bytes(rows), power_of_two(log2));
+  if (log2 != 0) multiply_by(type, std::as_writable_bytes(rows), Scale<>::of_log2(log2));
 }
 
 // The share of the lines that one of several steps requests.
@@ -161,7 +161,8 @@ void TileWorker::apply_step(std::size_t index, std::size_t chunk, Row* input, Ro
   operand.multiply(product);
   if (dither.checks() && (take_underflow_flag() || operand.underflowed)) {
     tally.underflowed = true;
-    simd_.add_floor_to_output(product);
+    simd_.add_floor_to_output(product,
+                              range_of(data_.element).floor * power_of_two(operand.level_log2));
   }
   if (index == 0 && weigh_ == Weigh::kHeavyTiles && !weighing_) {
     const double weight = 1;

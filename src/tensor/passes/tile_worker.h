@@ -21,6 +21,7 @@ struct PackedOperand {
   double squares = 0;
   bool underflowed = false;
   bool careful = false;         // As in RowProduct.
+  std::int64_t level_log2 = 0;  // It was packed so much larger than the tile's growth asks.
   std::int64_t boost_log2 = 0;  // The step's output is enlarged by this power of two.
 };
 using PackedOperands = boost::container::static_vector<PackedOperand, kStepsPerPass>;

@@ -1,7 +1,7 @@
 // Part of simd.cc: the slower kernels that keep a check honest. See tensor/dither.h.
 
 template <class Real>
-void add(std::span<std::byte> sums, double sum_scale, const std::byte* terms, double term_scale,
+void add(std::span<std::byte> sums, Scale<> sum_scale, const std::byte* terms, Scale<> term_scale,
          const Dither& dither) {
   using V = Vector<Real>;
   const Dither own = dither;  // So that the compiler knows that no store changes it.
@@ -9,8 +9,9 @@ void add(std::span<std::byte> sums, double sum_scale, const std::byte* terms, do
     hang_detection::tick();
     const std::size_t count = (sums.size() - done) / sizeof(Real);
     const V sum = summation::add_without_bias(
-        summation::read<V>(&sums[done], count) * Real(sum_scale),
-        summation::read<V>(terms + done, count) * Real(term_scale), own, done / sizeof(Real));
+        summation::read<V>(&sums[done], count) * Real(sum_scale.excess) * Real(sum_scale.most),
+        summation::read<V>(terms + done, count) * Real(term_scale.excess) * Real(term_scale.most),
+        own, done / sizeof(Real));
     if (count >= kNumbersIn<V>) {
       store(sum, &sums[done]);
     } else {
@@ -22,26 +23,25 @@ void add(std::span<std::byte> sums, double sum_scale, const std::byte* terms, do
 // It has one of two signs and a size between the floor and twice that, so it is never small by luck
 // and does not itself underflow.
 template <class Real>
-HWY_INLINE Vector<Real> floor_noise(const Dither& dither, std::uint64_t first) {
-  constexpr Real kFloor = range_of(kTypeOf<Real>).floor;
+HWY_INLINE Vector<Real> floor_noise(Real floor, const Dither& dither, std::uint64_t first) {
   const Vector<Real> drawn = summation::draw<Vector<Real>>(dither, first) * Real(2);
-  return (drawn < 0 ? drawn - 1 : drawn + 1) * kFloor;
+  return (drawn < 0 ? drawn - 1 : drawn + 1) * floor;
 }
 
 template <class Real>
-void add_floor(std::span<std::byte> elements, const Dither& dither) {
+void add_floor(std::span<std::byte> elements, double floor, const Dither& dither) {
   using V = Vector<Real>;
   for (std::size_t done = 0; done < elements.size(); done += sizeof(V)) {
     hang_detection::tick();
     const std::size_t count = std::min(elements.size() - done, sizeof(V)) / sizeof(Real);
-    const V sum =
-        summation::read<V>(&elements[done], count) + floor_noise<Real>(dither, done / sizeof(Real));
+    const V sum = summation::read<V>(&elements[done], count) +
+                  floor_noise<Real>(floor, dither, done / sizeof(Real));
     std::memcpy(&elements[done], &sum, count * sizeof(Real));
   }
 }
 
 template <class Real>
-void add_floor_to_output(const RowProduct& product) {
+void add_floor_to_output(const RowProduct& product, double floor) {
   using V = Vector<Real>;
   const Dither dither = product.dither.at(0);
   for (const RowOffset batch : product.batch_rows) {
@@ -50,7 +50,7 @@ void add_floor_to_output(const RowProduct& product) {
         for (std::size_t v = 0; v < kRowVectors; ++v) {
           const std::size_t offset = batch + group + column + v * sizeof(V);
           std::byte* const place = product.output->bytes + offset;
-          store(load<V>(place) + floor_noise<Real>(dither, offset / sizeof(Real)), place);
+          store(load<V>(place) + floor_noise<Real>(floor, dither, offset / sizeof(Real)), place);
         }
       }
     }
@@ -64,9 +64,9 @@ bool needs_care(const std::byte* matrix, std::size_t columns, std::size_t terms,
   // A fused multiply-add keeps the low digits of a product whose sum cancels, and so needs no
   // dither. But the ones of a plain sum, which only that has for a matrix, leave no such digits.
   if (dither.checks() && terms > 1) {
-    if (!HWY_NATIVE_FMA || (load<T>(matrix) == T(1) && load<T>(matrix + sizeof(T)) == T(1))) {
-      return true;
-    }
+    const T first = load<T>(matrix);
+    const bool is_one = first == T(1) || first == T(power_of_two(level_log2()));
+    if (!HWY_NATIVE_FMA || (is_one && load<T>(matrix + sizeof(T)) == first)) return true;
   }
   if (dither.checks() && !HWY_NATIVE_FMA && !is_real(kTypeOf<T>)) return true;
   const summation::Lopsidedness lopsided(dither);

@@ -18,28 +18,33 @@ class Cursor {
       const Part& part = tensor_.parts[part_];
       data_ = part.data;
       if constexpr (kDirection == Direction::kGather) {
-        scale_ = scale_for(part.magnitude, tensor_.exp2);
+        scale_ = scale_for<RealOf<T>>(part.magnitude, tensor_.exp2);
       }
     }
     return data_ + offset_of(location) * sizeof(T);
   }
 
-  RealOf<T> scale() const { return scale_; }
+  Scale<RealOf<T>> scale() const { return scale_; }
 
  private:
   const Source tensor_;
   std::uint64_t part_ = ~std::uint64_t{0};
   std::byte* data_ = nullptr;
-  RealOf<T> scale_ = 1;
+  Scale<RealOf<T>> scale_;
 };
 
+template <class V, class Real>
+HWY_INLINE V scaled(V numbers, Scale<Real> scale) {
+  return numbers * scale.excess * scale.most;
+}
+
 template <Direction kDirection, std::size_t kBytes, class Real>
-HWY_INLINE void move(std::byte* tensor, std::byte* buffer, Real scale) {
+HWY_INLINE void move(std::byte* tensor, std::byte* buffer, Scale<Real> scale) {
   using V = Vector<Real, std::min(kBytes, kVectorBytes)>;
 #pragma GCC unroll 4
   for (std::size_t done = 0; done < kBytes; done += sizeof(V)) {
     if constexpr (kDirection == Direction::kGather) {
-      store(load<V>(tensor + done) * scale, buffer + done);
+      store(scaled(load<V>(tensor + done), scale), buffer + done);
     } else {
       store(load<V>(buffer + done), tensor + done);
     }
@@ -87,7 +92,7 @@ class LaneCursors {
   }
 
   std::byte* starts[kSide] = {};
-  RealOf<T> scales[kSide] = {};
+  Scale<RealOf<T>> scales[kSide];
 
  private:
   const Source& tensor_;
@@ -109,7 +114,7 @@ HWY_NOINLINE void copy_squares(const Source& tensor, const TilePlaces& given, st
 #pragma GCC unroll 16
       for (std::size_t i = 0; i < kSide; ++i) {
         lines[i] = kDirection == Direction::kGather
-                       ? load<V>(lanes.starts[i] + offset) * lanes.scales[i]
+                       ? scaled(load<V>(lanes.starts[i] + offset), lanes.scales[i])
                        : load<V>(rows[square[i].row].bytes + lane * sizeof(T));
       }
       transpose(lines);

@@ -8,7 +8,7 @@ HWY_INLINE void pack_columns(const Source& source, const MatrixPlaces& places, s
   const std::span terms = places.terms;
   Cursor<T, Direction::kGather> cursor(source);
   const T* starts[kColumns];
-  RealOf<T> scales[kColumns];
+  Scale<RealOf<T>> scales[kColumns];
 #pragma GCC unroll 4
   for (std::size_t c = 0; c < kColumns; ++c) {
     starts[c] = reinterpret_cast<T*>(cursor.move_to(places.start + places.columns[first + c]));
@@ -19,9 +19,9 @@ HWY_INLINE void pack_columns(const Source& source, const MatrixPlaces& places, s
 #pragma GCC unroll 4
     for (std::size_t c = 0; c < kColumns; ++c) {
       if constexpr (is_real(kTypeOf<T>)) {
-        packed[c * terms.size()] = starts[c][term] * scales[c];
+        packed[c * terms.size()] = scaled(starts[c][term], scales[c]);
       } else {
-        store(load<Element>(reinterpret_cast<const std::byte*>(starts[c] + term)) * scales[c],
+        store(scaled(load<Element>(reinterpret_cast<const std::byte*>(starts[c] + term)), scales[c]),
               reinterpret_cast<std::byte*>(packed + c * terms.size()));
       }
     }
@@ -63,7 +63,7 @@ void pack(const Source& source, const MatrixPlaces& places, std::byte* bytes, do
     for (T* packed = matrix; const Location column : places.columns) {
       for (const Location term : places.terms) {
         const std::byte* element = cursor.move_to(places.start + column + term);
-        *packed++ = *reinterpret_cast<const T*>(element) * cursor.scale();
+        *packed++ = scaled(*reinterpret_cast<const T*>(element), cursor.scale());
       }
     }
   } else {

@@ -32,8 +32,8 @@ struct Source {
   template <class T>
   T at(Location location) const {
     const Part& part = parts[part_of(location)];
-    const auto scale = static_cast<RealOf<T>>(scale_for(part.magnitude, exp2));
-    return part.as<T>()[offset_of(location)] * scale;
+    const auto scale = scale_for<RealOf<T>>(part.magnitude, exp2);
+    return part.as<T>()[offset_of(location)] * scale.excess * scale.most;
   }
 
   std::span<const Part> parts;
@@ -105,11 +105,11 @@ struct SimdKernels {
                      const Dither& dither);
   void (*multiply)(const RowProduct& product);
   // sums = sum_scale * sums + term_scale * terms, rounded at random and without bias.
-  void (*add)(std::span<std::byte> sums, double sum_scale, const std::byte* terms,
-              double term_scale, const Dither& dither);
-  // These add the noise that stands for an underflow.
-  void (*add_floor)(std::span<std::byte> elements, const Dither& dither);
-  void (*add_floor_to_output)(const RowProduct& product);
+  void (*add)(std::span<std::byte> sums, Scale<> sum_scale, const std::byte* terms,
+              Scale<> term_scale, const Dither& dither);
+  // These add the noise that stands for an underflow. It is at least `floor`.
+  void (*add_floor)(std::span<std::byte> elements, double floor, const Dither& dither);
+  void (*add_floor_to_output)(const RowProduct& product, double floor);
   // Each group has a row for each weight.
   WeighedRows (*weigh)(const Row* rows, std::size_t groups, std::span<const double> weights);
   Extent (*measure)(std::span<const std::byte> elements);
