@@ -40,6 +40,7 @@ That is 658 faults under 2,040 jobs at 676e508, with six reports. After that the
 - **(c)** Probably the check's mistake: it gave up counting on a node if any of the job's files was collected meanwhile. That was mended, and the report did not come again.
 - **(d)** The leader had lost two links, and a voter was dead. The other voters' nodes took 3 to 5 s to answer, even themselves, so six gangs broke in 28 s. The overload is the likely cause, but that was not shown.
 - **(e)** Two of its holders were rolled back, and a third was cut off; one more disk had been wiped just before. The cluster counted as repaired in between, but *repaired* does not wait for a checkpoint's shards. The job began that range again, and its answer was right.
+  The repair of shards has been mended since, as [N200](bug-N200-shards-repaired-late.md).
 - **(f)** After a power cut that had damaged two voters' databases, the ledger restarted and both were replaced. But one node was never listed as alive, and no coordinator started, until all nodes were restarted. It came once in about 20 such power cuts.
   The likely cause, read from the code and not proven, is that the list of live nodes and a node's own registration were not read again after a damaged member had served them. This is [N110](bug-N110-stale-views.md). Eleven such power cuts passed after its fix, which is too few to prove it.
 - **(g)** After the same fault, the lead passed five times in a minute among voters whose nodes were taken for failed, and repairs timed out. The cluster shared its three cores with another. The cause was not found.

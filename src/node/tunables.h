@@ -225,11 +225,14 @@ inline constexpr std::size_t kNodesForACensus = 64;
 // so that a small cluster need not wait for a dead holder's lease to end.
 inline constexpr std::size_t kRollCallSize = 32;
 
-// How often checkpoints are looked at for lost holders, and how often one that lasts is read
-// through.
+// How often the holders of checkpoints are asked for their shards, and how often one that lasts is
+// read through, if a third of the time is enough for that.
 inline constexpr Seconds kCheckpointCarePeriod{2};
-inline constexpr Seconds kCheckpointScrubPeriod{300};
+inline constexpr Seconds kCheckpointScrubPeriod{20};
 inline constexpr std::size_t kManifestsPerPage = 8;
+// A voter that has left repairs to another, since it could not mend a checkpoint while a node or two
+// were silent, does not do so again for this long.
+inline constexpr Seconds kKeepOfficeTime{120};
 
 // A node asks whether a file is still needed when it is this old, and again at each doubling of
 // its age, but at least once in the longer time. So 1,000 idle nodes hardly load the ledger.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <numeric>
 
 #include "base/block_checksums.h"
 #include "store/folders.h"
@@ -42,6 +43,33 @@ struct ListShards {
   CheckpointId checkpoint;
 };
 
+// Of the live holders. One that is silent has no list.
+using FilesByHolder = std::map<NodeId, std::optional<ListShards::Reply>>;
+
+FilesByHolder list_shards(HttpClient& client, const CheckpointId& checkpoint,
+                          const std::vector<CapturePlacement>& placements,
+                          const std::vector<Peer>& live, std::stop_token stop) {
+  std::set<NodeId> holders;
+  for (const auto& [size, nodes] : placements) holders.insert(nodes.begin(), nodes.end());
+  std::vector<NodeId> asked;
+  std::vector<Address> addresses;
+  for (const Peer& peer : live) {
+    if (holders.erase(peer.id) == 0) continue;
+    asked.push_back(peer.id);
+    addresses.push_back(peer.address);
+  }
+  const auto question = [&](std::size_t i) { return ListShards{asked[i], checkpoint}; };
+  auto answers = call_each(client, addresses, question, {store::kShardPatience, stop});
+  FilesByHolder files;
+  for (std::size_t i = 0; i < asked.size(); ++i) files[asked[i]] = std::move(answers[i].reply);
+  return files;
+}
+
+ShardState state_of(std::optional<bool> has_it) {
+  if (!has_it) return ShardState::kSilent;
+  return *has_it ? ShardState::kThere : ShardState::kLacking;
+}
+
 // Where there are several hosts, none gets more shards than may be lost, if that leaves three.
 std::size_t choose_shard_count(Bytes size, const std::vector<Peer>& candidates) {
   std::map<std::string_view, std::size_t> nodes_by_host;
@@ -65,11 +93,35 @@ void leave_out_silent(HttpClient& client, Bytes size, std::vector<Peer>& candida
   if (present.size() > kParityShards) candidates = std::move(present);
 }
 
+// The nodes that may take a further shard, beside those that stay on the nodes `kept`.
+std::vector<Peer> places_beside(const std::set<NodeId>& kept, const std::vector<Peer>& live) {
+  std::map<std::string, std::size_t> shards_by_host;
+  for (const Peer& peer : live) {
+    if (!peer.draining) shards_by_host[peer.host] += kept.contains(peer.id);
+  }
+  std::vector<Peer> places;
+  for (const Peer& peer : store::in_random_order(live)) {
+    if (peer.draining || kept.contains(peer.id)) continue;
+    if (shards_by_host.size() == 1 || ++shards_by_host[peer.host] <= kParityShards) {
+      places.push_back(peer);
+    }
+  }
+  return places;
+}
+
+std::vector<std::size_t> all_shards(const store::ShardCode& code) {
+  std::vector<std::size_t> shards(code.shards());
+  std::iota(shards.begin(), shards.end(), 0);
+  return shards;
+}
+
 store::SpreadResult send_shards(HttpClient& client, const BodySource& capture,
-                                const store::ShardCode& code, const std::vector<Peer>& candidates,
-                                std::size_t enough, std::stop_token stop) {
+                                const store::ShardCode& code, const std::vector<std::size_t>& shards,
+                                const std::vector<Peer>& candidates, std::size_t enough,
+                                std::stop_token stop) {
   store::ShardMaker maker(capture, code);
-  const auto request = [&](std::size_t shard, const Peer& peer) {
+  const auto request = [&](std::size_t part, const Peer& peer) {
+    const std::size_t shard = shards[part];
     maker.check();
     return HttpCall{
         .to = peer.address,
@@ -81,7 +133,7 @@ store::SpreadResult send_shards(HttpClient& client, const BodySource& capture,
   const Seconds syncing = store::disk_time(code.shard_size());
   store::SpreadResult result =
       store::spread(client,
-                    {code.shards(), candidates, request, store::kShardPatience + syncing,
+                    {shards.size(), candidates, request, store::kShardPatience + syncing,
                      store::kGiveUpAfter + syncing, enough},
                     std::move(stop));
   maker.check();
@@ -199,7 +251,7 @@ CapturePlacement CaptureStore::protect(const CheckpointId& checkpoint, Rank rank
                                 choose_shard_count(capture.size, candidates));
     const std::size_t enough =
         round == kRounds ? SIZE_MAX : std::max(1 + kParityShards, code.shards() - kParityShards);
-    store::SpreadResult result = send_shards(client_, capture, code, candidates, enough, stop);
+    store::SpreadResult result = send_shards(client_, capture, code, all_shards(code), candidates, enough, stop);
     if (!result.holders.empty()) return {code.capture_size(), std::move(result.holders)};
     std::erase_if(candidates, [&](const Peer& peer) { return result.failed.contains(peer.id); });
     if (candidates.size() <= kParityShards || round == kRounds) {
@@ -209,9 +261,9 @@ CapturePlacement CaptureStore::protect(const CheckpointId& checkpoint, Rank rank
   }
 }
 
-CaptureHealth CaptureStore::examine(const CheckpointId& checkpoint, Rank rank,
-                                    const CapturePlacement& placement,
-                                    const std::vector<Peer>& live, std::stop_token stop) {
+ShardStates CaptureStore::check_shards(const CheckpointId& checkpoint, Rank rank,
+                                       const CapturePlacement& placement,
+                                       const std::vector<Peer>& live, std::stop_token stop) {
   const store::ShardCode code(checkpoint, rank, placement.size, placement.holders.size());
   std::vector<Address> addresses;
   std::vector<ConfirmShard> questions;
@@ -221,68 +273,102 @@ CaptureHealth CaptureStore::examine(const CheckpointId& checkpoint, Rank rank,
     addresses.push_back(holder->address);
     questions.push_back({holder->id, code.name(shard), placement.size});
   }
-  if (questions.size() < code.data_shards()) return CaptureHealth::kOutOfReach;
   const Seconds timeout = store::kShardPatience + store::disk_time(code.shard_size());
   const auto question = [&](std::size_t i) { return questions[i]; };
-  std::size_t good = 0, silent = 0;
-  for (const auto& answer : call_each(client_, addresses, question, {timeout, std::move(stop)})) {
-    good += answer.reply.value_or(false);
-    silent += !answer.reply;
+  const auto answers = call_each(client_, addresses, question, {timeout, std::move(stop)});
+  ShardStates states(code.shards(), ShardState::kNotLive);
+  for (std::size_t i = 0; i < answers.size(); ++i) {
+    states[questions[i].shard.shard] = state_of(answers[i].reply);
   }
-  if (good == code.shards()) return CaptureHealth::kWhole;
-  if (good + silent >= code.data_shards()) return CaptureHealth::kWorn;
-  const std::size_t lacking = questions.size() - good - silent;
-  return lacking > kParityShards ? CaptureHealth::kLost : CaptureHealth::kOutOfReach;
+  return states;
+}
+
+CaptureHealth CaptureStore::examine(const CheckpointId& checkpoint, Rank rank,
+                                    const CapturePlacement& placement,
+                                    const std::vector<Peer>& live, std::stop_token stop) {
+  return health_of(check_shards(checkpoint, rank, placement, live, std::move(stop)));
+}
+
+std::vector<ShardStates> CaptureStore::look_for_shards(
+    const CheckpointId& checkpoint, const std::vector<CapturePlacement>& placements,
+    const std::vector<Peer>& live, std::stop_token stop) {
+  const FilesByHolder files = list_shards(client_, checkpoint, placements, live, std::move(stop));
+  std::vector<ShardStates> states;
+  for (Rank rank = 0; rank < placements.size(); ++rank) {
+    const std::vector<NodeId>& holders = placements[rank].holders;
+    states.emplace_back(holders.size(), ShardState::kNotLive);
+    for (std::size_t shard = 0; shard < holders.size(); ++shard) {
+      const auto holder = files.find(holders[shard]);
+      if (holder == files.end()) continue;
+      const std::string name = store::shard_file_name({checkpoint, rank, shard, holders.size()});
+      states[rank][shard] = holder->second ? state_of(std::ranges::count(*holder->second, name) > 0)
+                                           : ShardState::kSilent;
+    }
+  }
+  return states;
 }
 
 bool CaptureStore::within_reach(const CheckpointId& checkpoint,
                                 const std::vector<CapturePlacement>& placements,
                                 const std::vector<Peer>& live, std::stop_token stop) {
-  std::vector<Address> addresses;
-  for (const Peer& holder : live) addresses.push_back(holder.address);
-  const auto question = [&](std::size_t i) { return ListShards{live[i].id, checkpoint}; };
-  const auto answers = call_each(client_, addresses, question, {store::kShardPatience, stop});
-  std::map<NodeId, std::set<std::string>> files;
-  for (std::size_t i = 0; i < live.size(); ++i) {
-    if (const auto& names = answers[i].reply) files[live[i].id] = {names->begin(), names->end()};
-  }
-  for (Rank rank = 0; rank < placements.size(); ++rank) {
-    const std::vector<NodeId>& holders = placements[rank].holders;
-    std::size_t silent = 0, lacking = 0;
-    for (std::size_t shard = 0; shard < holders.size(); ++shard) {
-      const auto holder = files.find(holders[shard]);
-      const std::string name = store::shard_file_name({checkpoint, rank, shard, holders.size()});
-      silent += holder == files.end();
-      lacking += holder != files.end() && !holder->second.contains(name);
-    }
-    if (silent + lacking > kParityShards && lacking <= kParityShards) return false;
-  }
-  return true;
+  return std::ranges::all_of(look_for_shards(checkpoint, placements, live, std::move(stop)),
+                             [](const ShardStates& states) {
+                               return is_readable(states) || health_of(states) == CaptureHealth::kLost;
+                             });
 }
 
 CapturePlacement CaptureStore::protect_again(const CheckpointId& checkpoint, Rank rank,
                                              const CapturePlacement& placement,
                                              const std::vector<Peer>& live, std::stop_token stop) {
+  const BodySource capture = rebuild(checkpoint, rank, placement, live, stop);
+  return protect(checkpoint, rank, capture, store::in_random_order(live), stop);
+}
+
+CapturePlacement CaptureStore::mend(const CheckpointId& checkpoint, Rank rank,
+                                    const CapturePlacement& placement, const ShardStates& states,
+                                    const std::vector<Peer>& live, std::stop_token stop) {
+  std::set<NodeId> kept;
+  std::vector<std::size_t> wanted;
+  for (std::size_t shard = 0; shard < states.size(); ++shard) {
+    const auto holder = std::ranges::find(live, placement.holders[shard], &Peer::id);
+    if (states[shard] == ShardState::kThere && holder != live.end() && !holder->draining) {
+      kept.insert(holder->id);
+    } else {
+      wanted.push_back(shard);
+    }
+  }
+  const BodySource capture = rebuild(checkpoint, rank, placement, live, stop);
+  const std::vector<Peer> places = places_beside(kept, live);
+  if (!wanted.empty() && places.size() >= wanted.size()) {
+    const store::ShardCode code(checkpoint, rank, placement.size, states.size());
+    const auto holders = send_shards(client_, capture, code, wanted, places, SIZE_MAX, stop).holders;
+    CapturePlacement mended = placement;
+    for (std::size_t i = 0; i < holders.size(); ++i) mended.holders[wanted[i]] = holders[i];
+    if (!holders.empty()) return mended;
+  }
+  return protect(checkpoint, rank, capture, store::in_random_order(live), stop);
+}
+
+BodySource CaptureStore::rebuild(const CheckpointId& checkpoint, Rank rank,
+                                 const CapturePlacement& placement, const std::vector<Peer>& live,
+                                 std::stop_token stop) {
   std::vector<CapturePlacement> placements(rank + 1);
   placements[rank] = placement;
-  const std::unique_ptr<CaptureReader> reader = open(checkpoint, placements, live, stop);
-  std::optional<File> file;
+  const std::shared_ptr<CaptureReader> reader = open(checkpoint, placements, live, stop);
+  std::shared_ptr<File> file;
   try {
-    file = disk_.create_scratch(placement.size, Disk::Need::kRecomputable);
+    file = std::make_shared<File>(disk_.create_scratch(placement.size, Disk::Need::kRecomputable));
   } catch (const Unavailable&) {
     // This needs no room, but fetches each stripe again for each shard.
-    const BodySource from_holders{placement.size, [&](Bytes offset, std::span<std::byte> into) {
-                                    reader->read(rank, offset, into);
-                                  }};
-    return protect(checkpoint, rank, from_holders, store::in_random_order(live), stop);
+    return {placement.size, [=](auto offset, auto into) { reader->read(rank, offset, into); }};
   }
-  const store::Discarder discarder(file->path());
-  const BlockChecksums written = copy_capture(*reader, rank, *file);
+  const auto discarder = std::make_shared<store::Discarder>(file->path());
+  const auto written = std::make_shared<BlockChecksums>(copy_capture(*reader, rank, *file));
   // No wrong byte may be sent, since the new shards may replace good ones of the same name.
-  const BodySource from_file{placement.size, [&, mark = written.mark()](auto offset, auto into) {
-                               written.read(*file, mark, offset, into);
-                             }};
-  return protect(checkpoint, rank, from_file, store::in_random_order(live), stop);
+  return {placement.size,
+          [file, discarder, written, mark = written->mark()](auto offset, auto into) {
+            written->read(*file, mark, offset, into);
+          }};
 }
 
 std::unique_ptr<CaptureReader> CaptureStore::open(const CheckpointId& checkpoint,

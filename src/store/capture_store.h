@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "store/disk.h"
+#include "store/shard_states.h"
 #include "wire/http_client.h"
 #include "wire/http_server.h"
 
@@ -36,13 +37,6 @@ struct LocalCheckpoint {
   CheckpointId id;
   Bytes bytes = 0;  // Of the shards on this node.
   Seconds age;      // Since the newest of them came.
-};
-
-enum class CaptureHealth {
-  kWhole,
-  kWorn,        // Some shards are lost, or their holders do not answer.
-  kOutOfReach,  // Too few could be read now, but holders that are not live may have enough.
-  kLost,        // Too many holders answer that they lack theirs.
 };
 
 // Reads the captures of one checkpoint, with about 1 MiB of buffers. For one thread.
@@ -72,12 +66,20 @@ class CaptureStore {
 
   // Has the holders read their own shards through, so that damage on a wire is not taken for damage
   // on a disk. Holders that are not in `live` are not asked.
+  ShardStates check_shards(const CheckpointId& checkpoint, Rank rank,
+                           const CapturePlacement& placement, const std::vector<Peer>& live,
+                           std::stop_token stop = {});
   CaptureHealth examine(const CheckpointId& checkpoint, Rank rank,
                         const CapturePlacement& placement, const std::vector<Peer>& live,
                         std::stop_token stop = {});
 
-  // Whether a restore would get an answer now: of each capture, enough shards are on holders that
-  // answer, or too many are gone. They only look for their files. `placements` is by rank.
+  // Has the holders only look for their files, which shows a wiped or old disk but no damage.
+  // `placements` and the result are by rank.
+  std::vector<ShardStates> look_for_shards(const CheckpointId& checkpoint,
+                                           const std::vector<CapturePlacement>& placements,
+                                           const std::vector<Peer>& live, std::stop_token stop = {});
+  // By that, whether a restore would get an answer now: of each capture, enough shards are on
+  // holders that answer, or too many are gone.
   bool within_reach(const CheckpointId& checkpoint, const std::vector<CapturePlacement>& placements,
                     const std::vector<Peer>& live, std::stop_token stop = {});
 
@@ -86,6 +88,12 @@ class CaptureStore {
   CapturePlacement protect_again(const CheckpointId& checkpoint, Rank rank,
                                  const CapturePlacement& placement, const std::vector<Peer>& live,
                                  std::stop_token stop = {});
+
+  // The same, but if there are other nodes for them, it makes only the shards that are not there or
+  // whose holders are being drained. So it takes no more room than the capture had.
+  CapturePlacement mend(const CheckpointId& checkpoint, Rank rank, const CapturePlacement& placement,
+                        const ShardStates& states, const std::vector<Peer>& live,
+                        std::stop_token stop = {});
 
   // `placements` is by rank. Holders that are not in `live` count as lost. With
   // `read_ahead`, the reader's buffer may grow to that size.
@@ -104,6 +112,8 @@ class CaptureStore {
  private:
   Path folder_of(const CheckpointId& checkpoint) const;
   void add_routes(HttpServer& server);
+  BodySource rebuild(const CheckpointId& checkpoint, Rank rank, const CapturePlacement& placement,
+                     const std::vector<Peer>& live, std::stop_token stop);
 
   const Peer self_;
   Disk& disk_;

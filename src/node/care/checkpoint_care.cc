@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/hang_detection/watched_thread.h"
 #include "base/rest.h"
 #include "ledger/jobs/keys.h"
@@ -10,6 +12,7 @@
 #include "node/care/policy.h"
 #include "node/tunables.h"
 #include "schedule/peers.h"
+#include "store/shards/shard_code.h"
 
 namespace harrow {
 
@@ -35,73 +38,138 @@ CheckpointCare::CheckpointCare(const NodeParts& parts, const LiveNodes& live)
         }
       }) {}
 
-// A checkpoint is only noted at first sight, since many are superseded before the second.
 void CheckpointCare::tend_all(std::stop_token stop) {
   const hang_detection::WatchedThread watched;
-  std::map<CheckpointId, Inspection> seen;
-  const auto visit = [&](Entry entry) {
-    const auto manifest = decode<Manifest>(entry.value);
-    const auto last = inspections_.find(manifest.id);
-    seen[manifest.id] = last == inspections_.end()
-                            ? Inspection{Incarnation{entry.modified}, Clock::now()}
-                            : tend(entry, manifest, last->second, stop);
-  };
-  for (const JobId& job : started_jobs(parts_.ledger)) {
-    if (stop.stop_requested()) return;
-    parts_.ledger.scan(job_keys::checkpoints(job), visit, kManifestsPerPage);
+  std::vector<Task> tasks = survey_all(stop);
+  std::ranges::stable_sort(tasks, {}, [](const Task& task) {
+    return std::tuple(!task.urgent, task.urgent ? SIZE_MAX - task.missing : 0, task.due);
+  });
+  const auto began = Clock::now();
+  for (const Task& task : tasks) {
+    const Seconds turn = task.urgent ? kScrubPeriod : kRepairPeriod;
+    if (stop.stop_requested() || Clock::now() - began > turn) return;
+    hang_detection::beat();
+    carry_out(task, stop);
   }
-  inspections_ = std::move(seen);
 }
 
-CheckpointCare::Inspection CheckpointCare::tend(const Entry& entry, Manifest manifest,
-                                                Inspection last, std::stop_token stop) {
-  const auto live = live_.snapshot();
-  const bool read_through = Clock::now() - last.at > kCheckpointScrubPeriod;
-  const Placement placement(*live);
-  const auto began = Clock::now();
-  bool stuck = false;  // Some shards could not be moved to where they should be.
-  Revision version = entry.modified;
-  for (Rank rank = 0; rank < manifest.captures.size(); ++rank) {
-    const std::vector<NodeId>& holders = manifest.captures[rank].holders;
-    const bool move = !stuck && began >= last.next_move && placement.should_move_shards(holders);
-    if (!move && !read_through && all_trusted(holders, *live, last.trusted)) continue;
-    try {
-      const bool renewed = renew(manifest, rank, *live, stop);
-      stuck |= move && placement.should_move_shards(holders);
-      if (!renewed) continue;
-    } catch (const Error& error) {
-      // Most often the checkpoint has just been superseded, and its shards removed.
-      const auto now = parts_.ledger.get(entry.key);
-      if (!now || now->modified != version || stop.stop_requested()) return last;
-      spdlog::warn("job {}: cannot yet repair a checkpoint: {}", manifest.id.job, error.what());
-      failed_ = true;
-      return last;
-    }
-    const Outcome outcome = parts_.ledger.commit(
-        {.conditions = {modified_at(entry.key, version)}, .puts = {{entry.key, encode(manifest)}}});
-    if (!outcome.committed()) return last;
-    version = outcome.revision;
+// Nobody knows when the checkpoints of the first round were last read. Later ones are new.
+std::vector<CheckpointCare::Task> CheckpointCare::survey_all(std::stop_token stop) {
+  silent_before_ = std::exchange(silent_, {});
+  const Watch unread{.due = after_rest({}, records_ ? kCheckpointScrubPeriod : Seconds{})};
+  std::map<CheckpointId, Record> seen;
+  std::vector<Task> tasks;
+  const auto visit = [&](Entry entry) {
+    hang_detection::beat();
+    const auto manifest = decode<Manifest>(entry.value);
+    Record& record = seen[manifest.id];
+    if (records_ && records_->contains(manifest.id)) record = records_->at(manifest.id);
+    record.key = entry.key;
+    record.watches.resize(manifest.captures.size(), unread);
+    survey(manifest, record, tasks, stop);
+  };
+  for (const JobId& job : started_jobs(parts_.ledger)) {
+    if (stop.stop_requested()) return {};
+    parts_.ledger.scan(job_keys::checkpoints(job), visit, kManifestsPerPage);
   }
-  if (version != entry.modified) {
+  records_ = std::move(seen);
+  return tasks;
+}
+
+void CheckpointCare::survey(const Manifest& manifest, Record& record, std::vector<Task>& tasks,
+                            std::stop_token stop) {
+  const auto live = live_.snapshot();
+  const Placement placement(*live);
+  const std::vector<ShardStates> states =
+      parts_.captures.look_for_shards(manifest.id, manifest.captures, answering(*live), stop);
+  bool whole = true;
+  for (Rank rank = 0; rank < states.size(); ++rank) {
+    const CapturePlacement& capture = manifest.captures[rank];
+    const Watch& watch = record.watches[rank];
+    const std::size_t missing = count_missing(capture, states[rank]);
+    whole &= health_of(states[rank]) == CaptureHealth::kWhole && !watch.suspect && !watch.failed_with;
+    const bool wants = missing > 0 || watch.suspect || placement.should_move_shards(capture.holders);
+    const bool urgent = wants && watch.failed_with != missing;
+    if (urgent || watch.due <= Clock::now()) {
+      tasks.push_back({manifest.id, rank, missing, urgent, watch.due});
+    }
+  }
+  if (whole && std::exchange(record.mended, false)) {
     spdlog::info("job {}: its checkpoint at step {} is protected again", manifest.id.job,
                  manifest.step);
   }
-  return {newest_incarnation(*live), read_through ? Clock::now() : last.at,
-          stuck ? after_rest(Clock::now() - began, kScrubPeriod) : last.next_move};
 }
 
-// False if the capture is whole and well placed, or beyond repair.
-bool CheckpointCare::renew(Manifest& manifest, Rank rank, const LiveNodes::Snapshot& nodes,
-                           std::stop_token stop) {
-  const std::vector<Peer> live = peers_of(nodes);
-  CapturePlacement& placement = manifest.captures[rank];
-  const CaptureHealth health = parts_.captures.examine(manifest.id, rank, placement, live, stop);
-  if (health == CaptureHealth::kLost || health == CaptureHealth::kOutOfReach) return false;
-  if (health == CaptureHealth::kWhole && !Placement(nodes).should_move_shards(placement.holders)) {
-    return false;
+// A holder that is silent in one round may only be busy. It is not asked again in that round.
+std::size_t CheckpointCare::count_missing(const CapturePlacement& placement,
+                                          const ShardStates& states) {
+  std::size_t missing = 0;
+  for (std::size_t shard = 0; shard < states.size(); ++shard) {
+    const NodeId& holder = placement.holders[shard];
+    if (states[shard] == ShardState::kSilent) silent_.insert(holder);
+    const bool may_be_busy = silent_.contains(holder) && !silent_before_.contains(holder);
+    missing += states[shard] != ShardState::kThere && !may_be_busy;
   }
-  placement = parts_.captures.protect_again(manifest.id, rank, placement, live, stop);
-  return true;
+  return missing;
+}
+
+void CheckpointCare::carry_out(const Task& task, std::stop_token stop) {
+  Record& record = records_->at(task.checkpoint);
+  const std::optional<Entry> entry = parts_.ledger.get(record.key);
+  std::optional<Manifest> manifest = decode_entry<Manifest>(entry);
+  if (!manifest || manifest->id != task.checkpoint) return;
+  Watch& watch = record.watches[task.rank];
+  try {
+    if (renew(task, *entry, std::move(*manifest), stop)) {
+      watch = {.due = after_rest({}, kCheckpointScrubPeriod)};
+      return;
+    }
+  } catch (const Error& error) {
+    // Most often the checkpoint has just been superseded, and its shards removed.
+    const auto now = parts_.ledger.get(record.key);
+    if (!now || now->modified != entry->modified || stop.stop_requested()) return;
+    if (!watch.failed_with) {
+      spdlog::warn("job {}: cannot yet repair a checkpoint: {}", task.checkpoint.job, error.what());
+    }
+    failed_ = true;
+  }
+  watch = {.due = after_rest({}, kScrubPeriod), .failed_with = task.missing};
+}
+
+// Whether the capture is whole and well placed by then.
+bool CheckpointCare::renew(const Task& task, const Entry& entry, Manifest manifest,
+                           std::stop_token stop) {
+  const auto live = live_.snapshot();
+  const std::vector<Peer> peers = answering(*live);
+  CapturePlacement& capture = manifest.captures[task.rank];
+  const auto well_placed = [&] { return !Placement(*live).should_move_shards(capture.holders); };
+  if (task.missing > store::kParityShards) {
+    throw Unavailable("{} shards of capture {} are missing", task.missing, task.rank);
+  }
+  const ShardStates states =
+      parts_.captures.check_shards(manifest.id, task.rank, capture, peers, stop);
+  if (health_of(states) == CaptureHealth::kWhole && well_placed()) return true;
+  if (!is_readable(states)) {
+    throw Unavailable("only {} of the {} shards of capture {} are in reach",
+                      std::ranges::count(states, ShardState::kThere), states.size(), task.rank);
+  }
+  Record& record = records_->at(task.checkpoint);
+  if (task.missing == 0 && std::ranges::count(states, ShardState::kLacking) > 0 &&
+      !record.watches[task.rank].suspect) {
+    for (Watch& other : record.watches) other.suspect = true;
+  }
+  capture = parts_.captures.mend(manifest.id, task.rank, capture, states, peers, stop);
+  const Transaction change{.conditions = {modified_at(entry.key, entry.modified)},
+                           .puts = {{entry.key, encode(manifest)}}};
+  if (!parts_.ledger.commit_or_throw(change).committed()) throw Unavailable("it has changed");
+  record.mended = true;
+  return well_placed();
+}
+
+std::vector<Peer> CheckpointCare::answering(const LiveNodes::Snapshot& live) const {
+  std::vector<Peer> peers = peers_of(live);
+  std::erase_if(peers, [&](const Peer& peer) { return silent_.contains(peer.id); });
+  return peers;
 }
 
 }  // namespace harrow

@@ -2,11 +2,17 @@
 // It matters for those that last: a paused job's, the slice-invariant one, and any whose successor
 // is minutes away. It also moves shards that are badly placed. No job ever waits for it.
 //
+// Each round asks the holders of every checkpoint which shards they have. So a wiped or old disk is
+// found whenever it struck, and whoever was the repairer then. The captures that lack most are
+// mended first. The rest of the work gets a short turn in each round, the longest due first: captures
+// whose repair has failed, and reading the others through.
+//
 // Only a capture's holders change, by compare-and-swap on the manifest, so a checkpoint that was
 // superseded meanwhile never comes back. It has a thread of its own, since a capture may be large.
 #pragma once
 
 #include <atomic>
+#include <set>
 #include <thread>
 
 #include "ledger/nodes/live_nodes.h"
@@ -26,22 +32,43 @@ class CheckpointCare {
   bool take_failure() { return failed_.exchange(false); }
 
  private:
-  // What is known of a checkpoint that has been seen in the ledger.
-  struct Inspection {
-    Incarnation trusted;          // The shards of nodes up to this one were good
-    Clock::time_point at;         // at this time.
-    Clock::time_point next_move;  // After one that failed.
+  // What is known of one capture.
+  struct Watch {
+    Clock::time_point due;  // For being read through, or tried again.
+    bool suspect = false;   // Another of its checkpoint was damaged, and it has not been read since.
+    // How many shards were missing when it could not be mended or moved. With any other number it
+    // is tried as if for the first time.
+    std::optional<std::size_t> failed_with;
+  };
+
+  struct Record {
+    std::string key;
+    std::vector<Watch> watches;  // By rank.
+    bool mended = false;         // Since it was last seen whole.
+  };
+
+  struct Task {
+    CheckpointId checkpoint;
+    Rank rank = 0;
+    std::size_t missing = 0;
+    bool urgent = false;
+    Clock::time_point due;
   };
 
   void tend_all(std::stop_token stop);
-  Inspection tend(const Entry& entry, schedule::Manifest manifest, Inspection last,
-                  std::stop_token stop);
-  bool renew(schedule::Manifest& manifest, Rank rank, const LiveNodes::Snapshot& nodes,
+  std::vector<Task> survey_all(std::stop_token stop);
+  void survey(const schedule::Manifest& manifest, Record& record, std::vector<Task>& tasks,
+              std::stop_token stop);
+  std::size_t count_missing(const CapturePlacement& placement, const ShardStates& states);
+  void carry_out(const Task& task, std::stop_token stop);
+  bool renew(const Task& task, const Entry& entry, schedule::Manifest manifest,
              std::stop_token stop);
+  std::vector<Peer> answering(const LiveNodes::Snapshot& live) const;
 
   const NodeParts& parts_;
   const LiveNodes& live_;
-  std::map<CheckpointId, Inspection> inspections_;
+  std::optional<std::map<CheckpointId, Record>> records_;  // From the first round on.
+  std::set<NodeId> silent_, silent_before_;                // In this round, and in the last.
   std::atomic<bool> failed_ = false;
   std::jthread thread_;
 };

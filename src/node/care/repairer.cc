@@ -42,7 +42,12 @@ void Repairer::tend(std::stop_token stop) {
   const auto live = live_->snapshot();
   if (!live) return;
   keep_census(live);
-  if (checkpoints_->take_failure()) step_aside_if_cut_off(*live, {}, 0, stop);
+  if (checkpoints_->take_failure()) {
+    // The successor begins anew, so a few silent nodes must not send the office round and round.
+    const bool lately = Clock::now() < keep_office_until_;
+    step_aside_if_cut_off(*live, {}, lately ? schedule::kFaultyNodes : 0, stop);
+    if (!live_) keep_office_until_ = after_rest({}, kKeepOfficeTime);
+  }
   if (goes_on(stop) && Clock::now() >= next_scan_) {
     repair_endangered(without_dead_holders(*live, stop), stop);
   }

@@ -93,6 +93,7 @@ class Repairer {
   Clock::time_point next_retry_;
   Clock::time_point next_scrub_;
   Clock::time_point next_move_;
+  Clock::time_point keep_office_until_;
 };
 
 }  // namespace harrow

@@ -1,0 +1,95 @@
+#include "node/care/checkpoint_care.h"
+
+#include <spdlog/sinks/ringbuffer_sink.h>
+#include <spdlog/spdlog.h>
+
+#include "node/care/testing/care.h"
+
+namespace harrow {
+namespace {
+
+using schedule::Manifest;
+
+const std::string kContent = random_content(600 * KiB);  // It makes four shards.
+
+class CareOfCheckpoints : public Care {
+ protected:
+  CareOfCheckpoints() {
+    ledger_.commit({.puts = {{job_keys::queue(job_), encode(QueueEntry{.demand = {.started = true}})}}});
+    spdlog::default_logger()->sinks().push_back(log_);
+  }
+  ~CareOfCheckpoints() override { spdlog::default_logger()->sinks().pop_back(); }
+
+  // Each capture has its shards on the first of these nodes and the three after it.
+  Manifest save(const std::vector<std::size_t>& firsts) {
+    Manifest manifest{.id = {job_, Epoch{1}, 1}};
+    const std::vector<Peer> peers = nodes_.peers();
+    for (const std::size_t first : firsts) {
+      StoreNode& node = nodes_[first];
+      manifest.captures.push_back(node.captures.protect(manifest.id, manifest.captures.size(),
+                                                        node.write_scratch(kContent),
+                                                        {&peers[first], &peers[first] + 4}));
+    }
+    return manifest;
+  }
+
+  void commit(const Manifest& manifest) { ledger_.commit({.puts = {{key_, encode(manifest)}}}); }
+  Manifest committed() { return decode<Manifest>(ledger_.get(key_)->value); }
+
+  bool is_whole(Rank rank) {
+    const Manifest manifest = committed();
+    return nodes_[0].captures.examine(manifest.id, rank, manifest.captures[rank], nodes_.peers()) ==
+           CaptureHealth::kWhole;
+  }
+
+  bool logged(std::string_view phrase) {
+    return std::ranges::any_of(log_->last_formatted(),
+                               [&](const std::string& line) { return line.find(phrase) != line.npos; });
+  }
+
+  const JobId job_{"job"};
+  const std::string key_ = job_keys::checkpoint(job_, 0);
+  const std::shared_ptr<spdlog::sinks::ringbuffer_sink_mt> log_ =
+      std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(1000);
+  LiveNodes live_nodes_{ledger_};
+};
+
+// The manifest is written last by its coordinator, or by a repairer that then leaves office.
+TEST_F(CareOfCheckpoints, AHolderThatWasWipedBeforeTheManifestWasLastWrittenIsNotTrusted) {
+  const Manifest manifest = save({1, 2});
+  nodes_[3].wipe();
+  commit(manifest);
+  const CheckpointCare care(parts_, live_nodes_);
+  ASSERT_TRUE(eventually([&] { return logged("is protected again"); }));
+  EXPECT_TRUE(is_whole(0) && is_whole(1));
+}
+
+TEST_F(CareOfCheckpoints, DamageIsFoundByANewRepairerAndTakesNoMoreRoomToMend) {
+  commit(save({1, 2}));
+  const auto stored = [&] {
+    Bytes sum = 0;
+    for (std::size_t node = 0; node < 8; ++node) {
+      if (node != 3) sum += store::size_of(nodes_[node].disk.folder() / "shards");
+    }
+    return sum;
+  };
+  const Bytes whole = stored() + store::size_of(nodes_[3].disk.folder());
+  nodes_[3].corrupt();
+  const CheckpointCare care(parts_, live_nodes_);
+  ASSERT_TRUE(eventually([&] { return logged("is protected again"); }));
+  EXPECT_TRUE(is_whole(0) && is_whole(1));
+  EXPECT_LE(stored(), whole);
+}
+
+TEST_F(CareOfCheckpoints, OneThatCannotBeMendedHoldsUpNoOtherCaptureAndIsNotCalledProtected) {
+  commit(save({1, 4}));
+  nodes_[1].kill();  // These two keep their leases.
+  nodes_[2].kill();
+  kill(4);
+  const CheckpointCare care(parts_, live_nodes_);
+  ASSERT_TRUE(eventually([&] { return is_whole(1) && logged("cannot yet repair"); }));
+  EXPECT_FALSE(eventually([&] { return logged("is protected again"); }, Seconds{3}));
+}
+
+}  // namespace
+}  // namespace harrow
