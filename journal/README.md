@@ -247,7 +247,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N33](bug-N33-own-disk-costs-a-checkpoint.md) | A sound checkpoint was thrown away for what a member's own disk misread |
 | [N34](bug-N34-no-room-to-supersede.md) | On tight disks, a checkpoint that was set aside kept its job from ever saving again |
 | [N35](bug-N35-unreadable-copy-removed.md) | A copy that could not be read for a while was removed, even the last |
-| [N36](bug-N36-result-through-a-small-disk.md) | A result cannot be downloaded through a node whose disk has no room for it (open) |
+| [N36](bug-N36-result-through-a-small-disk.md) | A result cannot be downloaded through a node whose disk has no room for it |
 | [N37](bug-N37-restart-beside-a-dying-node.md) | A node that was restarted at once after a kill was refused its own folder |
 | [N40](bug-N40-extra-index-of-initial-state.md) | A further open index of a circuit's initial state was summed without a word |
 | [N41](bug-N41-shared-arrays.md) | Changing the arrays of an `amplitude_network` changed the circuit's later amplitudes |
@@ -278,6 +278,12 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N100](bug-N100-base-changed-by-qpy.md) | A controlled gate from a QPY file got a wrong amplitude |
 | [N110](bug-N110-stale-views.md) | After two damaged voters had been replaced, no job ran, and a node that served was not listed |
 | [N180](bug-N180-a-minute-in-which-nobody-asked.md) | The checker reported a minute without submissions as a minute of refusals |
+| [N200](bug-N200-shards-repaired-late.md) | A checkpoint's lost shards could stay unrepaired for five minutes or longer, and the log called it protected |
+| [N201](bug-N201-recovery-erased-forgotten-results.md) | After `harrow recover` from an older log, the collectors erased the results of the jobs that it had forgotten |
+| [N202](bug-N202-store-without-identity.md) | A store that outlasted its node's folder could be erased by another cluster |
+| [N203](bug-N203-same-misread-twice.md) | A disk that gave the same wrong bytes twice lost its copy for good |
+| [N204](bug-N204-stamped-voters-founded-again.md) | First voters that had lost only their `ledger` folders founded a new ledger, and then refused it |
+| [N205](bug-N205-room-made-at-the-furthest-checkpoint.md) | On tight disks a job gave up its furthest checkpoint before it had saved a later one |
 | [N260](bug-N260-holes-in-the-heap.md) | A node that planned, coordinated and computed went over its memory cap |
 | [N261](bug-N261-tests-of-links-crowd-out-calls.md) | A large gang's tests of its links kept other nodes' calls from the member that it waited for |
 

@@ -16,3 +16,5 @@ It is given up when two checkpoints in a row have found no room, and the second 
 ## Cost
 This is an exception to that rule. If the gang breaks before its next checkpoint, the job goes on from the earlier one even if the holders have just returned. If there is no earlier one, its range starts again.
 Until it has passed the one that is set aside, it still saves only once on such disks.
+
+Checked independently of the code: that exception could lose the furthest checkpoint. [N205](bug-N205-room-made-at-the-furthest-checkpoint.md) has replaced it.

@@ -68,7 +68,9 @@ struct LedgerService::Parts {
   std::atomic<MemberId> missed_leader{};
   const LedgerContext context{node,   founders,  peers,   gateway,
                               ledger, witnessed, rosters, missed_leader};
-  LocalMember local_member{{config.folder / "member", node, config.may_found}, gateway, rosters};
+  // A new ledger would be another cluster, which a folder that has a stamp would refuse.
+  LocalMember local_member{
+      {config.folder / "member", node, config.may_found && !stamp.is_set()}, gateway, rosters};
   Registration registration{
       context, stamp, config.self, parse_all(config.contacts), config.ailment, config.turned_away};
   Voter voter{context, local_member, registration};
@@ -149,6 +151,11 @@ std::optional<LiveNode> LedgerService::self() const {
 
 std::size_t LedgerService::cluster_size() const {
   return parts_->ledger.cluster_size();
+}
+
+Era LedgerService::era() const {
+  const auto roster = parts_->rosters.get();
+  return roster ? roster->era : 0;
 }
 
 bool LedgerService::is_voter() const {

@@ -69,6 +69,9 @@ class LedgerService {
   // Whether this node's etcd member has caught up and votes.
   bool is_voter() const;
 
+  // Of the newest roster that this node has heard of: see roster.h.
+  std::uint32_t era() const;
+
   // Empty while the ledger answers and this node is fit. Otherwise a sentence for clients.
   std::string trouble() const;
 

@@ -4,12 +4,15 @@
 
 #include "base/codec.h"
 #include "base/version.h"
+#include "ledger/cluster_stamp.h"
 
 namespace harrow {
 namespace {
 
 constexpr char kFormatFile[] = "format";
 constexpr char kOwnerFile[] = "node";
+constexpr char kClusterFile[] = "cluster";
+constexpr char kStoreFolder[] = "store";
 
 template <typename Mark>
 std::optional<Mark> read_mark(const Path& file) try {
@@ -26,6 +29,18 @@ void write_if_missing(const Path& file, const Mark& mark) {
   } catch (const Unavailable& error) {
     spdlog::warn("this folder's {} is not recorded: {}", file.filename().string(), error.what());
   }
+}
+
+// Returns the store's cluster, if it has one.
+std::optional<ClusterId> check_store_cluster(const Path& folder) {
+  const auto own = read_mark<ClusterId>(folder / kClusterFile);
+  const auto stores = read_mark<ClusterId>(folder / kStoreFolder / kClusterFile);
+  if (!own || !stores || own == stores) return stores;
+  throw Refused(
+      "{} belongs to cluster {:016x}, and the folder around it to cluster {:016x}; give this node "
+      "its "
+      "own store, or an empty one",
+      (folder / kStoreFolder).string(), stores->value, own->value);
 }
 
 }  // namespace
@@ -51,8 +66,23 @@ void check_folder_owner(const Path& folder, const NodeId& node) {
 void claim_folder(const Path& folder, const NodeId& node) {
   check_folder_format(folder);
   check_folder_owner(folder, node);
+  check_folder_owner(folder / kStoreFolder, node);
+  const std::optional<ClusterId> cluster = check_store_cluster(folder);
   write_if_missing(folder / kFormatFile, own_version());
   write_if_missing(folder / kOwnerFile, node);
+  // Unless this is written, the node could join another cluster, which would collect the store.
+  if (cluster && !read_mark<ClusterId>(folder / kClusterFile)) {
+    write_file_durably(folder / kClusterFile, encode(*cluster));
+  }
+}
+
+bool mark_store(const Path& folder) {
+  const auto node = read_mark<NodeId>(folder / kOwnerFile);
+  const auto cluster = read_mark<ClusterId>(folder / kClusterFile);
+  if (!node || !cluster) return false;
+  write_if_missing(folder / kStoreFolder / kOwnerFile, *node);
+  write_if_missing(folder / kStoreFolder / kClusterFile, *cluster);
+  return true;
 }
 
 }  // namespace harrow

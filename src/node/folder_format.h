@@ -15,7 +15,12 @@ void check_folder_format(const Path& folder);
 // found. Throws Refused. Here too a mark that is missing or damaged passes.
 void check_folder_owner(const Path& folder, const NodeId& node);
 
-// Checks both, and only then writes the marks that are missing.
+// Checks both, and that the store in it is this node's and its cluster's. Only then does it write
+// the marks that are missing. A folder without a cluster takes its store's.
 void claim_folder(const Path& folder, const NodeId& node);
+
+// The store may be a disk of its own, and outlast the folder or be moved to another. So it gets the
+// folder's node and cluster too. False while the folder has no cluster.
+bool mark_store(const Path& folder);
 
 }  // namespace harrow

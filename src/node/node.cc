@@ -17,6 +17,7 @@
 #include "node/care/disk_watch.h"
 #include "node/care/hang_watch.h"
 #include "node/care/repairer.h"
+#include "node/folder_format.h"
 #include "node/machine.h"
 #include "node/metrics/metrics.h"
 #include "node/page/page.h"
@@ -125,11 +126,15 @@ void attempt(std::string_view chore, const std::function<void()>& work) {
   }
 }
 
-void do_chores(const NodeParts& parts, const NodeId& self, std::stop_token stop) {
+void do_chores(const NodeParts& parts, const NodeConfig& config, const LedgerService& ledger,
+               std::stop_token stop) {
   Repairer repairer(parts);
-  Collector collector(parts, self, stop);
+  Collector collector(parts, config.id, stop, [&] { return ledger.era(); });
+  bool store_is_marked = false;
   DiskWatch disk_watch(parts);
   while (rest(kRepairPeriod, stop)) {
+    attempt("marking the store",
+            [&] { store_is_marked = store_is_marked || mark_store(config.data); });
     attempt("watching the disk", [&] { disk_watch.look(); });
     attempt("repair", [&] { repairer.tend(stop); });
     attempt("collection", [&] { collector.collect(); });
@@ -180,7 +185,8 @@ struct Node::Parts {
   Scheduler scheduler{shared};
   survey::Probes probes{config, shared};
   ClientApi api{config, shared, ledger_service, callers};
-  std::jthread chores{[this](std::stop_token stop) { do_chores(shared, config.id, stop); }};
+  std::jthread chores{
+      [this](std::stop_token stop) { do_chores(shared, config, ledger_service, stop); }};
 };
 
 Node::Node(NodeConfig config) : parts_(new Parts{.config = std::move(config)}) {

@@ -230,8 +230,8 @@ inline constexpr std::size_t kRollCallSize = 32;
 inline constexpr Seconds kCheckpointCarePeriod{2};
 inline constexpr Seconds kCheckpointScrubPeriod{20};
 inline constexpr std::size_t kManifestsPerPage = 8;
-// A voter that has left repairs to another, since it could not mend a checkpoint while a node or two
-// were silent, does not do so again for this long.
+// A voter that has left repairs to another, since it could not mend a checkpoint while a node or
+// two were silent, does not do so again for this long.
 inline constexpr Seconds kKeepOfficeTime{120};
 
 // A node asks whether a file is still needed when it is this old, and again at each doubling of

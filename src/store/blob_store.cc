@@ -204,18 +204,40 @@ Path BlobStore::fetch_through(const Peer& relay, const Blob& blob, const std::ve
   return download_copy(blob, sources, std::move(stop));
 }
 
+BodySource BlobStore::read_from_holders(const StoredBlob& stored, const std::vector<Peer>& live,
+                                        std::stop_token stop) {
+  std::vector<Peer> holders = store::in_random_order(ask_holders(stored, live, stop).confirmed);
+  if (holders.empty()) {
+    throw Unavailable("none of its {} holders has a good copy and answers", stored.holders.size());
+  }
+  return {stored.blob.size, [=, this, blob = stored.blob](Bytes offset, auto into) mutable {
+            store::download_piece(client_, blob, holders, offset, into, stop);
+          }};
+}
+
 // A copy that is here could not be read. It stays until there is a good one to take its place.
 Path BlobStore::download_copy(const Blob& blob, const store::BlobSources& sources,
                               std::stop_token stop) {
   std::error_code ignored;
   const bool replaces = std::filesystem::exists(path_of(blob), ignored);
-  const Path path = replaces ? disk_.scratch_path() : path_of(blob);
+  const bool was_damaged = has_damaged(blob);
+  if (was_damaged) make_room_for(blob, sources.in_order, stop);
+  const Path path = replaces || was_damaged ? disk_.scratch_path() : path_of(blob);
   store::download(client_, disk_, *downloads_, blob, sources, path, std::move(stop));
-  if (!replaces) return path;
+  if (path == path_of(blob)) return path;
   const store::Discarder discarder(path);
   File file = File::open(path);
   keep(blob, file);
   return path_of(blob);
+}
+
+// A disk that cannot hold both gives up its damaged copy, once another node has a good one.
+void BlobStore::make_room_for(const Blob& blob, const std::vector<Peer>& sources,
+                              std::stop_token stop) {
+  if (disk_.available() >= blob.size) return;
+  StoredBlob elsewhere{blob};
+  for (const Peer& source : sources) elsewhere.holders.push_back(source.id);
+  if (!ask_holders(elsewhere, sources, std::move(stop)).confirmed.empty()) remove_damaged(blob);
 }
 
 HoldersWord BlobStore::ask_holders(const StoredBlob& stored, const std::vector<Peer>& live,
@@ -281,19 +303,19 @@ void BlobStore::take_copy(const Blob& blob, const std::vector<Peer>& sources,
   if (!confirm(blob)) throw Corrupt("its disk has damaged a copy of {} bytes", blob.size);
 }
 
-// A copy may be the last, so it is removed only if two reads agree that its bytes are wrong. Reads
-// that fail or differ show a fault on the way from the disk, which may pass.
+// A copy may be the last, so it is set aside only if two reads agree that its bytes are wrong.
+// Reads that fail or differ show a fault on the way from the disk, which may pass.
 bool BlobStore::verify(const Blob& blob) {
   const Path path = path_of(blob);
   std::error_code ignored;
-  if (!std::filesystem::exists(path, ignored)) return false;
+  if (!std::filesystem::exists(path, ignored)) return take_back(blob);
   const File file = File::open(path);
   const std::optional<Digest> first = digest_if_readable(file);
   if (first == blob.digest) return true;
   forget_cached(file);
   const std::optional<Digest> second = digest_if_readable(file);
   if (second == blob.digest) return true;
-  if (first && first == second) remove_damaged(file);
+  if (first && first == second) set_aside(blob, file);
   return false;
 }
 
@@ -318,7 +340,17 @@ std::vector<LocalBlob> BlobStore::list(const JobId& job) const {
   return blobs;
 }
 
+bool BlobStore::has_damaged(const Blob& blob) const {
+  std::error_code ignored;
+  return std::filesystem::exists(path_of_damaged(blob), ignored);
+}
+
+void BlobStore::remove_damaged(const Blob& blob) {
+  store::discard(path_of_damaged(blob));
+}
+
 void BlobStore::remove(const Blob& blob) {
+  remove_damaged(blob);
   store::discard(path_of(blob));
 }
 
@@ -328,6 +360,7 @@ void BlobStore::remove_if_older(const Blob& blob, Seconds age) {
 }
 
 void BlobStore::remove_job(const JobId& job) {
+  store::discard(path_of_damaged({job}).parent_path());
   store::discard(folder_of(job));
 }
 
@@ -339,6 +372,10 @@ Path BlobStore::path_of(const Blob& blob) const {
   return folder_of(blob.job) / blob.digest.hex();
 }
 
+Path BlobStore::path_of_damaged(const Blob& blob) const {
+  return disk_.folder() / "damaged" / store::checked_name(blob.job) / blob.digest.hex();
+}
+
 void BlobStore::keep(const Blob& blob, File& file) {
   store::make_folder(folder_of(blob.job));
   file.sync();  // First, since it may replace a good copy.
@@ -347,12 +384,12 @@ void BlobStore::keep(const Blob& blob, File& file) {
     store::move_file(file.path(), path_of(blob));
   }
   store::sync_way_to(path_of(blob), disk_.folder());
+  remove_damaged(blob);
 }
 
 bool BlobStore::confirm(const Blob& blob) {
   std::error_code ignored;
-  if (!std::filesystem::exists(path_of(blob), ignored)) return false;
-  forget_cached(File::open(path_of(blob)));
+  if (std::filesystem::exists(path_of(blob), ignored)) forget_cached(File::open(path_of(blob)));
   if (!verify(blob)) return false;
   std::unique_lock lock(renaming_);
   File file = File::open(path_of(blob));
@@ -363,14 +400,31 @@ bool BlobStore::confirm(const Blob& blob) {
   return true;
 }
 
-void BlobStore::remove_damaged(const File& file) {
-  spdlog::warn("removing {}, which is damaged", file.path().string());
+// A disk may give the same wrong bytes twice, and the right ones later.
+void BlobStore::set_aside(const Blob& blob, const File& file) try {
+  spdlog::warn("removing {}, which is damaged, to {}", file.path().string(),
+               path_of_damaged(blob).parent_path().string());
+  store::make_folder(path_of_damaged(blob).parent_path());
   const std::lock_guard lock(renaming_);
   struct stat opened, named;
   if (::fstat(file.descriptor(), &opened) == 0 && ::stat(file.path().c_str(), &named) == 0 &&
       opened.st_ino == named.st_ino) {
-    store::discard(file.path());
+    store::move_file(file.path(), path_of_damaged(blob));
   }
+} catch (const Unavailable& error) {
+  spdlog::warn("a damaged copy stays where it is: {}", error.what());
+}
+
+bool BlobStore::take_back(const Blob& blob) try {
+  if (!has_damaged(blob)) return false;
+  File file = File::open(path_of_damaged(blob));
+  forget_cached(file);
+  if (digest_if_readable(file) != blob.digest) return false;
+  spdlog::info("{} is read rightly again, and is taken back", file.path().string());
+  keep(blob, file);
+  return true;
+} catch (const Unavailable&) {
+  return false;  // It has just been replaced, or taken back.
 }
 
 }  // namespace harrow

@@ -80,6 +80,12 @@ class BlobStore {
   Path fetch_through(const Peer& relay, const Blob& blob, const std::vector<Peer>& holders,
                      std::stop_token stop = {});
 
+  // The blob's bytes, which it gets from the holders piece by piece as they are read. That needs no
+  // room, and no memory between reads. The holders check their copies first, but the caller must
+  // check what it reads. Both this and a read throw Unavailable if no holder serves.
+  BodySource read_from_holders(const StoredBlob& stored, const std::vector<Peer>& live,
+                               std::stop_token stop = {});
+
   HoldersWord ask_holders(const StoredBlob& stored, const std::vector<Peer>& live,
                           std::stop_token stop = {});
 
@@ -92,28 +98,36 @@ class BlobStore {
                              const std::function<void(const NodeId&)>& on_loss = {});
 
   // Reads the local copy through, perhaps from the page cache. One that is damaged on the disk too
-  // is removed, but not one that cannot be read. Does not change its age.
+  // is set aside, where it counts as missing, but comes back if it is ever read rightly. Does not
+  // change its age.
   bool verify(const Blob& blob);
 
   // What is on this disk: copies held for others and fetched ones alike.
   std::vector<JobId> jobs() const;
   std::vector<LocalBlob> list(const JobId& job) const;
 
+  bool has_damaged(const Blob& blob) const;
+
+  // Both also remove what is set aside as damaged.
   void remove(const Blob& blob);
+  void remove_job(const JobId& job);
   // Unless a repair has sent it, or counted on it, within `age`.
   void remove_if_older(const Blob& blob, Seconds age);
-  void remove_job(const JobId& job);
+  void remove_damaged(const Blob& blob);
 
  private:
   Path folder_of(const JobId& job) const;
   Path path_of(const Blob& blob) const;
+  Path path_of_damaged(const Blob& blob) const;
 
   void add_routes(HttpServer& server);
   void keep(const Blob& blob, File& file);
   Path download_copy(const Blob& blob, const store::BlobSources& sources, std::stop_token stop);
   bool confirm(const Blob& blob);
   void take_copy(const Blob& blob, const std::vector<Peer>& sources, std::stop_token stop);
-  void remove_damaged(const File& file);
+  void set_aside(const Blob& blob, const File& file);
+  bool take_back(const Blob& blob);
+  void make_room_for(const Blob& blob, const std::vector<Peer>& sources, std::stop_token stop);
 
   const Peer self_;
   Disk& disk_;

@@ -191,6 +191,29 @@ TEST(Blobs, ALastCopyOutlastsADiskThatCannotBeReadForAWhile) {
   expect_three_good_copies(nodes, {stored.blob, nodes[0].blobs.repair(stored, nodes.peers())});
 }
 
+// To the store, the file that is changed and changed back is a disk that misreads it for a while.
+TEST(Blobs, ALastCopyOutlastsADiskThatGivesTheSameWrongBytesForAWhile) {
+  LocalStores nodes(3);
+  const StoredBlob stored = put(nodes);
+  nodes[0].wipe();
+  nodes[1].wipe();
+  File copy = File::reopen(nodes[2].blobs.find(stored.blob).value());
+  copy.write(0, bytes_of("wrong"));
+  EXPECT_THROW(nodes[0].blobs.repair(stored, nodes.peers()), Unavailable);
+  EXPECT_THROW(nodes[2].blobs.fetch(stored.blob, nodes.peers()), Unavailable);
+  copy.write(0, bytes_of(kContent));
+  expect_three_good_copies(nodes, {stored.blob, nodes[0].blobs.repair(stored, nodes.peers())});
+}
+
+TEST(Blobs, ADamagedCopyMakesWayForAGoodOneOnADiskThatCannotHoldBoth) {
+  LocalStores nodes(2);
+  StoreNode& small = nodes.add("host", kContent.size() * 3 / 2);
+  const StoredBlob stored = put(nodes);
+  small.corrupt();
+  expect_three_good_copies(nodes, {stored.blob, nodes[0].blobs.repair(stored, nodes.peers())});
+  EXPECT_EQ(store::size_of(small.disk.folder()), kContent.size());
+}
+
 TEST(Blobs, ACopyThatCannotBeReadIsReplaced) {
   LocalStores nodes(3);
   const StoredBlob stored = put(nodes);
@@ -207,6 +230,26 @@ TEST(Blobs, ANodeThatReachesNoHolderSaysSo) {
   for (int i = 0; i < 3; ++i) nodes[i].pause();
   EXPECT_THAT([&] { nodes.add().blobs.fetch(stored.blob, nodes.peers(stored.holders)); },
               testing::ThrowsMessage<Unavailable>(HasSubstr("none answers a roll call")));
+}
+
+TEST(Blobs, ANodeWithoutRoomReadsOnePastHoldersThatAreDamagedOrFallSilent) {
+  LocalStores nodes(3);
+  const StoredBlob stored = put(nodes);
+  nodes[0].corrupt();
+  BlobStore& reader = nodes.add("host", 0).blobs;
+  const std::vector<BodySource> sources{reader.read_from_holders(stored, nodes.peers()),
+                                        reader.read_from_holders(stored, nodes.peers())};
+  nodes[1].pause();
+  std::string content(kContent.size(), '\0');
+  const auto into = std::as_writable_bytes(std::span(content));
+  for (const BodySource& source : sources) {
+    source.read(0, into.first(1000));
+    source.read(1000, into.subspan(1000));
+    EXPECT_TRUE(content == kContent);
+  }
+  nodes[1].silent_port = {};
+  nodes[2].kill();
+  EXPECT_THROW(sources[0].read(0, into), Unavailable);
 }
 
 TEST(Blobs, ADamagedLocalCopyIsFetchedAgainOrIsAnError) {

@@ -116,7 +116,8 @@ std::vector<std::size_t> all_shards(const store::ShardCode& code) {
 }
 
 store::SpreadResult send_shards(HttpClient& client, const BodySource& capture,
-                                const store::ShardCode& code, const std::vector<std::size_t>& shards,
+                                const store::ShardCode& code,
+                                const std::vector<std::size_t>& shards,
                                 const std::vector<Peer>& candidates, std::size_t enough,
                                 std::stop_token stop) {
   store::ShardMaker maker(capture, code);
@@ -251,7 +252,8 @@ CapturePlacement CaptureStore::protect(const CheckpointId& checkpoint, Rank rank
                                 choose_shard_count(capture.size, candidates));
     const std::size_t enough =
         round == kRounds ? SIZE_MAX : std::max(1 + kParityShards, code.shards() - kParityShards);
-    store::SpreadResult result = send_shards(client_, capture, code, all_shards(code), candidates, enough, stop);
+    store::SpreadResult result =
+        send_shards(client_, capture, code, all_shards(code), candidates, enough, stop);
     if (!result.holders.empty()) return {code.capture_size(), std::move(result.holders)};
     std::erase_if(candidates, [&](const Peer& peer) { return result.failed.contains(peer.id); });
     if (candidates.size() <= kParityShards || round == kRounds) {
@@ -313,7 +315,8 @@ bool CaptureStore::within_reach(const CheckpointId& checkpoint,
                                 const std::vector<Peer>& live, std::stop_token stop) {
   return std::ranges::all_of(look_for_shards(checkpoint, placements, live, std::move(stop)),
                              [](const ShardStates& states) {
-                               return is_readable(states) || health_of(states) == CaptureHealth::kLost;
+                               return is_readable(states) ||
+                                      health_of(states) == CaptureHealth::kLost;
                              });
 }
 
@@ -341,7 +344,8 @@ CapturePlacement CaptureStore::mend(const CheckpointId& checkpoint, Rank rank,
   const std::vector<Peer> places = places_beside(kept, live);
   if (!wanted.empty() && places.size() >= wanted.size()) {
     const store::ShardCode code(checkpoint, rank, placement.size, states.size());
-    const auto holders = send_shards(client_, capture, code, wanted, places, SIZE_MAX, stop).holders;
+    const auto holders =
+        send_shards(client_, capture, code, wanted, places, SIZE_MAX, stop).holders;
     CapturePlacement mended = placement;
     for (std::size_t i = 0; i < holders.size(); ++i) mended.holders[wanted[i]] = holders[i];
     if (!holders.empty()) return mended;

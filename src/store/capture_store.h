@@ -77,7 +77,8 @@ class CaptureStore {
   // `placements` and the result are by rank.
   std::vector<ShardStates> look_for_shards(const CheckpointId& checkpoint,
                                            const std::vector<CapturePlacement>& placements,
-                                           const std::vector<Peer>& live, std::stop_token stop = {});
+                                           const std::vector<Peer>& live,
+                                           std::stop_token stop = {});
   // By that, whether a restore would get an answer now: of each capture, enough shards are on
   // holders that answer, or too many are gone.
   bool within_reach(const CheckpointId& checkpoint, const std::vector<CapturePlacement>& placements,
@@ -91,9 +92,9 @@ class CaptureStore {
 
   // The same, but if there are other nodes for them, it makes only the shards that are not there or
   // whose holders are being drained. So it takes no more room than the capture had.
-  CapturePlacement mend(const CheckpointId& checkpoint, Rank rank, const CapturePlacement& placement,
-                        const ShardStates& states, const std::vector<Peer>& live,
-                        std::stop_token stop = {});
+  CapturePlacement mend(const CheckpointId& checkpoint, Rank rank,
+                        const CapturePlacement& placement, const ShardStates& states,
+                        const std::vector<Peer>& live, std::stop_token stop = {});
 
   // `placements` is by rank. Holders that are not in `live` count as lost. With
   // `read_ahead`, the reader's buffer may grow to that size.

@@ -19,6 +19,8 @@
 
 namespace harrow {
 
+struct BodySource;
+
 // Who a user's token belongs to.
 struct Caller {
   std::string owner;
@@ -54,6 +56,8 @@ struct HttpResponse {
   HttpHeaders headers;
   // Sent instead of `body`, honouring a Range header. It may be unlinked meanwhile.
   std::shared_ptr<File> file;
+  // Or this, which is read once and in order, and may wait for other nodes. It needs a digest.
+  std::shared_ptr<BodySource> source;
   // If given, the file is sent whole, and the connection is broken before its last byte unless the
   // bytes sent have this digest.
   std::optional<Digest> file_digest;

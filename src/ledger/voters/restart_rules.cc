@@ -59,8 +59,9 @@ Restart decide_founding(const VoterReports& reports, const Addresses& founders) 
   }
   if (!std::ranges::all_of(founders, [&](auto& node) { return reports.at(node).may_found; })) {
     return wait_because(
-        "the disks of all {} first voters are empty; start them without --rejoin to found a new "
-        "cluster, or restore their disks",
+        "the disks of all {} first voters are empty, or have lost the folder `ledger`; restore "
+        "them, "
+        "or to found a new cluster empty their data folders and start them without --rejoin",
         founders.size());
   }
   return {.kind = Restart::Kind::kFound,

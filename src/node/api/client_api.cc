@@ -219,19 +219,23 @@ HttpResponse ClientApi::fetch_result(const Caller& caller, const StoredBlob& res
       holders.push_back(peer_of(node->profile));
     }
   }
+  const std::stop_token stop = stop_.get_token();
+  HttpResponse response{.content_type = kBinaryType};
   try {
-    const std::stop_token stop = stop_.get_token();
-    HttpResponse response = HttpResponse::from_file(
+    response = HttpResponse::from_file(
         caller.administrator ? parts_.blobs.fetch(result.blob, holders, {}, stop)
                              : copies_.fetch(caller.owner, result.blob, holders, stop));
-    response.file_digest = result.blob.digest;
-    return response;
   } catch (const Unavailable& error) {
-    std::string addresses;
-    for (const Peer& holder : holders) addresses += " " + holder.address.text();
-    if (addresses.empty()) throw;
-    throw Unavailable("{}; ask a node that holds the result:{}", error.what(), addresses);
+    // This node's disk may be all that is in the way.
+    try {
+      response.source =
+          std::make_shared<BodySource>(parts_.blobs.read_from_holders(result, holders, stop));
+    } catch (const Unavailable& also) {
+      throw Unavailable("{}; {}", error.what(), also.what());
+    }
   }
+  response.file_digest = result.blob.digest;
+  return response;
 }
 
 void ClientApi::cancel(const HttpRequest& request, const HttpReply& reply) {

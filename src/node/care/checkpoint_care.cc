@@ -87,8 +87,10 @@ void CheckpointCare::survey(const Manifest& manifest, Record& record, std::vecto
     const CapturePlacement& capture = manifest.captures[rank];
     const Watch& watch = record.watches[rank];
     const std::size_t missing = count_missing(capture, states[rank]);
-    whole &= health_of(states[rank]) == CaptureHealth::kWhole && !watch.suspect && !watch.failed_with;
-    const bool wants = missing > 0 || watch.suspect || placement.should_move_shards(capture.holders);
+    whole &=
+        health_of(states[rank]) == CaptureHealth::kWhole && !watch.suspect && !watch.failed_with;
+    const bool wants =
+        missing > 0 || watch.suspect || placement.should_move_shards(capture.holders);
     const bool urgent = wants && watch.failed_with != missing;
     if (urgent || watch.due <= Clock::now()) {
       tasks.push_back({manifest.id, rank, missing, urgent, watch.due});

@@ -4,8 +4,8 @@
 //
 // Each round asks the holders of every checkpoint which shards they have. So a wiped or old disk is
 // found whenever it struck, and whoever was the repairer then. The captures that lack most are
-// mended first. The rest of the work gets a short turn in each round, the longest due first: captures
-// whose repair has failed, and reading the others through.
+// mended first. The rest of the work gets a short turn in each round, the longest due first:
+// captures whose repair has failed, and reading the others through.
 //
 // Only a capture's holders change, by compare-and-swap on the manifest, so a checkpoint that was
 // superseded meanwhile never comes back. It has a thread of its own, since a capture may be large.
@@ -35,7 +35,7 @@ class CheckpointCare {
   // What is known of one capture.
   struct Watch {
     Clock::time_point due;  // For being read through, or tried again.
-    bool suspect = false;   // Another of its checkpoint was damaged, and it has not been read since.
+    bool suspect = false;  // Another of its checkpoint was damaged, and it has not been read since.
     // How many shards were missing when it could not be mended or moved. With any other number it
     // is tried as if for the first time.
     std::optional<std::size_t> failed_with;

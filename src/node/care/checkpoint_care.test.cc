@@ -15,7 +15,8 @@ const std::string kContent = random_content(600 * KiB);  // It makes four shards
 class CareOfCheckpoints : public Care {
  protected:
   CareOfCheckpoints() {
-    ledger_.commit({.puts = {{job_keys::queue(job_), encode(QueueEntry{.demand = {.started = true}})}}});
+    ledger_.commit(
+        {.puts = {{job_keys::queue(job_), encode(QueueEntry{.demand = {.started = true}})}}});
     spdlog::default_logger()->sinks().push_back(log_);
   }
   ~CareOfCheckpoints() override { spdlog::default_logger()->sinks().pop_back(); }
@@ -43,8 +44,9 @@ class CareOfCheckpoints : public Care {
   }
 
   bool logged(std::string_view phrase) {
-    return std::ranges::any_of(log_->last_formatted(),
-                               [&](const std::string& line) { return line.find(phrase) != line.npos; });
+    return std::ranges::any_of(log_->last_formatted(), [&](const std::string& line) {
+      return line.find(phrase) != line.npos;
+    });
   }
 
   const JobId job_{"job"};

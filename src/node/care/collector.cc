@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "ledger/entries.h"
 #include "ledger/tunables.h"
 #include "node/care/policy.h"
 #include "node/tunables.h"
@@ -9,8 +10,13 @@
 
 namespace harrow {
 
-Collector::Collector(const NodeParts& parts, NodeId self, std::stop_token stop)
-    : parts_(parts), self_(std::move(self)), stop_(std::move(stop)) {}
+Collector::Collector(const NodeParts& parts, NodeId self, std::stop_token stop,
+                     std::function<Era()> heard_era)
+    : parts_(parts),
+      self_(std::move(self)),
+      stop_(std::move(stop)),
+      heard_era_(std::move(heard_era)),
+      forgotten_(parts.ledger, parts.blobs, parts.disk.folder()) {}
 
 void Collector::collect() {
   const auto began = Clock::now();
@@ -20,6 +26,7 @@ void Collector::collect() {
   last_try_ = began;
   silent_.clear();
 
+  forgotten_.note_era(heard_era_());
   collect_blobs(elapsed);
   collect_checkpoints(elapsed);
   last_round_ = began;
@@ -55,12 +62,26 @@ void Collector::ask_about(const Copies& due) {
   std::vector<JobId> jobs;
   for (const auto& [job, copies] : due) jobs.push_back(job);
   const std::vector<BlobNeed> needs = read_blob_needs(parts_.ledger, jobs);
-  for (std::size_t i = 0; i < jobs.size(); ++i) remove_unneeded(jobs[i], due.at(jobs[i]), needs[i]);
+  // After that read, so that no answer of a later era passes for one of this. A recovered ledger
+  // may answer before its roster is written, but only to nodes that have heard of that.
+  if (std::ranges::any_of(needs, [](const BlobNeed& need) { return !need.all && !need.result; })) {
+    const auto roster = decode_entry<Roster>(parts_.ledger.get(kRosterKey));
+    forgotten_.note_era(std::max(heard_era_(), roster ? roster->era : 0));
+  }
+  for (std::size_t i = 0; i < jobs.size(); ++i) {
+    if (!forgotten_.keeps(jobs[i])) remove_unneeded(jobs[i], due.at(jobs[i]), needs[i]);
+  }
 }
 
 void Collector::remove_unneeded(const JobId& job, const std::vector<LocalBlob>& copies,
                                 const BlobNeed& need) {
   if (!need.all && !need.result) return parts_.blobs.remove_job(job);
+  if (need.result) {
+    const Blob result = stored_blob(job, *need.result).blob;
+    if (parts_.blobs.has_damaged(result) && holders_confirm(job, *need.result)) {
+      parts_.blobs.remove_damaged(result);
+    }
+  }
   for (const LocalBlob& copy : copies) {
     if (!is_garbage(copy, need, self_)) continue;
     // A repair may have made this node a holder of the result since the ledger was read.

@@ -4,14 +4,15 @@
 // ledger has said that its job may need it, and a job that has ceased to need a file never needs it
 // again. So "not needed" is final for any file already seen, however long either side pauses.
 //
-// The exception is a surplus copy of a result, which goes only once three others have been
-// confirmed.
+// One exception is a surplus or damaged copy of a result, which goes only once three others have
+// been confirmed. The other is a ledger that has gone back: see forgotten_jobs.h.
 #pragma once
 
 #include <map>
 #include <set>
 
 #include "ledger/jobs/blobs.h"
+#include "node/care/forgotten_jobs.h"
 #include "schedule/node_parts.h"
 
 namespace harrow {
@@ -19,7 +20,10 @@ namespace harrow {
 // For one thread.
 class Collector {
  public:
-  Collector(const NodeParts& parts, NodeId self, std::stop_token stop = {});
+  // `heard_era` is that of the newest roster that this node has heard of.
+  Collector(
+      const NodeParts& parts, NodeId self, std::stop_token stop = {},
+      std::function<Era()> heard_era = [] { return 0; });
 
   // Throws Unavailable.
   void collect();
@@ -37,6 +41,8 @@ class Collector {
   const NodeParts& parts_;
   const NodeId self_;
   const std::stop_token stop_;
+  const std::function<Era()> heard_era_;
+  ForgottenJobs forgotten_;
   std::set<NodeId> silent_;  // In this round, which waits for each only once.
   Clock::time_point last_try_;
   std::optional<Clock::time_point> last_round_;  // That was completed.

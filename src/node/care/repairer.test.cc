@@ -80,5 +80,62 @@ TEST_F(Care, ASurplusCopyOfAResultStaysUntilItsHoldersHaveConfirmedTheirs) {
   EXPECT_TRUE(nodes_[0].blobs.find(orphaned.blob));
 }
 
+TEST_F(Care, ADamagedCopyOfAResultGoesOnlyOnceThereAreThreeGoodOnes) {
+  const StoredBlob stored = result_on({0, 1, 2});
+  nodes_[0].corrupt();
+  ASSERT_FALSE(nodes_[0].blobs.find(stored.blob));
+  const auto is_kept = [&] {
+    Collector(parts_, nodes_[0].peer.id).collect();
+    return nodes_[0].blobs.has_damaged(stored.blob);
+  };
+  EXPECT_TRUE(is_kept());
+  nodes_[3].blobs.fetch(stored.blob, {nodes_[1].peer});
+  StoredBlob moved = stored;
+  moved.holders[0] = nodes_[3].peer.id;
+  ledger_.commit({.puts = {{entry_of(stored).key, encode(record_of(moved))}}});
+  EXPECT_FALSE(is_kept());
+}
+
+class AfterARecovery : public Care {
+ protected:
+  // Each time as a node that has just started.
+  void collect(Era heard) {
+    for (const auto& file :
+         std::filesystem::recursive_directory_iterator(nodes_[0].disk.folder())) {
+      std::filesystem::last_write_time(file, file.last_write_time() - std::chrono::hours{1});
+    }
+    Collector(parts_, nodes_[0].peer.id, {}, [=] { return heard; }).collect();
+  }
+
+  void forget(const StoredBlob& stored) {
+    ledger_.commit({.deletes = {entry_of(stored).key, job_keys::record(stored.blob.job)}});
+  }
+
+  StoredBlob known_result() {
+    const StoredBlob stored = result_on({0, 1, 2});
+    ledger_.commit({.puts = {{job_keys::record(stored.blob.job), "its record"}}});
+    return stored;
+  }
+};
+
+TEST_F(AfterARecovery, TheFilesOfForgottenJobsStayAndThoseOfJobsThatAreDeletedLaterGo) {
+  const StoredBlob forgotten = known_result(), remembered = known_result();
+  forget(forgotten);
+  ledger_.commit({.puts = {{kRosterKey, encode(Roster{.era = 1})}}});
+  collect(0);
+  const StoredBlob later = known_result();
+  forget(remembered);
+  forget(later);
+  collect(1);
+  EXPECT_THAT(nodes_[0].blobs.jobs(), testing::ElementsAre(forgotten.blob.job));
+}
+
+TEST_F(AfterARecovery, TheyStayEvenBeforeItsRosterIsWritten) {
+  const StoredBlob forgotten = known_result();
+  forget(forgotten);
+  collect(1);
+  EXPECT_TRUE(nodes_[0].blobs.find(forgotten.blob));
+}
+
 }  // namespace
 }  // namespace harrow

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/counters.h"
 #include "schedule/coordinator/coordinator.h"
@@ -149,15 +150,18 @@ void Coordinator::give_up_checkpoint(const Manifest& manifest) {
 }
 
 // The disks were meant for a checkpoint and its successor. With a third on them that is set aside,
-// none could ever supersede it, and the job would never save again. So it goes once it is passed.
+// none could ever supersede that, and the job would never save again. So once the job has passed
+// it, those behind it go. The furthest stays until a later one is saved.
 void Coordinator::make_room_for(std::uint64_t slot, const Position& position) {
-  for (const Manifest* kept : book_.checkpoints(slot)) {
-    if (!absent_.contains(kept->id) || position < kept->position) continue;
-    spdlog::warn("job {}: it has passed its checkpoint at step {}, and needs its room", job_,
-                 kept->step);
-    give_up_checkpoint(Manifest(*kept));
-    write_within({});
+  const std::vector<const Manifest*> kept = book_.checkpoints(slot);
+  if (kept.size() < 2 || position < kept.front()->position) return;
+  for (const Manifest* earlier : kept | std::views::drop(1)) {
+    spdlog::warn(
+        "job {}: it needs the room of its checkpoint at step {}, and keeps that at step {}", job_,
+        earlier->step, kept.front()->step);
+    give_up_checkpoint(Manifest(*earlier));
   }
+  write_within({});
 }
 
 void Coordinator::set_checkpoint_aside(const Manifest& manifest) {

@@ -103,6 +103,19 @@ TEST_F(HoldersAway, TheirCheckpointMakesRoomOnTightDisksOnceTheJobHasPassedItAnd
   EXPECT_GT(status().gangs.at(0).checkpoint_step, saved);
 }
 
+TEST_F(HoldersAway, OnTightDisksTooTheirCheckpointStaysUntilALaterOneIsSaved) {
+  const std::uint64_t saved = run_and_lose_holders_for(kForEver);
+  const auto [key, kept] = *seen().checkpoints.begin();
+  cluster_.members().limit_checkpoints(2);
+  const auto is_gone = [&] {
+    return !seen().checkpoints.contains(key) || seen().checkpoints.at(key) != kept;
+  };
+  ASSERT_TRUE(cluster_.run_until(is_gone, kForEver));
+  const schedule::Manifests left = schedule::read_manifests(cluster_.ledger(), job_);
+  ASSERT_THAT(left, testing::SizeIs(1));
+  EXPECT_GE(left.begin()->second.step, saved);
+}
+
 TEST_F(HoldersAway, ASumIsComputedAgainOnlyUntilTheyReturn) {
   finish_sums_and_lose_one_for(Seconds{70});
   pass(Seconds{60});

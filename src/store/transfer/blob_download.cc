@@ -191,4 +191,26 @@ void download(HttpClient& client, Disk& disk, Downloads& downloads, const Blob& 
   Download(client, disk, downloads, blob, sources, std::move(stop)).run(path);
 }
 
+// A slow holder is waited for only if none is quick.
+void download_piece(HttpClient& client, const Blob& blob, std::vector<Peer>& holders, Bytes offset,
+                    std::span<std::byte> into, std::stop_token stop) {
+  for (std::size_t attempt = 0; attempt < 2 * holders.size(); ++attempt) {
+    try {
+      const HttpResult piece =
+          client.send({.to = holders.front().address,
+                       .target = blob_target(holders.front().id, blob),
+                       .range = ByteRange{offset, into.size()},
+                       .timeout = attempt < holders.size() ? kReadPatience : kOutOfReachAfter},
+                      stop);
+      piece.check();
+      if (piece.body.size() != into.size()) throw Corrupt("the copy is too short");
+      return void(std::ranges::copy(bytes_of(piece.body), into.begin()));
+    } catch (const Error& error) {
+      spdlog::debug("node {} gave no piece of a file: {}", holders.front().id, error.what());
+    }
+    std::ranges::rotate(holders, holders.begin() + 1);
+  }
+  throw Unavailable("none of {} nodes gave a piece of a file of job {}", holders.size(), blob.job);
+}
+
 }  // namespace harrow::store

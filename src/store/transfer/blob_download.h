@@ -56,4 +56,9 @@ struct BlobSources {
 void download(HttpClient& client, Disk& disk, Downloads& downloads, const Blob& blob,
               const BlobSources& sources, const Path& path, std::stop_token stop);
 
+// Fills `into` with bytes that are not checked. The holder that gave them is left first in
+// `holders`. Throws Unavailable.
+void download_piece(HttpClient& client, const Blob& blob, std::vector<Peer>& holders, Bytes offset,
+                    std::span<std::byte> into, std::stop_token stop);
+
 }  // namespace harrow::store

@@ -190,7 +190,7 @@ void Connection::dispatch() {
 }
 
 void Connection::write_reply() {
-  ThreadLane* const lane = reply_.file ? &core_.transfer : nullptr;
+  ThreadLane* const lane = lane_for(reply_);
   const Bytes turn_end = reply_.offset + kTransferTurn;
   while (!is_sent(reply_, stream_)) {
     const bool has_turn = reply_.offset < turn_end;
@@ -199,6 +199,7 @@ void Connection::write_reply() {
     return run_when_ready(Direction::kOut, lane, &Connection::write_reply);
   }
   reply_.file.reset();  // Closing an unlinked file is slow, so not on the loop.
+  reply_.source.reset();
   lane ? run_on_loop(&Connection::finish_reply) : finish_reply();
 }
 
@@ -288,6 +289,7 @@ void Connection::watch_client(std::stop_source abandoned, std::function<void()> 
 void Connection::drop_files() {
   intake_.reset();
   reply_.file.reset();
+  reply_.source.reset();
 }
 
 void Connection::parse(std::string_view bytes) {
@@ -303,7 +305,7 @@ void Connection::hold_reply() {
   const Bytes size =
       reply_.text.size() + unparsed_.size() + (stream_.is_secure() ? kTlsSession + kTlsRecord : 0);
   if (!party_) {
-    HARROW_CHECK(!reply_.file);  // So this is the loop's thread.
+    HARROW_CHECK(!lane_for(reply_));  // So this is the loop's thread.
     if (!expendable_entry_) become_expendable(kSilenceLimit);
     return charge_as_expendable(size);
   }
@@ -321,13 +323,13 @@ void Connection::begin_reply(HttpResponse response) {
   fixed_deadline_.reset();
   response_ = std::move(response);
   // Even asking a file's size can wait for the disk, which the loop must never do.
-  run_in(response_.file ? &core_.transfer : nullptr, &Connection::format_response);
+  run_in(lane_for(response_), &Connection::format_response);
 }
 
 void Connection::format_response() {
-  const bool left_loop = response_.file != nullptr;
+  const bool left_loop = lane_for(response_) != nullptr;
   reply_ = format_reply(std::exchange(response_, {}), terms_);
-  left_loop && !reply_.file ? run_on_loop(&Connection::write_reply) : write_reply();
+  left_loop && !lane_for(reply_) ? run_on_loop(&Connection::write_reply) : write_reply();
 }
 
 // The rest of the request is unread, so the connection cannot serve another.

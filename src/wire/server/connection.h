@@ -63,6 +63,10 @@ class Connection final : public std::enable_shared_from_this<Connection>, Handsh
   // Whether the socket became ready while a lane with nothing else to do waited a moment for it.
   bool linger(Direction direction, ThreadLane* lane);
   ThreadLane* body_lane() const;
+  // A source waits for other nodes' transfer lanes, so it must not occupy this node's.
+  ThreadLane* lane_for(const auto& reply) const {
+    return reply.source ? &core_.slow : reply.file ? &core_.transfer : nullptr;
+  }
   // See Expendables.
   void become_expendable(Seconds time_allowed);
   void stop_being_expendable();

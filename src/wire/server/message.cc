@@ -6,6 +6,7 @@
 #include <boost/beast/http/parser.hpp>
 #include <charconv>
 
+#include "wire/http_client.h"
 #include "wire/tunables.h"
 
 namespace harrow::wire {
@@ -153,16 +154,18 @@ std::string percent_decode(std::string_view text) {
 }
 
 OutgoingReply format_reply(HttpResponse response, const ReplyTerms& terms) {
-  OutgoingReply reply{.file = response.file, .end = response.padding};
-  if (reply.file) {
-    reply.end = reply.file->size();
+  OutgoingReply reply{.file = response.file, .source = response.source, .end = response.padding};
+  HARROW_CHECK(!reply.source || response.file_digest);
+  const bool is_bulky = reply.file || reply.source;
+  if (is_bulky) {
+    reply.end = reply.file ? reply.file->size() : reply.source->size;
     reply.expected = response.file_digest;
     if (reply.expected) reply.sent.emplace();
     if (!reply.expected) apply_range(terms.range, response, reply);
   }
   if (!terms.request_id.empty()) response.headers[kRequestIdHeader] = terms.request_id;
   const std::string_view reason = http::obsolete_reason(http::int_to_status(response.status));
-  const Bytes length = reply.end - reply.offset + (reply.file ? 0 : response.body.size());
+  const Bytes length = reply.end - reply.offset + (is_bulky ? 0 : response.body.size());
   reply.text = fmt::format("HTTP/1.1 {} {}\r\ncontent-type: {}\r\ncontent-length: {}\r\n",
                            response.status, reason, response.content_type, length);
   for (const auto& [name, value] : response.headers) {
@@ -170,7 +173,7 @@ OutgoingReply format_reply(HttpResponse response, const ReplyTerms& terms) {
   }
   reply.text += terms.keep_alive ? "\r\n" : "connection: close\r\n\r\n";
   if (terms.head_only) return {.text = std::move(reply.text)};
-  if (!reply.file) reply.text += response.body;
+  if (!is_bulky) reply.text += response.body;
   return reply;
 }
 

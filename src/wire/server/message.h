@@ -39,7 +39,8 @@ struct OutgoingReply {
   std::string text;
   std::size_t text_sent = 0;
   std::shared_ptr<File> file;
-  Bytes offset = 0;  // It advances as the file is sent, or without one the padding.
+  std::shared_ptr<BodySource> source;  // Instead of a file.
+  Bytes offset = 0;  // It advances as either is sent, or without them the padding.
   Bytes end = 0;
   std::optional<Digest> expected;    // Of the file, if it is checked on its way,
   std::optional<DigestStream> sent;  // and of as much as has gone.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "wire/http_client.h"
 #include "wire/tunables.h"
 
 namespace harrow::wire {
@@ -33,7 +34,7 @@ bool send_checked_file(OutgoingReply& reply, Stream& stream) {
   std::array<std::byte, kTransferBuffer> buffer;
   const Bytes left = reply.end - reply.offset;
   const auto part = std::span(buffer).first(std::clamp<Bytes>(left - 1, 1, buffer.size()));
-  reply.file->read(reply.offset, part);
+  reply.file ? reply.file->read(reply.offset, part) : reply.source->read(reply.offset, part);
   const std::size_t count = left > 1 ? stream.write(part) : 1;
   reply.sent->add(part.first(count));
   reply.offset += count;
@@ -53,7 +54,7 @@ bool is_sent(const OutgoingReply& reply, const Stream& stream) {
 bool send_some(OutgoingReply& reply, Stream& stream) {
   if (stream.has_unsent()) return stream.send_some();
   if (reply.text_sent < reply.text.size()) return send_text(reply, stream);
-  if (!reply.file) return send_padding(reply, stream);
+  if (!reply.file && !reply.source) return send_padding(reply, stream);
   stream.limit_bytes_in_flight();
   return reply.expected ? send_checked_file(reply, stream) : send_file(reply, stream);
 }

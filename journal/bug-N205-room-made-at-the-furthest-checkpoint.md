@@ -1,0 +1,16 @@
+# N205. On tight disks a job gave up its furthest checkpoint before it had saved a later one
+
+## How it showed
+By checking the fix of [N34](bug-N34-no-room-to-supersede.md), and then in the simulator: for a while the ledger held only a checkpoint thousands of steps behind the one that had been dropped.
+
+## Cause
+The checkpoint of absent holders was dropped for its room once the job had *computed* past it. A failure before the next save lost that work, even if the holders came back.
+
+## Fix
+The checkpoints behind it make the room instead. The furthest goes only when a later one is saved, with no exception.
+
+## Test
+`HoldersAway.OnTightDisksTooTheirCheckpointStaysUntilALaterOneIsSaved`.
+
+## Cost
+If the gang breaks before that save and the holders stay away, the range starts again. Disks that hold only one checkpoint take no other while that one is set aside.
