@@ -82,7 +82,7 @@ paths:
       parameters:
         - name: wait
           in: query
-          description: Answers as soon as the job has ended, or after this many seconds; 60 at most.
+          description: Answers as soon as the job has ended, or after this many seconds; 60 at most. A node that needs the room for another user answers sooner.
           schema: {type: number, minimum: 0}
       responses:
         "200": {$ref: "#/components/responses/Job"}

@@ -26,4 +26,13 @@ Found while reading: clients could also take every connection of a small node, a
 ## Cost
 
 By these rules, one user may have about 75 requests waiting at a node with TLS, where it was 120; further ones get 503, and the client moves on.
-Four users who conspire can still keep other users from a node, but neither its peers nor the administrator.
+
+## Users who conspire
+
+Each took three quarters of what was left, so four left 7 KiB, and every other user got 503. A reserve for each of forty users would have taken most of the budget.
+
+So room is taken back instead. When less than 192 KiB is free for users, one who asks recalls the newest requests of the user who holds most, if that is more than their own. A recalled wait is answered at once with the
+job as it is, and a recalled connection that waits for its client is closed. Uploads are never recalled. `Recalls` in `budget.test.cc` has the rule, with 4 and with 39 such users, and
+`test_users_who_conspire_keep_nobody_out` has five on a real node. Five of its six cases fail without it.
+
+On a node that is so full, `?wait=` may return early, and a heavy user's slow download may have to be resumed. With dozens of flooding users, another's first attempt may still get 503, and then makes room for the next.

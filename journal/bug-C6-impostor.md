@@ -35,3 +35,12 @@ The store's tests put a slow relay before a node, and the hello turned that away
 hello itself, and those tests check that a request went through it.
 
 Checked independently of the code: the slow relay's change was read. It answers only the hello, passes all else at its rate, and each of the three tests gained an assertion and lost none.
+
+## Another user's relay at 127.0.0.1
+
+A node answered a hello for `127.0.0.1` whoever passed it on, since that may be a tunnel. So another user who listened in a tunnel's place, or at its far end, was sent the token.
+
+Now both ends ask the kernel who holds the other end of their connection. A node answers such a hello only to a process of its own user's or root's, and says in its answer that there is a tunnel. The client then
+goes on only if the tunnel's entrance is its own user's or root's. `test_another_users_relay_at_localhost_is_told_no_token` puts the relay in a tunnel's place, before it and behind it. All three fail without this.
+
+A tunnel to a plain cluster must now begin on Linux, and end in the account that runs the cluster. Any other takes TLS. Direct connections cost nothing more.

@@ -3,6 +3,7 @@
 import contextlib
 import resource
 import socket
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -28,10 +29,12 @@ def endpoint(cluster: harrow.LocalCluster) -> tuple[str, int]:
     return host, int(port)
 
 
-def hoard(held: contextlib.ExitStack, cluster: harrow.LocalCluster, request: str) -> None:
+def hoard(
+    held: contextlib.ExitStack, cluster: harrow.LocalCluster, request: str, times: int = 0
+) -> None:
     """Sends it on more connections than the node has room for, and reads nothing."""
     context = careless()
-    for _ in range(200 if cluster.ca_file else 1100):
+    for _ in range(times or (200 if cluster.ca_file else 1100)):
         connection = held.enter_context(socket.socket())
         connection.settimeout(PATIENCE_SECONDS)
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1)
@@ -106,3 +109,26 @@ def test_a_gangs_tests_of_its_links_to_one_node_keep_no_other_call_out(cluster, 
             member.sendall(echo)
             with member.makefile("rb") as reply:
                 assert reply.read().endswith(b"\r\n\r\n" + echo)
+
+
+@pytest.mark.parametrize("conduct", ["do not read", "wait", "send no body"])
+def test_users_who_conspire_keep_nobody_out(cluster, client, conduct):
+    modest = client.issue_token("modest").token
+    with contextlib.ExitStack() as held:
+        for number in range(5):
+            name = f"{conduct.replace(' ', '-')}-{number}"
+            head = f"HTTP/1.1\r\nAuthorization: Bearer {client.issue_token(name).token}\r\n"
+            if conduct == "wait":
+                job = submit_endless_job(client, owner=name)
+                held.callback(job.cancel)
+                request = f"GET /v1/jobs/{job.id}?wait=60 {head}\r\n"
+            elif conduct == "do not read":
+                request = f"GET /metrics {head}\r\n" * 40
+            else:
+                request = f"POST /v1/jobs/j0/cancel {head}Content-Length: 9\r\n\r\n"
+            hoard(held, cluster, request, 100 if cluster.ca_file else 400)
+        request = http("GET", "/v1/health", f"Authorization: Bearer {modest}\r\n")
+        context = careless() if cluster.ca_file else None
+        with ThreadPoolExecutor(3) as pool:
+            replies = pool.map(lambda _: ask(endpoint(cluster), request, context), range(3))
+            assert [reply[9:12] for reply in replies] == [b"200"] * 3

@@ -5,8 +5,10 @@ import ctypes
 import functools
 import os
 import select
+import shutil
 import signal
 import socket
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -94,20 +96,43 @@ def test_a_tunnel_from_localhost_still_leads_to_a_plain_cluster(cluster, token_f
             assert run_command("nodes", "--address", tunnel, "--token-file", file).returncode == 0
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="only root can listen as another user")
-@pytest.mark.xfail(strict=True, reason="a known issue: it looks like a tunnel")
-def test_another_users_relay_at_localhost_is_told_no_token(cluster, token_files):
-    token, heard = token_files[0].read_text().strip(), []
+@contextlib.contextmanager
+def another_users_relay(to: str, heard: list[bytes]):
+    own = ctypes.CDLL(None).setfsuid(65534)  # Of this thread, its sockets and its new threads.
     with contextlib.ExitStack() as stack:
-        own = ctypes.CDLL(None).setfsuid(65534)  # Of this thread, and of the sockets that it makes.
         try:
-            there = stack.enter_context(
-                listening(functools.partial(relay, cluster.addresses[0], heard))
-            )
+            there = stack.enter_context(listening(functools.partial(relay, to, heard)))
         finally:
             ctypes.CDLL(None).setfsuid(own)
-        with contextlib.suppress(harrow.Unauthorized):
-            harrow.connect(there, token, pinned=True).nodes()
+        yield there
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can listen as another user")
+@pytest.mark.parametrize("place", ["in place of", "behind", "before"])
+def test_another_users_relay_at_localhost_is_told_no_token(cluster, token_files, place):
+    """`place` says where it is, with respect to a tunnel of our own."""
+    there, heard = cluster.addresses[0], []
+    with contextlib.ExitStack() as stack:
+        if place == "before":
+            there = stack.enter_context(listening(functools.partial(relay, there, [])))
+        there = stack.enter_context(another_users_relay(there, heard))
+        if place == "behind":
+            there = stack.enter_context(listening(functools.partial(relay, there, [])))
+        for file in token_files:
+            with pytest.raises(harrow.Unauthorized, match="another user's tunnel"):
+                harrow.connect(there, file.read_text().strip(), pinned=True).nodes()
+            refusal = run_command("nodes", "--address", there, "--token-file", file)
+            assert "another user's tunnel" in refusal.stderr
+            assert file.read_bytes().strip()[-16:] not in b"".join(heard)
+
+
+@pytest.mark.xfail(strict=True, reason="a known issue: without TLS, curl verifies no server")
+@pytest.mark.skipif(not shutil.which("curl"), reason="it needs curl")
+def test_curl_tells_an_impostor_no_token(token_files):
+    token, heard = token_files[0].read_text().strip(), []
+    with listening(functools.partial(agree, heard)) as there:
+        header = f"Authorization: Bearer {token}"
+        subprocess.run(["curl", "-s", "--noproxy", "*", "-H", header, f"{there}/v1/jobs"])
     assert token.encode() not in b"".join(heard)
 
 

@@ -2,10 +2,12 @@
 
 import hmac
 import ipaddress
+import os
 import re
 import secrets
 import socket
 import ssl
+import struct
 from collections.abc import Iterable
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -16,6 +18,8 @@ from .errors import Refused
 
 _USERS_TOKEN = re.compile(r"(hrw\..*)\.[^.]{32}")
 _LONGEST_ANSWER_BYTES = 1024
+# From Linux's headers.
+_NETLINK_SOCK_DIAG, _SOCK_DIAG_BY_FAMILY, _NLM_F_REQUEST, _TCP_ESTABLISHED = 4, 20, 1, 1
 
 
 class Unverified(ConnectionError):
@@ -72,10 +76,16 @@ def verify_without_tls(connection: socket.socket, token: str, timeout: float | N
     answer = _answer_on(connection)
     if hmac.compare_digest(answer, f"HTTP/1.1 200 {sign('server')}\r\n\r\n".encode()):
         return
+    through_tunnel = hmac.compare_digest(answer, f"HTTP/1.1 200 {sign('tunnel')}\r\n\r\n".encode())
+    if through_tunnel and _other_end_is_ours(connection):
+        return
     if answer.startswith(b"HTTP/1.1 400"):
         raise SpeaksOnlyTls("this node speaks only TLS; use https, with ca.pem")
-    if answer.startswith(b"HTTP/1.1 421"):
-        raise Unverified("this leads to a node with another address, which takes TLS")
+    if through_tunnel or answer.startswith(b"HTTP/1.1 421"):
+        raise Unverified(
+            "this leads to a node with another address, or through another user's tunnel, which "
+            "takes TLS"
+        )
     raise Unverified("the token is not valid here, or this is no node of its cluster")
 
 
@@ -92,6 +102,28 @@ def _answer_on(connection: socket.socket) -> bytes:
             raise ConnectionResetError("the other end closed the connection")
         answer += part
     return answer
+
+
+def _other_end_is_ours(connection: socket.socket) -> bool:
+    """Whether the kernel says that it belongs to our own user or to root: see sock_diag(7)."""
+    ends = connection.getpeername(), connection.getsockname()
+    question = (
+        struct.pack("=BB6x", connection.family, socket.IPPROTO_TCP)
+        + struct.pack("!HH", *(end[1] for end in ends))
+        + struct.pack("16s16s", *(socket.inet_pton(connection.family, end[0]) for end in ends))
+        + struct.pack("=4xq", -1)  # Any interface, and no cookie.
+    )
+    header = struct.pack("=IHH8x", 16 + len(question), _SOCK_DIAG_BY_FAMILY, _NLM_F_REQUEST)
+    try:
+        with socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, _NETLINK_SOCK_DIAG) as kernel:
+            kernel.send(header + question)
+            reply = kernel.recv(_LONGEST_ANSWER_BYTES, socket.MSG_DONTWAIT)
+        kind, state, user, inode = struct.unpack_from("=4xH11xB62xII", reply)
+    except (AttributeError, OSError, struct.error):
+        return False
+    # A socket that no process holds is reported as root's.
+    is_held = (kind, state) == (_SOCK_DIAG_BY_FAMILY, _TCP_ESTABLISHED) and inode != 0
+    return is_held and user in (0, os.geteuid())
 
 
 def _is_loopback(host: str) -> bool:

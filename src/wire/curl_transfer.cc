@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "wire/hello.h"
+#include "wire/other_end.h"
 #include "wire/tunables.h"
 
 namespace harrow::wire {
@@ -47,6 +48,7 @@ void CurlTransfer::set_tls(const Trust& trust) {
 void CurlTransfer::set_hello(const std::string& token) {
   const ClientHello hello = ClientHello::make(token, call_.to.text());
   due_answer_ = hello.answer(token);
+  tunnel_answer_ = hello.answer_through_tunnel(token);
   request_.greet_with(call_.to.text(), fmt::format("{}: {}", kHelloHeader, hello.header()));
   request_.set(CURLOPT_HEADERFUNCTION, on_head_line);
   request_.set(CURLOPT_HEADERDATA, this);
@@ -152,7 +154,9 @@ int CurlTransfer::on_seek(void* self, curl_off_t offset, int origin) {
 std::size_t CurlTransfer::on_head_line(char* line, std::size_t, std::size_t size, void* self) {
   CurlTransfer& transfer = *static_cast<CurlTransfer*>(self);
   if (!transfer.awaits_answer_) return size;
-  if (!secrets_match({line, size}, transfer.due_answer_)) {
+  const bool through_own_tunnel =
+      secrets_match({line, size}, transfer.tunnel_answer_) && other_end_is_ours(transfer.opened_);
+  if (!through_own_tunnel && !secrets_match({line, size}, transfer.due_answer_)) {
     transfer.reject_server({line, size});
     return CURL_WRITEFUNC_ERROR;
   }
@@ -173,8 +177,11 @@ void CurlTransfer::reject_server(std::string_view status_line) {
   };
   if (status_line.starts_with("HTTP/1.1 400")) {
     reject(400, "this node speaks only TLS; use https, with ca.pem");
-  } else if (status_line.starts_with("HTTP/1.1 421")) {
-    reject(421, "this leads to a node with another address, which takes TLS");
+  } else if (status_line.starts_with("HTTP/1.1 421") ||
+             secrets_match(status_line, tunnel_answer_)) {
+    reject(421,
+           "this leads to a node with another address, or through another user's tunnel, which "
+           "takes TLS");
   } else {
     reject(401, "the token is not valid here, or this is no node of its cluster");
   }

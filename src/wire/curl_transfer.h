@@ -41,6 +41,7 @@ class CurlTransfer {
   HttpResult result_;
   int opened_ = -1;             // The descriptor of its connection, if it made a new one.
   std::string due_answer_;      // To its hello, if it has one.
+  std::string tunnel_answer_;   // Which will do too, if the tunnel is ours.
   bool awaits_answer_ = false;  // It has made a new connection, which is not verified yet.
   std::optional<SendLimiter> limiter_;
   Bytes sent_ = 0;

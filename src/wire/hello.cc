@@ -59,4 +59,8 @@ std::string ClientHello::answer(std::string_view token) const {
   return fmt::format("HTTP/1.1 200 {}\r\n", sign(*this, "server", token));
 }
 
+std::string ClientHello::answer_through_tunnel(std::string_view token) const {
+  return fmt::format("HTTP/1.1 200 {}\r\n", sign(*this, "tunnel", token));
+}
+
 }  // namespace harrow::wire

@@ -28,6 +28,8 @@ struct ClientHello {
   bool is_signed_with(std::string_view token) const;
   // The status line, with its end, by which a server shows that it knows the token too.
   std::string answer(std::string_view token) const;
+  // Likewise from a server at another address. The client must then see whose tunnel it is in.
+  std::string answer_through_tunnel(std::string_view token) const;
 };
 
 }  // namespace harrow::wire

@@ -44,6 +44,8 @@ struct HttpRequest {
   Checksum upload_checksum = 0;  // Of the bytes as they arrived, before the disk had them.
   // On a route that `watches_client`: stops once the client has hung up, or its token is revoked.
   std::stop_token abandoned;
+  // Stops if another user needs the room that this request holds. One that only waits should end.
+  std::stop_token recalled;
 
   // Throws Refused if there is none.
   const std::string& parameter(std::string_view name) const;

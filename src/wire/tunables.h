@@ -59,6 +59,8 @@ inline constexpr Bytes kCallsBudget = 3 * MiB;
 inline constexpr Bytes kAdministratorsReserve = 256 * KiB;  // A dozen requests inside TLS.
 // A user holds at most this many times what they leave to the others.
 inline constexpr Bytes kHeldPerLeft = 3;
+// While less than this is free for users, those who hold more give way to those who hold less.
+inline constexpr Bytes kRoomForNewcomers = 192 * KiB;
 inline constexpr Bytes kRequestOverhead = 1 * KiB;  // Its structures, roughly.
 
 // The server closes a connection that is silent for this long. Clients drop theirs sooner, so that

@@ -188,14 +188,16 @@ void ClientApi::get_job(const HttpRequest& request, const HttpReply& reply) {
   const JobStatus job = visible_job(request);
   const JobId id = job.record.id;
   if (job.ended_at || wait == Seconds::zero()) return reply(job_response(id, job));
-  waiters_.wait(id, job.revision, wait,
-                [this, id, reply, caller = request.caller](const auto& read) {
-                  reply(answer([&] {
-                    const std::optional<JobStatus> now = read();
-                    callers_.confirm(caller);
-                    return job_response(id, now);
-                  }));
-                });
+  waiters_.wait(
+      id, job.revision, wait,
+      [this, id, reply, caller = request.caller](const auto& read) {
+        reply(answer([&] {
+          const std::optional<JobStatus> now = read();
+          callers_.confirm(caller);
+          return job_response(id, now);
+        }));
+      },
+      request.recalled);
 }
 
 void ClientApi::get_result(const HttpRequest& request, const HttpReply& reply) {

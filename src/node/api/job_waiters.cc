@@ -30,13 +30,16 @@ JobWaiters::~JobWaiters() {
   thread_.stop();
 }
 
-void JobWaiters::wait(const JobId& job, Revision seen, Seconds patience, Answer answer) {
+void JobWaiters::wait(const JobId& job, Revision seen, Seconds patience, Answer answer,
+                      std::stop_token hurry) {
+  auto on_hurry = std::make_unique<OnHurry>(hurry, [this, job] { look_for_hurried(job); });
   const Seconds recheck = kIntervalScaling.stretch(kWaitRecheck, cluster_size_());
   const std::lock_guard lock(mutex_);
   const Clock::time_point deadline = from_now(patience);
-  const Clock::time_point look =
-      seen < heard_up_to_ ? Clock::now() : std::min(deadline, from_now(recheck));
-  waiters_.emplace(job, Waiter{deadline, look, std::move(answer)});
+  const Clock::time_point look = seen < heard_up_to_ || hurry.stop_requested()
+                                     ? Clock::now()
+                                     : std::min(deadline, from_now(recheck));
+  waiters_.emplace(job, Waiter{deadline, look, std::move(answer), hurry, std::move(on_hurry)});
   if (!std::exchange(serving_, true)) thread_.post([this] { serve(); });
   changed_.notify_one();
 }
@@ -66,6 +69,14 @@ void JobWaiters::look_now(Revision news, const std::function<bool(const JobId&)>
   heard_up_to_ = news;
   for (auto& [job, waiter] : waiters_) {
     if (concerned(job)) waiter.next_look = Clock::now();
+  }
+  changed_.notify_one();
+}
+
+void JobWaiters::look_for_hurried(const JobId& job) {
+  const std::lock_guard lock(mutex_);
+  for (auto [waiter, end] = waiters_.equal_range(job); waiter != end; ++waiter) {
+    if (waiter->second.hurry.stop_requested()) waiter->second.next_look = Clock::now();
   }
   changed_.notify_one();
 }
@@ -100,7 +111,8 @@ void JobWaiters::look_at(const JobId& job) {
   try {
     const std::optional<JobStatus> status = read_job_status(ledger_, job);
     for (const Waiters::iterator waiter : asked) {
-      const bool goes_on = status && !status->ended_at && Clock::now() < waiter->second.deadline;
+      const bool goes_on = status && !status->ended_at && Clock::now() < waiter->second.deadline &&
+                           !waiter->second.hurry.stop_requested();
       if (!goes_on) take(waiter)([&] { return status; });
     }
   } catch (const std::exception&) {
@@ -109,8 +121,10 @@ void JobWaiters::look_at(const JobId& job) {
 }
 
 JobWaiters::Answer JobWaiters::take(Waiters::iterator waiter) {
-  const std::lock_guard lock(mutex_);
-  return std::move(waiters_.extract(waiter).mapped().answer);
+  std::unique_lock lock(mutex_);
+  Waiters::node_type taken = waiters_.extract(waiter);
+  lock.unlock();
+  return std::move(taken.mapped().answer);
 }
 
 // Each further read would take seconds to fail likewise, and other nodes may do better.

@@ -7,7 +7,9 @@
 #include <condition_variable>
 #include <functional>
 #include <map>
+#include <memory>
 #include <mutex>
+#include <stop_token>
 
 #include "ledger/jobs/status.h"
 #include "wire/server/thread_lane.h"
@@ -23,21 +25,27 @@ class JobWaiters {
   JobWaiters(Ledger& ledger, std::function<std::size_t()> cluster_size);
   ~JobWaiters();  // Drops the answers that are still owed.
 
-  // Answers once the job has ended, or `patience` has run out. The answer must not throw. The job
-  // was `seen` unfinished at that revision, which usually spares a read.
-  void wait(const JobId& job, Revision seen, Seconds patience, Answer answer);
+  // Answers once the job has ended, or `patience` has run out, or `hurry` stops. The answer must
+  // not throw. The job was `seen` unfinished at that revision, which usually spares a read.
+  void wait(const JobId& job, Revision seen, Seconds patience, Answer answer,
+            std::stop_token hurry = {});
 
  private:
+  using OnHurry = std::stop_callback<std::function<void()>>;
   struct Waiter {
     Clock::time_point deadline;
     Clock::time_point next_look;
     Answer answer;
+    std::stop_token hurry;
+    std::unique_ptr<OnHurry>
+        on_hurry;  // It takes the mutex, so it must not be destroyed under that.
   };
   using Waiters = std::multimap<JobId, Waiter>;
 
   void serve();
   void follow_ends(std::stop_token stop);
   void look_now(Revision news, const std::function<bool(const JobId&)>& concerned);
+  void look_for_hurried(const JobId& job);
   std::optional<JobId> next_due();
   void look_at(const JobId& job);
   Answer take(Waiters::iterator waiter);

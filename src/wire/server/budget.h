@@ -3,6 +3,8 @@
 // - Clients together get kClientsBudget at most, and the rest is always there for other nodes.
 // - kAdministratorsReserve is always there for the administrator.
 // - One user always leaves a part of the users' room to the others.
+// - When that room runs short, a user who asks for some recalls shares of the user who holds most,
+//   if that is more than their own. So each of N users can always get about 1/N of it.
 // - A reply that its party has no room for may still be held, outside the budget, but only one at a
 //   time for each kind of party. So a reply of any size gets through.
 //
@@ -10,10 +12,13 @@
 #pragma once
 
 #include <array>
+#include <list>
 #include <map>
 #include <memory>
 #include <mutex>
+#include <stop_token>
 #include <string>
+#include <vector>
 
 #include "base/units.h"
 
@@ -29,15 +34,22 @@ struct Party {
   auto operator<=>(const Party&) const = default;
 };
 
+class BudgetShare;
+
 class MessageBudget {
  private:
   friend class BudgetShare;
 
+  Bytes room_for(const Party& party) const;
+  Bytes held_by(const Party& party) const;
   bool has_room(const Party& party, Bytes amount) const;
+  // The shares that are to make way for this request. Stop them once the mutex is released.
+  std::vector<std::stop_source> choose_recalls(const Party& party, Bytes amount);
 
   std::mutex mutex_;
   std::array<Bytes, 3> by_kind_{};
   std::map<std::string, Bytes> by_user_;  // None is zero.
+  std::list<BudgetShare*> recallable_;    // The newest first.
   std::array<bool, 3> holds_extra_reply_{};
 };
 
@@ -54,11 +66,17 @@ class BudgetShare {
   bool try_add(Bytes amount);
   bool try_add_reply(Bytes amount);
 
+  // The token stops if another user needs the room, and the holder should then end soon. Once only.
+  std::stop_token allow_recall();
+
  private:
+  friend class MessageBudget;
+
   const std::shared_ptr<MessageBudget> budget_;
   const Party party_;
   Bytes held_ = 0;
   bool is_extra_reply_ = false;
+  std::stop_source recall_{std::nostopstate};
 };
 
 }  // namespace harrow::wire

@@ -1,7 +1,6 @@
 // Nobody can take what another needs: memory, a place for a connection, or a turn in a lane.
 #include "wire/server/budget.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <future>
@@ -56,10 +55,43 @@ TEST_F(Shares, AllUsersTogetherLeaveRoomForPeersAndTheAdministrator) {
   EXPECT_LE(total + peers + administrator, kMessageBudget);
 }
 
-// A known issue, which is expected to fail.
-TEST_F(Shares, FourUsersWhoConspireLeaveRoomForAFifth) {
-  for (int user = 0; user < 4; ++user) take_all({Party::kUser, std::to_string(user)});
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(take_all(kAda), kTlsSession), "kTlsSession");
+class Recalls : public Shares {
+ protected:
+  // One request inside TLS. Those that it recalls end afterwards.
+  bool ask(const Party& party) {
+    const bool fits = held.emplace_back(budget, party).try_add(kTlsSession + kRequestOverhead);
+    fits ? void(recalled[&held.back()] = held.back().allow_recall()) : held.pop_back();
+    ended +=
+        held.remove_if([&](const BudgetShare& one) { return recalled[&one].stop_requested(); });
+    return fits;
+  }
+
+  void flood(int users) {
+    for (int user = 0; user < users; ++user) {
+      for (int i = 0; i < 200; ++i) ask({Party::kUser, std::to_string(user)});
+    }
+  }
+
+  std::map<const BudgetShare*, std::stop_token> recalled;
+  std::size_t ended = 0;
+};
+
+TEST_F(Recalls, FourUsersWhoConspireLeaveRoomForAFifth) {
+  flood(4);
+  for (int i = 0; i < 10; ++i) EXPECT_TRUE(ask(kAda));
+}
+
+TEST_F(Recalls, SoDoAllTheOthersOfFortyByTheSecondAttempt) {
+  flood(39);
+  EXPECT_TRUE(ask(kAda) || ask(kAda));
+  flood(39);
+  EXPECT_TRUE(ask(kAda) || ask(kAda));
+}
+
+TEST_F(Recalls, NobodyGivesWayWhileThereIsRoomNorToOneWhoHoldsMore) {
+  for (int i = 0; i < 20; ++i) ask(kAda);
+  flood(1);
+  EXPECT_EQ(ended, 0);
 }
 
 TEST_F(Shares, AReplyBeyondTheBudgetIsHeldOneAtATimeAndAtNobodyElsesExpense) {

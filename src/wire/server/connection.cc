@@ -123,13 +123,14 @@ void Connection::route_head() {
   serves_peer_ = intake_->route().access == Access::kCluster;
   party_ = intake_->party();
   if (!party_) terms_.keep_alive = false;  // Sessions are kept only for those who have a token.
+  heed_recall(intake_->recalled());
   intake_->hold_unparsed(unparsed_.size());
   if (intake_->authenticated()) return admit();
   run_in(&core_.slow, &Connection::authenticate);
 }
 
 void Connection::greet(const HttpRequest& hello) {
-  reply_ = {.text = answer_hello(hello, core_.options)};
+  reply_ = {.text = answer_hello(hello, stream_.socket(), core_.options)};
   parser_.reset();
   in_request_ = false;
   write_reply();
@@ -206,6 +207,7 @@ void Connection::write_reply() {
 void Connection::finish_reply() {
   std::string().swap(reply_.text);
   reply_share_.reset();
+  heed_recall({});
   party_.reset();
   if (expendable_entry_) stop_being_expendable();
   if (terms_.keep_alive && (!stream_.is_secure() || keep_session())) return await_head();
@@ -261,7 +263,9 @@ void Connection::wait(Direction direction, ThreadLane* lane, Step step) {
 }
 
 void Connection::watch_deadline() {
-  timer_.expires_at(fixed_deadline_.value_or(deadline_after(kSilenceLimit)));
+  timer_.expires_at(recalled_.stop_requested()
+                        ? Clock::now()
+                        : fixed_deadline_.value_or(deadline_after(kSilenceLimit)));
   timer_.async_wait([weak = weak_from_this()](boost::system::error_code error) {
     const auto self = weak.lock();
     if (error || !self || !self->waiting_ || self->timer_.expiry() > Clock::now()) return;
@@ -269,6 +273,16 @@ void Connection::watch_deadline() {
     if (self->intake_ || self->reply_.file) {
       self->run_in(&self->core_.transfer, &Connection::drop_files);
     }
+  });
+}
+
+void Connection::heed_recall(std::stop_token recalled) {
+  recalled_ = std::move(recalled);
+  on_recall_.emplace(recalled_, [mailbox = core_.mailbox, weak = weak_from_this()] {
+    mailbox->post([weak] {
+      const auto self = weak.lock();
+      if (self && self->waiting_ && self->recalled_.stop_requested()) self->watch_deadline();
+    });
   });
 }
 
@@ -314,6 +328,7 @@ void Connection::hold_reply() {
   if (!reply_share_->try_add_reply(std::max(size, core_.least_charge(*party_)))) {
     throw Unavailable("no room to hold a reply");
   }
+  heed_recall(reply_share_->allow_recall());
 }
 
 void Connection::begin_reply(HttpResponse response) {
@@ -321,6 +336,7 @@ void Connection::begin_reply(HttpResponse response) {
   in_request_ = false;
   timer_.expires_at(Clock::time_point::max());  // Ends watch_client(), even if it is due.
   fixed_deadline_.reset();
+  heed_recall({});
   response_ = std::move(response);
   // Even asking a file's size can wait for the disk, which the loop must never do.
   run_in(lane_for(response_), &Connection::format_response);

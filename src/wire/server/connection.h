@@ -52,6 +52,8 @@ class Connection final : public std::enable_shared_from_this<Connection>, Handsh
   void run_when_ready(Direction direction, ThreadLane* lane, Step step);
   void wait(Direction direction, ThreadLane* lane, Step step);
   void watch_deadline();
+  // From now on, any wait for the client ends the connection once `recalled` has stopped.
+  void heed_recall(std::stop_token recalled);
   void drop_files();
   // Runs beside the handler, until the reply begins.
   void watch_client(std::stop_source abandoned, std::function<void()> check_token);
@@ -86,6 +88,8 @@ class Connection final : public std::enable_shared_from_this<Connection>, Handsh
   bool serves_peer_ = false;
   Clock::time_point resting_since_;
   bool waiting_ = false;
+  std::stop_token recalled_;
+  std::optional<std::stop_callback<std::function<void()>>> on_recall_;
 
   std::string unparsed_;
   std::size_t head_size_ = 0;

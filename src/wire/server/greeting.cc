@@ -1,6 +1,7 @@
 #include "wire/server/greeting.h"
 
 #include "wire/hello.h"
+#include "wire/other_end.h"
 
 namespace harrow::wire {
 namespace {
@@ -25,18 +26,20 @@ bool is_localhost(std::string_view address) {
 
 }  // namespace
 
-std::string answer_hello(const HttpRequest& head, const HttpServerOptions& options) {
+std::string answer_hello(const HttpRequest& head, const Socket& socket,
+                         const HttpServerOptions& options) {
   const auto header = head.headers.find(kHelloHeader);
   const auto hello =
       header == head.headers.end() ? std::nullopt : ClientHello::parse(header->second);
   const auto token = hello ? token_of(*hello, options) : std::nullopt;
   if (!token) throw HttpError(401, "the token is not valid here");
+  if (is_own(hello->address, options)) return hello->answer(*token) + "\r\n";
   const bool through_tunnel =
       options.admits_tunnels && *token != options.cluster_secret && is_localhost(hello->address);
-  if (!is_own(hello->address, options) && !through_tunnel) {
+  if (!through_tunnel || !other_end_is_ours(socket.descriptor())) {
     throw HttpError(421, "this node is not at {:.64}", hello->address);
   }
-  return hello->answer(*token) + "\r\n";
+  return hello->answer_through_tunnel(*token) + "\r\n";
 }
 
 }  // namespace harrow::wire

@@ -62,6 +62,8 @@ Intake::Intake(ServerCore& core, HttpRequest head)
   share_.emplace(core.budget, *party_);
   const Bytes size = kRequestOverhead + head_size(request_) + (core_.tls ? kTlsSession : 0);
   charge(std::max(size, core.least_charge(*party_)));
+  // A user has only one upload here, and it may have taken long.
+  if (!route().open_upload) request_.recalled = share_->allow_recall();
 }
 
 // Without waiting, so that a guessed token takes neither memory nor a thread from anyone.

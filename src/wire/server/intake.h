@@ -15,6 +15,8 @@ class Intake {
   // Nothing on a public route, where everyone is a stranger.
   const std::optional<Party>& party() const { return party_; }
 
+  const std::stop_token& recalled() const { return request_.recalled; }
+
   // Whether the caller is known already. If not, authenticate() must ask, and may block.
   bool authenticated() const { return authenticated_; }
   void authenticate();
