@@ -18,5 +18,6 @@ A controlled gate of up to 12 qubits whose base is not made of standard gates is
 
 ## Cost
 
-qiskit simulates each such gate once. Larger gates are not compared, and nor are those that hold a `PauliEvolutionGate`, whose Trotter steps may rightly be far from it.
-Those are refused if they hold one of the two kinds of gate that QPY has been seen to change, `StatePreparation` and `QuadraticFormGate`, even if they came from no file. `test_nor_is_one_that_also_holds_an_evolution` shows that.
+qiskit simulates each such gate once.
+
+Checked independently of the code: some 55 gates, plain, wrapped, controlled and inverted, before and after QPY. That found [N160](bug-N160-small-change-by-qpy.md), whose fix also covers large gates and evolutions.

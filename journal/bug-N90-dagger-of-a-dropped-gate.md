@@ -1,4 +1,4 @@
-# N90. Open: `dagger=True` on a gate that quimb's split drops is missed
+# N90. `dagger=True` on a gate that quimb's split drops was missed
 
 ## How it showed
 
@@ -6,17 +6,19 @@ Among random quimb circuits with tiny angles, one with a lone `dagger=True` on a
 
 ## Cause
 
-`circuit.gates` does not record a gate's own `dagger` or `transpose`, so W7's fix reads them off `psi`. If the split has dropped all but the identity, `psi` is the same with and without them, and the gate is taken as it is listed.
+`circuit.gates` does not record a gate's own `dagger` or `transpose`, so W7's fix read them off the numbers in `psi`. If the split has dropped all but the identity, those are the same with and without them, and the gate was taken as it is listed.
 
 ## Fix
 
-None is possible from the object: the two circuits hold the same gates and the same tensors. Refusing every gate that was dropped so would refuse the Fourier transform on more than about 35 qubits, which has no dagger at all.
-The circuit is refused if any other gate shows such an option, and `gate_contract=False` is always exact.
+The numbers are the same, but the order of the axes is not: quimb leaves the second half's input before its output just when it has transposed the gate, as both options do.
+So a gate that was not turned is known not to be, and one that was is taken in the turn that fits its numbers.
+
+If `dagger` and `transpose` both fit and differ, the circuit is refused. Nothing can tell those apart: for RXX, RYY and FSIM at an angle of 2e-11, the two circuits have the same gates, the same order of axes and the same bytes.
 
 ## Test
 
-`test_the_only_dagger_of_a_circuit_counts_even_on_a_very_weak_gate` in `tests/test_circuit_objects.py`, which is expected to fail with quimb's default.
+`test_the_only_dagger_of_a_circuit_counts_even_on_a_very_weak_gate` and the two after it, in `tests/test_circuit_objects.py`.
 
 ## Cost
 
-None.
+A dropped gate of that kind which has either option needs `gate_contract=False`, also if the option is the whole circuit's. A weak gate with no option is no longer refused for another gate's `dagger`.

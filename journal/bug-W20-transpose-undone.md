@@ -17,3 +17,5 @@ axes meet by position, and the outcome has no labels if they differed. `transpos
 `rho + rho.T` is now numpy's, where it was `2 * rho`.
 
 Checked independently of the code: over 50 formulas with three kinds of labels, against numpy. That found N43.
+
+Checked independently of the code: 6,000 random chains of transposes, indexing, sums and arithmetic gave numpy's numbers, or a `ValueError` for labels that do not match.

@@ -22,6 +22,6 @@ puts seeded circuits through every form.
 ## Cost
 Some text that was read is now refused, because its meaning is in doubt: `1/2` and `^` in version 3, `angle` and `float[32]`, and gates that
 only quimb has, such as `rzz` in a qsim file or `FSIM` in OpenQASM. quimb's own reader still makes a circuit of those. Amplitudes of Sycamore
-files change by a global phase.
+files change by a global phase. [N161](bug-N161-valid-text-refused.md) has since brought most of that text back.
 
 Checked independently of the code: about 90 hand-written texts were compared with the old reader, and most of the library circuits of W6, as qiskit exports them, with their state vectors. That found N48. What else differed was the exporter's: its Trotter steps and its dropped phases.

@@ -19,3 +19,5 @@ Checked independently of the code: 14 kinds of state, among them a circuit's, a 
 
 The test first compared with the circuit's own vector, and failed now and then: for some of its random labels, quimb's `get_psi_simplified` gives another state, as in W1.
 Harrow's values were right for the state that it was given. The test now contracts that state by itself for its reference, with the same limit.
+
+Checked independently of the code: 14 kinds of state (cyclic, dense, simplified, a circuit's, mixed dimensions) with operators that are not Hermitian, on sites in any order, against a state vector.

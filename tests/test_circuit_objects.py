@@ -307,17 +307,69 @@ def test_a_further_open_index_of_the_initial_state_is_not_summed():
         harrow.amplitude(with_gates(qtn.Circuit(psi0=state)), "000")
 
 
-@pytest.mark.parametrize(
-    "options",
-    [
-        {"gate_contract": False},
-        pytest.param({}, marks=pytest.mark.xfail(strict=True, reason="quimb keeps no trace (N90)")),
-    ],
-)
-def test_the_only_dagger_of_a_circuit_counts_even_on_a_very_weak_gate(options):
-    circuit = qtn.Circuit(2, **options)
-    circuit.apply_gate("RXX", 2e-11, 0, 1, dagger=True)
-    assert harrow.amplitude(circuit, "11").value / 1e-11 == pytest.approx(1j)
+@pytest.mark.parametrize("turn", ["dagger", "transpose"])
+def test_the_only_dagger_of_a_circuit_counts_even_on_a_very_weak_gate(turn):
+    def amplitude(**options):
+        circuit = qtn.Circuit(2, **options)
+        circuit.apply_gate("RXX", 2e-11, 0, 1, **{turn: True})
+        return harrow.amplitude(circuit, "11").value / 1e-11
+
+    assert amplitude(gate_contract=False) == pytest.approx(1j if turn == "dagger" else -1j)
+    with pytest.raises(harrow.Refused, match="gate_contract=False"):  # The two look alike.
+        amplitude()
+
+
+def test_a_very_weak_gate_is_turned_only_if_it_was_applied_so():
+    circuit = qtn.Circuit(2)
+    circuit.apply_gate("RZ", 0.4, 0, dagger=True)
+    circuit.apply_gate("RXX", 2e-11, 0, 1)
+    assert harrow.amplitude(circuit, "11").value / 1e-11 == pytest.approx(-1j * np.exp(0.2j))
+    circuit = qtn.Circuit(2)
+    circuit.apply_gate_raw(expm(-1e-11j * np.kron(X, Y)).real, (0, 1), dagger=True)
+    assert harrow.amplitude(circuit, "11").value / 1e-11 == pytest.approx(-1)
+
+
+@pytest.mark.parametrize("options", [{}, {"dagger": True}])
+def test_the_ever_weaker_gates_of_a_fourier_transform_are_read(options):
+    circuit, angles = qtn.Circuit(2), np.pi / 2.0 ** np.arange(1, 60)
+    circuit.apply_gates([("X", 0), ("X", 1)])
+    circuit.apply_gates([("CPHASE", angle, 0, 1) for angle in angles], **options)
+    assert_state(circuit, np.diag([0, np.exp((-1j if options else 1j) * angles.sum())]))
+
+
+def through_qpy(circuit: QuantumCircuit) -> QuantumCircuit:
+    qiskit.qpy.dump(circuit, file := io.BytesIO())
+    return qiskit.qpy.load(io.BytesIO(file.getvalue()))[0]
+
+
+def under_control(*parts, idle: int = 0) -> QuantumCircuit:
+    base = QuantumCircuit(max(part.num_qubits for part in parts) + idle)
+    for part in parts:
+        base.append(part, range(part.num_qubits))
+    circuit = QuantumCircuit(base.num_qubits + 1)
+    circuit.h(range(min(5, circuit.num_qubits)))
+    circuit.append(base.to_gate().control(1, annotated=False), circuit.qubits)
+    return circuit
+
+
+@pytest.mark.parametrize("idle", [0, 12])
+@pytest.mark.parametrize("beside", [[], [QUENCH]])
+def test_a_base_is_refused_if_qpy_has_changed_it_however_little_and_only_then(idle, beside):
+    preparation = library.StatePreparation([np.sqrt(1 - 1e-10), 1e-5])
+    for part in (preparation, preparation.inverse()):
+        circuit = under_control(part, *beside, idle=idle)
+        bits = "11".ljust(circuit.num_qubits, "0")
+        value = harrow.amplitude(circuit, bits).value
+        if part is preparation:
+            assert abs(harrow.amplitude(through_qpy(circuit), bits).value - value) < 1e-13
+        else:
+            with pytest.raises(harrow.Refused, match="QPY"):
+                harrow.amplitude(through_qpy(circuit), bits)
+
+
+def test_where_qpy_has_changed_a_base_an_exact_definition_is_used():
+    circuit = under_control(library.QuadraticFormGate(2, [[1, 0], [0, 1]], [1, 1], 1))
+    assert_state(through_qpy(circuit), state_of(circuit))
 
 
 def test_a_controlled_gate_whose_base_a_qpy_file_has_changed_is_not_taken_on_trust():
@@ -350,3 +402,19 @@ def test_nor_is_one_that_also_holds_an_evolution():
     with contextlib.suppress(harrow.Refused):
         found = harrow.amplitude(loaded, "111").value
         assert abs(found - harrow.amplitude(circuit, "111").value) < 1e-10
+
+
+def test_a_controlled_evolution_stays_exact_though_its_name_speaks_of_a_reversal():
+    gate = wrapped(QUENCH).control(1, annotated=False)
+    exact = np.kron(np.eye(8), np.diag([1, 0])) + np.kron(Operator(QUENCH).data, np.diag([0, 1]))
+    assert_acts_as(gate.reverse_ops().reverse_ops(), exact)
+    assert_acts_as(gate.copy("time_reversed"), exact)
+
+
+def test_the_phase_of_a_complex_exponent_is_not_dropped():
+    state = chain()
+    state.exponent = np.log10(np.complex128(-2))
+    with pytest.raises(harrow.Refused, match="exponent"):
+        harrow.contract(state)
+    with pytest.raises(harrow.Refused, match="exponent"):
+        harrow.amplitude(qtn.Circuit(psi0=state), "000")

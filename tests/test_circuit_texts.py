@@ -1,10 +1,14 @@
 """OpenQASM and qsim mean what their own programs say, or are refused."""
 
+import contextlib
+
 import numpy as np
 import pytest
 import qiskit.qasm2
 import qiskit.qasm3
+import quimb.tensor as qtn
 from qiskit import QuantumCircuit
+from qiskit.circuit import library
 from qiskit.circuit.random import random_circuit
 from scipy.linalg import block_diag, expm
 
@@ -69,6 +73,15 @@ def test_what_qiskit_writes_gives_its_state_but_for_the_phase_that_it_leaves_out
         ("array[float[64], 2] a = {0.1, 0.2};\na[0] = 0.9;\nry(a[0] + a[-1]) q;", 1.1),
         ("const float a = 1;\ngate g(b) t { ry(a/2 + b) t; }\ng(-2**2) q;", -3.5),
         ("ry(pow(2, -1.0) + pow(3, 1)) q;", 3.5),
+        (
+            "angle a = 0.3;\nconst angle[4] b = 3 * pi / 8;\nry(2 * a) q; ry(b) q;",
+            3 * np.pi / 8 + 0.6,
+        ),
+        ("float[32] a = 0.75;\ninput float unused;\nry(a / 2) q;", 0.375),
+        ("ry(pi / (1 << 1 + 1) + (0x1F & 0b110 | 0o10 >> 3)) q;", np.pi / 4 + 7),
+        ("gate g a { ry(tau / 8) a; }\nconst float tau = 0.5;\ng q;\nry(tau) q;", np.pi / 4 + 0.5),
+        ("const int n = 7;\nint half = n / 2 + 1;\nry(half) q[n / 8];", 4),
+        ("inv @ pow(-3) @ ry(0.2) q;\nRY(0.1) q;", 0.7),
         ("const int a = 3;\ngate g(a) t { ry(a/2) t; }\ng(1) q;", 0.5),
         (
             "float θ = τ;\nθ = θ / 8;\n/* x q;\n*/ ry(θ) q; delay[10ns] q; bit c = measure q;",
@@ -97,14 +110,27 @@ def test_a_range_of_a_register_includes_its_end(part, bits):
         (THREE + "qubit[3] q;\nmeasure q[0:1];\nx q[1];", "follows a measurement"),
         (THREE + "qubit q;\nry(pi/(2^3)) q;", "line 4 .* exclusive or"),
         (THREE + "qubit q;\nry(1/2) q;", "write 1.0/2"),
-        (THREE + "qubit q;\nangle[4] a = 1;\nry(a) q;", "'angle'"),
+        (THREE + "qubit q;\nangle[4] a = 1;\nry(a) q;", "would round"),
+        (THREE + "qubit q;\nangle a = -1;\nry(a) q;", "or wrap"),
+        (THREE + "qubit q;\nangle a = 4;\nry(a + a) q;", "or wrap"),
+        (THREE + "qubit q;\nangle a = 4;\nry(a / a) q;", "dividing by"),
+        (THREE + "qubit q;\nfloat[32] a = 1;\nry(a / 3) q;", "would round"),
+        (THREE + "qubit[4] q;\nx q[3/2*2];", "write 3.0/2"),
+        (THREE + "qubit q;\nfloat tau = 1;\ngate g a { ry(tau) a; }\ng q;", "'tau' is not"),
+        (THREE + "qubit q;\nry(3/4*pi) q;", "write 3.0/4"),
+        (THREE + "qubit q;\nry(1 << 40) q;", "may lose bits"),
+        (THREE + "qubit q;\nx $0;", "physical"),
+        (THREE + "x $0;\nqubit q;", "physical"),
         (THREE + "qubit q;\nfloat[32] a = 0.1;\nry(a) q;", "would round"),
         (THREE + "qubit q;\nint a = 1.5;\nry(a) q;", "not a whole number"),
         (THREE + "qubit q;\nfloat a = 1;\na += 1;\nry(a) q;", "expected '='"),
-        (THREE + "qubit q;\ninput float a;\nry(a) q;", "no value"),
+        (THREE + "qubit q;\ninput float a;\nry(a) q;", "'a' is not a number with a value"),
         (THREE + "qubit q;\ngate g a { gphase(1); }\ng q;", "global phase"),
-        (THREE + "qubit q;\nfloat tau = 1;", "constant of the language"),
-        (THREE + "qubit q;\ninv @ s q;", "'inv'"),
+        (THREE + "qubit q;\nfloat pi = 3;", "constant of the language"),
+        (THREE + "qubit q;\npow(0.5) @ s q;", "not a whole number"),
+        (THREE + "qubit[2] q;\ngate g a { U(1, 2, 3) a; }\nctrl @ g q[0], q[1];", "global phase"),
+        (THREE + "qubit q;\nconst int n = 2;\ngate g(n) a { pow(n) @ s a; }", "'n' is not"),
+        (THREE + "qubit q;\ngate fsim a { x a; }\nFSIM q;", "'FSIM'"),
         (THREE + "qubit q;\nfor int i in [0:2] { x q; }", "'for'"),
         (THREE + "qubit q;\n/* x q;", "expected a name"),
         (TWO + 'include "mine.inc";\nqreg q[1];', "mine.inc"),
@@ -115,13 +141,15 @@ def test_a_range_of_a_register_includes_its_end(part, bits):
         (TWO + "qreg q[1];\nh q", "ends within"),
         (TWO + "qreg q[1];\nqreg r[2];\ncx q,r;", "differ in size"),
         (TWO + "qreg q[1];\ncreg c[1];\nif(c==1) x q;", "'if'"),
-        ("2\n0 rx 0.5 1\n", "qubits come before angles"),
+        ("2\n0 cp 0.5 0 1\n", "qubits come before angles"),
+        ("2\n0 rx 1 0\n1 rx 0.5 1\n", "decimal point"),
+        ("2\n0 rzz 1 0 1\n", "decimal point"),
         ("2\n0 rx 1\n", "1 angles"),
         ("2\n0 cz 1 1\n", "distinct"),
         ("2\n0 h 2\n", "below 2"),
         ("2\n1 h 0\n0 x 0\n", "sort the lines"),
         ("2\n0 m 0\n1 x 0\n", "follows a measurement"),
-        ("2\n0 rzz 0 1 0.5\n", "line 2 .* no gate 'rzz'"),
+        ("2\n0 rzx 0 1 0.5\n", "line 2 .* no gate 'rzx'"),
     ],
 )
 def test_text_that_cannot_be_vouched_for_is_refused(text, complaint):
@@ -158,3 +186,63 @@ def test_every_gate_of_qsim_has_qsims_matrix():
     assert_state(
         "3\n# A comment.\n" + "".join(f"{t} {one}\n" for t, one in enumerate(lines)), state
     )
+
+
+def test_text_with_no_header_is_of_version_2_if_it_includes_that_versions_gates():
+    text = 'include "qelib1.inc";\nqreg q[1];\nry(3/4*2^2) q;'
+    assert_state(text, np.array([np.cos(1.5), np.sin(1.5)]))
+
+
+def test_modifiers_and_physical_qubits():
+    text = f"""{THREE}gate g(t) a, b {{ rz(t) a; ctrl @ inv @ sx b, a; ry(2 * t) b; }}
+    h $0; ry(1) $1; rx(2) $2; ry(0.5) $4;
+    negctrl @ ctrl(2) @ pow(-2) @ g(0.3) $4, $0, $3, $2, $1;
+    x $3; ctrl @ negctrl(2) @ inv @ g(0.7) $3, $1, $4, $0, $2; measure $4;"""
+    circuit = QuantumCircuit(5)
+    circuit.h(0), circuit.ry(1, 1), circuit.rx(2, 2), circuit.ry(0.5, 4)
+    for angle, power, state, on in (0.3, -2, 6, [4, 0, 3, 2, 1]), (0.7, -1, 1, [3, 1, 4, 0, 2]):
+        inner = QuantumCircuit(2)
+        inner.rz(angle, 0), inner.append(library.CSXGate().inverse(), [1, 0])
+        inner.ry(2 * angle, 1)
+        gate = inner.inverse().repeat(-power).decompose().to_gate()
+        circuit.append(gate.control(3, ctrl_state=state, annotated=False), on)
+        if angle == 0.3:
+            circuit.x(3)
+    assert_state(text, state_of(circuit))
+
+
+@pytest.mark.parametrize("form", ["qasm", "qubits first", "angles first"])
+def test_the_further_gates_of_quimbs_readers_are_quimbs(form):
+    rng, circuit, lines = np.random.default_rng(0), qtn.Circuit(3, gate_contract=False), []
+    # In qsim's format, these three names are qsim's own gates.
+    skipped = () if form == "qasm" else ("X_1_2", "Y_1_2", "HZ_1_2")
+    for name in sorted(set(qtn.circuit.gates.ALL_GATES) - set(skipped)):
+        on = rng.permutation(3)[: qtn.circuit.gates.GATE_SIZE[name]].tolist()
+        angles = rng.uniform(-3, 3, angles_of(name)).tolist()
+        circuit.apply_gate(name, *angles, *on)
+        if form == "qasm":
+            lines.append(f"{name}({str(angles)[1:-1]}) {','.join(f'q[{i}]' for i in on)};")
+        else:
+            numbers = on + angles if form == "qubits first" else angles + on
+            lines.append(" ".join(map(str, [name.lower(), *numbers])))
+    text = "\n".join([f"{TWO}qreg q[3];" if form == "qasm" else "3", *lines])
+    assert_state(text, circuit.psi.contract(all, output_inds=["k0", "k1", "k2"]).data)
+
+
+def angles_of(name: str) -> int:
+    """The fewest with which quimb can build the gate."""
+    for count in range(20):
+        with contextlib.suppress(IndexError, ValueError):
+            qtn.Gate(name, [0.5] * count, range(qtn.circuit.gates.GATE_SIZE[name])).build_array()
+            return count
+    raise AssertionError(name)
+
+
+def test_a_file_of_gates_is_included_from_the_working_folder(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "mine.inc").write_text("gate g(a) t { ry(a / 2) t; } // No newline.")
+    text = TWO + 'include "mine.inc"; qreg q[1];\ng(1 + 2) q;'
+    assert_state(text, np.array([np.cos(0.75), np.sin(0.75)]))
+    (tmp_path / "mine.inc").write_text('include "mine.inc";')
+    with pytest.raises(harrow.Refused, match=r"line 3 .* twice"):
+        harrow.amplitude(text, "0")

@@ -86,6 +86,16 @@ def test_a_key_finds_its_job_though_labels_and_the_planners_options_differ(clien
     assert client.submit(**again, idempotency_key="run again").id == job.id
 
 
+def test_a_key_finds_its_job_though_the_arrays_lie_otherwise_in_memory(client):
+    def submit(array):
+        return client.submit([array, np.array(2.0)], ["ab", ""], idempotency_key="layouts")
+
+    array = np.arange(9.0).reshape(3, 3)
+    assert submit(np.asfortranarray(array)).id == submit(array).id
+    with pytest.raises(harrow.Refused, match="belongs to job"):
+        submit(array.T)
+
+
 def test_expectations_give_each_of_their_jobs_a_key_of_its_own(client):
     state = qtn.MPS_rand_state(7, 3, seed=0)
     terms = {(site, site + 1): quimb.ham_heis(2) for site in range(6)}

@@ -217,3 +217,15 @@ def test_a_gradient_through_open_indices_takes_the_users_order(x64):
             return harrow.jax.contract([a, b, c], *network[:2], **options).sum()
 
         assert np.allclose(jax.grad(total)(a), np.ones((4, 4)) @ (b @ c).T, rtol=1e-5)
+
+
+@pytest.mark.parametrize("bond", ["x", "bond"])
+def test_a_tree_with_our_labels_on_other_tensors_does_not_transpose_the_result(bond):
+    sizes = dict.fromkeys(["i", "j", bond], 2)
+    tree = cotengra.ContractionTree.from_path(
+        [("i", bond), (bond, "j")], "ij", sizes, path=[(0, 1)]
+    )
+    arrays, inputs = [np.array([[1, 2], [3, 4]]), np.eye(2)], [("j", "x"), ("x", "i")]
+    with pytest.raises(harrow.Refused, match="output="):
+        harrow.contract(arrays, inputs, optimize=tree)
+    assert harrow.contract(arrays, inputs, "ij", optimize=tree).value.tolist() == [[1, 3], [2, 4]]

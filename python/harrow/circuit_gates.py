@@ -3,8 +3,8 @@
 import cmath
 import functools
 import math
-from collections.abc import Hashable, Iterable, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Hashable, Iterable, Sequence
+from dataclasses import dataclass, replace
 from typing import Any
 
 import numpy as np
@@ -76,6 +76,21 @@ SQRT_X = np.array([[1 + 1j, 1 - 1j], [1 - 1j, 1 + 1j]]) / 2
 SWAP = np.eye(4)[[0, 2, 1, 3]]
 ISWAP = SWAP * [1, 1j, 1j, 1]
 
+# By their numbers of qubits and of angles. quimb itself ignores angles that are too many.
+_QUIMBS_GATES = {
+    (1, 0): "iden h x y z s sdg t tdg sx sxdg x_1_2 y_1_2 z_1_2 w_1_2 hz_1_2",
+    (1, 1): "rx ry rz u1 phase",
+    (1, 2): "u2",
+    (1, 3): "u3",
+    (2, 0): "cx cnot cy cz is iswap swap",
+    (2, 1): "cu1 cphase crx cry crz givens rxx ryy rzz",
+    (2, 2): "cu2 fs fsim givens2 xxplusyy xxminusyy",
+    (2, 3): "cu3",
+    (2, 5): "fsimg",
+    (2, 15): "su4",
+    (3, 0): "ccx ccnot toffoli ccy ccz cswap fredkin",
+}
+
 
 def global_phase(angle: float) -> np.ndarray:
     return np.array([[cmath.exp(1j * angle)]])
@@ -100,3 +115,29 @@ def controlled(matrix: np.ndarray, controls: int = 1) -> np.ndarray:
     whole = np.eye(len(matrix) << controls, dtype=matrix.dtype)
     whole[-len(matrix) :, -len(matrix) :] = matrix
     return whole
+
+
+def under_control(parts: list[Gate], controls: list[int], state: int) -> list[Gate]:
+    """Bit i of `state` is the value that `controls[i]` must have."""
+    flips = [Gate(X, [one]) for bit, one in enumerate(controls) if not state >> bit & 1]
+    parts = [replace(part, controls=[*controls, *part.controls]) for part in parts]
+    return [*flips, *parts, *flips]
+
+
+def inverse(parts: list[Gate]) -> list[Gate]:
+    return [replace(part, matrix=part.matrix.conj().swapaxes(-1, -2)) for part in reversed(parts)]
+
+
+def quimbs_gate(name: str) -> tuple[int, int, Callable[..., np.ndarray]] | None:
+    """The numbers of qubits and of angles, and the matrix, of a gate that quimb's readers know."""
+    from quimb.tensor import Gate as QuimbsGate
+
+    found = [sizes for sizes, names in _QUIMBS_GATES.items() if name.lower() in names.split()]
+    if not found:
+        return None
+    qubits, angles = found[0]
+
+    def matrix(*values: float) -> np.ndarray:
+        return np.array(QuimbsGate(name, values, range(qubits)).array).reshape(2**qubits, -1)
+
+    return qubits, angles, matrix

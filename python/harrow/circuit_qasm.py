@@ -1,94 +1,23 @@
 """Reads OpenQASM 2 and 3. Every token is understood, or the text is refused.
 
-The standards differ among themselves on the global phases of the standard gates. These are
-qiskit's. A gate that the text defines is what the text says, whatever its name.
+A gate that the text defines is what the text says, whatever its name.
 """
 
-import cmath
-import functools
 import math
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from pathlib import Path
 from typing import Any
 
-import numpy as np
-
-from . import circuit_gates as gates
-from .circuit_gates import Circuit, Gate, controlled, general, phase, rotation
+from .circuit_gates import Circuit, Gate
 from .errors import Refused
-from .qasm_expressions import Expression, Number, Tokens, position, whole
+from .qasm_expressions import Expression, Tokens, position, rounded_down
+from .qasm_gates import STANDARD_GATES, Definition, beyond_the_standard, to_the_power, with_controls
+from .qasm_numbers import NUMBER_TYPES, Number, cast_to, whole
 
-
-@dataclass(frozen=True)
-class _Definition:
-    angles: int
-    qubits: int
-    expand: Callable[[list[float], list[int]], Iterator[Gate]]
-
-
-def _standard(angles: int, matrix: Callable[..., np.ndarray]) -> _Definition:
-    qubits = len(matrix(*[0.0] * angles)).bit_length() - 1
-    return _Definition(angles, qubits, lambda values, on: iter([Gate(matrix(*values), on)]))
-
-
-def _relative_toffoli(controls: int, almost: np.ndarray, when_set: np.ndarray) -> np.ndarray:
-    """`almost` acts if only the last control is 0."""
-    matrix = controlled(when_set.astype(complex), controls)
-    matrix[-4:-2, -4:-2] = almost
-    return matrix
-
-
-_FIXED = {
-    "id i": gates.IDENTITY,
-    "x": gates.X,
-    "y": gates.Y,
-    "z": gates.Z,
-    "h": gates.H,
-    "s": gates.S,
-    "sdg": gates.S.conj(),
-    "t": gates.T,
-    "tdg": gates.T.conj(),
-    "sx": gates.SQRT_X,
-    "sxdg": gates.SQRT_X.conj(),
-    "cx CX cnot": controlled(gates.X),
-    "cy": controlled(gates.Y),
-    "cz": controlled(gates.Z),
-    "ch": controlled(gates.H),
-    "csx": controlled(gates.SQRT_X),
-    "swap": gates.SWAP,
-    "iswap": gates.ISWAP,
-    "ccx ccnot toffoli": controlled(gates.X, 2),
-    "cswap fredkin": controlled(gates.SWAP),
-    "c3x": controlled(gates.X, 3),
-    "c4x": controlled(gates.X, 4),
-    "c3sqrtx": controlled(gates.SQRT_X, 3),
-    "rccx": _relative_toffoli(2, gates.Z, gates.Y),
-    "rc3x": _relative_toffoli(3, 1j * gates.Z, 1j * gates.Y),
-}
-_WITH_ANGLES: dict[str, tuple[int, Callable[..., np.ndarray]]] = {
-    "U u u3": (3, general),
-    "u2": (2, functools.partial(general, math.pi / 2)),
-    "u1 p phase": (1, phase),
-    "u0": (1, lambda duration: gates.IDENTITY),
-    "rx": (1, functools.partial(rotation, gates.X)),
-    "ry": (1, functools.partial(rotation, gates.Y)),
-    "rz": (1, functools.partial(rotation, gates.Z)),
-    "rxx": (1, functools.partial(rotation, np.kron(gates.X, gates.X))),
-    "rzz": (1, functools.partial(rotation, np.kron(gates.Z, gates.Z))),
-    "crx": (1, lambda angle: controlled(rotation(gates.X, angle))),
-    "cry": (1, lambda angle: controlled(rotation(gates.Y, angle))),
-    "crz": (1, lambda angle: controlled(rotation(gates.Z, angle))),
-    "cu1 cp cphase": (1, lambda angle: controlled(phase(angle))),
-    "cu3": (3, lambda *angles: controlled(general(*angles))),
-    "cu": (4, lambda *angles: controlled(cmath.exp(1j * angles[3]) * general(*angles[:3]))),
-}
-_STANDARD_GATES = {
-    **{name: _standard(0, one.copy) for names, one in _FIXED.items() for name in names.split()},
-    **{name: _standard(*one) for names, one in _WITH_ANGLES.items() for name in names.split()},
-}
 _STANDARD_FILES = ("qelib1.inc", "stdgates.inc")
 _CONSTANTS = {"pi": math.pi, "π": math.pi, "tau": math.tau, "τ": math.tau, "euler": math.e}
-_NUMBER_TYPES = ("int", "uint", "float")
+_MODIFIERS = ("ctrl", "negctrl", "inv", "pow")
+_MIXED_QUBITS = "physical qubits such as $0 cannot stand beside declared ones"
 
 
 def from_qasm(text: str) -> Circuit:
@@ -103,17 +32,20 @@ class _Reader:
     def __init__(self, tokens: Tokens):
         self._tokens = tokens
         self._circuit = Circuit(0)
-        self._gates = dict(_STANDARD_GATES)
+        self._has_header = False
+        self._included: set[str] = set()
+        self._gates = dict(STANDARD_GATES)
         self._declared: set[str] = set()
         self._qubits: dict[str, range | int] = {}
         self._bits: set[str] = set()
         self._constants: dict[str, Any] = dict(_CONSTANTS)  # All that a gate's body sees.
         self._values: dict[str, Any] = dict(_CONSTANTS)
-        self._casts: dict[str, Callable[[Number], Number]] = {}  # Of the variables.
+        self._readers: dict[str, Callable[[], Number]] = {}  # Of the variables' new values.
 
     def read(self) -> Circuit:
         tokens = self._tokens
-        if tokens.accept("OPENQASM"):
+        self._has_header = tokens.accept("OPENQASM")
+        if self._has_header:
             if (version := tokens.take().partition(".")[0]) not in ("2", "3"):
                 raise Refused(f"version {version} is not known")
             tokens.version = int(version)
@@ -137,17 +69,24 @@ class _Reader:
             tokens.list_of(self._operand, ";")
         elif word == "opaque":
             self._declare_opaque_gate()
-        elif word in self._gates and tokens.next not in ("=", "["):
+        elif (word in _MODIFIERS or self._gate_named(word)) and tokens.next not in ("=", "["):
             self._apply(word)
         else:
             self._declaration_or_assignment(word)
             tokens.expect(";")
 
+    def _gate_named(self, name: str) -> Definition | None:
+        if name in self._gates or name in self._declared:
+            return self._gates.get(name)
+        # It may also be the text's own gate, in another case.
+        if any(name.lower() == own.lower() for own in self._declared & self._gates.keys()):
+            return None
+        return beyond_the_standard(name)
+
     def _declaration_or_assignment(self, word: str) -> None:
         tokens = self._tokens
         if word == "include":
-            if (file := tokens.take()[1:-1]) not in _STANDARD_FILES:
-                raise Refused(f"'{file}' is not a standard file; paste its text in")
+            self._include(tokens.take()[1:-1])
         elif word in ("qreg", "qubit", "creg", "bit"):
             self._declare_register(word)
         elif word == "measure":
@@ -158,12 +97,26 @@ class _Reader:
             self._skip_bit(word)
             tokens.expect("=")
             self._set_bits()
-        elif word in ("const", "array", *_NUMBER_TYPES):
+        elif word == "input":
+            self._reader_of(tokens.name())
+            self._values[self._new_name()] = None
+        elif word in ("const", "array", *NUMBER_TYPES):
             self._declare_number(word)
-        elif word in self._casts:
+        elif word in self._readers:
             self._assign(word)
         else:
             raise _unknown(word)
+
+    def _include(self, file: str) -> None:
+        """As in qiskit, a file of the user's is looked for in the working folder."""
+        if file == "qelib1.inc" and not self._has_header:
+            self._tokens.version = 2
+        if file in _STANDARD_FILES:
+            return
+        if file in self._included or not Path(file).is_file():
+            raise Refused(f"'{file}' is included twice, or is not in the working folder")
+        self._included.add(file)
+        self._tokens.insert_after_next(Path(file).read_text(encoding="utf-8-sig"))
 
     def _new_name(self) -> str:
         if (name := self._tokens.name()) in self._declared:
@@ -174,10 +127,13 @@ class _Reader:
     def _value(self) -> Number:
         return self._tokens.expression()(self._values)
 
+    def _integer(self) -> int:
+        return whole(rounded_down(self._tokens.expression(), self._values))
+
     def _subscript(self) -> int | None:
         if not self._tokens.accept("["):
             return None
-        value = whole(self._value())
+        value = self._integer()
         self._tokens.expect("]")
         return value
 
@@ -193,11 +149,23 @@ class _Reader:
             if self._tokens.accept("="):
                 self._set_bits()
             return
+        if self._circuit.qubits and not self._qubits:
+            raise Refused(_MIXED_QUBITS)
         first = self._circuit.qubits
         self._qubits[name] = first if size is None else range(first, first + size)
         self._circuit.qubits += 1 if size is None else size
 
+    def _physical_qubit(self) -> int:
+        """The circuit reaches as far as the highest that it names."""
+        if self._qubits:
+            raise Refused(_MIXED_QUBITS)
+        qubit = int(self._tokens.take()[1:])
+        self._circuit.qubits = max(self._circuit.qubits, qubit + 1)
+        return qubit
+
     def _operand(self) -> range | int:
+        if self._tokens.next.startswith("$"):
+            return self._physical_qubit()
         if (name := self._tokens.name()) not in self._qubits:
             raise Refused(f"'{name}' is not a qubit")
         qubits, indices = self._qubits[name], self._index_or_range()
@@ -216,9 +184,9 @@ class _Reader:
         """The numbers of [index], [first:last] or [first:step:last], if one of those follows."""
         if not self._tokens.accept("["):
             return []
-        numbers = [whole(self._value())]
+        numbers = [self._integer()]
         while len(numbers) < 3 and self._tokens.accept(":"):
-            numbers.append(whole(self._value()))
+            numbers.append(self._integer())
         self._tokens.expect("]")
         return numbers
 
@@ -238,52 +206,44 @@ class _Reader:
         else:
             self._tokens.take()  # A literal.
 
-    def _cast(self, kind: str) -> Callable[[Number], Number]:
-        """It refuses a value that the type would round or wrap."""
-        width = self._subscript() or 64
-        if kind not in _NUMBER_TYPES or (kind == "float" and width != 64):
-            raise Refused(f"the type {kind}[{width}] would round its value; use float[64]")
-        lowest = 0 if kind == "uint" else -(2 ** (width - 1))
-
-        def integer(value: Number) -> int:
-            if not lowest <= whole(value) < lowest + 2**width:
-                raise Refused(f"{value} does not fit {kind}[{width}]")
-            return whole(value)
-
-        return float if kind == "float" else integer
+    def _reader_of(self, kind: str) -> Callable[[], Number]:
+        """Takes the type's width, and gives what takes a value of that type."""
+        cast = cast_to(kind, self._subscript())
+        return lambda: cast(self._integer() if kind.endswith("int") else self._value())
 
     def _declare_number(self, word: str) -> None:
         tokens, size = self._tokens, None
         if word == "array":
             tokens.expect("[")
-            cast = self._cast(tokens.name())
+            read = self._reader_of(tokens.name())
             tokens.expect(",")
-            size = whole(self._value())
+            size = self._integer()
             tokens.expect("]")
         else:
-            cast = self._cast(tokens.name() if word == "const" else word)
-        if (name := self._new_name()) in _CONSTANTS:
+            read = self._reader_of(tokens.name() if word == "const" else word)
+        if (name := self._new_name()) in ("pi", "π"):
             raise Refused(f"'{name}' is a constant of the language; choose another name")
+        self._constants.pop(name, None)  # tau is a common name for a time.
         if not tokens.accept("="):
             self._values[name] = None if size is None else [None] * size
         elif size is None:
-            self._values[name] = cast(self._value())
+            self._values[name] = read()
         else:
             tokens.expect("{")
-            self._values[name] = list(map(cast, tokens.list_of(self._value, "}")))
+            self._values[name] = tokens.list_of(read, "}")
             if len(self._values[name]) != size:
                 raise Refused(f"'{name}' needs {size} values")
         if word == "const":
             self._constants[name] = self._values[name]
         else:
-            self._casts[name] = cast
+            self._readers[name] = read
 
     def _assign(self, name: str) -> None:
         index, old = self._subscript(), self._values[name]
         if (index is not None) != isinstance(old, list):
             raise Refused(f"only a whole number or one element can be assigned, unlike '{name}'")
         self._tokens.expect("=")
-        value = self._casts[name](self._value())
+        value = self._readers[name]()
         if index is None:
             self._values[name] = value
         else:
@@ -292,11 +252,27 @@ class _Reader:
     def _in_brackets(self, read: Callable[[], Any]) -> list[Any]:
         return self._tokens.list_of(read, ")") if self._tokens.accept("(") else []
 
-    def _call(self, name: str, operand: Callable[[], Any]) -> tuple[_Definition, list, list]:
+    def _modified_gate(self, word: str, known: dict[str, Any]) -> Definition:
+        """The modifiers' own numbers can use only the `known` values."""
+        if gate := self._gate_named(word):
+            return gate
+        if word not in _MODIFIERS:
+            raise _unknown(word)
+        numbers = [one(known) for one in self._in_brackets(self._tokens.expression)]
+        if len(numbers) not in {"inv": [0], "pow": [1]}.get(word, [0, 1]):
+            raise Refused(f"'{word}' cannot take {len(numbers)} numbers")
+        number = whole(numbers[0]) if numbers else -1 if word == "inv" else 1
+        self._tokens.expect("@")
+        gate = self._modified_gate(self._tokens.name(), known)
+        if word in ("inv", "pow"):
+            return to_the_power(gate, number)
+        return with_controls(gate, number, 2**number - 1 if word == "ctrl" else 0)
+
+    def _call(
+        self, name: str, operand: Callable[[], Any], known: dict[str, Any]
+    ) -> tuple[Definition, list, list]:
         """The gate, the expressions of its angles, and its operands."""
-        if name not in self._gates:
-            raise _unknown(name)
-        gate = self._gates[name]
+        gate = self._modified_gate(name, known)
         angles = self._in_brackets(self._tokens.expression)
         operands = self._tokens.list_of(operand, ";")
         if (len(angles), len(operands)) != (gate.angles, gate.qubits):
@@ -305,7 +281,7 @@ class _Reader:
 
     def _apply(self, name: str) -> None:
         """Over registers, the whole gate is applied to each position in turn."""
-        gate, angles, operands = self._call(name, self._operand)
+        gate, angles, operands = self._call(name, self._operand, self._values)
         values = [float(angle(self._values)) for angle in angles]
         sizes = {len(operand) for operand in operands if isinstance(operand, range)} or {1}
         if len(sizes) > 1:
@@ -329,20 +305,22 @@ class _Reader:
                 raise Refused(f"'{own}' is not a qubit of '{name}'")
             return arguments.index(own)
 
-        body: list[tuple[_Definition, list[Expression], list[int]]] = []
+        constants = {own: value for own, value in self._constants.items() if own not in parameters}
+        body: list[tuple[Definition, list[Expression], list[int]]] = []
         while not tokens.accept("}"):
             if tokens.accept("barrier"):
                 tokens.list_of(argument, ";")
             elif not tokens.accept(";"):
-                body.append(self._call(tokens.name(), argument))
+                body.append(self._call(tokens.name(), argument, constants))
 
         def expand(angles: list[float], qubits: list[int]) -> Iterator[Gate]:
-            values = self._constants | dict(zip(parameters, angles, strict=True))
+            values = self._constants | constants | dict(zip(parameters, angles, strict=True))
             for gate, expressions, places in body:
                 own = [float(expression(values)) for expression in expressions]
                 yield from gate.expand(own, [qubits[place] for place in places])
 
-        self._gates[name] = _Definition(len(parameters), len(arguments), expand)
+        is_disputed = any(gate.has_disputed_phase for gate, _, _ in body)
+        self._gates[name] = Definition(len(parameters), len(arguments), expand, is_disputed)
 
     def _declare_opaque_gate(self) -> None:
         tokens = self._tokens
@@ -354,13 +332,12 @@ class _Reader:
                 raise Refused(f"'{name}' is opaque, so its matrix is not known")
             return iter([])
 
-        self._gates[name] = _Definition(len(parameters), len(arguments), expand)
+        self._gates[name] = Definition(len(parameters), len(arguments), expand)
 
 
 def _unknown(word: str) -> Refused:
     what = {
         "gphase": "a global phase is not read",
-        "input": "an input has no value",
         "reset": "'reset' is not a gate",
     }.get(word, f"'{word}' is not a gate that is defined, nor a statement that is read")
     return Refused(f"{what}; give a qiskit circuit of gates")

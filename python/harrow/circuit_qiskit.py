@@ -19,7 +19,7 @@ from qiskit.quantum_info import Operator, SparsePauliOp, Statevector, random_sta
 from qiskit.synthesis import LieTrotter, SuzukiTrotter
 
 from . import circuit_gates as gates
-from .circuit_gates import Circuit, Gate, controlled, rotation
+from .circuit_gates import Circuit, Gate, controlled, inverse, rotation, under_control
 from .errors import Refused
 
 _MOST_QUBITS_OF_A_SMALL_MATRIX = 3  # A larger gate is taken apart, if that can be done exactly.
@@ -37,7 +37,18 @@ def _library(*names: str) -> tuple[type, ...]:
 
 
 _EXACTLY_DEFINED = _library("QFTGate", "PauliGate", "PauliProductRotationGate")
-_CHANGED_BY_QPY = _library("StatePreparation", "QuadraticFormGate")
+# All their numbers are parameters, which a QPY file keeps. Other library gates may lose some.
+_KEPT_BY_QPY = _library(
+    "DiagonalGate",
+    "HamiltonianGate",
+    "Isometry",
+    "PauliEvolutionGate",
+    "PermutationGate",
+    "UCGate",
+    "UCPauliRotGate",
+    "UnitaryGate",
+)
+_ROUGHLY_DEFINED = (*_KEPT_BY_QPY, library.StatePreparation)
 # Not their subclasses, some of which leave relative phases or use ancillas.
 _PLAINLY_CONTROLLED = (
     qiskit.ControlledGate,
@@ -159,9 +170,12 @@ def _own_matrix(gate: Any, qubits: list[int]) -> list[Gate] | None:
 
 
 def _is_reversed(gate: Any) -> bool:
-    """`reverse_ops` changes a gate's definition but not its numbers, and only the name says so."""
+    """`reverse_ops` changes a gate's definition but not its numbers, and marks only the name."""
     base = getattr(gate, "base_gate", None)
-    return gate.name.count("_reverse") > (base.name.count("_reverse") if base else 0)
+    if gate.name.count("_reverse") <= (base.name.count("_reverse") if base else 0):
+        return False
+    is_synthesised = type(gate) is qiskit.ControlledGate and gate._definition is not None
+    return not (is_synthesised and _is_synthesis_of_base(gate))
 
 
 def _not_a_gate(gate: Any) -> Refused:
@@ -171,12 +185,6 @@ def _not_a_gate(gate: Any) -> Refused:
 def _alone(gate: Any, qubits: list[int]) -> list[Gate]:
     """A gate's parts, with nothing assumed of the state."""
     return [part for _, part in _Reader(None, set()).operation(gate, qubits)]
-
-
-def _under_control(parts: list[Gate], controls: list[int], state: int) -> list[Gate]:
-    flips = [Gate(gates.X, [one]) for bit, one in enumerate(controls) if not state >> bit & 1]
-    parts = [dataclasses.replace(part, controls=[*controls, *part.controls]) for part in parts]
-    return [*flips, *parts, *flips]
 
 
 def _plainly_controlled(gate: Any, qubits: list[int]) -> list[Gate] | None:
@@ -196,41 +204,78 @@ def _plainly_controlled(gate: Any, qubits: list[int]) -> list[Gate] | None:
             if not _is_standard(base):
                 raise
             return None
-    parts = _under_control(parts, qubits[:count], gate.ctrl_state)
-    if type(gate) is qiskit.ControlledGate and not _is_standard(base):
-        _require_agreement(gate, parts, qubits)
-    return parts
+    parts = under_control(parts, qubits[:count], gate.ctrl_state)
+    if type(gate) is not qiskit.ControlledGate or _has_true_base(gate, parts, qubits):
+        return parts
+    if not any(
+        isinstance(piece, _ROUGHLY_DEFINED) or not _is_from(piece, "qiskit.")
+        for piece in _pieces(gate)
+    ):
+        return None
+    raise Refused(
+        f"'{gate.name}' may not be the gate that it says it controls, as happens in a QPY file; "
+        "`decompose` it"
+    )
 
 
-def _require_agreement(gate: Any, parts: list[Gate], qubits: list[int]) -> None:
+def _has_true_base(gate: Any, parts: list[Gate], qubits: list[int]) -> bool:
     """A QPY file keeps a controlled gate's definition, but not all the numbers of its base."""
-    if gate._definition is None:
-        return
-    # An evolution's definition may rightly be far from it.
-    if len(qubits) > _MOST_QUBITS_OF_A_COMPARISON or _holds(gate, library.PauliEvolutionGate):
-        agrees = not _holds(gate, _CHANGED_BY_QPY)
-    else:
+    if gate._definition is None or _is_standard(gate.base_gate):
+        return True
+    pieces = list(_pieces(gate))
+    is_kept = not any(map(_may_be_changed_by_qpy, pieces))
+    has_steps = any(isinstance(piece, library.PauliEvolutionGate) for piece in pieces)
+    if len(qubits) <= _MOST_QUBITS_OF_A_COMPARISON and not (is_kept and has_steps):
         start = random_statevector(2 ** len(qubits), seed=0)
         ours = functools.reduce(lambda state, part: _applied(state, part, qubits), parts, start)
-        agrees = np.linalg.norm(ours.data - start.evolve(gate.definition).data) <= _GROSS_DIFFERENCE
-    if not agrees:
-        raise Refused(
-            f"'{gate.name}' may not be the gate that it says it controls, as happens in a QPY "
-            "file; `decompose` it"
-        )
-
-
-def _holds(gate: Any, kinds: type | tuple[type, ...]) -> bool:
-    if isinstance(gate, kinds):
+        distance = np.linalg.norm(ours.data - start.evolve(gate.definition).data)
+        if distance <= (_GROSS_DIFFERENCE if is_kept else _LARGEST_ERROR_OF_SYNTHESIS):
+            return True
+    elif is_kept:
         return True
-    if inner := getattr(gate, "base_gate", None) or getattr(gate, "base_op", None):
-        return _holds(inner, kinds)
-    if _is_from(gate, "qiskit.circuit.library.standard_gates") or isinstance(
-        gate, library.UnitaryGate | library.PauliEvolutionGate
-    ):
+    return _is_synthesis_of_base(gate)
+
+
+def _is_synthesis_of_base(gate: Any) -> bool:
+    """However rough a controlled gate's definition is, the same base gives the same one again."""
+    try:
+        again = gate.base_gate.control(gate.num_ctrl_qubits, annotated=False)
+    except QiskitError:
         return False
-    definition = getattr(gate, "definition", None)
-    return definition is not None and any(_holds(one.operation, kinds) for one in definition.data)
+    return _listing(again.definition) == _listing(gate._definition)
+
+
+def _may_be_changed_by_qpy(gate: Any) -> bool:
+    is_kept = isinstance(gate, _KEPT_BY_QPY + _EXACTLY_DEFINED) or _has_formula(gate)
+    return _is_from(gate, "qiskit.circuit.library") and not is_kept
+
+
+def _pieces(gate: Any) -> Iterator[Any]:
+    """The gate, and all that it is made of."""
+    yield gate
+    if inner := getattr(gate, "base_gate", None) or getattr(gate, "base_op", None):
+        yield from _pieces(inner)
+    elif not (_has_formula(gate) or isinstance(gate, _ROUGHLY_DEFINED)):
+        for one in getattr(getattr(gate, "definition", None), "data", ()):
+            yield from _pieces(one.operation)
+
+
+def _listing(circuit: Any) -> list[Any]:
+    """Equal only if every number is, where qiskit's own comparison has a tolerance."""
+
+    def described(gate: Any) -> Any:
+        if _has_formula(gate) or gate.definition is None:
+            return gate.name, gate.params
+        return _listing(gate.definition)
+
+    return [circuit.global_phase] + [
+        (described(one.operation), [circuit.find_bit(qubit).index for qubit in one.qubits])
+        for one in circuit.data
+    ]
+
+
+def _has_formula(gate: Any) -> bool:
+    return _is_from(gate, "qiskit.circuit.library.standard_gates")
 
 
 def _is_standard(gate: Any) -> bool:
@@ -242,7 +287,7 @@ def _is_standard(gate: Any) -> bool:
     if isinstance(gate, library.PauliEvolutionGate):
         is_product = type(gate.synthesis) in (LieTrotter, SuzukiTrotter)
         return is_product and gate.synthesis.atomic_evolution is None and _commute(_terms(gate))
-    return _is_from(gate, "qiskit.circuit.library.standard_gates")
+    return _has_formula(gate)
 
 
 def _is_from(gate: Any, module: str) -> bool:
@@ -256,7 +301,7 @@ def _annotated(gate: Any, qubits: list[int]) -> list[Gate]:
     for modifier in gate.modifiers:
         if isinstance(modifier, qiskit.ControlModifier):
             controls = qubits[first - modifier.num_ctrl_qubits : first]
-            parts = _under_control(parts, controls, modifier.ctrl_state)
+            parts = under_control(parts, controls, modifier.ctrl_state)
             first -= len(controls)
             continue
         power = -1 if isinstance(modifier, qiskit.InverseModifier) else float(modifier.power)
@@ -264,15 +309,8 @@ def _annotated(gate: Any, qubits: list[int]) -> list[Gate]:
             matrix = _product(parts, qubits[first:], gate).power(power).data
             parts = [Gate(matrix, qubits[first:][::-1])]
         else:
-            parts = (_inverse(parts) if power < 0 else parts) * int(abs(power))
+            parts = (inverse(parts) if power < 0 else parts) * int(abs(power))
     return parts
-
-
-def _inverse(parts: list[Gate]) -> list[Gate]:
-    return [
-        dataclasses.replace(part, matrix=part.matrix.conj().swapaxes(-1, -2))
-        for part in reversed(parts)
-    ]
 
 
 def _product(parts: list[Gate], qubits: list[int], gate: Any) -> Operator:
@@ -370,4 +408,4 @@ def _pauli_rotation(letters: str, qubits: list[int], angle: float) -> list[Gate]
     # The parity of all the qubits is gathered in the last.
     gather = [Gate(_TO_Z_BASIS[one], [qubit]) for one, qubit in zip(letters, qubits, strict=True)]
     gather += [Gate(controlled(gates.X), qubits[i : i + 2]) for i in range(len(qubits) - 1)]
-    return [*gather, Gate(rotation(gates.Z, angle), qubits[-1:]), *_inverse(gather)]
+    return [*gather, Gate(rotation(gates.Z, angle), qubits[-1:]), *inverse(gather)]

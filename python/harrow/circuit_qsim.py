@@ -1,9 +1,11 @@
 """Reads qsim's format: the number of qubits, and then lines of `time name qubits... angles...`.
 
-The gates are qsim's own (lib/gates_qsim.h there), global phase included. Anything else is refused.
+The gates are qsim's own (lib/gates_qsim.h there), global phase included. quimb's dialect
+has more gates, and may put angles first. That is read too, where a line has only one meaning.
 """
 
 import cmath
+import enum
 import functools
 import itertools
 import math
@@ -59,15 +61,25 @@ _WITH_ANGLES: dict[str, tuple[int, int, Callable[..., np.ndarray]]] = {
 }
 _OTHER_NAMES = {"cx": "cnot", "swap": "sw", "iswap": "is", "fsim": "fs"}
 
+_MARK_ANGLES = "write every angle with a decimal point"
+
+
+class _Order(enum.Enum):
+    """Of a line's numbers."""
+
+    QUBITS_FIRST = enum.auto()
+    ANGLES_FIRST = enum.auto()
+    EITHER = enum.auto()  # All are whole. qsim takes the first for qubits, and quimb the last.
+
 
 def from_qsim(text: str) -> Circuit:
-    circuit, times = None, dict[int, int]()
+    circuit, times, orders = None, dict[int, int](), set[_Order]()
     for number, line in enumerate(text.splitlines(), start=1):
         if not (words := line.partition("#")[0].lower().split()):
             continue
         try:
             if circuit is not None:
-                _read_line(words, circuit, times)
+                _read_line(words, circuit, times, orders)
             elif len(words) == 1 and words[0].isdecimal() and int(words[0]):
                 circuit = Circuit(int(words[0]))
             else:
@@ -79,8 +91,10 @@ def from_qsim(text: str) -> Circuit:
     return circuit
 
 
-def _read_line(words: list[str], circuit: Circuit, times: dict[int, int]) -> None:
-    """`times` has the last one of each qubit."""
+def _read_line(
+    words: list[str], circuit: Circuit, times: dict[int, int], orders: set[_Order]
+) -> None:
+    """`times` has the last one of each qubit, and `orders` those of the lines so far."""
     time = int(words.pop(0)) if words[0].isdecimal() else None
     controls = []
     if words[:1] == ["c"]:
@@ -91,7 +105,10 @@ def _read_line(words: list[str], circuit: Circuit, times: dict[int, int]) -> Non
         qubits = _qubits(arguments)
         circuit.measure(qubits)
     else:
-        matrix, qubits = _read_gate(_OTHER_NAMES.get(name, name), arguments)
+        matrix, qubits, order = _read_gate(_OTHER_NAMES.get(name, name), arguments)
+        orders.add(order)
+        if orders >= {_Order.ANGLES_FIRST, _Order.EITHER}:
+            raise Refused(f"one line has its angles first, and another could too; {_MARK_ANGLES}")
         circuit.apply(name, Gate(matrix, qubits, controls))
     if time is not None:
         for qubit in (*controls, *qubits):
@@ -100,17 +117,26 @@ def _read_line(words: list[str], circuit: Circuit, times: dict[int, int]) -> Non
             times[qubit] = time
 
 
-def _read_gate(name: str, arguments: list[str]) -> tuple[np.ndarray, list[int]]:
+def _read_gate(name: str, arguments: list[str]) -> tuple[np.ndarray, list[int], _Order]:
     if name in _FIXED:
         qubits, angles, matrix = len(_FIXED[name]) // 2, 0, _FIXED[name].copy
-    elif name in _WITH_ANGLES:
-        qubits, angles, matrix = _WITH_ANGLES[name]
+    elif found := _WITH_ANGLES.get(name) or gates.quimbs_gate(name):
+        qubits, angles, matrix = found
     else:
         raise Refused(f"qsim has no gate '{name}'; give a quimb or a qiskit circuit")
-    values = [float(word) if _NUMBER.fullmatch(word) else math.nan for word in arguments[qubits:]]
-    if len(arguments) != qubits + angles or not all(map(math.isfinite, values)):
+    numbers = [float(word) if _NUMBER.fullmatch(word) else math.nan for word in arguments]
+    if len(arguments) != qubits + angles or not all(map(math.isfinite, numbers)):
         raise Refused(f"'{name}' takes {qubits} qubits and then {angles} angles, as plain numbers")
-    return matrix(*values), _qubits(arguments[:qubits])
+    first, last = (
+        all(map(str.isdecimal, part)) for part in (arguments[:qubits], arguments[angles:])
+    )
+    if last and not first and gates.quimbs_gate(name):
+        return matrix(*numbers[:angles]), _qubits(arguments[angles:]), _Order.ANGLES_FIRST
+    is_either = first and last and numbers[qubits:] + numbers[:qubits] != numbers
+    if is_either and name not in _WITH_ANGLES:
+        raise Refused(f"it is not clear which numbers are the qubits; {_MARK_ANGLES}")
+    order = _Order.EITHER if is_either else _Order.QUBITS_FIRST
+    return matrix(*numbers[qubits:]), _qubits(arguments[:qubits]), order
 
 
 def _qubits(words: list[str]) -> list[int]:

@@ -20,7 +20,7 @@ import numpy as np
 from .circuit_gates import SWAP, Circuit, Gate, InitialState
 from .errors import Refused
 from .exact_zeros import Tensor
-from .network import as_doubles
+from .network import as_doubles, real_exponent
 
 _SPLITTING = ("auto-split-gate", "split-gate", "swap-split-gate")
 _DEFAULT_CUTOFF = 1e-10  # quimb's, relative to a gate's largest singular value.
@@ -66,13 +66,8 @@ def _read(circuit: Any, psi: Any) -> Circuit:
         unread.pop()
     if circuit.gate_opts.get("contract") in _SPLITTING:
         _require_none_truncated(unread, circuit.gate_opts.get("cutoff", _DEFAULT_CUTOFF))
-    if rest.any_turned and rest.any_unclear:
-        raise Refused(
-            "quimb truncated a gate so far that its `dagger` or `transpose` cannot be seen; "
-            "make the circuit with gate_contract=False"
-        )
 
-    read = Circuit(circuit.N, InitialState(rest.tensors, rest.wires, float(psi.exponent)))
+    read = Circuit(circuit.N, InitialState(rest.tensors, rest.wires, real_exponent(psi.exponent)))
     for gate in reversed(gates):
         read.apply("a gate", gate)
     return read
@@ -88,8 +83,6 @@ class _Rest:
         if not all(np.isfinite(array).all() for array, _ in self.tensors):
             raise Refused("a tensor of the circuit's state is not finite")
         self.wires = list(wires)
-        self.any_turned = False  # Whether a gate had a `dagger` or a `transpose` of its own.
-        self.any_unclear = False  # Whether one might have had.
         self._site_ind = psi.site_ind
         self._qubits = {wire: qubit for qubit, wire in enumerate(wires)}
         self._uses = Counter(label for _, labels in self.tensors for label in labels)
@@ -121,9 +114,8 @@ class _Rest:
         ((held, inputs),) = parts
         self._remove(1, qubits, inputs)
         # What the state holds counts. The gate has more digits only if the state is in singles.
-        for turn, turned in enumerate(self._turns(matrix)):
+        for _, turned in self._turns(matrix):
             if np.array_equal(turned.astype(np.result_type(held, 1j)), held[0]):
-                self.any_turned |= turn > 0
                 return [Gate(turned, qubits)]
         return [Gate(held[0], qubits)]
 
@@ -135,7 +127,7 @@ class _Rest:
         product = np.einsum("bij,bkl->ijkl", left, right).reshape(4, 4)
         rounding = _SPLIT_ROUNDINGS * np.finfo(product.dtype).eps * np.linalg.norm(matrix)
         fits = []
-        for turn, turned in enumerate(self._turns(matrix)):
+        for turn, turned in self._turns(matrix):
             for crossed, inputs in enumerate([(first, second), (second, first)]):
                 by_half = _by_half(turned, crossed)
                 dropped = np.linalg.norm(np.linalg.svd(by_half, compute_uv=False)[len(left) :])
@@ -143,9 +135,17 @@ class _Rest:
                     fits.append((turn, turned, inputs))
         if not fits:
             return None
-        turn, turned, inputs = fits[0]
-        self.any_turned |= turn > 0
-        self.any_unclear |= any(np.linalg.norm(other - turned) > rounding for _, other, _ in fits)
+        # A weak gate's halves may fit in every turn. But quimb leaves the second half's input
+        # before its output if, and only if, it has transposed the gate.
+        labels = self.tensors[-1][1]
+        is_turned = labels.index(second) < labels.index(self.wires[qubits[1]])
+        fits = [fit for fit in fits if (fit[0] > 0) == is_turned] or fits
+        _, turned, inputs = fits[0]
+        if any(np.linalg.norm(other - turned) > rounding for _, other, _ in fits):
+            raise Refused(
+                "quimb truncated a gate so far that `dagger` cannot be told from `transpose`; "
+                "make the circuit with gate_contract=False"
+            )
         self._remove(2, qubits, inputs)
         return [Gate(turned, qubits)]
 
@@ -166,9 +166,9 @@ class _Rest:
         self._remove(len(parts), [*controls, *qubits], inputs)
         return [Gate(matrix, qubits, controls)]
 
-    def _turns(self, matrix: np.ndarray) -> list[np.ndarray]:
+    def _turns(self, matrix: np.ndarray) -> list[tuple[int, np.ndarray]]:
         """What `transpose` and `dagger` may have made of it, the likeliest first."""
-        turns = [matrix, matrix.T, matrix.conj().T]
+        turns = list(enumerate([matrix, matrix.T, matrix.conj().T]))
         return [turns.pop(self._usual_turn), *turns]
 
     def _last(self, groups: list[list[int]], bonds: int) -> list[tuple[np.ndarray, list]] | None:

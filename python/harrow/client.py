@@ -1,5 +1,6 @@
 """Submitting to a cluster, and asking about it."""
 
+import dataclasses
 import hashlib
 import json
 import os
@@ -16,6 +17,7 @@ from typing import IO, Any
 from urllib.parse import quote
 
 import httpx
+import numpy as np
 
 from .connection import Connection
 from .errors import NotFound, Refused
@@ -115,6 +117,9 @@ class Client:
         if not isinstance(key, str) or not key.isprintable() or key != key.strip():
             raise Refused(f"a key is printable text with no space at its ends, unlike {key!r:.80}")
         network = as_network(arrays, inputs, output, optimize)
+        if idempotency_key:  # The engine knows a repeat by its entries, in the order of the file.
+            in_rows = [np.asarray(array, order="C") for array in network.arrays]
+            network = dataclasses.replace(network, arrays=in_rows)
         if 0 in network.shape:
             raise Refused(f"a result of shape {network.shape} is empty, so there is no job to run")
         options = engine_options(network.structure, optimize, options, len(network.factors))

@@ -22,6 +22,7 @@ from .network import (
     is_from_quimb,
     is_tree,
     output_from_tree,
+    real_exponent,
 )
 from .options import check_job_keywords, given_order, ssa_pairs
 from .result import Result
@@ -54,7 +55,7 @@ def contract(
         output = output_from_tree(tree, inputs, from_quimb=True)
     output, exponent = Structure(inputs, output, {}).output, network.exponent
     if not isinstance(exponent, jax.Array):
-        return _contract(list(network.arrays), inputs, output, float(exponent), options)
+        return _contract(list(network.arrays), inputs, output, real_exponent(exponent), options)
     fixed = jax.lax.stop_gradient(exponent)
     value = _contract(list(network.arrays), inputs, output, fixed, options)
     return value * 10.0 ** (exponent - fixed)  # That is 1, and has the exponent's derivative.
@@ -89,7 +90,7 @@ def _contract(
     def run(values: dict[int, Any], power: Any, labels: Any, open_: Labels, **more: Any) -> Result:
         given = constants | values
         network = as_network([given[number] for number in range(len(labels))], labels, open_)
-        factors = factors_of_power_of_ten(float(exponent if power is None else power))
+        factors = factors_of_power_of_ten(real_exponent(exponent if power is None else power))
         return embedded.contract(replace(network, factors=factors), **options | more)
 
     def value_of(values: dict[int, Any], power: Any) -> np.ndarray:

@@ -92,7 +92,7 @@ def as_network(
         if inputs is not None:
             raise TypeError("a quimb network has its own `inputs`; name open indices by `output=`")
         arrays = arrays.as_network()
-        factors = factors_of_power_of_ten(float(arrays.exponent))
+        factors = factors_of_power_of_ten(real_exponent(arrays.exponent))
         inputs = [tensor.inds for tensor in arrays.tensors]
         arrays = [tensor.data for tensor in arrays.tensors]
     elif inputs is None and is_tree(optimize):
@@ -150,8 +150,10 @@ def output_from_tree(tree: Any, inputs: Sequence[Labels], from_quimb: bool) -> L
     output = labels_from_tree(tree, tree.output, inputs)
     theirs, ours = list(itertools.chain(*tree.inputs)), list(itertools.chain(*inputs))
     is_renaming = len(set(zip(theirs, ours, strict=True))) == len(set(theirs)) == len(set(ours))
-    # The same labels in other places are either moved axes or a renaming.
-    has_our_labels = list(map(Counter, tree.inputs)) == list(map(Counter, inputs))
+    # The same labels in other places are either moved axes and tensors, or a renaming. cotengra
+    # renames them to single letters, so only those can be ours by chance.
+    are_letters = all(isinstance(label, str) and len(label) == 1 for label in theirs)
+    has_our_labels = set(theirs if are_letters else tree.output) <= set(ours)
     is_clear = is_renaming and not (has_our_labels and list(output) != list(tree.output))
     outer = Structure(tree.inputs, None, {}).output
     if from_quimb and not is_clear and tuple(tree.output) == outer:
@@ -239,6 +241,13 @@ def _distinct_names(labels: Iterable[Hashable]) -> dict[Hashable, str]:
         taken.add(name)
         names[label] = name
     return names
+
+
+def real_exponent(exponent: Any) -> float:
+    """`float` would drop the imaginary part of one of numpy's numbers."""
+    if (number := complex(exponent)).imag:
+        raise Refused(f"the network's exponent is {number}; multiply a tensor by its phase instead")
+    return number.real
 
 
 def factors_of_power_of_ten(exponent: float) -> list[float]:

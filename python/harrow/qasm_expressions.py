@@ -1,21 +1,24 @@
 """The tokens and the arithmetic of OpenQASM 2 and 3."""
 
+import itertools
 import math
 import operator
 import re
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
 from .errors import Refused
+from .qasm_numbers import Number, in_type_of, is_angle, whole
 
-Number = int | float  # In version 2 there are only floats.
 Expression = Callable[[Mapping[str, Any]], Number]  # Of the names' values; an array is a list.
 
 _DIGITS = r"[0-9](?:_?[0-9])*"
 _NUMBER = re.compile(rf"(?:{_DIGITS}(?:\.(?:{_DIGITS})?)?|\.{_DIGITS})(?:[eE][-+]?{_DIGITS})?")
+_IN_ANOTHER_BASE = re.compile(r"0(?:[xX](?:_?[0-9a-fA-F])+|o(?:_?[0-7])+|[bB](?:_?[01])+)")
 _NAME = re.compile(r"[^\W\d]\w*")
 _TOKEN = re.compile(
-    rf"""(\s+|//[^\r\n]*|/\*.*?\*/)|{_NUMBER.pattern}|{_NAME.pattern}|"[^"]*"|'[^']*'|->|\*\*|.""",
+    rf"(\s+|//[^\r\n]*|/\*.*?\*/)|{_IN_ANOTHER_BASE.pattern}|{_NUMBER.pattern}|{_NAME.pattern}"
+    r"""|\$[0-9]+|"[^"]*"|'[^']*'|->|\*\*|<<|>>|.""",
     re.DOTALL,
 )
 _FUNCTIONS = {
@@ -24,6 +27,12 @@ _FUNCTIONS = {
     "ln": math.log,
     "abs": abs,
 }
+_BITS_OF_ANY_INTEGER = 31
+_DIVISION = "/"  # Among the values, how to divide integers. No name can be this.
+
+
+class _HasRemainder(Refused):
+    pass
 
 
 class Tokens:
@@ -32,7 +41,7 @@ class Tokens:
     def __init__(self, text: str):
         self.version = 3  # Only there is the header optional.
         self._text = text
-        self._matches = (match for match in _TOKEN.finditer(text) if match[1] is None)
+        self._tokens = ((match[0], match.start()) for match in _matches_in(text))
         self.next, self._next_offset, self._offset = "", 0, 0
         self._advance()
 
@@ -54,6 +63,11 @@ class Tokens:
         if (found := self.take()) != token:
             raise Refused(f"expected '{token}', but found '{found}'")
 
+    def insert_after_next(self, text: str) -> None:
+        """Its tokens count as being on this line."""
+        inserted = [(match[0], self._offset) for match in _matches_in(text)]
+        self._tokens = itertools.chain(inserted, self._tokens)
+
     def name(self) -> str:
         if not _NAME.fullmatch(found := self.take()):
             raise Refused(f"expected a name, but found '{found}'")
@@ -68,12 +82,18 @@ class Tokens:
                 self.expect(",")
         return items
 
-    def expression(self) -> Expression:
+    def expression(self, level: int = 0) -> Expression:
+        """`level` counts the operators on bits that bind less tightly than those to be read."""
+        if self.version == 2 or level == len(_ON_BITS):
+            return self._sum()
+        return self._chain(lambda: self.expression(level + 1), _ON_BITS[level])
+
+    def _sum(self) -> Expression:
         return self._chain(self._product, {"+": operator.add, "-": operator.sub})
 
     def _advance(self) -> None:
-        match, self._offset = next(self._matches, None), self._next_offset
-        self.next, self._next_offset = (match[0], match.start()) if match else ("", 0)
+        self._offset = self._next_offset
+        self.next, self._next_offset = next(self._tokens, ("", 0))
 
     def _product(self) -> Expression:
         return self._chain(self._signed, {"*": operator.mul, "/": _divide, "%": _remainder})
@@ -98,6 +118,9 @@ class Tokens:
     def _atom(self) -> Expression:
         if self.accept("("):
             return self._enclosed(")")
+        if _IN_ANOTHER_BASE.fullmatch(self.next):
+            text = self.take()
+            return lambda values: int(text, 0) if self.version == 3 else float(int(text, 0))
         if _NUMBER.fullmatch(self.next):
             text = self.take().replace("_", "")
             value = int(text) if text.isdecimal() and self.version == 3 else float(text)
@@ -111,7 +134,7 @@ class Tokens:
             return _applied(_FUNCTIONS[name], self._enclosed(")"))
         if self.accept("["):
             index = self._enclosed("]")
-            return lambda values: _entry(values.get(name), index(values), name)
+            return lambda values: _entry(values.get(name), rounded_down(index, values), name)
         return lambda values: _scalar(values.get(name), name)
 
     def _enclosed(self, end: str) -> Expression:
@@ -120,10 +143,19 @@ class Tokens:
         return inner
 
 
-def whole(value: Number) -> int:
-    if value % 1:
-        raise Refused(f"{value} is not a whole number")
-    return int(value)
+def _matches_in(text: str) -> Iterator[re.Match[str]]:
+    return (match for match in _TOKEN.finditer(text) if match[1] is None)
+
+
+def rounded_down(expression: Expression, values: Mapping[str, Any]) -> Number:
+    """For an index or an integer, such as n/2 + 1, where the remainder is dropped soon or late."""
+    try:
+        return expression(values)
+    except _HasRemainder:
+        soon = expression({**values, _DIVISION: operator.floordiv})
+        if soon < 0 or soon != math.floor(expression({**values, _DIVISION: operator.truediv})):
+            raise
+        return soon
 
 
 def position(index: Number, size: int, name: str) -> int:
@@ -133,7 +165,40 @@ def position(index: Number, size: int, name: str) -> int:
 
 
 def _applied(function: Callable[..., Number], *operands: Expression) -> Expression:
-    return lambda values: function(*(operand(values) for operand in operands))
+    def value(values: Mapping[str, Any]) -> Number:
+        numbers = [operand(values) for operand in operands]
+        divides_integers = function is _divide and all(isinstance(one, int) for one in numbers)
+        if divides_integers and _DIVISION in values and min(numbers) >= 0:
+            return values[_DIVISION](*numbers)
+        result = function(*numbers)
+        if function in _FUNCTIONS.values() and is_angle(numbers[0]):
+            return result
+        return in_type_of(numbers, result)
+
+    return value
+
+
+def _on_bits(function: Callable[[int, int], int]) -> Callable[[Number, Number], int]:
+    def checked(a: Number, b: Number) -> int:
+        if not all(isinstance(one, int) and one >= 0 for one in (a, b)):
+            raise Refused(f"only natural numbers have bits that all agree on, unlike {a} and {b}")
+        return function(a, b)
+
+    return checked
+
+
+def _shift_left(value: int, places: int) -> int:
+    if value.bit_length() + places > _BITS_OF_ANY_INTEGER:
+        raise Refused(f"{value} << {places} may lose bits; write {value} * 2.0**{places}")
+    return value << places
+
+
+# From the loosest to the tightest. '^' is missing, since many who write it mean a power.
+_ON_BITS = [
+    {"|": _on_bits(operator.or_)},
+    {"&": _on_bits(operator.and_)},
+    {"<<": _on_bits(_shift_left), ">>": _on_bits(operator.rshift)},
+]
 
 
 def _scalar(value: Any, name: str) -> Number:
@@ -149,10 +214,14 @@ def _entry(array: Any, index: Number, name: str) -> Number:
 
 
 def _divide(a: Number, b: Number) -> Number:
+    if is_angle(b):
+        raise Refused("programs differ on dividing by an `angle`; use float[64]")
     if isinstance(a, float) or isinstance(b, float):
         return a / b
     if a % b:  # The standard drops the remainder, but most programs keep it.
-        raise Refused(f"{a}/{b} divides integers, which programs read differently; write {a}.0/{b}")
+        raise _HasRemainder(
+            f"{a}/{b} divides integers, which programs read differently; write {a}.0/{b}"
+        )
     return a // b
 
 
