@@ -3,7 +3,7 @@
 ## How it showed
 
 These gave the right amplitudes before [W5](README.md#bugs)'s fix, and were refused after it: `angle` and `float[32]` with values that they hold, `0x10`, `1 << k`, `q[n/2]`, a variable named `tau`, an unused `input`,
-an included file, version 2 without its header, names in capitals, quimb's further gates such as `ryy` and `fsim`, and qsim lines with their angles first. Physical qubits (`$0`) and modifiers had always been refused.
+`2**-3`, names in capitals, quimb's further gates such as `RYY` and `FSIM`, and qsim lines with their angles first. Physical qubits (`$0`), modifiers and version 2 without its header had always been refused.
 
 ## Cause
 
@@ -17,9 +17,11 @@ A qsim line may have its angles first unless another line of the file can be rea
 `rx(3/4*pi)` in version 3 stays refused, with the advice to write `3.0/4`. It is 0 by the standard ([its own `stdgates.inc` was mended for that](https://github.com/openqasm/openqasm/issues/528)), and 3π/4 to quimb,
 so either number would be wrong for someone. So do `gphase`, fractional powers, `^` and control flow.
 
+Some 70 texts were compared with the reader from before W5, and no number differs. It also read `bool`, comparisons, `~`, arrays of two dimensions and a variable within a gate's body, which are still refused.
+
 ## Test
 
-`tests/test_circuit_texts.py`: `test_the_arithmetic_of_qasm3`, and its last four tests.
+`tests/test_circuit_texts.py`: `test_the_arithmetic_of_qasm3`, and its last three tests.
 
 ## Cost
 

@@ -81,6 +81,7 @@ def test_what_qiskit_writes_gives_its_state_but_for_the_phase_that_it_leaves_out
         ("ry(pi / (1 << 1 + 1) + (0x1F & 0b110 | 0o10 >> 3)) q;", np.pi / 4 + 7),
         ("gate g a { ry(tau / 8) a; }\nconst float tau = 0.5;\ng q;\nry(tau) q;", np.pi / 4 + 0.5),
         ("const int n = 7;\nint half = n / 2 + 1;\nry(half) q[n / 8];", 4),
+        ("float[32] a = 0.5;\nry(a * pi * 2**-3) q;", np.pi / 16),
         ("inv @ pow(-3) @ ry(0.2) q;\nRY(0.1) q;", 0.7),
         ("const int a = 3;\ngate g(a) t { ry(a/2) t; }\ng(1) q;", 0.5),
         (
@@ -236,13 +237,3 @@ def angles_of(name: str) -> int:
             qtn.Gate(name, [0.5] * count, range(qtn.circuit.gates.GATE_SIZE[name])).build_array()
             return count
     raise AssertionError(name)
-
-
-def test_a_file_of_gates_is_included_from_the_working_folder(tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
-    (tmp_path / "mine.inc").write_text("gate g(a) t { ry(a / 2) t; } // No newline.")
-    text = TWO + 'include "mine.inc"; qreg q[1];\ng(1 + 2) q;'
-    assert_state(text, np.array([np.cos(0.75), np.sin(0.75)]))
-    (tmp_path / "mine.inc").write_text('include "mine.inc";')
-    with pytest.raises(harrow.Refused, match=r"line 3 .* twice"):
-        harrow.amplitude(text, "0")

@@ -5,7 +5,6 @@ A gate that the text defines is what the text says, whatever its name.
 
 import math
 from collections.abc import Callable, Iterator
-from pathlib import Path
 from typing import Any
 
 from .circuit_gates import Circuit, Gate
@@ -33,7 +32,6 @@ class _Reader:
         self._tokens = tokens
         self._circuit = Circuit(0)
         self._has_header = False
-        self._included: set[str] = set()
         self._gates = dict(STANDARD_GATES)
         self._declared: set[str] = set()
         self._qubits: dict[str, range | int] = {}
@@ -108,15 +106,10 @@ class _Reader:
             raise _unknown(word)
 
     def _include(self, file: str) -> None:
-        """As in qiskit, a file of the user's is looked for in the working folder."""
+        if file not in _STANDARD_FILES:
+            raise Refused(f"'{file}' is not a standard file; paste its text in")
         if file == "qelib1.inc" and not self._has_header:
             self._tokens.version = 2
-        if file in _STANDARD_FILES:
-            return
-        if file in self._included or not Path(file).is_file():
-            raise Refused(f"'{file}' is included twice, or is not in the working folder")
-        self._included.add(file)
-        self._tokens.insert_after_next(Path(file).read_text(encoding="utf-8-sig"))
 
     def _new_name(self) -> str:
         if (name := self._tokens.name()) in self._declared:

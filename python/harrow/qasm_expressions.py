@@ -1,10 +1,9 @@
 """The tokens and the arithmetic of OpenQASM 2 and 3."""
 
-import itertools
 import math
 import operator
 import re
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
 from .errors import Refused
@@ -41,7 +40,7 @@ class Tokens:
     def __init__(self, text: str):
         self.version = 3  # Only there is the header optional.
         self._text = text
-        self._tokens = ((match[0], match.start()) for match in _matches_in(text))
+        self._matches = (match for match in _TOKEN.finditer(text) if match[1] is None)
         self.next, self._next_offset, self._offset = "", 0, 0
         self._advance()
 
@@ -62,11 +61,6 @@ class Tokens:
     def expect(self, token: str) -> None:
         if (found := self.take()) != token:
             raise Refused(f"expected '{token}', but found '{found}'")
-
-    def insert_after_next(self, text: str) -> None:
-        """Its tokens count as being on this line."""
-        inserted = [(match[0], self._offset) for match in _matches_in(text)]
-        self._tokens = itertools.chain(inserted, self._tokens)
 
     def name(self) -> str:
         if not _NAME.fullmatch(found := self.take()):
@@ -92,8 +86,8 @@ class Tokens:
         return self._chain(self._product, {"+": operator.add, "-": operator.sub})
 
     def _advance(self) -> None:
-        self._offset = self._next_offset
-        self.next, self._next_offset = next(self._tokens, ("", 0))
+        match, self._offset = next(self._matches, None), self._next_offset
+        self.next, self._next_offset = (match[0], match.start()) if match else ("", 0)
 
     def _product(self) -> Expression:
         return self._chain(self._signed, {"*": operator.mul, "/": _divide, "%": _remainder})
@@ -141,10 +135,6 @@ class Tokens:
         inner = self.expression()
         self.expect(end)
         return inner
-
-
-def _matches_in(text: str) -> Iterator[re.Match[str]]:
-    return (match for match in _TOKEN.finditer(text) if match[1] is None)
 
 
 def rounded_down(expression: Expression, values: Mapping[str, Any]) -> Number:
@@ -233,8 +223,6 @@ def _remainder(a: Number, b: Number) -> Number:
 
 def _power(base: Number, exponent: Number) -> Number:
     value = math.pow(base, exponent)
-    if isinstance(base, float) or isinstance(exponent, float):
+    if isinstance(base, float) or isinstance(exponent, float) or exponent < 0:
         return value
-    if exponent < 0:
-        raise Refused(f"{base}**{exponent} is not an integer; write {base}.0**{exponent}")
     return base**exponent

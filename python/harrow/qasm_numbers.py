@@ -59,6 +59,8 @@ def cast_to(kind: str, width: int | None) -> Callable[[Number], Number]:
 def in_type_of(operands: list[Number], result: Number) -> Number:
     """What is computed from narrow values may be narrow too, so it must fit each of their types."""
     narrow = [one for one in operands if isinstance(one, _Narrow)]
+    if float in map(type, operands):  # A double widens a float, but not an angle.
+        narrow = list(filter(is_angle, narrow))
     for one in sorted(narrow, key=lambda one: -one.width):
         result = _Narrow(result, one.kind, one.width)
     return result
