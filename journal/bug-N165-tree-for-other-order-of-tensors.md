@@ -10,7 +10,7 @@ A tree was made for `ix,xj->ij`, and was given with the inputs `jx,xi` and no `o
 
 ## Fix
 
-It is in doubt whenever the tree's labels are ours, wherever they lie. The call is then refused, with the advice to give `output=`.
+It is in doubt whenever the tree's open labels are ours, wherever they lie, unless its labels are a, b, c... in order, as cotengra renames them. The call is then refused, with the advice to give `output=`.
 
 ## Test
 
@@ -18,4 +18,4 @@ It is in doubt whenever the tree's labels are ours, wherever they lie. The call 
 
 ## Cost
 
-Such calls need `output=`. If quimb has renamed the tree's labels and the tensors are then swapped by a symmetry of the network, nothing shows it; the result's `labels` say what its axes are.
+Such calls need `output=`. If cotengra has renamed the tree's labels and the tensors are then swapped by a symmetry of the network, nothing shows it; the result's `labels` say what its axes are.

@@ -24,3 +24,5 @@ None known.
 
 Checked independently of the code: with the checks of W2 and W4 in place, 1,250 further random circuits (seeds from 5,000) gave no wrong amplitude and no `Inexact` in 12,500 calls.
 Of 240 amplitudes at random bitstrings, none that is not zero raised `Inexact`. Of the 129 that are zero, 21 did, as documented for a zero that comes of cancellation; before the fixes 19 did.
+
+`python -m tests.random_circuits 5000` was run whole again at 683cd58, after the changes to the check: none of its 50,000 calls was wrong or raised.

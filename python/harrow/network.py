@@ -5,6 +5,8 @@ The engine checks networks. Only what cannot be written to a file at all is refu
 
 import itertools
 import json
+import operator
+import string
 from collections import Counter
 from collections.abc import Hashable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
@@ -150,10 +152,11 @@ def output_from_tree(tree: Any, inputs: Sequence[Labels], from_quimb: bool) -> L
     output = labels_from_tree(tree, tree.output, inputs)
     theirs, ours = list(itertools.chain(*tree.inputs)), list(itertools.chain(*inputs))
     is_renaming = len(set(zip(theirs, ours, strict=True))) == len(set(theirs)) == len(set(ours))
-    # The same labels in other places are either moved axes and tensors, or a renaming. cotengra
-    # renames them to single letters, so only those can be ours by chance.
-    are_letters = all(isinstance(label, str) and len(label) == 1 for label in theirs)
-    has_our_labels = set(theirs if are_letters else tree.output) <= set(ours)
+    # The same labels in other places are either moved axes and tensors, or a renaming.
+    if all(map(operator.eq, dict.fromkeys(theirs), string.ascii_letters)):  # As cotengra renames.
+        has_our_labels = list(map(Counter, tree.inputs)) == list(map(Counter, inputs))
+    else:
+        has_our_labels = set(tree.output) <= set(ours)
     is_clear = is_renaming and not (has_our_labels and list(output) != list(tree.output))
     outer = Structure(tree.inputs, None, {}).output
     if from_quimb and not is_clear and tuple(tree.output) == outer:
