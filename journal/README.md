@@ -269,7 +269,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N64](bug-N64-crash-blamed-on-a-bystander.md) | A node that was aborted, or crashed in other work, got a valid job refused for an hour |
 | [N65](bug-N65-tensors-fill-every-disk.md) | The tensors of one user's running jobs filled the disks |
 | [N66](bug-N66-two-tests-that-raced.md) | Two tests raced with a node that was still clearing up |
-| [N90](bug-N90-dagger-of-a-dropped-gate.md) | Open: `dagger=True` on a gate that quimb's split drops is missed |
+| [N90](bug-N90-dagger-of-a-dropped-gate.md) | `dagger=True` on a gate that quimb's split drops was missed |
 | [N91](bug-N91-large-disk-is-not-taken-back.md) | A struck job waited for another's end, beside idle nodes whose disks were too small for it |
 | [N92](bug-N92-two-struck-jobs.md) | Of two struck jobs, one waited for the other to resume, or was stopped for it |
 | [N93](bug-N93-suspect-lent-to-and-fro.md) | A sound job was regrouped every two seconds while another waited beside a half-dead node |
@@ -277,6 +277,12 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N95](bug-N95-half-dead-node-handed-round.md) | In a full cluster, a half-dead node is handed from job to job (open) |
 | [N100](bug-N100-base-changed-by-qpy.md) | A controlled gate from a QPY file got a wrong amplitude |
 | [N110](bug-N110-stale-views.md) | After two damaged voters had been replaced, no job ran, and a node that served was not listed |
+| [N160](bug-N160-small-change-by-qpy.md) | A small change that QPY made to a controlled gate gave a wrong amplitude |
+| [N161](bug-N161-valid-text-refused.md) | Valid OpenQASM, and quimb's dialect of qsim, were refused |
+| [N162](bug-N162-key-and-memory-order.md) | The same values in Fortran order were refused under their key |
+| [N163](bug-N163-name-that-speaks-of-a-reversal.md) | A controlled evolution named "time_reversed" became a Trotter step |
+| [N164](bug-N164-complex-exponent.md) | The imaginary part of a quimb network's exponent was dropped |
+| [N165](bug-N165-tree-for-other-order-of-tensors.md) | A tree for the same labels on tensors in another order transposed the result |
 | [N180](bug-N180-a-minute-in-which-nobody-asked.md) | The checker reported a minute without submissions as a minute of refusals |
 | [N200](bug-N200-shards-repaired-late.md) | A checkpoint's lost shards could stay unrepaired for five minutes or longer, and the log called it protected |
 | [N201](bug-N201-recovery-erased-forgotten-results.md) | After `harrow recover` from an older log, the collectors erased the results of the jobs that it had forgotten |

@@ -33,6 +33,7 @@ Each took three quarters of what was left, so four left 7 KiB, and every other u
 
 So room is taken back instead. When less than 192 KiB is free for users, one who asks recalls the newest requests of the user who holds most, if that is more than their own. A recalled wait is answered at once with the
 job as it is, and a recalled connection that waits for its client is closed. Uploads are never recalled. `Recalls` in `budget.test.cc` has the rule, with 4 and with 39 such users, and
-`test_users_who_conspire_keep_nobody_out` has five on a real node. Five of its six cases fail without it.
+`test_users_who_conspire_keep_nobody_out` has five on a real node. Five of its six cases fail without it. With 30 users flooding one node of 56 MiB in all three ways, plain and with TLS,
+another's 60 requests were each served at once, their submission took about a second, and the node kept its cap.
 
 On a node that is so full, `?wait=` may return early, and a heavy user's slow download may have to be resumed. With dozens of flooding users, another's first attempt may still get 503, and then makes room for the next.

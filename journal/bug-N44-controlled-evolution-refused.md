@@ -19,3 +19,5 @@ An evolution counts if its terms commute and its synthesis is qiskit's own Lie o
 ## Cost
 
 None.
+
+Checked independently of the code: controlled evolutions before and after QPY, inverted, reversed and renamed. That found [N163](bug-N163-name-that-speaks-of-a-reversal.md).

@@ -19,3 +19,5 @@ It is sent as UTF-8. One that is not printable text, or has a space at either en
 ## Cost
 
 None.
+
+Checked independently of the code: 15 keys and names that differ only in case, spaces, escapes or Unicode form each found their own job, or were refused.

@@ -19,3 +19,5 @@ It reads `[first:last]` and `[first:step:last]`, which include their end, and `p
 ## Cost
 
 None.
+
+Checked independently of the code: some 70 more texts were compared with the old reader. That found [N161](bug-N161-valid-text-refused.md).

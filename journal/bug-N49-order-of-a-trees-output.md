@@ -21,3 +21,5 @@ If two open indices of one tensor change places after the tree was made, nothing
 ## Cost
 
 Such calls need `output=`.
+
+Checked independently of the code: 150 random networks with trees for other orders of axes and of tensors. That led to [N165](bug-N165-tree-for-other-order-of-tensors.md).

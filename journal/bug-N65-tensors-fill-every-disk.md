@@ -17,3 +17,6 @@ What an earlier attempt at planning has unpacked is removed first, so that it do
 ## Cost
 A user's unfinished jobs that can each use the whole cluster may together have tensors of half a disk. A user's uncompressed complex tensors may take three eighths of a node's free room, where it was half.
 The administrator is not limited.
+
+Checked independently of the code: for 48 s on eight disks of 96 MiB, a user submitted jobs of 16 MiB from six threads, and at once cancelled or deleted each, so that none counted. Two disks were full for a moment, but each of another
+user's eight jobs was done within 3 s.

@@ -15,3 +15,5 @@ Those two.
 
 ## Cost
 None.
+
+Checked independently of the code: both changes were read. Each only waits for a condition that the test had assumed, and `occupy` accepts no answer but 429.
