@@ -213,7 +213,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [S9](bug-S9-relays-in-a-circle.md) | Nodes that relayed a job's inputs waited for each other |
 | [S10a](bug-S10a-cut-off-member-saves-nothing.md) | A member that was cut off was not blamed for its failed saves |
 | [S10b](bug-S10b-one-full-disk.md) | One full disk stopped all checkpoints |
-| [S10c](bug-S10c-long-operation.md) | No checkpoint is taken within one long operation (open) |
+| [S10c](bug-S10c-long-operation.md) | No checkpoint was taken within one long operation |
 | [S10d](bug-S10d-silent-holder.md) | A save waited 15 s for a silent holder, and without limit for one that trickled |
 | [S11](bug-S11-passed-without-limit.md) | A wide job was passed without limit |
 | [S12](bug-S12-made-way-and-waits.md) | A job that made way "briefly" waited for the whole life of others |

@@ -17,8 +17,11 @@ The prediction allows 15 s for noticing a failure. A link that is bad but not cu
 
 ## Test
 
-`test_every_job_that_fits_resumes_within_a_minute`, which is expected to fail.
+`test_every_job_that_fits_resumes_within_a_minute`, and for the bad link `Standstill.ABadLinkIsNotYetLeftAsSoonAsPlansAssume`. Both are expected to fail.
 
 ## Cost
 
 None.
+
+Checked independently of the code: 14 GB at 340 MB/s is 41 s, and 34.4 GB at 0.2 GB/s is 172 s; that plan's checkpoint is 512 GiB. The run of 63 s needed 10 s to read and 41 s to exchange, which leaves 9 s for
+noticing the loss and forming a gang, less than a lease. Both come over the same links, so overlapping them would gain little. A checkpoint after that exchange would have all those bytes to read. The job was computing again after 20 s.

@@ -1,28 +1,82 @@
-"""Known issues: one operation, or one restore, can be longer than the promises allow."""
+"""Checkpoints within one long operation, and a known limit on the time to resume."""
 
+import os
+import signal
 import time
 
+import numpy as np
 import pytest
 
 import harrow
 
-from .faults.standstills import products
-from .support import PATIENCE_SECONDS, submit
+from .holding import Hold, held_job
+from .support import PATIENCE_SECONDS, SANITIZED, eventually
+from .test_memory_bound import PeakWatch, nodes_above
 from .test_planner import PRODUCTION, two_terabyte_strip
 
+# Of the two matrices, and whether environments are wanted. A gang fetches both of two large ones
+# from each other. A smaller one it has whole on each member, and applies in a phase.
+PRODUCTS = {
+    "distributed": (1536, 1536, 1536, False),
+    "phase": (512, 512, 16384, False),
+    "backward": (512, 512, 8192, True),
+}
+PATH = [(0, 1), (0, 1), (2, 3), (0, 2), (0, 1)]
+FORWARD_STEPS = len(PATH)
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="none is taken within an operation")
-def test_checkpoints_are_taken_within_one_long_product():
-    with harrow.LocalCluster(5, memory="1GiB", checkpoint_seconds=0.05) as cluster:
-        job = submit(cluster.client(), products(12, 13, 14, count=1), gang_size=2, verify=False)
-        deadline = time.monotonic() + PATIENCE_SECONDS
-        saved_step, saved_fraction, most_unsaved = 0, 0.0, 0.0
-        while not (status := job.status()).ended and time.monotonic() < deadline:
-            if status.gangs and status.gangs[0].checkpoint_step > saved_step:
-                saved_step, saved_fraction = status.gangs[0].checkpoint_step, status.fraction_done
-            most_unsaved = max(most_unsaved, status.fraction_done - saved_fraction)
-            time.sleep(0.02)
-        assert max(most_unsaved, 1 - saved_fraction) < 0.5
+
+def one_product(rows: int, inner: int, columns: int) -> tuple[list[np.ndarray], list[str]]:
+    """Each matrix is a product of two thin ones, and the result is closed by two vectors."""
+    rng = np.random.default_rng(0)
+    shapes = [(rows, 2), (2, inner), (inner, 2), (2, columns), (columns,), (rows,)]
+    arrays = [rng.normal(size=shape) + 1j * rng.normal(size=shape) for shape in shapes]
+    return arrays, ["ia", "ak", "kb", "bj", "j", "i"]
+
+
+def gang_saved_within(hold: Hold, job: harrow.Job, backward: bool) -> harrow.GangStatus:
+    """Before half of the operation is done. A busy disk is given ever more time to catch up."""
+    first_step, start, length = (FORWARD_STEPS, 0.4, 0.6) if backward else (2, 0, 1)
+
+    def saved() -> list[harrow.GangStatus]:
+        steps = {gang.checkpoint_step: gang for gang in job.status().gangs}
+        return [gang for step, gang in steps.items() if step > first_step and step % 1 > 0]
+
+    for tenth in range(1, 6):
+        share = start + length * tenth / 10
+        hold.advance_until(lambda share=share: job.status().fraction_done > share)
+        until = time.monotonic() + tenth**2
+        hold.wait_until(lambda until=until: saved() or time.monotonic() > until)
+        if gangs := saved():
+            return gangs[0]
+    raise AssertionError("half of the operation is unsaved")
+
+
+@pytest.mark.parametrize("kind", PRODUCTS)
+def test_a_member_killed_within_one_long_product_costs_only_a_part_of_it(kind):
+    *sides, backward = PRODUCTS[kind]
+    arrays, inputs = one_product(*sides)
+    options = {"optimize": PATH, "gang_size": 3, "verify": False, "environments": backward}
+    # At that rate the product is predicted to be long, on any machine.
+    with harrow.LocalCluster(5, "1GiB", checkpoint_seconds=0.05, core_flops=10e9) as cluster:
+        client = cluster.client()
+        eventually(lambda: all(node.rates for node in client.nodes()))
+        nodes = client.nodes()
+        with PeakWatch(nodes) as watch:
+            job = client.submit(arrays, inputs, "", **options)
+            with held_job(nodes) as hold:
+                old = gang_saved_within(hold, job, backward)
+                victim = next(node for node in nodes if node.id == old.nodes[0])
+                os.killpg(victim.pid, signal.SIGKILL)
+                [new] = hold.wait_until(
+                    lambda: [gang for gang in job.status().gangs if gang.resumed_at is not None]
+                )
+            result = job.result(PATIENCE_SECONDS)
+        assert new.resumed_at >= old.checkpoint_step
+        assert SANITIZED or not nodes_above(watch, job.status().plan.min_nodes_peak_bytes)
+    expected = np.einsum(",".join(inputs), *arrays, optimize=True)
+    assert result.value == pytest.approx(expected, rel=1e-10)
+    for array, environment in zip(arrays, result.environments if backward else [], strict=False):
+        assert np.sum(environment.value * array) == pytest.approx(expected, rel=1e-10)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the disks cannot read that fast")

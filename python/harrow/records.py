@@ -20,9 +20,9 @@ class GangStatus:
     epoch: int
     nodes: list[str]
     range: int  # Of slices. Those of a run that checks the answer come after those of the answer.
-    current_step: int
-    checkpoint_step: int
-    resumed_at: int | None  # The step at which it started after a failure.
+    current_step: float  # These three may have a fraction, within a long operation.
+    checkpoint_step: float
+    resumed_at: float | None  # The step at which it started after a failure.
     shares: list[float] | None  # Each member's part of the blocks, if they are not equal.
     waits: dict[str, list[float]]  # How each member has waited for the others.
 

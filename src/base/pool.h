@@ -74,6 +74,8 @@ class Pool {
 
   // Pins these, in order: see base/pins.h. First waits for any earlier pins.
   std::shared_ptr<Pins> pin(std::span<Allocation* const> allocations);
+  // Waits until it is not pinned, so that it may be changed in place.
+  void await_unpinned(const Allocation& allocation) { await_release(allocation.pin_); }
   // For pins to be released, in all.
   Seconds time_waited() const { return time_waited_; }
 

@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "base/hang_detection/tick.h"
 #include "base/hang_detection/watched_thread.h"
+#include "execute/stages.h"
 #include "execute/transfers.h"
 #include "execute/tunables.h"
 
@@ -51,6 +52,28 @@ Bytes total_bytes(std::span<const RecordRun> runs) {
   return bytes;
 }
 
+// A blocked value of a checkpoint. Within an operation, it may have only the blocks that are done,
+// or only the others.
+struct Blocked {
+  ValueId id = 0;
+  Value shape;
+  std::optional<DoneBlocks> done;
+  bool has_the_done = false;
+
+  std::uint64_t blocks_in(BlockRange range) const {
+    if (!done) return range.size();
+    return has_the_done ? done->count_in(range) : range.size() - done->count_in(range);
+  }
+  bool has(std::uint64_t block) const { return blocks_in({block, block + 1}) > 0; }
+  // Of a member's pieces.
+  bool has(const Share& share, std::uint64_t piece) const {
+    return !done || has(share.blocks.begin + piece / share.pieces_per_block);
+  }
+  std::uint64_t pieces_in(const Share& share) const {
+    return blocks_in(share.blocks) * share.pieces_per_block;
+  }
+};
+
 // Which records a checkpoint has. A record's checksum covers its identity as well as its bytes, so
 // that one from another place or another moment is detected like any other damage.
 class Contents {
@@ -60,9 +83,20 @@ class Contents {
     const SliceRange range = position.invariant() ? SliceRange{} : scope.task.slices;
     seed_ = checksum(
         bytes_of(encode(CaptureIdentity{kCaptureFormat, position, range, scope.task.run})));
+    std::vector<ValueId> used_up;
+    if (position.within.begun()) {
+      add_unfinished_results(position);
+      used_up = inputs_used_up(scope.context, position.operation);
+    }
     for (ValueId value : scope.context.values.live_before(position.operation)) {
-      if (program_.values[value].keeping != Keeping::kSaved) continue;
-      (program_.values[value].blocked() ? blocked : replicated).push_back(value);
+      const Value& shape = program_.values[value];
+      if (shape.keeping != Keeping::kSaved) continue;
+      if (shape.blocked()) {
+        blocked.push_back({value, shape});
+        if (std::ranges::count(used_up, value) > 0) blocked.back().done.emplace(position.within);
+      } else {
+        replicated.push_back(value);
+      }
     }
     if (position.slice) sum_chunks = scope.sum_layout.chunks_begun(range, *position.slice);
     for (ValueId value : replicated) head.push_back({1, record_bytes(replicated_bytes(value))});
@@ -86,20 +120,41 @@ class Contents {
   std::vector<RecordRun> records(Rank rank, const BlockMap& block_map, std::size_t shares) const {
     std::vector<RecordRun> runs;
     if (rank == 0) runs = head;
-    for (ValueId value : std::span(blocked).first(shares)) {
-      const Share share = share_shape(program_.values[value], element_, rank, block_map);
-      runs.push_back(
-          {share.blocks.size() * share.pieces_per_block, record_bytes(share.piece_bytes)});
+    for (const Blocked& value : std::span(blocked).first(shares)) {
+      const Share share = share_shape(value.shape, element_, rank, block_map);
+      runs.push_back({value.pieces_in(share), record_bytes(share.piece_bytes)});
     }
     return runs;
   }
 
-  std::vector<ValueId> blocked;
+  std::uint64_t own_pieces(Values& values) const {
+    std::uint64_t pieces = 0;
+    for (const Blocked& value : blocked) pieces += value.pieces_in(values.share(value.id));
+    return pieces;
+  }
+
+  std::vector<Blocked> blocked;
   std::vector<ValueId> replicated;
   BlockRange sum_chunks;
   std::vector<RecordRun> head;  // Of those two, with which the capture of rank 0 begins.
 
  private:
+  // They come first, since a Multiply waits for its result to be spilled or sent.
+  void add_unfinished_results(const Position& position) {
+    const auto& action = program_.operations[position.operation].action;
+    if (const auto* multiply = std::get_if<Multiply>(&action)) {
+      blocked.push_back({multiply->result, program_.values[multiply->result]});
+    } else if (const auto* gradient = std::get_if<Gradient>(&action)) {
+      replicated = gradient->operand_adjoints;
+      if (const std::optional<ValueId> id = gradient->input_adjoint) {
+        blocked.push_back({*id, program_.values[*id], DoneBlocks(position.within), true});
+      }
+    } else {
+      blocked.push_back({kHeldOutput, held_output(program_, std::get<Phase>(action)),
+                         DoneBlocks(position.within), true});
+    }
+  }
+
   const Program& program_;
   ElementType element_;
   Checksum seed_;
@@ -121,13 +176,15 @@ void write_head(const CaptureScope& scope, const Contents& contents, CaptureImag
 
 // These are taken before the gang goes on. So if anything did change a pinned piece, the checkpoint
 // would be found damaged, and not lead to a wrong answer.
-std::vector<Checksum> checksums_of(Context& context, const Contents& contents, ValueId value) {
-  Share& share = context.values.share(value);
+std::vector<Checksum> checksums_of(Context& context, const Contents& contents,
+                                   const Blocked& value) {
+  Share& share = context.values.share(value.id);
   std::vector<Checksum> checksums(share.pieces.size());
   context.workers.for_each(share.blocks.size(), [&](std::uint64_t block) {
+    if (!value.has(share.blocks.begin + block)) return;
     const std::uint64_t first = share.blocks.begin * share.pieces_per_block;
     for (auto i = block * share.pieces_per_block; i < (block + 1) * share.pieces_per_block; ++i) {
-      checksums[i] = contents.record_checksum(value, first + i, buffers_of(share.pieces[i]));
+      checksums[i] = contents.record_checksum(value.id, first + i, buffers_of(share.pieces[i]));
     }
   });
   return checksums;
@@ -206,11 +263,12 @@ class Restore {
 
   void run() {
     const Clock::time_point start = Clock::now();
-    for (ValueId value : contents_.blocked) {
-      if (!wanted_.contains(value)) continue;
-      Share& share = context_.values.start_share(value);
-      for (Piece& piece : share.pieces) {
-        piece.elements = context_.values.pool().allocate(share.piece_bytes);
+    for (const Blocked& value : contents_.blocked) {
+      if (!wanted_.contains(value.id)) continue;
+      Share& share = context_.values.start_share(value.id, value.shape);
+      for (std::size_t i = 0; i < share.pieces.size(); ++i) {
+        if (!value.has(share, i)) continue;
+        share.pieces[i].elements = context_.values.pool().allocate(share.piece_bytes);
       }
     }
     // The cores are idle while the links are busy, and the next step will want all of the pool.
@@ -237,7 +295,7 @@ class Restore {
     RecordReader reader(contents_, checkpoint_.open(large ? kLargeReadAhead : 0));
     if (stream == 0) read_head(reader);
     for (std::size_t place = 0; place < contents_.blocked.size(); ++place) {
-      if (wanted_.contains(contents_.blocked[place])) read_share(reader, place, stream);
+      if (wanted_.contains(contents_.blocked[place].id)) read_share(reader, place, stream);
     }
   }
 
@@ -265,9 +323,9 @@ class Restore {
 
   // Pieces are numbered through the whole value.
   void read_share(RecordReader& reader, std::size_t place, std::uint64_t stream) {
-    const ValueId value = contents_.blocked[place];
-    const std::uint64_t blocks = volume(context_.program.values[value].block_modes);
-    Share& share = context_.values.share(value);
+    const Blocked& value = contents_.blocked[place];
+    const std::uint64_t blocks = volume(value.shape.block_modes);
+    Share& share = context_.values.share(value.id);
     const Bytes size = record_bytes(share.piece_bytes);
     const std::uint64_t first = share.blocks.begin * share.pieces_per_block;
     const std::uint64_t last = first + share.pieces.size() * (stream + 1) / streams_;
@@ -276,11 +334,17 @@ class Restore {
       const Rank writer = writers_.owner(piece / share.pieces_per_block, blocks);
       const BlockRange written = writers_.owned(writer, blocks);
       const std::uint64_t end = std::min(written.end * share.pieces_per_block, last);
-      const Bytes offset = total_bytes(contents_.records(writer, writers_, place)) +
-                           (piece - written.begin * share.pieces_per_block) * size;
-      reader.seek(writer, offset, (end - piece) * size);
+      const auto bytes_before = [&](std::uint64_t number) {
+        const auto block = number / share.pieces_per_block,
+                   within = number % share.pieces_per_block;
+        return size * (value.blocks_in({written.begin, block}) * share.pieces_per_block +
+                       (within > 0 && value.has(block) ? within : 0));
+      };
+      const Bytes start = total_bytes(contents_.records(writer, writers_, place));
+      reader.seek(writer, start + bytes_before(piece), bytes_before(end) - bytes_before(piece));
       for (; piece < end && !failed_; ++piece) {
-        reader.read(value, piece, buffers_of(share.pieces[piece - first]));
+        if (!value.has(share, piece - first)) continue;
+        reader.read(value.id, piece, buffers_of(share.pieces[piece - first]));
       }
     }
   }
@@ -315,9 +379,7 @@ std::vector<Bytes> section_sizes(const CaptureScope& scope, const Position& posi
 }
 
 bool can_stay_in_memory(const CaptureScope& scope, const Position& position) {
-  const Contents contents(scope, position);
-  std::uint64_t pieces = 0;
-  for (ValueId value : contents.blocked) pieces += scope.context.values.share(value).pieces.size();
+  const std::uint64_t pieces = Contents(scope, position).own_pieces(scope.context.values);
   return scope.context.rank != 0 &&
          pieces <= std::max(scope.context.bound.pinned_pieces, kPinsWithoutSpilling);
 }
@@ -326,18 +388,19 @@ std::unique_ptr<CaptureImage> take_capture(const CaptureScope& scope, const Posi
                                            std::vector<File> files) {
   Context& context = scope.context;
   const Contents contents(scope, position);
-  std::uint64_t left = 0;
-  for (ValueId value : contents.blocked) left += context.values.share(value).pieces.size();
+  std::uint64_t left = contents.own_pieces(context.values);
   const bool spills = context.supervisor.files_have_room();
   const std::uint64_t to_pin = spills ? std::min(left, context.bound.pinned_pieces) : left;
 
   auto image = std::make_unique<CaptureImage>(std::move(files), to_pin);
   if (context.rank == 0) write_head(scope, contents, *image);
-  for (ValueId value : contents.blocked) {
+  for (const Blocked& value : contents.blocked) {
     const std::vector<Checksum> checksums = checksums_of(context, contents, value);
-    std::vector<Piece>& pieces = context.values.share(value).pieces;
-    for (std::size_t i = 0; i < pieces.size(); ++i, --left) {
-      if (left > to_pin) {
+    Share& share = context.values.share(value.id);
+    std::vector<Piece>& pieces = share.pieces;
+    for (std::size_t i = 0; i < pieces.size(); ++i) {
+      if (!value.has(share, i)) continue;
+      if (left-- > to_pin) {
         image->write(buffers_of(pieces[i]), checksums[i]);
       } else {
         image->refer_to(pieces[i], checksums[i]);
@@ -352,7 +415,7 @@ std::unique_ptr<CaptureImage> take_capture(const CaptureScope& scope, const Posi
 Restorer::Restorer(const CaptureScope& scope, Checkpoint& checkpoint)
     : scope_(scope), checkpoint_(checkpoint) {
   const Contents contents(scope, checkpoint.position());
-  rest_.insert(contents.blocked.begin(), contents.blocked.end());
+  for (const Blocked& value : contents.blocked) rest_.insert(value.id);
   rest_.insert(contents.replicated.begin(), contents.replicated.end());
 }
 

@@ -32,7 +32,7 @@ std::vector<Bytes> section_sizes(const CaptureScope& scope, const Position& posi
 bool can_stay_in_memory(const CaptureScope& scope, const Position& position);
 
 // `files` have those sizes. No operation changes a piece that it takes as input, so the gang may go
-// on at once.
+// on at once. A Multiply waits for each block of its unfinished result before it adds to that.
 std::unique_ptr<CaptureImage> take_capture(const CaptureScope& scope, const Position& position,
                                            std::vector<File> files);
 

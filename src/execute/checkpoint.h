@@ -15,11 +15,25 @@
 
 namespace harrow {
 
-// The place before an operation. Positions only advance while a range is run: first through the
-// invariant operations with `slice` empty, then through the others for each slice.
+// How much of an operation is done, in blocks, or in products of two blocks: see execute/stages.h.
+struct StageProgress {
+  std::uint64_t done = 0;
+  std::uint64_t total = 0;
+  Weights begun_by;  // That gang's block map says which those are, for any later gang.
+
+  bool begun() const { return done > 0; }
+  double share() const { return begun() ? static_cast<double>(done) / total : 0; }
+
+  auto operator<=>(const StageProgress&) const = default;
+};
+
+// The place before an operation, or within a long one. Positions only advance while a range is run:
+// first through the invariant operations with `slice` empty, then through the others for each
+// slice.
 struct Position {
   std::optional<std::uint64_t> slice;
   std::uint32_t operation = 0;
+  StageProgress within;
 
   // A checkpoint taken here holds only invariant values, and serves any range.
   bool invariant() const { return !slice; }

@@ -41,6 +41,8 @@ struct Context {
   ExecutionStats stats;
   // An operation calls this with each further share of itself that is done. They add up to 1.
   std::function<void(double share)> count_done = [](double) {};
+  // The share of the operation that those are shares of.
+  double counted_share = 1;
 };
 
 }  // namespace harrow

@@ -15,6 +15,7 @@
 #include "execute/operations/phase.h"
 #include "execute/operations/snapshot_file.h"
 #include "execute/range_sum.h"
+#include "execute/stages.h"
 #include "execute/transfers.h"
 #include "execute/tunables.h"
 #include "plan/backward/remaking.h"
@@ -161,6 +162,7 @@ class Executor::Member {
       check_position(task, saved);
       Restorer restorer(capture_scope(task), *checkpoint);
       if (sum_layout_.has_environments()) remake_snapshots(task, saved, restorer);
+      if (saved.within.begun()) drop_remade_blocks(context_, saved);
       restorer.restore_rest();
     }
     return saved;
@@ -197,18 +199,26 @@ class Executor::Member {
       throw CheckpointDamaged("a checkpoint is not of slices {} to {}", task.slices.begin,
                               task.slices.end);
     }
+    if (position.within.begun() && !lies_within_its_operation(position)) {
+      throw CheckpointDamaged("a checkpoint is not within operation {}", position.operation);
+    }
+  }
+
+  bool lies_within_its_operation(const Position& position) const {
+    const Program& program = context_.program;
+    const std::size_t end =
+        position.invariant() ? program.invariant_operations : program.operations.size();
+    return position.operation < end && position.within.done < position.within.total &&
+           position.within.total == stage_units(program, program.operations[position.operation]);
   }
 
   void advance(const RangeTask& task, Position& position, std::size_t end) {
     while (position.operation < end) {
       const bool crosses_valley = position.operation + 1 < end && can_cross_valley(position);
       const ExecutionStats before = context_.stats;
-      in_hand_ = {position, crosses_valley ? 2u : 1u};
-      if (crosses_valley) {
-        cross_valley(position);
-      } else {
-        execute(context_.program.operations[position.operation], task, position);
-      }
+      in_hand_ = {
+          {position.slice, position.operation}, crosses_valley ? 2u : 1u, position.within.share()};
+      const bool looks = execute_in_hand(task, position);
       position.operation += in_hand_.operations;
       const Operation& operation = context_.program.operations[position.operation - 1];
       count_time();
@@ -219,19 +229,86 @@ class Executor::Member {
       const bool last = position.operation == end;
       const bool range_done = last && position.slice == task.slices.end - 1;
       const bool marked = operation.checkpoint_after || last;
-      const float first_side = crosses_valley ? (&operation - 1)->seconds : 0;
-      const bool looks = lookout_.passes(Seconds{first_side + operation.seconds});
       if ((marked || looks) && !range_done) {
         offer_checkpoint(task, position, marked ? Place::kMarked : Place::kOther);
       }
     }
   }
 
+  // Returns whether the gang is then to look for an overdue checkpoint.
+  bool execute_in_hand(const RangeTask& task, Position& position) {
+    const Operation* operation = &context_.program.operations[position.operation];
+    if (in_hand_.operations == 2) {
+      cross_valley(position);
+      return lookout_.passes(Seconds{operation[0].seconds + operation[1].seconds});
+    }
+    Seconds predicted{operation->seconds};
+    if (const auto share = share_of_first_stage(position, predicted)) {
+      predicted *= execute_in_stages(task, position, *share);
+    } else {
+      execute(*operation, task, position);
+    }
+    return lookout_.passes(predicted);
+  }
+
+  // None if the work from here, which is predicted to take so long, is better not cut.
+  std::optional<double> share_of_first_stage(const Position& position, Seconds predicted) {
+    if (position.within.begun()) return agree_on_stage(position) / predicted;
+    if (predicted < kLeastTimeForStages || predicted <= lookout_.stride()) return std::nullopt;
+    const Program& program = context_.program;
+    if (stage_units(program, program.operations[position.operation]) < 2) return std::nullopt;
+    const double share = agree_on_stage(position) / predicted;
+    if (share > 0.5 || !can_resume_within(context_, position.operation)) return std::nullopt;
+    return share;
+  }
+
+  // The predicted time of the next one, going by the pace that rank 0 has measured.
+  Seconds agree_on_stage(const Position& position) {
+    std::uint8_t stride = 0;
+    if (Supervisor& supervisor = context_.supervisor; context_.rank == 0) {
+      count_time();
+      stride = lookout_.stride_for(
+          std::max(supervisor.patience_for_a_place() / 2, supervisor.least_stage_time(position)),
+          busy_);
+    }
+    return Lookout::length_of(or_across_gang(context_, stride));
+  }
+
+  // Returns the share of the last one.
+  double execute_in_stages(const RangeTask& task, Position& position, double share_wanted) {
+    const Operation& operation = context_.program.operations[position.operation];
+    const Seconds predicted{operation.seconds};
+    const DitherScope of_operation(dither_at(position));
+    context_.values.begin_operation(position.operation);
+    while (true) {
+      const double share = execute_stage(operation, position.within, share_wanted);
+      if (!position.within.begun()) return share;
+      hang_detection::beat();
+      context_.supervisor.check_alive();
+      lookout_.passes(share * predicted);
+      share_wanted = agree_on_stage(position) / predicted;
+      offer_checkpoint(task, position, Place::kOther);
+    }
+  }
+
+  double execute_stage(const Operation& operation, StageProgress& progress, double share) {
+    if (const auto* multiply = std::get_if<Multiply>(&operation.action)) {
+      return execute_multiply_stage(context_, *multiply, progress, share);
+    }
+    if (const auto* gradient = std::get_if<Gradient>(&operation.action)) {
+      return execute_gradient_stage(context_, *gradient, progress, share);
+    }
+    return CompiledPhase(context_, std::get<Phase>(operation.action))
+        .execute_stage(progress, share);
+  }
+
   // The gang must know before a valley whether it will stop there for a checkpoint.
   bool can_cross_valley(Position position) {
     const Program& program = context_.program;
-    if (context_.gang_size == 1) return false;
+    if (context_.gang_size == 1 || position.within.begun()) return false;
     if (!runs_with_next(program, position.operation, context_.values.lifetimes())) return false;
+    const Operation* both = &program.operations[position.operation];
+    if (share_of_first_stage(position, Seconds{both[0].seconds + both[1].seconds})) return false;
     const bool may_stop = program.operations[position.operation++].checkpoint_after;
     return !may_stop || !gang_wants_checkpoint(position, Place::kMarked);
   }
@@ -339,7 +416,7 @@ class Executor::Member {
 
   void count_done(double share) {
     if (in_hand_.operations == 0) return;
-    in_hand_.done = std::min(in_hand_.done + share, 1.0);
+    in_hand_.done = std::min(in_hand_.done + share * context_.counted_share, 1.0);
     count_time();
     // The two sides of a valley advance together, but are reported in turn, by predicted time.
     Position position = in_hand_.position;

@@ -58,6 +58,8 @@ class Supervisor {
   virtual Seconds patience_for_a_place() { return Seconds::max(); }
   // Asked at other places, at least twice in that time: see execute/lookout.h.
   virtual Wish overdue_checkpoint_wish(const Position& /*position*/) { return Wish::kNone; }
+  // But within the operation at `position`, where that costs more, at most once in this time.
+  virtual Seconds least_stage_time(const Position& /*position*/) { return {}; }
 
   // Into how many sections each member cuts its capture, if all together have about this size. It
   // must be the same on every member.

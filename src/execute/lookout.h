@@ -4,7 +4,9 @@
 // them ten times too seldom. But asking makes the members wait for each other, which would be too
 // dear after every operation. So whenever they do ask, rank 0 also tells the others how much more
 // of the predicted time to let pass before the next look, going by the pace that it has measured.
-// A gang that keeps to its plan meets a mark first, and never looks in between.
+// A gang that keeps to its plan meets a mark first, and never looks in between, unless one
+// operation takes longer than that. It is then cut into stages (execute/stages.h), with a look
+// after each.
 #pragma once
 
 #include <cmath>
@@ -24,18 +26,30 @@ class Lookout {
   // Returns whether to look after this operation. Every member gets the same answer.
   bool passes(Seconds predicted) { return (since_look_ += predicted) >= stride_; }
 
+  Seconds stride() const { return stride_; }
+
   // For rank 0, which has been `busy` for so long in all: the stride that takes at most `wanted`.
-  std::uint8_t propose(Seconds wanted, Seconds busy) {
-    const Seconds lately = busy - std::exchange(busy_at_look_, busy);
+  std::uint8_t stride_for(Seconds wanted, Seconds busy) const {
     double speed = (before_look_ + since_look_) / busy;
-    if (since_look_ > Seconds{0}) speed = std::fmin(speed, since_look_ / lately);
+    if (since_look_ > Seconds{0}) speed = std::fmin(speed, since_look_ / (busy - busy_at_look_));
     const double exponent = std::log2(wanted.count() * speed) + kOneSecond;
     return std::fmin(std::fmax(exponent, 0), 2 * kOneSecond - 1);
   }
 
+  // The same, at a look.
+  std::uint8_t propose(Seconds wanted, Seconds busy) {
+    const std::uint8_t stride = stride_for(wanted, busy);
+    busy_at_look_ = busy;
+    return stride;
+  }
+
+  static Seconds length_of(std::uint8_t stride) {
+    return Seconds{std::ldexp(1.0, stride - kOneSecond)};
+  }
+
   void agree_on(std::uint8_t stride) {
     before_look_ += std::exchange(since_look_, {});
-    stride_ = Seconds{std::ldexp(1.0, stride - kOneSecond)};
+    stride_ = length_of(stride);
   }
 
  private:

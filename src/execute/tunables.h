@@ -37,6 +37,10 @@ inline constexpr std::uint64_t kPinsWithoutSpilling = 2048;
 // a pace. One that is twenty times slower than predicted has then run for two seconds.
 inline constexpr Seconds kFirstLookAfter{0.1};
 
+// An operation that is predicted to be shorter is never cut into stages. A gang that is fifty times
+// slower than predicted then takes ten seconds over it.
+inline constexpr Seconds kLeastTimeForStages{0.2};
+
 // A sum file is added to in chunks of at most this many elements. Part of its format.
 inline constexpr std::uint64_t kSumChunkElements = 1024;
 

@@ -62,8 +62,8 @@ void Values::start_again(ElementType element) {
   element_ = element;
 }
 
-Share& Values::start_share(ValueId value) {
-  Share& share = shares_[value] = share_shape(program_.values[value], element_, rank_, block_map_);
+Share& Values::start_share(ValueId id, const Value& shape) {
+  Share& share = shares_[id] = share_shape(shape, element_, rank_, block_map_);
   share.pieces.resize(share.blocks.size() * share.pieces_per_block);
   return share;
 }
@@ -98,7 +98,8 @@ void Values::compact() {
   for (auto& [value, share] : shares_) {
     if (pool_.free_bytes() < share.piece_bytes) continue;
     for (Piece& piece : share.pieces) {
-      if (piece.elements.contiguous()) continue;
+      // Between two stages, a piece may have no elements.
+      if (piece.elements.stretches().size() <= 1) continue;
       Allocation whole = pool_.allocate(share.piece_bytes);
       if (!whole.contiguous()) continue;
       piece.elements.copy_to(whole.data());

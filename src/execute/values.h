@@ -56,7 +56,9 @@ class Values {
   Part& replicated(ValueId value) { return replicated_[value]; }
 
   // A new share's pieces have no elements yet.
-  Share& start_share(ValueId value);
+  Share& start_share(ValueId value) { return start_share(value, program_.values[value]); }
+  Share& start_share(ValueId id, const Value& shape);
+  void drop_share(ValueId id) { shares_.erase(id); }
   Share& share(ValueId value) { return shares_.at(value); }
 
   // Says which operation is in hand.
@@ -76,7 +78,8 @@ class Values {
   // After start_again(): copies the values that `other` holds before this operation.
   void copy_live_values(const Values& other, std::size_t operation);
 
-  // Between operations: brings the free room together, and mends scattered pieces where it allows.
+  // Between operations or stages: brings the free room together, and mends scattered pieces where
+  // it allows.
   void compact();
 
   // The values that exist before an operation, ascending.

@@ -63,11 +63,36 @@ std::uint64_t MultiplyGeometry::term(Rank rank, const BlockMap& block_map,
   return (own_term(left_) + own_term(right_) + scattered_(turn)) % terms_;
 }
 
-std::vector<BlockRange> MultiplyGeometry::groups(Rank rank, const BlockMap& block_map) const {
-  const BlockRange owned = block_map.owned(rank, result_blocks_);
-  std::vector<BlockRange> groups;
-  for (std::uint64_t begin = owned.begin; begin < owned.end; begin += blocks_per_group_) {
-    groups.push_back({begin, std::min(owned.end, begin + blocks_per_group_)});
+Stage MultiplyGeometry::next_stage(std::uint64_t done, double share,
+                                   const BlockMap& block_map) const {
+  const std::uint64_t turn = result_blocks_, all = block_products();
+  const std::uint64_t wanted = share < 1 ? static_cast<std::uint64_t>(share * all) : all;
+  if (done % turn == 0 && wanted >= turn) return {done, std::min(done + wanted / turn * turn, all)};
+  const std::uint64_t one_each = divide_up(turn, block_map.most_blocks(turn));
+  const std::uint64_t length = std::max(wanted / one_each, std::uint64_t{1}) * one_each;
+  return {done, std::min(done + length, round_up(done + 1, turn))};
+}
+
+BlockRange MultiplyGeometry::turns(Stage stage) const {
+  return {stage.begin / result_blocks_, divide_up(stage.end, result_blocks_)};
+}
+
+std::vector<Group> MultiplyGeometry::groups(Rank rank, const BlockMap& block_map,
+                                            const BlockMap& first_owners, Stage stage) const {
+  const std::uint64_t from = stage.begin % result_blocks_,
+                      to = (stage.end - 1) % result_blocks_ + 1;
+  std::vector<Group> groups;
+  for (BlockRange rest = block_map.owned(rank, result_blocks_); rest.begin < rest.end;) {
+    const Rank owner = first_owners.owner(rest.begin, result_blocks_);
+    const BlockRange its = first_owners.owned(owner, result_blocks_);
+    const auto block_at = [&](std::uint64_t part) {
+      return std::clamp(its.begin + its.size() * part / result_blocks_, rest.begin, rest.end);
+    };
+    const std::uint64_t end = block_at(to);
+    for (std::uint64_t begin = block_at(from); begin < end; begin += blocks_per_group_) {
+      groups.push_back({{begin, std::min(end, begin + blocks_per_group_)}, owner});
+    }
+    rest.begin = its.end;
   }
   return groups;
 }

@@ -29,6 +29,23 @@ struct Round {
   std::vector<Product> products;
 };
 
+// Each result block takes its terms in *turns*, in the order of its owner in the gang that began
+// the multiply: its *first owner*. A *stage* is some whole turns of all blocks, or a part of one
+// turn: the same share of each first owner's blocks. A checkpoint can be taken between two stages.
+// What is done by then does not depend on who owns the blocks now, and no bit depends on where
+// stages end.
+//
+// A stage is given as a range of block products, of which each turn has as many as there are result
+// blocks. For example, of 8 blocks that two members began, the stage from 10 to 12 is the second
+// turn of blocks 1 and 5.
+using Stage = BlockRange;
+
+// Consecutive result blocks that a member works on at once.
+struct Group {
+  BlockRange blocks;
+  Rank first_owner = 0;
+};
+
 class MultiplyGeometry {
  public:
   MultiplyGeometry(const Program& program, const Multiply& multiply);
@@ -49,8 +66,15 @@ class MultiplyGeometry {
   // members of a row or a column of the grid start at different owners.
   std::uint64_t term(Rank rank, const BlockMap& block_map, std::uint64_t turn) const;
 
-  // A member's result blocks, cut into the groups that it works on at once.
-  std::vector<BlockRange> groups(Rank rank, const BlockMap& block_map) const;
+  std::uint64_t block_products() const { return result_blocks_ * terms_; }
+  // The one after `done` block products. It has at most this share of all, or else one for a
+  // member.
+  Stage next_stage(std::uint64_t done, double share, const BlockMap& block_map) const;
+  BlockRange turns(Stage stage) const;
+
+  // A member's result blocks in that stage.
+  std::vector<Group> groups(Rank rank, const BlockMap& block_map, const BlockMap& first_owners,
+                            Stage stage) const;
   // For the planner, which also prices programs of more groups than it could list.
   BlockRange first_group(Rank rank, const BlockMap& block_map) const;
 

@@ -33,8 +33,9 @@ struct Manifest {
   // By rank, and then by section, of which all have as many. Repair changes them, in the ledger
   // alone.
   std::vector<CapturePlacement> captures;
-  std::uint64_t slot = 0;  // See coordinator/claim.h.
-  Weights weights;         // Of the gang that took it.
+  std::uint64_t slot = 0;   // See coordinator/claim.h.
+  Weights weights;          // Of the gang that took it.
+  double steps_within = 0;  // As in a Capture.
 };
 
 struct JoinRequest {
@@ -101,8 +102,9 @@ struct Capture {
   // None if it was not taken. One that could not be protected has no holders.
   std::vector<CapturePlacement> sections;
   Seconds cost{};
-  bool unwritten = false;  // The member's own disk would not take it.
-  std::string trouble;     // Why it is not saved, unless that was another member's doing.
+  bool unwritten = false;   // The member's own disk would not take it.
+  std::string trouble;      // Why it is not saved, unless that was another member's doing.
+  double steps_within = 0;  // Beyond `step`: an unfinished operation's, counted in proportion.
 
   bool saved() const {
     const auto lost = [](const CapturePlacement& section) { return section.holders.empty(); };

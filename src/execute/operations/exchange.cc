@@ -25,12 +25,14 @@ void append_joined(Transport::Buffers& buffers, const Allocation& piece) {
 
 }  // namespace
 
-Exchange::Exchange(Context& context, const Phase& phase, Bytes freed_per_block)
+Exchange::Exchange(Context& context, const Phase& phase, Bytes freed_per_block,
+                   std::uint64_t blocks_held)
     : context_(context),
       result_(context.values.start_share(phase.result)),
       phase_blocks_(volume(phase.block_modes)),
       result_blocks_(volume(context.program.values[phase.result].block_modes)),
       blocks_to_compute_(context.block_map.owned(context.rank, phase_blocks_).size()),
+      blocks_to_allocate_(blocks_to_compute_ - blocks_held),
       blocks_at_once_(phase.blocks_at_once),
       transfers_(context) {
   const ExchangeShape shape = exchange_shape(context.program, phase);
@@ -49,7 +51,7 @@ Exchange::Exchange(Context& context, const Phase& phase, Bytes freed_per_block)
 
   // Room for the output of the blocks in hand saves a copy of each, but the window comes first.
   const Bytes free = context.values.pool().free_bytes();
-  const Bytes spare = free - std::min(free, blocks_to_compute_ * growth_per_block_);
+  const Bytes spare = free - std::min(free, blocks_to_allocate_ * growth_per_block_);
   held_for_output_ = std::min(blocks_at_once_, spare / (2 * block_room)) * block_room;
 
   blocks_per_message_ = choose_blocks_per_message(shape, result);

@@ -25,7 +25,9 @@ namespace harrow {
 class Exchange {
  public:
   // Computing a block frees `freed_per_block` of the pool. Starts the result's share.
-  Exchange(Context& context, const Phase& phase, Bytes freed_per_block);
+  // `blocks_held` of this member's have their pieces already: see execute/stages.h.
+  Exchange(Context& context, const Phase& phase, Bytes freed_per_block,
+           std::uint64_t blocks_held = 0);
 
   // For one that sends nothing, and runs together with another that sets the pace.
   void count_no_progress() { share_per_block_ = 0; }
@@ -88,7 +90,7 @@ class Exchange {
   Bytes held_for_output_ = 0;
 
   std::uint64_t blocks_to_compute_;
-  std::uint64_t blocks_to_allocate_ = blocks_to_compute_;
+  std::uint64_t blocks_to_allocate_;
   const std::uint64_t blocks_at_once_;
   // What one block adds to the phase's progress.
   double share_per_block_ = 0;

@@ -7,6 +7,7 @@
 #include "base/hang_detection/watched_thread.h"
 #include "execute/allowance.h"
 #include "execute/operations/block_threads.h"
+#include "execute/stages.h"
 #include "execute/transfers.h"
 #include "plan/backward/gradient_shape.h"
 #include "plan/geometry.h"
@@ -49,6 +50,7 @@ class Runs {
 struct Shared {
   Context& context;
   const Gradient& gradient;
+  const BlockStage* stage;  // None if all is done at once.
   const GradientShape shape{
       gradient_shape(context.program, gradient.phase, context.values.element())};
   const RunCost cost{gradient_cost(context.program, gradient.phase)};
@@ -82,8 +84,10 @@ class Lane {
 
   // Returns its sum for each operand. Those of lane 0 lie where the adjoints belong.
   std::vector<Part> execute() {
-    const BlockRange mine = shared_.blocks;
-    for (auto block = mine.begin + number_; block < mine.end; block += phase_.blocks_at_once) {
+    const BlockStage* stage = shared_.stage;
+    const std::uint64_t count = stage ? stage->blocks.size() : shared_.blocks.size();
+    for (std::uint64_t i = number_; i < count; i += phase_.blocks_at_once) {
+      const std::uint64_t block = stage ? stage->blocks[i] : shared_.blocks.begin + i;
       const hang_detection::Allowance allowance(
           allowance_for(shared_.cost.weighted_multiply_adds, shared_.cost.elements_moved));
       const DitherScope of_block(block);
@@ -112,13 +116,17 @@ class Lane {
     Operand operand{.part = {phase_.block_modes, step.operand_blocks},
                     .adjoint = std::vector<Part>(volume(step.operand_blocks)),
                     .part_elements = volume(modes) / volume(step.operand_blocks)};
-    std::byte* data = number_ == 0 ? values_.replicated(shared_.gradient.operand_adjoints[i]).data
-                                   : place(step.sum_offset);
-    hang_detection::in_portions(values_.bytes(volume(modes)), [&](auto first, auto count) {
-      std::fill_n(data + first, count, std::byte());
-    });
+    const Part& adjoint = values_.replicated(shared_.gradient.operand_adjoints[i]);
+    std::byte* data = number_ == 0 ? adjoint.data : place(step.sum_offset);
+    // One lane of the gang goes on from the sum of the earlier stages.
+    const bool goes_on =
+        shared_.stage && !shared_.stage->first && number_ == 0 && context_.rank == 0;
+    hang_detection::in_portions(
+        goes_on ? 0 : values_.bytes(volume(modes)),
+        [&](auto first, auto count) { std::fill_n(data + first, count, std::byte()); });
     for (Part& part : operand.adjoint) {
       part.data = std::exchange(data, data + values_.bytes(operand.part_elements));
+      if (goes_on) part.magnitude = adjoint.magnitude;
     }
     operands_.push_back(std::move(operand));
   }
@@ -227,15 +235,17 @@ class Lane {
 
 class BackwardPhase {
  public:
-  BackwardPhase(Context& context, const Gradient& gradient)
-      : context_(context), values_(context.values), gradient_(gradient) {}
+  BackwardPhase(Context& context, const Gradient& gradient, const BlockStage* stage = nullptr)
+      : context_(context), values_(context.values), gradient_(gradient), stage_(stage) {}
 
   void execute() {
     const Phase& phase = gradient_.phase;
     const bool blocked = !phase.block_modes.empty();
-    if (blocked && gradient_.input_adjoint) values_.start_share(*gradient_.input_adjoint);
+    const bool first = !stage_ || stage_->first;
+    if (first && blocked && gradient_.input_adjoint) values_.start_share(*gradient_.input_adjoint);
     add_up(run_lanes());
     if (blocked) add_across_gang();
+    if (stage_ && !stage_->last) return;
     values_.release(phase.input);
     values_.release(phase.result);
   }
@@ -244,7 +254,7 @@ class BackwardPhase {
   using LaneSums = std::vector<std::vector<Part>>;  // By lane, and then by operand.
 
   LaneSums run_lanes() {
-    Shared shared{context_, gradient_};
+    Shared shared{context_, gradient_, stage_};
     const unsigned lanes = gradient_.phase.blocks_at_once;
     if (lanes == 1) return {Lane(shared, 0, context_.workers).execute()};
     LaneSums sums(lanes);
@@ -314,12 +324,20 @@ class BackwardPhase {
   Context& context_;
   Values& values_;
   const Gradient& gradient_;
+  const BlockStage* stage_;
 };
 
 }  // namespace
 
 void execute_gradient(Context& context, const Gradient& gradient) {
   BackwardPhase(context, gradient).execute();
+}
+
+double execute_gradient_stage(Context& context, const Gradient& gradient, StageProgress& progress,
+                              double share) {
+  const BlockStage stage(context, gradient.phase, progress, share);
+  BackwardPhase(context, gradient, &stage).execute();
+  return stage.share;
 }
 
 void execute_ones(Context& context, const Ones& ones) {

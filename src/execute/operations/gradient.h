@@ -8,6 +8,11 @@ namespace harrow {
 
 void execute_gradient(Context& context, const Gradient& gradient);
 
+// Like execute_multiply_stage(). The phase has blocks. After each stage every member has the
+// operands' adjoints as far as they have been added up.
+double execute_gradient_stage(Context& context, const Gradient& gradient, StageProgress& progress,
+                              double share);
+
 void execute_ones(Context& context, const Ones& ones);
 
 }  // namespace harrow

@@ -5,6 +5,7 @@
 #include "base/hang_detection/tick.h"
 #include "base/hang_detection/watched_thread.h"
 #include "execute/allowance.h"
+#include "execute/stages.h"
 #include "execute/transfers.h"
 #include "plan/cost/cost_model.h"
 #include "plan/multiply_geometry.h"
@@ -15,7 +16,7 @@
 namespace harrow {
 namespace {
 
-// Operand blocks stay where they are until the step ends, so each member posts all its sends at
+// Operand blocks stay where they are until the stage ends, so each member posts all its sends at
 // once, and each receiver sets its own pace. Nobody's computing can hold up anybody else's.
 //
 // A member asks for blocks in the order of their first use, as far ahead as its pool has room,
@@ -23,17 +24,18 @@ namespace {
 // was free at the start, which the memory bound rules out.
 class Summa {
  public:
-  Summa(Context& context, const Multiply& multiply)
+  Summa(Context& context, const MultiplyGeometry& geometry, Share& result,
+        const BlockMap& first_owners, Stage stage)
       : context_(context),
-        geometry_(context.program, multiply),
-        result_(context.values.start_share(multiply.result)),
+        geometry_(geometry),
+        first_owners_(first_owners),
+        stage_(stage),
+        turns_(geometry.turns(stage)),
+        result_(result),
+        groups_(groups_of(context.rank)),
+        next_{.turn = turns_.begin},
         transfers_(context) {
-    for (Piece& block : result_.pieces) {
-      block.elements = context.values.pool().allocate(result_.piece_bytes);
-    }
-    for (BlockRange group : geometry_.groups(context.rank, context.block_map)) {
-      rounds_.push_back(geometry_.round(group));
-    }
+    for (const Group& group : groups_) rounds_.push_back(geometry_.round(group.blocks));
   }
 
   void execute() {
@@ -42,7 +44,7 @@ class Summa {
       send_operands((context_.rank + distance) % context_.gang_size);
     }
     for (const Round& round : rounds_) {
-      for (std::uint64_t turn = 0; turn < geometry_.terms(); ++turn) compute(round, turn);
+      for (std::uint64_t turn = turns_.begin; turn < turns_.end; ++turn) compute(round, turn);
     }
     transfers_.finish();
   }
@@ -63,12 +65,20 @@ class Summa {
 
   Share& share(Side side) { return context_.values.share(geometry_.value(side)); }
 
+  std::vector<Group> groups_of(Rank member) const {
+    return geometry_.groups(member, context_.block_map, first_owners_, stage_);
+  }
+
+  std::uint64_t term_of(const Group& group, std::uint64_t turn) const {
+    return geometry_.term(group.first_owner, first_owners_, turn);
+  }
+
   // Both ends of a link follow the order of the receiver's rounds and needs.
   void send_operands(Rank member) {
-    for (BlockRange group : geometry_.groups(member, context_.block_map)) {
-      const Round round = geometry_.round(group);
-      for (std::uint64_t turn = 0; turn < geometry_.terms(); ++turn) {
-        send_round(member, round, geometry_.term(member, context_.block_map, turn));
+    for (const Group& group : groups_of(member)) {
+      const Round round = geometry_.round(group.blocks);
+      for (std::uint64_t turn = turns_.begin; turn < turns_.end; ++turn) {
+        send_round(member, round, term_of(group, turn));
       }
     }
   }
@@ -88,7 +98,7 @@ class Summa {
     while (next_.round < rounds_.size() && try_request()) {
       if (++next_.need < rounds_[next_.round].needs.size()) continue;
       next_.need = 0;
-      if (++next_.turn == geometry_.terms()) next_ = {.round = next_.round + 1};
+      if (++next_.turn == turns_.end) next_ = {.round = next_.round + 1, .turn = turns_.begin};
     }
   }
 
@@ -96,7 +106,7 @@ class Summa {
   bool try_request() {
     if (requested_.size() >= 2 * result_.blocks.size() + kMostBlocksAhead) return false;
     const Round::Need& need = rounds_[next_.round].needs[next_.need];
-    const std::uint64_t term = geometry_.term(context_.rank, context_.block_map, next_.turn);
+    const std::uint64_t term = term_of(groups_[next_.round], next_.turn);
     const std::uint64_t block = need.block + geometry_.shift(need.side, term);
     if (Share& own = share(need.side); own.blocks.contains(block)) {
       requested_.push_back({.piece = &own.block(block).front()});
@@ -142,6 +152,7 @@ class Summa {
   }
 
   void add_block_product(const Piece& left, const Piece& right, Piece& sum) {
+    context_.values.pool().await_unpinned(sum.elements);  // A checkpoint may still be reading it.
     ProductShape shape = geometry_.product();
     shape.element = context_.values.element();
     const double elements =
@@ -159,23 +170,50 @@ class Summa {
   }
 
   Context& context_;
-  const MultiplyGeometry geometry_;
+  const MultiplyGeometry& geometry_;
+  const BlockMap& first_owners_;
+  const Stage stage_;
+  const BlockRange turns_;
   Share& result_;
-  std::vector<Round> rounds_;  // By group. Each is done once for every term.
+  const std::vector<Group> groups_;
+  std::vector<Round> rounds_;  // By group. Each is done once for every turn.
   Cursor next_;
   std::deque<Requested> requested_;
   std::size_t needed_now_ = 0;  // Of those. Any others can wait for room in one stretch.
   Transfers transfers_;
 };
 
+void start_result(Values& values, ValueId result) {
+  // A scattered block would be copied for each of its many products.
+  values.compact();
+  Share& share = values.start_share(result);
+  for (Piece& block : share.pieces) block.elements = values.pool().allocate(share.piece_bytes);
+}
+
 }  // namespace
 
+double execute_multiply_stage(Context& context, const Multiply& multiply, StageProgress& progress,
+                              double share) {
+  const MultiplyGeometry geometry(context.program, multiply);
+  if (!progress.begun()) {
+    start_result(context.values, multiply.result);
+    progress = no_progress(geometry.block_products(), context.block_map);
+  }
+  const Stage stage = geometry.next_stage(progress.done, share, context.block_map);
+  const BlockMap first_owners(progress.begun_by);
+  Summa(context, geometry, context.values.share(multiply.result), first_owners, stage).execute();
+  progress.done = stage.end;
+  if (progress.done == progress.total) {
+    progress = {};
+    context.values.release(multiply.left);
+    context.values.release(multiply.right);
+  }
+  return static_cast<double>(stage.size()) / geometry.block_products();
+}
+
 void execute_multiply(Context& context, const Multiply& multiply) {
-  // A scattered block would be copied for each of its many products.
-  context.values.compact();
-  Summa(context, multiply).execute();
-  context.values.release(multiply.left);
-  context.values.release(multiply.right);
+  StageProgress progress;
+  execute_multiply_stage(context, multiply, progress, 1);
 }
 
 }  // namespace harrow

@@ -11,6 +11,12 @@
 
 namespace harrow {
 
+// Goes on from `progress` for one stage, of about this share of the whole, and returns that stage's
+// share. It leaves `progress` empty once the result is complete.
+double execute_multiply_stage(Context& context, const Multiply& multiply, StageProgress& progress,
+                              double share);
+
+// All of it, in one stage.
 void execute_multiply(Context& context, const Multiply& multiply);
 
 }  // namespace harrow

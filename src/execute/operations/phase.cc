@@ -7,6 +7,7 @@
 #include "base/hang_detection/watched_thread.h"
 #include "execute/allowance.h"
 #include "execute/operations/exchange.h"
+#include "execute/stages.h"
 #include "execute/transfers.h"
 
 namespace harrow {
@@ -63,6 +64,62 @@ void CompiledPhase::execute() {
   context_.values.release(phase_.input);
 }
 
+double CompiledPhase::execute_stage(StageProgress& progress, double share) {
+  const BlockStage stage(context_, phase_, progress, share);
+  if (stage.first) context_.values.start_share(kHeldOutput, held_output(context_.program, phase_));
+  if (stage.last) {
+    take_over_held_output();
+    context_.counted_share = stage.share;
+    execute();
+    context_.counted_share = 1;
+    return stage.share;
+  }
+  BlockThreads threads(context_, phase_);
+  threads.for_each_block([&](std::uint64_t block, BlockScratch& scratch) {
+    if (std::ranges::binary_search(stage.blocks, block)) compute_and_hold(block, scratch, threads);
+  });
+  return stage.share;
+}
+
+void CompiledPhase::compute_and_hold(std::uint64_t block, BlockScratch& scratch,
+                                     BlockThreads& threads) {
+  Values& values = context_.values;
+  Share& held = values.share(kHeldOutput);
+  std::byte* staging = scratch.workspace.data() + values.bytes(run_.output_staging());
+  const std::span<Piece> pieces = held.block(block);
+  std::vector<Part> output(pieces.size());
+  for (std::size_t i = 0; i < pieces.size(); ++i) output[i].data = staging + i * held.piece_bytes;
+  run_block(block, scratch, output);
+  threads.exclusively([&] {
+    end_block(block);
+    for (Piece& piece : pieces) piece.elements = values.pool().allocate(held.piece_bytes);
+    context_.count_done(1.0 / held.blocks.size());
+  });
+  for (std::size_t i = 0; i < pieces.size(); ++i) pieces[i].update(output[i]);
+}
+
+void CompiledPhase::take_over_held_output() {
+  Share& share = context_.values.share(kHeldOutput);
+  for (std::uint64_t block = share.blocks.begin; block < share.blocks.end; ++block) {
+    const std::span<Piece> pieces = share.block(block);
+    if (pieces.front().elements.stretches().empty()) continue;
+    Held& held = held_[block] = {pieces.front().magnitude, std::vector<Allocation>(pieces.size())};
+    for (std::size_t i = 0; i < pieces.size(); ++i) held.pieces[i] = std::move(pieces[i].elements);
+  }
+  context_.values.drop_share(kHeldOutput);
+}
+
+// None, unless an earlier stage has computed the block. For one thread at a time.
+std::vector<Piece> CompiledPhase::take_held(std::uint64_t block) {
+  std::vector<Piece> pieces;
+  if (const auto held = held_.extract(block)) {
+    for (Allocation& elements : held.mapped().pieces) {
+      pieces.push_back({std::move(elements), held.mapped().magnitude});
+    }
+  }
+  return pieces;
+}
+
 void CompiledPhase::execute_with(CompiledPhase& next, Dither own_dither, Dither next_dither) {
   Exchange at_home(context_, phase_, freed_per_block());
   at_home.count_no_progress();
@@ -117,10 +174,18 @@ void CompiledPhase::execute_and_gather() {
   BlockThreads threads(context_, phase_);
   threads.for_each_block([&](std::uint64_t block, BlockScratch& scratch) {
     Part output{result.data + block * bytes};
-    run_block(block, scratch, {&output, 1});
+    bool was_held = false;
+    threads.exclusively([&] {
+      for (const Piece& whole : take_held(block)) {
+        whole.elements.copy_to(output.data);
+        output.magnitude = whole.magnitude;
+        was_held = true;
+      }
+    });
+    if (!was_held) run_block(block, scratch, {&output, 1});
     magnitudes[block] = output.magnitude;
     threads.exclusively([&] {
-      end_block(block);
+      if (!was_held) end_block(block);
       context_.count_done(1.0 / mine.size());
     });
   });
@@ -147,12 +212,12 @@ void CompiledPhase::execute_and_exchange() {
   // It outlives the threads, so that one that throws frees nothing while another uses the pool.
   std::map<std::uint64_t, Undelivered> undelivered;
   std::uint64_t next = context_.block_map.owned(context_.rank, volume(phase_.block_modes)).begin;
-  Exchange exchange(context_, phase_, freed_per_block());
+  Exchange exchange(context_, phase_, freed_per_block(), held_.size());
   BlockThreads threads(context_, phase_);
   threads.for_each_block([&](std::uint64_t block, BlockScratch& scratch) {
     Undelivered* own = nullptr;
-    threads.exclusively([&] { own = &undelivered[block]; });
-    compute_pieces(block, scratch, threads, exchange, own->pieces);
+    threads.exclusively([&] { own = &(undelivered[block] = {take_held(block)}); });
+    if (own->pieces.empty()) compute_pieces(block, scratch, threads, exchange, own->pieces);
     threads.exclusively([&] {
       own->computed = true;
       for (; undelivered.contains(next) && undelivered[next].computed; ++next) {

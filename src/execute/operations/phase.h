@@ -1,6 +1,7 @@
 // One member's part of a Phase: each of its blocks goes through the run, and on to the exchange.
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "execute/context.h"
@@ -19,6 +20,8 @@ class CompiledPhase {
   CompiledPhase(Context& context, const Phase& phase);
 
   void execute();
+  // Like execute_multiply_stage(). The phase has blocks.
+  double execute_stage(StageProgress& progress, double share);
   // Executes this phase and the next, one block at a time: see runs_with_next().
   void execute_with(CompiledPhase& next, Dither own_dither, Dither next_dither);
 
@@ -31,6 +34,9 @@ class CompiledPhase {
   void execute_replicated();
   void execute_and_gather();
   void execute_and_exchange();
+  void compute_and_hold(std::uint64_t block, BlockScratch& scratch, BlockThreads& threads);
+  void take_over_held_output();
+  std::vector<Piece> take_held(std::uint64_t block);
   void compute_pieces(std::uint64_t block, BlockScratch& scratch, BlockThreads& threads,
                       Exchange& exchange, std::vector<Piece>& pieces);
 
@@ -55,6 +61,14 @@ class CompiledPhase {
   Projection input_elements_at_;  // From an element of that part of the input to its offset.
 
   std::vector<Part> operands_;  // Of a replicated phase, which allocates nothing.
+
+  // The output of earlier stages, during the last. Its records are as small as those of unsent
+  // pieces, which is what the memory bound allows for.
+  struct Held {
+    Magnitude magnitude;
+    std::vector<Allocation> pieces;
+  };
+  std::map<std::uint64_t, Held> held_;  // By block.
 };
 
 }  // namespace harrow

@@ -33,6 +33,7 @@ struct EagerSupervisor : Supervisor {
   std::size_t count_sections(Bytes checkpoint_size) override { return 1 + checkpoint_size % 3; }
 
   std::vector<File> capture_files(std::span<const Bytes> sizes) override {
+    read_image();  // No operation has ended since the last, if that was within one.
     std::vector<File> files;
     for (const Bytes size : sizes) {
       files.push_back(File::create(folder.path() / fmt::format("section{}", files.size())));

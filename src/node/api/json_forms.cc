@@ -43,15 +43,27 @@ json shares_json(const GangStatus& gang) {
   return list;
 }
 
+json step_json(std::uint64_t steps, double within) {
+  return within > 0 ? json(steps + within) : json(steps);
+}
+
+// A part of an operation counts only as far as it is saved.
+json current_step_json(const GangStatus& gang) {
+  const double saved = gang.current_step == gang.checkpoint_step ? gang.checkpoint_within : 0;
+  const double restored = gang.current_step == gang.resumed_at ? gang.resumed_within : 0;
+  return step_json(gang.current_step, std::max(saved, restored));
+}
+
 json gangs_json(std::span<const GangStatus> gangs, bool (*is_listed)(const GangStatus&)) {
   json list = json::array();
   for (const GangStatus& gang : gangs | std::views::filter(is_listed)) {
     list.push_back({{"epoch", gang.epoch.value},
                     {"nodes", names_of(gang.members)},
                     {"range", gang.range},
-                    {"current_step", gang.current_step},
-                    {"checkpoint_step", gang.checkpoint_step},
-                    {"resumed_at", gang.resumed_at ? json(*gang.resumed_at) : json()},
+                    {"current_step", current_step_json(gang)},
+                    {"checkpoint_step", step_json(gang.checkpoint_step, gang.checkpoint_within)},
+                    {"resumed_at",
+                     gang.resumed_at ? step_json(*gang.resumed_at, gang.resumed_within) : json()},
                     {"shares", shares_json(gang)},
                     {"waits", waits_json(gang.waits)}});
   }

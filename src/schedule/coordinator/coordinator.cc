@@ -207,6 +207,12 @@ GangStatus Coordinator::status_of(const Gang& gang) const {
                     .resumed_time = gang.resumed_time,
                     .shares = gang.shares(),
                     .duplicate = gang.duplicate};
+  if (const Manifest* saved = resume_point(gang.assignment.task)) {
+    status.checkpoint_within = saved->steps_within;
+  }
+  if (const auto& start = gang.assignment.resume_from; start && gang.resumed_at == start->step) {
+    status.resumed_within = start->steps_within;
+  }
   for (const GangMember& member : gang.members) {
     status.members.push_back(member.borrowed.node.id);
     if (gang.size() > 1) status.waits.push_back(member.waits);

@@ -84,6 +84,7 @@ void Coordinator::note_capture(Gang& gang, Rank rank, const Capture& capture) {
   progress_.unsaved = describe_unsaved(gang, captures);
   Manifest manifest{plan_, {job_, gang.epoch, capture.number}, capture.position, capture.step};
   manifest.weights = gang.weights;
+  manifest.steps_within = capture.steps_within;
   for (const Capture& one : captures) {
     std::ranges::copy(one.sections, std::back_inserter(manifest.captures));
   }

@@ -7,6 +7,7 @@
 #include "base/counters.h"
 #include "base/hang_detection/watched_thread.h"
 #include "base/seats/seat.h"
+#include "plan/geometry.h"
 #include "plan/liveness.h"
 #include "plan/memory_bound.h"
 #include "schedule/tunables.h"
@@ -59,6 +60,9 @@ void MemberSupervisor::begin(const Assignment& assignment) {
 
   const Position start = assignment.resume_from ? assignment.resume_from->position : Position{};
   headway_ = {task_, static_cast<double>(step_at(start)), work_at(start)};
+  if (start.within.begun()) {
+    headway_.work += start.within.share() * work_.of(start.operation, start.operation + 1);
+  }
   if (assignment.holds_invariants) headway_.work = std::max(headway_.work, work_.invariant());
   mailbox_.update(Mailbox::Urgency::kRoutine, [&](Report& report) { report.headway = headway_; });
 }
@@ -139,24 +143,49 @@ void MemberSupervisor::check_alive() {
 }
 
 Supervisor::Wish MemberSupervisor::checkpoint_wish(const Position& position) {
-  at_unmarked_place_ = false;
+  place_ = Place::kMarked;
   return wish_by_the_clock(position);
 }
 
 Supervisor::Wish MemberSupervisor::overdue_checkpoint_wish(const Position& position) {
-  at_unmarked_place_ = true;
+  const bool oversized = position.within.begun() && !is_small_enough(position);
+  place_ = oversized ? Place::kOversized : Place::kUnmarked;
   const Wish wish = wish_by_the_clock(position);
   if (wish != Wish::kDue) return wish;
   const bool overdue =
       mailbox_.in_haste() || Clock::now() - saved_at_ >= mailbox_.checkpoint_interval() + patience_;
-  return overdue && unmarked_places_fit_ && is_small_enough(position) ? wish : Wish::kNone;
+  return overdue && is_worth_saving(position) ? wish : Wish::kNone;
+}
+
+// As long as a checkpoint there would take. A stage's traffic is then small beside its work.
+Seconds MemberSupervisor::least_stage_time(const Position& position) {
+  return Seconds{bytes_to_save(position, true) / (kAssumedCheckpointRate * setup_.members.size())};
+}
+
+// At most, before the operation at `position` or else within it.
+double MemberSupervisor::bytes_to_save(const Position& position, bool within) {
+  const Program& program = plan_.program;
+  if (saved_elements_.empty()) saved_elements_ = saved_elements(program);
+  double elements = saved_elements_[position.operation - 1];
+  if (within) {
+    for (const ValueId result : results_of(program.operations[position.operation])) {
+      elements += whole_elements(program.values[result]);
+    }
+  }
+  return elements * size_of(program.element);
 }
 
 // The time to resume is predicted only for marked places, so any other must not be much wider.
 bool MemberSupervisor::is_small_enough(const Position& position) {
-  if (saved_elements_.empty()) saved_elements_ = saved_elements(plan_.program);
-  const double bytes = saved_elements_[position.operation - 1] * size_of(plan_.program.element);
-  return bytes <= std::max(plan_.prediction.checkpoint_bytes, plan_.min_nodes * kQuickRestoreBytes);
+  return bytes_to_save(position, position.within.begun()) <=
+         std::max(plan_.prediction.checkpoint_bytes, plan_.min_nodes * kQuickRestoreBytes);
+}
+
+// One operation may take hours. A larger checkpoint is taken once it would be read
+// back sooner than the unsaved work would be done again.
+bool MemberSupervisor::is_worth_saving(const Position& position) {
+  if (!position.within.begun()) return unmarked_places_fit_ && is_small_enough(position);
+  return place_ != Place::kOversized || Clock::now() - saved_at_ >= least_stage_time(position);
 }
 
 // Rank 0 alone keeps the time.
@@ -192,6 +221,13 @@ Bytes MemberSupervisor::surplus_of_shards() const {
   return 0;
 }
 
+// The disks were not planned for an oversized checkpoint, so it must leave room for its successor.
+Bytes MemberSupervisor::room_wanted(Bytes shards) const {
+  const Bytes freed = kept_ ? kept_->mean_shard_bytes : 0;
+  if (place_ == Place::kOversized) shards += shards - std::min(shards, freed);
+  return shards - std::min(shards, surplus_of_shards());
+}
+
 // A member is sent about as many bytes of shards as it sends, so it needs room for those too. Its
 // surplus of the last checkpoint counts as room: others have that much more, and will take what it
 // must refuse.
@@ -207,8 +243,7 @@ std::vector<File> MemberSupervisor::capture_files(std::span<const Bytes> section
       unused_files_.emplace_back(files.back().path());
       shards += shard_bytes(size);
     }
-    shards -= std::min(shards, surplus_of_shards());
-    room_for_shards_ = parts_.disk.prove_room(shards, 2 * setup_.members.size());
+    room_for_shards_ = parts_.disk.prove_room(room_wanted(shards), 2 * setup_.members.size());
     return files;
   } catch (const Unavailable& error) {
     lack_of_room_ = error.what();
@@ -237,8 +272,8 @@ void MemberSupervisor::captured(const Position& position, std::unique_ptr<Captur
   room_for_shards_.reset();
   skipped_ = !image;
   // The disks were only ever meant to hold those of the marked places, so no member is to blame.
-  if (!image && at_unmarked_place_) {
-    unmarked_places_fit_ = false;
+  if (!image && place_ != Place::kMarked) {
+    if (!position.within.begun()) unmarked_places_fit_ = false;
     lack_of_room_.clear();
   }
   Capture capture{.number = ++captures_,
@@ -247,6 +282,10 @@ void MemberSupervisor::captured(const Position& position, std::unique_ptr<Captur
                   .step = step_at(position),
                   .unwritten = !lack_of_room_.empty(),
                   .trouble = std::exchange(lack_of_room_, {})};
+  if (position.within.begun()) {
+    capture.steps_within =
+        position.within.share() * plan_.program.operations[position.operation].steps;
+  }
   if (image) {
     capture.trouble.clear();
     Bytes shards = 0;

@@ -36,6 +36,7 @@ class MemberSupervisor : public Supervisor {
   Wish checkpoint_wish(const Position& position) override;
   Seconds patience_for_a_place() override { return std::min(patience_, kMostTimeBetweenPlaces); }
   Wish overdue_checkpoint_wish(const Position& position) override;
+  Seconds least_stage_time(const Position& position) override;
   std::size_t count_sections(Bytes checkpoint_size) override;
   std::vector<File> capture_files(std::span<const Bytes> section_sizes) override;
   bool files_have_room() override { return lack_of_room_.empty(); }
@@ -47,7 +48,10 @@ class MemberSupervisor : public Supervisor {
   void move_to(const Position& position, double share_of_next);
   void report_headway(const ExecutionStats& so_far);
   Wish wish_by_the_clock(const Position& position);
+  double bytes_to_save(const Position& position, bool within);
   bool is_small_enough(const Position& position);
+  bool is_worth_saving(const Position& position);
+  Bytes room_wanted(Bytes shards) const;
   void protect(Capture capture, std::unique_ptr<CaptureImage> image, Clock::time_point began,
                std::stop_source abandon);
   Bytes surplus_of_shards() const;
@@ -78,8 +82,10 @@ class MemberSupervisor : public Supervisor {
   bool skipped_ = false;  // The last checkpoint that was due.
   // For checkpoints at places that the plan has not marked.
   Seconds patience_ = kLeastPatienceForAPlace;
-  bool at_unmarked_place_ = false;
-  bool unmarked_places_fit_ = true;     // As far as it has tried.
+  // kOversized is within an operation, where more is live than is_small_enough() allows.
+  enum class Place { kMarked, kUnmarked, kOversized };
+  Place place_ = Place::kMarked;        // The last that it was asked about.
+  bool unmarked_places_fit_ = true;     // Those between operations, as far as it has tried.
   std::vector<double> saved_elements_;  // By operation, once one has been overdue.
   // The last that the gang wrote or resumed from, and what a member holds of it on average.
   struct KeptCheckpoint {

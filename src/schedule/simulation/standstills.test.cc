@@ -1,9 +1,11 @@
 // Faults that break nothing outright, and must not hold a job all the same; and troubles that are
 // no node's fault, and must move no job.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include "ledger/jobs/status.h"
+#include "plan/tunables.h"
 #include "schedule/simulation/schedules.h"
 
 namespace harrow::simulation {
@@ -106,6 +108,22 @@ TEST_F(Standstill, AJobLeavesALinkThatIsBadButNotCut) {
       }
     }
   }
+}
+
+// A known issue, which is expected to fail: see journal/bug-S14e-slow-resume.md.
+TEST_F(Standstill, ABadLinkIsNotYetLeftAsSoonAsPlansAssume) {
+  int late = 0;
+  for (const Fault fault : {Fault::kDropLarge, Fault::kDropLargeOnALink, Fault::kTrickle}) {
+    for (Rank victim = 0; victim < 4; ++victim) {
+      start(7, victim);
+      const JobId job = run(long_job(4, 4));
+      const Epoch struck = status(job).gangs.at(0).epoch;
+      strike(*cluster_, fault, member(job, victim), member(job, victim + 1), kForEver);
+      pass(kFailureNoticeTime);
+      late += std::ranges::count(status(job).gangs, struck, &GangStatus::epoch);
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "late");
 }
 
 TEST_F(Standstill, AJobLeavesTwoBadLinksAtOnce) {
