@@ -10,24 +10,36 @@ The proof assumed that one of any five voters has a good disk. But nobody repair
 
 ## Fix
 
-- A restart also asks the other nodes in the roster. It waits until three have answered, or until the silent ones could not be a set of voters. The manager writes the roster as soon as more
+- A restart also asks the other nodes in the roster. It waits while five of them are silent, or while three are and any disk has plainly lost something. Three or four it otherwise gives 20 s.
+  The manager writes the roster as soon as more
   nodes have joined, and voters read it twice a second, so those lists are fresh.
 - The ledger keeps a key for every member that it has had. A node gives up its log only for a ledger that has its member's key, and has removed that member.
 
 ## Test
 
-`RestartTest.RetiredVotersWaitForTheNodesThatMayHaveReplacedThem`, `RestartTest.ALogIsNotGivenUpForALedgerThatNeverHadItsMember`, and their rules in `RestartRulesTest`.
+`RestartTest.RetiredVotersWaitForTheNodesThatMayHaveReplacedThem`, `RetiredVotersGiveThreeSuccessorsTimeToBoot`, `ALogIsNotGivenUpForALedgerThatNeverHadItsMember`, and their rules in `RestartRulesTest`.
 
 ## Cost
 
-Availability: in a cluster of ten nodes or more, the five voters alone no longer restart the ledger after a power cut. With two of their disks lost or plainly old, that holds from eight nodes on.
-They say whom they wait for, and `harrow recover` overrules them. The ledger grows by one small key for each join.
+Availability. After a power cut the ledger waits while five of the up to 16 other nodes in the roster are missing, or three if a disk was lost. It says whom it waits for, and `harrow recover` overrules it.
+With three or four missing it starts 20 s later. The ledger grows by one small key for each join.
 
-No rule can make the retired voters wait for nodes that they never heard of. If only such nodes know better, and are off, the old ledger can still start. The true logs are then kept.
-The same holds, by choice, for up to four known nodes if the five disks all look current: otherwise three late nodes would keep every cluster of eight down.
-And it holds if three of the other nodes answer, but were off while the voters changed: otherwise a large cluster would wait for twelve of its sixteen contacts.
-`RestartRulesTest.RetiredVotersDoNotWaitForSuccessorsThatTheyNeverHeardOf` expects that failure.
+## An attempt that fell short
 
-## What was not chosen
+The first fix stopped waiting once three other nodes had answered, but those may have been off while the voters changed. It also let one lost disk and three silent nodes pass, and did not wait at all for three or four.
 
-Waiting for the other nodes only for a while. Machines can be late by any amount.
+## What is left, and why no rule can cure it
+
+Take a cluster whose voters are A to E, and two histories that are the same up to a moment *t*.
+
+1. The power fails at *t*. Later, A to E boot.
+2. At *t*, A and B die. They are replaced, and then C, D and E are, one by one. The disks of those three are restored from backups made at *t*. The power fails, and A to E boot.
+
+In both, each of the five reads the same bytes from its disk, gets the same messages from the other four, and none from anybody else. A power cut can last any time, so clocks tell nothing. Whatever the rule, they do the same in both.
+No rule can prevent the second history either, since each of its replacements is promised. Nor does it help to record more, as all that was recorded after *t* is gone or switched off.
+
+- If the successors joined after *t*, the first history is that of a cluster of five, all of which have returned. It must restart, so the second does too. The same holds with two of the five disks wiped in both.
+- If the successors were known at *t*, the first history is a power cut with late nodes. Waiting is then safe, and is done wherever it may be. But a job must not wait long for three or four late holders
+  ([L3](bug-L3-checkpoint-of-absent-holders.md)), so with no other fault in sight the wait must end. Whatever its length, the successors can be later.
+
+In both cases the true logs are kept. `RestartRulesTest.RetiredVotersDoNotWaitForSuccessorsThatTheyNeverHeardOf` and `NorForGoodForFewerThanFiveIfNoDiskShowsALoss` expect these failures.

@@ -14,7 +14,7 @@ The list only says who founds the ledger. It then grows to five voters, and jobs
 
 ## Test
 
-`test_a_ledger_of_two_founders_grows_to_five_and_survives_them`, in `tests/test_first_voters.py`.
+`test_a_ledger_of_two_founders_grows_to_five_and_survives_them` and `test_no_job_is_taken_while_the_ledger_has_fewer_than_four_voters`, in `tests/test_first_voters.py`.
 
 ## Cost
 

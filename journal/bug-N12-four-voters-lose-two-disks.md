@@ -1,4 +1,4 @@
-# N12. Four voters that lost two disks waited for the operator (partly open)
+# N12. Four voters that lost two disks waited for the operator
 
 ## How it showed
 
@@ -11,30 +11,26 @@ between them, but are no quorum. That takes three failures before a repair.
 
 ## Fix
 
-Once all are frozen, the restart appends an entry of a new term to the newest log, and marks it as committed. That completes a promotion that was under way. If the voters are
-still four, the entry removes one whose log is gone, and two of three are a quorum. The manager then grows the ledger as usual.
+Once all are frozen, one of the two is given an empty log under its old id. That is a disk rolled back to the start, which a restart already allows for: it votes for a whole log, and the leader sends it the rest.
+There are still four voters, so every write is on three disks. If a change of members was under way, an entry of a new term first commits it.
 
-A member that catches up from before that entry passes through a set of three voters, in which two votes win. So only one such member may start behind.
+If both have a log, and a database that etcd cannot open, they look like two sound disks whose etcd was killed. So the newest log is first copied to the other three voters, and only then is the fourth set aside.
 
-Still open: both bad disks have a log, and a database that etcd cannot open. That looks like two sound disks whose etcd was killed, and removing one of those would leave writes on
-two disks while two may still go bad.
+A member that replays a young ledger's log passes through its first set of voters. So after a founding by fewer than four, fewer others may start behind it.
 
 ## Test
 
-`RestartTest.FourVotersRestartThoughTwoDisksAreEmpty`, `RestartRulesTest.OfFourVotersWithTwoBadDisksOneWhoseLogIsGoneIsRemoved` and `OfTwoLogsFromBeforeAForcedRemovalOnlyOneStartsBehind`.
-The search now excuses only the open case, whose failure `RestartRulesTest.FourVotersDoNotRestartWithTwoDatabasesThatEtcdCannotOpen` expects.
+`RestartTest.FourVotersRestartThoughTwoDisksAreEmpty`, `FourVotersRestartThoughEtcdCanOpenNeitherOfTwoDatabases` and `FourVotersRestartThoughTheOneWithAnEmptyDiskWasBypassed`; three rules in `RestartRulesTest`.
+The search no longer excuses any case in which all nodes are back, and checks that no entry commits on fewer than three disks.
 
 ## Cost
 
-Until a fourth voter has joined, a write may be on only two disks; no job is taken meanwhile. One more call, and one more field in a log's summary.
+Two more calls. Harrow writes the first three records of an etcd log. The old data stays in `member/set-aside/` until the operator deletes it.
+
+## An attempt that failed
+
+The first fix removed a voter whose log was gone, and went on with two of three. See [N120](bug-N120-writes-on-two-disks.md).
 
 ## What was not chosen
 
 Running a recovery unasked. Its new era would override the true ledger if these voters were retired ones ([L8](bug-L8-retired-voters-revive-an-old-ledger.md)).
-
-## Checked independently of the code
-
-A reading found no lost write and no second history with up to two bad disks. It left two remarks, neither yet tried on real nodes.
-
-- A log that cannot be read for a passing reason, such as too many open files, counts as gone, so a sound voter can be removed. Two real losses of disks before a fourth voter has joined could then lose writes.
-- It widens [L8's remainder](bug-L8-retired-voters-revive-an-old-ledger.md): two stale disks and two empty ones can now restart an old ledger, where three stale ones were needed.

@@ -19,3 +19,5 @@ A member that is stopped as stuck gets twice as long next time, up to 16 minutes
 ## Cost
 
 After several restarts that brought no leader, the next comes later. Running members still elect one as soon as they can. From such a disk, `harrow recover` may have to be run more than once.
+
+Checked independently of the code: the same fault was looked for elsewhere, and found in the time that a learner is given ([N125](bug-N125-learner-of-a-large-ledger.md)).

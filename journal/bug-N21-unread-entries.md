@@ -19,4 +19,6 @@ If a member's entries cannot be read, the next with the same content is tried. A
 
 ## Cost
 
-While members differ and all of the majority time out, no voter is replaced. The check still ends after 20 s for each content, so it may miss damage in a very large ledger.
+While members differ and all of the majority time out, no voter is replaced. See also [N124](bug-N124-entry-check-cut-short.md).
+
+Checked independently of the code: its test fails with the rule switched off. The limit of 20 s was a second way to the same end.

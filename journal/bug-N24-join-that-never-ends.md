@@ -19,3 +19,5 @@ During a join it hands over after 90 s of failure, unless the learner may still 
 ## Cost
 
 One election, if a repair that has met a failure is not done 90 s later.
+
+Checked independently of the code: its test fails with the rule switched off.

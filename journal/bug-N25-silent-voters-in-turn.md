@@ -21,8 +21,10 @@ Members that were silent at the last round are waited for together. The others a
 
 ## Test
 
-The first of those tests, whose limits are unchanged. No test asserts the time.
+The first of those tests, whose limits are unchanged, and `HealthCheckTest.SilentMembersAreWaitedForTogether`.
 
 ## Cost
 
 One short-lived thread for each silent member in each round.
+
+Checked independently of the code: the new test fails if silent members are asked in turn.

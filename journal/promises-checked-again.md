@@ -43,7 +43,7 @@ That is 658 faults under 2,040 jobs at 676e508, with six reports. After that the
   The repair of shards has been mended since, as [N200](bug-N200-shards-repaired-late.md).
 - **(f)** After a power cut that had damaged two voters' databases, the ledger restarted and both were replaced. But one node was never listed as alive, and no coordinator started, until all nodes were restarted. It came once in about 20 such power cuts.
   The likely cause, read from the code and not proven, is that the list of live nodes and a node's own registration were not read again after a damaged member had served them. This is [N110](bug-N110-stale-views.md). Eleven such power cuts passed after its fix, which is too few to prove it.
-- **(g)** After the same fault, the lead passed five times in a minute among voters whose nodes were taken for failed, and repairs timed out. The cluster shared its three cores with another. The cause was not found.
+- **(g)** After the same fault, the lead passed five times in a minute among voters whose nodes were taken for failed, and repairs timed out. The cluster shared its three cores with another. This is [N122](bug-N122-wandering-lead.md).
 
 ## The soak
 

@@ -79,6 +79,31 @@ def test_a_new_cluster_is_not_founded_without_a_voter_whose_name_is_unknown(clus
     assert "correct --voters, or add --rejoin" in done.stderr
 
 
+def test_no_job_is_taken_while_the_ledger_has_fewer_than_four_voters(
+    cluster, tmp_path, monkeypatch
+):
+    cut_power(cluster)
+    for node in cluster.layout["nodes"]:
+        shutil.rmtree(node["data"])
+    etcd = tmp_path / "etcd"  # It founds a ledger, but joins none.
+    refusal = 'case "$*" in *state=existing*) exit 1;; esac'
+    etcd.write_text(f'#!/bin/sh\n{refusal}\nexec {shutil.which("etcd")} "$@"\n')
+    etcd.chmod(0o700)
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
+    commands = [command_of(node, cluster.addresses[:3], False) for node in cluster.layout["nodes"]]
+    with running(commands):
+        client = cluster.client()
+        eventually(lambda: sum(node.alive for node in client.nodes()) == len(commands))
+
+        def is_turned_away():
+            with pytest.raises(harrow.Unavailable) as error:
+                submit(cluster.client(patience=1), random_network(0))
+            return "has only 3 of its 5 voters" in str(error.value)
+
+        eventually(is_turned_away)
+        assert not list(client.jobs())
+
+
 def test_a_ledger_of_two_founders_grows_to_five_and_survives_them(cluster):
     cut_power(cluster)
     for node in cluster.layout["nodes"]:

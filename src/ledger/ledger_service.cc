@@ -121,6 +121,8 @@ LedgerService::LedgerService(LedgerConfig config, HttpServer& open_server)
   });
   serve<CloseLog>(server, Lane::kDisk,
                   [parts](const CloseLog& order) { return parts->local_member.close_log(order); });
+  serve<RenewLog>(server, Lane::kDisk,
+                  [parts](const RenewLog& order) { return parts->local_member.renew_log(order); });
   serve<StartMember>(server, Lane::kDisk, [parts](const StartMember& order) {
     parts->local_member.start(order);
     return Done{};

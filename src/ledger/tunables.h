@@ -107,9 +107,12 @@ inline constexpr Seconds kResignationGap{30};
 // A write is then on three disks, and two voters may fail.
 inline constexpr std::size_t kFullSet = 5;
 
-// Before a restart, this many nodes besides the voters are asked to confirm who those are: one more
-// than may have old disks.
-inline constexpr std::size_t kRestartWitnesses = 3;
+// A restart waits this long for nodes that would know if its voters had been replaced, where it
+// need not wait for good. Machines that get their power back together boot about this far apart.
+inline constexpr Seconds kLateNodeGrace{20};
+
+// A disk whose reads fail counts as bad only once they have failed for this long on end.
+inline constexpr Seconds kUnreadableAllowance{10};
 
 // etcd listens at its node's port plus these, so that a node's address says where its member is.
 inline constexpr int kClientPortOffset = 1000;
@@ -163,8 +166,9 @@ inline constexpr Seconds kVoterSilence{8};
 // long to register: it may be letting a crowd pass.
 inline constexpr Seconds kUnregisteredAllowance{60};
 
-// A voter takes the lead once the leader's node has failed it, and a quorum, for this long. Each
-// voter with a lower address among those gets this much of a head start.
+// A voter takes the lead once the leader's node has failed it, and a quorum, for this long. An
+// answer may take all that time. Each voter with a lower address among those gets this much of a
+// head start.
 inline constexpr Seconds kManagerSilence{8};
 inline constexpr Seconds kSuccessorHeadStart{4};
 
@@ -196,6 +200,8 @@ inline constexpr Seconds kAilingVoterTime{8};
 // 20 s for a member that pauses too late to be bypassed.
 inline constexpr Seconds kStartAllowance{5};
 inline constexpr Seconds kCatchUpAllowance{60};
+// It has longer to catch up with a large database, at this rate.
+inline constexpr double kLeastCopiedBytesPerSecond = 10e6;
 
 // A node that failed to become a voter, or a disk that etcd failed or hung on, is passed over this
 // long.
@@ -210,10 +216,8 @@ inline constexpr Seconds kLeastAuditInterval{1};
 
 // The time that a member is given for its hash grows with its database, at this rate.
 inline constexpr double kLeastHashedBytesPerSecond = 10e6;
-// When the hashes differ, the audit reads the entries: this many at a time, and for at most this
-// long from each member.
+// When the hashes differ, the audit reads all entries, this many at a time.
 inline constexpr std::size_t kAuditedPerPage = 32;
-inline constexpr Seconds kEntryCheckAllowance{20};
 // A voter that answers, but fails every audit for this long while others pass, has diverged.
 inline constexpr Seconds kUnauditedAllowance{20};
 

@@ -7,11 +7,13 @@
 #include <fstream>
 #include <future>
 
+#include "base/rest.h"
 #include "ledger/etcd/etcd_process.h"
 #include "ledger/etcd/log_summary.h"
 #include "ledger/etcd/member_client.h"
 #include "ledger/etcd/messages.h"
 #include "ledger/etcd/wal.h"
+#include "ledger/testing/deaf_port.h"
 #include "ledger/testing/eventually.h"
 #include "ledger/testing/loopback.h"
 #include "ledger/voters/health_check.h"
@@ -163,6 +165,45 @@ TEST_F(EtcdTest, TheLogOnDiskSaysWhatTheMemberDid) {
   EXPECT_EQ(summarize_log(data_)->committed, log.end.index);
   start(EtcdLaunch::Mode::kAlone);
   EXPECT_TRUE(ledger_.get("last"));
+}
+
+TEST_F(EtcdTest, ADamagedEntryIsFoundHoweverLongItTakesToReach) {
+  Transaction many;
+  for (std::size_t i = 0; i < kMaxOperations; ++i) many.puts.push_back({std::to_string(i)});
+  ASSERT_TRUE(eventually([&] { return ledger_.commit(many).committed(); }));
+  // The key "z", with a value that is not followed by its checksum.
+  ASSERT_TRUE(eventually([&] {
+    return gateway_
+        .send({.url = client_url(node_) + "/v3/kv/put",
+               .body = R"({"key":"eg==","value":"MDEyMzQ1Njc4OTAx"})",
+               .timeout = kOrderTimeout})
+        .ok();
+  }));
+  auto check = std::async(std::launch::async,
+                          [&] { return MemberClient(gateway_, node_).holds_damaged_entry({}); });
+  for (int pauses = 0; pauses < 3; ++pauses) {
+    pause();
+    rest(Seconds(7), {});
+    kill(process_->pid(), SIGCONT);
+    rest(Seconds(0.02), {});
+  }
+  EXPECT_TRUE(check.get());
+}
+
+// Otherwise every learner of a large ledger would be given up while it receives the database.
+TEST_F(EtcdTest, ALearnerIsGivenLongerTheLargerTheDatabaseIs) {
+  constexpr Bytes kSize = 30 * MiB;
+  MemberClient leader(gateway_, node_);
+  ASSERT_TRUE(eventually([&] {
+    ledger_.commit({.puts = {{"junk", std::string(2 * MiB, 'x')}}});
+    return leader.probe().status.value_or(MemberStatus{}).database_size >= kSize;
+  }));
+  const DeafPort port(etcd_addresses(nobody_)[0]);
+  const Members members = {{{1}, node_}, {.id = {2}, .node = nobody_, .learner = true}};
+  HealthCheck check(gateway_, std::nullopt, /*catch_up_allowance=*/Seconds(1.5));
+  const auto began = Clock::now();
+  EXPECT_TRUE(eventually([&] { return check.examine(members)[1].health == Health::kLost; }));
+  EXPECT_GE(Clock::now() - began, Seconds(kSize / kLeastCopiedBytesPerSecond));
 }
 
 TEST_F(EtcdTest, ATornEndOfTheLogIsDroppedButOtherDamageIsReported) {

@@ -18,7 +18,7 @@ enum IdentityField { kOwner = 1, kCluster = 2 };
 enum EntryField { kEntryKind = 1, kEntryTerm = 2, kEntryIndex = 3, kEntryData = 4 };
 enum StateField { kTerm = 1, kVote = 2, kCommitted = 3 };
 enum MarkerField { kMarkerIndex = 1, kMarkerTerm = 2 };
-enum ChangeField { kRequest = 1, kChangeKind = 2, kChangedMember = 3, kChangeDetails = 4 };
+enum ChangeField { kChangeKind = 2, kChangedMember = 3, kChangeDetails = 4 };
 enum SnapshotFileField { kFileChecksum = 1, kFileContent = 2 };
 enum SnapshotField { kStore = 1, kPlace = 2 };
 enum PlaceField { kPlaceIndex = 2, kPlaceTerm = 3 };
@@ -134,6 +134,7 @@ void change_members(std::string_view encoded, Members& members) {
   if (present && kind == kUpdate) {
     if (auto updated = etcd::read_added_member(change.bytes[kChangeDetails])) {
       at->node = updated->node;
+      at->bypassed = updated->bypassed;
     }
   }
   const bool has_learner = std::ranges::any_of(members, &Member::learner);
@@ -142,6 +143,17 @@ void change_members(std::string_view encoded, Members& members) {
       members.insert(at, *added);
     }
   }
+}
+
+std::string encode_entry(LogPosition position, const std::optional<Member>& updated) {
+  const std::string place = protobuf::number_field(kEntryTerm, position.term) +
+                            protobuf::number_field(kEntryIndex, position.index);
+  if (!updated) return place;
+  const std::string change = protobuf::number_field(kChangeKind, kUpdate) +
+                             protobuf::number_field(kChangedMember, updated->id.value) +
+                             protobuf::bytes_field(kChangeDetails, etcd::member_record(*updated));
+  return protobuf::number_field(kEntryKind, kMembershipEntry) + place +
+         protobuf::bytes_field(kEntryData, change);
 }
 
 }  // namespace
@@ -163,10 +175,6 @@ std::optional<LogSummary> summarize_log(const Path& data) {
                      .term = log.term,
                      .cluster = log.cluster};
   for (const auto& [index, change] : log.changes) {
-    const protobuf::Message fields = protobuf::parse(change);
-    if (fields.number[kChangeKind] == kRemove && fields.number[kRequest] == 0) {
-      summary.forced_removal = index;
-    }
     if (index <= base.position.index) continue;
     if (index <= log.committed) change_members(change, summary.settled);
     change_members(change, summary.latest);
@@ -234,28 +242,28 @@ void raise_marks(const Path& data, std::uint64_t term, LogIndex committed) {
 
 void move_owner(const Path& data, const Address& node) {
   const LogSummary log = summarize_log(data).value();
-  const std::string change =
-      protobuf::number_field(kChangeKind, kUpdate) +
-      protobuf::number_field(kChangedMember, log.owner.value) +
-      protobuf::bytes_field(kChangeDetails, etcd::member_record({log.owner, node}));
-  const std::string entry = protobuf::number_field(kEntryKind, kMembershipEntry) +
-                            protobuf::number_field(kEntryTerm, log.end.term) +
-                            protobuf::number_field(kEntryIndex, log.end.index + 1) +
-                            protobuf::bytes_field(kEntryData, change);
-  append_entries(data, {log.end.index, {entry}});
+  const LogPosition next{log.end.term, log.end.index + 1};
+  append_entries(data, {log.end.index, {encode_entry(next, Member{log.owner, node})}});
 }
 
-void append_and_commit(const Path& data, LogPosition position, std::optional<MemberId> removed) {
-  std::string entry = protobuf::number_field(kEntryTerm, position.term) +
-                      protobuf::number_field(kEntryIndex, position.index);
-  if (removed) {
-    const std::string change = protobuf::number_field(kChangeKind, kRemove) +
-                               protobuf::number_field(kChangedMember, removed->value);
-    entry += protobuf::number_field(kEntryKind, kMembershipEntry) +
-             protobuf::bytes_field(kEntryData, change);
-  }
-  append_entries(data, {position.index - 1, {entry}});
+void append_and_commit(const Path& data, LogPosition position,
+                       const std::optional<Member>& updated) {
+  append_entries(data, {position.index - 1, {encode_entry(position, updated)}});
   raise_marks(data, position.term, position.index);
+}
+
+void create_empty_log(const Path& data, MemberId owner, std::uint64_t cluster) {
+  const Path folder = data / "member" / "wal";
+  std::filesystem::create_directory(folder);
+  File::create(folder / fmt::format("{0:016x}-{0:016x}.wal", 0));
+  const std::string identity =
+      protobuf::number_field(kOwner, owner.value) + protobuf::number_field(kCluster, cluster);
+  const std::string start =
+      protobuf::number_field(kMarkerIndex, 0) + protobuf::number_field(kMarkerTerm, 0);
+  Wal(folder).append(
+      {{WalRecord::kChain, ""}, {WalRecord::kIdentity, identity}, {WalRecord::kSnapshot, start}});
+  sync_folder(folder);
+  sync_folder(folder.parent_path());
 }
 
 void commit_whole_log(const Path& data) {

@@ -28,7 +28,6 @@ struct LogSummary {
   std::uint64_t term = 0;            // The latest that its member has heard of.
   std::uint64_t term_of_change = 0;  // Of the entry at `last_change`.
   std::uint64_t cluster = 0;         // etcd's name for it.
-  LogIndex forced_removal = 0;       // The last removal of a member that no leader proposed.
 };
 
 // Consecutive entries of a log, as etcd encodes them.
@@ -37,7 +36,7 @@ struct LogEntries {
   std::vector<std::string> entries;
 };
 
-// Nothing if `data` holds no log. Throws Corrupt or Unavailable if it cannot be read.
+// Nothing if `data` holds no log. Throws Corrupt if it is damaged; any other error may pass.
 std::optional<LogSummary> summarize_log(const Path& data);
 
 // The entries that follow `after`, up to the first that makes them `enough` bytes. Throws
@@ -55,8 +54,13 @@ void raise_marks(const Path& data, std::uint64_t term, LogIndex committed);
 // Appends the change that gives the log's owner this address.
 void move_owner(const Path& data, const Address& node);
 
-// Appends an entry that does nothing but remove this member, if any, and marks it as committed.
-void append_and_commit(const Path& data, LogPosition position, std::optional<MemberId> removed);
+// Appends an entry that does nothing but give this member, if any, its URL, and marks it as
+// committed.
+void append_and_commit(const Path& data, LogPosition position,
+                       const std::optional<Member>& updated);
+
+// Begins a log without entries, in a `data` that has none. A leader will send its member the rest.
+void create_empty_log(const Path& data, MemberId owner, std::uint64_t cluster);
 
 // Marks the whole log as committed. An etcd that starts alone drops what is not, and that may
 // include writes which were acknowledged.

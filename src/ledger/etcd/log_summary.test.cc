@@ -74,14 +74,13 @@ TEST(LogCopy, EntriesThatALeadersSnapshotSupersededAreNotHandedOut) {
   EXPECT_THAT(read_entries(log.data(), 3, MiB).entries, ElementsAre(entry(3, 4)));
 }
 
-TEST(LogCopy, AClosingEntryCommitsTheLogAndItsRemovalIsKnownAsForced) {
+TEST(LogCopy, AClosingEntryCommitsTheLog) {
   const Log log({2, 2});
-  append_and_commit(log.data(), {4, 3}, MemberId{9});
-  append_and_commit(log.data(), {4, 3}, MemberId{9});
+  append_and_commit(log.data(), {4, 3}, std::nullopt);
+  append_and_commit(log.data(), {4, 3}, std::nullopt);
   EXPECT_EQ(log.summary().end, (LogPosition{4, 3}));
   EXPECT_EQ(log.summary().term, 4);
   EXPECT_EQ(log.summary().committed, 3);
-  EXPECT_EQ(log.summary().forced_removal, 3);
 }
 
 // It would name no voters, or the wrong ones, and if it were the newest none would ever start.

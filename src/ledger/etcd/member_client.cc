@@ -68,20 +68,20 @@ std::optional<Entry> MemberClient::entry(const std::string& key, bool local) {
   return page.entries.empty() ? std::nullopt : std::optional(page.entries[0]);
 }
 
-bool MemberClient::holds_damaged_entry(Seconds time, std::stop_token stop) {
-  const auto deadline = Clock::now() + time;
-  for (PageRequest request{.limit = kAuditedPerPage};
-       Clock::now() < deadline && !stop.stop_requested();) {
-    const std::string reply = order("kv/range", etcd::page_request(request));
+bool MemberClient::holds_damaged_entry(std::stop_token stop) {
+  for (PageRequest request{.limit = kAuditedPerPage};;) {
+    const std::string reply = body_of(gateway_.send({.url = client_url(node_) + "/v3/kv/range",
+                                                     .body = etcd::page_request(request),
+                                                     .timeout = kUnauditedAllowance,
+                                                     .stop = stop}));
     try {
       const Page page = etcd::read_page(reply);
-      if (!page.more || page.entries.empty()) break;
+      if (!page.more || page.entries.empty()) return false;
       request.from = page.entries.back().key + '\0';
     } catch (const Unavailable&) {
       return true;
     }
   }
-  return false;
 }
 
 Members MemberClient::add_learner(const Member& learner) {

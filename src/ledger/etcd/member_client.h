@@ -38,8 +38,8 @@ class MemberClient {
   // Once it has applied all that has committed; or if `local`, which is all that a learner can do,
   // from what it has now.
   std::optional<Entry> entry(const std::string& key, bool local = false);
-  // Reads as many entries as it can in `time`, to see whether any fails its checksum.
-  bool holds_damaged_entry(Seconds time, std::stop_token stop);
+  // Whether any entry fails its checksum. It reads them all, however long that takes.
+  bool holds_damaged_entry(std::stop_token stop);
 
   // Returns the members, with the new one. `learner.id` is ignored.
   Members add_learner(const Member& learner);

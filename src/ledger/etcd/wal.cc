@@ -32,8 +32,8 @@ std::uint32_t etcd_checksum(std::string_view bytes, std::uint32_t before) {
 
 std::vector<Path> files_in(const Path& folder, std::string_view extension) {
   std::vector<Path> paths;
-  std::error_code ignored;
-  for (const auto& entry : std::filesystem::directory_iterator(folder, ignored)) {
+  if (!std::filesystem::is_directory(folder)) return paths;
+  for (const auto& entry : std::filesystem::directory_iterator(folder)) {
     if (entry.path().extension() == extension) paths.push_back(entry.path());
   }
   std::ranges::sort(paths);

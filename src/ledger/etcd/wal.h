@@ -20,6 +20,7 @@ struct WalRecord {
 std::uint32_t etcd_checksum(std::string_view bytes, std::uint32_t before = 0);
 
 // Sorted by name, which for etcd's files is by age. Empty if there is no such folder.
+// Throws if it cannot be listed.
 std::vector<Path> files_in(const Path& folder, std::string_view extension);
 
 class Wal {

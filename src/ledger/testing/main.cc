@@ -21,6 +21,10 @@ int main(int count, char** words) {
                                .secret = kTestSecret,
                                .founders = {words + 4, words + count}},
                               server);
+  serve<Linger>(server, Lane::kQuick, [](const Linger& order) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(order.milliseconds));
+    return Done{};
+  });
   server.start();
   while (true) pause();
 }

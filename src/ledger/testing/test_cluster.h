@@ -11,6 +11,13 @@ namespace harrow {
 
 inline constexpr char kTestSecret[] = "test";
 
+// Keeps one of a test node's threads for quick calls busy.
+struct Linger {
+  static constexpr char kName[] = "linger";
+  using Reply = Done;
+  std::uint32_t milliseconds = 0;
+};
+
 class TestCluster {
  public:
   using Nodes = std::vector<std::size_t>;

@@ -124,16 +124,6 @@ bool VoterModel::is_repaired() const {
   });
 }
 
-bool VoterModel::lacks_disks_of_four() const {
-  const auto lacks = [&](const Members& members) {
-    return voters_among(members).size() < kFullSet &&
-           !are_quorum(members, [&](const Member& voter) { return !at(voter.node).disk.ruined; });
-  };
-  const auto rank = [](const Node& node) { return std::pair(node.disk.era, end_of(node.disk)); };
-  const Disk& newest = std::ranges::max_element(nodes_, {}, rank)->disk;
-  return lacks(members_at(newest, newest.marked)) || lacks(members_at(newest, newest.log.size()));
-}
-
 std::vector<VoterModel::Node*> VoterModel::members() {
   std::vector<Node*> found;
   for (const Member& member : memberships_[history_.back().members]) {
@@ -233,6 +223,10 @@ void VoterModel::lead(Node& leader) {
     LogIndex& matched = leader.matched[member.id];
     matched = std::max(matched, chance(0.8) ? size : 1 + random_() % size);
     if (&follower == &leader) continue;
+    // A recovery takes a snapshot, and from then on an empty log is sent the leader's database.
+    if (follower.disk.log.empty() && leader.disk.era > 0) {
+      matched = std::max(matched, leader.committed);
+    }
     const LogPosition before = end_of(follower.disk);
     copy(leader.disk, follower.disk, matched);
     follower.disk.term = leader.disk.term;
@@ -281,6 +275,9 @@ void VoterModel::commit(Node& leader) {
     for (LogIndex i = leader.committed; i < index; ++i) {
       if (log[i].roster) hear(leader, rosters_[*log[i].roster]);
     }
+    if (leader.disk.era == 0 && std::ranges::count_if(members_of(leader), holds) < 3) {
+      throw Error("an entry has committed on fewer than three disks");
+    }
     leader.committed = index;
     if (leader.disk.era == era_) add_to_history(log, index);
     return;
@@ -296,12 +293,7 @@ void VoterModel::add_to_history(const std::vector<Entry>& log, LogIndex through)
 
 // A crash may leave the entry written, but not marked.
 void VoterModel::close(Disk& disk, const ClosingEntry& closing) {
-  Members members = members_at(disk, disk.log.size());
-  Entry entry{closing.position.term, ++last_id_, disk.log.back().members};
-  if (std::erase_if(members, [&](const Member& each) { return each.id == closing.removes; })) {
-    entry.members = memberships_.size();
-    memberships_.push_back(members);
-  }
+  const Entry entry{closing.position.term, ++last_id_, disk.log.back().members};
   disk.log.push_back(entry);
   disk.term = entry.term;
   if (chance(0.2)) return;
@@ -470,6 +462,14 @@ bool VoterModel::convene(Convening& own) {
     own.reports[restart.source] = report(at(restart.source));
     return true;
   }
+  if (const auto& voter = restart.renewing) {
+    Node& node = at(voter->node);
+    if (!obeys(node.address)) return false;
+    node.disk = {.owner = voter->id, .era = restart.era, .roster = node.disk.roster};
+    node.failed = false;
+    own.reports[node.address] = report(node);
+    return true;
+  }
   // A copy may stop part of the way, or fail.
   if (!restart.copying.empty() && flaw_ != Flaw::kIgnoresLogOfFailedEtcd && chance(0.9)) {
     Node& target = at(restart.copying[chance(0.8) ? 0 : random_() % restart.copying.size()]);
@@ -501,11 +501,7 @@ bool VoterModel::is_beyond_the_model(const Restart& restart, const VoterReports&
     return at(node).disk.rolled_back || at(node).disk.log.empty();
   };
   if (std::ranges::count_if(restart.stopping, is_bad) < 3) return false;
-  const auto is_witness = [&](const auto& each) {
-    return each.second.roster && !restart.stopping.contains(each.first);
-  };
   return !roster || present.size() < kFullSet ||
-         std::cmp_greater_equal(std::ranges::count_if(reports, is_witness), kRestartWitnesses) ||
          std::ranges::any_of(present, [&](const Member& voter) {
            if (reports.contains(voter.node)) return at(voter.node).disk.rolled_back;
            return std::ranges::count(roster->contacts, voter.node) == 0;
@@ -532,10 +528,6 @@ VoterReport VoterModel::report(const Node& node) const {
   report.log->term = disk.term;
   for (LogIndex i = 1; i < disk.log.size(); ++i) {
     if (disk.log[i].members == disk.log[i - 1].members) continue;
-    const std::size_t voters = voters_among(members_at(disk, i + 1)).size();
-    if (voters < std::min(kFullSet - 1, voters_among(members_at(disk, i)).size())) {
-      report.log->forced_removal = i + 1;
-    }
     report.log->last_change = i + 1;
     report.log->term_of_change = disk.log[i].term;
   }

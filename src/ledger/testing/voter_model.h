@@ -72,8 +72,6 @@ class VoterModel {
 
   // Five running voters with the whole log, none of them drained, and no other member.
   bool is_repaired() const;
-  // Whether four voters, as a log may take them to be, have two ruined databases.
-  bool lacks_disks_of_four() const;
   std::vector<Node*> members();
   std::vector<Node>& nodes() { return nodes_; }
   std::string describe() const;

@@ -152,9 +152,10 @@ void Auditor::check_entries(std::vector<Finding>& findings, const Members& membe
       return other.votes && other.content == finding.content && !other.unread;
     });
     try {
-      finding.damaged = &*first == &finding ? MemberClient(context_.gateway, members[i].node)
-                                                  .holds_damaged_entry(kEntryCheckAllowance, stop)
-                                            : first->damaged;
+      finding.damaged =
+          &*first == &finding
+              ? MemberClient(context_.gateway, members[i].node).holds_damaged_entry(stop)
+              : first->damaged;
       for (Finding& other : findings) {
         if (other.unread && other.content == finding.content) other.damaged = finding.damaged;
       }

@@ -81,7 +81,7 @@ struct ExtendLog {
 // An entry of a new term, with which the whole of the newest log commits.
 struct ClosingEntry {
   LogPosition position;
-  std::optional<MemberId> removes;
+  std::optional<Member> updates;  // One that is to be bypassed no longer.
 };
 
 // To the frozen node that has that log.
@@ -90,6 +90,17 @@ struct CloseLog {
   using Reply = VoterReport;
   Ballot ballot;
   ClosingEntry entry;
+};
+
+// To a frozen node whose disk is of no use: it gives that up, and begins an empty log for its
+// voter.
+struct RenewLog {
+  static constexpr char kName[] = "ledger-renew-log";
+  using Reply = VoterReport;
+  Ballot ballot;
+  Era era = 0;
+  MemberId owner;
+  std::uint64_t cluster = 0;
 };
 
 // What the frozen voters know together.

@@ -29,6 +29,7 @@ std::vector<MemberView> HealthCheck::examine(const Members& members) {
     History& history = histories_[member.id];
     const Probe probe = probes[member.id].get();
     history.silent = !probe.status && !probe.refused;
+    if (probe.status) largest_database_ = std::max(largest_database_, probe.status->database_size);
     const Health health = judge(member, probe, history);
     views.push_back(
         {.member = member,
@@ -62,7 +63,8 @@ Health HealthCheck::judge(const Member& member, const Probe& probe, History& his
   // A paused leader's leases run out in its own eyes, and on waking it may have them all revoked
   // (etcd's issue 15247). It must be no member by then.
   if (member.node == deposed_) allowance = Seconds::zero();
-  if (member.learner) allowance = probe.refused ? kStartAllowance : kCatchUpAllowance;
+  const Seconds copying(largest_database_ / kLeastCopiedBytesPerSecond);
+  if (member.learner) allowance = probe.refused ? kStartAllowance : catch_up_allowance_ + copying;
   return Clock::now() >= history.last_sound + allowance ? Health::kLost : Health::kDoubtful;
 }
 

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "ledger/tunables.h"
 #include "ledger/voters/membership_rules.h"
 
 namespace harrow {
@@ -10,8 +11,9 @@ namespace harrow {
 class HealthCheck {
  public:
   // `deposed` is the node whose member led before this one.
-  HealthCheck(Gateway& gateway, std::optional<Address> deposed)
-      : gateway_(gateway), deposed_(std::move(deposed)) {}
+  HealthCheck(Gateway& gateway, std::optional<Address> deposed,
+              Seconds catch_up_allowance = kCatchUpAllowance)
+      : gateway_(gateway), deposed_(std::move(deposed)), catch_up_allowance_(catch_up_allowance) {}
 
   // Asks each member. The caller fills in what it knows of their nodes, and from the audit.
   std::vector<MemberView> examine(const Members& members);
@@ -28,6 +30,8 @@ class HealthCheck {
 
   Gateway& gateway_;
   std::optional<Address> deposed_;  // Until it has answered.
+  const Seconds catch_up_allowance_;
+  Bytes largest_database_ = 0;  // That any member has had.
   std::map<MemberId, History> histories_;
   LogIndex most_applied_ = 0;  // By any member, at the last examination.
 };

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 
 #include "ledger/tunables.h"
 #include "ledger/voters/restart_rules.h"
@@ -21,6 +22,16 @@ void check_records(MemberClient member) {
     if (!page.more || page.entries.empty()) return;
     request.from = page.entries.back().key + '\0';
   }
+}
+
+// Whether the process or its host has run out of something, which says nothing about the disk.
+bool is_shortage(const std::exception& error) {
+  const auto names = [&](int code) {
+    return std::string_view(error.what()).find(std::generic_category().message(code)) !=
+           std::string_view::npos;
+  };
+  return dynamic_cast<const std::bad_alloc*>(&error) ||
+         std::ranges::any_of(std::array{EMFILE, ENFILE, ENOMEM}, names);
 }
 
 }  // namespace
@@ -76,7 +87,21 @@ VoterReport LocalMember::close_log(const CloseLog& order) {
   std::lock_guard lock(mutex_);
   check_ballot(order.ballot);
   stop();
-  append_and_commit(folder_.data(), order.entry.position, order.entry.removes);
+  append_and_commit(folder_.data(), order.entry.position, order.entry.updates);
+  return make_report();
+}
+
+VoterReport LocalMember::renew_log(const RenewLog& order) {
+  std::lock_guard lock(mutex_);
+  check_ballot(order.ballot);
+  stop();
+  // Otherwise a disk on which etcd never starts would fill up with copies.
+  renewed_ ? folder_.discard() : folder_.set_aside();
+  renewed_ = true;
+  folder_.begin_era(order.era);
+  create_empty_log(folder_.data(), order.owner, order.cluster);
+  occupied_ = true;
+  failed_at_.reset();
   return make_report();
 }
 
@@ -87,6 +112,9 @@ void LocalMember::start(const StartMember& order) {
   if (order.mode == Mode::kJoin) give_up_data(order.roster.value());
   const std::optional<LogSummary> log =
       order.mode == Mode::kResume ? make_report().log : std::nullopt;
+  if (order.mode == Mode::kResume && !log) {
+    throw Unavailable("the node at {} no longer has its log", config_.node.text());
+  }
   stop();
   if (order.mode == Mode::kFound) folder_.discard();
   // This stays set if the disk is full, so that another node is chosen next time.
@@ -135,7 +163,7 @@ std::optional<Serving> LocalMember::observe() {
   leaderless_since_.reset();
   allowance_ = config_.election_allowance;
   disk_.reset();
-  on_trial_ = false;
+  on_trial_ = renewed_ = false;
   learner_ = status->learner;
   return Serving{*status, era_, process_->pid(), confirmed};
 }
@@ -207,9 +235,8 @@ void LocalMember::judge_recovery(Ballot ballot, MemberClient member) {
   lock.lock();
   if (ballot != ballot_ || !recovering_) return;
   if (!members) {
-    stop();
     failed_recovery_ = true;
-    return;
+    return stop();
   }
   folder_.end_trial();
   recovering_ = false;
@@ -260,6 +287,7 @@ void LocalMember::give_up_data(const Roster& roster) {
   if (recovering_) stop();
   read_disk();
   const std::optional<LogSummary> log = disk_->log;
+  const bool may_heal = disk_->may_heal;
   const bool known =
       log && era_ == roster.era &&
       MemberClient(gateway_, roster.leader).entry(member_key(log->owner)).has_value();
@@ -274,7 +302,7 @@ void LocalMember::give_up_data(const Roster& roster) {
   // The roster stays on this disk, as proof that the log was obsolete.
   rosters_.hear(roster);
   stop();
-  disposal == Disposal::kSetAside ? folder_.set_aside() : folder_.discard();
+  disposal == Disposal::kSetAside || may_heal ? folder_.set_aside() : folder_.discard();
   occupied_ = failed_recovery_ = false;
   failed_at_.reset();
 }
@@ -289,7 +317,7 @@ VoterReport LocalMember::make_report() {
     report.damaged =
         disk_->unreadable || (failed_at_ && Clock::now() < *failed_at_ + kExclusionTime);
     // A running member may have been writing.
-    if (process_ && disk_->unreadable) disk_.reset();
+    if (disk_->may_heal || (process_ && disk_->unreadable)) disk_.reset();
   }
   report.era = era_;
   report.roster = rosters_.get();
@@ -319,17 +347,38 @@ std::unique_ptr<EtcdProcess> LocalMember::exchange_process(std::unique_ptr<EtcdP
   return std::exchange(process_, std::move(next));
 }
 
+// A restart that took a sound disk for a bad one would have three of those, and might miss the only
+// log with a write. So until a failure is known to last, this node gives no account of its disk.
 void LocalMember::read_disk() {
+  disk_.reset();
   try {
     if (!recovering_) folder_.undo_trial();
     // The era comes first: it decides what becomes of a log that cannot be read.
-    if (const auto era = folder_.era()) era_ = *era;
-    disk_ = {summarize_log(folder_.data())};
-    if (disk_->log && !folder_.era()) throw Corrupt("its era is not recorded");
+    const std::optional<Era> era = folder_.era();
+    era_ = era.value_or(era_);
+    const std::optional<LogSummary> log = summarize_log(folder_.data());
+    if (log && !era) throw Corrupt("its era is not recorded");
+    disk_ = {log};
+    failed_reads_.reset();
   } catch (const std::exception& error) {
+    const bool may_heal = !dynamic_cast<const Corrupt*>(&error);
+    if (may_heal && !keeps_failing(error)) {
+      throw Unavailable("this node's copy of the ledger cannot be read just now: {}", error.what());
+    }
     spdlog::warn("this node's copy of the ledger cannot be used: {}", error.what());
-    disk_ = {.unreadable = true};
+    disk_ = {.unreadable = true, .may_heal = may_heal};
   }
+}
+
+bool LocalMember::keeps_failing(const std::exception& error) {
+  if (is_shortage(error)) return false;
+  const auto now = Clock::now();
+  const Seconds allowance = config_.unreadable_allowance;
+  if (!failed_reads_ || now > failed_reads_->last + kExclusionTime + allowance) {
+    failed_reads_ = {.first = now};
+  }
+  failed_reads_->last = now;
+  return now >= failed_reads_->first + allowance;
 }
 
 void LocalMember::notice_exit() {

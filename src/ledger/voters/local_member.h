@@ -22,6 +22,7 @@ struct LocalMemberConfig {
   Address node;
   bool may_found = false;
   Seconds election_allowance = kElectionAllowance;
+  Seconds unreadable_allowance = kUnreadableAllowance;
 };
 
 // A member that is running and has a leader.
@@ -37,6 +38,7 @@ class LocalMember {
  public:
   LocalMember(LocalMemberConfig config, Gateway& gateway, RosterKeeper& rosters);
 
+  // These throw Unavailable while the disk fails reads for a reason that may pass.
   VoterReport report();
   VoterReport freeze(Ballot ballot);
   // These throw Unavailable if the ballot is void. So does a join that would cost a log which the
@@ -44,6 +46,7 @@ class LocalMember {
   LogPiece read_log(const ReadLog& order);
   VoterReport extend_log(const ExtendLog& order);
   VoterReport close_log(const CloseLog& order);
+  VoterReport renew_log(const RenewLog& order);
   void start(const StartMember& order);
 
   // Asks the member how it is. Call it regularly, from one thread: reports rest on it.
@@ -84,6 +87,7 @@ class LocalMember {
   bool hung_lately() const;
   std::unique_ptr<EtcdProcess> exchange_process(std::unique_ptr<EtcdProcess> next);
   void read_disk();
+  bool keeps_failing(const std::exception& error);
   void notice_exit();
   void stop();
 
@@ -103,7 +107,8 @@ class LocalMember {
   std::shared_ptr<Gateway> trial_gateway_;  // The only way to that member.
   bool failed_recovery_ = false;
   bool learner_ = false;
-  std::string pieces_;  // Of the entries that are being copied here.
+  bool renewed_ = false;  // The log was begun empty, and its member has had no leader since.
+  std::string pieces_;    // Of the entries that are being copied here.
   struct Batch {
     LogIndex after = 0;
     LogIndex through = 0;
@@ -123,8 +128,13 @@ class LocalMember {
   struct Disk {
     std::optional<LogSummary> log;
     bool unreadable = false;
+    bool may_heal = false;  // Reads fail, so the log may well be whole.
   };
   std::optional<Disk> disk_;  // Read when first needed.
+  struct FailedReads {
+    Clock::time_point first, last;
+  };
+  std::optional<FailedReads> failed_reads_;  // Since the last that worked.
 };
 
 }  // namespace harrow

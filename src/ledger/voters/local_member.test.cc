@@ -1,6 +1,7 @@
 #include "ledger/voters/local_member.h"
 
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 
 #include "ledger/testing/eventually.h"
 #include "ledger/testing/loopback.h"
@@ -49,6 +50,51 @@ TEST(LocalMember, OneThatWasStoppedAsStuckIsGivenLongerNextTime) {
     ASSERT_TRUE(eventually([&] { return member.report().state == VoterReport::State::kStuck; }));
     EXPECT_GE(Clock::now() - began, times * allowance);
   }
+}
+
+class UnreadableLogTest : public testing::Test {
+ protected:
+  static Path with_a_log(const Path& folder) {
+    MemberFolder files(folder);
+    files.begin_era(0);
+    create_empty_log(files.data(), MemberId{7}, 1);
+    return folder;
+  }
+
+  TemporaryFolder root_;
+  const Path folder_ = with_a_log(root_.path() / "member");
+  const Address node_ = random_loopback_addresses(1)[0];
+  Gateway gateway_{ledger_credentials("test", node_.ip)};
+  RosterKeeper rosters_{root_.path() / "roster"};
+  LocalMember member_{
+      {.folder = folder_, .node = node_, .unreadable_allowance = Seconds(0.1)}, gateway_, rosters_};
+  const Path loop_ = etcd_data_in(folder_) / "member" / "wal" / "loop.wal";
+};
+
+TEST_F(UnreadableLogTest, ItCountsAsDamagedOnlyAfterAWhileAndOnlyWhileItsReadsFail) {
+  std::filesystem::create_symlink(loop_, loop_);
+  EXPECT_THROW(member_.report(), Unavailable);
+  EXPECT_TRUE(eventually([&] { return member_.report().damaged; }));
+  std::filesystem::remove(loop_);
+  EXPECT_TRUE(member_.report().log);
+}
+
+TEST_F(UnreadableLogTest, ItIsNeverDeleted) {
+  const Ballot ballot = member_.report().ballot;
+  std::filesystem::create_symlink(loop_, loop_);
+  ASSERT_TRUE(eventually([&] { return member_.vacate(ballot, {}), true; }));
+  EXPECT_TRUE(std::filesystem::exists(folder_ / "set-aside"));
+}
+
+TEST_F(UnreadableLogTest, ALackOfDescriptorsIsNeverBlamedOnTheDisk) {
+  rlimit limit;
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const rlimit none{0, limit.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &none);
+  const bool answered = eventually([&] { return member_.report(), true; }, Seconds(0.3));
+  setrlimit(RLIMIT_NOFILE, &limit);
+  EXPECT_FALSE(answered);
+  EXPECT_TRUE(member_.report().log);
 }
 
 }  // namespace

@@ -49,9 +49,10 @@ bool MemberFolder::has_data() const {
 }
 
 std::optional<Era> MemberFolder::era() const {
+  if (!fs::exists(folder_ / kEraFile)) return std::nullopt;
   try {
     return decode<Era>(read_file(folder_ / kEraFile));
-  } catch (const Error&) {
+  } catch (const Corrupt&) {
     return std::nullopt;
   }
 }
@@ -73,7 +74,11 @@ void MemberFolder::set_aside() {
   if (!fs::exists(data())) return;
   const Path place = new_place_aside();
   create_folder_durably(place);
-  if (const auto known = era()) write_file_durably(place / kEraFile, encode(*known));
+  try {
+    write_file_durably(place / kEraFile, read_file(folder_ / kEraFile));
+  } catch (const Unavailable& error) {
+    spdlog::warn("its era is not kept with it: {}", error.what());
+  }
   rename_durably(data(), etcd_data_in(place));
 }
 
@@ -106,8 +111,7 @@ void MemberFolder::undo_trial() {
 
 Path MemberFolder::new_place_aside() const {
   const Path place = folder_ / "set-aside" / random_hex(8);
-  spdlog::warn("this node's copy of the ledger from before a recovery is kept in {}",
-               place.string());
+  spdlog::warn("this node's former copy of the ledger is kept in {}", place.string());
   return place;
 }
 

@@ -16,7 +16,8 @@ class MemberFolder {
   Path data() const { return etcd_data_in(folder_); }
   bool has_data() const;
 
-  // Of the data. Nothing if that is not recorded, or the record is damaged.
+  // Of the data. Nothing if that is not recorded, or the record is damaged. Throws if it cannot
+  // be read.
   std::optional<Era> era() const;
   // Creates the folders too.
   void begin_era(Era era);

@@ -267,7 +267,7 @@ void MembershipManager::change_members(Move move, Views views, const Members& me
 std::optional<Ballot> MembershipManager::invite(const Address& node, bool replaces_own,
                                                 const Nodes& nodes, std::stop_token stop) {
   const auto report =
-      call_all(context_.peers, std::vector{node}, AskReport{}, {kProbeTimeout, stop})[0].reply;
+      call_all(context_.peers, std::vector{node}, AskReport{}, {kOrderTimeout, stop})[0].reply;
   // A firewall can refuse too. Only the node itself knows that its member has ended.
   bool fit = report && (!replaces_own || report->state == VoterReport::State::kStopped);
   // Its last member hung, perhaps because of its disk. So another node is preferred, if there is

@@ -1,8 +1,6 @@
 // Real nodes and real etcd members: voters are replaced whatever else is wrong, and nothing is
 // lost.
-#include <arpa/inet.h>
 #include <gmock/gmock.h>
-#include <sys/socket.h>
 
 #include <csignal>
 #include <fstream>
@@ -11,6 +9,7 @@
 #include "base/rest.h"
 #include "ledger/entries.h"
 #include "ledger/nodes/keys.h"
+#include "ledger/testing/deaf_port.h"
 #include "ledger/testing/eventually.h"
 #include "ledger/testing/slow_disk.h"
 #include "ledger/testing/test_cluster.h"
@@ -27,21 +26,6 @@ using testing::Each;
 using testing::IsEmpty;
 using testing::Not;
 using Nodes = TestCluster::Nodes;
-
-// Takes connections and never answers, as seen from outside a port behind a firewall does.
-class DeafPort {
- public:
-  explicit DeafPort(const Address& address) {
-    sockaddr_in where{.sin_family = AF_INET, .sin_port = htons(address.port)};
-    inet_pton(AF_INET, address.ip.c_str(), &where.sin_addr);
-    HARROW_CHECK(bind(socket_, reinterpret_cast<sockaddr*>(&where), sizeof where) == 0);
-    HARROW_CHECK(listen(socket_, SOMAXCONN) == 0);
-  }
-  ~DeafPort() { close(socket_); }
-
- private:
-  const int socket_ = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
-};
 
 // One call may time out on a busy machine.
 template <typename Ask>
@@ -272,6 +256,44 @@ TEST_F(ReplacementTest, ALeaderThatAppliesNothingIsReplacedThoughItsNodeIsPaused
   cluster_->signal_node_alone(voters_[0], SIGSTOP);
   const SlowDisk hung(etcd, "/member/snap/db", Seconds(3600));
   expect_replaced({voters_[0]});
+}
+
+// As on a host where its own etcd leaves it little of the processor.
+TEST_F(ReplacementTest, ALeaderWhoseNodeIsSlowToAnswerKeepsTheLead) {
+  found(5);
+  HttpClient client({.token = kTestSecret});
+  std::list<std::jthread> crowd;
+  // Each call waits behind six others, for two threads.
+  for (int i = 0; i < 6; ++i) {
+    crowd.emplace_back([&](std::stop_token stop) {
+      const std::vector leader{cluster_->address(voters_[0])};
+      eventually([&] {
+        if (!stop.stop_requested()) call_all(client, leader, Linger{800}, {kOrderTimeout, stop});
+        return stop.stop_requested();
+      });
+    });
+  }
+  const auto takes_lead = [&](std::size_t node) {
+    return log(node).find("taking the lead") != std::string::npos;
+  };
+  EXPECT_FALSE(eventually([&] { return std::ranges::any_of(voters_, takes_lead); },
+                          kManagerSilence + kSuccessorHeadStart));
+}
+
+// The pauses are too short for an election, and too frequent for a new manager's clock to run out.
+TEST_F(ReplacementTest, ASilentVoterIsFoundThoughTheLeadersMemberKeepsMissingProbes) {
+  run_etcd_with("--election-timeout=8000");
+  found(6);
+  const pid_t etcd = etcd_of(voters_[0]);
+  cluster_->signal(voters_[1], SIGSTOP);
+  const auto is_found = [&] { return log(voters_[0]).find("bypassing") != std::string::npos; };
+  EXPECT_TRUE(eventually([&] {
+    if (eventually(is_found, kVoterSilence - Seconds(2))) return true;
+    ::kill(etcd, SIGSTOP);
+    rest(Seconds(5), {});
+    ::kill(etcd, SIGCONT);
+    return false;
+  }));
 }
 
 TEST_F(ReplacementTest, AFollowerCanEndItsLeadersTermWithoutItsHelp) {

@@ -41,6 +41,36 @@ void found(HttpClient& client, std::set<Address> founders, Ballot ballot, std::s
   order_all(client, founders, order, stop);
 }
 
+// Takes the next step that must come before the start, and returns whether there was one. A copy is
+// tried only once.
+bool prepare(HttpClient& client, const Restart& restart, Ballot ballot, VoterReports& reports,
+             std::set<Address>& copied, std::stop_token stop) {
+  const CallOptions options{kDiskOrderTimeout, stop};
+  if (restart.closing) {
+    spdlog::warn("too few voters have a usable disk; settling the members in the log at {}",
+                 restart.source.text());
+    reports[restart.source] =
+        call(client, restart.source, CloseLog{ballot, *restart.closing}, options);
+    return true;
+  }
+  if (const auto& voter = restart.renewing) {
+    spdlog::warn("too few voters have a usable disk; the one at {} begins an empty log",
+                 voter->node.text());
+    const RenewLog order{ballot, restart.era, voter->id, reports.at(restart.source).log->cluster};
+    reports[voter->node] = call(client, voter->node, order, options);
+    if (reports[voter->node].damaged) {
+      throw Unavailable("the disk at {} does not keep a new log", voter->node.text());
+    }
+    return true;
+  }
+  for (const Address& node : restart.copying) {
+    if (!copied.insert(node).second) continue;
+    copy_log(client, restart.source, node, ballot, reports, stop);
+    return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 VoterReports survey(HttpClient& client, std::set<Address> nodes, std::stop_token stop) {
@@ -107,16 +137,7 @@ void carry_out(HttpClient& client, const Restart& restart, VoterReports reports,
     return checked;
   };
   Restart checked = decide_again();
-  if (checked.closing) {
-    spdlog::warn("too few voters have a usable disk; settling the members in the log at {}",
-                 checked.source.text());
-    reports[checked.source] =
-        call(client, checked.source, CloseLog{ballot, *checked.closing}, {kDiskOrderTimeout, stop});
-    checked = decide_again();
-  }
-  for (const Address& node : std::vector(checked.copying)) {
-    if (std::ranges::count(checked.copying, node) == 0) continue;
-    copy_log(client, checked.source, node, ballot, reports, stop);
+  for (std::set<Address> copied; prepare(client, checked, ballot, reports, copied, stop);) {
     checked = decide_again();
   }
   if (checked.starting.empty()) {

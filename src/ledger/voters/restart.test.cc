@@ -100,6 +100,33 @@ class RestartTest : public testing::Test {
     return learner;
   }
 
+  // As while the fifth succeeds its own member. The second voter may be bypassed.
+  void cut_power_of_four_voters(bool bypassing = false) {
+    found(5);
+    for (const std::size_t voter : voters_) cluster_->signal_node_alone(voter, SIGSTOP);
+    MemberClient leader = member(voters_[0]);
+    ASSERT_TRUE(eventually([&] {
+      const Members members = leader.members();
+      if (const Member* left = find_member(members, cluster_->address(voters_[4]))) {
+        leader.remove(left->id);
+      }
+      Member second = *find_member(members, cluster_->address(voters_[1]));
+      if (std::exchange(second.bypassed, bypassing) == bypassing) return members.size() == 4;
+      leader.update(second);
+      return false;
+    }));
+    ASSERT_TRUE(writers_->progress());
+    cluster_->kill(cluster_->all());
+  }
+
+  // Three voters would acknowledge a write that is on two disks.
+  void expect_never_fewer_than_four_voters() {
+    Members first;
+    ASSERT_TRUE(eventually([&] { return !(first = member(voters_[3]).members()).empty(); }));
+    EXPECT_GE(voters_among(first).size(), 4);
+    cluster_->settle();
+  }
+
   std::string recover(const Nodes& nodes) {
     std::vector<std::string> addresses;
     for (const std::size_t node : nodes) {
@@ -135,20 +162,28 @@ TEST_F(RestartTest, SixVotersRestartThoughTwoDisksAreEmpty) {
 }
 
 TEST_F(RestartTest, FourVotersRestartThoughTwoDisksAreEmpty) {
-  found(5);
-  for (const std::size_t voter : voters_) cluster_->signal_node_alone(voter, SIGSTOP);
-  const Address& fifth = cluster_->address(voters_[4]);
-  ASSERT_TRUE(eventually([&] {
-    const Members members = member(voters_[0]).members();
-    if (const Member* left = find_member(members, fifth)) member(voters_[0]).remove(left->id);
-    return members.size() == 4;
-  }));
-  ASSERT_TRUE(writers_->progress());
-  cluster_->kill(cluster_->all());
+  cut_power_of_four_voters();
   cluster_->wipe(voters_[0]);
   cluster_->wipe(voters_[1]);
   cluster_->start(cluster_->all());
-  cluster_->settle();
+  expect_never_fewer_than_four_voters();
+}
+
+TEST_F(RestartTest, FourVotersRestartThoughEtcdCanOpenNeitherOfTwoDatabases) {
+  cut_power_of_four_voters();
+  ruin_database(voters_[0]);
+  ruin_database(voters_[1]);
+  cluster_->start(cluster_->all());
+  expect_never_fewer_than_four_voters();
+}
+
+// With an empty log it knows nobody, so the others must call it.
+TEST_F(RestartTest, FourVotersRestartThoughTheOneWithAnEmptyDiskWasBypassed) {
+  cut_power_of_four_voters(/*bypassing=*/true);
+  cluster_->wipe(voters_[1]);
+  ruin_database(voters_[2]);
+  cluster_->start(cluster_->all());
+  expect_never_fewer_than_four_voters();
 }
 
 // The leader and one more are gone, just as the removal of a sixth voter has committed.
@@ -280,6 +315,64 @@ TEST_F(RestartTest, RetiredVotersWaitForTheNodesThatMayHaveReplacedThem) {
   for (const std::size_t node : {0, 1, 2}) ASSERT_TRUE(comes_to_say(node, "waits for more nodes"));
   cluster_->start(others);
   cluster_->settle();
+}
+
+// Nothing on the founders' disks differs from a plain power cut's.
+TEST_F(RestartTest, RetiredVotersGiveThreeSuccessorsTimeToBoot) {
+  found(8);
+  EXPECT_THAT(writers_->broken_promises(), IsEmpty());
+  writers_.reset();
+  const Nodes founders = {0, 1, 2, 3, 4}, restored = {2, 3, 4};
+  for (const std::size_t node : founders) {
+    ASSERT_TRUE(eventually(
+        [&] { return cluster_->report(node).roster.value_or(Roster{}).contacts.size() == 8; }));
+  }
+  for (const std::size_t node : founders) cluster_->signal(node, SIGSTOP);
+  for (const std::size_t node : restored) cluster_->save_disk(node);
+  cluster_->kill({0, 1});
+  for (const std::size_t node : restored) cluster_->signal(node, SIGCONT);
+  cluster_->settle();
+  cluster_->kill({2});
+  cluster_->settle();
+  put("later", "yes");
+  cluster_->kill(cluster_->all());
+  for (const std::size_t node : restored) cluster_->roll_back(node);
+
+  cluster_->start(founders);
+  const auto has_started = [&] {
+    return cluster_->report(0).state != VoterReport::State::kStopped;
+  };
+  ASSERT_FALSE(eventually(has_started, kLateNodeGrace / 5));
+  cluster_->start({5, 6, 7});
+  cluster_->settle();
+  expect_holds("later", "yes");
+}
+
+// The only sound disk with the write fails its first reads.
+TEST_F(RestartTest, ALogThatCannotBeReadForAMomentIsNotTakenForLost) {
+  found(5);
+  const Nodes knowing = {voters_[0], voters_[1], voters_[2]};
+  cluster_->kill({voters_[3], voters_[4]});
+  for (const std::size_t node : {knowing[1], knowing[2]}) {
+    cluster_->signal(node, SIGSTOP);
+    cluster_->save_disk(node);
+    cluster_->signal(node, SIGCONT);
+  }
+  put("last", "yes");
+  cluster_->kill(knowing);
+  cluster_->roll_back(knowing[1]);
+  cluster_->roll_back(knowing[2]);
+  cluster_->start({knowing[1], knowing[2], voters_[3], voters_[4]});
+  ASSERT_TRUE(comes_to_say(knowing[1], "missing: " + cluster_->address(knowing[0]).text() + ";"));
+  const Path loop = cluster_->etcd_data(knowing[0]) / "member" / "wal" / "loop.wal";
+  fs::create_symlink(loop, loop);
+  cluster_->start({knowing[0]});
+  ASSERT_TRUE(eventually([&] {
+    return read_file(cluster_->folder(knowing[0]) += ".log").find("loop.wal") != std::string::npos;
+  }));
+  fs::remove(loop);
+  cluster_->settle();
+  expect_holds("last", "yes");
 }
 
 TEST_F(RestartTest, ALogIsNotGivenUpForALedgerThatNeverHadItsMember) {

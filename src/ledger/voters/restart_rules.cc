@@ -11,6 +11,8 @@ namespace {
 using State = VoterReport::State;
 using Addresses = std::set<Address>;
 
+constexpr std::size_t kMostBadDisks = kFullSet - quorum_of(kFullSet);
+
 constexpr char kWayOut[] = "an operator can run `harrow recover`, which says what that risks";
 
 template <typename... Args>
@@ -78,7 +80,7 @@ struct Evidence {
   Address source;
   const LogSummary* newest = nullptr;
   LogMarks marks;
-  LogIndex forced_removal = 0;
+  std::size_t founders = 0;
   // The voters. A change of members that is not known to have committed may have, or not, and then
   // there are two sets: before and after.
   std::vector<Members> voter_sets;
@@ -86,8 +88,9 @@ struct Evidence {
 };
 
 // Every log that can be read counts, whether or not etcd can start on it.
-Evidence weigh(const VoterReports& reports) {
-  Evidence evidence{.era = newest_era(reports), .roster = newest_roster(reports)};
+Evidence weigh(const VoterReports& reports, std::size_t founders) {
+  Evidence evidence{
+      .era = newest_era(reports), .roster = newest_roster(reports), .founders = founders};
   if (evidence.roster && evidence.roster->era != evidence.era) evidence.roster.reset();
   LogMarks& marks = evidence.marks;
   if (evidence.roster) marks.committed = evidence.roster->index;
@@ -96,7 +99,6 @@ Evidence weigh(const VoterReports& reports) {
     const LogSummary& log = *report.log;
     marks.committed = std::max(marks.committed, log.committed);
     marks.term = std::max(marks.term, log.term);
-    evidence.forced_removal = std::max(evidence.forced_removal, log.forced_removal);
     const auto rank = [](const LogSummary& each) { return std::pair(each.end, each.committed); };
     if (evidence.newest && rank(log) <= rank(*evidence.newest)) continue;
     evidence.source = node;
@@ -139,40 +141,42 @@ std::vector<Address> usable_disks(const VoterReports& reports, const Evidence& e
   return usable;
 }
 
-// These voters may have been replaced long ago, and have failed one by one with disks that no
-// longer tell. Then other nodes know better. Returns those to wait for, unless enough have
-// answered, or the rest could not be a set of voters even together with two of these whose disks
-// are lost.
-std::string missing_witnesses(const VoterReports& reports, const Evidence& evidence) {
-  if (!evidence.roster) return "";
-  Addresses others(evidence.roster->contacts.begin(), evidence.roster->contacts.end());
-  std::erase_if(others, [&](const Address& node) { return evidence.voters.contains(node); });
-  std::size_t witnesses = 0, silent = 0;
-  std::size_t lost = evidence.voters.size() - usable_disks(reports, evidence).size();
-  for (const Address& node : others) {
-    ++(!reports.contains(node) ? silent : reports.at(node).roster ? witnesses : lost);
-  }
+// The nodes that the roster names, and that have not answered.
+Addresses silent_contacts(const VoterReports& reports, const Evidence& evidence) {
+  if (!evidence.roster) return {};
+  Addresses silent(evidence.roster->contacts.begin(), evidence.roster->contacts.end());
+  std::erase_if(silent, [&](const Address& node) { return reports.contains(node); });
+  return silent;
+}
+
+// Whether some disk has plainly lost what it held.
+bool shows_loss(const VoterReports& reports, const Evidence& evidence) {
+  const auto has_forgotten = [&](const Address& node) {
+    return reports.contains(node) && !reports.at(node).roster && !evidence.voters.contains(node);
+  };
   // If what has committed is not on a quorum's disks, some that look sound are old.
   const auto is_current = [&](const Member& voter) {
     return holds_log_of(voter, reports, evidence) &&
            reports.at(voter.node).log->end.index >= evidence.marks.committed;
   };
-  if (std::cmp_less(std::ranges::count_if(evidence.voter_sets.back(), is_current),
-                    quorum_of(kFullSet)))
-    lost = kFullSet;
-  const bool could_hide = silent + std::min(lost, kFullSet - quorum_of(kFullSet)) >= kFullSet;
-  return could_hide && witnesses < kRestartWitnesses ? unheard(others, reports) : "";
+  const auto is_empty = [&](const Address& node) { return is_blank(*reports.at(node).log); };
+  const std::vector<Address> usable = usable_disks(reports, evidence);
+  return usable.size() < evidence.voters.size() || std::ranges::any_of(usable, is_empty) ||
+         (evidence.roster && std::ranges::any_of(evidence.roster->contacts, has_forgotten)) ||
+         std::cmp_less(std::ranges::count_if(evidence.voter_sets.back(), is_current),
+                       quorum_of(kFullSet));
 }
 
 // The least number of votes with which this log's member might take itself for elected.
 std::size_t votes_needed(const LogSummary& log, const Evidence& evidence) {
+  // It is sent either the leader's database, or all that has happened since the founding.
+  if (log.end.index == 0) return quorum_of(std::min(evidence.founders, kFullSet - 1));
   // It is still reading what happened before it joined, and may yet meet any set of voters.
   if (!find_member(log.settled, log.owner)) return 1;
   std::size_t fewest = std::min(voters_among(log.settled).size(), voters_among(log.latest).size());
   for (const Members& set : evidence.voter_sets) fewest = std::min(fewest, set.size());
-  // It may pass through a replacement as it catches up, with one voter fewer, or through a closing
-  // entry, with two.
-  return quorum_of(std::min(fewest, kFullSet - (log.committed < evidence.forced_removal ? 2 : 1)));
+  // It may pass through a replacement as it catches up, with one voter fewer.
+  return quorum_of(std::min(fewest, kFullSet - 1));
 }
 
 // Every complete log, and as many of the others as cannot elect a leader among themselves.
@@ -205,80 +209,107 @@ Restart too_few_disks(const VoterReports& reports, const Evidence& evidence, std
                       usable, evidence.voters.size(), quorum_of(evidence.voters.size()), kWayOut);
 }
 
-// Two of four voters hold every write between them, but are no quorum. While all are frozen, the
-// newest log can be given what a leader would have decided: that its last change has committed, and
-// that a voter whose log is gone is removed. That is one of the two disks that may go bad, so the
-// three that remain need survive only one more.
-template <typename Fit>
-std::optional<ClosingEntry> closing_entry(const VoterReports& reports, const Evidence& evidence,
-                                          Fit is_fit) {
+bool is_fit(const Member& voter, const VoterReports& reports, const Evidence& evidence) {
+  return holds_log_of(voter, reports, evidence) && !reports.at(voter.node).damaged;
+}
+
+// Of the voters that are not fit, the one whose disk is worth least, unless none is worth renewing.
+std::optional<Member> voter_to_renew(const VoterReports& reports, const Evidence& evidence) {
+  const auto worth = [&](const Member& voter) {
+    const bool has_log = holds_log_of(voter, reports, evidence);
+    return has_log ? std::optional(reports.at(voter.node).log->end) : std::nullopt;
+  };
+  Members unfit = evidence.voter_sets.front();
+  std::erase_if(unfit, [&](const Member& voter) {
+    const std::optional<LogSummary>& log = reports.at(voter.node).log;
+    return is_fit(voter, reports, evidence) || worth(voter) == LogPosition{} ||
+           (log && has_moved(voter.node, *log));
+  });
+  return unfit.empty() ? std::nullopt : std::optional(std::ranges::min(unfit, {}, worth));
+}
+
+// Two of four voters hold every write between them, but are no quorum. The voters are never made
+// fewer, or a write could be on two disks. Instead a third begins an empty log, as if its disk had
+// been rolled back to the start. Sets the next step towards that, and returns whether there is one.
+bool mend_quorum(const VoterReports& reports, const Evidence& evidence, Restart& restart) {
   Addresses unfit;
   for (const Member& voter : std::views::join(evidence.voter_sets)) {
-    if (!is_fit(voter)) unfit.insert(voter.node);
+    if (!is_fit(voter, reports, evidence)) unfit.insert(voter.node);
   }
-  if (unfit.size() > kFullSet - quorum_of(kFullSet) ||
-      evidence.voter_sets.back().size() < kFullSet - 1) {
-    return std::nullopt;
+  if (unfit.size() > kMostBadDisks || evidence.voter_sets.back().size() < kFullSet - 1)
+    return false;
+  const LogPosition newest = evidence.marks.newest;
+  const LogPosition next{std::max(evidence.marks.term, newest.term) + 1, newest.index + 1};
+  // While all are frozen, a change that is under way can be committed as a leader would have.
+  if (evidence.voter_sets.size() > 1) {
+    restart.closing = {next};
+    return true;
   }
-  ClosingEntry entry{{std::max(evidence.marks.term, evidence.marks.newest.term) + 1,
-                      evidence.marks.newest.index + 1}};
-  const Members& latest = evidence.voter_sets.front();
-  if (std::cmp_greater_equal(std::ranges::count_if(latest, is_fit), quorum_of(latest.size()))) {
-    return entry;
+  std::optional<Member> voter = voter_to_renew(reports, evidence);
+  if (!voter) return false;
+  // It will know no other member, so they must be able to call it.
+  if (std::exchange(voter->bypassed, false)) {
+    restart.closing = {next, voter};
+    return true;
   }
-  const auto lost = std::ranges::find_if(latest, [&](const Member& voter) {
-    return std::ranges::none_of(std::views::values(reports), [&](const VoterReport& report) {
-      return report.log && report.log->owner == voter.id;
-    });
-  });
-  if (latest.size() != kFullSet - 1 || lost == latest.end()) return std::nullopt;
-  entry.removes = lost->id;
-  return entry;
+  // A disk that etcd failed on may be sound, so its log goes only once the other three have all.
+  for (const Address& node : usable_disks(reports, evidence)) {
+    const bool lags = node != voter->node && reports.at(node).log->end != newest;
+    if (lags && holds_log_of(*voter, reports, evidence)) restart.copying.push_back(node);
+  }
+  const bool others_have_logs = usable_disks(reports, evidence).size() == evidence.voters.size();
+  if (holds_log_of(*voter, reports, evidence) && !others_have_logs) return false;
+  if (restart.copying.empty()) restart.renewing = voter;
+  return true;
+}
+
+// One that hung is left out if the others can do without it, and without its log.
+std::vector<Address> disks_to_start(const VoterReports& reports, const Evidence& evidence) {
+  std::vector<Address> usable = usable_disks(reports, evidence);
+  const auto hung = [&](const Address& node) { return reports.at(node).hung; };
+  const auto is_prompt = [&](const Member& voter) {
+    return is_fit(voter, reports, evidence) && !hung(voter.node);
+  };
+  if (!make_quorum(evidence, is_prompt)) return usable;
+  const Address first = usable[0];
+  std::erase_if(usable, hung);
+  if (reports.at(usable[0]).log->end < reports.at(first).log->end) {
+    usable.insert(usable.begin(), first);
+  }
+  return usable;
 }
 
 Restart choose_members(const VoterReports& reports, const Evidence& evidence) {
-  std::vector<Address> usable = usable_disks(reports, evidence);
-  const auto is_fit = [&](const Member& voter) {
-    return holds_log_of(voter, reports, evidence) && !reports.at(voter.node).damaged;
-  };
-  // A disk that etcd has lately failed on is tried again with the others, but is not counted on.
-  const auto works = [&](const Address& node) { return !reports.at(node).damaged; };
-  std::optional<ClosingEntry> closing;
-  if (!make_quorum(evidence, is_fit) && !(closing = closing_entry(reports, evidence, is_fit))) {
-    return too_few_disks(reports, evidence, std::ranges::count_if(usable, works));
-  }
-  // One that hung is left out if the others can do without it, and without its log.
-  const auto hung = [&](const Address& node) { return reports.at(node).hung; };
-  if (make_quorum(evidence, [&](auto& voter) { return is_fit(voter) && !hung(voter.node); })) {
-    const Address first = usable[0];
-    std::erase_if(usable, hung);
-    if (reports.at(usable[0]).log->end < reports.at(first).log->end) {
-      usable.insert(usable.begin(), first);
-    }
-  }
-
+  const std::vector<Address> usable = disks_to_start(reports, evidence);
   Restart restart{.kind = Restart::Kind::kResume,
                   .reason = "the ledger is restarting from its voters' disks",
                   .era = evidence.era,
                   .stopping = evidence.voters,
                   .source = evidence.source,
-                  .marks = evidence.marks,
-                  .closing = closing,
-                  .starting = safe_to_start(usable, reports, evidence)};
+                  .marks = evidence.marks};
   restart.stopping.insert(evidence.source);
-  for (const Address& node : usable) {
-    // A learner's node does not notice that a restart is due.
-    if (reports.at(node).state != State::kLearning) restart.conveners.push_back(node);
-    if (restart.starting.size() < usable.size() &&
-        reports.at(node).log->end != restart.marks.newest) {
-      restart.copying.push_back(node);
-    }
-  }
+  // A learner's node does not notice that a restart is due.
+  std::ranges::copy_if(usable, std::back_inserter(restart.conveners), [&](const Address& node) {
+    return reports.at(node).state != State::kLearning;
+  });
   std::ranges::sort(restart.conveners);
+
+  // A disk that etcd has lately failed on is tried again with the others, but is not counted on.
+  if (!make_quorum(evidence, [&](auto& voter) { return is_fit(voter, reports, evidence); })) {
+    if (mend_quorum(reports, evidence, restart)) return restart;
+    const auto works = [&](const Address& node) { return !reports.at(node).damaged; };
+    return too_few_disks(reports, evidence, std::ranges::count_if(usable, works));
+  }
+  restart.starting = safe_to_start(usable, reports, evidence);
+  if (restart.starting.size() < usable.size()) {
+    std::ranges::copy_if(usable, std::back_inserter(restart.copying), [&](const Address& node) {
+      return reports.at(node).log->end != restart.marks.newest;
+    });
+  }
   const auto starts = [&](const Member& voter) {
     return holds_log_of(voter, reports, evidence) && restart.starting.contains(voter.node);
   };
-  if (closing || !make_quorum(evidence, starts)) restart.starting.clear();
+  if (!make_quorum(evidence, starts)) restart.starting.clear();
   return restart;
 }
 
@@ -306,7 +337,7 @@ Restart decide_restart(const VoterReports& reports, const std::vector<Address>& 
   if (std::ranges::all_of(std::views::values(reports), remembers_nothing)) {
     return decide_founding(reports, {founders.begin(), founders.end()});
   }
-  const Evidence evidence = weigh(reports);
+  const Evidence evidence = weigh(reports, founders.size());
   if (evidence.voters.empty()) {
     return wait_because("no node that answers has a copy of the ledger; start its voters again");
   }
@@ -323,13 +354,21 @@ Restart decide_restart(const VoterReports& reports, const std::vector<Address>& 
         "writes; missing: {}; if they are gone for good, {}",
         evidence.voters.size(), missing, kWayOut);
   }
-  if (const std::string missing = missing_witnesses(reports, evidence); !missing.empty()) {
+  // These voters may have been replaced long ago, and have failed one by one with disks that no
+  // longer tell. Three of their successors would know better. Nodes that answer prove nothing, for
+  // they may have been off all that time.
+  const Addresses silent = silent_contacts(reports, evidence);
+  const bool may_hide = silent.size() >= quorum_of(kFullSet);
+  if (may_hide && (silent.size() >= kFullSet || shows_loss(reports, evidence))) {
     return wait_because(
         "the ledger's last known voters answer, but it waits for more nodes, as those may have "
         "replaced them since; missing: {}; if they are gone for good, {}",
-        missing, kWayOut);
+        unheard(silent, reports), kWayOut);
   }
-  return choose_members(reports, evidence);
+  Restart restart = choose_members(reports, evidence);
+  // Three or four nodes that are late after a plain power cut must not keep the ledger down.
+  if (may_hide) restart.grace = kLateNodeGrace;
+  return restart;
 }
 
 Addresses members_mentioned(const VoterReports& reports) {

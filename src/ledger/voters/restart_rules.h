@@ -26,11 +26,14 @@ struct Restart {
   Era era = 0;
   // The nodes that should act, each only if those before it do not, so as not to get in their way.
   std::vector<Address> conveners;
+  Seconds grace{};             // They first give late nodes this long to answer.
   std::set<Address> stopping;  // All of these must be stopped at one moment.
   Address source;              // It has the newest log, and may be unable to start.
   LogMarks marks;
   // If there is one, the source must first be given it, and the rest decided again.
   std::optional<ClosingEntry> closing;
+  // Likewise, this voter must first be given an empty log in place of what it has.
+  std::optional<Member> renewing;
   // Those that cannot start until some have been given the source's entries, the newest first.
   std::vector<Address> copying;
   std::set<Address> starting;  // Those that can start as the logs are. Empty if they are no quorum.

@@ -35,6 +35,12 @@ class RestartRulesTest : public testing::Test {
   VoterReport& at(std::uint16_t number) { return reports_[node(number)]; }
   Restart decide() const { return decide_restart(reports_, founders_); }
 
+  void leave_four_voters() {
+    for (auto& [address, report] : reports_) {
+      report.log->settled = report.log->latest = voters({2, 3, 4, 5});
+    }
+  }
+
   void expect_wait(const std::string& phrase) const {
     EXPECT_EQ(decide().kind, Kind::kWait);
     EXPECT_THAT(decide().reason, HasSubstr(phrase));
@@ -111,6 +117,24 @@ TEST_F(RestartRulesTest, WaitsForThreeOtherNodesIfDisksArePlainlyRolledBack) {
   expect_wait("waits for more nodes");
 }
 
+TEST_F(RestartRulesTest, NodesThatKnowNoBetterDoNotSpeakForThoseThatAreSilent) {
+  at(1).roster = {.index = 50, .members = five_};
+  for (std::uint16_t i = 1; i <= 13; ++i) at(1).roster->contacts.push_back(node(i));
+  at(11).roster = at(12).roster = at(13).roster = at(1).roster;
+  expect_wait("missing: 10.0.0.1:6, 10.0.0.1:7, 10.0.0.1:8, 10.0.0.1:9, 10.0.0.1:10;");
+}
+
+TEST_F(RestartRulesTest, ThreeSilentNodesAreWaitedForAWhileOrIfAnyDiskIsLostForGood) {
+  at(1).roster = {.index = 50, .members = five_, .contacts = {node(6), node(7), node(8)}};
+  EXPECT_EQ(decide().kind, Kind::kResume);
+  EXPECT_GT(decide().grace, Seconds::zero());
+  at(5) = {};
+  expect_wait("waits for more nodes");
+  at(6).roster = at(1).roster;
+  EXPECT_EQ(decide().kind, Kind::kResume);
+  EXPECT_EQ(decide().grace, Seconds::zero());
+}
+
 // A known issue. Voters 6 to 10 have taken over, and are off. These reports are also those of a
 // cluster of five after a plain power cut, which must restart.
 TEST_F(RestartRulesTest, RetiredVotersDoNotWaitForSuccessorsThatTheyNeverHeardOf) {
@@ -118,32 +142,48 @@ TEST_F(RestartRulesTest, RetiredVotersDoNotWaitForSuccessorsThatTheyNeverHeardOf
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(decide().kind, Kind::kWait), "Kind::kWait");
 }
 
-TEST_F(RestartRulesTest, OfFourVotersWithTwoBadDisksOneWhoseLogIsGoneIsRemoved) {
-  at(5).log->settled = at(5).log->latest = voters({2, 3, 4, 5});
-  at(4).log->term = 7;
+// Likewise: these are also the reports of a cluster of eight, three of whose nodes are late.
+TEST_F(RestartRulesTest, NorForGoodForFewerThanFiveIfNoDiskShowsALoss) {
+  at(1).roster = {.index = 50, .members = five_, .contacts = {node(6), node(7), node(8)}};
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(decide().kind, Kind::kWait), "Kind::kWait");
+}
+
+TEST_F(RestartRulesTest, OfFourVotersWithTwoBadDisksOneWhoseLogIsGoneBeginsAnEmptyOne) {
+  leave_four_voters();
   at(2).damaged = true;
   at(3) = {};
-  ASSERT_TRUE(decide().closing);
-  EXPECT_EQ(decide().closing->position, (LogPosition{8, 106}));
-  EXPECT_EQ(decide().closing->removes, MemberId{3});
+  EXPECT_EQ(decide().renewing, five_[2]);
+  EXPECT_FALSE(decide().closing);
   EXPECT_THAT(decide().starting, IsEmpty());
-  at(4) = {};
+  at(3).log = {.owner = {3}};
+  at(4).log->end = at(5).log->end;
+  EXPECT_THAT(decide().starting, ElementsAre(node(2), node(3), node(4), node(5)));
+  at(3) = at(4) = {};
   expect_wait("usable disk");
 }
 
-// Caught up only as far as the time of three voters, those two would be a quorum.
-TEST_F(RestartRulesTest, OfTwoLogsFromBeforeAForcedRemovalOnlyOneStartsBehind) {
-  at(5).log->forced_removal = 95;
-  EXPECT_THAT(decide().starting, IsEmpty());
-  at(3).log->end = at(4).log->end = at(5).log->end;
-  EXPECT_THAT(decide().starting, ElementsAre(node(2), node(3), node(4), node(5)));
+// These reports are also those of two sound disks whose etcd was just killed.
+TEST_F(RestartRulesTest, ALogBesideADatabaseThatEtcdCannotOpenGoesOnlyOnceThreeOthersHaveAll) {
+  leave_four_voters();
+  at(2).damaged = at(3).damaged = true;
+  EXPECT_THAT(decide().copying, ElementsAre(node(4), node(3)));
+  at(4).log->end = at(5).log->end;
+  EXPECT_FALSE(decide().renewing);
+  at(3).log->end = at(5).log->end;
+  EXPECT_EQ(decide().renewing, five_[1]);
 }
 
-// A known issue. These reports are also those of two sound disks whose etcd was just killed.
-TEST_F(RestartRulesTest, FourVotersDoNotRestartWithTwoDatabasesThatEtcdCannotOpen) {
-  at(5).log->settled = at(5).log->latest = voters({2, 3, 4, 5});
-  at(2).damaged = at(3).damaged = true;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(decide().kind, Kind::kResume), "Kind::kResume");
+// Half way through the log of a ledger that has grown, it would be a quorum with fewer others.
+TEST_F(RestartRulesTest, AnEmptyLogStartsOnlyWhereItCannotWinInAnyEarlierSetOfVoters) {
+  at(1).log = {.owner = {1}};
+  at(3).log->end = at(4).log->end = at(5).log->end;
+  EXPECT_EQ(decide().starting.size(), 5);
+  founders_.resize(3);
+  EXPECT_THAT(decide().starting, ElementsAre(node(2), node(3), node(4), node(5)));
+  at(2).log->end = at(5).log->end;
+  EXPECT_EQ(decide().starting.size(), 5);
+  founders_.resize(1);
+  EXPECT_THAT(decide().copying, ElementsAre(node(1)));
 }
 
 TEST_F(RestartRulesTest, DisksAtOtherAddressesAreNamedAndNotStarted) {
@@ -236,7 +276,7 @@ TEST_F(RestartRulesTest, AVoterWhosePromotionIsInFlightIsHeardButNotCountedOn) {
   at(1) = at(2) = {};
   EXPECT_THAT(decide().starting, IsEmpty());
   ASSERT_TRUE(decide().closing);
-  EXPECT_FALSE(decide().closing->removes);
+  EXPECT_FALSE(decide().closing->updates);
 }
 
 TEST_F(RestartRulesTest, TheNewestLogNamesTheVotersWhateverStaleDisksBelieve) {

@@ -167,14 +167,7 @@ class Trial {
   void expect_return() {
     if (comes_to_be_repaired(kStepsToRepair / 10)) return;
     for (Node& node : model_.nodes()) node.on = true;
-    // It may creep out of that by itself, if a damaged disk's etcd lives for a moment at each
-    // start.
-    const bool lacked_disks = model_.lacks_disks_of_four();
-    if (comes_to_be_repaired()) return;
-    // The one case in which docs/ledger.md leaves it to the operator, though all are back.
-    if (model_.lacks_disks_of_four()) return recover();
-    if (!lacked_disks || !comes_to_be_repaired())
-      throw Error("the ledger stayed down with all nodes back");
+    expect_repair("with all nodes back");
   }
 
   // Those that have been off for long boot first.

@@ -45,7 +45,11 @@ Seconds Voter::attend(std::stop_token stop) {
   }
   const std::optional<Serving> serving = local_member_.observe();
   votes_ = serving && !serving->status.learner;
-  if (!serving || !serving->status.leads()) membership_manager_.reset();
+  // One probe that times out must not restart the manager's clocks, or on a busy host none would
+  // ever run out.
+  const bool deposed = serving ? !serving->status.leads() || serving->status.term != managed_term_
+                               : !local_member_.running();
+  if (deposed) membership_manager_.reset();
   if (serving && !serving->confirmed && !serving->status.learner) {
     seek_quorum(stop);
   } else if (serving) {
@@ -61,6 +65,7 @@ Seconds Voter::attend(std::stop_token stop) {
     }
     if (!serving->status.leads()) return mark_ ? kVoterInterval : kBusyVoterInterval;
     if (!membership_manager_) membership_manager_.emplace(context_, local_member_, serving->era);
+    managed_term_ = serving->status.term;
     if (audit_wanted_.exchange(false)) membership_manager_->audit_soon();
     return membership_manager_->tend(stop);
   }
@@ -116,7 +121,8 @@ bool Voter::is_to_convene(const Restart& restart, const VoterReports& reports, B
     return false;
   }
   if (!restart_due_ || restart_due_->ballot != ballot) restart_due_ = {ballot, Clock::now()};
-  return Clock::now() >= restart_due_->since + kConvenerTurn * (own - restart.conveners.begin());
+  const Seconds turn = kConvenerTurn * (own - restart.conveners.begin());
+  return Clock::now() >= restart_due_->since + restart.grace + turn;
 }
 
 void Voter::retire_if_removed(const VoterReport& own) {

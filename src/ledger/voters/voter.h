@@ -53,6 +53,7 @@ class Voter {
   LocalMember& local_member_;
   const Registration& registration_;
   std::optional<MembershipManager> membership_manager_;
+  std::uint64_t managed_term_ = 0;
   std::optional<Watchdog> watchdog_;  // Only with a member: most nodes need not pay for its thread.
   std::optional<Mark> mark_;
   std::optional<RestartDue> restart_due_;

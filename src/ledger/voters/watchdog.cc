@@ -77,9 +77,7 @@ void Watchdog::watch_manager(Watch& watch, const std::optional<MemberStatus>& ow
   }
   const Member* leader = find_member(watch.voters, own->leader);
   if (!leader) return forget();
-  const auto fitness =
-      call_all(context_.peers, std::vector{leader->node}, AskFitness{}, {kProbeTimeout, stop})[0]
-          .reply;
+  const std::optional<Fitness> fitness = hear_from(leader->node);
   const bool no_fitter = registration_.ails() || context_.witnessed.lacks_witness();
   if (fitness && (fitness->fit || no_fitter)) return forget();
   context_.missed_leader = leader->id;
@@ -101,6 +99,21 @@ void Watchdog::watch_manager(Watch& watch, const std::optional<MemberStatus>& ow
   if (missing < quorum_of(context_.full_set()) || watch.manager_missed < turn) return;
   watch.manager_missed = {};
   take_lead(*own, leader->node);
+}
+
+// A late answer counts, in a later round. On a busy host it is the leader's own etcd that keeps its
+// node from answering soon, and a successor would fare no better.
+std::optional<Fitness> Watchdog::hear_from(const Address& leader) {
+  if (std::exchange(asked_, leader) != leader || !answer_.valid()) {
+    std::packaged_task ask([this, leader](std::stop_token stop) {
+      const CallOptions options{kManagerSilence, stop};
+      return call_all(context_.peers, std::vector{leader}, AskFitness{}, options)[0].reply;
+    });
+    answer_ = ask.get_future();
+    asker_ = std::jthread(std::move(ask));
+  }
+  return answer_.wait_for(kProbeTimeout) == std::future_status::ready ? answer_.get()
+                                                                      : std::nullopt;
 }
 
 // A leader that hands over first brings its successor's log up to date, so that is tried first.

@@ -12,6 +12,7 @@
 // It has a thread of its own and waits for no disk, since the disk may be what hangs.
 #pragma once
 
+#include <future>
 #include <map>
 #include <thread>
 
@@ -43,6 +44,7 @@ class Watchdog {
   void check(Watch& watch, const Members& members, std::stop_token stop);
   void watch_manager(Watch& watch, const std::optional<MemberStatus>& own, Seconds elapsed,
                      std::stop_token stop);
+  std::optional<Fitness> hear_from(const Address& leader);
   void take_lead(const MemberStatus& own, const Address& leader);
   std::vector<Observation> probe_other_voters(const Observation& own, const Members& members,
                                               std::stop_token stop);
@@ -55,6 +57,9 @@ class Watchdog {
   std::map<Address, LogSyncs> syncs_;  // As last read.
   const Registration& registration_;
   Clock::time_point fit_at_ = Clock::now();  // When the node was last seen without an ailment.
+  Address asked_;
+  std::future<std::optional<Fitness>> answer_;  // Of that node, if it is still to come.
+  std::jthread asker_;
   std::jthread thread_;
 };
 

@@ -1,0 +1,25 @@
+# N120. A restart could leave three voters, which confirmed writes that were on only two disks
+
+## How it showed
+
+Four voters lost two disks in a power cut. The ledger came back with three voters, two of them running, and took writes.
+
+## Cause
+
+The first fix of [N12](bug-N12-four-voters-lose-two-disks.md) removed a voter to get a quorum. Only submissions waited for a fourth. A job's end, a deletion or a revoked token did not, and two more failures could undo them.
+
+## Fix
+
+No restart removes a voter. One begins an empty log instead, as N12 now describes.
+
+## Test
+
+`RestartTest.FourVotersRestartThoughTwoDisksAreEmpty` requires four voters from the first answer on.
+
+## Cost
+
+The call `ledger-renew-log` is new, `ClosingEntry` has changed, and `LogSummary::forced_removal` is gone.
+
+A ledger still has fewer than four voters while it grows, if the operator has founded it with fewer or has run `harrow recover`. It takes no job then.
+
+Holding back users' writes until there were four voters was not chosen: a node with an old roster would not know when to, and a read could show a write that was never confirmed.
