@@ -42,4 +42,4 @@ No rule can prevent the second history either, since each of its replacements is
 - If the successors were known at *t*, the first history is a power cut with late nodes. Waiting is then safe, and is done wherever it may be. But a job must not wait long for three or four late holders
   ([L3](bug-L3-checkpoint-of-absent-holders.md)), so with no other fault in sight the wait must end. Whatever its length, the successors can be later.
 
-In both cases the true logs are kept. `RestartRulesTest.RetiredVotersDoNotWaitForSuccessorsThatTheyNeverHeardOf` and `NorForGoodForFewerThanFiveIfNoDiskShowsALoss` expect these failures.
+In both cases the true logs are kept, and so are [the results](bug-N126-revived-ledger-deletes-results.md). `RestartRulesTest.RetiredVotersDoNotWaitForSuccessorsThatTheyNeverHeardOf` and `NorForGoodForFewerThanFiveIfNoDiskShowsALoss` expect these failures.

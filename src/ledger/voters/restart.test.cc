@@ -7,6 +7,7 @@
 #include <fstream>
 #include <list>
 
+#include "base/rest.h"
 #include "ledger/etcd/member_client.h"
 #include "ledger/etcd/protobuf.h"
 #include "ledger/nodes/membership.h"
@@ -370,6 +371,7 @@ TEST_F(RestartTest, ALogThatCannotBeReadForAMomentIsNotTakenForLost) {
   ASSERT_TRUE(eventually([&] {
     return read_file(cluster_->folder(knowing[0]) += ".log").find("loop.wal") != std::string::npos;
   }));
+  rest(kUnreadableAllowance / 4, {});
   fs::remove(loop);
   cluster_->settle();
   expect_holds("last", "yes");

@@ -16,7 +16,8 @@ Collector::Collector(const NodeParts& parts, NodeId self, std::stop_token stop,
       self_(std::move(self)),
       stop_(std::move(stop)),
       heard_era_(std::move(heard_era)),
-      forgotten_(parts.ledger, parts.blobs, parts.disk.folder()) {}
+      forgotten_(parts.ledger, parts.blobs, parts.disk.folder()),
+      lineage_(parts.disk.folder() / "lineage") {}
 
 void Collector::collect() {
   const auto began = Clock::now();
@@ -53,6 +54,7 @@ void Collector::collect_checkpoints(Seconds elapsed) {
   for (const LocalCheckpoint& checkpoint : parts_.captures.list()) {
     if (checkpoint.age >= least_age && collection_is_due(checkpoint.age, elapsed) &&
         !checkpoint_is_needed(parts_.ledger, checkpoint.id)) {
+      lineage_.check(parts_.ledger);
       parts_.captures.remove(checkpoint.id);
     }
   }
@@ -62,6 +64,8 @@ void Collector::ask_about(const Copies& due) {
   std::vector<JobId> jobs;
   for (const auto& [job, copies] : due) jobs.push_back(job);
   const std::vector<BlobNeed> needs = read_blob_needs(parts_.ledger, jobs);
+  // Also when nothing is to go, so that the lineage is as new as these files.
+  lineage_.check(parts_.ledger);
   // After that read, so that no answer of a later era passes for one of this. A recovered ledger
   // may answer before its roster is written, but only to nodes that have heard of that.
   if (std::ranges::any_of(needs, [](const BlobNeed& need) { return !need.all && !need.result; })) {

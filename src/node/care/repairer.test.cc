@@ -118,6 +118,49 @@ class AfterARecovery : public Care {
   }
 };
 
+class AfterARevival : public AfterARecovery {
+ protected:
+  // As the membership manager does.
+  void publish(std::uint64_t member, Era era = 0) {
+    const Roster roster{.era = era, .members = {{.id = {member}}}};
+    ledger_.commit({.puts = {{kRosterKey, encode(roster)}, {member_key({member})}}});
+  }
+};
+
+TEST_F(AfterARevival, NothingGoesOnTheWordOfALedgerThatNeverHadTheLaterVoters) {
+  publish(1);
+  collect(0);
+  publish(2);
+  const StoredBlob later = known_result();
+  collect(0);
+
+  forget(later);
+  ledger_.commit({.deletes = {member_key({2})}});
+  publish(1);
+  EXPECT_THROW(collect(0), Unavailable);
+  publish(3);
+  EXPECT_THROW(collect(0), Unavailable);
+  ASSERT_TRUE(nodes_[0].blobs.find(later.blob));
+
+  // The true ledger is back, has changed its voters again, and has deleted that job.
+  publish(2);
+  publish(4);
+  collect(0);
+  EXPECT_FALSE(nodes_[0].blobs.find(later.blob));
+}
+
+TEST_F(AfterARevival, ALedgerThatTheOperatorHasRecoveredIsBelieved) {
+  publish(2);
+  const StoredBlob stored = known_result();
+  collect(0);
+  ledger_.commit({.deletes = {member_key({2})}});
+  publish(1, 1);
+  collect(1);
+  forget(stored);
+  collect(1);
+  EXPECT_FALSE(nodes_[0].blobs.find(stored.blob));
+}
+
 TEST_F(AfterARecovery, TheFilesOfForgottenJobsStayAndThoseOfJobsThatAreDeletedLaterGo) {
   const StoredBlob forgotten = known_result(), remembered = known_result();
   forget(forgotten);
