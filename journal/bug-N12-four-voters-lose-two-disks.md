@@ -21,6 +21,7 @@ A member that replays a young ledger's log passes through its first set of voter
 ## Test
 
 `RestartTest.FourVotersRestartThoughTwoDisksAreEmpty`, `FourVotersRestartThoughEtcdCanOpenNeitherOfTwoDatabases` and `FourVotersRestartThoughTheOneWithAnEmptyDiskWasBypassed`; three rules in `RestartRulesTest`.
+The three also pass with etcd 3.5.16, and with a snapshot every five entries.
 The search no longer excuses any case in which all nodes are back, and checks that no entry commits on fewer than three disks.
 
 ## Cost

@@ -24,4 +24,7 @@ The kernel's accounts for 20 s of that run show starvation. The nodes' service t
 That would explain the earlier three failures too, but does not prove it.
 
 Two shorter runs followed, with the fix of N110 too, once the load average had fallen to about 80. Seed 0 made six restarts and six drains, and seed 2 five of each. Both passed, and all 376 jobs were right.
-**No single run has yet passed 50 restarts and 50 drains.**
+
+## A third run
+
+`--restarts 50 --drains 50` with seed 0, at `683cd58`, on two cores. The host's load average was between 100 and 400. It **passed** in 37 minutes: all 2,533 jobs were right, and the longest round took 42 s.
