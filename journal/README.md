@@ -231,7 +231,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [T4](bug-T4-what-the-soak-lacked.md) | The soak reported none of the bugs that lost data or stopped the ledger |
 | [N10](bug-N10-unregistered-after-a-recovery.md) | After a recovery, a node could stay out of the cluster for good |
 | [N11](bug-N11-only-the-removed-voter-knows.md) | Two failures just after a sixth voter's removal could stop the ledger for good |
-| [N12](bug-N12-four-voters-lose-two-disks.md) | Four voters that lost two disks waited for the operator (partly open) |
+| [N12](bug-N12-four-voters-lose-two-disks.md) | Four voters that lost two disks waited for the operator |
 | [N13](bug-N13-voters-interrupt-a-long-copy.md) | A restart that had to copy a log for over 3 s never ended |
 | [N14](bug-N14-torn-snapshot.md) | A snapshot that a power cut had torn made a sound disk count as damaged |
 | [N15](bug-N15-etcd-that-is-slow-to-start.md) | An etcd that needed over 30 s to start would be stopped for ever |
@@ -277,6 +277,13 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N95](bug-N95-half-dead-node-handed-round.md) | In a full cluster, a half-dead node is handed from job to job (open) |
 | [N100](bug-N100-base-changed-by-qpy.md) | A controlled gate from a QPY file got a wrong amplitude |
 | [N110](bug-N110-stale-views.md) | After two damaged voters had been replaced, no job ran, and a node that served was not listed |
+| [N120](bug-N120-writes-on-two-disks.md) | A restart could leave three voters, which confirmed writes that were on only two disks |
+| [N121](bug-N121-passing-read-errors.md) | One failed read made a sound log count as lost, and a confirmed write could go with it |
+| [N122](bug-N122-wandering-lead.md) | On an overloaded host the ledger's lead moved again and again |
+| [N123](bug-N123-managers-clocks.md) | A leader whose member missed a probe now and then never found a silent voter |
+| [N124](bug-N124-entry-check-cut-short.md) | An entry check that ran out of time counted as clean |
+| [N125](bug-N125-learner-of-a-large-ledger.md) | A ledger whose database took over 60 s to copy could never gain a voter |
+| [N126](bug-N126-revived-ledger-deletes-results.md) | Nodes deleted the newer results on the word of a ledger that retired voters had restarted |
 | [N160](bug-N160-small-change-by-qpy.md) | A small change that QPY made to a controlled gate gave a wrong amplitude |
 | [N161](bug-N161-valid-text-refused.md) | Valid OpenQASM, and quimb's dialect of qsim, were refused |
 | [N162](bug-N162-key-and-memory-order.md) | The same values in Fortran order were refused under their key |
