@@ -78,6 +78,24 @@ def test_a_bias_is_covered_though_samples_of_every_tensor_look_random():
     assert abs(result.value / exact - 1) < result.error_estimate
 
 
+@pytest.mark.parametrize("phase", [1, 1j], ids=["real", "complex"])
+def test_what_the_sums_within_one_tensor_round_alike_is_covered(phase):
+    """They are exact until each is rounded to a double, which drops the same from every row."""
+    pairs, rest = 2**19, 2.0**-9
+
+    def is_covered(seed):
+        large, weights = np.random.default_rng(seed).uniform(1, 1.1, (2, pairs))
+        leaf = np.stack([np.repeat(large, 2), np.resize([1.1e-16, 0], 2 * pairs)], axis=1)
+        weights = np.outer(weights, [1, rest - 1]).ravel()
+        arrays = [phase * leaf, np.stack([weights, abs(weights)], axis=1), np.array([1.0, 0])]
+        inputs = [("row", "own"), ("row", "pick"), ("pick",)]
+        result, cause = outcome(arrays, inputs, optimize=sweep_path(3), tolerance=1e-8)
+        exact = phase * (leaf.sum(axis=1, dtype=np.longdouble) * weights).sum()
+        return cause is None and abs(result.value / exact - 1) < result.error_estimate
+
+    assert all(for_each_seed(is_covered, range(4), CORES))
+
+
 def test_equal_long_sums_are_covered_if_they_are_amplified():
     def is_covered(seed):
         entries = np.random.default_rng(seed).integers(2**19, 2**20, 2) / 2**20

@@ -10,6 +10,7 @@
 #include "base/hang_detection/tick.h"
 #include "execute/accuracy/rounding_mode.h"
 #include "execute/tunables.h"
+#include "network/norms/wide_numbers.h"
 #include "tensor/noise.h"
 
 namespace harrow {
@@ -18,9 +19,9 @@ namespace {
 using Place = ArrayMap::Place;
 
 // A sum that is rounded only once, at the end. Every run takes a leaf's traces alike, so no check
-// could see what they lost. It is held as parts whose digits do not overlap, in ascending order,
-// and there are seldom more than two (Shewchuk's expansions, as in Python's fsum). Long doubles
-// keep them from overflowing. The thread must round to the nearest while it adds.
+// could see what they lost on the way. It is held as parts whose digits do not overlap, in
+// ascending order, and there are seldom more than two (Shewchuk's expansions, as in Python's fsum).
+// Long doubles keep them from overflowing. The thread must round to the nearest while it adds.
 class WideSum {
  public:
   void add(long double term) {
@@ -36,11 +37,16 @@ class WideSum {
     if (term != 0) parts_.push_back(term);
   }
 
-  double scaled_down(int shift) const {
+  // A check rounds it at random, since the answer's rounding may go the same way in every sum.
+  double scaled_down(int shift, const Dither& dither) const {
     const long double sum = std::accumulate(parts_.rbegin(), parts_.rend(), 0.0L);
     const long double scaled = std::ldexp(sum, -shift);
     // Rounding downward would turn an overflow into the largest double.
-    return std::abs(scaled) > std::numeric_limits<double>::max() ? INFINITY : scaled;
+    if (std::abs(scaled) > std::numeric_limits<double>::max()) return INFINITY;
+    const double rounded = scaled;
+    if (!dither.checks()) return rounded;
+    const norms::Ball exact{.high = rounded, .low = static_cast<double>(scaled - rounded)};
+    return exact.rounded_at_random((dither.seed >> 11) * 0x1p-53);
   }
 
  private:
@@ -121,7 +127,9 @@ class LeafScan {
   bool sum_row(const Place& start, const Target& target, std::uint64_t offset, int shift) {
     const std::vector<std::pair<WideSum, WideSum>> sums = exact_sums(start);
     for (std::size_t i = 0; i < row_.size(); ++i) {
-      const Complex sum(sums[i].first.scaled_down(shift), sums[i].second.scaled_down(shift));
+      const Dither dither = thread_dither().at(start.offset + row_[i].source.offset);
+      const Complex sum(sums[i].first.scaled_down(shift, dither.at(0)),
+                        sums[i].second.scaled_down(shift, dither.at(1)));
       if (!std::isfinite(sum.real()) || !std::isfinite(sum.imag())) return false;
       target.store(offset + row_[i].target, sum);
     }
@@ -233,15 +241,15 @@ void Loader::read(const Load& load, const ArrayMap& map, std::uint64_t slice, st
   const Modes summed =
       without(without(without(map.modes(), value.modes), value.block_modes), sliced);
   LeafScan scan(reader_, load.leaf, map, value.modes, summed);
+  // By the leaf's place alone, since the cache keeps it for other slices.
+  const DitherScope of_leaf(
+      Dither{thread_dither().role}.at(run).at(load.leaf).at(slice_start.offset));
   constexpr int kShiftStep = 64;  // No sum has 2^64 terms.
   int shift = 0;
   const UnderflowWatch watch(context_.program.element);
   while (!scan.fill(targets, shift)) shift += kShiftStep;
   const bool underflowed = watch.underflowed();
 
-  // By the leaf's place alone, since the cache keeps it for other slices.
-  const DitherScope of_leaf(
-      Dither{thread_dither().role}.at(run).at(load.leaf).at(slice_start.offset));
   const auto finish = [&](Part& part, std::uint64_t block) {
     const DitherScope of_block(block);
     Magnitude unscaled;
