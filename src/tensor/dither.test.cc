@@ -101,6 +101,43 @@ TEST(Dither, ACheckInDoublesDropsNoSmallTermsEvenOfAShortSum) {
   });
 }
 
+// In last places of 1, of the real part of sums whose only product is about a * b. Their other
+// terms are zero in one factor, and make the other well mixed (simd/product.h).
+double mean_error_of_product(const Kernel& kernel, std::uint32_t terms, Complex a, Complex b) {
+  constexpr int kTrials = 200;
+  Random random(1);
+  std::uniform_real_distribution<double> size(1.1, 1.3);
+  long double error = 0;
+  for (int trial = 0; trial < kTrials; ++trial) {
+    const DitherScope check(Dither{Role::kDoubleCheck}.at(trial));
+    const Complex left = a * size(random), right = b * size(random), mixed(0.5, 0.5);
+    const auto sums = product(
+        kernel, ElementType::kComplex128, terms,
+        [&](auto, auto k) { return k == 0 ? left : mixed * double(k % 2); },
+        [&](auto, auto k) { return k == 0 ? right : mixed * double(1 - k % 2); });
+    for (const Precise sum : sums) {
+      error += (sum - Precise(left) * Precise(right)).real() / sums.size();
+    }
+  }
+  return std::abs(error / kTrials) * 0x1p52;
+}
+
+TEST(Dither, ACheckDropsNoSmallPartOfAComplexProduct) {
+  constexpr double kRoot = 0x1p-27, kSmall = 0x1p-54;
+  const std::pair<Complex, Complex> factors[] = {{{1, kRoot}, {1, kRoot}},
+                                                 {{kRoot, 1}, {kRoot, 1}},
+                                                 {{1, 0}, {1, kSmall}},
+                                                 {{1, kSmall}, {1, 1}}};
+  for_every_kernel([&](const Kernel& kernel, ElementType type) {
+    if (is_real(type) || kernel.columns > 20) return;
+    for (const std::uint32_t terms : {1, 48}) {
+      for (const auto& [a, b] : factors) {
+        EXPECT_LT(mean_error_of_product(kernel, terms, a, b), 0.17) << terms << a << b;
+      }
+    }
+  });
+}
+
 // The two halves of each sum are equal and opposite, and are rounded alike.
 TEST(Dither, ACheckSeldomCancelsToExactlyZero) {
   for_every_kernel([](const Kernel& kernel, ElementType doubles) {

@@ -70,7 +70,7 @@ bool needs_care(const std::byte* matrix, std::size_t columns, std::size_t terms,
   }
   if (dither.checks() && !HWY_NATIVE_FMA && !is_real(kTypeOf<T>)) return true;
   const summation::Lopsidedness lopsided(dither);
-  for (std::size_t c = 0; lopsided.matters<Real>(terms) && c < columns; ++c) {
+  for (std::size_t c = 0; lopsided.matters<T>(terms) && c < columns; ++c) {
     const std::byte* const column = matrix + c * terms * sizeof(T);
     if (lopsided.in<Vector<Real>>(column, terms * sizeof(T) / sizeof(Real))) return true;
   }
@@ -81,7 +81,7 @@ template <class T>
 bool has_lopsided_rows(const RowProduct& product) {
   using V = Vector<RealOf<T>>;
   const summation::Lopsidedness lopsided(product.dither);
-  if (!lopsided.matters<RealOf<T>>(product.inner)) return false;
+  if (!lopsided.matters<T>(product.inner)) return false;
   const std::size_t groups = product.batch_rows.size() * product.group_rows.size();
   for (std::size_t i = 0; i < groups * kRowVectors; ++i) {
     const Row& first = product.input[i / kRowVectors * product.inner];

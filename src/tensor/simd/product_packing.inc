@@ -98,11 +98,13 @@ HWY_INLINE Split load_split(const Real* numbers, std::size_t count, Real scale) 
 // Tells whether some numbers are well mixed, in the sense of product.h, lane by lane.
 class Mixing {
  public:
-  HWY_INLINE Mixing() : smaller_(hn::Zero(kTag)), larger_(smaller_), largest_(smaller_) {}
+  HWY_INLINE Mixing() : smaller_(hn::Zero(kTag)), larger_(smaller_), largest_(smaller_), tiny_(smaller_) {}
 
   HWY_INLINE void include(Vector real, Vector imaginary) {
     const Vector larger = hn::Max(hn::Abs(real), hn::Abs(imaginary));
-    smaller_ += hn::Min(hn::Abs(real), hn::Abs(imaginary));
+    const Vector smaller = hn::Min(hn::Abs(real), hn::Abs(imaginary));
+    smaller_ += smaller;
+    tiny_ += hn::IfThenElseZero(smaller * hn::Set(kTag, kTinyPart) < larger, smaller);
     larger_ += larger;
     largest_ = hn::Max(largest_, larger);
   }
@@ -113,19 +115,25 @@ class Mixing {
     largest_ = hn::MaxOfLanes(kTag, largest_);
   }
 
-  // Zeros alone pass, being multiplied exactly either way.
-  HWY_INLINE bool is_good() const {
+  // Zeros alone pass, being multiplied exactly either way. A check in doubles must not drop a tiny
+  // part from the sum or the difference of the two, as the answer may have.
+  HWY_INLINE bool is_good(const Dither& dither) const {
+    if (dither.role == Role::kDoubleCheck && !hn::AllTrue(kTag, tiny_ == hn::Zero(kTag))) {
+      return false;
+    }
     const Vector most = smaller_ * hn::Set(kTag, 1 / kLeastMixing);
     return hn::AllTrue(kTag, hn::And(larger_ <= most, largest_ <= smaller_));
   }
 
  private:
-  Vector smaller_, larger_, largest_;
+  static constexpr Real kTinyPart = kLopsidedInChecks * kLopsidedInChecks;
+
+  Vector smaller_, larger_, largest_, tiny_;
 };
 
 // Rows that are missing count as zeros. Returns whether every row is well mixed.
 template <std::size_t kParts>
-HWY_INLINE bool pack_strip(const Strip& strip, Real scale, StripPart* packed) {
+HWY_INLINE bool pack_strip(const Strip& strip, Real scale, const Dither& dither, StripPart* packed) {
   alignas(64) hwy::MakeSigned<Real> order[kWidth];
   for (std::size_t lane = 0; lane < kWidth; ++lane) order[element_in(lane)] = lane;
   const auto in_order = hn::SetTableIndices(kTag, order);
@@ -150,7 +158,7 @@ HWY_INLINE bool pack_strip(const Strip& strip, Real scale, StripPart* packed) {
       mixing.include(a, b);
     }
     mixing.join_lanes();
-    mixed &= mixing.is_good();
+    mixed &= mixing.is_good(dither);
   }
   return mixed;
 }
@@ -185,6 +193,6 @@ bool pack_panel(const MatrixProduct& product, const Panel& panel, Real* packed) 
     }
   }
   bool mixed = true;
-  for (const Mixing& mixing : mixings) mixed &= mixing.is_good();
+  for (const Mixing& mixing : mixings) mixed &= mixing.is_good(product.dither);
   return mixed;
 }

@@ -69,7 +69,7 @@ bool multiply_strips(const MatrixProduct& product, const Panel& panel, Packed& p
     hang_detection::tick();
     const std::size_t rows = std::min(kPatchRows, product.rows - row);
     const Strip strip{left + row * left_stride, left_stride, rows, panel.depth};
-    const bool is_mixed = pack_strip<kParts>(strip, product.left_scale, packed.strip);
+    const bool is_mixed = pack_strip<kParts>(strip, product.left_scale, dither, packed.strip);
     if (mixed && is_mixed != *mixed) {
       left_out = true;
       continue;

@@ -97,8 +97,10 @@ HARROW_INLINE V add_without_bias(V a, V b, const Dither& dither, std::uint64_t f
 // a + b, as the last addition of a sum.
 template <class V>
 HARROW_INLINE V add_last(V a, V b, const Dither& dither, std::uint64_t first) {
-  if (!dither.checks()) return a + b;
-  return (a + b) + draw<V>(dither, first) * last_place(most_of(sizes(a), sizes(b)), dither);
+  const V sum = a + b;
+  if (!dither.checks()) return sum;
+  const V lost = sizeof(NumberOf<V>) == sizeof(double) ? lost_from(sum, a, b) : V();
+  return sum + (lost + draw<V>(dither, first) * last_place(most_of(sizes(a), sizes(b)), dither));
 }
 
 template <class V>
@@ -140,9 +142,11 @@ struct Lopsidedness {
         ratio(dither.checks() ? kLopsidedInChecks : kLopsided),
         applies(dither.role == Role::kAnswer || dither.role == Role::kDoubleCheck) {}
 
-  template <class Real>
+  // To a check even one complex product is a sum, whose smaller term must not be dropped.
+  template <class T>
   HARROW_INLINE bool matters(std::size_t terms) const {
-    return sizeof(Real) == sizeof(double) && applies && terms > terms_at_once;
+    if (terms_at_once == 1 && !is_real(kTypeOf<T>)) terms *= 2;
+    return !is_single(kTypeOf<T>) && applies && terms > terms_at_once;
   }
 
   // Of vectors that lie `stride` bytes apart. Each kTogether neighbouring places are one factor.
