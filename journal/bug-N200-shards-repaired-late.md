@@ -17,8 +17,10 @@ A checkpoint is read through every 20 s, and at once by a new repairer. The log 
 "Safe to stop" already counted both.
 
 ## Test
-`CareOfCheckpoints`. All three failed without the fix.
+`CareOfCheckpoints`. The first three failed without the fix.
+On real processes, a paused job's checkpoint outlasted six rounds in which two stores were wiped, one of them the repairer's, and three rounds of rot on two.
+It was whole again after 5 to 6 s and 21 to 24 s, and the job resumed from it.
 
 ## Cost
 One call to each holder of each checkpoint every 2 s, and reading for up to a third of the time, one capture at a time. All rebuilding still passes through the repairer, so checkpoints that its links cannot
-move in 120 s take longer. Where no node is left for a missing shard, the capture is written anew in a narrower code, and its old shards stay until the checkpoint goes.
+move in 120 s take longer. Where no node is left for a missing shard, the capture is written anew in a narrower code: see [N206](bug-N206-narrowed-capture-kept-old-shards.md).

@@ -26,6 +26,15 @@ struct RemoveCheckpoint {
   CheckpointId checkpoint;
 };
 
+struct RemoveWiderShards {
+  static constexpr char kName[] = "remove-wider-shards";
+  using Reply = Done;
+
+  CheckpointId checkpoint;
+  Rank rank = 0;
+  std::size_t shards = 0;
+};
+
 struct ConfirmShard {
   static constexpr char kName[] = "confirm-shard";
   using Reply = bool;  // Whether the node holds it, intact.
@@ -63,6 +72,12 @@ FilesByHolder list_shards(HttpClient& client, const CheckpointId& checkpoint,
   FilesByHolder files;
   for (std::size_t i = 0; i < asked.size(); ++i) files[asked[i]] = std::move(answers[i].reply);
   return files;
+}
+
+void tell(HttpClient& client, const std::vector<Peer>& nodes, const auto& request) {
+  std::set<Address> addresses;
+  for (const Peer& node : nodes) addresses.insert(node.address);
+  call_all(client, {addresses.begin(), addresses.end()}, request, {store::kCourtesyTimeout});
 }
 
 ShardState state_of(std::optional<bool> has_it) {
@@ -222,6 +237,13 @@ void CaptureStore::add_routes(HttpServer& server) {
     }
     return names;
   });
+  serve<RemoveWiderShards>(server, Lane::kDisk, [this](const RemoveWiderShards& request) {
+    for (const Path& file : store::entries_of(folder_of(request.checkpoint))) {
+      const auto name = store::parse_shard_name(file);
+      if (name && name->rank == request.rank && name->shards > request.shards) store::discard(file);
+    }
+    return Done{};
+  });
   serve<RemoveCheckpoint>(server, Lane::kDisk, [this](const RemoveCheckpoint& request) {
     remove(request.checkpoint);
     return Done{};
@@ -241,6 +263,13 @@ CapturePlacement CaptureStore::protect(const CheckpointId& checkpoint, Rank rank
 CapturePlacement CaptureStore::protect(const CheckpointId& checkpoint, Rank rank,
                                        const BodySource& capture, const std::vector<Peer>& live,
                                        std::stop_token stop) {
+  return spread_capture(checkpoint, rank, capture, live, SIZE_MAX, std::move(stop));
+}
+
+CapturePlacement CaptureStore::spread_capture(const CheckpointId& checkpoint, Rank rank,
+                                              const BodySource& capture,
+                                              const std::vector<Peer>& live,
+                                              std::size_t most_shards, std::stop_token stop) {
   std::vector<Peer> preferred{self_};
   preferred.insert(preferred.end(), live.begin(), live.end());
   std::vector<Peer> candidates = store::in_random_order({}, preferred);
@@ -248,8 +277,9 @@ CapturePlacement CaptureStore::protect(const CheckpointId& checkpoint, Rank rank
   // When too few of the nodes take a shard, those that do may still hold a narrower code.
   constexpr int kRounds = 3;
   for (int round = 1;; ++round) {
-    const store::ShardCode code(checkpoint, rank, capture.size,
-                                choose_shard_count(capture.size, candidates));
+    const store::ShardCode code(
+        checkpoint, rank, capture.size,
+        std::min(choose_shard_count(capture.size, candidates), most_shards));
     const std::size_t enough =
         round == kRounds ? SIZE_MAX : std::max(1 + kParityShards, code.shards() - kParityShards);
     store::SpreadResult result =
@@ -324,7 +354,8 @@ CapturePlacement CaptureStore::protect_again(const CheckpointId& checkpoint, Ran
                                              const CapturePlacement& placement,
                                              const std::vector<Peer>& live, std::stop_token stop) {
   const BodySource capture = rebuild(checkpoint, rank, placement, live, stop);
-  return protect(checkpoint, rank, capture, store::in_random_order(live), stop);
+  return spread_capture(checkpoint, rank, capture, store::in_random_order(live),
+                        placement.holders.size(), stop);
 }
 
 CapturePlacement CaptureStore::mend(const CheckpointId& checkpoint, Rank rank,
@@ -350,7 +381,8 @@ CapturePlacement CaptureStore::mend(const CheckpointId& checkpoint, Rank rank,
     for (std::size_t i = 0; i < holders.size(); ++i) mended.holders[wanted[i]] = holders[i];
     if (!holders.empty()) return mended;
   }
-  return protect(checkpoint, rank, capture, store::in_random_order(live), stop);
+  return spread_capture(checkpoint, rank, capture, store::in_random_order(live),
+                        placement.holders.size(), stop);
 }
 
 BodySource CaptureStore::rebuild(const CheckpointId& checkpoint, Rank rank,
@@ -386,11 +418,13 @@ std::unique_ptr<CaptureReader> CaptureStore::open(const CheckpointId& checkpoint
                                               std::move(stop));
 }
 
+void CaptureStore::remove_wider(const std::vector<Peer>& nodes, const CheckpointId& checkpoint,
+                                Rank rank, const CapturePlacement& committed) {
+  tell(client_, nodes, RemoveWiderShards{checkpoint, rank, committed.holders.size()});
+}
+
 void CaptureStore::remove_from(const std::vector<Peer>& holders, const CheckpointId& checkpoint) {
-  std::set<Address> addresses;
-  for (const Peer& holder : holders) addresses.insert(holder.address);
-  call_all(client_, {addresses.begin(), addresses.end()}, RemoveCheckpoint{checkpoint},
-           {store::kCourtesyTimeout});
+  tell(client_, holders, RemoveCheckpoint{checkpoint});
 }
 
 std::vector<LocalCheckpoint> CaptureStore::list() const {

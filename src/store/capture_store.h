@@ -85,7 +85,7 @@ class CaptureStore {
                     const std::vector<Peer>& live, std::stop_token stop = {});
 
   // Rebuilds a worn capture, on this disk if it has room, and protects it anew. The old placement
-  // stays readable.
+  // stays readable. The new one never has more shards.
   CapturePlacement protect_again(const CheckpointId& checkpoint, Rank rank,
                                  const CapturePlacement& placement, const std::vector<Peer>& live,
                                  std::stop_token stop = {});
@@ -103,6 +103,11 @@ class CaptureStore {
                                       const std::vector<Peer>& live, std::stop_token stop = {},
                                       Bytes read_ahead = 0);
 
+  // Asks these nodes, briefly, to remove the shards of a capture's codes that are wider than that
+  // of `committed`. Since no repair widens a code, that is safe however late they hear of it.
+  void remove_wider(const std::vector<Peer>& nodes, const CheckpointId& checkpoint, Rank rank,
+                    const CapturePlacement& committed);
+
   // Asks these nodes, briefly, to remove a checkpoint. What they miss is left for collection.
   void remove_from(const std::vector<Peer>& holders, const CheckpointId& checkpoint);
 
@@ -113,6 +118,9 @@ class CaptureStore {
  private:
   Path folder_of(const CheckpointId& checkpoint) const;
   void add_routes(HttpServer& server);
+  CapturePlacement spread_capture(const CheckpointId& checkpoint, Rank rank,
+                                  const BodySource& capture, const std::vector<Peer>& live,
+                                  std::size_t most_shards, std::stop_token stop);
   BodySource rebuild(const CheckpointId& checkpoint, Rank rank, const CapturePlacement& placement,
                      const std::vector<Peer>& live, std::stop_token stop);
 

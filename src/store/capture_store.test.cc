@@ -81,6 +81,34 @@ TEST(Captures, ANodeWithNoRoomCanProtectOneAgain) {
   EXPECT_TRUE(read_all(nodes, second) == kContent);
 }
 
+TEST(Captures, NoRepairWidensACode) {
+  LocalStores nodes(4);
+  const CapturePlacement first = protect(nodes);
+  for (int i = 0; i < 4; ++i) nodes.add();
+  EXPECT_EQ(nodes[7].captures.protect_again(kCheckpoint, 0, first, nodes.peers()).holders.size(),
+            4);
+}
+
+TEST(Captures, ANodeWithNoRoomMendsOneWithoutCrowdingAHost) {
+  LocalStores nodes(0);
+  for (const char* host : {"a", "a", "b", "b", "c", "c"}) nodes.add(host);
+  const CapturePlacement first = protect(nodes);
+  for (const char* host : {"a", "a", "a", "b", "b", "b", "c", "c"}) nodes.add(host);
+  CaptureStore& carer = nodes.add("a", 10 * KiB).captures;
+  nodes[4].kill();
+  nodes[5].kill();
+  const ShardStates states = carer.check_shards(kCheckpoint, 0, first, nodes.peers());
+  std::vector<Peer> live = nodes.peers();
+  live.erase(live.begin() + 4, live.begin() + 6);
+  const CapturePlacement second = carer.mend(kCheckpoint, 0, first, states, live);
+  EXPECT_THAT(second.holders,
+              testing::UnorderedElementsAre(NodeId{"n0"}, NodeId{"n1"}, NodeId{"n2"}, NodeId{"n3"},
+                                            NodeId{"n12"}, NodeId{"n13"}));
+  nodes[0].wipe();
+  nodes[1].wipe();
+  EXPECT_TRUE(read_all(nodes, second) == kContent);
+}
+
 // The repairer calls the roll just before it sends, and its disk goes wrong at that moment.
 TEST(Captures, ARepairersBadDiskSpoilsNoGoodShard) {
   LocalStores nodes(5);

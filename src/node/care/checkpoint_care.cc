@@ -18,6 +18,15 @@ namespace harrow {
 
 using schedule::Manifest;
 
+namespace {
+
+std::vector<Peer> among(std::vector<Peer> peers, const std::vector<NodeId>& ids) {
+  std::erase_if(peers, [&](const Peer& peer) { return std::ranges::count(ids, peer.id) == 0; });
+  return peers;
+}
+
+}  // namespace
+
 std::vector<JobId> started_jobs(Ledger& ledger) {
   std::vector<JobId> jobs;
   ledger.scan(job_keys::kQueue, [&](Entry entry) {
@@ -130,7 +139,8 @@ void CheckpointCare::carry_out(const Task& task, std::stop_token stop) {
     // Most often the checkpoint has just been superseded, and its shards removed.
     const auto now = parts_.ledger.get(record.key);
     if (!now || now->modified != entry->modified || stop.stop_requested()) return;
-    if (!watch.failed_with) {
+    if (std::ranges::none_of(record.watches,
+                             [](auto& one) { return one.failed_with.has_value(); })) {
       spdlog::warn("job {}: cannot yet repair a checkpoint: {}", task.checkpoint.job, error.what());
     }
     failed_ = true;
@@ -160,11 +170,16 @@ bool CheckpointCare::renew(const Task& task, const Entry& entry, Manifest manife
       !record.watches[task.rank].suspect) {
     for (Watch& other : record.watches) other.suspect = true;
   }
+  const std::vector<NodeId> before = capture.holders;
   capture = parts_.captures.mend(manifest.id, task.rank, capture, states, peers, stop);
   const Transaction change{.conditions = {modified_at(entry.key, entry.modified)},
                            .puts = {{entry.key, encode(manifest)}}};
   if (!parts_.ledger.commit_or_throw(change).committed()) throw Unavailable("it has changed");
   record.mended = true;
+  // Or they would take the room of the checkpoint's successor.
+  if (capture.holders.size() < before.size()) {
+    parts_.captures.remove_wider(among(peers, before), manifest.id, task.rank, capture);
+  }
   return well_placed();
 }
 

@@ -93,5 +93,17 @@ TEST_F(CareOfCheckpoints, OneThatCannotBeMendedHoldsUpNoOtherCaptureAndIsNotCall
   EXPECT_FALSE(eventually([&] { return logged("is protected again"); }, Seconds{3}));
 }
 
+TEST_F(CareOfCheckpoints, OneThatMustNarrowLeavesNoOldShardsInTheWayOfItsSuccessor) {
+  commit(save({0}));
+  for (const std::size_t node : {3, 4, 5, 6, 7}) kill(node);
+  const CheckpointCare care(parts_, live_nodes_);
+  ASSERT_TRUE(eventually([&] { return logged("is protected again"); }));
+  EXPECT_TRUE(is_whole(0));
+  for (const std::size_t node : {0, 1, 2}) {
+    EXPECT_THAT(store::entries_of(nodes_[node].disk.folder() / "shards" / "job.1.1"),
+                testing::SizeIs(1));
+  }
+}
+
 }  // namespace
 }  // namespace harrow

@@ -11,28 +11,86 @@
 namespace harrow::schedule {
 namespace {
 
+// A checkpoint's manifest as repair has left it, and those of its holders that may answer.
+struct Located {
+  Manifest manifest;
+  std::vector<Peer> holders;
+};
+
+// For one thread. It follows a repair that moves the shards while it reads.
+class SectionReader {
+ public:
+  using Locate = std::function<Located(const Manifest&)>;
+
+  SectionReader(CaptureStore& store, std::shared_ptr<const Located> located, Locate locate,
+                Bytes read_ahead, std::stop_token stop)
+      : store_(store), locate_(std::move(locate)), read_ahead_(read_ahead), stop_(std::move(stop)) {
+    turn_to(std::move(located));
+  }
+
+  void read(Rank section, Bytes offset, std::span<std::byte> into) {
+    while (true) {
+      try {
+        return reader_->read(section, offset, into);
+      } catch (const Unavailable& error) {
+        const auto& [manifest, holders] = *located_;
+        const CaptureHealth health =
+            store_.examine(manifest.id, section, manifest.captures[section], holders, stop_);
+        // Only now, since old shards are removed after the ledger has the new ones.
+        if (follow_repair(section)) continue;
+        if (health == CaptureHealth::kLost) throw CheckpointLost("{}", error.what());
+        if (health == CaptureHealth::kOutOfReach) throw HoldersAway("{}", error.what());
+        throw CheckpointOutOfReach("{}", error.what());
+      }
+    }
+  }
+
+ private:
+  void turn_to(std::shared_ptr<const Located> located) {
+    located_ = std::move(located);
+    reader_ = store_.open(located_->manifest.id, located_->manifest.captures, located_->holders,
+                          stop_, read_ahead_);
+  }
+
+  bool follow_repair(Rank section) try {
+    auto now = std::make_shared<const Located>(locate_(located_->manifest));
+    if (now->manifest.captures[section] == located_->manifest.captures[section]) return false;
+    turn_to(std::move(now));
+    return true;
+  } catch (const Unavailable& error) {
+    throw CheckpointOutOfReach("{}", error.what());
+  }
+
+  CaptureStore& store_;
+  const Locate locate_;
+  const Bytes read_ahead_;
+  const std::stop_token stop_;
+  std::shared_ptr<const Located> located_;
+  std::unique_ptr<CaptureReader> reader_;
+};
+
 class StoredCheckpoint : public Checkpoint {
  public:
-  StoredCheckpoint(CaptureStore& store, Manifest manifest, std::vector<Peer> holders,
+  StoredCheckpoint(CaptureStore& store, Located located, SectionReader::Locate locate,
                    std::stop_token stop)
       : store_(store),
-        manifest_(std::move(manifest)),
-        holders_(std::move(holders)),
+        located_(std::make_shared<const Located>(std::move(located))),
+        locate_(std::move(locate)),
         stop_(std::move(stop)) {}
 
   Position position() const override { return manifest_.position; }
   BlockMap block_map() const override { return BlockMap(manifest_.weights); }
 
   Reader open(Bytes read_ahead) override {
-    const std::shared_ptr reader =
-        store_.open(manifest_.id, manifest_.captures, holders_, stop_, read_ahead);
+    const auto reader =
+        std::make_shared<SectionReader>(store_, located_, locate_, read_ahead, stop_);
     return [this, reader](Rank rank, Bytes offset, std::span<std::byte> into) {
       read(*reader, rank, offset, into);
     };
   }
 
  private:
-  void read(CaptureReader& reader, Rank rank, Bytes offset, std::span<std::byte> into) const {
+  void read(SectionReader& reader, Rank rank, Bytes offset, std::span<std::byte> into) const {
     const std::size_t sections = manifest_.captures.size() / manifest_.weights.size();
     for (Rank section = rank * sections; !into.empty(); ++section) {
       if (section == (rank + 1) * sections)
@@ -40,28 +98,16 @@ class StoredCheckpoint : public Checkpoint {
       const Bytes size = manifest_.captures[section].size;
       const Bytes skipped = std::min(offset, size);
       const Bytes count = std::min<Bytes>(size - skipped, into.size());
-      if (count > 0) read_section(reader, section, skipped, into.first(count));
+      if (count > 0) reader.read(section, skipped, into.first(count));
       offset -= skipped;
       into = into.subspan(count);
     }
   }
 
-  void read_section(CaptureReader& reader, Rank section, Bytes offset,
-                    std::span<std::byte> into) const {
-    try {
-      reader.read(section, offset, into);
-    } catch (const Unavailable& error) {
-      const CaptureHealth health =
-          store_.examine(manifest_.id, section, manifest_.captures[section], holders_, stop_);
-      if (health == CaptureHealth::kLost) throw CheckpointLost("{}", error.what());
-      if (health == CaptureHealth::kOutOfReach) throw HoldersAway("{}", error.what());
-      throw CheckpointOutOfReach("{}", error.what());
-    }
-  }
-
   CaptureStore& store_;
-  const Manifest manifest_;
-  const std::vector<Peer> holders_;
+  const std::shared_ptr<const Located> located_;
+  const Manifest& manifest_ = located_->manifest;
+  const SectionReader::Locate locate_;
   const std::stop_token stop_;
 };
 
@@ -210,16 +256,20 @@ Content JobFiles::keep(const ScratchFile& file, const WritersCheck& check) {
 }
 
 std::unique_ptr<Checkpoint> JobFiles::open(const Manifest& first_placed) {
-  Manifest manifest = with_retries(stop_, [&] { return as_repaired(parts_.ledger, first_placed); });
-  const std::set<NodeId> holders = holders_of(manifest);
-  std::vector<Peer> live = live_among(holders);
-  if (!restorable(manifest.captures, live)) add_unlisted(holders, live);
-  if (!restorable(manifest.captures, live)) {
+  const auto locate = [this](const Manifest& known) {
+    Manifest manifest = with_retries(stop_, [&] { return as_repaired(parts_.ledger, known); });
+    const std::set<NodeId> holders = holders_of(manifest);
+    std::vector<Peer> live = live_among(holders);
+    if (!restorable(manifest.captures, live)) add_unlisted(holders, live);
+    return Located{std::move(manifest), std::move(live)};
+  };
+  Located located = locate(first_placed);
+  if (!restorable(located.manifest.captures, located.holders)) {
     throw HoldersAway("only {} of the {} nodes that hold the checkpoint at step {} live",
-                      live.size(), holders.size(), manifest.step);
+                      located.holders.size(), holders_of(located.manifest).size(),
+                      located.manifest.step);
   }
-  return std::make_unique<StoredCheckpoint>(parts_.captures, std::move(manifest), std::move(live),
-                                            stop_);
+  return std::make_unique<StoredCheckpoint>(parts_.captures, std::move(located), locate, stop_);
 }
 
 bool JobFiles::holders_answer(const Manifest& first_placed) {

@@ -74,7 +74,8 @@ class JobFiles {
   // Makes a sum or a result safe to commit: three nodes have synced it, unless it is small.
   Content keep(const ScratchFile& file, const WritersCheck& check);
 
-  // Throws HoldersAway. Its reads throw CheckpointLost or CheckpointOutOfReach.
+  // Throws HoldersAway. Its reads throw CheckpointLost or CheckpointOutOfReach. This must outlive
+  // it.
   std::unique_ptr<Checkpoint> open(const Manifest& manifest);
 
   // Whether enough of them are live, and list their shards, for a restore to be worth trying.

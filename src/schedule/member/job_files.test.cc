@@ -158,5 +158,18 @@ TEST_F(Restoring, ItFindsShardsWhereRepairHasPutThem) {
   EXPECT_TRUE(read() == kContent);
 }
 
+TEST_F(Restoring, ItFollowsARepairThatMovesTheShardsMeanwhile) {
+  const auto checkpoint = files_.open(manifest_);
+  const Checkpoint::Reader read = checkpoint->open(0);
+  Manifest repaired = manifest_;
+  repaired.captures[0] = reader_.captures.protect_again(manifest_.id, 0, manifest_.captures[0],
+                                                        {holders_[0], holders_[1], holders_[2]});
+  ledger_.commit({.puts = {{job_keys::checkpoint(manifest_.id.job, 0), encode(repaired)}}});
+  for (const std::size_t node : {0, 3, 4}) nodes_[node].wipe();
+  std::string bytes(kContent.size(), '\0');
+  read(0, 0, std::as_writable_bytes(std::span(bytes)));
+  EXPECT_TRUE(bytes == kContent);
+}
+
 }  // namespace
 }  // namespace harrow::schedule
