@@ -286,6 +286,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N126](bug-N126-revived-ledger-deletes-results.md) | Nodes deleted the newer results on the word of a ledger that retired voters had restarted |
 | [N140](bug-N140-sums-within-a-tensor-round-alike.md) | Sums within one tensor were rounded alike in every run, and estimates were too low |
 | [N141](bug-N141-small-part-of-a-complex-product.md) | A check dropped the small term of a complex product, just as the answer did |
+| [N142](bug-N142-quotient-of-a-wide-divisor.md) | Dividing a result by a tensor that spans over 308 decades gave infinity or NaN |
 | [N160](bug-N160-small-change-by-qpy.md) | A small change that QPY made to a controlled gate gave a wrong amplitude |
 | [N161](bug-N161-valid-text-refused.md) | Valid OpenQASM, and quimb's dialect of qsim, were refused |
 | [N162](bug-N162-key-and-memory-order.md) | The same values in Fortran order were refused under their key |

@@ -188,3 +188,10 @@ def test_results_and_errors_cross_between_processes():
     alarm = pickle.loads(pickle.dumps(harrow.Inexact(result(0.5, 1), "underflow", "why")))
     assert alarm.result.value == 1
     assert alarm.result.stats.flops == alarm.result.stats["flops"] == 8
+
+
+@pytest.mark.parametrize("phase", [1, 1j])
+def test_a_divisor_that_spans_the_doubles_gives_a_finite_quotient_within_its_estimate(phase):
+    ones = result([1, 1], 0, 1e-16)
+    quotient = ones / (phase * np.array([1e15, 1e-300]))
+    assert abs(quotient.value[1] * phase * 1e-300 - 1) < quotient.error_estimate < 1e-7

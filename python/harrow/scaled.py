@@ -14,6 +14,8 @@ import numpy as np
 _ROUNDING = 8 * 2.0**-53
 # No float survives a shift of more bits than this, and numpy's exponents are narrow integers.
 _LONGEST_SHIFT = 4096
+# A divisor is raised by so many bits, lest an entry that is subnormal make the quotient overflow.
+_DIVISOR_BITS = 64
 
 
 def shifted(values: np.ndarray | float, bits: int) -> np.ndarray:
@@ -48,7 +50,10 @@ def normalised(mantissa: np.ndarray, exp2: int, errors: np.ndarray | float) -> S
         error = math.inf
     size = max(largest(mantissa.real), largest(mantissa.imag)) or error
     bits = math.frexp(size)[1]
-    return Scaled(shifted(mantissa, -bits), exp2 + bits, float(shifted(error, -bits)))
+    entries, error = shifted(mantissa, -bits), float(shifted(error, -bits))
+    if bits > 0 and np.any(shifted(entries, bits) != mantissa):  # The least of them underflowed.
+        error += math.ulp(0)
+    return Scaled(entries, exp2 + bits, error)
 
 
 def exact(value: object) -> Scaled | None:
@@ -106,6 +111,8 @@ def divide(a: Scaled, b: Scaled) -> Scaled:
     """The error is infinite if the divisor may be zero."""
     if not b.mantissa.all():
         raise ZeroDivisionError("the divisor is zero")
+    raised = 2.0**_DIVISOR_BITS
+    b = Scaled(b.mantissa * raised, b.exp2 - _DIVISOR_BITS, b.error * raised)
     with np.errstate(all="ignore"):
         quotient = a.mantissa / b.mantissa
         least_divisor = np.maximum(np.abs(b.mantissa) - b.error, 0)
