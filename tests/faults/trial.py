@@ -60,6 +60,7 @@ def main() -> None:
     parser.add_argument("--episodes", nargs="*")
     parser.add_argument("--with-user", dest="options", action="append_const", const="--with-user")
     parser.add_argument("--varied", dest="options", action="append_const", const="--varied")
+    parser.add_argument("--long-runs", dest="options", action="append_const", const="--long-runs")
     parser.add_argument("--without-added", action="store_true")
     parser.add_argument("--power-cuts", action="store_true")
     arguments = parser.parse_args()

@@ -186,14 +186,16 @@ struct Lopsidedness {
   bool applies;
 
  private:
+  template <std::size_t kDistance, class V, std::size_t... kPlaces>
+  HARROW_INLINE static V exchanged(V numbers, std::index_sequence<kPlaces...>) {
+    return __builtin_shufflevector(numbers, numbers, ((kPlaces ^ kDistance) % kCount<V>)...);
+  }
+
   // Gives each place the largest, or the sum, of its group of kTogether.
   template <std::size_t kTogether, bool kAdd, class V>
   HARROW_INLINE static V among(V numbers) {
     if constexpr (kTogether > 1) {
-      Bits<V> places;
-#pragma GCC unroll 16
-      for (std::size_t i = 0; i < kCount<V>; ++i) places[i] = i ^ (kTogether / 2);
-      const V others = __builtin_shuffle(numbers, places);
+      const V others = exchanged<kTogether / 2>(numbers, std::make_index_sequence<kCount<V>>());
       return among<kTogether / 2, kAdd>(kAdd ? numbers + others : most_of(numbers, others));
     }
     return numbers;

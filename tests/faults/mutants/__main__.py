@@ -61,7 +61,7 @@ def is_caught(program: Path, mutation: Mutation, folder: Path, seed: int) -> boo
     os.environ["HARROW_PROGRAM"] = str(program)
     expected = {each.__name__ for each in mutation.expected}
     found: list[Violation] = []
-    with start_trial(folder, seed, 0, "--episodes", *mutation.episodes) as trial:
+    with start_trial(folder, seed, 0, *mutation.options, "--episodes", *mutation.episodes) as trial:
         running = True
         while running and {each.check for each in found} != expected:
             time.sleep(LOOK_SECONDS)
@@ -82,7 +82,7 @@ def _violations_so_far(folder: Path) -> list[Violation]:
 
 def is_blameless(program: Path, mutation: Mutation, folder: Path, seed: int) -> bool:
     os.environ["HARROW_PROGRAM"] = str(program)
-    record = run_trial(folder, seed, 0, "--episodes", *mutation.episodes)
+    record = run_trial(folder, seed, 0, *mutation.options, "--episodes", *mutation.episodes)
     found = check(record)
     totals = f"{len(record.faults)} faults, {len(record.accepted_jobs())} jobs"
     _show(f"{folder.name}: {totals}, {len(found)} violations", found)

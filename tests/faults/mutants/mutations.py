@@ -28,6 +28,7 @@ class Mutation:
     episodes: list[str]
     # Each of these checks must report a violation, and must be sound on a history cut short.
     expected: list[Callable]
+    options: tuple[str, ...] = ()  # Of the trial.
 
     def sources(self, tree: Path) -> dict[Path, str]:
         """The files of `tree` that it changes, with their new text."""
@@ -73,6 +74,7 @@ MUTATIONS = {
         ],
         episodes=6 * ["in_a_gang:kill"],
         expected=[liveness.long_jobs_take_checkpoints],
+        options=("--long-runs",),
     ),
     "no_progress_mark": Mutation(
         edits=[

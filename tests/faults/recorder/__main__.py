@@ -49,6 +49,7 @@ VARIED_SUBMITTERS = {
     "splits": (["split", "falling-back"], 1),
     "diagonals-and-disks": (["joined", "environments-on-disk-norm"], 2),
 }
+LONG_RUNS_SUBMITTERS = {"runs": (["long-runs"], 0)}
 USERS_KINDS = ["fat-long", "small-slices"]
 USERS_REST_SECONDS = 2
 
@@ -63,6 +64,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=0, help="also keeps two runs' keys apart")
     parser.add_argument("--load", type=int, default=1, help="multiplies the clients that submit")
     parser.add_argument("--with-user", action="store_true", help="adds a second owner's clients")
+    parser.add_argument("--long-runs", action="store_true", help="adds a client with such jobs")
     parser.add_argument("--varied", action="store_true", help="adds clients with more kinds of job")
     parser.add_argument("--folders", type=json.loads, default={}, help='{"NODE": "DATA", ...}')
     return parser.parse_args()
@@ -143,6 +145,7 @@ def main() -> None:
         arguments.address, arguments.token_file.read_text().strip(), arguments.ca_file
     )
     clients = SUBMITTERS | (VARIED_SUBMITTERS if arguments.varied else {})
+    clients |= LONG_RUNS_SUBMITTERS if arguments.long_runs else {}
     for kind in itertools.chain(USERS_KINDS, *(kinds for kinds, _ in clients.values())):
         prepared(kind)
     calls = varied_calls() if arguments.varied else []

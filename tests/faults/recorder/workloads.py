@@ -100,6 +100,8 @@ KINDS: dict[str, tuple[Callable[[Generator], Problem], dict]] = {
     "long-odd": (_standard(Lattice("square", 5, 300, (3,)), opened=2), {"gang_size": 4}),
     # On an idle machine the others end in a second or two: before a deposed node can return.
     "longest": (_standard(Lattice("square", 10, 160)), {"gang_size": 3}),
+    # One run of it outlasts the wait for a checkpoint, even on three fast cores.
+    "long-runs": (_standard(Lattice("square", 10, 640)), {"gang_size": 3}),
     "long-large": (_standard(Lattice("square", 10, 36)), {}),
     "needs-most-nodes": (_standard(Lattice("square", 11, 13)), {}),
     "long-real": (_real_lattice(Lattice("square", 10, 160)), {"gang_size": 3}),
