@@ -304,6 +304,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N240](bug-N240-slow-node-computes-snapshots-again.md) | A job of environments took 68 s to resume, on a node that was ten times too slow (open) |
 | [N260](bug-N260-holes-in-the-heap.md) | A node that planned, coordinated and computed went over its memory cap |
 | [N261](bug-N261-tests-of-links-crowd-out-calls.md) | A large gang's tests of its links kept other nodes' calls from the member that it waited for |
+| [N262](bug-N262-fuzzers-did-not-compile.md) | `make fuzz` did not compile, and `make mutants` let one mutant pass |
 
 ## Older names
 
