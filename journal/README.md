@@ -274,7 +274,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N92](bug-N92-two-struck-jobs.md) | Of two struck jobs, one waited for the other to resume, or was stopped for it |
 | [N93](bug-N93-suspect-lent-to-and-fro.md) | A sound job was regrouped every two seconds while another waited beside a half-dead node |
 | [N94](bug-N94-vain-tries-stop-others.md) | A job that failed again and again kept another from ever ending |
-| [N95](bug-N95-half-dead-node-handed-round.md) | In a full cluster, a half-dead node is handed from job to job (open) |
+| [N95](bug-N95-half-dead-node-handed-round.md) | In a full cluster, a half-dead node was handed from job to job |
 | [N100](bug-N100-base-changed-by-qpy.md) | A controlled gate from a QPY file got a wrong amplitude |
 | [N110](bug-N110-stale-views.md) | After two damaged voters had been replaced, no job ran, and a node that served was not listed |
 | [N120](bug-N120-writes-on-two-disks.md) | A restart could leave three voters, which confirmed writes that were on only two disks |
@@ -294,6 +294,10 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N164](bug-N164-complex-exponent.md) | The imaginary part of a quimb network's exponent was dropped |
 | [N165](bug-N165-tree-for-other-order-of-tensors.md) | A tree for the same labels on tensors in another order transposed the result |
 | [N180](bug-N180-a-minute-in-which-nobody-asked.md) | The checker reported a minute without submissions as a minute of refusals |
+| [N181](bug-N181-made-way-without-saying-so.md) | Among unequal nodes, a job that had made way did not say so |
+| [N182](bug-N182-waiting-for-a-gang-with-nothing-to-save.md) | A recall waited out its whole deadline for a gang that had nothing to save |
+| [N183](bug-N183-slow-ways-off-a-half-dead-node.md) | Five ways in which a job stayed too long with a half-dead node |
+| [N184](bug-N184-drains-and-planning-as-failures.md) | Planning could starve a job, and a drain could cost a third job its work |
 | [N200](bug-N200-shards-repaired-late.md) | A checkpoint's lost shards could stay unrepaired for five minutes or longer, and the log called it protected |
 | [N201](bug-N201-recovery-erased-forgotten-results.md) | After `harrow recover` from an older log, the collectors erased the results of the jobs that it had forgotten |
 | [N202](bug-N202-store-without-identity.md) | A store that outlasted its node's folder could be erased by another cluster |

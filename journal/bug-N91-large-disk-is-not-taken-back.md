@@ -19,3 +19,5 @@ Room is judged by the nodes that the job can use and does not shun, and only a j
 ## Cost
 
 Another job is moved, or waits in the struck one's place.
+
+Checked independently of the code: in a third of the seeds of [N95](bug-N95-half-dead-node-handed-round.md)'s search, five disks are small, and a job of one node needs a large one. No struck job was late in 1,000 seeds.

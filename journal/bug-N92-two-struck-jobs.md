@@ -24,3 +24,5 @@ An older job can be stopped in place of a newer one that is recovering. Where tw
 ## What failed
 
 The new coordinator's mark at first hid the 20 s that its silent predecessor had cost, and `Standstill.InAFullClusterAJobLeavesAHalfDeadNodeInTime` failed. The earliest time now counts.
+
+Checked independently of the code: 2,000 simulated full clusters with one or two lasting faults. What they showed is in [N95](bug-N95-half-dead-node-handed-round.md) and [N183](bug-N183-slow-ways-off-a-half-dead-node.md).

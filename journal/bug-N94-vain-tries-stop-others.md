@@ -19,4 +19,6 @@ A job that has rested counts as held up until it saves work.
 
 ## Cost
 
-Once such a job's fault is mended, it waits for the others' stints and checkpoints, which can take over 60 s where those are large or cannot be saved. The rule compares the coordinator's clock with the allocator's.
+Once such a job's fault is mended, it waits for the others' stints and checkpoints, which can take over 60 s where those are large or cannot be saved. The rule at first compared two nodes' clocks: see [N184](bug-N184-drains-and-planning-as-failures.md).
+
+Checked independently of the code: 2,000 simulated full clusters with one or two lasting faults. What they showed is in [N95](bug-N95-half-dead-node-handed-round.md) and [N183](bug-N183-slow-ways-off-a-half-dead-node.md).

@@ -1,23 +1,43 @@
-# N95. In a full cluster, a half-dead node is handed from job to job (open)
+# N95. In a full cluster, a half-dead node was handed from job to job
 
 ## How it showed
 
-The simulator ran 150 full clusters of 8 to 14 nodes, with one or two lasting faults each, after the fixes of N91 to N94. In eight a struck job resumed only after 62 to 77 s; all had a half-dead node, and seven a second fault.
-In one more, with two faults, a struck job waited 316 s, and in another it stayed paused. In both, the sound nodes could not hold the two struck jobs together.
+The simulator ran 150 full clusters of 8 to 14 nodes, with one or two lasting faults each. In eight a struck job resumed only after 62 to 77 s, and jobs that could not all fit changed places every five minutes.
+A second search, which is now a test, failed in 53 of its first 200 seeds, nearly all for jobs that took turns.
 
 ## Cause
 
-A node is the suspect only of the jobs that it has failed. So the job that makes way is lent it, is struck in its turn, and has others make way. A struck job can be lent another's suspect, and needs up to 20 s to find that out.
-The job that is left with the node also takes its place back once the others have forgotten their suspicion, after five minutes.
+A node was the suspect only of the jobs that it had failed. So the job that made way was lent it, was struck in its turn, and had others make way. A struck job could be lent another's suspect, and needed up to 20 s to find that out.
+The job that was left with the node also took its place back once the others had forgotten their suspicion.
 
 ## Fix
 
-None yet. Suspicion would have to be shared between jobs, without letting one job's false suspicion stop others.
+See `allocator/suspects.h`.
+
+- Jobs share their suspects, while there are at most four. None grows onto another's, and a struck job has others make way at once before it takes one.
+- A job that has made way may still try a suspect, since the blame may be wrong or the fault over. But it counts as having made way until it has saved work there. So a failed try stops nobody.
+- Such a job remembers the shared suspects for as long as it waits.
+- A job that resumed within the last minute is among the last to make way, even if it has saved work.
+
+The rule that a job never makes way for one with the same suspect is gone, as it is no longer needed. The search also found [N183](bug-N183-slow-ways-off-a-half-dead-node.md).
 
 ## Test
 
-`FullCluster.AHalfDeadNodeIsStillHandedFromJobToJob` is expected to fail.
+`Simulation.InFullClustersWithLastingFaultsStruckJobsResumeAndNoneTakeTurns`, `FullCluster.AHalfDeadNodeIsNotHandedFromJobToJob` and `FullCluster.AJobThatHasMadeWayGoesOn...`. With any one of the four rules switched off, the search or one of those tests fails.
+
+The old expected failure asked that the job which made way should never meet the node. That cannot be had without leaving a node idle that may be well again, so the new test asks that no other job is stopped, for 20 minutes.
+
+Of 1,000 seeds, no struck job was late, and three did not come to rest in time. In two, a job that had never run met the node after five minutes, was struck once, and had others make way. In the third, a waiting job got its turn late.
+
+On seven real nodes, with three jobs, `python -m tests.faults.full_cluster` cut one member off, and in another run made its links trickle. The struck job saved work again after 21 and 23 s. For the next two minutes only the newest job waited, and kept trying the node.
 
 ## Cost
 
-Time, and the unsaved work of the jobs that are struck or stopped. Stopping the node ends it.
+`Loan` and `Demand` have new fields. After a passing fault, the newest job may be moved onto the suspect, at the price of a checkpoint, where a struck job could have used it. An idle suspect is not used for growth for five minutes.
+A job that tries a suspect, and is failed by another half-dead node before its first checkpoint, waits like one that has made way. Each try makes other jobs give back their surplus.
+
+## What failed
+
+At first any saved work ended a trial. But a job that is lent the suspect at once still has its old gang, whose last checkpoint then passed for proof. Ending a trial whenever a node other than the suspect was blamed failed too, as a bad link has two ends.
+
+The search leaves out links that damage data, since the simulator's link tests do not model them.

@@ -41,3 +41,5 @@ The excuse itself was checked independently of its author: it was read against t
 
 A second reading found one small hole in the checker's excuse: it asked whether the other job had begun when "made way" was first *seen*. A new job that wrongly displaced it, and was polled first, was excused.
 The other job must now have been seen running before the last request was made that showed this job's gang. Two of the histories are of that hole, and passed unreported before.
+
+Checked independently of the code: the wait in `Allocate.JobsThatPassedAStruckOneMakeWay...` was cut from 15 to 10 s, and the test is no less strict. The slow job's stint is now shorter than its 11 s of saving and restoring, and the rule for late jobs cannot be what passes the test.

@@ -67,7 +67,7 @@ each got as far as time allowed: 21007 passed its failing episode, and 20005 and
 - **(h)** During or after a pair of faults, a job said that it was waiting for nodes that other jobs held. All three lasted 94 s. The cause was not found.
 - **(i)** At a load of 700 to 1,400, nodes missed each other's reports, and gangs were slow to complete a first step. In two of them a gang was recalled before that step, and stopped at its deadline, so the next began again.
 
-These stalls are open: none was repeated on a quiet host.
+None of these stalls was repeated on a quiet host. Their records were read later: see [N181](bug-N181-made-way-without-saying-so.md) and [N182](bug-N182-waiting-for-a-gang-with-nothing-to-save.md).
 
 ## After the last fixes to the engine
 

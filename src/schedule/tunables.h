@@ -29,6 +29,8 @@ inline constexpr Seconds kLeastQueuePatience{10};
 inline constexpr Seconds kQueuePatience{120};
 // A job runs this many times as long as yielding to another would cost it, before it does so.
 inline constexpr double kStintPerYieldTime = 10;
+// And this many times, between two nodes that it gives up for planning.
+inline constexpr double kStintPerYieldTimeForPlanning = 2;
 // A struck job stops jobs that ran before the failure only once its wait and its predicted resume
 // add up to this. Most failures are over, or some job has ended, by then; and the other half of the
 // promised minute is left for noticing a hang, and for those jobs' checkpoints.
@@ -106,7 +108,8 @@ inline constexpr Seconds kFailureMemory{300};
 inline constexpr Seconds kSteadyTime{120};
 // A coordinator whose gangs have fallen silent on it for this long may itself be the one cut off.
 inline constexpr Seconds kResignAfter{10};
-// A coordinator commits this often even without news, and the allocator looks for that this often.
+// A coordinator commits this often even without news, as does the allocator while any job runs. And
+// the allocator looks for a coordinator's commits this often.
 inline constexpr Seconds kSignOfLifeInterval{4};
 inline constexpr Seconds kLookAtCommitsInterval{2};
 // One that has committed nothing for this long is replaced. It is twice a lease, so that a ledger
@@ -121,6 +124,8 @@ inline constexpr unsigned kAttempts = 2;
 inline constexpr std::size_t kFaultyNodes = 2;
 // The job then pauses this long before it tries again; doubled, up to twice.
 inline constexpr Seconds kRestTime{5};
+// Jobs heed each other's suspects while those are this few. Either end of a link may be blamed.
+inline constexpr std::size_t kMostSharedSuspects = 2 * kFaultyNodes;
 
 // A job waits this long for the holders of a checkpoint or a sum, since machines do not all boot at
 // once. It leaves time to resume within 60 s without them.

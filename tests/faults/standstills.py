@@ -38,6 +38,7 @@ class Scene:
 
     def __init__(self, cluster: Cluster, client: harrow.Client, problem: Problem, gang_size: int):
         self.cluster = cluster
+        self.client = client
         options = {"gang_size": gang_size, "verify": False, "planning_seconds": 0.2}
         self.job = submit(client, problem, **options)
         self.gang = eventually(lambda: [g for g in self.gangs() if g.checkpoint_step])[0]
@@ -56,8 +57,9 @@ class Scene:
         ways = between(nodes, others), between(others, nodes)
         self.cluster.network.add([f"{way} {rule}" for way in ways])
         addresses = [self.cluster.api.addresses[name] for name in others]
-        client = harrow.connect(addresses, self.cluster.api.token, ca_file=self.cluster.api.ca_file)
-        self.job = client.job(self.job.id)
+        api = self.cluster.api
+        self.client = harrow.connect(addresses, api.token, ca_file=api.ca_file)
+        self.job = self.client.job(self.job.id)
 
     def await_a_checkpoint_without(self, nodes: list[str]) -> None:
         def has_saved(gang) -> bool:

@@ -262,6 +262,7 @@ struct Demand {
   // When a failure first held it up, until it gets on again. That can be long before it is noticed.
   std::optional<WallTime> held_up_since;
   Bytes least_disk = 0;  // A node with a smaller disk is of no use for the work that is left.
+  std::optional<WallTime> saved_in_stint;  // The Loan::running_since of a trial that saved work.
 
   bool operator==(const Demand&) const = default;
 };
@@ -305,6 +306,15 @@ struct Loan {
   Yield yield = Yield::kNone;         // Until it runs again.
   std::optional<JobId> made_way_for;  // Likewise.
   std::optional<JobId> yielding_to;   // Until that job runs.
+  // It last ran with a suspect, and saved no work, so it keeps its `yield`. See
+  // schedule/allocator/suspects.h.
+  bool on_trial = false;
+  std::set<NodeRef> heeded;           // The shared suspects, for as long as it has a `yield`.
+  bool could_leave_suspects = false;  // It has some, but the other live nodes could hold it.
+  bool resumed = false;               // Its stint began after a failure.
+  bool displaced = false;  // It was stopped by a drain, or for planning, and has not run since.
+  std::optional<WallTime> recovering_since;  // As Demand::held_up_since, by the allocator's clock.
+  std::optional<WallTime> spared_a_node_at;  // The last time that one was recalled for planning.
   Haste haste = Haste::kNobody;
   // Coordinators that were replaced because they committed nothing, each with the placement of its
   // successor.

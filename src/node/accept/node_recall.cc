@@ -6,6 +6,7 @@
 #include "base/rest.h"
 #include "ledger/jobs/keys.h"
 #include "ledger/jobs/status.h"
+#include "ledger/nodes/full_disks.h"
 #include "node/accept/planning_memory.h"
 #include "node/tunables.h"
 
@@ -30,7 +31,7 @@ HttpError not_users_turn(const std::string& user) {
 }  // namespace
 
 bool many_could_plan(Ledger& ledger, Bytes memory) {
-  std::set<NodeId> busy;
+  std::set<NodeId> busy = read_full_disks(ledger);  // These may have no room for the upload.
   for (const auto& [node, jobs] : read_jobs_by_node(ledger)) busy.insert(node);
   ledger.scan(job_keys::kPlanning, [&](const Entry& mark) {
     busy.insert({mark.key.substr(job_keys::kPlanning.size())});

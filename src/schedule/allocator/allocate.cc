@@ -8,6 +8,7 @@
 #include "schedule/allocator/preemption.h"
 #include "schedule/allocator/shares.h"
 #include "schedule/allocator/sum_shares.h"
+#include "schedule/allocator/suspects.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
@@ -36,8 +37,8 @@ bool meet_needs(std::vector<Applicant>& jobs, IdleNodes& idle) {
         continue;
       }
       short_of_nodes = true;
-      job.loan.reason = fmt::format("waiting for {} that it can use, which other jobs hold",
-                                    format_count(job.need(), "node"));
+      job.loan.reason = job.waiting_for(fmt::format("{} that it can use, which other jobs hold",
+                                                    format_count(job.need(), "node")));
     }
     job.recall_down_to(0);
   }
@@ -57,19 +58,25 @@ bool grow(std::vector<Applicant>& jobs, IdleNodes& idle, std::size_t kept_idle) 
 }
 
 // Tells each job that has nodes to give back who is waiting for them. A job whose own gangs still
-// run has lost nothing yet, and is not struck.
+// run has lost nothing yet, and is not struck. No work is thrown away for a drain.
 void set_haste(std::vector<Applicant>& jobs, const Capacity& capacity) {
   for (Applicant& job : jobs) {
     job.loan.haste = Haste::kNobody;
     if (job.loan.recalled.empty()) continue;
     for (const Applicant& other : jobs) {
       if (&other == &job || other.target == 0 || other.running()) continue;
+      if (other.only_displaced()) continue;
       const auto would_serve = [&](const NodeRef& one) { return capacity.would_serve(other, one); };
       if (std::ranges::none_of(job.loan.recalled, would_serve)) continue;
       const bool struck = other.urgent() && other.loan.recalled.empty();
       job.loan.haste = std::max(job.loan.haste, struck ? Haste::kStruckJob : Haste::kWaitingJob);
     }
   }
+}
+
+void note_recovery(Applicant& job, WallTime now) {
+  if (!job.recovering()) return job.loan.recovering_since.reset();
+  job.loan.recovering_since = job.loan.recovering_since.value_or(now);
 }
 
 void depose_coordinator(Loan& loan) {
@@ -139,9 +146,12 @@ Loans allocate(const Queue& queue, const Loans& before, const Nodes& live, const
   for (const auto& [id, entry] : queue) {
     jobs.push_back({&id, &entry, loan_before(id)});
     if (silent.contains(id)) depose_coordinator(jobs.back().loan);
+    end_trial_at_a_death(jobs.back(), live);
     prune(jobs.back(), live);
     recall_draining(jobs.back(), live);
+    note_recovery(jobs.back(), now);
   }
+  share_suspects(jobs, live);
 
   const std::optional<Nodes> staying = without_draining(live);
   const Nodes& nodes = staying ? *staying : live;
@@ -174,6 +184,7 @@ Loans allocate(const Queue& queue, const Loans& before, const Nodes& live, const
   set_haste(jobs, capacity);
   place_coordinators(jobs, nodes, allocator);
   note_stints(jobs, now);
+  for (Applicant& job : jobs) note_choice_of_nodes(job, capacity);
   estimate_starts(jobs, capacity, now);
 
   Loans after;

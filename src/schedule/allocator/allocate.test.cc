@@ -50,7 +50,7 @@ class Allocate : public testing::Test {
   }
 
   void decide() {
-    loans_ = spare_wanted_nodes(wanted_, nodes_, loans_, [&](const Nodes& nodes) {
+    loans_ = spare_wanted_nodes(wanted_, queue_, nodes_, loans_, now_, [&](const Nodes& nodes) {
       return allocate(queue_, loans_, nodes, full_, NodeId{"n0000"}, now_);
     });
   }
@@ -83,12 +83,53 @@ TEST_F(Allocate, AJobMakesWayWhileOneOfItsNodesIsWantedForPlanning) {
   for (const auto& [id, node] : nodes_) {
     settle();
     EXPECT_EQ(held("wide"), 5u);
+    wait(Seconds{2});  // It gets on between two submissions.
     wanted_ = {id};
     settle();
     EXPECT_TRUE(loan("wide").nodes_out().empty());
     EXPECT_THAT(loan("wide").reason, HasSubstr("node " + id.value + " plans a large submission"));
     wanted_.clear();
   }
+}
+
+TEST_F(Allocate, SubmissionAfterSubmissionLeavesAJobTheTimeToRestoreAndGetOn) {
+  add_nodes(5);
+  submit("wide", "ann", 5, 5).shape.resume_time = Seconds{55};  // Of which 40 s is its restore.
+  settle();
+  wanted_ = {NodeId{"n0001"}};
+  wait(Seconds{1});
+  EXPECT_EQ(held("wide"), 0u);
+  wanted_.clear();
+  wait(Seconds{3});
+  wanted_ = {NodeId{"n0002"}};
+  for (int second = 0; second < 150; ++second, wait(Seconds{1})) ASSERT_EQ(held("wide"), 5u);
+  wait(Seconds{15});
+  EXPECT_EQ(held("wide"), 0u);
+}
+
+TEST_F(Allocate, AJobThatHasMadeWaySaysSoThoughANodeIsIdleThatIsTooSmallForIt) {
+  add_nodes(1, 160 * MiB);
+  add_nodes(1);
+  submit_for_mixed_nodes("first", 1, 3);
+  submit_for_mixed_nodes("second", 1, 3);
+  settle();
+  ASSERT_EQ(held("second"), 0u);
+  loans_[JobId{"second"}].yield = Yield::kBriefly;
+  loans_[JobId{"second"}].made_way_for = JobId{"first"};
+  settle();
+  EXPECT_THAT(loan("second").reason, HasSubstr("it has made way for another job"));
+}
+
+TEST_F(Allocate, AStruckJobIsInHasteWhateverItsCoordinatorsClockSays) {
+  add_nodes(5);
+  submit("struck", "ann", 4, 4, 1e6);
+  submit("other", "bob", 1, 1, 1e6);
+  wait(Seconds{5});
+  queue_[JobId{"other"}].demand.in_use = {loan("other").nodes[0].node.id};
+  queue_[JobId{"struck"}].demand.held_up_since = now_ - Seconds{3600};
+  nodes_.erase(loan("struck").nodes.back().node.id);
+  wait(Seconds{20});
+  EXPECT_EQ(loan("other").haste, Haste::kStruckJob);
 }
 
 TEST_F(Allocate, OnALargeClusterAFailedNodeIsReplacedWithoutWaitingForAnotherJobsCheckpoint) {

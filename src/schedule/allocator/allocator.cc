@@ -133,8 +133,10 @@ void Allocator::serve(std::stop_token stop) {
       return allocate(*queue, book.loans(), some, inputs.full_disks(), tenure.holder, wall_now(),
                       silent);
     };
-    const auto change = book.change_to(spare_wanted_nodes(
-        inputs.wanted_for_planning(), fewer ? *fewer : *nodes, book.loans(), allocate_among));
+    const Loans loans =
+        spare_wanted_nodes(inputs.wanted_for_planning(), *queue, fewer ? *fewer : *nodes,
+                           book.loans(), wall_now(), allocate_among);
+    const auto change = book.change_to(loans, Clock::now().time_since_epoch());
     if (!change) continue;
     const Outcome outcome = ledger_.commit_or_throw(*change);
     if (!outcome.committed()) return;

@@ -20,7 +20,7 @@ inline bool has_disk(const NodeProfile& node, Bytes size) {
 using OwnerNodes = std::map<std::string_view, std::size_t>;
 
 // How far a node is doubted as a job's coordinator. Each part is zero, or else the higher the more
-// lately the node committed nothing, seemed cut off, or failed the job as a member.
+// lately the node committed nothing, seemed cut off, or failed a job as a member.
 using Suspicion = std::tuple<std::uint64_t, std::size_t, std::size_t>;
 
 struct Applicant {
@@ -33,6 +33,7 @@ struct Applicant {
   bool takes_suspects = false;    // Or without those that have failed it.
   bool favoured = false;          // Others have yielded to it.
   std::string lack_of_disk;       // Why it may not begin; otherwise empty. See sum_shares.h.
+  std::vector<NodeRef> suspects_of_others;  // See suspects.h.
 
   const Demand& demand() const { return entry->demand; }
 
@@ -63,10 +64,19 @@ struct Applicant {
   bool recovering() const { return demand().held_up_since.has_value(); }
   // It has been given nodes again and again, for longer than a resume may take, to no avail.
   bool fails_for_good() const {
-    return recovering() && loan.stopped_at - *demand().held_up_since > kVainTriesTime;
+    return loan.recovering_since && loan.stopped_at - *loan.recovering_since > kVainTriesTime;
   }
+  // It was stopped for a drain or for planning, and nothing has failed it.
+  bool only_displaced() const { return loan.displaced && !recovering(); }
   // Others must give way to it quickly, whatever that costs them.
-  bool urgent() const { return owed_a_resume() && !fails_for_good(); }
+  bool urgent() const { return owed_a_resume() && !fails_for_good() && !only_displaced(); }
+
+  // As its status says it.
+  std::string waiting_for(const std::string& what) const {
+    const bool made_way = loan.yield != Yield::kNone;
+    return (made_way ? "it has made way for another job, and is waiting for " : "waiting for ") +
+           what;
+  }
 
   Seconds time_on(std::size_t nodes) const { return demand().remaining_work / nodes; }
   // For how long it has been running.
@@ -114,7 +124,14 @@ struct Applicant {
   }
 
   bool suspects(const NodeRef& node) const {
-    return std::ranges::count(demand().suspects, node) > 0;
+    return std::ranges::count(demand().suspects, node) > 0 ||
+           std::ranges::count(suspects_of_others, node) > 0;
+  }
+  // The least doubtful come first.
+  std::vector<NodeRef> all_suspects() const {
+    std::vector<NodeRef> all = suspects_of_others;
+    all.insert(all.end(), demand().suspects.begin(), demand().suspects.end());
+    return all;
   }
   // Such a node is no room for it.
   bool shuns(const NodeRef& node) const {
@@ -127,7 +144,7 @@ struct Applicant {
       return place == listed.end() ? 0 : place - listed.begin() + 1;
     };
     return {loan.deposed.contains(node) ? loan.deposed.at(node) : 0,
-            place_in(demand().maybe_cut_off), place_in(demand().suspects)};
+            place_in(demand().maybe_cut_off), place_in(all_suspects())};
   }
 
   bool can_use(const LiveNode& node) const {

@@ -106,9 +106,10 @@ bool Capacity::needs_full_nodes(const Applicant& job) const {
 }
 
 bool Capacity::needs_suspects(const Applicant& job) const {
-  if (job.demand().suspects.empty()) return false;
+  const std::vector<NodeRef> suspects = job.all_suspects();
+  if (suspects.empty()) return false;
   std::set<NodeId> others = job.takes_full_nodes ? FullDisks{} : full_disks_;
-  for (const NodeRef& suspect : job.demand().suspects) {
+  for (const NodeRef& suspect : suspects) {
     if (find_live(nodes_, suspect)) others.insert(suspect.id);
   }
   return !has_room_beside(job, others);
@@ -116,7 +117,8 @@ bool Capacity::needs_suspects(const Applicant& job) const {
 
 std::set<NodeId> Capacity::idle_but_shunned_by(const Applicant& job) const {
   std::set<NodeId> shunned;
-  for (const auto* listed : {&job.demand().excluded, &job.demand().suspects}) {
+  for (const auto* listed :
+       {&job.demand().excluded, &job.demand().suspects, &job.suspects_of_others}) {
     for (const NodeRef& node : *listed) {
       if (!job.shuns(node) || !find_live(nodes_, node) || lent_suspects_.contains(node.id))
         continue;

@@ -4,9 +4,9 @@
 // without it. Such a job may still get by, if it has little to write, and its end makes room. But
 // if most disks are full the want is the cluster's, and none is set aside.
 //
-// A node that has failed a job is that job's *suspect*. While it is idle it is no room for that
-// job, so others give up their surplus, or make way, as if it were dead. Only if the job would
-// otherwise wait is the suspect tried again.
+// A node that has failed a job is that job's *suspect*, and others' too (suspects.h). While it is
+// idle it is no room for that job, so others give up their surplus, or make way, as if it were
+// dead. Only if the job would otherwise wait is the suspect tried again.
 #pragma once
 
 #include <vector>

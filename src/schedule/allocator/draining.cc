@@ -20,11 +20,13 @@ std::optional<Nodes> without_draining(const Nodes& nodes) {
 void recall_draining(Applicant& job, const Nodes& nodes) {
   Loan& loan = job.loan;
   const bool moving = coordinator_must_move(loan, nodes);
-  std::erase_if(loan.nodes, [&](const Borrowed& borrowed) {
+  const bool was_running = loan.running_since && job.running();
+  const auto recalled = std::erase_if(loan.nodes, [&](const Borrowed& borrowed) {
     if (!moving && !nodes.at(borrowed.node.id).profile.draining) return false;
     loan.recalled.push_back(borrowed.node);
     return true;
   });
+  loan.displaced |= was_running && recalled > 0;
   if (moving && loan.recalled.empty()) loan.coordinator.reset();
 }
 

@@ -41,7 +41,8 @@ void IdleNodes::withhold(const std::set<NodeId>& nodes) {
 }
 
 std::vector<Borrowed> IdleNodes::take(const Applicant& job, std::size_t count) {
-  return take_until(job, Suspects::kLast, [&](const auto& taken) { return taken.size() == count; });
+  return take_until(job, Suspects::kOwnLast,
+                    [&](const auto& taken) { return taken.size() == count; });
 }
 
 std::vector<Borrowed> IdleNodes::take_enough(const Applicant& job) {
@@ -83,7 +84,8 @@ std::vector<Borrowed> IdleNodes::take_until(const Applicant& job, Suspects suspe
     }
   }
   if (suspects == Suspects::kNone) return taken;
-  for (const NodeRef& suspect : job.demand().suspects) {
+  const bool all = suspects == Suspects::kLast;
+  for (const NodeRef& suspect : all ? job.all_suspects() : job.demand().suspects) {
     take_those([&](const LiveNode& node) { return ref_of(node) == suspect; });
   }
   return taken;

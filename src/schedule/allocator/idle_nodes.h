@@ -16,7 +16,7 @@ class IdleNodes {
 
   std::size_t size() const { return nodes_.size(); }
 
-  // Removes up to `count` that the job can use.
+  // Removes up to `count` that the job can use, for growing. None is another job's suspect.
   std::vector<Borrowed> take(const Applicant& job, std::size_t count);
   // Removes as many as serve the job together with its own; or all that it can use, if too few.
   std::vector<Borrowed> take_enough(const Applicant& job);
@@ -25,7 +25,7 @@ class IdleNodes {
 
  private:
   using Satisfied = std::function<bool(const std::vector<Borrowed>& taken)>;
-  enum class Suspects { kLast, kNone };
+  enum class Suspects { kLast, kOwnLast, kNone };
   std::vector<Borrowed> take_until(const Applicant& job, Suspects suspects,
                                    const Satisfied& satisfied);
 

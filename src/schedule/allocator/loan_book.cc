@@ -34,7 +34,7 @@ LoanBook::LoanBook(Ledger& ledger, const Tenure& tenure) : fence_(fence(tenure))
   });
 }
 
-std::optional<Transaction> LoanBook::change_to(const Loans& wanted) {
+std::optional<Transaction> LoanBook::change_to(const Loans& wanted, Seconds now) {
   Transaction transaction;
   std::vector<JobId> ended;
   for (const auto& [job, loan] : loans_) {
@@ -50,7 +50,12 @@ std::optional<Transaction> LoanBook::change_to(const Loans& wanted) {
     write(job, loan, transaction);
   }
 
-  if (transaction.puts.empty() && transaction.deletes.empty()) return std::nullopt;
+  // An allocator that cannot write must make way before a job needs it, not only then.
+  const auto is_coordinated = [](const auto& one) { return one.second.coordinator.has_value(); };
+  const bool is_due =
+      now - written_at_ >= kSignOfLifeInterval && std::ranges::any_of(loans_, is_coordinated);
+  if (transaction.puts.empty() && transaction.deletes.empty() && !is_due) return std::nullopt;
+  written_at_ = now;
   transaction.conditions = {fence_, modified_at(kVersionKey, version_)};
   transaction.puts.push_back({kVersionKey, ""});
   return transaction;

@@ -19,8 +19,9 @@ class LoanBook {
   const Loans& loans() const { return loans_; }
 
   // The transaction that makes the loans `wanted`, but for changes that can wait for the next one.
-  // None if nothing differs. Follow it with `committed`, or else read a new book.
-  std::optional<Transaction> change_to(const Loans& wanted);
+  // None if nothing differs, unless it is time to find out whether we can still write. Follow it
+  // with `committed`, or else read a new book.
+  std::optional<Transaction> change_to(const Loans& wanted, Seconds now);
   void committed(Revision revision) { version_ = revision; }
 
  private:
@@ -30,6 +31,7 @@ class LoanBook {
   Condition fence_;
   Revision version_ = 0;
   Loans loans_;
+  Seconds written_at_{};
 };
 
 }  // namespace harrow::schedule

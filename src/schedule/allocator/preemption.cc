@@ -4,19 +4,14 @@
 
 #include "plan/tunables.h"
 #include "schedule/allocator/passing.h"
+#include "schedule/allocator/suspects.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
 namespace {
 
-// A checkpoint is written, and read again.
-Seconds yield_time(const Applicant& job) {
-  const Seconds restoring = std::max(Seconds{0}, job.entry->shape.resume_time - kFailureNoticeTime);
-  return kRegroupTime + 2 * restoring;
-}
-
 Seconds least_stint(const Applicant& job) {
-  return kStintPerYieldTime * yield_time(job);
+  return kStintPerYieldTime * yield_time(job.entry->shape);
 }
 
 void end_stint(Loan& loan, WallTime now) {
@@ -37,14 +32,20 @@ bool ends_soon(const Applicant& job) {
 // checkpoint and go on, or one that fails again and again would keep it from ever ending.
 bool has_run_long_enough(const Applicant& holder, const Applicant& waiting, WallTime now) {
   if (!waiting.urgent()) return holder.stint(now) > least_stint(holder);
-  return holder.loan.stopped_at == WallTime{} || holder.stint(now) > yield_time(holder);
+  return holder.loan.stopped_at == WallTime{} ||
+         holder.stint(now) > yield_time(holder.entry->shape);
+}
+
+// A first save is no reason to stop a job that others have only just made way for.
+bool was_lately_struck(const Applicant& job, WallTime now) {
+  return job.recovering() || (job.loan.resumed && job.stint(now) < kVainTriesTime);
 }
 
 bool is_late_to_resume(const Applicant& job, WallTime now) {
-  if (job.running() || job.stranded() || !job.owed_a_resume() || job.loan.running_since)
-    return false;
+  if (job.running() || job.stranded() || !job.owed_a_resume()) return false;
   const Seconds resuming = std::max(job.entry->shape.resume_time, kFailureNoticeTime);
-  const WallTime since = std::min(job.loan.stopped_at, job.demand().held_up_since.value_or(now));
+  const WallTime stopped_at = job.loan.running_since ? now : job.loan.stopped_at;
+  const WallTime since = std::min(stopped_at, job.demand().held_up_since.value_or(now));
   return now - since + resuming >= kStruckPatience;
 }
 
@@ -69,20 +70,20 @@ class Preemption {
   // predicted ends do not count. Those that make way are owed no resume, so they do not strike
   // back. One that is itself recovering is the last to, since it is owed the same.
   bool for_a_resume(const Applicant& job) {
-    if (job.loan.running_since) return false;  // It stops only in this round.
+    const bool just_stopped = job.loan.running_since.has_value();
     const auto took_its_nodes = [&](const Applicant& other) {
-      return other.loan.running_since >= job.loan.stopped_at && !other.recovering() &&
-             !share_a_suspect(job, other);
+      return other.loan.running_since >= job.loan.stopped_at && !was_lately_struck(other, now_);
     };
-    if (make_room(job, Yield::kBriefly, took_its_nodes)) return true;
+    if (!just_stopped && make_room(job, Yield::kBriefly, took_its_nodes)) return true;
     // Struck jobs are served in turn, so any of them can be the one that is late.
     const auto is_late = [&](const Applicant& one) { return is_late_to_resume(one, now_); };
-    if (std::ranges::none_of(jobs_, is_late)) return false;
-    std::ranges::stable_sort(candidates_, std::greater(), [](const Applicant* one) {
-      return std::pair(!one->recovering(), one->entry->accepted_at);
+    // It would be late, too, if it first had to find out about another job's suspect.
+    const bool would_be_late = job.urgent() && !job.suspects_of_others.empty();
+    if (!would_be_late && std::ranges::none_of(jobs_, is_late)) return false;
+    std::ranges::stable_sort(candidates_, std::greater(), [&](const Applicant* one) {
+      return std::pair(!was_lately_struck(*one, now_), one->entry->accepted_at);
     });
-    return make_room(job, Yield::kBriefly,
-                     [&](const Applicant& other) { return !share_a_suspect(job, other); });
+    return make_room(job, Yield::kBriefly, [](const Applicant&) { return true; });
   }
 
   // For a job that goes first, and is only waiting for nodes to be given back.
@@ -123,14 +124,6 @@ class Preemption {
   }
 
  private:
-  // The one that runs has got away from a node that is half dead, and the other has been left with
-  // it. They would take turns at that for as long as it lived.
-  bool share_a_suspect(const Applicant& one, const Applicant& other) const {
-    return std::ranges::any_of(capacity_.idle_but_shunned_by(one), [&](const NodeId& node) {
-      return std::ranges::count(other.demand().suspects, node, &NodeRef::id) > 0;
-    });
-  }
-
   bool holds_a_node_for(const Applicant& holder, const Applicant& waiting) const {
     return std::ranges::any_of(holder.loan.nodes, [&](const Borrowed& one) {
       return capacity_.would_serve(waiting, one.node);
@@ -166,6 +159,7 @@ class Preemption {
       other->recall_down_to(0);
       end_stint(other->loan, now_);  // Even if it is lent other nodes in this same round.
       other->loan.yield = how;
+      other->loan.on_trial = false;
       other->loan.made_way_for = other->loan.yielding_to = *job.id;
     }
     return true;
@@ -181,6 +175,10 @@ class Preemption {
 };
 
 }  // namespace
+
+Seconds yield_time(const JobShape& shape) {
+  return kRegroupTime + 2 * std::max(Seconds{0}, shape.resume_time - kFailureNoticeTime);
+}
 
 bool preempt(std::vector<Applicant>& jobs, const Capacity& capacity, WallTime now) {
   // Each struck job has its own minute, so none waits for another to resume.
@@ -229,12 +227,15 @@ void note_stints(std::vector<Applicant>& jobs, WallTime now) {
     Loan& loan = job.loan;
     if (!job.running()) {
       end_stint(loan, now);
-    } else if (!loan.running_since) {
+      continue;
+    }
+    if (!loan.running_since) {
       loan.running_since = now;
-      loan.yield = Yield::kNone;
-      loan.made_way_for.reset();
+      loan.resumed = job.urgent();
       loan.yielding_to.reset();
     }
+    loan.displaced = false;
+    follow_trial(job);
   }
 }
 

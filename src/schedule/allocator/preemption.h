@@ -18,6 +18,9 @@
 
 namespace harrow::schedule {
 
+// What it costs a job to yield: a checkpoint is written, and read again.
+Seconds yield_time(const JobShape& shape);
+
 // Takes jobs in their order of precedence. Recalls all the nodes of those that are to yield, for
 // one job at a time, and returns whether there were any.
 bool preempt(std::vector<Applicant>& jobs, const Capacity& capacity, WallTime now);

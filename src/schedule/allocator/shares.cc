@@ -115,11 +115,9 @@ class Admission {
   // It does not count the nodes, or each that came or went would change every waiting job's loan.
   std::string turn(const Applicant& job) const {
     const std::size_t closed = job.takes_full_nodes ? 0 : capacity_.set_aside();
-    return fmt::format(
-        "{}waiting for its turn at {}{}",
-        job.loan.yield == Yield::kNone ? "" : "it has made way for another job, and is ",
-        format_count(job.need(), "node"),
-        closed > 0 ? fmt::format(", while {} have full disks", closed) : "");
+    return job.waiting_for(
+        fmt::format("its turn at {}{}", format_count(job.need(), "node"),
+                    closed > 0 ? fmt::format(", while {} have full disks", closed) : ""));
   }
 
   std::size_t busy_limit_for(const Applicant& job) const {

@@ -1,9 +1,26 @@
 #include "schedule/allocator/wanted_nodes.h"
 
-namespace harrow::schedule {
+#include "schedule/allocator/preemption.h"
 
-Loans spare_wanted_nodes(const std::set<NodeId>& wanted, const Nodes& nodes, const Loans& before,
+namespace harrow::schedule {
+namespace {
+
+// Or submission after submission could keep a job saving and restoring.
+bool must_get_on_first(const Loan& loan, const JobShape& shape, WallTime now) {
+  if (!loan.spared_a_node_at || !loan.running_since) return false;
+  return now - std::max(*loan.spared_a_node_at, *loan.running_since) <
+         kStintPerYieldTimeForPlanning * yield_time(shape);
+}
+
+}  // namespace
+
+Loans spare_wanted_nodes(std::set<NodeId> wanted, const Queue& queue, const Nodes& nodes,
+                         const Loans& before, WallTime now,
                          const std::function<Loans(const Nodes&)>& allocate_among) {
+  for (const auto& [job, loan] : before) {
+    if (!queue.contains(job) || !must_get_on_first(loan, queue.at(job).shape, now)) continue;
+    for (const Borrowed& one : loan.nodes) wanted.erase(one.node.id);
+  }
   Loans otherwise = allocate_among(nodes);
   const auto is_live = [&](const NodeId& node) { return nodes.contains(node); };
   const auto first = std::ranges::find_if(wanted, is_live);
@@ -22,8 +39,9 @@ Loans spare_wanted_nodes(const std::set<NodeId>& wanted, const Nodes& nodes, con
     const auto is_wanted = [&](const NodeRef& node) { return wanted.contains(node.id); };
     if (std::ranges::any_of(loan.recalled, is_wanted))
       loan.haste = std::max(loan.haste, Haste::kWaitingJob);
-    // A loan's number rises only if it has changed.
     const Loan old = before.contains(job) ? before.at(job) : Loan{};
+    if (std::ranges::any_of(old.nodes, is_wanted, &Borrowed::node)) loan.spared_a_node_at = now;
+    // A loan's number rises only if it has changed.
     loan.number = old.number;
     if (loan != old) ++loan.number;
   }

@@ -9,8 +9,9 @@
 namespace harrow::schedule {
 
 // What `allocate_among` decides if the wanted nodes are to be spared. A job that waits only because
-// of them says so.
-Loans spare_wanted_nodes(const std::set<NodeId>& wanted, const Nodes& nodes, const Loans& before,
+// of them says so. One that has spared a node lately first gets the time to make up for that.
+Loans spare_wanted_nodes(std::set<NodeId> wanted, const Queue& queue, const Nodes& nodes,
+                         const Loans& before, WallTime now,
                          const std::function<Loans(const Nodes&)>& allocate_among);
 
 }  // namespace harrow::schedule

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "schedule/tunables.h"
 
@@ -84,6 +85,13 @@ std::vector<BadlyLinked> judge_links(const std::vector<LinkTime>& links,
   }
   if (blamed.size() > kFaultyNodes) blamed.clear();
   return blamed;
+}
+
+bool reaches_others(const std::vector<LinkTime>& links, const NodeId& node) {
+  const auto works = [&](const LinkTime& link) {
+    return link.from == node && link.to != node && !link.dead;
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(links, works), kFaultyNodes);
 }
 
 bool links_are_fast(const std::vector<LinkTime>& links) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/counters.h"
 #include "ledger/tunables.h"
@@ -69,21 +70,28 @@ Coordinator::Coordinator(const Claim& claim, CoordinatorSettings settings, Secon
 void Coordinator::on_loan(const Loan& loan, Revision revision, Seconds now) {
   if (over_ || revision <= loan_revision_) return;
   now_ = now;
+  if (loan_revision_ == 0) exclude_deposed(loan);
+  loan_ = loan;
+  loan_revision_ = revision;
+  mark_lost_loans();
+  staff();
+  write_if_due();
+}
+
+// Our predecessor may have committed nothing at all, and so not have excluded its own.
+void Coordinator::exclude_deposed(const Loan& loan) {
+  if (std::ranges::count(std::views::values(loan.deposed), loan.placement) == 0) return;
   for (const auto& [node, successor] : loan.deposed) {
-    if (loan_revision_ > 0 || successor != loan.placement || node == settings_.self) continue;
+    const bool is_known = successor != loan.placement && faults_.excluded().suspects(node);
+    if (is_known || node == settings_.self) continue;
     const std::string cause =
         fmt::format("node {}, its coordinator, committed nothing for {:.0f} s", node.id,
                     kCommitSilenceLimit.count());
     spdlog::warn("job {}: {}", job_, cause);
     progress_.breaks.add(cause, wall_time());
     note_held_up(kCommitSilenceLimit);
-    faults_.exclude_predecessor(node, cause, now);
+    faults_.exclude_predecessor(node, cause, now_);
   }
-  loan_ = loan;
-  loan_revision_ = revision;
-  mark_lost_loans();
-  staff();
-  write_if_due();
 }
 
 void Coordinator::on_written(const Outcome& outcome, Seconds now) {

@@ -111,7 +111,7 @@ class Coordinator {
   void assign_task(Gang& gang, std::uint64_t task);
   void mark_retiring(std::span<const Borrowed> idle);
   void stop_overdue_gangs();
-  Seconds recall_limit() const;
+  Seconds recall_limit(const Gang& gang) const;
   void drop_members_that_cannot_save();
   std::size_t members_worth_dropping(const Gang& gang) const;
   void disband(Epoch epoch);
@@ -167,9 +167,10 @@ class Coordinator {
   void set_checkpoint_aside(const Manifest& manifest);
   void set_sums_aside(const std::vector<std::uint64_t>& tasks);
   bool awaiting_holders() const { return absent_.waiting(now_); }
+  void exclude_deposed(const Loan& loan);
   enum class Doubt { kOnlyItself, kAlsoLostMembers };
   void resign(Doubt doubt);
-  void note_work_saved();
+  void note_work_saved(const Gang& gang);
   bool resting() const { return faults_.resting(now_); }
 
   // health.cc

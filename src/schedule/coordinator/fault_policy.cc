@@ -195,7 +195,10 @@ bool FaultPolicy::seems_cut_off(const std::vector<NodeRef>& lost, std::size_t ga
   const bool hears_nobody =
       too_many && now - heard_another_at_ >= kTimeoutScaling.stretch(kCallTimeout, cluster_size_);
   lost_since_step_.insert(lost.begin(), lost.end());
-  if (!losing_members_since_) losing_members_since_ = now;
+  if (!losing_members_since_) {
+    losing_members_since_ = now;
+    reaches_others_ = false;
+  }
   const bool gets_nowhere = now - *losing_members_since_ >= kResignAfter && gangs_left == 0;
   return hears_nobody || gets_nowhere;
 }

@@ -57,6 +57,7 @@ class FaultPolicy {
   void note_report(const NodeRef& from, Seconds now);
   void note_step_done();
   void note_work_saved();
+  void note_own_links(bool reaches_others) { reaches_others_ = reaches_others; }
   // Lets back the nodes whose backoff is over, and returns whether there were any.
   bool expire_backoffs(Seconds now);
 
@@ -76,6 +77,8 @@ class FaultPolicy {
 
   // After kResign: the nodes that should not coordinate next, the likeliest to be cut off last.
   std::vector<NodeRef> maybe_cut_off() const;
+  // Whether a test has shown that this node reaches others, since it began to lose members.
+  bool is_cleared() const { return reaches_others_; }
   // Those that it has blamed itself may be innocent, so these are its predecessors', and itself.
   std::vector<NodeRef> suspects_for_successor() const;
 
@@ -129,6 +132,7 @@ class FaultPolicy {
   std::set<NodeId> lost_since_heard_;            // The members lost since then.
   std::optional<Seconds> losing_members_since_;  // Unless a gang has advanced since.
   std::set<NodeRef> lost_since_step_;            // The members lost since then.
+  bool reaches_others_ = false;
 };
 
 }  // namespace harrow::schedule

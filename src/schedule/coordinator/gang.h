@@ -96,6 +96,13 @@ struct Gang {
   // long as any of them works.
   Headway headway() const;
 
+  // It is still forming, or reading its checkpoint, and has computed nothing.
+  bool is_starting() const {
+    const double start =
+        first_step + (assignment.resume_from ? assignment.resume_from->steps_within : 0);
+    return has_task() && steps_worked == 0 && headway().steps <= start;
+  }
+
   // For its assignment, at the pace so far. Zero until there is a pace.
   Seconds time_left(Seconds now) const;
 

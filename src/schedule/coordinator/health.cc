@@ -132,7 +132,8 @@ void Coordinator::conclude_link_test(Gang& gang) {
   bool broken = false;
   for (const BadlyLinked& one : blamed) {
     const bool has_waited = tries_suspects && replaceable;
-    if (!faults_.should_leave_for_bad_link(one.node, one.dead || replaceable, now_) && !has_waited)
+    const bool nothing_to_lose = one.dead || replaceable || loan_.could_leave_suspects;
+    if (!faults_.should_leave_for_bad_link(one.node, nothing_to_lose, now_) && !has_waited)
       continue;
     members.at(one.node)->failure = Failure{Failure::Kind::kOwn, one.trouble};
     broken = true;
@@ -176,6 +177,7 @@ void Coordinator::on_own_links_tested(const std::vector<LinkTime>& links, Second
   now_ = now;
   own_link_test_due_ = now + kLinkTestInterval;
   const NodeId& self = settings_.self.id;
+  faults_.note_own_links(reaches_others(links, self));
   const std::vector<BadlyLinked> blamed =
       judge_links(links, {self}, [](const NodeId&) { return 0; });
   if (blamed.empty() || !faults_.should_leave_for_bad_link(self, true, now)) return;

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "base/counters.h"
+#include "plan/tunables.h"
 #include "schedule/coordinator/coordinator.h"
 #include "schedule/rooms.h"
 #include "schedule/silence.h"
@@ -100,7 +101,8 @@ void Coordinator::mark_lost_loans() {
 void Coordinator::drop_member_with_slow_disk(Gang& gang, GangMember& member) {
   std::vector<Borrowed> others = gang.nodes();
   std::erase(others, member.borrowed);
-  const bool needed = gang.size() > 1 && !GangCapacity(shape_, others).holds_job() &&
+  const bool needed = gang.size() > 1 && !loan_.could_leave_suspects &&
+                      !GangCapacity(shape_, others).holds_job() &&
                       !can_do_without(gang, [](const GangMember& one) { return one.disk_crawls; });
   if (!faults_.should_drop_for_slow_disk(member.borrowed.node.id, needed, now_)) return;
   if (gang.broken_at) return;
@@ -126,7 +128,10 @@ void Coordinator::close_inquiry(Epoch epoch) {
                gang.step, finding.message);
   if (finding.cause == Finding::Cause::kLostMembers) log_silence(job_, gang, now_);
   progress_.breaks.add(finding.message, wall_time());
+  // A bad link is never found at once, even if it has held up only the gang's checkpoints.
+  const auto has_bad_link = [](const GangMember& one) { return !one.bad_link.empty(); };
   note_held_up(gang.health.collapsed_for);
+  if (std::ranges::any_of(gang.members, has_bad_link)) note_held_up(kFailureNoticeTime);
   progress_.steps_done = std::max(progress_.steps_done, steps_done());
   disband(epoch);
   const bool cut_short = gang.has_task() && !gang.duplicate;
@@ -242,11 +247,12 @@ void Coordinator::on_sum_gone(std::uint64_t task, Seconds now) {
   staff();
 }
 
-void Coordinator::note_work_saved() {
+void Coordinator::note_work_saved(const Gang& gang) {
   if (wall_time() - progress_.breaks.last_at >= kSteadyTime) progress_.breaks = {};
   faults_.note_work_saved();
   progress_.lost_to_recalls = {};
   held_up_since_.reset();
+  if (loan_.on_trial && !has_recalled_member(gang)) demand_.saved_in_stint = loan_.running_since;
   suspects_tried_ = 0;
   for (const AbsentHolders::Work& work : absent_.all()) {
     const auto* checkpoint = std::get_if<CheckpointId>(&work);
@@ -267,9 +273,11 @@ void Coordinator::resign(Doubt doubt) {
   }
   // Room for what each faulty node lists in turn.
   while (listed.size() > kFaultyNodes * (kFaultyNodes + 1)) listed.erase(listed.begin());
-  demand_.excluded = {settings_.self};
+  // If only one link of ours can be at fault, our findings stand, and we are fit to be a member.
+  const bool cleared = !proven && faults_.is_cleared();
+  demand_.excluded = cleared ? faults_.excluded().nodes() : std::vector{settings_.self};
+  demand_.suspects = cleared ? faults_.excluded().suspects() : faults_.suspects_for_successor();
   demand_.held_up_since = held_up_since_;
-  demand_.suspects = faults_.suspects_for_successor();
   demand_.in_use = nodes_in_use();
 }
 

@@ -111,7 +111,7 @@ void Coordinator::note_capture(Gang& gang, Rank rank, const Capture& capture) {
     spdlog::info("job {}: its checkpoint at step {} took {:.1f} s to save", job_, capture.step,
                  cost.count());
   }
-  note_work_saved();
+  note_work_saved(gang);
   write_within({});
   if (gang.retiring && fresh && !gang.broken_at) {
     disband(gang.epoch);
@@ -141,7 +141,7 @@ void Coordinator::note_finished(Gang& gang, const Finished& finished) {
   book_.add_sum(task, finished.sum);
   write_within(kCommitInterval);
   slices_finished_[task / shape_.ranges()] += slices_in(shape_, task);
-  note_work_saved();
+  note_work_saved(gang);
   note_pace(gang);
   end_twin_of(gang);
   gang.duplicate = gang.duplicated = false;

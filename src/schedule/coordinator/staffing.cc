@@ -123,7 +123,7 @@ void Coordinator::stop_overdue_gangs() {
     if (!has_recalled_member(gang)) gang.awaited_since.reset();
     if (loan_.haste == Haste::kNobody || gang.broken_at || !has_recalled_member(gang)) continue;
     if (!gang.awaited_since) gang.awaited_since = now_;
-    if (now_ - *gang.awaited_since >= recall_limit()) overdue.push_back(epoch);
+    if (now_ - *gang.awaited_since >= recall_limit(gang)) overdue.push_back(epoch);
   }
   if (overdue.empty()) return;
   progress_.steps_done =
@@ -144,8 +144,12 @@ void Coordinator::stop_overdue_gangs() {
 
 // Each loss makes a job wait that much longer next time, so one that can save nothing still ends.
 // Only the promise to a struck job comes before that.
-Seconds Coordinator::recall_limit() const {
-  if (loan_.haste == Haste::kStruckJob) return kRecallLimitForAStruckJob;
+Seconds Coordinator::recall_limit(const Gang& gang) const {
+  const bool for_struck_job = loan_.haste == Haste::kStruckJob;
+  // It has nothing to save, and its successor will have to read the checkpoint all over again.
+  if (gang.is_starting())
+    return kRegroupTime + (for_struck_job ? Seconds{} : progress_.lost_to_recalls);
+  if (for_struck_job) return kRecallLimitForAStruckJob;
   return kRecallLimit + checkpoints_.regroup_time() + progress_.lost_to_recalls;
 }
 

@@ -70,6 +70,7 @@ class Cluster {
     std::optional<schedule::LoanBook> book;
     schedule::CommitWatch commits;
     bool allocating = false;
+    bool claims_again = false;
     std::map<JobId, Duty> duties;
     std::unique_ptr<FullDiskMark> disk_mark;
   };

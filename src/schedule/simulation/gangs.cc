@@ -220,6 +220,7 @@ void Members::compute(Gang& gang, Enlistment& leader) {
     member(gang, receiver)->report.failure->unlinked = {*damaging};
     return;
   }
+  if (leader.assignment->resume_from && world_.now() - gang.began_at < nature.restore_time) return;
   const bool crawls =
       std::ranges::any_of(gang.members, [&](MachineNumber one) { return world_.disk_crawls(one); });
   const double slowness = (crawls ? 100 : 1) * (worst_link(gang) == Link::kTrickles ? 500 : 1) *

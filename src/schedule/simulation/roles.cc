@@ -57,7 +57,8 @@ void Cluster::allocate(MachineNumber machine) {
   const std::set<JobId> silent = process.commits.look(ledger_, process.book->loans(), world_.now());
   const auto change = process.book->change_to(
       schedule::allocate(queue, process.book->loans(), nodes, full,
-                         world_.machines[machine].self.profile.id, world_.now(), silent));
+                         world_.machines[machine].self.profile.id, world_.now(), silent),
+      world_.now());
   if (!change) return;
   process.allocating = true;
   world_.on(machine, kLedgerLatency, [=, this, &process] {
@@ -141,7 +142,12 @@ void Cluster::take_office(MachineNumber machine, CoordinatorShell& shell, const 
     if (shell.take_office(link, created_at(duty.key, duty.created), settings))
       keep_time(machine, shell);
   } catch (const Unavailable&) {
-    world_.on(machine, kTick, [=, this] { follow_duties(machine); });
+    // Once for all its duties, or the tries would multiply.
+    if (std::exchange(processes_[machine].claims_again, true)) return;
+    world_.on(machine, kTick, [=, this] {
+      processes_[machine].claims_again = false;
+      follow_duties(machine);
+    });
   }
 }
 

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "ledger/jobs/status.h"
+#include "schedule/simulation/lasting_faults.h"
 
 namespace harrow::simulation {
 namespace {
@@ -69,6 +70,10 @@ TEST_F(Simulation, SchedulesWithALinkThatStaysBadFinishEveryJob) {
 
 TEST_F(Simulation, SchedulesWithSmallDisksAndLongOperationsFinishEveryJob) {
   for_each_seed(1'000, run_schedule_with_awkward_jobs);
+}
+
+TEST_F(Simulation, InFullClustersWithLastingFaultsStruckJobsResumeAndNoneTakeTurns) {
+  for_each_seed(250, run_full_cluster_with_lasting_faults);
 }
 
 TEST_F(Simulation, ASeedReplaysExactly) {
