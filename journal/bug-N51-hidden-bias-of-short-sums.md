@@ -26,6 +26,7 @@ The engine can still run a plan in single precision. A job that was accepted wit
 replaces two tests of what single precision may let pass.
 
 `test_digits_that_whole_tensors_lose_too_raise_an_alarm` counted a run in single precision, which its network no longer has. It now asks for one run fewer, and for the flops that only whole tensors take.
+Checked independently of the code: its three split runs take 2e5 flops and the whole job 6e10, so its limit of 2e10 does show the fallback.
 The test that a check sends half the answer's bytes now asks for just as many.
 
 ## Cost

@@ -37,3 +37,5 @@ need the compensation, they took 2.7 and 2.2 times as long. The last bits of ans
 Compensating the sum over slices would have doubled every sum file and checkpoint. Compensating every sum of the fast kernels takes several times their arithmetic.
 
 Checked independently of the code: [trials against integers](blind-spots.md) found no miss in long sums. Short ones had [N51](bug-N51-hidden-bias-of-short-sums.md).
+
+Two more places were found later: [N140](bug-N140-sums-within-a-tensor-round-alike.md) and [N141](bug-N141-small-part-of-a-complex-product.md).
