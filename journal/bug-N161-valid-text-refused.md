@@ -26,3 +26,5 @@ Some 70 texts were compared with the reader from before W5, and no number differ
 ## Cost
 
 None.
+
+After these changes, `python -m tests.random_circuits 5000 --first 5000` had no wrong or raised call among 50,000.

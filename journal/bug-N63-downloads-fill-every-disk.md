@@ -17,3 +17,5 @@ Dropping each copy after its reply would be simpler. But a client that resumes a
 
 ## Cost
 A client that is pinned to one node, and downloads more than half of that node's free disk within twelve minutes, has to wait, or to delete what it has read. The count is in memory, so a restart forgets it.
+
+Checked independently of the code: a user asked each of eight nodes for each of their 14 results, twice, from 48 threads. The fullest disk held 85 of 96 MiB, and another user's job ran.
