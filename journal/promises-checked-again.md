@@ -1,9 +1,9 @@
 # The promises, checked again
 
 While the bugs of [the index](README.md#bugs) were being fixed, the promises were checked again, independently of the code. Every run is here, the failed ones too.
-None had a wrong number, a lost job or result, progress that went back, or a node that crashed or passed its cap. Some jobs stood still for over 60 s, and one checkpoint was lost.
+None had a wrong number, a lost job or result, progress that went back, or a node that crashed or passed its cap. Some jobs stood still for over 60 s, and checkpoints were lost with three or more of their holders.
 
-All ran on one host of 32 cores that was badly overloaded: its load was 150 to 480 for the first commits, and 300 to 1,400 from e510120 to 676e508. At a16149b it was 73 when the runs began.
+But for [the last](#on-cores-of-their-own), all ran on one host of 32 cores that was badly overloaded: its load was 150 to 480 for the first commits, and 300 to 1,400 from e510120 to 676e508. At a16149b it was 73 when the runs began.
 So a stall may be the host's, and a run without one is no proof of speed.
 
 ## The independent check
@@ -72,3 +72,27 @@ None of these stalls was repeated on a quiet host. Their records were read later
 ## After the last fixes to the engine
 
 The independent check ran once more at `70603f2`, for 400 s on each of two clusters. Seed 901, on disks that drop unsynced writes, made 47 faults under 331 jobs. Seed 902 made 69 under 381. Neither had a violation.
+
+## On cores of their own
+
+Each of these clusters had three cores to which no other cluster was bound. *Load* is the whole host's, whose other cores were overloaded. Builds, a night and some short tests shared the cores at times.
+No run had a wrong number, a lost job or result, progress that went back, or a node that crashed or passed its cap.
+
+| check | commit | seed | load | faults | jobs | violations |
+|---|---|---|---|---|---|---|
+| independent | 683cd58 | 1001, images, light | 82 to 682 | 137 | 454 | None. |
+| independent | 683cd58 | 1002 | 123 to 644 | 88 | 524 | None. |
+| independent | 64b4c51 | 1003, images | 128 to 172 | 145 | 436 | Two copies at acceptance (j). |
+| independent | 1167571 | 1004, light | 148 to 198 | 112 | 385 | None. |
+| independent | a600976 | 1005, images, aimed at (j) | 170 to 226 | 47 | 307 | A lost checkpoint (k). |
+| independent | ea48d02 | 1006 | about 175 | 25 | 202 | It was stopped early, to try a later commit. Only the five jobs that were then under way were reported. |
+| soak | 683cd58 | 32000 | 82 to 122 | 12 | 31 | None. Three times each of *two_while_draining_a_voter:kill* and *while_replacing_a_voter:pause*, which had never run. |
+| soak | 683cd58 | 21001, all of it | 108 to 682 | 60 | 675 | A stall of 68 s (l). The episode that had failed before passed. |
+
+- **(j)** Probably the check's mistake, though that was not shown. It counted the copies 0.13 s after a node was struck, when that node's image cannot be read, and did not record who held them. It now waits for the image, and the report did not come again.
+- **(k)** Three holders failed at once, two of them for good, which is beyond the model. The job waited for the third, with the reason, and then began that range again. Its answer was right.
+- **(l)** A throttled node computed snapshots again, at a tenth of the speed. This is [N240](bug-N240-slow-node-computes-snapshots-again.md), which is open.
+
+In the independent runs the longest stall after a fault was 32 s. The soak's seed took 52 minutes, so the other five that had failed were not run again.
+
+Everything in `tests/faults` that has changed since `6b9627d` was also read for its strictness. Two excuses were too wide, and are narrowed: [S12](bug-S12-made-way-and-waits.md#the-checker) and [T2](bug-T2-eased-trials.md). No limit, seed or workload was eased.
