@@ -19,7 +19,7 @@ The executor cuts a long distributed product, phase or backward phase into [stag
 ## Test
 
 `tests/test_long_operations.py` kills a member within each of the three kinds. `Stages` resumes random programs from within an operation twice in a row, on other block maps, and compares bits.
-The case that first showed it went 10 s unsaved at most, with five nodes on one core of a busy host.
+The case that first showed it went 10 and 12 s unsaved at most in two runs, with five nodes on one core of a busy host.
 
 ## Cost
 

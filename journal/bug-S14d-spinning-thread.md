@@ -22,9 +22,11 @@ A gang also leaves a member other than its first once all the others have waited
 
 `tests/test_spinning.py`, which fails without the ticks; `HangDetection.WorkThatStopsTickingSpinsHoweverLargeItsAllowance`; `Ticks`, for the kernels; `Standstill.AMemberThatSpinsUnnoticedByItsNodeIsLeft`.
 
+A build that looked every 50 ms found no stretch of over 0.1 s without a tick in six jobs, on members of up to 5 GiB: a phase, environments, a distributed product, a strip, a large result and a large leaf.
+
 ## Cost
 
-A tick is one addition in memory. A new loop over a tensor must tick, or else a large enough block is taken for a spin.
+A tick is one addition in memory: a strip took 1.49 s of one core, against 1.48 s before. A new loop over a tensor must tick, or else a large enough block is taken for a spin.
 A job in which one member really works alone for minutes is moved a few times, until the gang's limit has grown.
 
 ## What failed

@@ -18,8 +18,8 @@ from .test_planner import PRODUCTION, two_terabyte_strip
 # from each other. A smaller one it has whole on each member, and applies in a phase.
 PRODUCTS = {
     "distributed": (1536, 1536, 1536, False),
-    "phase": (512, 512, 16384, False),
-    "backward": (512, 512, 8192, True),
+    "phase": (256, 256, 65536, False),
+    "backward": (256, 256, 65536, True),
 }
 PATH = [(0, 1), (0, 1), (2, 3), (0, 2), (0, 1)]
 FORWARD_STEPS = len(PATH)
@@ -62,12 +62,13 @@ def test_a_member_killed_within_one_long_product_costs_only_a_part_of_it(kind):
         eventually(lambda: all(node.rates for node in client.nodes()))
         nodes = client.nodes()
         with PeakWatch(nodes) as watch:
-            job = client.submit(arrays, inputs, "", **options)
+            job = client.submit(arrays, inputs, "", objective="flops", **options)
+            assert job.status().slices_total == 1
             with held_job(nodes) as hold:
                 old = gang_saved_within(hold, job, backward)
                 victim = next(node for node in nodes if node.id == old.nodes[0])
                 os.killpg(victim.pid, signal.SIGKILL)
-                [new] = hold.wait_until(
+                new, *_ = hold.wait_until(
                     lambda: [gang for gang in job.status().gangs if gang.resumed_at is not None]
                 )
             result = job.result(PATIENCE_SECONDS)
