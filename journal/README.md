@@ -305,6 +305,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N204](bug-N204-stamped-voters-founded-again.md) | First voters that had lost only their `ledger` folders founded a new ledger, and then refused it |
 | [N205](bug-N205-room-made-at-the-furthest-checkpoint.md) | On tight disks a job gave up its furthest checkpoint before it had saved a later one |
 | [N206](bug-N206-narrowed-capture-kept-old-shards.md) | A checkpoint that was repaired in a narrower code kept its old shards, and a restore did not follow a repair |
+| [N207](bug-N207-held-thread-froze-its-node.md) | Tests that hold a job still sometimes froze a whole node, and gangs broke before the test's own fault |
 | [N240](bug-N240-slow-node-computes-snapshots-again.md) | A job of environments took 68 s to resume, on a node that was ten times too slow (open) |
 | [N260](bug-N260-holes-in-the-heap.md) | A node that planned, coordinated and computed went over its memory cap |
 | [N261](bug-N261-tests-of-links-crowd-out-calls.md) | A large gang's tests of its links kept other nodes' calls from the member that it waited for |

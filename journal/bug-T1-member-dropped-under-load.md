@@ -37,7 +37,7 @@ finish a lagging range as a duplicate, which is no recovery. The test was wrong 
 - The trial `too_few_nodes` reported a gang that "computed for 19 s after checkpoint 2553". That gang went from step 1473 to 2553: another gang had saved the work that their slices share, so nothing was unsaved.
   The checker now counts only steps beyond the checkpoint. Its limit is unchanged, and two made-up histories show both sides.
 - `test_a_checkpoint_is_kept_while_three_of_its_holders_are_away` found two resumes from step 0 at its first look. It looks every 50 ms and stops at the first, so both probably came before its fault. It now counts only
-  those after the fault, and prints why gangs broke. Why they broke that time is not known: the logs were gone, and four more runs did not repeat it.
+  those after the fault, and prints why gangs broke. Why they broke that time is not known: the logs were gone, and four more runs did not repeat it. [N207](bug-N207-held-thread-froze-its-node.md) is the likely cause.
 - `test_no_node_exceeds_the_bound_of_a_random_plan` once found two voters at 15.6 MiB, against a bound of 14.7, at a load of 400. On a quiet machine they reach 12.3, and 11.6 at `6b9627d`. It is unchanged.
   That did not repeat with five of the seven nodes on one crowded core. But the runs in which a gang was slow enough to have its links tested peaked about 2 MiB higher, and about 1 MiB since [N261](bug-N261-tests-of-links-crowd-out-calls.md).
   So that is probably a part of the cause. The highest peak was then 13.0 MiB, against a bound of 15.2.

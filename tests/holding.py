@@ -9,6 +9,7 @@ import ctypes
 import os
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 from typing import Any
 
@@ -23,6 +24,8 @@ PTRACE_CONT, PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 7, 17, 0x4206, 0x42
 WAIT_FOR_THREADS = 0x40000000
 # How long a held thread runs at a time.
 STEP_SECONDS = 0.002
+# While a look takes longer than this, the threads move on.
+LONG_LOOK_SECONDS = 0.5
 
 
 def skip_if_refused(result: int, what: str) -> int:
@@ -95,13 +98,22 @@ class Hold:
         deadline = stepped_at + PATIENCE_SECONDS
         while True:
             self._stop_new_threads()
-            if found := condition():
+            if found := self._look(condition):
                 return found
             assert time.monotonic() < deadline, f"still false after {PATIENCE_SECONDS} s"
             time.sleep(0.01)
             if time.monotonic() - stepped_at >= pause:
                 self._step()
                 stepped_at = time.monotonic()
+
+    def _look(self, condition: Callable[[], Any]) -> Any:
+        """A thread that is held inside malloc has a lock that its whole node needs. A look that
+        asks that node would wait, and so keep it held until the node was taken for dead."""
+        with ThreadPoolExecutor(1) as pool:
+            look = pool.submit(condition)
+            while not wait([look], LONG_LOOK_SECONDS).done:
+                self._step()
+            return look.result()
 
     def _stop_new_threads(self) -> None:
         for node in self._nodes:
