@@ -15,3 +15,5 @@ copy replaces it or the collector finds it surplus.
 
 ## Cost
 To replace such a copy, a node needs room for both. A disk that gives the very same wrong bytes twice, and the right ones later, still loses its copy.
+
+Checked independently of the code: two reads that were wrong in the same way still removed a last copy, which is [N203](bug-N203-same-misread-twice.md).
