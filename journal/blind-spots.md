@@ -14,6 +14,7 @@ They are real and complex, take tolerances from 1e-5 to 1e-12, and are judged in
 The seed was 0. The older families are from a whole `python -m bench.accuracy`, and the new ones from `--families blind --trials 336`. Both exited with 0, and both ran after the fixes of
 [N51](bug-N51-hidden-bias-of-short-sums.md), [N52](bug-N52-alarms-near-underflow.md), [N140](bug-N140-sums-within-a-tensor-round-alike.md) and [N141](bug-N141-small-part-of-a-complex-product.md).
 Before those, 145 of 3,605 sound results raised an alarm (4.0%), 123 of them in the families of underflow. The older families take 3.04 runs on average, where they took 3.35.
+A whole run at `2165744` also exited with 0: of its 4,092 trials, none of 790 was missed, and 12 of 2,382 raised a false alarm.
 
 **The limit of 1% for false alarms is met over all, but not in the three families of remainders taken alone.** Their sums do cancel, and an answer that happens to be better than its checks cannot be told from one that is not.
 Of the 16 alarms in the new families, 12 were at a tolerance of 1e-12.
