@@ -86,13 +86,16 @@ No run had a wrong number, a lost job or result, progress that went back, or a n
 | independent | 1167571 | 1004, light | 148 to 198 | 112 | 385 | None. |
 | independent | a600976 | 1005, images, aimed at (j) | 170 to 226 | 47 | 307 | A lost checkpoint (k). |
 | independent | ea48d02 | 1006 | about 175 | 25 | 202 | It was stopped early, to try a later commit. Only the five jobs that were then under way were reported. |
+| independent | 0c491a5 | 1007 | 158 to 264 | 101 | 302 | None. |
 | soak | 683cd58 | 32000 | 82 to 122 | 12 | 31 | None. Three times each of *two_while_draining_a_voter:kill* and *while_replacing_a_voter:pause*, which had never run. |
 | soak | 683cd58 | 21001, all of it | 108 to 682 | 60 | 675 | A stall of 68 s (l). The episode that had failed before passed. |
+| soak | 0c491a5 | 33001, six chosen episodes | 158 to 264 | 11 | 73 | None. |
 
 - **(j)** Probably the check's mistake, though that was not shown. It counted the copies 0.13 s after a node was struck, when that node's image cannot be read, and did not record who held them. It now waits for the image, and the report did not come again.
 - **(k)** Three holders failed at once, two of them for good, which is beyond the model. The job waited for the third, with the reason, and then began that range again. Its answer was right.
 - **(l)** A throttled node computed snapshots again, at a tenth of the speed. This is [N240](bug-N240-slow-node-computes-snapshots-again.md), which is open.
 
+That is 738 faults under 3,389 jobs. Only the two runs at 0c491a5 had the scheduler's latest fixes, N95 and N181 to N184.
 In the independent runs the longest stall after a fault was 32 s. The soak's seed took 52 minutes, so the other five that had failed were not run again.
 
 Everything in `tests/faults` that has changed since `6b9627d` was also read for its strictness. Two excuses were too wide, and are narrowed: [S12](bug-S12-made-way-and-waits.md#the-checker) and [T2](bug-T2-eased-trials.md). No limit, seed or workload was eased.
