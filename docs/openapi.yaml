@@ -488,14 +488,24 @@ components:
 
     Gang:
       type: object
-      required: [epoch, nodes, range, current_step, checkpoint_step, resumed_at, shares, waits]
+      required: [epoch, nodes, range, current_step, checkpoint_step, resumed_at, fractional_steps, shares, waits]
       properties:
         epoch: {type: integer}
         nodes: {type: array, items: {type: string}, description: By rank.}
         range: {type: integer, description: "The slices that it works on; its steps count within them. A second run's ranges are numbered after the first's."}
-        current_step: {type: number}
-        checkpoint_step: {type: number, description: It may have a fraction within a long operation.}
-        resumed_at: {type: [number, "null"], description: The step at which it started after a failure.}
+        current_step: {type: integer}
+        checkpoint_step: {type: integer}
+        resumed_at: {type: [integer, "null"], description: The step at which it started after a failure.}
+        fractional_steps:
+          description: >-
+            Those three before they are rounded down. Within a long operation they count the part of it that
+            a checkpoint holds. The Python client and the status page show these.
+          type: object
+          required: [current_step, checkpoint_step, resumed_at]
+          properties:
+            current_step: {type: number}
+            checkpoint_step: {type: number}
+            resumed_at: {type: [number, "null"]}
         shares: {type: [array, "null"], items: {type: number}, description: "Each member's part of the blocks, if they are not equal."}
         waits:
           description: >-

@@ -310,6 +310,11 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N260](bug-N260-holes-in-the-heap.md) | A node that planned, coordinated and computed went over its memory cap |
 | [N261](bug-N261-tests-of-links-crowd-out-calls.md) | A large gang's tests of its links kept other nodes' calls from the member that it waited for |
 | [N262](bug-N262-fuzzers-did-not-compile.md) | `make fuzz` did not compile, and `make mutants` let one mutant pass |
+| [N420](bug-N420-fractions-in-whole-fields.md) | Three integers of the API had become fractions |
+| [N421](bug-N421-later-stage-was-ignored.md) | A job did not go back to a checkpoint within the operation that it had begun again |
+| [N422](bug-N422-recalled-gang-did-not-save.md) | A recalled gang within a long operation was not asked to save |
+| [N423](bug-N423-unsaved-without-a-reason.md) | A long operation that the disks could not save gave no reason |
+| [N424](bug-N424-a-loop-that-ticks.md) | An endless loop that keeps ticking can hold a job for hours (open) |
 
 ## Older names
 

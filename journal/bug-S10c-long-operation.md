@@ -25,11 +25,11 @@ The case that first showed it went 10 and 12 s unsaved at most in two runs, with
 
 - Members wait for each other after each stage, and once before a long operation. A part of a round fetches its operand blocks again.
 - A checkpoint within a product holds all three matrices, and the product waits until its result has been spilled or sent. It is taken only if the disks have room for two such. They are not planned for that,
-  so on small or full disks the operation may stay unsaved.
+  so on small or full disks the operation may stay unsaved. The job then [says so](bug-N423-unsaved-without-a-reason.md).
 - A gang of another size shares the stages of an operation that it did not begin unevenly.
 - The last bits of environments can differ from run to run, if a backward phase is cut.
 - A block is never cut. Nor is a phase that uses up a saved value from which a snapshot would have to be computed again.
-- `Position`, `Capture`, `Manifest` and `GangStatus` have new fields. A gang's `checkpoint_step`, `current_step` and `resumed_at` can have a fraction.
+- `Position`, `Capture`, `Manifest` and `GangStatus` have new fields. A gang's `checkpoint_step`, `current_step` and `resumed_at` can have a fraction in the Python client, but [not in the API](bug-N420-fractions-in-whole-fields.md).
 
 ## What failed
 

@@ -1,6 +1,7 @@
 """Checkpoints within one long operation, and a known limit on the time to resume."""
 
 import os
+import re
 import signal
 import time
 
@@ -10,7 +11,7 @@ import pytest
 import harrow
 
 from .holding import Hold, held_job
-from .support import PATIENCE_SECONDS, SANITIZED, eventually
+from .support import PATIENCE_SECONDS, SANITIZED, eventually, request
 from .test_memory_bound import PeakWatch, nodes_above
 from .test_planner import PRODUCTION, two_terabyte_strip
 
@@ -66,6 +67,7 @@ def test_a_member_killed_within_one_long_product_costs_only_a_part_of_it(kind):
             assert job.status().slices_total == 1
             with held_job(nodes) as hold:
                 old = gang_saved_within(hold, job, backward)
+                (shown,) = request(cluster, "GET", f"/v1/jobs/{job.id}").json()["gangs"]
                 victim = next(node for node in nodes if node.id == old.nodes[0])
                 os.killpg(victim.pid, signal.SIGKILL)
                 new, *_ = hold.wait_until(
@@ -73,11 +75,34 @@ def test_a_member_killed_within_one_long_product_costs_only_a_part_of_it(kind):
                 )
             result = job.result(PATIENCE_SECONDS)
         assert new.resumed_at >= old.checkpoint_step
+        assert type(shown["checkpoint_step"]) is type(shown["current_step"]) is int
         assert SANITIZED or not nodes_above(watch, job.status().plan.min_nodes_peak_bytes)
     expected = np.einsum(",".join(inputs), *arrays, optimize=True)
     assert result.value == pytest.approx(expected, rel=1e-10)
     for array, environment in zip(arrays, result.environments if backward else [], strict=False):
         assert np.sum(environment.value * array) == pytest.approx(expected, rel=1e-10)
+
+
+def test_a_long_product_that_the_disks_cannot_save_says_so():
+    arrays, inputs = one_product(1536, 1536, 1536)
+    options = {"optimize": PATH, "gang_size": 3, "verify": False}
+    # The two operands fit the disks, but not together with their product.
+    limits = {"disk": "64MiB", "checkpoint_seconds": 0.05, "core_flops": 10e9}
+    with harrow.LocalCluster(5, "1GiB", **limits) as cluster:
+        client = cluster.client()
+        eventually(lambda: all(node.rates for node in client.nodes()))
+        job = client.submit(arrays, inputs, "", objective="flops", **options)
+
+        def says_so() -> bool:
+            return bool(re.search("could not be saved.*no room", job.status().reason))
+
+        with held_job(client.nodes()) as hold:
+            hold.advance_until(lambda: job.status().fraction_done > 0.2)
+            hold.advance_until(lambda: says_so() or job.status().fraction_done > 0.8)
+            hold.wait_until(says_so)
+        expected = np.einsum(",".join(inputs), *arrays, optimize=True)
+        result = job.result(PATIENCE_SECONDS)
+        assert result.value == pytest.approx(expected, rel=1e-10)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the disks cannot read that fast")

@@ -26,6 +26,11 @@ class GangStatus:
     shares: list[float] | None  # Each member's part of the blocks, if they are not equal.
     waits: dict[str, list[float]]  # How each member has waited for the others.
 
+    @classmethod
+    def from_json(cls, json: dict[str, Any]) -> "GangStatus":
+        """From the API's Gang."""
+        return from_json(cls, json | json.get("fractional_steps", {}))
+
 
 @dataclass(frozen=True)
 class JobPlan:
@@ -77,7 +82,7 @@ class JobStatus:
     def from_json(cls, json: dict[str, Any]) -> "JobStatus":
         """From the API's JOB."""
         lists = ("gangs", "duplicates")
-        gangs = {key: [from_json(GangStatus, gang) for gang in json[key]] for key in lists}
+        gangs = {key: [GangStatus.from_json(gang) for gang in json[key]] for key in lists}
         result = json["result"] or {"inexact": False, "assurance": None}
         accuracy = {key: result[key] for key in ("inexact", "assurance")}
         return from_json(cls, json | gangs | accuracy | {"plan": from_json(JobPlan, json["plan"])})

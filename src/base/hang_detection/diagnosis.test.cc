@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -167,6 +168,17 @@ TEST_F(HangDetection, TicksExcuseNeitherAnEndlessLoopNorAHungDisk) {
   EXPECT_EQ(after(kHour), "");
   thread_.state = State::kHeld;
   EXPECT_THAT(after(kSoon, [&] { ++thread_.pulse->ticks; }), HasSubstr("disk"));
+}
+
+// A known issue, which is expected to fail: see journal/bug-N424-a-loop-that-ticks.md.
+TEST_F(HangDetection, AnEndlessLoopThatTicksIsNotYetFoundWithinAMinute) {
+  thread_.pulse = {.most_cpu_per_beat = 9 * kHour, .computes = true};
+  after(Seconds{60}, [&] {
+    thread_.cpu += kLookInterval;
+    thread_.user_cpu += kLookInterval;
+    ++thread_.pulse->ticks;
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(diagnosis_.symptoms().work_spins), "work_spins");
 }
 
 TEST_F(HangDetection, TheInnermostAllowanceHolds) {

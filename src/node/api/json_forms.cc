@@ -43,27 +43,33 @@ json shares_json(const GangStatus& gang) {
   return list;
 }
 
-json step_json(std::uint64_t steps, double within) {
-  return within > 0 ? json(steps + within) : json(steps);
-}
-
-// A part of an operation counts only as far as it is saved.
-json current_step_json(const GangStatus& gang) {
+// A part of a long operation counts only as far as it is saved.
+json fractional_steps_json(const GangStatus& gang) {
   const double saved = gang.current_step == gang.checkpoint_step ? gang.checkpoint_within : 0;
   const double restored = gang.current_step == gang.resumed_at ? gang.resumed_within : 0;
-  return step_json(gang.current_step, std::max(saved, restored));
+  const auto sum = [](std::uint64_t steps, double within) {
+    return within > 0 ? json(steps + within) : json(steps);
+  };
+  return {{"current_step", sum(gang.current_step, std::max(saved, restored))},
+          {"checkpoint_step", sum(gang.checkpoint_step, gang.checkpoint_within)},
+          {"resumed_at", gang.resumed_at ? sum(*gang.resumed_at, gang.resumed_within) : json()}};
+}
+
+json rounded_down(const json& steps) {
+  return steps.is_null() ? steps : json(steps.get<std::uint64_t>());
 }
 
 json gangs_json(std::span<const GangStatus> gangs, bool (*is_listed)(const GangStatus&)) {
   json list = json::array();
   for (const GangStatus& gang : gangs | std::views::filter(is_listed)) {
+    const json steps = fractional_steps_json(gang);
     list.push_back({{"epoch", gang.epoch.value},
                     {"nodes", names_of(gang.members)},
                     {"range", gang.range},
-                    {"current_step", current_step_json(gang)},
-                    {"checkpoint_step", step_json(gang.checkpoint_step, gang.checkpoint_within)},
-                    {"resumed_at",
-                     gang.resumed_at ? step_json(*gang.resumed_at, gang.resumed_within) : json()},
+                    {"current_step", rounded_down(steps.at("current_step"))},
+                    {"checkpoint_step", rounded_down(steps.at("checkpoint_step"))},
+                    {"resumed_at", rounded_down(steps.at("resumed_at"))},
+                    {"fractional_steps", steps},
                     {"shares", shares_json(gang)},
                     {"waits", waits_json(gang.waits)}});
   }

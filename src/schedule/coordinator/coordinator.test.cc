@@ -69,6 +69,75 @@ TEST(Coordinator, ASupersededCheckpointKeepsItsShardsUntilNoGangIsReadingIt) {
   EXPECT_EQ(discarded, (std::vector<std::uint64_t>{2, 1}));
 }
 
+// A gang of one node, in an operation of one step that is far longer than all the others.
+class LongOperation : public testing::Test {
+ protected:
+  static constexpr std::uint64_t kStep = 998;  // Where it begins.
+
+  LongOperation() {
+    coordinator_.on_loan({.nodes = {{node_}}}, 1, {});
+    join_newest_gang();
+  }
+
+  void join_newest_gang() {
+    for (const Message& message : coordinator_.take_actions().messages) {
+      report_ = {.gang = std::max(report_.gang, message.join_request.gang), .serial = 1};
+    }
+  }
+
+  Order report(double share_done, Seconds now) {
+    report_.step = kStep;
+    report_.headway = Headway{.steps = kStep + share_done};
+    return coordinator_.on_report(report_, now);
+  }
+
+  // The gang saves here and fails. Its successor finds the holders away, and a third starts afresh.
+  CheckpointId set_aside_at(double share) {
+    const CheckpointId id{.epoch = report_.gang, .number = 1};
+    report_.capture = Capture{.number = 1,
+                              .position = {.operation = 1, .within = {1, 2, {1}}},
+                              .step = kStep,
+                              .sections = {{1, {{"holder"}}}},
+                              .steps_within = share};
+    for (const auto kind : {Failure::Kind::kGangBroken, Failure::Kind::kHoldersAway}) {
+      report_.failure = Failure{kind, "it failed"};
+      report(0, now_);
+      for (const Epoch failed = report_.gang; report_.gang == failed; join_newest_gang()) {
+        HARROW_CHECK(now_ < Seconds{600});
+        coordinator_.on_tick(now_ += Seconds{1});
+      }
+    }
+    return id;
+  }
+
+  const NodeRef node_{{"n0"}};
+  Coordinator coordinator_{
+      {.epoch = {1}, .entry = {.shape = {.slice_steps = kStep + 2}}}, {node_}, {}};
+  Report report_;
+  Seconds now_{};
+};
+
+TEST_F(LongOperation, ARecalledGangSavesThoughItHasFewStepsLeft) {
+  report(0.1, Seconds{5});
+  coordinator_.on_loan({.recalled = {node_}}, 2, Seconds{5});
+  EXPECT_GT(report(0.1, Seconds{5}).checkpoint_interval, Seconds{0}) << "it may be about to end";
+  EXPECT_EQ(report(0.2, Seconds{7}).checkpoint_interval, Seconds{0});
+}
+
+TEST_F(LongOperation, AGangThatBeganItAgainReturnsToALaterStageWhoseHoldersAreBack) {
+  const CheckpointId checkpoint = set_aside_at(0.9);
+  ASSERT_FALSE(report(0.1, now_).dismissed);
+  coordinator_.on_checkpoint_back(checkpoint, now_);
+  EXPECT_TRUE(report(0.1, now_).dismissed);
+}
+
+TEST_F(LongOperation, AGangThatHasPassedThatStageGoesOn) {
+  const CheckpointId checkpoint = set_aside_at(0.5);
+  report(0.6, now_);
+  coordinator_.on_checkpoint_back(checkpoint, now_);
+  EXPECT_FALSE(report(0.6, now_).dismissed);
+}
+
 bool is_given_up_after(Seconds silence, std::size_t cluster_size) {
   const NodeRef node{{"n0"}};
   Coordinator coordinator({.epoch = {1}, .entry = {.shape = {.slice_steps = 10'000}}},

@@ -81,6 +81,7 @@ struct Gang {
   std::uint64_t checkpoints = 0;   // Those that every member has reported on.
   std::vector<Rank> without_disk;  // See Order.
   bool retiring = false;           // It ends at its next checkpoint, to be formed anew.
+  Seconds retiring_since{};
   std::optional<Seconds> broken_at;
   Seconds saved_at{};  // Of its last checkpoint, or else when it was given its assignment.
   std::optional<Seconds> awaited_since;  // By another job, for its recalled members.
@@ -98,9 +99,18 @@ struct Gang {
 
   // It is still forming, or reading its checkpoint, and has computed nothing.
   bool is_starting() const {
-    const double start =
-        first_step + (assignment.resume_from ? assignment.resume_from->steps_within : 0);
-    return has_task() && steps_worked == 0 && headway().steps <= start;
+    return has_task() && steps_worked == 0 && headway().steps <= starting_point();
+  }
+
+  // Whether it has yet to get as far as this checkpoint of its task.
+  bool is_behind(const Manifest& saved) const {
+    if (!saved.position.within.begun()) return step < saved.step;
+    return std::max(headway().steps, starting_point()) < saved.step + saved.steps_within;
+  }
+
+  // In steps, with the part of a long operation that its checkpoint holds.
+  double starting_point() const {
+    return first_step + (assignment.resume_from ? assignment.resume_from->steps_within : 0);
   }
 
   // For its assignment, at the pace so far. Zero until there is a pace.

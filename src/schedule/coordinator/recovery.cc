@@ -209,7 +209,7 @@ void Coordinator::on_checkpoint_back(const CheckpointId& checkpoint, Seconds now
   std::vector<Epoch> behind;
   for (const auto& [epoch, gang] : gangs_) {
     const Manifest* saved = gang.has_task() ? resume_point(gang.assignment.task) : nullptr;
-    if (!saved || saved->id != checkpoint || gang.step >= saved->step) continue;
+    if (!saved || saved->id != checkpoint || !gang.is_behind(*saved)) continue;
     behind.push_back(epoch);
     interrupted_.insert(gang.assignment.task);
   }

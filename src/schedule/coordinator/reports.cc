@@ -176,7 +176,10 @@ void Coordinator::add_tasks(std::uint32_t run, const TaskSet& done) {
 }
 
 Order Coordinator::order_for(const Gang& gang, const Report& report) const {
-  const bool hurry = gang.retiring && gang.time_left(now_) > checkpoints_.regroup_time();
+  // One that seems about to end need not save. But steps say little of the time of a long
+  // operation.
+  const Seconds until_its_end = now_ - gang.retiring_since + gang.time_left(now_);
+  const bool hurry = gang.retiring && until_its_end > checkpoints_.regroup_time();
   // With many gangs, their finished ranges show progress well enough.
   const bool followed_closely = report.rank == 0 && gangs_.size() <= kCloselyFollowedGangs;
   const bool crowd = loan_.nodes.size() + loan_.recalled.size() > kMostMembersReportingOften;

@@ -108,6 +108,7 @@ void Coordinator::mark_retiring(std::span<const Borrowed> idle) {
     const bool was_retiring =
         std::exchange(gang.retiring, grows || rebalances || has_recalled_member(gang));
     if (!gang.retiring || was_retiring) continue;
+    gang.retiring_since = now_;
     if (has_recalled_member(gang)) {
       spdlog::info("job {}: gang {} will stop, since a member is recalled", job_, epoch);
     }

@@ -272,15 +272,13 @@ void MemberSupervisor::captured(const Position& position, std::unique_ptr<Captur
   room_for_shards_.reset();
   skipped_ = !image;
   // The disks were only ever meant to hold those of the marked places, so no member is to blame.
-  if (!image && place_ != Place::kMarked) {
-    if (!position.within.begun()) unmarked_places_fit_ = false;
-    lack_of_room_.clear();
-  }
+  const bool unplanned = !image && place_ != Place::kMarked;
+  if (unplanned && !position.within.begun()) unmarked_places_fit_ = false;
   Capture capture{.number = ++captures_,
                   .task = task_,
                   .position = position,
                   .step = step_at(position),
-                  .unwritten = !lack_of_room_.empty(),
+                  .unwritten = !unplanned && !lack_of_room_.empty(),
                   .trouble = std::exchange(lack_of_room_, {})};
   if (position.within.begun()) {
     capture.steps_within =

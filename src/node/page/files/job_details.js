@@ -38,10 +38,10 @@ function abridged(items, separator) {
   );
 }
 
-function gangLine(gang) {
+function gangLine({ nodes, fractional_steps: gang }) {
   const resumed = gang.resumed_at === null ? "" : `, resumed at ${number(gang.resumed_at)}`;
   const steps = `step ${number(gang.current_step)}, checkpoint at ${number(gang.checkpoint_step)}`;
-  return `${abridged(gang.nodes, " ")}: ${steps}${resumed}`;
+  return `${abridged(nodes, " ")}: ${steps}${resumed}`;
 }
 
 export function jobDetails(job) {
