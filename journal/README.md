@@ -310,6 +310,9 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N260](bug-N260-holes-in-the-heap.md) | A node that planned, coordinated and computed went over its memory cap |
 | [N261](bug-N261-tests-of-links-crowd-out-calls.md) | A large gang's tests of its links kept other nodes' calls from the member that it waited for |
 | [N262](bug-N262-fuzzers-did-not-compile.md) | `make fuzz` did not compile, and `make mutants` let one mutant pass |
+| [N360](bug-N360-whole-angles-in-quimbs-dialect.md) | In quimb's dialect of qsim, a whole angle was taken for the qubit |
+| [N361](bug-N361-request-dropped-by-two-threads.md) | Two threads could free one request, if it was recalled just after its connection had timed out |
+| [N362](bug-N362-entry-with-two-names.md) | An entry of an .npz file with two names was another tensor to Harrow than to numpy |
 | [N420](bug-N420-fractions-in-whole-fields.md) | Three integers of the API had become fractions |
 | [N421](bug-N421-later-stage-was-ignored.md) | A job did not go back to a checkpoint within the operation that it had begun again |
 | [N422](bug-N422-recalled-gang-did-not-save.md) | A recalled gang within a long operation was not asked to save |

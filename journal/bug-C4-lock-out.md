@@ -36,4 +36,7 @@ job as it is, and a recalled connection that waits for its client is closed. Upl
 `test_users_who_conspire_keep_nobody_out` has five on a real node. Five of its six cases fail without it. With 30 users flooding one node of 56 MiB in all three ways, plain and with TLS,
 another's 60 requests were each served at once, their submission took about a second, and the node kept its cap.
 
-On a node that is so full, `?wait=` may return early, and a heavy user's slow download may have to be resumed. With dozens of flooding users, another's first attempt may still get 503, and then makes room for the next.
+On a node that is so full, `?wait=` may return early, and a heavy user's slow download may be cut, and must then begin again. With dozens of flooding users, another's first attempt may still get 503, and then makes room for the next.
+
+Checked independently of the code: the wire suite, `tests/test_hoarders.py` and 120 slow downloads at once ran under the thread sanitizer with no report; reading found [N361](bug-N361-request-dropped-by-two-threads.md).
+Forty users fetched results slowly from one node with TLS. With one download each, none was cut. With four each, all were done in 24 s, after 382 cuts; before recalls it was 18 s and 106.

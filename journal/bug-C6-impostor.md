@@ -44,3 +44,6 @@ Now both ends ask the kernel who holds the other end of their connection. A node
 goes on only if the tunnel's entrance is its own user's or root's. `test_another_users_relay_at_localhost_is_told_no_token` puts the relay in a tunnel's place, before it and behind it. All three fail without this.
 
 A tunnel to a plain cluster must now begin on Linux, and end in the account that runs the cluster. Any other takes TLS. Direct connections cost nothing more.
+
+Checked independently of the code: on a cluster of an account other than root, the command and the Python client were served directly, also from another account, and with netlink sockets made to fail.
+A relay of the cluster's account served at `127.0.0.1`, `localhost` and `[::1]`, but not a client of another account, nor one without netlink. No real `ssh` was tried.

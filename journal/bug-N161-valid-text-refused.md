@@ -28,3 +28,6 @@ Some 70 texts were compared with the reader from before W5, and no number differ
 None.
 
 After these changes, `python -m tests.random_circuits 5000 --first 5000` had no wrong or raised call among 50,000.
+
+Checked independently of the code: 1,000 random programs with modifiers, nested gates and `$0` were compared with qiskit's importer, and 1,000 with quimb's gates, `angle` and shifts with quimb's reader, where those could read them.
+They differ in two ways, and Harrow follows the standard in both: qiskit 2.6 does not invert a further controlled `cu` rightly, and quimb keeps the half in `int k = 7/2`. Random qsim files showed [N360](bug-N360-whole-angles-in-quimbs-dialect.md).

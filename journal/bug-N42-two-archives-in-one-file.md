@@ -22,4 +22,4 @@ So it chose the earlier archive, or followed the later one's offsets into the ea
 The tail of the file is read once more.
 
 Checked independently of the code: 19 archives were compared with numpy: joined, appended to, overwritten, nested, within a comment, and with names that are nearly `t0.npy`. Each gave numpy's number or was refused, but for two whose second name
-was forged. Harrow follows zip's Unicode path field, which Python 3.11 ignores, and does not cut a name at a NUL byte, as Python does. numpy writes neither.
+was forged. Harrow follows zip's Unicode path field, which Python 3.11 ignores, and does not cut a name at a NUL byte, as Python does. numpy writes neither, and both are refused since [N362](bug-N362-entry-with-two-names.md).

@@ -21,3 +21,6 @@ request carries a random `Harrow-Request-Id`, which the node gives back. A reply
 ## Cost
 
 One header each way. The client now uses httpcore directly, which httpx already needed, and so takes httpx 0.25.1 or later.
+
+Checked independently of the code: with TLS, children and grandchildren were forked while three threads of the parent made requests, used the parent's jobs, and exited normally.
+Others left the parent's `with LocalCluster`, or contracted without a cluster. Every answer was right, and the parent was served afterwards.

@@ -6,9 +6,11 @@ import io
 import json
 import os
 import shutil
+import struct
 import subprocess
 import warnings
 import zipfile
+import zlib
 
 import httpx
 import numpy as np
@@ -207,13 +209,31 @@ def test_of_two_archives_in_one_file_the_first_is_never_taken(sizes, joined, tmp
     assert done.stdout.startswith("2.0000") or "save the network to a new file" in done.stderr
 
 
+@pytest.mark.parametrize(
+    ("listed", "in_unicode"), [("t0.npy\0x", None), ("other.npy", "t0.npy"), ("t0.npy", "other")]
+)
+def test_an_entry_with_two_names_is_refused(listed, in_unicode, tmp_path):
+    with open(path := tmp_path / "network.npz", "wb") as file:
+        as_network([np.ones(1)], ["a"], "").write(file)
+    entry = zipfile.ZipInfo()
+    entry.filename = listed
+    if in_unicode:
+        field = struct.pack("<BI", 1, zlib.crc32(listed.encode())) + in_unicode.encode()
+        entry.extra = struct.pack("<HH", 0x7075, len(field)) + field
+    np.save(two := io.BytesIO(), np.full(1, 2.0))
+    with warnings.catch_warnings(), zipfile.ZipFile(path, "a") as archive:
+        warnings.simplefilter("ignore")  # Of the name that is there twice.
+        archive.writestr(entry, two.getvalue())
+    assert "has two names" in run_command("run", path).stderr
+
+
 def test_one_archive_is_read_whatever_its_values_and_its_kind(tmp_path, monkeypatch):
     path = tmp_path / "network.npz"
     like_an_end = np.frombuffer((b"PK\x05\x06" + bytes(8) + b"\x40" + bytes(19)) * 4, np.uint8)
     structure = json.dumps({"inputs": [["a"]], "output": [], "size_dict": {"a": like_an_end.size}})
     for most_entries_without_zip64 in (1, zipfile.ZIP_FILECOUNT_LIMIT):
         monkeypatch.setattr(zipfile, "ZIP_FILECOUNT_LIMIT", most_entries_without_zip64)
-        np.savez(path, network=structure, t0=like_an_end)
+        np.savez(path, network=structure, t0=like_an_end, **{"β and Δ": 1})
         for comment in (b"", b"a comment"):
             with zipfile.ZipFile(path, "a") as archive:
                 archive.comment = comment

@@ -18,7 +18,7 @@ from . import circuit_gates as gates
 from .circuit_gates import Circuit, Gate, controlled, rotation
 from .errors import Refused
 
-_NUMBER = re.compile(r"[-+]?(\d+\.?\d*|\.\d+)(e[-+]?\d+)?")
+_NUMBER = re.compile(r"[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?")
 
 
 def _fsim(theta: float, phi: float) -> np.ndarray:
@@ -60,26 +60,27 @@ _WITH_ANGLES: dict[str, tuple[int, int, Callable[..., np.ndarray]]] = {
     "cp": (2, 1, lambda phi: controlled(gates.phase(-phi))),
 }
 _OTHER_NAMES = {"cx": "cnot", "swap": "sw", "iswap": "is", "fsim": "fs"}
+_QSIMS_OWN_NAMES = {*_FIXED, *_WITH_ANGLES, "cx"}
 
 _MARK_ANGLES = "write every angle with a decimal point"
 
 
-class _Order(enum.Enum):
-    """Of a line's numbers."""
+class _Sign(enum.Enum):
+    """What a line may show. A file that shows both has no one meaning."""
 
-    QUBITS_FIRST = enum.auto()
-    ANGLES_FIRST = enum.auto()
-    EITHER = enum.auto()  # All are whole. qsim takes the first for qubits, and quimb the last.
+    NOT_QSIMS = enum.auto()  # It has no time, or another name for its gate, or its angles first.
+    # All its numbers are whole. qsim takes the first for qubits, and quimb the last.
+    TWO_MEANINGS = enum.auto()
 
 
 def from_qsim(text: str) -> Circuit:
-    circuit, times, orders = None, dict[int, int](), set[_Order]()
+    circuit, times, signs = None, dict[int, int](), set[_Sign]()
     for number, line in enumerate(text.splitlines(), start=1):
-        if not (words := line.partition("#")[0].lower().split()):
+        if not (words := line.partition("#")[0].split()):
             continue
         try:
             if circuit is not None:
-                _read_line(words, circuit, times, orders)
+                _read_line(words, circuit, times, signs)
             elif len(words) == 1 and words[0].isdecimal() and int(words[0]):
                 circuit = Circuit(int(words[0]))
             else:
@@ -92,24 +93,29 @@ def from_qsim(text: str) -> Circuit:
 
 
 def _read_line(
-    words: list[str], circuit: Circuit, times: dict[int, int], orders: set[_Order]
+    words: list[str], circuit: Circuit, times: dict[int, int], signs: set[_Sign]
 ) -> None:
-    """`times` has the last one of each qubit, and `orders` those of the lines so far."""
+    """`times` has the last one of each qubit, and `signs` those of the lines so far."""
     time = int(words.pop(0)) if words[0].isdecimal() else None
     controls = []
-    if words[:1] == ["c"]:
+    if words[:1] in (["c"], ["C"]):
         controls = list(map(int, itertools.takewhile(str.isdecimal, words[1:])))
         words = words[1 + len(controls) :]
-    name, *arguments = words or [""]
+    written, *arguments = words or [""]
+    name = _OTHER_NAMES.get(written.lower(), written.lower())
     if name == "m" and not controls:
         qubits = _qubits(arguments)
         circuit.measure(qubits)
     else:
-        matrix, qubits, order = _read_gate(_OTHER_NAMES.get(name, name), arguments)
-        orders.add(order)
-        if orders >= {_Order.ANGLES_FIRST, _Order.EITHER}:
-            raise Refused(f"one line has its angles first, and another could too; {_MARK_ANGLES}")
-        circuit.apply(name, Gate(matrix, qubits, controls))
+        matrix, qubits = _read_gate(name, arguments, signs)
+        if time is None or written not in _QSIMS_OWN_NAMES:
+            signs.add(_Sign.NOT_QSIMS)
+        if signs == set(_Sign):
+            raise Refused(
+                "the file is in quimb's dialect, where a line of whole numbers may have its angles "
+                f"first; {_MARK_ANGLES}"
+            )
+        circuit.apply(written, Gate(matrix, qubits, controls))
     if time is not None:
         for qubit in (*controls, *qubits):
             if time < times.get(qubit, 0):
@@ -117,7 +123,7 @@ def _read_line(
             times[qubit] = time
 
 
-def _read_gate(name: str, arguments: list[str]) -> tuple[np.ndarray, list[int], _Order]:
+def _read_gate(name: str, arguments: list[str], signs: set[_Sign]) -> tuple[np.ndarray, list[int]]:
     if name in _FIXED:
         qubits, angles, matrix = len(_FIXED[name]) // 2, 0, _FIXED[name].copy
     elif found := _WITH_ANGLES.get(name) or gates.quimbs_gate(name):
@@ -130,13 +136,13 @@ def _read_gate(name: str, arguments: list[str]) -> tuple[np.ndarray, list[int], 
     first, last = (
         all(map(str.isdecimal, part)) for part in (arguments[:qubits], arguments[angles:])
     )
-    if last and not first and gates.quimbs_gate(name):
-        return matrix(*numbers[:angles]), _qubits(arguments[angles:]), _Order.ANGLES_FIRST
-    is_either = first and last and numbers[qubits:] + numbers[:qubits] != numbers
-    if is_either and name not in _WITH_ANGLES:
-        raise Refused(f"it is not clear which numbers are the qubits; {_MARK_ANGLES}")
-    order = _Order.EITHER if is_either else _Order.QUBITS_FIRST
-    return matrix(*numbers[qubits:]), _qubits(arguments[:qubits]), order
+    if last and gates.quimbs_gate(name):
+        if not first:
+            signs.add(_Sign.NOT_QSIMS)
+            return matrix(*numbers[:angles]), _qubits(arguments[angles:])
+        if numbers[qubits:] + numbers[:qubits] != numbers:
+            signs.add(_Sign.TWO_MEANINGS)
+    return matrix(*numbers[qubits:]), _qubits(arguments[:qubits])
 
 
 def _qubits(words: list[str]) -> list[int]:

@@ -26,7 +26,7 @@ class Archive {
     zip_.reset(source_.open());
     source_.throw_if_failed();
     if (!zip_) throw Refused("the network file is truncated, or is not an .npz archive");
-    if (zip_get_num_entries(zip_.get(), 0) > 0) require_one_archive(File::open(path));
+    if (zip_get_num_entries(zip_.get(), 0) > 0) require_one_reading(File::open(path));
     for (zip_int64_t i = 0; i < zip_get_num_entries(zip_.get(), 0); ++i) {
       const char* name = zip_get_name(zip_.get(), i, 0);
       if (name && zip_name_locate(zip_.get(), name, 0) != i) replaced_[name] = i;
@@ -72,6 +72,14 @@ class Archive {
     void operator()(zip_t* zip) const { zip_discard(zip); }
     void operator()(zip_file_t* entry) const { zip_fclose(entry); }
   };
+
+  void require_one_reading(const File& file) const {
+    require_one_archive(file);
+    require_plain_names(file, [&](std::uint64_t entry) {
+      const char* name = zip_get_name(zip_.get(), entry, ZIP_FL_ENC_RAW);
+      return std::string_view(name ? name : "");
+    });
+  }
 
   // No entry is read twice, so the time for all of them is in proportion to the archive and the
   // tensors, unless entries overlap.

@@ -13,7 +13,7 @@ namespace {
 constexpr Bytes kEndRecord = 22, kEndEntries = 10, kEndSize = 12, kEndOffset = 16;
 constexpr Bytes kLocator = 20, kLocatorTarget = 8;
 constexpr Bytes kEndRecord64 = 56, kEndEntries64 = 32, kEndSize64 = 40, kEndOffset64 = 48;
-constexpr Bytes kShortestEntry = 46;
+constexpr Bytes kShortestEntry = 46, kNameSize = 28, kExtraSize = 30, kCommentSize = 32;
 constexpr Bytes kLongestComment = 64 * KiB;
 constexpr std::uint32_t kLocatorMark = 0x07064b50, kEntryMark = 0x02014b50;
 constexpr std::string_view kEndMark = "PK\x05\x06";
@@ -85,6 +85,26 @@ void require_one_archive(const File& archive) {
     throw Refused(
         "the network file holds something besides one .npz archive, such as an earlier one; save "
         "the network to a new file");
+  }
+}
+
+void require_plain_names(const File& archive,
+                         const std::function<std::string_view(std::uint64_t)>& name_of) {
+  const std::vector<Directory> directories = directories_of(archive);
+  if (directories.empty()) return;
+  const Directory& directory = directories.back();
+  Bytes at = directory.offset;
+  for (std::uint64_t entry = 0; at + kShortestEntry <= directory.end; ++entry) {
+    const auto size_at = [&](Bytes field) {
+      return read_number<std::uint16_t>(archive, at + field);
+    };
+    std::string name(std::min<Bytes>(size_at(kNameSize), directory.end - at - kShortestEntry),
+                     '\0');
+    archive.read(at + kShortestEntry, std::as_writable_bytes(std::span(name)));
+    if (name != name_of(entry)) {
+      throw Refused("entry {} of the .npz file has two names; save the network with numpy", entry);
+    }
+    at += kShortestEntry + name.size() + size_at(kExtraSize) + size_at(kCommentSize);
   }
 }
 

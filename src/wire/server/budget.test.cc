@@ -180,5 +180,63 @@ TEST(Hoarders, UnreadRepliesOfAStrangerAndAUserLeaveRoomForPeers) {
   }
 }
 
+// A server that has closed a silent user's connection, and has no thread free to drop its request.
+class BusyServer {
+ public:
+  BusyServer() {
+    const auto answer = [](const HttpRequest&) { return HttpResponse{}; };
+    const auto open_slowly = [this](const HttpRequest&) -> File {
+      occupied_.count_down();
+      released_.wait();
+      throw Unavailable("the disk is slow");
+    };
+    server_.route({"POST", "/file", Access::kCluster, Lane::kDisk, MiB, open_slowly}, answer);
+    server_.route({"POST", "/body", Access::kUser, Lane::kQuick, 2 * MiB}, answer);
+    server_.start();
+    announce("/body", "ada", MiB);
+    EXPECT_EQ(next_byte(sockets_.front()), 'H');
+    for (unsigned i = 0; i < kTransferThreads; ++i) announce("/file", "secret", 1);
+    occupied_.wait();
+  }
+
+  void recall_the_closed_request() {
+    EXPECT_THROW(while (true) next_byte(sockets_.front()), Unavailable);
+    EXPECT_EQ(next_byte(announce("/body", "bob", 700 * KiB)), 'H');
+    EXPECT_EQ(next_byte(announce("/body", "cyd", 1)), 'H');
+    released_.count_down();
+  }
+
+ private:
+  Socket& announce(std::string_view path, std::string_view token, Bytes size) {
+    Socket& socket = sockets_.emplace_back(Socket::connect("127.0.0.1", server_.address()));
+    socket.wait(Direction::kOut, 30s);
+    socket.write(bytes_of(
+        fmt::format("POST {} HTTP/1.1\r\nAuthorization: Bearer {}\r\nExpect: 100-continue\r\n"
+                    "Content-Length: {}\r\n\r\n",
+                    path, token, size)));
+    return socket;
+  }
+
+  static char next_byte(Socket& socket) {
+    std::byte byte{};
+    while (socket.read({&byte, 1}) == 0) socket.wait(Direction::kIn, 30s);
+    return static_cast<char>(byte);
+  }
+
+  std::latch occupied_{kTransferThreads}, released_{1};
+  std::list<Socket> sockets_;
+  HttpServer server_{{{"127.0.0.1", 0}, "secret", [](std::string_view token, const Route&) {
+                        return Caller{std::string(token)};
+                      }}};
+};
+
+TEST(Hoarders, AClosedRequestThatIsRecalledIsNotDroppedByTwoThreadsAtOnce) {
+#ifndef __SANITIZE_THREAD__
+  GTEST_SKIP() << "it waits out kSilenceLimit for a race that only the thread sanitizer shows";
+#endif
+  std::list<BusyServer> servers(40);
+  for (BusyServer& server : servers) server.recall_the_closed_request();
+}
+
 }  // namespace
 }  // namespace harrow::wire

@@ -269,6 +269,7 @@ void Connection::watch_deadline() {
   timer_.async_wait([weak = weak_from_this()](boost::system::error_code error) {
     const auto self = weak.lock();
     if (error || !self || !self->waiting_ || self->timer_.expiry() > Clock::now()) return;
+    self->waiting_ = false;  // Or a recall would drop its files a second time, on another thread.
     self->close();
     if (self->intake_ || self->reply_.file) {
       self->run_in(&self->core_.transfer, &Connection::drop_files);
