@@ -318,6 +318,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N422](bug-N422-recalled-gang-did-not-save.md) | A recalled gang within a long operation was not asked to save |
 | [N423](bug-N423-unsaved-without-a-reason.md) | A long operation that the disks could not save gave no reason |
 | [N424](bug-N424-a-loop-that-ticks.md) | An endless loop that keeps ticking can hold a job for hours (open) |
+| [N425](bug-N425-gang-shown-behind-its-start.md) | A gang was shown behind the checkpoint that it had started from |
 
 ## Older names
 

@@ -202,8 +202,8 @@ struct GangStatus {
   std::vector<Waits> waits;   // By rank, since the gang began. None in a gang of one.
   std::vector<float> shares;  // Of the blocks, by rank. None if they are equal.
   bool duplicate = false;     // It runs the range of a gang that lags.
-  // Steps beyond `checkpoint_step` and `resumed_at`, if those are within a long operation.
-  double checkpoint_within = 0, resumed_within = 0;
+  // Steps beyond those three, within a long operation. Only what a checkpoint holds is counted.
+  double current_within = 0, checkpoint_within = 0, resumed_within = 0;
 
   bool operator==(const GangStatus&) const = default;
 };

@@ -43,14 +43,11 @@ json shares_json(const GangStatus& gang) {
   return list;
 }
 
-// A part of a long operation counts only as far as it is saved.
 json fractional_steps_json(const GangStatus& gang) {
-  const double saved = gang.current_step == gang.checkpoint_step ? gang.checkpoint_within : 0;
-  const double restored = gang.current_step == gang.resumed_at ? gang.resumed_within : 0;
   const auto sum = [](std::uint64_t steps, double within) {
     return within > 0 ? json(steps + within) : json(steps);
   };
-  return {{"current_step", sum(gang.current_step, std::max(saved, restored))},
+  return {{"current_step", sum(gang.current_step, gang.current_within)},
           {"checkpoint_step", sum(gang.checkpoint_step, gang.checkpoint_within)},
           {"resumed_at", gang.resumed_at ? sum(*gang.resumed_at, gang.resumed_within) : json()}};
 }

@@ -214,7 +214,8 @@ GangStatus Coordinator::status_of(const Gang& gang) const {
                     .resumed_at = gang.resumed_at,
                     .resumed_time = gang.resumed_time,
                     .shares = gang.shares(),
-                    .duplicate = gang.duplicate};
+                    .duplicate = gang.duplicate,
+                    .current_within = std::max(gang.own_checkpoint - gang.step, 0.0)};
   if (const Manifest* saved = resume_point(gang.assignment.task)) {
     status.checkpoint_within = saved->steps_within;
   }

@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include "ledger/jobs/keys.h"
+
 namespace harrow::schedule {
 namespace {
 
@@ -136,6 +138,45 @@ TEST_F(LongOperation, AGangThatHasPassedThatStageGoesOn) {
   report(0.6, now_);
   coordinator_.on_checkpoint_back(checkpoint, now_);
   EXPECT_FALSE(report(0.6, now_).dismissed);
+}
+
+// Two gangs of one node each. The first saves the invariant work, from which the second starts.
+TEST(Coordinator, AGangIsNeverShownBehindTheStageThatItStartedFrom) {
+  const NodeRef first{{"n0"}}, second{{"n1"}};
+  const JobShape shape{.slices = 2, .invariant_steps = 1000, .slice_steps = 1000};
+  Coordinator coordinator({.epoch = {1}, .entry = {.shape = shape}}, {first}, {});
+  Epoch saver;
+  std::vector<GangStatus> shown;
+  const auto act = [&] {
+    for (Actions actions; (actions = coordinator.take_actions()).write;) {
+      if (saver == Epoch{}) saver = actions.messages.at(0).join_request.gang;
+      for (const Put& put : actions.write->puts) {
+        if (put.key == job_keys::gangs({})) shown = decode<std::vector<GangStatus>>(put.value);
+      }
+      const auto progress =
+          std::ranges::find(actions.write->puts, actions.write->reads.front(), &Put::key);
+      coordinator.on_written(
+          {.verdict = Verdict::kCommitted, .reads = {Entry{progress->key, progress->value}}}, {});
+    }
+  };
+  const auto save = [&](std::uint32_t number, std::uint64_t step) {
+    const Capture capture{.number = number,
+                          .position = {.operation = number, .within = {1, 2, {1}}},
+                          .step = step,
+                          .sections = {{1, {{"holder"}}}},
+                          .steps_within = 3.5};
+    coordinator.on_report({.gang = saver, .serial = 1, .step = step, .capture = capture}, {});
+    act();
+  };
+  coordinator.on_loan({.nodes = {{first}}}, 1, {});
+  act();
+  save(1, 10);
+  coordinator.on_loan({.nodes = {{first}, {second}}}, 2, {});
+  act();
+  save(2, 20);
+  ASSERT_EQ(shown.size(), 2);
+  EXPECT_EQ(shown[0].current_step + shown[0].current_within, 23.5);
+  EXPECT_EQ(shown[1].current_step + shown[1].current_within, 13.5);
 }
 
 bool is_given_up_after(Seconds silence, std::size_t cluster_size) {

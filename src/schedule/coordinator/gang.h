@@ -66,6 +66,7 @@ struct Gang {
   std::uint64_t first_step = 0;
   std::uint64_t step = 0;
   std::uint64_t last_step = 0;
+  double own_checkpoint = 0;  // In steps: the last that it saved, or else its starting_point().
   std::optional<std::uint64_t> resumed_at;
   std::optional<WallTime> resumed_time;
   bool duplicate = false;   // Another gang has the same task, and had it first.

@@ -107,6 +107,9 @@ void Coordinator::note_capture(Gang& gang, Rank rank, const Capture& capture) {
   const bool fresh = cost <= 2 * checkpoints_.regroup_time();
   checkpoints_.measured(cost);
   gang.saved_at = now_;
+  if (capture.task == gang.assignment.task) {
+    gang.own_checkpoint = capture.step + capture.steps_within;
+  }
   if (cost >= kLoggedCheckpointTime) {
     spdlog::info("job {}: its checkpoint at step {} took {:.1f} s to save", job_, capture.step,
                  cost.count());

@@ -90,6 +90,7 @@ void Coordinator::assign_task(Gang& gang, std::uint64_t task) {
   }
   gang.assigned_at = gang.saved_at = now_;
   gang.step = gang.first_step;
+  gang.own_checkpoint = gang.starting_point();
   gang.last_step = shape_.invariant_steps + slices_in(shape_, next.task) * shape_.slice_steps;
   if (gang.resumed_at) gang.resumed_at = gang.first_step;  // Steps count within the range.
   if (!gang.duplicate && interrupted_.contains(next.task)) {
