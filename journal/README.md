@@ -313,6 +313,10 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N360](bug-N360-whole-angles-in-quimbs-dialect.md) | In quimb's dialect of qsim, a whole angle was taken for the qubit |
 | [N361](bug-N361-request-dropped-by-two-threads.md) | Two threads could free one request, if it was recalled just after its connection had timed out |
 | [N362](bug-N362-entry-with-two-names.md) | An entry of an .npz file with two names was another tensor to Harrow than to numpy |
+| [N400](bug-N400-too-few-blocks-for-the-disks.md) | A job was given more nodes for its checkpoints, and still never saved one |
+| [N401](bug-N401-damaged-files-outlast-their-job.md) | A damaged copy of a finished job's network, plan or sum kept its room until the job was deleted |
+| [N402](bug-N402-shards-rebuilt-by-one-node.md) | Large checkpoints take longer than 120 s to repair (open) |
+| [N403](bug-N403-test-took-an-old-gang-for-the-resumed-one.md) | A test took a gang from before its fault for the one that had resumed |
 | [N420](bug-N420-fractions-in-whole-fields.md) | Three integers of the API had become fractions |
 | [N421](bug-N421-later-stage-was-ignored.md) | A job did not go back to a checkpoint within the operation that it had begun again |
 | [N422](bug-N422-recalled-gang-did-not-save.md) | A recalled gang within a long operation was not asked to save |

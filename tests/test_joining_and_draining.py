@@ -92,6 +92,8 @@ def test_once_other_hosts_have_joined_the_first_can_be_lost_with_all_its_nodes()
         task = min(gang.range for gang in eventually(lambda: running.status().gangs))
         earlier = checkpoint_step(running, task)
         saved = eventually(lambda: (step := checkpoint_step(running, task)) > earlier and step)
+        # These stay listed until there is a new coordinator, and one may have resumed before.
+        old_gangs = {gang.epoch for gang in running.status().gangs}
         for node in first_host:
             os.killpg(node.pid, signal.SIGKILL)
 
@@ -100,7 +102,9 @@ def test_once_other_hosts_have_joined_the_first_can_be_lost_with_all_its_nodes()
             lambda: [
                 gang
                 for gang in running.status().gangs
-                if gang.resumed_at is not None and gang.current_step > gang.resumed_at
+                if gang.epoch not in old_gangs
+                and gang.resumed_at is not None
+                and gang.current_step > gang.resumed_at
             ]
         )
         assert gang.range == task

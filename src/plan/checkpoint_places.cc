@@ -14,17 +14,17 @@ namespace {
 // The moment after an operation.
 struct Place {
   std::size_t operation = 0;
-  Bytes live = 0;
+  Bytes live = 0;  // If every member saved as much as the one that saves most.
   Seconds time{};  // Since the program began.
 };
 
-std::vector<Place> places_of(const Program& program) {
-  const std::vector<double> live = saved_elements(program);
+std::vector<Place> places_of(const Program& program, Rank gang_size) {
+  const std::vector<double> live = saved_elements(program, gang_size);
   std::vector<Place> places;
   Seconds time{};
   for (std::size_t i = 0; i < live.size(); ++i) {
     time += Seconds(program.operations[i].seconds);
-    places.push_back({i, static_cast<Bytes>(live[i]) * size_of(program.element), time});
+    places.push_back({i, gang_size * static_cast<Bytes>(live[i]) * size_of(program.element), time});
   }
   return places;
 }
@@ -56,6 +56,19 @@ Seconds longest_unsaved(const std::vector<Place>& places, Bytes room) {
   return longest;
 }
 
+Bytes largest_marked(const Program& program, Rank gang_size) {
+  Bytes largest = 0;
+  for (const Place& place : places_of(program, gang_size)) {
+    if (program.operations[place.operation].checkpoint_after)
+      largest = std::max(largest, place.live);
+  }
+  return largest;
+}
+
+Bytes room_needed(const Plan& plan, Rank gang_size) {
+  return std::min(least_checkpoint_room(plan, gang_size), largest_marked(plan.program, gang_size));
+}
+
 }  // namespace
 
 void time_operations(Program& program, const CostModel& model, const GangRates& rates) {
@@ -64,9 +77,9 @@ void time_operations(Program& program, const CostModel& model, const GangRates& 
   }
 }
 
-void mark_checkpoints(Program& program, const GangRates& rates, Bytes most) {
+void mark_checkpoints(Program& program, const GangRates& rates, Bytes most, Rank gang_size) {
   for (Operation& operation : program.operations) operation.checkpoint_after = false;
-  std::vector<Place> places = places_of(program);
+  std::vector<Place> places = places_of(program, gang_size);
   const std::size_t invariant = program.invariant_operations;
   const Seconds slice_start = invariant == 0 ? Seconds{} : places[invariant - 1].time;
   std::erase_if(places, [&](const Place& place) { return place.live > most; });
@@ -79,8 +92,8 @@ void mark_checkpoints(Program& program, const GangRates& rates, Bytes most) {
   mark_stretch(program, {slice, places.end()}, slice_start, interval);
 }
 
-Bytes least_checkpoint_room(const Plan& plan) {
-  const std::vector<Place> places = places_of(plan.program);
+Bytes least_checkpoint_room(const Plan& plan, Rank gang_size) {
+  const std::vector<Place> places = places_of(plan.program, gang_size);
   const Seconds job_time = std::max(places.back().time, plan.prediction.time);
   const Seconds tolerable = std::max(std::min(kMostUnsavedShare * job_time, kMostUnsavedTime),
                                      2 * longest_unsaved(places, UINT64_MAX));
@@ -91,18 +104,34 @@ Bytes least_checkpoint_room(const Plan& plan) {
       sizes, [&](Bytes room) { return longest_unsaved(places, room) > tolerable; });
 }
 
-bool fit_checkpoints(Plan& plan, const ClusterProfile& profile, const CheckpointRoom& room,
-                     Rank most_nodes) {
-  if (plan.prediction.checkpoint_bytes <= room(plan.min_nodes)) return true;
-  const Bytes least = std::min(least_checkpoint_room(plan), plan.prediction.checkpoint_bytes);
+std::optional<Rank> nodes_for_even_checkpoints(const Plan& plan, const CheckpointRoom& room,
+                                               Rank most_nodes) {
+  const Bytes least = room_needed(plan, 1);
   Rank nodes = plan.min_nodes;
   while (room(nodes) < least) {
-    if (++nodes > most_nodes) return false;
+    if (++nodes > most_nodes) return std::nullopt;
   }
-  plan.min_nodes = nodes;
-  plan.gang_size = std::max(plan.gang_size, nodes);
+  return nodes;
+}
+
+std::optional<Rank> nodes_for_checkpoints(const Plan& plan, const CheckpointRoom& room,
+                                          Rank most_nodes) {
+  std::optional<Rank> nodes = nodes_for_even_checkpoints(plan, room, most_nodes);
+  while (nodes && room(*nodes) < room_needed(plan, *nodes)) {
+    if (++*nodes > most_nodes) return std::nullopt;
+  }
+  return nodes;
+}
+
+bool fit_checkpoints(Plan& plan, const ClusterProfile& profile, const CheckpointRoom& room,
+                     Rank most_nodes) {
+  if (largest_marked(plan.program, plan.min_nodes) <= room(plan.min_nodes)) return true;
+  const std::optional<Rank> nodes = nodes_for_checkpoints(plan, room, most_nodes);
+  if (!nodes) return false;
+  plan.min_nodes = *nodes;
+  plan.gang_size = std::max(plan.gang_size, *nodes);
   mark_checkpoints(plan.program, GangRates(profile, plan.program.element, plan.gang_size),
-                   room(nodes));
+                   room(*nodes), *nodes);
 
   const CostModel model(plan.program, profile);
   plan.prediction.checkpoint_bytes = ResumeModel(plan.program, model, profile).largest_checkpoint();

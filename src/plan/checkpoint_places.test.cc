@@ -41,12 +41,26 @@ TEST(CheckpointPlaces, OnlyTheNarrowPlacesAreKeptIfTheWideOnesDoNotFit) {
 
 TEST(CheckpointPlaces, AJobGetsMoreNodesIfEvenItsNarrowPlacesDoNotFit) {
   Plan plan = plan_strip();
-  const Bytes disk = divide_up(least_checkpoint_room(plan), 30);
-  ASSERT_LT(plan.min_nodes, 30u);
+  const Bytes disk = least_checkpoint_room(plan, 32) / 32;
+  ASSERT_LT(plan.min_nodes, 32u);
   EXPECT_TRUE(fit_checkpoints(plan, kCluster, on_each_disk(disk), 38));
-  EXPECT_EQ(plan.min_nodes, 30u);
-  EXPECT_GE(plan.gang_size, 30u);
-  EXPECT_LE(plan.prediction.checkpoint_bytes, 30 * disk);
+  EXPECT_EQ(plan.min_nodes, 32u);
+  EXPECT_GE(plan.gang_size, 32u);
+  EXPECT_LE(plan.prediction.checkpoint_bytes, 32 * disk);
+}
+
+TEST(CheckpointPlaces, NoMemberSavesMoreThanItsDiskHoldsHoweverTheBlocksDivide) {
+  const Plan first = plan_strip();
+  for (Rank even = first.min_nodes + 1; even <= 38; ++even) {
+    Plan plan = first;
+    const Bytes disk = divide_up(least_checkpoint_room(plan), even);
+    if (!fit_checkpoints(plan, kCluster, on_each_disk(disk), 100)) continue;
+    const std::vector<double> saved = saved_elements(plan.program, plan.min_nodes);
+    for (std::size_t i = 0; i < saved.size(); ++i) {
+      if (!plan.program.operations[i].checkpoint_after) continue;
+      ASSERT_LE(saved[i] * sizeof(Complex), disk) << plan.min_nodes << " nodes, for " << even;
+    }
+  }
 }
 
 TEST(CheckpointPlaces, NothingChangesIfNoNumberOfNodesWouldDo) {

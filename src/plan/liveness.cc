@@ -54,11 +54,12 @@ Bytes block_bytes_on_disk(const Value& value, ElementType element) {
          volume(value.modes) * size_of(element);
 }
 
-std::vector<double> saved_elements(const Program& program) {
+std::vector<double> saved_elements(const Program& program, Rank gang_size) {
   const Lifetimes lifetimes(program);
   const auto elements = [&](ValueId id) {
     const Value& value = program.values[id];
-    return value.keeping == Keeping::kSaved ? whole_elements(value) : 0;
+    const std::uint64_t blocks = divide_up(volume(value.block_modes), gang_size);
+    return value.keeping == Keeping::kSaved ? blocks * volume(value.modes) : 0;
   };
   std::vector<double> after;
   after.reserve(program.operations.size());

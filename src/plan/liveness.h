@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/ids.h"
 #include "plan/program.h"
 
 namespace harrow {
@@ -42,7 +43,9 @@ Bytes block_bytes_on_disk(const Value& value, ElementType element);
 // The pieces of one block.
 std::uint64_t count_block_pieces(const Value& value);
 
-// By operation: the elements of the values that a checkpoint after it would hold.
-std::vector<double> saved_elements(const Program& program);
+// By operation: the elements of the values that a checkpoint after it would hold. For a larger
+// gang, the most that one member would save: it owns whole blocks, and may save all that is
+// replicated.
+std::vector<double> saved_elements(const Program& program, Rank gang_size = 1);
 
 }  // namespace harrow

@@ -349,6 +349,13 @@ void BlobStore::remove_damaged(const Blob& blob) {
   store::discard(path_of_damaged(blob));
 }
 
+void BlobStore::remove_damaged_except(const Blob& blob) {
+  const Path kept = path_of_damaged(blob);
+  for (const Path& path : store::entries_of(kept.parent_path())) {
+    if (path != kept) store::discard(path);
+  }
+}
+
 void BlobStore::remove(const Blob& blob) {
   remove_damaged(blob);
   store::discard(path_of(blob));

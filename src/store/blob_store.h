@@ -114,6 +114,8 @@ class BlobStore {
   // Unless a repair has sent it, or counted on it, within `age`.
   void remove_if_older(const Blob& blob, Seconds age);
   void remove_damaged(const Blob& blob);
+  // Of its job's other files.
+  void remove_damaged_except(const Blob& blob);
 
  private:
   Path folder_of(const JobId& job) const;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "ledger/nodes/membership.h"
+#include "plan/checkpoint_places.h"
 #include "plan/plan.h"
 
 namespace harrow {
@@ -27,7 +28,17 @@ class ClusterDisks {
   // gets a warning.
   void fit(Plan& plan, const ClusterProfile& profile, bool fixed) const;
 
+  // The nodes that the plan's checkpoints need. If no number would do, one more than the cluster
+  // has.
+  Rank nodes_needed(const Plan& plan, const ClusterProfile& profile) const;
+
+  // If the plan needs more nodes only because its blocks are too few to be shared out: the gang
+  // for which it should be laid out instead.
+  std::optional<Rank> gang_to_lay_out_for(const Plan& plan, const ClusterProfile& profile) const;
+
  private:
+  CheckpointRoom room_for_checkpoints(const Plan& plan) const;
+
   struct SharedDisk {
     DiskRoom room;
     Rank sharers = 1;  // Of its file system.

@@ -19,6 +19,28 @@ Bytes memory_of(const Planning& planning) {
   return planning.memory.value_or(std::numeric_limits<Bytes>::max());
 }
 
+// The search knows nothing of the disks. If they ask for a larger gang than it had in mind, the
+// blocks may be too few for that gang, and the same order is laid out again.
+Plan find_plan(const Network& network, PlanRequest request, const Planning& planning) {
+  Plan plan = planning.search(network, request);
+  if (!planning.disks || request.gang_size) return plan;
+  const ClusterProfile profile = planning.profile_for(plan.gang_size);
+  request.gang_size = planning.disks->gang_to_lay_out_for(plan, profile);
+  if (!request.gang_size) return plan;
+
+  const Rank needed = planning.disks->nodes_needed(plan, profile);
+  request.path = plan.path;
+  const std::string first =
+      encode_plan(std::exchange(plan, {}));  // To leave the search its memory.
+  try {
+    Plan second = planning.search(network, request);
+    if (planning.disks->nodes_needed(second, profile) < needed) return second;
+  } catch (const Refused&) {
+    // The first plan still runs.
+  }
+  return decode_plan(first);
+}
+
 // Gives a plan its checks, its ranges and its times.
 Plan finish(Plan plan, const std::function<Checks(const Plan&)>& checks_for,
             const Submission& submission, const Planning& planning) {
@@ -44,7 +66,7 @@ Plan plan_as_given(const Network& network, const std::optional<Path>& leaf_file,
   const auto checks_for = [&](const Plan& plan) {
     return choose_checks(plan, leaf_file, submission.accuracy);
   };
-  return finish(planning.search(network, submission.plan), checks_for, submission, planning);
+  return finish(find_plan(network, submission.plan, planning), checks_for, submission, planning);
 }
 
 Plan plan_real_or_as_given(Network network, const Path& leaf_file, const Submission& submission,
@@ -58,7 +80,7 @@ Plan plan_real_or_as_given(Network network, const Path& leaf_file, const Submiss
   PlanRequest request = submission.plan;
   request.path = std::move(real->path);
   if (request.environments) request.outer_products = find_outer_products(real->network, leaf_file);
-  Plan plan = planning.search(real->network, request);
+  Plan plan = find_plan(real->network, request, planning);
   plan.complex_result = real->complex_result;
   plan.given_network = given;
   const auto checks_for = [&](const Plan& plan) {
@@ -91,7 +113,7 @@ Planning with_share_of_disks(Planning planning, double share) {
 std::optional<Plan> plan_shifted(Network network, const Submission& submission,
                                  const Planning& planning) try {
   return finish(
-      planning.search(network, submission.plan),
+      find_plan(network, submission.plan, planning),
       [&](const Plan&) { return shifted_checks(submission.accuracy); }, submission,
       with_share_of_disks(planning, kRoundedSplitShareOfDisk));
 } catch (const Refused&) {

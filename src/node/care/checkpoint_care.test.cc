@@ -1,5 +1,6 @@
 #include "node/care/checkpoint_care.h"
 
+#include <gtest/gtest-spi.h>
 #include <spdlog/sinks/ringbuffer_sink.h>
 #include <spdlog/spdlog.h>
 
@@ -103,6 +104,19 @@ TEST_F(CareOfCheckpoints, OneThatMustNarrowLeavesNoOldShardsInTheWayOfItsSuccess
     EXPECT_THAT(store::entries_of(nodes_[node].disk.folder() / "shards" / "job.1.1"),
                 testing::SizeIs(1));
   }
+}
+
+// A known issue, which is expected to fail: see journal/bug-N402-shards-rebuilt-by-one-node.md.
+TEST_F(CareOfCheckpoints, CapturesAreNotYetRebuiltAwayFromTheRepairer) {
+  commit(save({1, 2}));
+  evict(ledger_, live_[0]);  // So it is given no shard to hold.
+  nodes_[0].wipe();
+  kill(3);
+  LiveNodes others(ledger_);
+  const CheckpointCare care(parts_, others);
+  ASSERT_TRUE(eventually([&] { return logged("is protected again"); }));
+  const bool passed_through_it = std::filesystem::exists(nodes_[0].disk.folder());
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(passed_through_it), "passed_through_it");
 }
 
 }  // namespace

@@ -82,6 +82,7 @@ void Collector::remove_unneeded(const JobId& job, const std::vector<LocalBlob>& 
   if (!need.all && !need.result) return parts_.blobs.remove_job(job);
   if (need.result) {
     const Blob result = stored_blob(job, *need.result).blob;
+    if (!need.all) parts_.blobs.remove_damaged_except(result);
     if (parts_.blobs.has_damaged(result) && holders_confirm(job, *need.result)) {
       parts_.blobs.remove_damaged(result);
     }

@@ -96,6 +96,18 @@ TEST_F(Care, ADamagedCopyOfAResultGoesOnlyOnceThereAreThreeGoodOnes) {
   EXPECT_FALSE(is_kept());
 }
 
+TEST_F(Care, ADamagedFileGoesWithTheSoundOnesWhenItsJobHasEnded) {
+  const StoredBlob result = result_on({1, 2, 3});
+  const JobId& job = result.blob.job;
+  const StoredBlob leaves =
+      nodes_[0].blobs.put(job, nodes_[0].write_scratch("leaves"), nodes_.peers());
+  nodes_[0].corrupt();
+  ASSERT_FALSE(nodes_[0].blobs.find(leaves.blob));
+  ASSERT_TRUE(nodes_[0].blobs.has_damaged(leaves.blob));
+  Collector(parts_, nodes_[0].peer.id).collect();
+  EXPECT_FALSE(nodes_[0].blobs.has_damaged(leaves.blob));
+}
+
 class AfterARecovery : public Care {
  protected:
   // Each time as a node that has just started.
