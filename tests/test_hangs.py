@@ -127,7 +127,8 @@ def logged(cluster: harrow.LocalCluster, text: str) -> harrow.Node:
 
 
 def gang_with_a_checkpoint(client: harrow.Client, job: harrow.Job) -> list[harrow.Node]:
-    (gang,) = eventually(lambda: [gang for gang in job.status().gangs if gang.checkpoint_step])
+    """The nodes that are left over may run the job's check in a second gang."""
+    gang, *_ = eventually(lambda: [gang for gang in job.status().gangs if gang.checkpoint_step])
     return [node for node in client.nodes() if node.id in gang.nodes]
 
 

@@ -9,6 +9,8 @@
 #include <cstdio>
 #include <utility>
 
+#include "base/priority.h"
+
 namespace harrow {
 namespace {
 
@@ -50,6 +52,8 @@ void note_allocation(Bytes size) {
   if ((allocated_by_thread += size) < kThreadStep) return;
   const Bytes step = std::exchange(allocated_by_thread, 0);
   if (allowed_growth == 0 || (allocated += step) < kProcessStep) return;
+  // A thread that waited for a core with the allocator's lock would hold up all the others.
+  if (stands_behind(Priority::kService)) return;
   allocated = 0;
   look();
 }

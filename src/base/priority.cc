@@ -16,6 +16,10 @@ void step_back_to(Priority priority) {
   ::setpriority(PRIO_PROCESS, ::gettid(), kFirstNiceness + static_cast<int>(priority));
 }
 
+bool stands_behind(Priority priority) {
+  return ::getpriority(PRIO_PROCESS, ::gettid()) > kFirstNiceness + static_cast<int>(priority);
+}
+
 void PriorityKeeper::run(std::function<void()> work) {
   std::unique_lock lock(mutex_);
   task_ = std::packaged_task<void()>(std::move(work));

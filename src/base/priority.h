@@ -21,6 +21,7 @@ enum class Priority {
 
 // For the calling thread, and any that it starts. This only tunes, so it may fail.
 void step_back_to(Priority priority);
+bool stands_behind(Priority priority);
 
 // Does work at the priority of the thread that made it, for threads that have since stepped back.
 class PriorityKeeper {

@@ -146,7 +146,7 @@ inline constexpr Seconds kLateCheckpoint{10};
 // The pause between a gang's tests; doubled, up to twice. And the least between any two of a job.
 inline constexpr Seconds kLinkTestInterval{6};
 inline constexpr Seconds kLeastLinkTestGap{0.5};
-// A member tests its links to this many peers at most, since each takes 200 KiB meanwhile.
+// A member tests its links to this many peers at most, since each takes 50 KiB meanwhile.
 inline constexpr std::size_t kTestedPeers = 8;
 // A smaller gang also tests those to this many other nodes, of which most must be sound.
 inline constexpr std::size_t kWitnesses = 5;

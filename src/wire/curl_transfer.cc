@@ -68,10 +68,13 @@ void CurlTransfer::set_headers(const HttpClientOptions& options) {
 }
 
 void CurlTransfer::set_bodies() {
+  // A node may have a dozen echoes under way, on top of what its plan counts.
+  const bool is_small = call_.source && call_.source->size <= kTransferBuffer;
+  const long buffer = is_small ? kLeastCurlBuffer : kTransferBuffer;
   if (call_.source) {
     request_.set(CURLOPT_UPLOAD, 1L);
     request_.set(CURLOPT_INFILESIZE_LARGE, static_cast<curl_off_t>(call_.source->size));
-    request_.set(CURLOPT_UPLOAD_BUFFERSIZE, static_cast<long>(kTransferBuffer));
+    request_.set(CURLOPT_UPLOAD_BUFFERSIZE, buffer);
     request_.set(CURLOPT_READFUNCTION, on_read);
     request_.set(CURLOPT_READDATA, this);
     request_.set(CURLOPT_SEEKFUNCTION, on_seek);
@@ -85,7 +88,7 @@ void CurlTransfer::set_bodies() {
     request_.set(CURLOPT_POSTFIELDS, call_.body.data());
   }
   request_.set(CURLOPT_CUSTOMREQUEST, call_.method.c_str());
-  if (call_.sink) request_.set(CURLOPT_BUFFERSIZE, static_cast<long>(kTransferBuffer));
+  if (call_.sink) request_.set(CURLOPT_BUFFERSIZE, buffer);
 }
 
 void CurlTransfer::limit_bytes_in_flight() {
