@@ -195,3 +195,10 @@ def test_a_divisor_that_spans_the_doubles_gives_a_finite_quotient_within_its_est
     ones = result([1, 1], 0, 1e-16)
     quotient = ones / (phase * np.array([1e15, 1e-300]))
     assert abs(quotient.value[1] * phase * 1e-300 - 1) < quotient.error_estimate < 1e-7
+
+
+@pytest.mark.parametrize("divisor", [3, 3j, np.array([3, 3, 3])], ids=str)
+def test_an_ordinary_divisor_keeps_all_digits_of_the_smallest_entries(divisor):
+    weights = np.array([1, 1.2345e-295, 1.2345e-305])
+    quotient = result(weights, 0, 1e-16) / divisor
+    assert np.allclose(quotient.value, weights / divisor, rtol=1e-15, atol=0)

@@ -14,8 +14,9 @@ import numpy as np
 _ROUNDING = 8 * 2.0**-53
 # No float survives a shift of more bits than this, and numpy's exponents are narrow integers.
 _LONGEST_SHIFT = 4096
-# A divisor is raised by so many bits, lest an entry that is subnormal make the quotient overflow.
-_DIVISOR_BITS = 64
+# A divisor's least entry is raised to this power of two, lest the quotient overflow. To raise it
+# further would cost the quotient's small entries their digits.
+_LEAST_DIVISOR_EXP2 = -1010
 
 
 def shifted(values: np.ndarray | float, bits: int) -> np.ndarray:
@@ -111,8 +112,9 @@ def divide(a: Scaled, b: Scaled) -> Scaled:
     """The error is infinite if the divisor may be zero."""
     if not b.mantissa.all():
         raise ZeroDivisionError("the divisor is zero")
-    raised = 2.0**_DIVISOR_BITS
-    b = Scaled(b.mantissa * raised, b.exp2 - _DIVISOR_BITS, b.error * raised)
+    least = float(np.min(np.abs(b.mantissa), initial=1))
+    bits = max(0, _LEAST_DIVISOR_EXP2 - math.frexp(least)[1])
+    b = Scaled(b.mantissa * 2.0**bits, b.exp2 - bits, b.error * 2.0**bits)
     with np.errstate(all="ignore"):
         quotient = a.mantissa / b.mantissa
         least_divisor = np.maximum(np.abs(b.mantissa) - b.error, 0)
