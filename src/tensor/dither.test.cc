@@ -92,6 +92,33 @@ TEST(Dither, NoKernelDropsMoreThanAFewSmallTermsOfALongSum) {
   });
 }
 
+// Care is slow, and one of many random columns is often lopsided by chance. Where care is taken,
+// the last bits are others.
+TEST(Dither, ALopsidedColumnOfAMatrixProductGetsCareAndDistantOnesDoNot) {
+  constexpr std::uint32_t kTerms = 100, kColumns = 200, kNear = 32;
+  constexpr double kSmall = 0x1p-55;
+  const auto first_row = [&](ElementType type, std::uint32_t lopsided) {
+    const Entry right = [&](auto column, auto term) {
+      const double small = term == 0 ? 1 : kSmall, usual = 1 / std::sqrt(1.0 + column + term);
+      return phase_in(type) * (column == lopsided ? small : usual);
+    };
+    return product(
+        {1, kColumns, true}, type, kTerms, [](auto, auto) { return 1; }, right);
+  };
+  for_every_kernel([&](const Kernel& kernel, ElementType type) {
+    if (kernel.columns != kColumns) return;
+    const auto plain = first_row(type, kColumns);
+    for (const std::uint32_t lopsided : {0, 77, 199}) {
+      const auto sums = first_row(type, lopsided);
+      EXPECT_LT(std::abs(sums[lopsided].real() - 1 - (kTerms - 1) * kSmall) * 0x1p52, 5);
+      for (std::uint32_t column = 0; column < kColumns; ++column) {
+        if (column / kNear == lopsided / kNear) continue;
+        ASSERT_EQ(sums[column], plain[column]) << column;
+      }
+    }
+  });
+}
+
 TEST(Dither, ACheckInDoublesDropsNoSmallTermsEvenOfAShortSum) {
   const DitherScope check(Dither{Role::kDoubleCheck});
   for_every_kernel([](const Kernel& kernel, ElementType type) {

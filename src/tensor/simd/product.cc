@@ -1,6 +1,7 @@
 #include "tensor/simd/product.h"
 
 #include <algorithm>
+#include <bitset>
 #include <cstring>
 #include <limits>
 #include <new>

@@ -20,14 +20,18 @@ HWY_INLINE Vector vector_of(Numbers numbers) {
 #include "tensor/simd/product_packing.inc"
 #include "tensor/simd/product_patch.inc"
 
-// Whether all sums with this packed panel need care. Without a fused multiply-add, those of a check
-// do: see needs_care() in careful.inc.
+// One bit for the columns of each patch of a panel.
+using PatchColumns = std::bitset<panel_columns(1, 1) / kPatchColumns>;
+
+// The columns of this packed panel with which all sums need care. Without a fused multiply-add,
+// those of a check do: see needs_care() in careful.inc.
 template <std::size_t kParts>
-bool panel_needs_care(const Panel& panel, const Real* packed, Multiplications kind,
-                      const Dither& dither) {
-  if (dither.checks() && !HWY_NATIVE_FMA) return true;
+PatchColumns columns_needing_care(const Panel& panel, const Real* packed, Multiplications kind,
+                                  const Dither& dither) {
+  PatchColumns careful;
+  if (dither.checks() && !HWY_NATIVE_FMA) return careful.set();
   const summation::Lopsidedness lopsided(dither);
-  if (!lopsided.matters<Real>(panel.depth)) return false;
+  if (!lopsided.matters<Real>(panel.depth)) return careful;
   const std::size_t parts = kind == Multiplications::kThree ? 3 : kParts;
   for (std::size_t first = 0; first < panel.columns; first += kPatchColumns) {
     const std::size_t width = round_up(std::min(kPatchColumns, panel.columns - first), kWidth);
@@ -35,12 +39,12 @@ bool panel_needs_care(const Panel& panel, const Real* packed, Multiplications ki
       const Real* const start = packed + (packed_parts(kParts) * first + part * width) * panel.depth;
       for (std::size_t column = 0; column < width; column += kWidth) {
         if (lopsided.in_any_lane<Numbers, 1>(start + column, width * sizeof(Real), panel.depth)) {
-          return true;
+          careful.set(first / kPatchColumns);
         }
       }
     }
   }
-  return false;
+  return careful;
 }
 
 template <std::size_t kParts>
@@ -61,7 +65,7 @@ template <std::size_t kParts>
 bool multiply_strips(const MatrixProduct& product, const Panel& panel, Packed& packed,
                      Multiplications kind, std::optional<bool> mixed, SumExtent& written) {
   const Dither dither = product.dither.at(panel.first_inner);
-  const bool careful_panel = panel_needs_care<kParts>(panel, packed.panel, kind, dither);
+  const PatchColumns careful = columns_needing_care<kParts>(panel, packed.panel, kind, dither);
   const std::size_t left_stride = kParts * product.inner, sum_stride = kParts * product.columns;
   const Real* left = static_cast<const Real*>(product.left) + kParts * panel.first_inner;
   bool left_out = false;
@@ -74,7 +78,7 @@ bool multiply_strips(const MatrixProduct& product, const Panel& panel, Packed& p
       left_out = true;
       continue;
     }
-    const bool careful = careful_panel || is_lopsided<kParts>(strip, dither);
+    const bool careful_strip = is_lopsided<kParts>(strip, dither);
 
     const std::size_t next_rows = std::min(kPatchRows, product.rows - row - rows);
     Lookahead next_strip(strip.start + rows * left_stride, left_stride, next_rows,
@@ -87,7 +91,7 @@ bool multiply_strips(const MatrixProduct& product, const Panel& panel, Packed& p
                         .columns = std::min(kPatchColumns, panel.columns - column),
                         .scale = Real(product.scale),
                         .sum_scale = Real(panel.first_inner == 0 ? product.sum_scale : 1),
-                        .careful = careful,
+                        .careful = careful_strip || careful[column / kPatchColumns],
                         .dither = dither,
                         .first_number = product.first_row * sum_stride + offset};
       const Real* right = packed.panel + packed_parts(kParts) * column * panel.depth;

@@ -160,7 +160,7 @@ def _in_run(scene: Scene, earliest: int) -> list[str]:
 
 
 def between_runs(scene: Scene) -> list[str]:
-    """The coordinator of a job in doubt that is near the end of the runs that it has so far."""
+    """The coordinator of a job near the end of its runs so far: more follow, or else a verdict."""
 
     def suits(job: dict) -> bool:
         doubtful = job["name"].endswith(("-doubtful", "-lossy"))
