@@ -26,3 +26,5 @@ In that order: `Allocate.SubmissionAfterSubmission...`, `NodeRecall.AnIdleNodeWh
 ## Cost
 
 A second large submission can wait up to three minutes for a node of the largest jobs. A job that a drain has stopped can wait for another's next checkpoint, however far off that is. `Loan` has new fields.
+
+Checked independently of the code: the changed test asserts all that it did, and its 2 s are just the rest that this fix gives a job with nothing to restore. A submission waits 400 s for its node, which covers the three minutes.

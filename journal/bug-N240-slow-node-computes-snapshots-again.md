@@ -1,4 +1,4 @@
-# N240. A job of environments took 68 s to resume, on a node that was ten times too slow (open)
+# N240. A job of environments took 68 s to resume, on a node that was ten times too slow
 
 ## How it showed
 
@@ -7,16 +7,22 @@ It took 67 s to compute again the snapshots that its checkpoint had left out. A 
 
 ## Cause
 
-A plan keeps that work to a predicted 22 s, at the cluster's rates. A member is found slow only beside its peers, so a gang's only member never is. The coordinator did see that the gang was slow, but found no link to blame.
+A plan keeps that work to a predicted 22 s, at the cluster's rates. A member is found slow only beside its peers, and only once its gang has made a step. The coordinator did see that the gang was slow, but found no link to blame.
 
 ## Fix
 
-None. A gang that is far behind its predicted time to resume could be formed anew elsewhere. That was not tried: on an overloaded host every restore is that late, and each would then be done twice.
+A gang that has computed nothing after 20 s, or after its predicted restore if that is longer, gets a duplicate, once. Whichever of the two resumes first goes on alone.
+Stopping the late gang instead would have had an overloaded host do every restore twice, in turn. A race blames nobody, and throws nothing away that was ahead.
+
+A duplicate that took another's place never saved the work that slices share, since that duty stayed with the gang that had ended. It now has that duty too. This was found by reading, and has no test of its own.
 
 ## Test
 
-`tests/test_slow_members.py` is expected to fail. It did in one of two runs, since it depends on the host's speed. In trials with two members, the slow one was left within 35 s.
+`Uneven.AGangThatASlowMemberKeepsFromResumingIsOutrun`, with one member and with three, fails without the fix. `Uneven.AGangThatIsLateToResumeLosesNoTime...` is the other side.
+
+`python -m tests.faults.slow_member` replaces the expected failure, which raced and took 90 s. It lets the new member compute for 2 ms in every 2 s. The job saved work again 34 s after the kill; the old engine had not after 180 s.
 
 ## Cost
 
-The test takes up to 90 s.
+A late gang's job asks for as many nodes again, which other jobs may have to give from their surplus, and its checkpoint is read twice.
+There is no race if no nodes can be had, or if a gang of several has over 256 MiB each to read, since the second reader could then be what makes it late.

@@ -33,7 +33,7 @@ On seven real nodes, with three jobs, `python -m tests.faults.full_cluster` cut 
 
 ## Cost
 
-`Loan` and `Demand` have new fields. After a passing fault, the newest job may be moved onto the suspect, at the price of a checkpoint, where a struck job could have used it. An idle suspect is not used for growth for five minutes.
+`Loan` and `Demand` have new fields. After a passing fault, the newest job may be moved onto the suspect, at the price of a checkpoint, where a struck job could have used it. An idle suspect is not used for growth for five minutes, or for as long as a job that has made way waits.
 A job that tries a suspect, and is failed by another half-dead node before its first checkpoint, waits like one that has made way. Each try makes other jobs give back their surplus.
 
 ## What failed
@@ -41,3 +41,6 @@ A job that tries a suspect, and is failed by another half-dead node before its f
 At first any saved work ended a trial. But a job that is lent the suspect at once still has its old gang, whose last checkpoint then passed for proof. Ending a trial whenever a node other than the suspect was blamed failed too, as a bad link has two ends.
 
 The search leaves out links that damage data, since the simulator's link tests do not model them.
+
+Checked independently of the code: the new test, which is right to let the waiting job try the node, and stricter than the old one about all other jobs; and the three late seeds, in none of which a struck job was late.
+One of the search's excuses hid [N380](bug-N380-struck-while-making-way.md).

@@ -93,7 +93,7 @@ No run had a wrong number, a lost job or result, progress that went back, or a n
 
 - **(j)** Probably the check's mistake, though that was not shown. It counted the copies 0.13 s after a node was struck, when that node's image cannot be read, and did not record who held them. It now waits for the image, and the report did not come again.
 - **(k)** Three holders failed at once, two of them for good, which is beyond the model. The job waited for the third, with the reason, and then began that range again. Its answer was right.
-- **(l)** A throttled node computed snapshots again, at a tenth of the speed. This is [N240](bug-N240-slow-node-computes-snapshots-again.md), which is open.
+- **(l)** A throttled node computed snapshots again, at a tenth of the speed. This is [N240](bug-N240-slow-node-computes-snapshots-again.md), which has since been mended.
 
 That is 738 faults under 3,389 jobs. Only the two runs at 0c491a5 had the scheduler's latest fixes, N95 and N181 to N184.
 In the independent runs the longest stall after a fault was 32 s. The soak's seed took 52 minutes, so the other five that had failed were not run again.

@@ -254,6 +254,8 @@ inline constexpr std::size_t kPacesKept = 15;
 inline constexpr double kLeastLag = 1.5;
 // and still needs this many times what another would for all of it.
 inline constexpr double kLeastLead = 1.2;
+// And if its gang has not resumed in the predicted time, or in this if that is longer.
+inline constexpr Seconds kLateResume{20};
 
 // --- The member
 

@@ -74,8 +74,10 @@ void set_haste(std::vector<Applicant>& jobs, const Capacity& capacity) {
   }
 }
 
-void note_recovery(Applicant& job, WallTime now) {
-  if (!job.recovering()) return job.loan.recovering_since.reset();
+// A pause for want of live nodes is no vain try, however long it is.
+void note_recovery(Applicant& job, const Capacity& capacity, WallTime now) {
+  const bool could_try = capacity.with_memory_for(job) >= job.need();
+  if (!job.recovering() || !could_try) return job.loan.recovering_since.reset();
   job.loan.recovering_since = job.loan.recovering_since.value_or(now);
 }
 
@@ -147,9 +149,9 @@ Loans allocate(const Queue& queue, const Loans& before, const Nodes& live, const
     jobs.push_back({&id, &entry, loan_before(id)});
     if (silent.contains(id)) depose_coordinator(jobs.back().loan);
     end_trial_at_a_death(jobs.back(), live);
+    end_yield_at_a_failure(jobs.back(), live);
     prune(jobs.back(), live);
     recall_draining(jobs.back(), live);
-    note_recovery(jobs.back(), now);
   }
   share_suspects(jobs, live);
 
@@ -158,6 +160,7 @@ Loans allocate(const Queue& queue, const Loans& before, const Nodes& live, const
   const Capacity capacity(nodes, full, jobs);
   for (Applicant& job : jobs) {
     job.enough_nodes = capacity.enough_for(job, job.in_order_of_keeping());
+    note_recovery(job, capacity, now);
     job.takes_full_nodes = capacity.needs_full_nodes(job);
     job.takes_suspects = capacity.needs_suspects(job);
     job.loan.paused = !job.running() && capacity.usable_by(job) < job.need();

@@ -132,6 +132,23 @@ TEST_F(Allocate, AStruckJobIsInHasteWhateverItsCoordinatorsClockSays) {
   EXPECT_EQ(loan("other").haste, Haste::kStruckJob);
 }
 
+TEST_F(Allocate, AJobThatIsStruckAsItRestoresAfterALongPauseIsInHaste) {
+  add_nodes(5);
+  submit("struck", "ann", 5, 5, 1e6);
+  wait(Seconds{5});
+  queue_[JobId{"struck"}].demand.held_up_since = now_;
+  nodes_.erase(loan("struck").nodes.back().node.id);
+  wait(Seconds{600});
+  add_nodes(2);
+  submit("other", "bob", 1, 1, 1e6);
+  wait(Seconds{5});
+  ASSERT_EQ(held("struck"), 5u);
+  queue_[JobId{"other"}].demand.in_use = {loan("other").nodes.at(0).node.id};
+  nodes_.erase(loan("struck").nodes.back().node.id);
+  wait(Seconds{5});
+  EXPECT_EQ(loan("other").haste, Haste::kStruckJob);
+}
+
 TEST_F(Allocate, OnALargeClusterAFailedNodeIsReplacedWithoutWaitingForAnotherJobsCheckpoint) {
   add_nodes(512);
   submit("tight", "ann", 200, 200);

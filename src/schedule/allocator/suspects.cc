@@ -76,4 +76,13 @@ void end_trial_at_a_death(Applicant& job, const Nodes& nodes) {
   }
 }
 
+void end_yield_at_a_failure(Applicant& job, const Nodes& nodes) {
+  const Loan& loan = job.loan;
+  if (loan.recalled.empty() || loan.recovering_since) return;
+  const auto has_died = [&](const NodeRef& node) {
+    return job.uses(node) && !find_live(nodes, node);
+  };
+  if (job.recovering() || std::ranges::any_of(loan.recalled, has_died)) forget_yield(job.loan);
+}
+
 }  // namespace harrow::schedule

@@ -24,4 +24,7 @@ void note_choice_of_nodes(Applicant& job, const Capacity& capacity);
 // Before its loan is pruned. A node's death strikes a job on trial like any other.
 void end_trial_at_a_death(Applicant& job, const Nodes& nodes);
 
+// Likewise. A job that is still saving its work to make way is struck like any other that runs.
+void end_yield_at_a_failure(Applicant& job, const Nodes& nodes);
+
 }  // namespace harrow::schedule

@@ -10,7 +10,7 @@
 //   reports.cc      members' reports, and the orders in reply
 //   staffing.cc     forming, growing and retiring gangs
 //   rebalancing.cc  slow members
-//   duplicates.cc   gangs that lag at the end
+//   duplicates.cc   gangs that lag at the end, or are late to resume
 //   recovery.cc     noticing failures, and doing what fault_policy.h decides
 //   health.cc       gangs that hardly get on
 // shell/ runs it on a node.
@@ -145,12 +145,16 @@ class Coordinator {
   // duplicates.cc
   void note_pace(Gang& gang);
   double work_of_run(const Gang& gang) const;
+  bool is_late_to_resume(const Gang& gang) const;
   bool worth_duplicating(const Gang& gang, Seconds pace) const;
   std::vector<Epoch> laggards(Seconds pace) const;
   void assign_duplicate(Gang& gang, Epoch laggard);
   bool help_a_laggard(Gang& gang);
   std::span<const Borrowed> form_duplicates(std::span<const Borrowed> idle);
   void end_duplicates_in_the_way();
+  void end_a_race_to_resume();
+  void take_over_from(const Gang& late, Gang& winner);
+  void note_outrun(const Gang& loser);
   Gang* twin_of(const Gang& gang);
   void end_twin_of(const Gang& winner);
   bool hand_over_to_duplicate(const Gang& ended);

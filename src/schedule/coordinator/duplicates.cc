@@ -2,10 +2,14 @@
 // is also given to a second gang, a *duplicate*. The first of the two to finish ends the other in
 // the same event, so only one sum is ever committed. A duplicate saves no checkpoints, and its
 // failure does not count as an interruption.
+//
+// A gang that is late to resume gets a duplicate too, since only a race tells a slow member from a
+// busy host or a wrong prediction. That race ends as soon as either has resumed.
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 
+#include "plan/tunables.h"
 #include "schedule/coordinator/coordinator.h"
 #include "schedule/rooms.h"
 #include "schedule/tunables.h"
@@ -29,10 +33,23 @@ double Coordinator::work_of_run(const Gang& gang) const {
   return shape_.work_of_run(gang.assignment.task / shape_.ranges());
 }
 
+// Unless a second reader of its checkpoint could make it later still. One member is hardly enough
+// to keep the holders busy.
+bool Coordinator::is_late_to_resume(const Gang& gang) const {
+  if (!gang.is_starting() || !gang.assignment.resume_from) return false;
+  const Seconds due = std::max(kLateResume, shape_.resume_time - kFailureNoticeTime);
+  if (now_ - gang.assigned_at < due) return false;
+  Bytes to_read = 0;
+  for (const CapturePlacement& one : gang.assignment.resume_from->captures) to_read += one.size;
+  return gang.size() == 1 || to_read <= gang.size() * kQuickRestoreBytes;
+}
+
 // Steps differ in length, so only whole slices show that a gang lags. It is therefore credited with
 // all of the slice that it is in, and with the time that forming takes.
 bool Coordinator::worth_duplicating(const Gang& gang, Seconds pace) const {
   if (!gang.has_task() || gang.broken_at || gang.duplicate || gang.duplicated) return false;
+  if (is_late_to_resume(gang)) return true;
+  if (paces_.empty()) return false;
   const Seconds spent =
       gang.members.front().heard_at - gang.assigned_at;  // On the steps we know of.
   const Seconds usual = usual_pace_ * work_of_run(gang);
@@ -50,7 +67,7 @@ bool Coordinator::worth_duplicating(const Gang& gang, Seconds pace) const {
 // Those with the most left to do come first. `pace` is what a duplicate would take for a step.
 std::vector<Epoch> Coordinator::laggards(Seconds pace) const {
   std::vector<Epoch> found;
-  if (!pending_.empty() || paces_.empty() || resting()) return found;
+  if (!pending_.empty() || resting()) return found;
   for (const auto& [epoch, gang] : gangs_) {
     if (worth_duplicating(gang, pace)) found.push_back(epoch);
   }
@@ -65,6 +82,7 @@ void Coordinator::assign_duplicate(Gang& gang, Epoch laggard) {
                original.assignment.task, gang.epoch);
   original.duplicated = true;
   gang.duplicate = true;
+  gang.races_to_resume = is_late_to_resume(original);
   assign_task(gang, original.assignment.task);
 }
 
@@ -99,6 +117,31 @@ void Coordinator::end_duplicates_in_the_way() {
   }
 }
 
+void Coordinator::end_a_race_to_resume() {
+  for (auto& [epoch, gang] : gangs_) {
+    Gang* original = gang.duplicate && gang.races_to_resume ? twin_of(gang) : nullptr;
+    if (!original || (original->is_starting() && gang.is_starting())) continue;
+    if (original->is_starting()) return take_over_from(*original, gang);
+    original->duplicated = false;
+    return disband(Epoch{epoch});
+  }
+}
+
+void Coordinator::take_over_from(const Gang& late, Gang& winner) {
+  if (winner.broken_at || late.broken_at) return;  // The inquiry will tell who goes on.
+  spdlog::info("job {}: gang {} has resumed before gang {}, and takes its place", job_,
+               winner.epoch, late.epoch);
+  note_outrun(late);
+  const Epoch heir = winner.epoch;
+  disband(late.epoch);
+  if (gangs_.contains(heir)) winner.resumed_at = winner.first_step;
+  write_within({});
+}
+
+void Coordinator::note_outrun(const Gang& loser) {
+  if (loser.size() == 1) speeds_.set_slowness(loser.members.front().borrowed.node, kLeastLag);
+}
+
 Gang* Coordinator::twin_of(const Gang& gang) {
   if (!gang.has_task() || !(gang.duplicate || gang.duplicated)) return nullptr;
   for (auto& [epoch, other] : gangs_) {
@@ -112,9 +155,7 @@ Gang* Coordinator::twin_of(const Gang& gang) {
 void Coordinator::end_twin_of(const Gang& winner) {
   Gang* loser = twin_of(winner);
   if (!loser) return;
-  if (winner.duplicate && loser->size() == 1) {
-    speeds_.set_slowness(loser->members.front().borrowed.node, kLeastLag);
-  }
+  if (winner.duplicate) note_outrun(*loser);
   loser->assignment.kind = Assignment::Kind::kNone;
   disband(loser->epoch);
 }

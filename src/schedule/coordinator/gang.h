@@ -69,8 +69,9 @@ struct Gang {
   double own_checkpoint = 0;  // In steps: the last that it saved, or else its starting_point().
   std::optional<std::uint64_t> resumed_at;
   std::optional<WallTime> resumed_time;
-  bool duplicate = false;   // Another gang has the same task, and had it first.
-  bool duplicated = false;  // Its task has been given to a duplicate.
+  bool duplicate = false;        // Another gang has the same task, and had it first.
+  bool duplicated = false;       // Its task has been given to a duplicate.
+  bool races_to_resume = false;  // As a duplicate, it is needed only until one of the two has.
 
   std::uint64_t steps_worked = 0;  // In all its assignments.
   Seconds last_pace{};             // For a step, in the last one that it finished.

@@ -79,8 +79,10 @@ void Coordinator::assign_task(Gang& gang, std::uint64_t task) {
   };
   const bool holds_invariants = of_this_run(last);
   next.holds_invariants = holds_invariants;
+  // A duplicate must save them if it takes the place of the gang that does.
   next.saves_invariants = !holds_invariants && std::ranges::none_of(gangs_, [&](const auto& other) {
-    return other.second.assignment.saves_invariants && of_this_run(other.second.assignment);
+    const Assignment& its = other.second.assignment;
+    return its.saves_invariants && of_this_run(its) && its.task != task;
   });
   gang.first_step = holds_invariants ? shape_.invariant_steps : 0;
   const Manifest* saved = resume_point(next.task);

@@ -191,6 +191,27 @@ TEST_F(FullCluster, ADeposedCoordinatorIsLeftThoughItsSuccessorCommitsNothingEit
   EXPECT_TRUE(saves_within(job, Seconds{32}));
 }
 
+TEST_F(FullCluster, AJobThatIsStruckWhileItMakesWayIsOwedAResumeToo) {
+  for (const Fault fault : {Fault::kKill, Fault::kPause, Fault::kCutFromNodes}) {
+    start(10);
+    const JobId first = run(4);
+    run(4);
+    const JobId newest = run(2, kForEver, false);
+    strike_member(first, 3, Fault::kKill);
+    const auto makes_way = [&] {
+      return status(newest).reason.find("made way") != std::string::npos;
+    };
+    ASSERT_TRUE(cluster_->run_until(makes_way, Seconds{30}));
+    const Epoch gang = status(newest).gangs.at(0).epoch;
+    strike_member(newest, status(newest).gangs[0].members[0] == status(newest).coordinator, fault);
+    pass(Seconds{55});
+    EXPECT_TRUE(saves_within(first, Seconds{5})) << int(fault);
+    ASSERT_THAT(status(newest).gangs, testing::SizeIs(1)) << int(fault);
+    EXPECT_NE(status(newest).gangs[0].epoch, gang);
+    EXPECT_GT(status(newest).gangs[0].current_step, 0u);
+  }
+}
+
 TEST_F(FullCluster, NoWorkIsThrownAwayForAJobThatADrainHasStopped) {
   start(6);
   const JobId drained = run(4), unsaved = run(2, Seconds{300}, false);

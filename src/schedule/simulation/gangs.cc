@@ -220,7 +220,10 @@ void Members::compute(Gang& gang, Enlistment& leader) {
     member(gang, receiver)->report.failure->unlinked = {*damaging};
     return;
   }
-  if (leader.assignment->resume_from && world_.now() - gang.began_at < nature.restore_time) return;
+  const auto is_restoring = [&](MachineNumber one) {
+    return world_.now() - gang.began_at < nature.restore_time * world_.machines[one].slowness;
+  };
+  if (leader.assignment->resume_from && std::ranges::any_of(gang.members, is_restoring)) return;
   const bool crawls =
       std::ranges::any_of(gang.members, [&](MachineNumber one) { return world_.disk_crawls(one); });
   const double slowness = (crawls ? 100 : 1) * (worst_link(gang) == Link::kTrickles ? 500 : 1) *

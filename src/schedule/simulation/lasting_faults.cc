@@ -65,7 +65,11 @@ class Trial {
     std::vector<Seconds> advances;         // The looks that found more work saved.
     std::optional<Seconds> struck_at;
     bool has_claim = false;  // A failure has met it, if only on a node that it was lent later.
+    bool made_way = false;   // Since it was struck.
     std::string shown;       // In the log of a replay.
+
+    // One that had stopped for another before its failure showed was the one to wait in any case.
+    bool is_owed_a_resume() const { return struck_at && (has_claim || !made_way); }
   };
 
   void fill() {
@@ -106,7 +110,10 @@ class Trial {
         return std::ranges::count(gang.members, node);
       };
       const std::vector<GangStatus> gangs = status_of(id).gangs;
-      if (was_going && !gangs.empty() && std::ranges::all_of(gangs, has_it))
+      // Only a second fault on its own nodes gives a struck job a new minute.
+      const bool is_resuming =
+          job.struck_at && !advanced(job, *job.struck_at + 2 * kLookInterval, world_.now());
+      if ((was_going || is_resuming) && !gangs.empty() && std::ranges::all_of(gangs, has_it))
         job.struck_at = world_.now();
     }
     const Fault fault = kLastingFaults[world_.below(std::size(kLastingFaults))];
@@ -130,9 +137,8 @@ class Trial {
     if (std::exchange(job.shown, describe(status)) != job.shown) {
       spdlog::debug("at {:.0f} s, {} {}", world_.now().count(), status.record.id, job.shown);
     }
-    // One that made way before its failure showed was the one to wait in any case.
     const bool made_way = cluster_.checker().jobs().at(status.record.id).loan.yield != Yield::kNone;
-    if (made_way && !job.has_claim) job.struck_at.reset();
+    job.made_way |= made_way && job.struck_at;
     job.has_claim |= !made_way && status.progress.breaks.count > 0;
     if (advances) job.advances.push_back(world_.now());
   }
@@ -144,14 +150,26 @@ class Trial {
 
   void require_resumes() {
     std::uint64_t needed = 0;
-    for (const auto& [id, job] : jobs_) needed += job.struck_at || job.has_claim ? job.room : 0;
-    if (needed + room_lost_to_rounding() > sound_room_) return;
+    for (const auto& [id, job] : jobs_)
+      needed += job.is_owed_a_resume() || job.has_claim ? job.room : 0;
+    if (needed + room_lost_to_rounding() > sound_room_) return require_one_to_go_on();
     for (const auto& [id, job] : jobs_) {
-      if (!job.struck_at) continue;
-      require(advanced(job, *job.struck_at + 2 * kLookInterval, world_.now()),
-              "job {} has not resumed by {:.0f} s: {}", id, world_.now().count(),
-              status_of(id).reason);
+      if (!job.is_owed_a_resume()) continue;
+      const Seconds due = *job.struck_at + kPromise;
+      require(advanced(job, *job.struck_at + 2 * kLookInterval, due + Seconds{0.5}),
+              "job {} has not resumed by {:.0f} s: {}", id, due.count(), status_of(id).reason);
     }
+  }
+
+  // Where the struck jobs cannot all fit, some must wait, but not all.
+  void require_one_to_go_on() {
+    bool one_fits = false;
+    for (const auto& [id, job] : jobs_) {
+      if (!job.is_owed_a_resume() && !job.has_claim) continue;
+      if (advanced(job, world_.now() - 3 * kLookInterval, world_.now())) return;
+      one_fits |= job.room + room_lost_to_rounding() <= sound_room_;
+    }
+    require(!one_fits, "no struck job has resumed by {:.0f} s", world_.now().count());
   }
 
   void require_rest(Seconds since) {

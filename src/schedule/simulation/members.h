@@ -15,7 +15,7 @@ struct Nature {
   bool spins = false;              // It does so by spinning, on one member.
   std::uint32_t further_runs = 0;  // That its accuracy needs.
   bool saves = true;               // Otherwise each range is one long operation.
-  Seconds restore_time{};          // Of a checkpoint.
+  Seconds restore_time{};          // Of a checkpoint, on sound nodes.
 };
 
 class Members {

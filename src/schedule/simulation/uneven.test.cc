@@ -18,9 +18,9 @@ class Uneven : public testing::Test {
   void SetUp() override { spdlog::set_level(spdlog::level::off); }
   void TearDown() override { spdlog::set_level(spdlog::level::info); }
 
-  void start(ClusterSettings settings, const JobShape& shape) {
+  void start(ClusterSettings settings, const JobShape& shape, const Nature& nature = kNature) {
     cluster_.emplace(std::move(settings));
-    job_ = cluster_->submit("ann", shape, kNature);
+    job_ = cluster_->submit("ann", shape, nature);
     epochs_.clear();
     duplicated_ = false;
     watch(Seconds{3});
@@ -47,6 +47,22 @@ class Uneven : public testing::Test {
     };
     cluster_->run_until(look, time);
     return cluster_->world().now().count();
+  }
+
+  // A job whose restore should take 22 s loses a member. Returns its new gang.
+  GangStatus restoring_gang(Rank size, Seconds restore_time) {
+    const JobShape shape{.slice_steps = 1'000'000,
+                         .min_nodes = size,
+                         .gang_size = size,
+                         .work = Seconds{1e5},
+                         .resume_time = Seconds{37}};
+    start({.nodes = 9, .checkpoint_interval = Seconds{2}}, shape,
+          {.steps_per_node_second = 10, .restore_time = restore_time});
+    watch(Seconds{10});
+    const Epoch old = status().gangs.at(0).epoch;
+    strike(*cluster_, Fault::kKill, member(0), 0, kForEver);
+    while (status().gangs.empty() || status().gangs[0].epoch == old) watch(Seconds{0.5});
+    return status().gangs[0];
   }
 
   std::optional<Cluster> cluster_;
@@ -123,6 +139,33 @@ TEST_F(Uneven, TheLastRangeIsRunTwiceRatherThanWaitedFor) {
 
   start({.nodes = 7}, shape);
   watch(kForEver);
+  EXPECT_FALSE(duplicated_);
+}
+
+TEST_F(Uneven, AGangThatASlowMemberKeepsFromResumingIsOutrun) {
+  for (const Rank size : {1, 3}) {
+    const GangStatus late = restoring_gang(size, Seconds{22});
+    slow_down(member(0), 10);
+    watch(Seconds{49});
+    ASSERT_THAT(status().gangs, testing::SizeIs(1));
+    EXPECT_GT(status().gangs[0].checkpoint_step, late.checkpoint_step) << size;
+    EXPECT_EQ(status().gangs[0].resumed_at, late.checkpoint_step);
+    const Epoch winner = status().gangs[0].epoch;
+    watch(Seconds{100});
+    EXPECT_EQ(status().gangs.at(0).epoch, winner);
+    EXPECT_EQ(status().progress.recoveries, 1u);
+  }
+}
+
+TEST_F(Uneven, AGangThatIsLateToResumeLosesNoTimeIfOthersAreNoFaster) {
+  const GangStatus late = restoring_gang(1, Seconds{50});
+  watch(Seconds{53});
+  ASSERT_THAT(status().gangs, testing::SizeIs(1));
+  EXPECT_EQ(status().gangs[0].epoch, late.epoch);
+  EXPECT_GT(status().gangs[0].current_step, late.checkpoint_step);
+
+  restoring_gang(1, Seconds{20});
+  watch(Seconds{60});
   EXPECT_FALSE(duplicated_);
 }
 
