@@ -42,4 +42,9 @@ No rule can prevent the second history either, since each of its replacements is
 - If the successors were known at *t*, the first history is a power cut with late nodes. Waiting is then safe, and is done wherever it may be. But a job must not wait long for three or four late holders
   ([L3](bug-L3-checkpoint-of-absent-holders.md)), so with no other fault in sight the wait must end. Whatever its length, the successors can be later.
 
+Checked independently of the code: the two histories are indeed alike, and the first case is a proof. The second is a choice, since waiting for good would be safe. The first is also wider than it says.
+A roster names at most 16 nodes, and none that was off or being drained at *t*. Successors that it leaves out count as having joined later, though the named nodes that were on during the change speak for them.
+On real processes, clusters of 5, 8 and 12 came back from power cuts with two voters wiped; those of 8 and 12 also with one wiped and another node dead, and with two other nodes dead. So did 12 after `down --keep-data`.
+The waiting caused [N320](bug-N320-ledger-waits-for-retired-nodes.md) and [N321](bug-N321-ledger-waits-at-old-addresses.md).
+
 In both cases the true logs are kept, and so are [the results](bug-N126-revived-ledger-deletes-results.md). `RestartRulesTest.RetiredVotersDoNotWaitForSuccessorsThatTheyNeverHeardOf` and `NorForGoodForFewerThanFiveIfNoDiskShowsALoss` expect these failures.

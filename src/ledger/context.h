@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "ledger/etcd/witnessed_ledger.h"
+#include "ledger/relocations.h"
 #include "ledger/roster.h"
 #include "ledger/tunables.h"
 #include "wire/http_client.h"
@@ -18,6 +19,7 @@ struct LedgerContext {
   EtcdLedger& ledger;  // Has no witness, so it works while only one member is up.
   WitnessedLedger& witnessed;
   RosterKeeper& rosters;
+  Relocations& relocations;
   std::atomic<MemberId>& missed_leader;  // From the watchdog, for the other voters' watchdogs.
 
   // How many voters there should be. A ledger that fewer have founded grows as nodes join.

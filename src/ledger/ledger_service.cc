@@ -65,9 +65,10 @@ struct LedgerService::Parts {
   EtcdLedger ledger{gateway, founders, [this] { return stamp.get().value; }};
   WitnessedLedger witnessed{ledger};
   RosterKeeper rosters{config.folder / "roster"};
+  Relocations relocations{config.folder / "address", node};
   std::atomic<MemberId> missed_leader{};
-  const LedgerContext context{node,   founders,  peers,   gateway,
-                              ledger, witnessed, rosters, missed_leader};
+  const LedgerContext context{node,      founders, peers,       gateway,      ledger,
+                              witnessed, rosters,  relocations, missed_leader};
   // A new ledger would be another cluster, which a folder that has a stamp would refuse.
   LocalMember local_member{
       {config.folder / "member", node, config.may_found && !stamp.is_set()}, gateway, rosters};
@@ -83,7 +84,8 @@ LedgerService::LedgerService(LedgerConfig config, HttpServer& open_server)
     return ClusterReply{parts->stamp.get(), parts->founders};
   });
   const OwnClusterRoutes server{open_server, parts->stamp};
-  serve<AskRoster>(server, Lane::kQuick, [parts](const AskRoster&) {
+  serve<AskRoster>(server, Lane::kQuick, [parts](const AskRoster& question) {
+    if (question.relocation) parts->relocations.hear(*question.relocation);
     return RosterReply{parts->rosters.get(), parts->voter.diagnosis()};
   });
   serve<AskAudit>(server, Lane::kQuick, [parts](const AskAudit&) {
@@ -110,6 +112,7 @@ LedgerService::LedgerService(LedgerConfig config, HttpServer& open_server)
   serve<AskReport>(server, Lane::kDisk, [parts](const AskReport&) {
     VoterReport report = parts->local_member.report();
     report.convening = parts->voter.convenes();
+    if (const auto own = parts->relocations.own()) report.moved_from = own->from;
     return report;
   });
   serve<Freeze>(server, Lane::kDisk,

@@ -198,6 +198,7 @@ void Registration::look_after_ledger(std::stop_token stop) {
       if (!trouble().empty()) continue;
       if (context_.ledger.take_doubt()) ask_for_audit(stop);
       refresh_roster();
+      if (self()) context_.relocations.note_registration();
       count_nodes();
     } catch (const std::exception& error) {
       spdlog::debug("looking after the ledger: {}", error.what());
@@ -316,8 +317,9 @@ void Registration::ask_for_roster(const std::string& failure, std::stop_token st
                       std::mt19937_64(random_word()));
   std::string diagnosis = failure, complaint;
   std::size_t foreign = 0;
+  const AskRoster question{context_.relocations.own()};
   try {
-    for (const auto& answer : call_all(context_.peers, asked, AskRoster{}, {kProbeTimeout, stop})) {
+    for (const auto& answer : call_all(context_.peers, asked, question, {kProbeTimeout, stop})) {
       if (is_format_complaint(answer.error)) diagnosis = answer.error;
       // A founder's host may have gone on to another cluster, which says nothing about ours.
       if (is_cluster_complaint(answer.error) && stamp_.is_set() && ++foreign > asked.size() / 2) {

@@ -327,7 +327,7 @@ void VoterModel::manage(Node& leader) {
   for (const Node& node : nodes_) {
     if (!node.answers()) continue;
     candidates.push_back({.node = node.address, .host = "host", .draining = node.draining});
-    roster.contacts.push_back(node.address);
+    if (!node.draining) roster.contacts.push_back(node.address);
   }
   const std::optional<Roster>& known = leader.disk.roster;
   if (!known || known->members != members || known->index == 0 ||

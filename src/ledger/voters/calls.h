@@ -7,6 +7,7 @@
 #include "base/random.h"
 #include "ledger/etcd/etcd_process.h"
 #include "ledger/etcd/log_summary.h"
+#include "ledger/relocations.h"
 #include "ledger/roster.h"
 #include "wire/call.h"
 
@@ -35,8 +36,9 @@ struct VoterReport {
   bool hung = false;  // Lately stopped as hung. That is judged by time alone, so its log is valid.
   bool may_found = false;
   std::optional<Roster> roster;
-  bool failed_recovery = false;  // The last recovery from this disk did not come to serve.
-  bool convening = false;        // The node is carrying out a restart.
+  bool failed_recovery = false;       // The last recovery from this disk did not come to serve.
+  bool convening = false;             // The node is carrying out a restart.
+  std::optional<Address> moved_from;  // Where the node was when it last registered, if elsewhere.
 };
 
 using VoterReports = std::map<Address, VoterReport>;  // Of the nodes that answered.
@@ -162,6 +164,7 @@ struct RosterReply {
 struct AskRoster {
   static constexpr char kName[] = "ledger-roster";
   using Reply = RosterReply;
+  std::optional<Relocation> relocation;  // Its own.
 };
 
 }  // namespace harrow

@@ -22,14 +22,32 @@ const LiveNode* node_at(const Address& address, const LiveNodes::Snapshot& nodes
   return nullptr;
 }
 
+// A restart waits for the contacts, so a node that may be stopped for good must not be one.
+std::vector<Address> staying_nodes(const LiveNodes::Snapshot& nodes) {
+  std::vector<Address> staying;
+  for (const auto& [id, node] : nodes) {
+    if (!node.profile.draining) staying.push_back(Address::parse(node.profile.address));
+  }
+  return staying;
+}
+
 // Evenly spaced by name, which tends to spread them over hosts.
 std::vector<Address> choose_contacts(const LiveNodes::Snapshot& nodes) {
-  const std::size_t stride = divide_up(nodes.size(), kRosterContacts);
+  const std::vector<Address> staying = staying_nodes(nodes);
+  const std::size_t stride = divide_up(staying.size(), kRosterContacts);
   std::vector<Address> contacts;
-  for (std::size_t place = 0; const auto& [id, node] : nodes) {
-    if (place++ % stride == 0) contacts.push_back(Address::parse(node.profile.address));
+  for (std::size_t place = 0; place < staying.size(); place += stride) {
+    contacts.push_back(staying[place]);
   }
   return contacts;
+}
+
+// A power cut can come at any time, so this does not wait for the next audit.
+bool needs_other_contacts(const Roster& roster, const LiveNodes::Snapshot& nodes) {
+  const std::vector<Address> staying = staying_nodes(nodes);
+  const auto stays = [&](const Address& node) { return std::ranges::count(staying, node) > 0; };
+  return roster.contacts.size() < choose_contacts(nodes).size() ||
+         !std::ranges::all_of(roster.contacts, stays);
 }
 
 std::optional<Address> last_leader(const LedgerContext& context) {
@@ -79,9 +97,8 @@ Seconds MembershipManager::make_round(std::stop_token stop) {
   const auto nodes = live_.snapshot();
   if (!nodes) return kBusyVoterInterval;
   const auto publish = [&] {
-    // A restart asks the contacts, so a cluster that is still starting does not wait for an audit.
     if (!published_ || published_->members != members ||
-        published_->contacts.size() < choose_contacts(*nodes).size()) {
+        needs_other_contacts(*published_, *nodes)) {
       publish_roster(*nodes);
     }
   };

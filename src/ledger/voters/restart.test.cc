@@ -170,6 +170,25 @@ TEST_F(RestartTest, FourVotersRestartThoughTwoDisksAreEmpty) {
   expect_never_fewer_than_four_voters();
 }
 
+TEST_F(RestartTest, FourVotersRestartThoughOneOfTwoEmptyDisksTakesNoNewLog) {
+  cut_power_of_four_voters();
+  const Nodes four(voters_.begin(), voters_.begin() + 4);
+  const Members members = summarize_log(cluster_->etcd_data(voters_[0]))->latest;
+  Nodes empty;
+  for (const Member& voter : {members[0], members[1]}) {
+    empty.push_back(
+        *std::ranges::find(four, voter.node, [&](auto node) { return cluster_->address(node); }));
+    cluster_->wipe(empty.back());
+  }
+  const Path blocked = cluster_->folder(empty[0]) / "member";
+  fs::create_directories(blocked.parent_path());
+  File::create(blocked);
+  cluster_->start(cluster_->all());
+  put("later", "yes");
+  fs::remove(blocked);
+  cluster_->settle();
+}
+
 TEST_F(RestartTest, FourVotersRestartThoughEtcdCanOpenNeitherOfTwoDatabases) {
   cut_power_of_four_voters();
   ruin_database(voters_[0]);

@@ -145,7 +145,10 @@ std::vector<Address> usable_disks(const VoterReports& reports, const Evidence& e
 Addresses silent_contacts(const VoterReports& reports, const Evidence& evidence) {
   if (!evidence.roster) return {};
   Addresses silent(evidence.roster->contacts.begin(), evidence.roster->contacts.end());
-  std::erase_if(silent, [&](const Address& node) { return reports.contains(node); });
+  for (const auto& [node, report] : reports) {
+    silent.erase(node);
+    if (report.moved_from) silent.erase(*report.moved_from);
+  }
   return silent;
 }
 
@@ -225,7 +228,10 @@ std::optional<Member> voter_to_renew(const VoterReports& reports, const Evidence
     return is_fit(voter, reports, evidence) || worth(voter) == LogPosition{} ||
            (log && has_moved(voter.node, *log));
   });
-  return unfit.empty() ? std::nullopt : std::optional(std::ranges::min(unfit, {}, worth));
+  if (unfit.empty()) return std::nullopt;
+  // One may take no writes. Each attempt has a random ballot, so of equals each gets its turn.
+  if (reports.at(evidence.source).ballot.value % 2) std::ranges::reverse(unfit);
+  return std::ranges::min(unfit, {}, worth);
 }
 
 // Two of four voters hold every write between them, but are no quorum. The voters are never made

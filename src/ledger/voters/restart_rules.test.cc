@@ -135,6 +135,18 @@ TEST_F(RestartRulesTest, ThreeSilentNodesAreWaitedForAWhileOrIfAnyDiskIsLostForG
   EXPECT_EQ(decide().grace, Seconds::zero());
 }
 
+TEST_F(RestartRulesTest, ANodeAtANewAddressAnswersForItsOldOne) {
+  at(1).roster = {.index = 50, .members = five_};
+  for (std::uint16_t i = 6; i <= 10; ++i) {
+    at(1).roster->contacts.push_back(node(i));
+    at(i + 10).roster = at(1).roster;
+  }
+  expect_wait("waits for more nodes");
+  for (std::uint16_t i = 6; i <= 10; ++i) at(i + 10).moved_from = node(i);
+  EXPECT_EQ(decide().kind, Kind::kResume);
+  EXPECT_EQ(decide().grace, Seconds::zero());
+}
+
 // A known issue. Voters 6 to 10 have taken over, and are off. These reports are also those of a
 // cluster of five after a plain power cut, which must restart.
 TEST_F(RestartRulesTest, RetiredVotersDoNotWaitForSuccessorsThatTheyNeverHeardOf) {

@@ -90,6 +90,7 @@ void Voter::seek_quorum(std::stop_token stop) {
   const VoterReport own = local_member_.report();
   std::set<Address> nodes(context_.founders.begin(), context_.founders.end());
   nodes.insert(context_.node);
+  if (own.roster) nodes.merge(context_.relocations.new_addresses(own.roster->contacts));
   const VoterReports reports = survey(context_.peers, nodes, stop);
   for (const auto& [node, report] : reports) {
     if (report.roster) context_.rosters.hear(*report.roster);

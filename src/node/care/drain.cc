@@ -20,11 +20,15 @@ void add_count(Duties& duties, std::string_view what, std::size_t count) {
 
 // A vote has moved only once its successor has caught up.
 void add_vote_and_offices(Ledger& ledger, const NodeProfile& node, Duties& duties) {
-  const Members members = decode_entry<Roster>(ledger.get(kRosterKey)).value_or(Roster{}).members;
-  if (find_member(members, Address::parse(node.address))) {
+  const Roster roster = decode_entry<Roster>(ledger.get(kRosterKey)).value_or(Roster{});
+  const Address address = Address::parse(node.address);
+  if (find_member(roster.members, address)) {
     duties.push_back("it votes");
-  } else if (members != voters_among(members)) {
+  } else if (roster.members != voters_among(roster.members)) {
     duties.push_back("a new voter is catching up");
+  } else if (std::ranges::count(roster.contacts, address) > 0 && find_live_node(ledger, node.id)) {
+    // A dead node is struck off in any case, and its address may be another's by now.
+    duties.push_back("a restart of the ledger would wait for it");
   }
   for (const Tenure& tenure : read_tenures(ledger)) {
     if (tenure.holder == node.id) duties.push_back("it is the " + tenure.role);
