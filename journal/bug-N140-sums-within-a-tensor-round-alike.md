@@ -16,6 +16,7 @@ A check rounds each such sum up or down at random, with odds that leave no bias.
 ## Test
 
 `test_what_the_sums_within_one_tensor_round_alike_is_covered`, whose two cases both failed before.
+Checked independently of the code: that found [N342](bug-N342-rounded-sum-passes-for-exact.md).
 
 ## Cost
 

@@ -15,6 +15,7 @@ The divisor is raised by 2^64 first, and a scaling that loses digits adds that l
 ## Test
 
 `test_a_divisor_that_spans_the_doubles_gives_a_finite_quotient_within_its_estimate`, whose two cases both failed before.
+Checked independently of the code: that found [N340](bug-N340-quotient-loses-small-entries.md) and [N343](bug-N343-complex-quotient-of-subnormals.md).
 
 ## Cost
 

@@ -28,6 +28,7 @@ replaces two tests of what single precision may let pass.
 `test_digits_that_whole_tensors_lose_too_raise_an_alarm` counted a run in single precision, which its network no longer has. It now asks for one run fewer, and for the flops that only whole tensors take.
 Checked independently of the code: its three split runs take 2e5 flops and the whole job 6e10, so its limit of 2e10 does show the fallback.
 The test that a check sends half the answer's bytes now asks for just as many.
+Checked independently of the code: the tests of the memory bound and the examples pass with checks in doubles, and the fault trials' doubtful job took three to five runs in each of 44 tries, 40 of them on a narrower lattice. Checks of large matrix products were slow: [N341](bug-N341-slow-check-of-dense-products.md).
 
 ## Cost
 

@@ -108,3 +108,12 @@ def test_equal_long_sums_are_covered_if_they_are_amplified():
         return error < estimate
 
     assert all(for_each_seed(is_covered, range(30), CORES))
+
+
+@pytest.mark.parametrize("phase", [-1, 1j], ids=["real", "complex"])
+@pytest.mark.parametrize("verify", [None, False])
+def test_the_rounded_sum_of_a_lone_tensor_does_not_pass_for_exact(phase, verify):
+    """It rounds to a power of two, which a check can give again to the last bit."""
+    result, _ = outcome([phase * np.array([1, 1e-16])], ["a"], verify=verify)
+    assert result.value == phase
+    assert result.error_estimate >= 1e-16

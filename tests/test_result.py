@@ -202,3 +202,11 @@ def test_an_ordinary_divisor_keeps_all_digits_of_the_smallest_entries(divisor):
     weights = np.array([1, 1.2345e-295, 1.2345e-305])
     quotient = result(weights, 0, 1e-16) / divisor
     assert np.allclose(quotient.value, weights / divisor, rtol=1e-15, atol=0)
+
+
+def test_a_complex_quotient_of_subnormal_entries_is_within_its_estimate():
+    dividend, divisor = np.array([0.5, 7j * 2.0**-1074]), np.array([0.5, (3 + 4j) * 2.0**-1074])
+    quotient = result(dividend, 0, 0) / divisor
+    assert abs(quotient.value[1] - 7j / (3 + 4j)) <= quotient.error_estimate * abs(
+        quotient.value[1]
+    )

@@ -118,7 +118,9 @@ def divide(a: Scaled, b: Scaled) -> Scaled:
     with np.errstate(all="ignore"):
         quotient = a.mantissa / b.mantissa
         least_divisor = np.maximum(np.abs(b.mantissa) - b.error, 0)
-        errors = (a.error + b.error * np.abs(quotient)) / least_divisor
+        # A complex division first adds up multiples of the dividend's parts, which may underflow.
+        lost = math.ulp(0) * (np.iscomplexobj(quotient) & (a.mantissa != 0))
+        errors = (a.error + lost + b.error * np.abs(quotient)) / least_divisor
         return _rounded(quotient, a.exp2 - b.exp2, errors)
 
 

@@ -255,6 +255,7 @@ void Loader::read(const Load& load, const ArrayMap& map, std::uint64_t slice, st
     Magnitude unscaled;
     if (underflowed) cover_underflow(context_.program.element, {&part, 1}, elements, unscaled);
     set_magnitude(part, elements, run, {load.leaf, slice_start.offset, block, load.scaled});
+    if (!summed.empty()) note_rounding(part.magnitude, part.magnitude.rms);
     part.magnitude.lost_log2 =
         std::max<float>(part.magnitude.lost_log2, unscaled.lost_log2 - part.magnitude.exp2);
     part.magnitude.exp2 += shift;
