@@ -310,9 +310,17 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N260](bug-N260-holes-in-the-heap.md) | A node that planned, coordinated and computed went over its memory cap |
 | [N261](bug-N261-tests-of-links-crowd-out-calls.md) | A large gang's tests of its links kept other nodes' calls from the member that it waited for |
 | [N262](bug-N262-fuzzers-did-not-compile.md) | `make fuzz` did not compile, and `make mutants` let one mutant pass |
+| [N320](bug-N320-ledger-waits-for-retired-nodes.md) | After a power cut the ledger waited for good for nodes that had been drained and stopped |
+| [N321](bug-N321-ledger-waits-at-old-addresses.md) | After a power cut the ledger waited for good for nodes that were back at other addresses |
+| [N322](bug-N322-empty-log-for-the-wrong-disk.md) | A restart tried for ever to begin an empty log on a disk that took no writes |
+| [N340](bug-N340-quotient-loses-small-entries.md) | Dividing a result by any number turned its smallest entries to zero |
+| [N341](bug-N341-slow-check-of-dense-products.md) | The check of large matrix products took twice as long as predicted |
+| [N342](bug-N342-rounded-sum-passes-for-exact.md) | The rounded sum of a lone tensor had an error estimate of exactly 0 |
+| [N343](bug-N343-complex-quotient-of-subnormals.md) | A complex quotient of two subnormal entries was far outside its estimate |
 | [N360](bug-N360-whole-angles-in-quimbs-dialect.md) | In quimb's dialect of qsim, a whole angle was taken for the qubit |
 | [N361](bug-N361-request-dropped-by-two-threads.md) | Two threads could free one request, if it was recalled just after its connection had timed out |
 | [N362](bug-N362-entry-with-two-names.md) | An entry of an .npz file with two names was another tensor to Harrow than to numpy |
+| [N380](bug-N380-struck-while-making-way.md) | A job that was struck as it made way, or just after a long pause, was not owed its minute |
 | [N400](bug-N400-too-few-blocks-for-the-disks.md) | A job was given more nodes for its checkpoints, and still never saved one |
 | [N401](bug-N401-damaged-files-outlast-their-job.md) | A damaged copy of a finished job's network, plan or sum kept its room until the job was deleted |
 | [N402](bug-N402-shards-rebuilt-by-one-node.md) | Large checkpoints take longer than 120 s to repair (open) |
