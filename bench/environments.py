@@ -89,6 +89,8 @@ def main() -> None:
         "what", nargs="+", choices=["standard", "plain", "real", "energy", "amplitudes"]
     )
     parser.add_argument("--seed", type=int, default=0)
+    # A tenth of the work, for a quick trial. Off because published figures are for the whole
+    # workload (journal/environments.md).
     parser.add_argument("--small", action="store_true")
     arguments = parser.parse_args()
     with (

@@ -52,7 +52,7 @@ class Client:
         token: str,
         *,
         patience: float = DEFAULT_PATIENCE_SECONDS,
-        pinned: bool = False,
+        pinned: bool = False,  # `connect` says why this is off, and when to turn it on.
         ca_file: str | Path | None = None,
     ):
         self._connection = Connection(addresses, token, patience, ca_file)
@@ -256,6 +256,9 @@ def connect(
     token: str | None = None,
     *,
     patience: float = DEFAULT_PATIENCE_SECONDS,
+    # Keeps to nodes that you can reach or want to ask; there is no gain to measure. It is off
+    # because the client then fails with those nodes, where otherwise a silent one costs about 5 s
+    # (journal/client-failover.md). Turn it on behind a tunnel or a firewall, or to test one node.
     pinned: bool = False,
     ca_file: str | Path | None = None,
 ) -> Client:

@@ -156,6 +156,8 @@ class Result:
         axis: int | tuple[int, ...] | None = None,
         out: None = None,
         *,
+        # Off as in numpy; turn it on to broadcast the sum against the result. It has no gain to
+        # measure (journal/bug-C13b-numpy-transpose.md).
         keepdims: bool = False,
         **options: Any,
     ) -> Any:

@@ -12,7 +12,11 @@ namespace harrow {
 // What the user asks for. A result passes if its error is within either of the two limits.
 struct AccuracyGoal {
   // None takes the cheapest way to a bounded or measured error, true always measures it, and
-  // false runs the job once with no check.
+  // false runs the job once with no check. Both of the latter are off by default:
+  // - True adds a measurement where a proof bounds the error already. No gain in accuracy was
+  //   measured, and it costs a further run. Use it if you want a second opinion on such a bound.
+  // - False halved the night's time (journal/checked-by-default.md), but a result may then be wrong
+  //   with no alarm. Use it only for timings, or where the answer is checked in some other way.
   std::optional<bool> verify;
   double tolerance = 1e-10;  // Relative to the result's largest element.
   // The absolute limit is atol * 2^atol_exp2, since results can be far beyond the doubles' range.

@@ -58,6 +58,7 @@ def main() -> None:
     parser.add_argument("--faults", type=int, default=0)
     parser.add_argument("--seconds", type=float, default=math.inf)
     parser.add_argument("--episodes", nargs="*")
+    # These switches are explained in recorder/__main__.py and soak.py.
     parser.add_argument("--with-user", dest="options", action="append_const", const="--with-user")
     parser.add_argument("--varied", dest="options", action="append_const", const="--varied")
     parser.add_argument("--long-runs", dest="options", action="append_const", const="--long-runs")

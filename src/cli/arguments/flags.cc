@@ -21,6 +21,8 @@ void complete_from_environment(ClusterAccess& access) {
   if (access.ca_file.empty()) access.ca_file = variable("HARROW_CA_FILE");
 }
 
+// JSON is for scripts, so turn it on there. It is off because people read text more easily. It has
+// no gain to measure, and no journal entry.
 void add_format(CLI::App& flags, Format& format) {
   flags.add_flag_callback(
       "--json", [&format] { format = Format::kJson; }, "Print JSON");

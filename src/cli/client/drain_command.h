@@ -10,6 +10,8 @@ struct DrainCommand {
   ClusterAccess access;
   std::vector<std::string> nodes;
   std::string host;  // All its nodes too, unless empty.
+  // Puts the nodes back in service, so turn it on when their maintenance is over. It is off because
+  // it is the opposite of the command. It has no gain to measure, and no journal entry.
   bool undo = false;
   bool wait = true;
   Format format = Format::kText;

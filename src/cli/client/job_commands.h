@@ -15,6 +15,8 @@ struct SubmitCommand {
   Path network;
   Submission submission;
   std::string key;  // Empty for a random one, which still makes our own retries safe.
+  // Saves a second command for the result; that gain was not measured, and has no journal entry. It
+  // is off because a job can take all night. Turn it on in a script that needs the number next.
   bool wait = false;
   ResultOutput output;
 

@@ -20,6 +20,9 @@ struct PlanRequest {
   std::uint64_t min_slices = 1;
   std::optional<double> max_width;
   std::optional<Rank> gang_size;
+  // Gives the derivative by every tensor in one job, in place of one job for each. It is off
+  // because `strip` then took 6.8 times as long as its value alone (journal/environments.md). Turn
+  // it on for gradients, or for many expectation values.
   bool environments = false;
   std::vector<std::uint32_t> outer_products;  // No user gives these: see PlanOptions.
 };
@@ -29,8 +32,16 @@ struct Submission {
   std::string owner;  // Empty for the token's own.
   std::int32_t priority = 0;
   AccuracyGoal accuracy;
+  // `--plan-afresh` makes this false, which may find a better plan; that gain was not measured. It
+  // is off because it spends the planner's budget again on a structure that it knows. Use it to
+  // time or compare searches. journal/sharing.md and journal/tokens-and-quotas.md cover the cache.
   bool reuse_plan = true;
-  bool whole_tensors = false;  // None is to lose indices, or be split or merged with its conjugate.
+  // No tensor is to lose indices, or be split or merged with its conjugate. That gains no speed,
+  // but gives environments that a rewritten network cannot
+  // (journal/bug-W16-pull-back-unchecked.md). It is off because eight circuits took 28 TFlop whole,
+  // and 1.0 to 1.2 split (journal/checked-splits.md). Turn it on when `Inexact` says so, or to time
+  // the network as given.
+  bool whole_tensors = false;
   PlanRequest plan;
 };
 
