@@ -1,5 +1,7 @@
 # C1. One submission crashed node after node, until the ledger had no quorum
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 A 16 x 16 lattice with bonds of 3, in a poor order, with `environments=True` and a `gang_size`, is far too large and should be refused. It killed
 the node that planned it with SIGSEGV. The client took that for a failed node, and sent the same upload to the next.

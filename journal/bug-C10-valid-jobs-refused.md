@@ -1,5 +1,7 @@
 # C10. Valid jobs were refused, or got 500
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 - A matrix product in 99 slices, on nodes of four threads, got 500.
 - A vector times 2,000 matrices of 40 x 40 was refused by nodes of 64 MiB, which said that no number of them would do.

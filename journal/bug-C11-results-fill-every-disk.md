@@ -1,5 +1,7 @@
 # C11. One user's results filled every disk, and nobody could submit
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 A user, within all quotas, submitted pairs of vectors whose outer products were the results. Once the disks were full, another user's upload of 4 MB got 503 from every node.
 

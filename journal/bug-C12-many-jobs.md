@@ -1,5 +1,7 @@
 # C12. Jobs could not be listed once some ten thousand were kept
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 With 40,000 finished jobs, `client.jobs()` failed on every node.

@@ -1,5 +1,7 @@
 # C13a. A job's name could control the administrator's terminal
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 A name with escape sequences set the clipboard of whoever ran `harrow jobs`, erased its own row, and forged another.

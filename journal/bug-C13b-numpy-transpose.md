@@ -1,5 +1,7 @@
 # C13b. `np.transpose`, `np.moveaxis` and `np.sum(keepdims=True)` raised on a result
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 Each raised, although the guide says that numpy's functions take a result.
 

@@ -1,5 +1,7 @@
 # C13c. The bits of a large product depended on a node's threads
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 A product of two complex matrices with a few real rows differed between nodes of one thread and of four.

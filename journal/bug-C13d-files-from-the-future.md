@@ -1,5 +1,7 @@
 # C13d. Files dated in the future were never collected
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 After a clock was set back, a deleted job's files stayed until it had caught up.
 

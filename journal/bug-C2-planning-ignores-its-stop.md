@@ -1,5 +1,7 @@
 # C2. Unpacking and layout went on after their client had gone, and held the memory that gangs needed
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 After an upload of 5 MB, a hang-up and a revocation, a node went on unpacking for a quarter of an hour. A request for environments that could never fit did
 the same in the layout, for minutes. Both had borrowed the gang's memory, so other users' jobs on that node stood still.

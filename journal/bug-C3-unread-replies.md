@@ -1,5 +1,7 @@
 # C3. A stranger or a user who did not read their replies broke every running job
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 About 110 connections a node from one address, with a tiny TCP window, broke 22 to 27 gangs in a minute. A user could do the same by

@@ -1,5 +1,7 @@
 # C4. Idle connections with no token, or one user's waiting requests, locked everyone out
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 Sixty chunked requests for the status page, which never sent a body, made a node answer 503 to all. A thousand with half a chunk header

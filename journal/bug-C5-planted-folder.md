@@ -1,5 +1,7 @@
 # C5. Another user of the host got etcd's key by making the data folder first
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 Under Slurm the folder's name in `/tmp` could be guessed. A user with no token made it first, with an empty `key.pem` of their own, and

@@ -1,5 +1,7 @@
 # C6. A plain cluster sent its secret to whoever listened at a dead node's address
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 A process with no token bound the port of a node that had been killed, was sent the cluster's secret, and deleted another user's job with it.

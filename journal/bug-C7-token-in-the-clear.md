@@ -1,5 +1,7 @@
 # C7. The Python client sent its token to other hosts in the clear
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 With a `ca_file`, an address that began with `http://` was used as it was. Without one, a client that had come through a tunnel on loopback

@@ -1,5 +1,7 @@
 # C8. Planning took a node of 64 MiB to 260 MiB
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 While it refused the environments of a 20 x 20 lattice with bonds of 4, or an upload of 3 kB, a node grew to four times its cap. 4,000 tensors whose indices were each
 on 60 of them took a node of 32 MiB beyond its own.

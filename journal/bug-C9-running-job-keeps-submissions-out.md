@@ -1,5 +1,7 @@
 # C9. One running job kept others from being accepted
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 While one job ran on every node, each answered another user's network of 4,500 tensors, or the environments of 1,300, with 429, for as long as the first job lasted.
 

@@ -1,5 +1,7 @@
 # L1. Two damaged disks and a power cut destroyed a result on all five voters
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 One bit was flipped on each of two voters' disks during a power cut. Afterwards no member had a sound record of one result.

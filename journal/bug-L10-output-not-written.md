@@ -1,5 +1,7 @@
 # L10. Commands exited with 0 though their output had not been written
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 On a full disk, `harrow result JOB > FILE && harrow delete JOB` deleted the only copy of a result.

@@ -1,5 +1,7 @@
 # L11. Cleaning up deleted what was not its own
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 `harrow down` removed a `cluster.secret` and an `admin.token` that had been in the folder before `up`. And when a forked child exited, its parent's `LocalCluster` went, with all its results.

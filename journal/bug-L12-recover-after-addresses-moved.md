@@ -1,5 +1,7 @@
 # L12. After addresses had moved, `harrow recover` deleted every copy of the ledger
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 The hosts came back from a power cut with each other's addresses. The nodes advised `harrow recover`, it reported success, and within seconds no copy was left.

@@ -1,5 +1,7 @@
 # L13. A copy of a local cluster ran on the original's folders
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 `harrow up --dir COPY` succeeded, `down --dir COPY` stopped nothing, and removing the original removed the jobs that had been run "in the copy".

@@ -1,5 +1,7 @@
 # L2. One crash of etcd during a restart lost an accepted job
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 A job was on three disks. After a power cut one was old and one empty, and the third's etcd was killed once as it started. The ledger started without it, and the job was a 404.

@@ -1,5 +1,7 @@
 # L3. A confirmed checkpoint was thrown away while its holders were merely away
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 Three of eight nodes came back 10 s late from a power cut, or a partition healed, and the job was at step 0. No disk had been touched.
 

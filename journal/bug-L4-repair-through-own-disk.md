@@ -1,5 +1,7 @@
 # L4. A result too large for the voters' disks was never repaired
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 Its copies went 3, 2, 1, 0 as disks were replaced 40 s apart, though six nodes had ample room.
 

@@ -1,5 +1,7 @@
 # L5. One blob that could not be repaired stopped the repair of all later jobs
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 With one result lost, a sound one still had two copies 130 s after a holder had died, and repairer after repairer had resigned.
 

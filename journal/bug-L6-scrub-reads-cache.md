@@ -1,5 +1,7 @@
 # L6. The scrub read the page cache, and not the disk
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 The three copies of a result rotted on a block device 35 s apart, and none was noticed. Without the cache the result was gone.
 

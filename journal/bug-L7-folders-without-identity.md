@@ -1,5 +1,7 @@
 # L7. Folders had no identity, so the collector erased sound results
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 Hosts came back under new names, and 40 of 40 results were erased. A retired founder's host served in another cluster with the same secret. At the first cluster's
 next start all its nodes joined that one, and erased 5 of 5.

@@ -1,5 +1,7 @@
 # L8. Retired voters revived an old ledger, and the true one was deleted
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 The five founders failed in three rounds, each repaired. After a power cut they booted first, started their old logs, and denied a finished job. The true voters then deleted theirs.

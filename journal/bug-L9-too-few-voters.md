@@ -1,5 +1,7 @@
 # L9. `--voters` with two addresses gave a ledger that two failures destroyed
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 Seven nodes accepted jobs with two voters, and lost them all with those two.

@@ -1,5 +1,7 @@
 # N10. After a recovery, a node could stay out of the cluster for good
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 In the test of a recovery from a former voter, the ledger stayed at four voters though a fifth node ran and reported no trouble.

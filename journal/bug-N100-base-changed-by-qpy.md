@@ -1,5 +1,7 @@
 # N100. A controlled gate from a QPY file got a wrong amplitude
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 A controlled, inverted `StatePreparation` was saved with `qpy.dump` and loaded again. Harrow's amplitudes were then off by 0.9, and qiskit's own were unchanged.

@@ -1,5 +1,7 @@
 # N11. Two failures just after a sixth voter's removal could stop the ledger for good
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 The seeded search of the voters' rules found it, within the first thousand seeds, once voters were promoted before their predecessors were removed. It was not seen on a real cluster

@@ -1,5 +1,7 @@
 # N110. After two damaged voters had been replaced, no job ran, and a node that served was not listed
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 Bits were flipped in two voters' databases during a power cut. Both were replaced within 10 s. But for two minutes, until all nodes were restarted, queued jobs waited on an idle cluster, and one node was not listed as alive.

@@ -1,5 +1,7 @@
 # N12. Four voters that lost two disks waited for the operator
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 The seeded search of the voters' rules reached it, and had to call the operator's recovery there. docs/ledger.md already listed it among the reasons to wait.

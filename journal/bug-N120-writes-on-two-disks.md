@@ -1,5 +1,7 @@
 # N120. A restart could leave three voters, which confirmed writes that were on only two disks
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 Four voters lost two disks in a power cut. The ledger came back with three voters, two of them running, and took writes.

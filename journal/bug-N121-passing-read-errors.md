@@ -1,5 +1,7 @@
 # N121. One failed read made a sound log count as lost, and a confirmed write could go with it
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 A write was on three disks, two of which were rolled back in a power cut. The third failed to open one file as its node started. The ledger restarted without the write.

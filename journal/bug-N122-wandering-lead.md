@@ -1,5 +1,7 @@
 # N122. On an overloaded host the ledger's lead moved again and again
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 The lead passed five times in a minute, each time from a voter "whose node has failed", and repairs timed out. No lease had ended.

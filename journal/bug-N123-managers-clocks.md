@@ -1,5 +1,7 @@
 # N123. A leader whose member missed a probe now and then never found a silent voter
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 The leader's etcd was paused for 5 s after every 6 s, with an election timeout longer than that. A paused voter was not found.

@@ -1,5 +1,7 @@
 # N124. An entry check that ran out of time counted as clean
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 It was found by reading. A damaged entry late in a ledger that took over 20 s to read was missed, so three copies of a damaged member could outvote two sound ones, as in [N21](bug-N21-unread-entries.md).

@@ -1,5 +1,7 @@
 # N125. A ledger whose database took over 60 s to copy could never gain a voter
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 It was found by reading, as another case of [N15](bug-N15-etcd-that-is-slow-to-start.md).

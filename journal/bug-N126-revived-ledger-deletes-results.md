@@ -1,5 +1,7 @@
 # N126. Nodes deleted the newer results on the word of a ledger that retired voters had restarted
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 It was found by asking what [L8's remainder](bug-L8-retired-voters-revive-an-old-ledger.md) costs once the late nodes boot. They keep the true ledger's logs, but their collectors took every later job for a deleted one.

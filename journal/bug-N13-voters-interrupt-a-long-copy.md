@@ -1,5 +1,7 @@
 # N13. A restart that had to copy a log for over 3 s never ended
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 Two voters were away while 70 MiB were written, and after a power cut a third came back with an old disk. All five nodes answered, and the ledger was still down after 180 s.

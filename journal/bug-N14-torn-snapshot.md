@@ -1,5 +1,7 @@
 # N14. A snapshot that a power cut had torn made a sound disk count as damaged
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 It was found by reading. With a snapshot file of zeros beside each voter's log, the ledger stayed down, and no log counted as readable.

@@ -1,5 +1,7 @@
 # N140. Sums within one tensor were rounded alike in every run, and estimates were too low
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 While looking for other instances of [W12](bug-W12-absorbed-terms.md). A tensor of a million rows has an index of its own, along which half of the rows add 1.1e-16 to about 1. The large parts cancel later.

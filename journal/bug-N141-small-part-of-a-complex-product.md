@@ -1,5 +1,7 @@
 # N141. A check dropped the small term of a complex product, just as the answer did
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 By reading the kernels for other instances of [W12](bug-W12-absorbed-terms.md). The real part of (a + bi)(c + di) is itself a sum. If a factor has a tiny part, such as the 6e-17 that stands for cos(π/2) in a gate,

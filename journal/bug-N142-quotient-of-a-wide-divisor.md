@@ -1,5 +1,7 @@
 # N142. Dividing a result by a tensor that spans over 308 decades gave infinity or NaN
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 In 12,000 random operations on results, compared with long double. No estimate was too low, but 28 results had an entry that was not finite, and an estimate that was not infinite either.

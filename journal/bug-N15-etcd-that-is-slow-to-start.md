@@ -1,5 +1,7 @@
 # N15. An etcd that needed over 30 s to start would be stopped for ever
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 It was found by reading, while looking for anything that turns a starved host or a slow disk into a ledger that never comes back.

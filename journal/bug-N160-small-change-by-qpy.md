@@ -1,5 +1,7 @@
 # N160. A small change that QPY made to a controlled gate gave a wrong amplitude
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 A controlled, inverted `StatePreparation` of a state near |0> was saved and loaded. Amplitudes were off by 1e-5, with no alarm.

@@ -1,5 +1,7 @@
 # N161. Valid OpenQASM, and quimb's dialect of qsim, were refused
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 These gave the right amplitudes before [W5](README.md#bugs)'s fix, and were refused after it: `angle` and `float[32]` with values that they hold, `0x10`, `1 << k`, `q[n/2]`, a variable named `tau`, an unused `input`,

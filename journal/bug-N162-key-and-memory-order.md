@@ -1,5 +1,7 @@
 # N162. The same values in Fortran order were refused under their key
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 A submission was repeated under its idempotency key with `np.asfortranarray` of its arrays, and was told that the key belongs to another network.

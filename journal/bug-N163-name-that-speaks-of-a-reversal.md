@@ -1,5 +1,7 @@
 # N163. A controlled evolution named "time_reversed" became a Trotter step
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 Its amplitudes were off by 0.5. So were those of one that had been through `reverse_ops` twice.

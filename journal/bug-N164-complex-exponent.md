@@ -1,5 +1,7 @@
 # N164. The imaginary part of a quimb network's exponent was dropped
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 With `exponent = np.complex128(1 + 0.3j)`, a norm of 1 gave 10, without its phase.

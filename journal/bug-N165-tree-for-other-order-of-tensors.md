@@ -1,5 +1,7 @@
 # N165. A tree for the same labels on tensors in another order transposed the result
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 A tree was made for `ix,xj->ij`, and was given with the inputs `jx,xi` and no `output`. The result had the axes j, i.

@@ -1,5 +1,7 @@
 # N180. The checker reported a minute without submissions as a minute of refusals
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 The fault trial `silent_nodes` failed in one run of five, with `submissions_get_through: no job was accepted for 62 s: this node is planning another job`.

@@ -1,5 +1,7 @@
 # N181. Among unequal nodes, a job that had made way did not say so
 
+Found by a tester, in the check of the promises.
+
 ## How it showed
 
 In [two soaks](promises-checked-again.md), seeds 20005 and 21001, a job was paused for 94 s, "waiting for 1 node that it can use, which other jobs hold".

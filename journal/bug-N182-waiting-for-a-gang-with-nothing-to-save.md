@@ -1,5 +1,7 @@
 # N182. A recall waited out its whole deadline for a gang that had nothing to save
 
+Found by a tester, in the check of the promises.
+
 ## How it showed
 
 In [the soaks](promises-checked-again.md) of seeds 21001, 21003, 21007 and 31000, jobs stood still for 71 to 94 s. In the first three, the job's new gang was recalled within 3 s of being formed, was stopped 15 to 22 s later without having made a step, and its successor began the restore again.

@@ -1,5 +1,7 @@
 # N183. Five ways in which a job stayed too long with a half-dead node
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 The search of [N95](bug-N95-half-dead-node-handed-round.md) found them, in simulated full clusters. Struck jobs took over 60 s to go on, or crawled for as long as they were watched. The first was also seen on real processes.

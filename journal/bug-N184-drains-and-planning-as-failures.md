@@ -1,5 +1,7 @@
 # N184. Planning could starve a job, and a drain could cost a third job its work
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 Four suspicions came from reading the code. A test showed each.

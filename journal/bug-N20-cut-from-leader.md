@@ -1,5 +1,7 @@
 # N20. A sound voter stopped its own member when the leader had lost its link to it
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 It was found by reading the watchdog's rules. If the leader's node and one more then failed, two of five members were left, though only two nodes had been at fault.

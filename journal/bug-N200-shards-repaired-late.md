@@ -1,5 +1,7 @@
 # N200. A checkpoint's lost shards could stay unrepaired for five minutes or longer, and the log called it protected
 
+Found by a tester, in the check of the promises.
+
 ## How it showed
 In [the independent check](promises-checked-again.md), (e): a holder was wiped a second after a checkpoint was saved. Fifty seconds later its shard was still missing, two more holders
 were rolled back, and the job began that range again. That run's logs do not say which of the causes below it met.

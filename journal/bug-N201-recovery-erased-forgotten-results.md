@@ -1,5 +1,7 @@
 # N201. After `harrow recover` from an older log, the collectors erased the results of the jobs that it had forgotten
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 By reading, and then on real processes: a ledger was recovered from a backup, and within seconds the copies of a later job's result were gone.
 

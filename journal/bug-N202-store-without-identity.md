@@ -1,5 +1,7 @@
 # N202. A store that outlasted its node's folder could be erased by another cluster
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 By looking for other cases of [L7](bug-L7-folders-without-identity.md). `DATA/store` may be a disk of its own. In a new folder it was taken by a node of any name and any cluster.
 

@@ -1,5 +1,7 @@
 # N203. A disk that gave the same wrong bytes twice lost its copy for good
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 By reading the fix of N35, and then in the test: the last copy of a blob was removed while its disk misread it.
 

@@ -1,5 +1,7 @@
 # N204. First voters that had lost only their `ledger` folders founded a new ledger, and then refused it
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 On real processes. Every node answered "none of the ledger's 5 voters served", with two cluster numbers. Nothing was erased, but the new ledger was in the way of a restore.
 

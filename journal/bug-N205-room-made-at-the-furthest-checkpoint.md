@@ -1,5 +1,7 @@
 # N205. On tight disks a job gave up its furthest checkpoint before it had saved a later one
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 By checking the fix of [N34](bug-N34-no-room-to-supersede.md), and then in the simulator: for a while the ledger held only a checkpoint thousands of steps behind the one that had been dropped.
 

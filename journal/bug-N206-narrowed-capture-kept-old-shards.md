@@ -1,5 +1,7 @@
 # N206. A checkpoint that was repaired in a narrower code kept its old shards, and a restore did not follow a repair
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 By reading the fix of [N200](bug-N200-shards-repaired-late.md), and then in the tests. In a cluster with no node to spare, a repaired checkpoint took about twice its room.
 Disks are counted for a checkpoint and its successor, so on tight ones the successor could never be saved. And a restore that outlasted a repair and further losses called a sound checkpoint lost.

@@ -1,5 +1,7 @@
 # N207. Tests that hold a job still sometimes froze a whole node, and gangs broke before the test's own fault
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 `tests/test_absent_holders.py` once saw two gangs break early ([T1](bug-T1-member-dropped-under-load.md)). With eight nodes on two cores, it came again in 2 of about 18 runs. A node had stopped answering, even itself.
 

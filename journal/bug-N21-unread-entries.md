@@ -1,5 +1,7 @@
 # N21. One read that timed out let copies of a damaged member outvote the sound ones
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 By reading the audit, with an overloaded host in mind. It was not seen on real processes.

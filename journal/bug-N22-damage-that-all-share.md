@@ -1,5 +1,7 @@
 # N22. Once all voters shared a damaged entry, one more flipped bit stopped their repair for good
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 Five voters had the same damaged entry, as they do after a recovery from a damaged disk. One got a second. It was never replaced, and every audit from then on showed nobody sound, which any change of voters needs.

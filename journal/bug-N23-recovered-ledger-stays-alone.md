@@ -1,5 +1,7 @@
 # N23. A young ledger that was recovered from a damaged disk got no more voters, and so took no job
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 The only disk that was left had one flipped bit. The second `harrow recover` used it and reported success. Every learner was then found to differ, and was removed.

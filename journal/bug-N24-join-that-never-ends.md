@@ -1,5 +1,7 @@
 # N24. A manager that could not pass its audit kept the lead for as long as there was a learner
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 By reading. It was not seen on real processes.

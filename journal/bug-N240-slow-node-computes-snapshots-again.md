@@ -1,5 +1,7 @@
 # N240. A job of environments took 68 s to resume, on a node that was ten times too slow
 
+Found by a tester, in the check of the promises.
+
 ## How it showed
 
 In the soak's seed 21001 at 683cd58, *backward_sweep:throttle_then_fail* throttled a job's only member tenfold, and then killed its coordinator. A new gang was formed within 2 s, on the same slow node.

@@ -1,5 +1,7 @@
 # N25. Two tests of the voters ran out of time on an overloaded host, and each silent voter slowed every step of a repair
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 `VoterTest.TwoPausedVotersAreBothReplacedAndNoJoinWaitsForThem` and `ABypassedVoterCanBeOneOfTheThreeThatRestart` did not settle in 60 s, in the same two minutes, at a load average of 400 to 730 on 32 cores.

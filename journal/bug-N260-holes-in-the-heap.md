@@ -1,5 +1,7 @@
 # N260. A node that planned, coordinated and computed went over its memory cap
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 `night --small`, on 512 nodes of 64 MiB, reported a node at 71 to 74 MiB in most runs, at `6b9627d` too. It was one that clients submit to, while it was both a member and the coordinator of a gang of over a hundred.
@@ -16,6 +18,7 @@ A profile of its heap at that moment showed 44 MiB of tensors, 14 MiB in use, an
 ## Fix
 
 `operator new` looks at the process's size after every 256 KiB, and gives the holes back whenever that has grown by a 128th of the cap (`base/heap_holes.h`). That depends on no clock and no other thread.
+A thread of low priority never does it, since it could wait for a core with the allocator's lock in its hand.
 A call's buffer for its body has 16 KiB, and a coordinator has 64 messages under way at most.
 
 ## Test

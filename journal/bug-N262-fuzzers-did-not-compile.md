@@ -1,5 +1,7 @@
 # N262. `make fuzz` did not compile, and `make mutants` let one mutant pass
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 Both failed when they were run on the fixed code, for T3.

@@ -1,5 +1,7 @@
 # N30. The repair of a checkpoint could replace good shards with wrong ones
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 It was found by reading the code, and not seen on a cluster. In the test, a capture that was whole before its repair gave wrong bytes afterwards.
 

@@ -1,5 +1,7 @@
 # N31. A checkpoint was sent from one read of the disk, and checked on another
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 By looking for other cases of [W17](bug-W17-unchecked-read.md), and then in the test. It was not seen on a cluster.
 

@@ -1,5 +1,7 @@
 # N32. A job stood still while its members were blamed for a checkpoint that none could read
 
+Found by a tester, in the check of the promises.
+
 ## How it showed
 In the check of the promises, two holders of a checkpoint had been wiped and a third was cut off. A job of 8 nodes on 9 stood still for 77 s, with
 "6 of those have just failed it". The other cases below were found by reading.

@@ -1,5 +1,7 @@
 # N320. After a power cut the ledger waited for good for nodes that had been drained and stopped
 
+Found by a reviewer of earlier fixes, who had not written them.
+
 ## How it showed
 
 Five of 13 nodes were drained, reported safe to stop, and stopped. Three seconds later the other eight were killed and started again. All eight said that the ledger "waits for more nodes".

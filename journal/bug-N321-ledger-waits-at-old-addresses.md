@@ -1,5 +1,7 @@
 # N321. After a power cut the ledger waited for good for nodes that were back at other addresses
 
+Found by a reviewer of earlier fixes, who had not written them.
+
 ## How it showed
 
 All 13 nodes returned from a power cut, five that did not vote at new addresses. The voters said that the ledger "waits for more nodes", and named the five old addresses.

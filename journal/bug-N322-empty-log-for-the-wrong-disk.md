@@ -1,5 +1,7 @@
 # N322. A restart tried for ever to begin an empty log on a disk that took no writes
 
+Found by a reviewer of earlier fixes, who had not written them.
+
 ## How it showed
 
 Two of four voters lost their logs in a power cut, and one of those two could not write its folder. The restart chose that one four times a second, and the ledger stayed down, though the other would have done.

@@ -1,5 +1,7 @@
 # N33. A sound checkpoint was thrown away for what a member's own disk misread
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 A node's disk misread pages of the job's leaves for a while. The job had saved step 7,282, and went on from step 0.
 

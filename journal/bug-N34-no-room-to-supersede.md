@@ -1,5 +1,7 @@
 # N34. On tight disks, a checkpoint that was set aside kept its job from ever saving again
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 In the simulator, with room for two checkpoints and holders that never returned: the job had long passed step 11,940, and its last usable checkpoint was at step 90.
 

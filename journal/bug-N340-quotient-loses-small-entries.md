@@ -1,5 +1,7 @@
 # N340. Dividing a result by any number turned its smallest entries to zero
 
+Found by a reviewer of earlier fixes, who had not written them.
+
 ## How it showed
 
 Weights of 1, 1.2e-295 and 1.2e-305, each right to its last digit, were divided by their sum. The second kept ten digits, and the third became 0, with a logarithm of minus infinity.

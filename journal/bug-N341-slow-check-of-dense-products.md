@@ -1,5 +1,7 @@
 # N341. The check of large matrix products took twice as long as predicted
 
+Found by a reviewer of earlier fixes, who had not written them.
+
 ## How it showed
 
 Three products of complex matrices of 1,536 x 1,536 took 1.2 s of processor time unchecked, and 3.7 s checked. The plan counts a check as long as the answer's run. Before [N51](bug-N51-hidden-bias-of-short-sums.md) it was 1.7 s.

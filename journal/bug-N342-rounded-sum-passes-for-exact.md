@@ -1,5 +1,7 @@
 # N342. The rounded sum of a lone tensor had an error estimate of exactly 0
 
+Found by a reviewer of earlier fixes, who had not written them.
+
 ## How it showed
 
 The sum of the vector (i, 1e-16 i) came back as i, `measured`, with an estimate of 0. Unchecked, every such sum had an estimate of 0.

@@ -1,5 +1,7 @@
 # N343. A complex quotient of two subnormal entries was far outside its estimate
 
+Found by a reviewer of earlier fixes, who had not written them.
+
 ## How it showed
 
 In 57 of 20,000 random divisions of tensors that span all the doubles, against long double. One was off by 1e-6, with an estimate of 6e-16.

@@ -1,5 +1,7 @@
 # N35. A copy that could not be read for a while was removed, even the last
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 By reading, and then in the test: two holders were wiped, the reads of the third failed for a moment, and the blob was gone though its bytes were sound.
 

@@ -1,5 +1,7 @@
 # N36. A result cannot be downloaded through a node whose disk has no room for it
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 By looking for other cases of [L4](bug-L4-repair-through-own-disk.md), and then in the test. Such a node answers 503. Clients go on to the other addresses
 that they were given, so it matters only if none of those has room or a copy. Nothing is lost.

@@ -1,5 +1,7 @@
 # N360. In quimb's dialect of qsim, a whole angle was taken for the qubit
 
+Found by a reviewer of earlier fixes, who had not written them.
+
 ## How it showed
 
 Random files for quimb's reader were compared with quimb. Those with a line such as `rx 1 0` beside a gate that only quimb has, such as `sdg` or `rzz`, had wrong amplitudes, one by 0.6, with no alarm.

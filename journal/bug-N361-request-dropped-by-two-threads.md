@@ -1,5 +1,7 @@
 # N361. Two threads could free one request, if it was recalled just after its connection had timed out
 
+Found by a reviewer of earlier fixes, who had not written them.
+
 ## How it showed
 
 It was found by reading [C4](README.md#bugs)'s recalls. The thread sanitizer then showed two transfer threads in `Connection::drop_files` at once, which can free a request or a file twice. No crash was seen.

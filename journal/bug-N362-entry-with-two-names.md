@@ -1,5 +1,7 @@
 # N362. An entry of an .npz file with two names was another tensor to Harrow than to numpy
 
+Found by a reviewer of earlier fixes, who had not written them.
+
 ## How it showed
 
 In archives forged for [N42](README.md#bugs)'s check, Harrow and numpy took different entries for `t0`. numpy writes no such file.

@@ -1,5 +1,7 @@
 # N37. A node that was restarted at once after a kill was refused its own folder
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 On an overloaded machine, nodes were killed and started again 0.2 s after they had become zombies. In each of three trials one exited with code 2 and
 "another node is running", and so stayed away.

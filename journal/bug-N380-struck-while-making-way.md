@@ -1,5 +1,7 @@
 # N380. A job that was struck as it made way, or just after a long pause, was not owed its minute
 
+Found by a reviewer of earlier fixes, who had not written them.
+
 ## How it showed
 
 The search of [N95](bug-N95-half-dead-node-handed-round.md) excused every job that had been told to make way before its failure showed. Without that excuse, 7 of 500 seeds failed.

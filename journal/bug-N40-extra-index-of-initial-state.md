@@ -1,5 +1,7 @@
 # N40. A further open index of a circuit's initial state was summed without a word
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 Found by reading. With a `psi0` that has an ancilla's index beside its qubits', `amplitude` returned a number.
 

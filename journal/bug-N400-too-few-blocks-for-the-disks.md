@@ -1,5 +1,7 @@
 # N400. A job was given more nodes for its checkpoints, and still never saved one
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 `tests/test_small_disks.py::test_a_job_gets_the_nodes_that_its_checkpoints_need` failed on two cores. The job got eight nodes and no warning. Each checkpoint "could not be saved by 4 of 8 nodes".
 

@@ -1,5 +1,7 @@
 # N401. A damaged copy of a finished job's network, plan or sum kept its room until the job was deleted
 
+Found by a reviewer of earlier fixes, who had not written them.
+
 ## How it showed
 By reading the fix of [N203](bug-N203-same-misread-twice.md), and then in the test.
 

@@ -1,5 +1,7 @@
 # N403. A test took a gang from before its fault for the one that had resumed
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 `test_once_other_hosts_have_joined_the_first_can_be_lost_with_all_its_nodes` failed once on two cores: the gang that had resumed was that of range 1, the check, and not of range 0.
 

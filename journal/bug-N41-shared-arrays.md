@@ -1,5 +1,7 @@
 # N41. Changing the arrays of an `amplitude_network` changed the circuit's later amplitudes
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 Found by reading. After `array *= 2` on a network's arrays, as for a finite difference, `amplitude` of the same circuit was wrong.
 

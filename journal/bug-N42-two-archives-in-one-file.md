@@ -1,5 +1,7 @@
 # N42. Of two archives in one file, Harrow read the first and numpy the last
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 A network was saved twice to one open file, or appended to an older file. `np.load` showed the second, whose value was 2. Harrow gave 1, "bounded", in 8 of 10 combinations of sizes.

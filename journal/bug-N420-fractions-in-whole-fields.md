@@ -1,5 +1,7 @@
 # N420. Three integers of the API had become fractions
 
+Found by a reviewer of earlier fixes, who had not written them.
+
 ## How it showed
 
 By reading the change for [S10c](bug-S10c-long-operation.md). Within a long operation, a gang's `current_step`, `checkpoint_step` and `resumed_at` were numbers such as 2.25.

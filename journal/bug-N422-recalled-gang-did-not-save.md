@@ -1,5 +1,7 @@
 # N422. A recalled gang within a long operation was not asked to save
 
+Found by a reviewer of earlier fixes, who had not written them.
+
 ## How it showed
 
 In a test of the coordinator: a gang with two steps left of a thousand was never asked for a checkpoint, however long those took. So a drain would wait for the next regular one,

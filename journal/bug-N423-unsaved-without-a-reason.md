@@ -1,5 +1,7 @@
 # N423. A long operation that the disks could not save gave no reason
 
+Found by a reviewer of earlier fixes, who had not written them.
+
 ## How it showed
 
 On disks of 64 MiB, a product of two matrices of side 1,536 took no checkpoint, and its job's `reason` was empty.

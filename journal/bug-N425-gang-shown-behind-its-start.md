@@ -1,5 +1,7 @@
 # N425. A gang was shown behind the checkpoint that it had started from
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 The fault trial *bad_disks* found a gang at step 1725, after a checkpoint at 1725.75. The record shows that it had started from a later one, at 1730.25, within the same phase. No work was lost, but its `current_step` went back.

@@ -1,5 +1,7 @@
 # N43. `rho.transpose(1, 0)` was undone in arithmetic if the labels were 0 and 1
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 With `output=(0, 1)`, `rho + rho.transpose(1, 0)` was `2 * rho`, although `rho.transpose(1, 0)` itself printed the transpose.

@@ -1,5 +1,7 @@
 # N44. A controlled time evolution whose time was assigned later was refused, even if its terms commute
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 A Hadamard test on `qc.control(1)`, where `qc` holds `PauliEvolutionGate(H, t)` or is a `QAOAAnsatz`, was refused for "parameters with no value" after `assign_parameters`.

@@ -1,5 +1,7 @@
 # N45. A job's name could still control a terminal, through Python's progress bar
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 Found by reading, after C13a: an administrator who waits for another user's job is shown its name and its reason, escape sequences included.

@@ -1,5 +1,7 @@
 # N46. A `LocalCluster` took down a later cluster in its folder
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 A `LocalCluster(directory=D)` was ended with `harrow down`, and another was started in D. Closing the first object, as Python's exit does, removed the second with all its results.

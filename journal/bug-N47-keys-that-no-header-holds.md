@@ -1,5 +1,7 @@
 # N47. An idempotency key such as "β = 0.4" could not be sent, and one that ends in a space looked like an outage
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 The first raised `UnicodeEncodeError`. The second was tried on node after node until the client's patience ran out, and raised `Unavailable`.

@@ -1,5 +1,7 @@
 # N48. OpenQASM 3's `c[0:1] = measure q[0:1]` and `pow(a, b)` were no longer read
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 Both gave the right amplitudes before W5's fix, and were refused after it.

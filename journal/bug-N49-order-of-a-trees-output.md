@@ -1,5 +1,7 @@
 # N49. A tree's order of the open indices was dropped, which transposed the result
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 A tree was made with `output_inds="ji"`, and then quimb moved two summed axes of one tensor. `contract(network, optimize=tree)` gave the axes as i, j. `harrow.jax.contract` did so even if nothing had moved.

@@ -1,5 +1,7 @@
 # N50. Hundreds of equal steps were rounded alike, and one estimate in thirty was too low
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 While attacking the fix of [W12](bug-W12-absorbed-terms.md). In 40 products of about 500 equal sums of 400 equal terms, two estimates were below the error. In 40 of short sums with tiny terms, followed by a cancellation

@@ -1,5 +1,7 @@
 # N51. A bias of many short sums passed the check in single precision
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 While attacking the fix of [N50](bug-N50-equal-steps-round-alike.md). Each of some hundreds of steps adds fifteen small terms to 1, and rounds them the same way. The ones then cancel in one entry of a tensor,

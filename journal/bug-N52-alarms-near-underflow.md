@@ -1,5 +1,7 @@
 # N52. A right result raised `Inexact` if numbers that matter were close to underflow
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 In [the trials against integers](blind-spots.md), which aim at the end of the doubles' range on purpose. A sector that falls to 2^-1000 of the other and comes back is computed to the last digit, and raised an alarm.

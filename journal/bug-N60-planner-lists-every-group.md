@@ -1,5 +1,7 @@
 # N60. Pricing a huge multiply took gigabytes
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 Among 9,000 random inputs of the planner's fuzz target, two asked for the environments of a network far beyond their cluster, and took many seconds
 to be refused. One of them held over 500 MB.

@@ -1,5 +1,7 @@
 # N61. One misread bit changed a job's options
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 With one bit flipped in one read of the upload, a job named "as it was sent" was accepted as "as ht was sent". It could as well have been its tolerance.
 

@@ -1,5 +1,7 @@
 # N62. One user's tiny jobs, or mere repeats of one, could fill the ledger, and nobody could submit
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 By reading the limit of [C11](bug-C11-results-fill-every-disk.md), which counts only the disks.
 

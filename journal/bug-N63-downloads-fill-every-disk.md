@@ -1,5 +1,7 @@
 # N63. One user's downloads of their own results filled every disk
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 A user kept as many results as [C11](bug-C11-results-fill-every-disk.md) allows, and asked every node for each. Another user's submission then got 503 from all of them.
 

@@ -1,5 +1,7 @@
 # N64. A node that was aborted, or crashed in other work, got a valid job refused for an hour
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 A node was sent SIGABRT while it planned, as a supervisor does to get a core dump. Every other node then refused that submission, and called it a bug in Harrow.
 

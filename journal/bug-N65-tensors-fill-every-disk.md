@@ -1,5 +1,7 @@
 # N65. The tensors of one user's running jobs filled the disks
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 On eight disks of 96 MiB, a user submitted job after job with 16 MiB of tensors, each for all nodes. Six were accepted, and left 9 MiB free on six of the disks, where the gangs of the last kept breaking.
 

@@ -1,5 +1,7 @@
 # N66. Two tests raced with a node that was still clearing up
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 At a load of 900, `test_patience_runs_out_while_every_node_is_busy` waited in vain for a node to plan, and `test_a_name_means_the_job_submitted_last_whatever_the_clocks_say` lost the node that it restarts.
 

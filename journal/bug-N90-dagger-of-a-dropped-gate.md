@@ -1,5 +1,7 @@
 # N90. `dagger=True` on a gate that quimb's split drops was missed
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 Among random quimb circuits with tiny angles, one with a lone `dagger=True` on a weak RYY was off by 1.2e-11, twice as much as quimb's own truncated state.

@@ -1,5 +1,7 @@
 # N91. A struck job waited for another's end, beside idle nodes whose disks were too small for it
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 In simulated full clusters with disks of two sizes, a job lost its node and had not resumed after ten minutes. Jobs that could have used a small disk held the large ones.

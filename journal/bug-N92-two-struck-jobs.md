@@ -1,5 +1,7 @@
 # N92. Of two struck jobs, one waited for the other to resume, or was stopped for it
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 In simulated full clusters with two faults at once, a struck job was lent nodes and had to make way for the other struck job two seconds later. It never resumed, though sound jobs could have made way.

@@ -1,5 +1,7 @@
 # N93. A sound job was regrouped every two seconds while another waited beside a half-dead node
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 In the simulator, one node of twelve dropped large packets. A job that did not use it formed 232 gangs in 450 s.

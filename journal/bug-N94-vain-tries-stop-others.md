@@ -1,5 +1,7 @@
 # N94. A job that failed again and again kept another from ever ending
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 In the simulator, a job needed all six nodes, of which one was cut off from the others. Each time it tried again, a job that could not save was stopped for it and lost all its work. That job's 200 s of work were not done after 1,500 s.

@@ -1,5 +1,7 @@
 # N95. In a full cluster, a half-dead node was handed from job to job
 
+Found by a developer, while fixing or checking other bugs.
+
 ## How it showed
 
 The simulator ran 150 full clusters of 8 to 14 nodes, with one or two lasting faults each. In eight a struck job resumed only after 62 to 77 s, and jobs that could not all fit changed places every five minutes.

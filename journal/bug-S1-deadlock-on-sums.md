@@ -1,5 +1,7 @@
 # S1. Jobs deadlocked on each other's partial sums, with no fault
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 A job with a large result took 1.3 s alone. Three of them, submitted together, filled the disks and stayed paused. There was no result that an operator could have deleted.

@@ -1,5 +1,7 @@
 # S10a. A member that was cut off was not blamed for its failed saves
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 A job's one node reached the ledger but no other node. It computed on unsaved for as long as it was watched, beside six idle nodes.

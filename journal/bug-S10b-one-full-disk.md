@@ -1,5 +1,7 @@
 # S10b. One full disk stopped all checkpoints
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 A job needed all six nodes, and the store of one filled up. It took no checkpoint any more, though the other five had room for every shard.

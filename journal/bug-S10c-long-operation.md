@@ -1,5 +1,7 @@
 # S10c. No checkpoint was taken within one long operation
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 A product of two matrices of side 6,000 computed for over 25 s unsaved, at an interval of 1 s. A phase is no different: a matrix of side 2,000 times one of 100,000 columns is planned as one of over 20 s.

@@ -1,5 +1,7 @@
 # S10d. A save waited 15 s for a silent holder, and without limit for one that trickled
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 All seven nodes held shards, and one was paused while it received one. No checkpoint counted for 15 s.

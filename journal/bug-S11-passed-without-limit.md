@@ -1,5 +1,7 @@
 # S11. A wide job was passed without limit
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 A later job started beside a long one while a wide job waited. When the long one was cancelled, the wide job went on waiting, for the whole life of the later one.

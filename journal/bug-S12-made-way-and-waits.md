@@ -1,5 +1,7 @@
 # S12. A job that made way "briefly" waited for the whole life of others
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 A wide job needed all six nodes, and was paused when one died. A narrow job started. When the node returned, the narrow job made way, and then waited for the wide one's end.

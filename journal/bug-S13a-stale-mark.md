@@ -1,5 +1,7 @@
 # S13a. A pause of etcd's leader left a mark in the ledger, and that node's drain never ended
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 After a pause of 3.5 s during submissions, `harrow drain` said "it is accepting a job" for ever, and that job's files were never collected.

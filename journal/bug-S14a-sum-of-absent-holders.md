@@ -1,5 +1,7 @@
 # S14a. A committed sum was withdrawn while its holders were merely away
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 The documents admitted it. If three members in turn could not fetch a large sum, its range was computed again in full, even if the holders
 were back a second later.

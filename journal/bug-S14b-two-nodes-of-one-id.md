@@ -1,5 +1,7 @@
 # S14b. Two live nodes with one id evicted each other without end
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 The documents admitted it. Each found its lease ended, registered again, and so ended the other's, with its roles and its place in a gang.
 

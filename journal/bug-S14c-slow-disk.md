@@ -1,5 +1,7 @@
 # S14c. A slow disk could slow a job without limit, and without a word
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 The documents admitted it. In the simulator, a job that had once had to take a slow node back kept it when a sound one came, and showed `running` with no reason.

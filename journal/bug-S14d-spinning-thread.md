@@ -1,5 +1,7 @@
 # S14d. A looping thread could hold a job for hours on a large node
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 The documents admitted it. On nodes of 2 GiB, a gang's first member whose compute thread was sent into an endless loop held its job for the whole minute that it was watched.

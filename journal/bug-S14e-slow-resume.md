@@ -1,5 +1,7 @@
 # S14e. A job whose checkpoint is too large for its hardware cannot resume in 60 s (open)
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 With 4 GiB a node, [the first step after a loss came at 63 s](overlap.md). A plan that cannot resume in time gets only a warning.

@@ -1,5 +1,7 @@
 # S14f. A wide gang could fail to form on sound machines
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 [Once](bulk-and-control.md), a gang of 147 on busy machines did not form in time. That run could not be repeated, so this is a cause that fits it, and not one that was shown there.

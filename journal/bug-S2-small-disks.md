@@ -1,5 +1,7 @@
 # S2. A job circled among small disks for ever, beside idle nodes that had room
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 Five nodes had disks too small for a job's result, and five had ample room. The job tried the same three or four for as long as it was watched.

@@ -1,5 +1,7 @@
 # S3. A coordinator that could not commit held its job for ever
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 The coordinator's link dropped packets of over 1,400 bytes. It kept its lease, and the job showed `running`, with no reason and no further step, for as long as it was watched.

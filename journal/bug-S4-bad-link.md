@@ -1,5 +1,7 @@
 # S4. One link that was bad, but not cut, held a job
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 A link dropped large packets, or a quarter of all, or carried 100 kB/s. The job all but stood still beside idle nodes, for minutes or for as long as it was watched.

@@ -1,5 +1,7 @@
 # S5. A half-dead node counted as room
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 One of eight nodes kept its lease but reached no other. A job for five was lent it again and again, while a job for one kept three.

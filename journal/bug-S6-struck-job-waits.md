@@ -1,5 +1,7 @@
 # S6. In a full cluster, a struck job waited for another job's end
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 Two jobs of four nodes filled a cluster of eight. After one kill the struck job stood still for 166 s, though seven nodes could hold it. In production that would be hours.

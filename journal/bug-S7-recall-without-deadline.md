@@ -1,5 +1,7 @@
 # S7. A recall had no deadline
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 A struck job waited for over 75 s for the surplus of a job that was inside one long product. A job whose checkpoints did not fit kept all nodes from another user, while it was shown as `paused`.

@@ -1,5 +1,7 @@
 # S8. Two cut-off nodes that reached each other held a job
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 Two of seven nodes reached the ledger and each other, but nobody else. A job for one node was given to each in turn, beside five idle ones.

@@ -1,5 +1,7 @@
 # S9. Nodes that relayed a job's inputs waited for each other
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 A member was killed while two gangs fetched 103 MiB of tensors. The next gang fetched through the other one, which was fetching through a member of the first. The job did nothing for over 75 s.

@@ -1,5 +1,7 @@
 # T1. A test of checkpoints' room failed on a busy machine, with 8 of its 10 members left
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 `test_a_member_is_not_dropped_for_holding_more_than_its_share_of_a_checkpoint` failed once, with other work beside it.

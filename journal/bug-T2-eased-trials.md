@@ -1,5 +1,7 @@
 # T2. Three things in the fault trials had been eased after they failed
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 [The audit of the tests](checking-the-checker.md) lists them: the jobs of environments were shrunk after one was never accepted (e8b818a), and planning was no longer limited
 to half a second after that had given a far dearer plan on a busy host (33db2e0). And among mixed nodes, a queued job was excused in a band of rooms in which it might not fit at all (f14a57e).

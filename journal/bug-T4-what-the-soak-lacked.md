@@ -1,5 +1,7 @@
 # T4. The soak reported none of the bugs that lost data or stopped the ledger
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 Thousands of its faults had passed code in which two of six plain rolling restarts stopped the ledger for good (V1), and a late return from a power cut cost all work (L3).

@@ -1,5 +1,7 @@
 # V1. A learner kept the ledger down for good
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 The quorum was lost while a node was joining, as in two of six plain rolling restarts. With all nodes back, each said that the ledger "has a leader, but is out of reach",

@@ -1,5 +1,7 @@
 # V2. Two failures stopped the ledger for good, because a healthy voter was removed before its successor voted
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 Two nodes crashed during a drain, or just after a leader had lost two of its links. Two of four voters were left, and the ledger waited for the operator.

@@ -1,5 +1,7 @@
 # V3. A member that skipped every write was never found out
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 After one bit of `consistent_index` was flipped, three of five members took no writes and still voted. Leases ended every 2 s, and some replies denied an accepted job.

@@ -1,5 +1,7 @@
 # V4. Pausing the leader's node, but not its etcd, stopped all replacement of voters
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 With that node paused and another voter dead, six healthy nodes had three voters for good. If that etcd's database hung as well, no node served at all.

@@ -1,5 +1,7 @@
 # V5. A deposed manager woke and removed a second voter, so the quorum was two
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 A manager was paused just before a removal. Its successor removed another voter, and the first then woke. For 7 s there were three voters.

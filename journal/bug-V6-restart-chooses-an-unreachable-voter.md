@@ -1,5 +1,7 @@
 # V6. Every restart chose the same voter, whose etcd nobody could reach
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 After a power cut, one voter's etcd ports were blocked. Four had perfect disks and links, yet the ledger stayed down.

@@ -1,5 +1,7 @@
 # V6b. Two bad candidates were invited in turn for ever, while healthy nodes stood by
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 With etcd's ports blocked on two nodes, the ledger stayed at four voters.

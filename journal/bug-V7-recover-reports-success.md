@@ -1,5 +1,7 @@
 # V7. `harrow recover` reported success from a disk that never served
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 It chose a database that etcd could not open, every time, and the new era then blocked the automatic restart. From a voter at a new address, or one that the roster omitted, the cluster stayed down too,

@@ -1,5 +1,7 @@
 # V8. etcd's alarm for lack of space stopped the ledger for good
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 With etcd's quota lowered, ordinary jobs reached it. No job could then be run or deleted, even after a restart with the true quota.

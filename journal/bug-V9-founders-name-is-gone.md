@@ -1,5 +1,7 @@
 # V9. A retired founder's name that no longer resolved kept every node from starting
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 After a power cut every node exited with code 2, which systemd does not retry.

@@ -1,5 +1,7 @@
 # W1. Ordinary circuits got wrong amplitudes, or crashed `amplitudes`
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 For `h 0; cx 0,1; cx 0,1; x 0; cx 0,2; h 0`, <000| is 0.5. Harrow gave 0, "bounded". So did 3 to 4% of random circuits of H, X, T, CX and CZ,
 and as many raised "repeated axis in transpose" in `amplitudes`.

@@ -1,5 +1,7 @@
 # W10. A job's name meant an older job, or a deleted one that had come back
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 With one node's clock ahead, `client.job(name)` gave the older of two jobs, and `harrow delete NAME` would have deleted it.

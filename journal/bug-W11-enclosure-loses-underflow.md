@@ -1,5 +1,7 @@
 # W11. The enclosure and the proof lost underflows, and gave 0 with an error of 0
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 A signed chain whose value is 2^-1100, a dot product of length 3, and two tiny networks without negative numbers all came back as exactly 0.

@@ -1,5 +1,7 @@
 # W12. Small terms that a long sum absorbed were lost alike in every run
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 The norm of a product state whose sites have one large amplitude and 1,023 tiny ones, and a sum over 2^19 slices, were off by up to 7e-10 with estimates of 1e-11.

@@ -1,5 +1,7 @@
 # W13. Long doubles and large integers were rounded before any check
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 Long-double weights of e^-1000 summed to a "bounded" 0, and 2^60 + 1 - 2^60 gave 0. The engine rounded 64-bit integers in an `.npz` likewise, and
 a result's arithmetic took such operands for exact doubles.

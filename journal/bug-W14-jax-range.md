@@ -1,5 +1,7 @@
 # W14. `harrow.jax` gave 0, infinity or NaN for values in range, and its gradient refused a given order
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 An MPS's norm of 1 was NaN after `equalize_norms_`. With jax's default of 32 bits, norms beyond 1e38 or below 1e-38 became infinity or 0. With
 open indices and `optimize=`, the gradient raised "the path leaves 2 tensors".

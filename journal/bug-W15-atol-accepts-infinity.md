@@ -1,5 +1,7 @@
 # W15. `atol` accepted an infinite error
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 With `atol=1e-12`, a result that was off by 1,000 passed, although its own estimate was infinite.

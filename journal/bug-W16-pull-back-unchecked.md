@@ -1,5 +1,7 @@
 # W16. Turning a real form's environments back rounded outside the check
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 A ket with a further index of its own, whose terms were 1e30 x, t and -1e30 x, got an environment of zeros with an estimate of 0.

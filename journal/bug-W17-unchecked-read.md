@@ -1,5 +1,7 @@
 # W17. A small result or sum was kept from one read, and checked on another
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 One misread bit gave 10 for 14, with a tiny error estimate. In a sum it left the job paused for ever.
 

@@ -1,5 +1,7 @@
 # W18. With a name twice in an .npz file, Harrow read the first entry and numpy the last
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 A tensor was replaced by appending to the archive, as is usual for a large one. `np.load` showed the new values, and Harrow contracted the old.

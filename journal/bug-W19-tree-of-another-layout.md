@@ -1,5 +1,7 @@
 # W19. A tree made for another order of axes chose which indices were open
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 After `permute_arrays`, an MPS contracted with its earlier tree had bonds open and sites summed, in an array of the expected shape.
 

@@ -1,5 +1,7 @@
 # W2. A sector that underflowed and then grew back was dropped, with no alarm
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 The norm of |0...0> plus a normalised random MPS of 300 sites came out as 1 in place of 2, with an estimate of 2e-12. `verify=True` did not help.

@@ -1,5 +1,7 @@
 # W20. `.T` of a result was undone in arithmetic
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 `(rho + rho.T.conj()) / 2` lost its imaginary part, but not if the same job's result was fetched by its id.
 

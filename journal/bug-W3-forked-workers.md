@@ -1,5 +1,7 @@
 # W3. Workers forked from a client got each other's results
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 Under `multiprocessing.Pool`, 16 to 28 of 64 jobs gave another job's number. Other workers hung, or raised `JSONDecodeError`.

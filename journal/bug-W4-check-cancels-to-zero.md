@@ -1,5 +1,7 @@
 # W4. The check passed one wrong result in five, when its own sum cancelled to exactly zero
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 A qubit is rotated and rotated back, and what is left is selected or amplified. About a fifth of such results were wrong with no alarm, where the promise is one in 1,000.

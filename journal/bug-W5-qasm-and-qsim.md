@@ -1,5 +1,7 @@
 # W5. Valid OpenQASM and qsim were misread, with no alarm
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 `g(0.3+0.4)` for a gate that halves its angle, parameters named `theta` and `theta2`, `2^3`, a defined gate over a register, `a[0] = 0.9`, and
 qsim's `rx 1 0` were off by up to 2.4. Each `x_1_2`, `y_1_2` or `hz_1_2` turned all amplitudes by -pi/4. Other gates of qsim raised `KeyError`.

@@ -1,5 +1,7 @@
 # W6. qiskit's gates were replaced by its approximations of them
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 A `PauliEvolutionGate` became one Trotter step, off by 0.7. `prepare_state` was off by up to 7e-7. A user's gate named "delay" was dropped.
 Of the same kind: a controlled gate whose base holds such an evolution, a multiplexer's angles below 1e-10, and any gate on more than three

@@ -1,5 +1,7 @@
 # W7. A quimb circuit was rebuilt as another one, or taken with truncated gates
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 `CircuitPEPSSimpleUpdate`, a copy whose original was retuned, `dagger=`, `transpose=`, `contract=True` and a permuted `psi0` all gave other states
 than `circuit.psi`. Where the tags were unusual, `psi` was used as it was, and its gates, split with a cutoff of 1e-10, were off by 1e-8 after 300.

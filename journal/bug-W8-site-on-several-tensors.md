@@ -1,5 +1,7 @@
 # W8. `expectations` was wrong if a site's index lay on several tensors
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 <X> of a state from `Circuit.get_psi_simplified()` was off by 190%.
 

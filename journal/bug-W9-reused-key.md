@@ -1,5 +1,7 @@
 # W9. A key that was used again for another network gave the first network's number
 
+Found by the review of `6b9627d`, independently of the code.
+
 ## How it showed
 
 A script derived its keys from a parameter, and was run again after a change. It got its old answers, with a tiny error estimate.

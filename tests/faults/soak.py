@@ -61,15 +61,16 @@ def parse_arguments() -> argparse.Namespace:
         help="just these, in each cluster; a fault log has their names",
     )
     # Gives an old seed its old episodes, so turn it on only to replay one. It is off because it
-    # tries fewer kinds of fault. No gain was measured (journal/bug-T4-what-the-soak-lacked.md).
+    # tries fewer kinds of fault. Its gain was not measured.
+    # See journal/bug-T4-what-the-soak-lacked.md.
     parser.add_argument(
         "--without-added",
         action="store_true",
         help="draw no episode of `ADDED`, to repeat a seed from before those",
     )
     # Shows writes that were not synced, so turn it on after a change to what is stored. It is off
-    # because it needs root, and leaves out all other faults. No gain was measured; see the same
-    # journal entry.
+    # because it needs root, and leaves out all other faults. Its gain was not measured; see the
+    # same journal entry.
     parser.add_argument(
         "--power-cuts",
         action="store_true",
