@@ -331,6 +331,9 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N423](bug-N423-unsaved-without-a-reason.md) | A long operation that the disks could not save gave no reason |
 | [N424](bug-N424-a-loop-that-ticks.md) | An endless loop that keeps ticking can hold a job for hours (open) |
 | [N425](bug-N425-gang-shown-behind-its-start.md) | A gang was shown behind the checkpoint that it had started from |
+| [N520](bug-N520-computed-gates-outside-the-check.md) | A gate's matrix was rounded outside the check |
+| [N521](bug-N521-one-time-twice-on-a-qubit.md) | A file with two gates on a qubit at one time was read as qsim's |
+| [N522](bug-N522-product-that-underflows.md) | A product of results that underflowed kept an estimate of zero |
 
 ## Older names
 

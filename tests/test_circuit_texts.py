@@ -150,6 +150,8 @@ def test_a_range_of_a_register_includes_its_end(part, bits):
         ("2\n0 swap 0 1\n1 rx 1 0\n", "decimal point"),
         ("2\n0 RX 1 0\n", "decimal point"),
         ("2\nrx 1 0\n", "decimal point"),
+        ("2\n0 h 1\n0 rx 1 0\n", "decimal point"),
+        ("2\n0 rx 1 0\n1 h 0\n1 cz 0 1\n", "decimal point"),
         ("2\n0 rx 1\n", "1 angles"),
         ("2\n0 cz 1 1\n", "distinct"),
         ("2\n0 h 2\n", "below 2"),

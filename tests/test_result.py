@@ -210,3 +210,11 @@ def test_a_complex_quotient_of_subnormal_entries_is_within_its_estimate():
     assert abs(quotient.value[1] - 7j / (3 + 4j)) <= quotient.error_estimate * abs(
         quotient.value[1]
     )
+
+
+@pytest.mark.parametrize("small", [1.1e-160, 1.1e-200])
+def test_a_product_that_underflows_is_within_its_estimate(small):
+    product = result(np.array([1, small, 0]), 0, 0) * np.array([0, small, 1])
+    truth = np.longdouble(small) ** 2
+    found = np.ldexp(np.longdouble(product.mantissa[1].real), product.exp2)
+    assert abs(found - truth) <= product.error_estimate * truth

@@ -14,6 +14,8 @@ from .errors import Refused
 from .exact_zeros import Tensor
 from .network import as_doubles
 
+ROUNDING = 2.0**-53  # The relative error of a double.
+
 
 @dataclass(frozen=True)
 class Gate:
@@ -21,13 +23,15 @@ class Gate:
 
     With no qubit it is a phase. If the matrix has fewer columns than rows, its first qubits must be
     0 before it. It has one leading axis for each of `selectors`, whose values choose the matrix.
-    It acts only if all `controls` are 1.
+    It acts only if all `controls` are 1. If Harrow has computed the matrix, and an entry may be off
+    by more than its last bit, `doubt` says by how much.
     """
 
     matrix: np.ndarray
     qubits: Sequence[int]
     controls: Sequence[int] = ()
     selectors: Sequence[int] = ()
+    doubt: np.ndarray | None = None
 
 
 @dataclass(frozen=True)
@@ -125,7 +129,14 @@ def under_control(parts: list[Gate], controls: list[int], state: int) -> list[Ga
 
 
 def inverse(parts: list[Gate]) -> list[Gate]:
-    return [replace(part, matrix=part.matrix.conj().swapaxes(-1, -2)) for part in reversed(parts)]
+    return [
+        replace(
+            part,
+            matrix=part.matrix.conj().swapaxes(-1, -2),
+            doubt=None if part.doubt is None else part.doubt.T,
+        )
+        for part in reversed(parts)
+    ]
 
 
 def quimbs_gate(name: str) -> tuple[int, int, Callable[..., np.ndarray]] | None:

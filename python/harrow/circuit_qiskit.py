@@ -7,7 +7,9 @@ where it is all there is, or is known to be exact. Gates are told by their types
 
 import dataclasses
 import functools
+import math
 from collections.abc import Iterator, Sequence
+from fractions import Fraction
 from typing import Any
 
 import numpy as np
@@ -19,11 +21,12 @@ from qiskit.quantum_info import Operator, SparsePauliOp, Statevector, random_sta
 from qiskit.synthesis import LieTrotter, SuzukiTrotter
 
 from . import circuit_gates as gates
-from .circuit_gates import Circuit, Gate, controlled, inverse, rotation, under_control
+from .circuit_gates import ROUNDING, Circuit, Gate, controlled, inverse, rotation, under_control
 from .errors import Refused
+from .gate_functions import Computed, evolution, fractional_power, squared
 
 _MOST_QUBITS_OF_A_SMALL_MATRIX = 3  # A larger gate is taken apart, if that can be done exactly.
-_MOST_QUBITS_OF_A_COMPUTED_MATRIX = 12  # That is 256 MiB, and a minute.
+_MOST_QUBITS_OF_A_COMPUTED_MATRIX = 12  # That is 256 MiB, and some minutes.
 _LARGEST_ERROR_OF_SYNTHESIS = 1e-13  # What its rounding alone explains.
 _MOST_QUBITS_OF_A_COMPARISON = 12
 _GROSS_DIFFERENCE = 1e-4  # More than any synthesis explains, but for Trotter steps.
@@ -122,6 +125,9 @@ class _Reader:
             return _plainly_controlled(gate, qubits)
         if isinstance(gate, library.PauliEvolutionGate):
             return _evolution(gate, qubits)
+        if isinstance(gate, library.HamiltonianGate):
+            hamiltonian, time = gate.params
+            return [evolution(hamiltonian, _bound(time, gate)).as_gate(qubits[::-1])]
         if isinstance(gate, library.StatePreparation):
             is_vector = len(gate.params) == 2 ** len(qubits)  # And not a label or a number.
             return self._isometry(gate, np.array([gate.params]).T, qubits) if is_vector else None
@@ -306,19 +312,26 @@ def _annotated(gate: Any, qubits: list[int]) -> list[Gate]:
             continue
         power = -1 if isinstance(modifier, qiskit.InverseModifier) else float(modifier.power)
         if power % 1:
-            matrix = _product(parts, qubits[first:], gate).power(power).data
-            parts = [Gate(matrix, qubits[first:][::-1])]
+            product = _product(parts, qubits[first:], gate)
+            parts = [fractional_power(product, power).as_gate(qubits[first:][::-1])]
         else:
             parts = (inverse(parts) if power < 0 else parts) * int(abs(power))
     return parts
 
 
-def _product(parts: list[Gate], qubits: list[int], gate: Any) -> Operator:
+def _product(parts: list[Gate], qubits: list[int], gate: Any) -> Computed:
     _require_small_enough(gate, len(qubits))
     product = Operator(np.eye(2 ** len(qubits)))
+    variance = 0 * product
     for part in parts:
+        weights = squared(part.matrix)
+        own = weights if part.doubt is None else weights + squared(part.doubt / ROUNDING)
+        variance = _applied(variance, dataclasses.replace(part, matrix=weights), qubits)
+        variance += _applied(
+            Operator(squared(product.data)), dataclasses.replace(part, matrix=own), qubits
+        )
         product = _applied(product, part, qubits)
-    return product
+    return Computed(product.data, variance.data.real)
 
 
 def _applied(before: Any, part: Gate, qubits: list[int]) -> Any:
@@ -363,8 +376,8 @@ def _permutation(pattern: Sequence[int], qubits: list[int]) -> list[Gate]:
     return swaps
 
 
-def _terms(evolution: Any) -> SparsePauliOp:
-    operators = evolution.operator if isinstance(evolution.operator, list) else [evolution.operator]
+def _terms(gate: Any) -> SparsePauliOp:
+    operators = gate.operator if isinstance(gate.operator, list) else [gate.operator]
     return SparsePauliOp.sum(
         [
             one if isinstance(one, SparsePauliOp) else SparsePauliOp.from_sparse_observable(one)
@@ -378,34 +391,71 @@ def _commute(terms: SparsePauliOp) -> bool:
     return not any(((x @ own_z + z @ own_x) % 2).any() for own_x, own_z in zip(x, z, strict=True))
 
 
-def _evolution(gate: Any, qubits: list[int]) -> list[Gate]:
-    """exp(-iHt) itself. It is the product of its terms' exponentials only if they commute."""
+def _bound(time: Any, gate: Any) -> float:
     try:
-        time = float(gate.time)
+        value = float(time)
     except TypeError:
         raise _Unbound(gate.name) from None
-    terms = _terms(gate)
+    if not math.isfinite(value):
+        raise Refused(f"the time of '{gate.name}' is not finite")
+    return value
+
+
+def _evolution(gate: Any, qubits: list[int]) -> list[Gate]:
+    """exp(-iHt) itself. It is the product of its terms' exponentials only if they commute."""
+    time, terms = _bound(gate.time, gate), _terms(gate)
+    if not np.isfinite(time * terms.coeffs).all():
+        raise Refused(f"the Hamiltonian of '{gate.name}' is not finite")
     listed = [term for term in terms.to_sparse_list() if term[2]]
     if _commute(terms):
         return [
             part
             for letters, places, weight in listed
             for part in _pauli_rotation(
-                letters, [qubits[i] for i in places], 2 * time * weight.real
+                letters, [qubits[i] for i in places], Fraction(time) * Fraction(weight.real)
             )
         ]
     support = sorted({place for _, places, _ in listed for place in places})
     _require_small_enough(gate, len(support))
     on_support = [(letters, list(map(support.index, on)), weight) for letters, on, weight in listed]
-    hamiltonian = SparsePauliOp.from_sparse_list(on_support, len(support)).to_matrix()
-    return [Gate(scipy.linalg.expm(-1j * time * hamiltonian), [qubits[i] for i in support][::-1])]
+    hamiltonian = _matrix_of(on_support, len(support))
+    return [evolution(hamiltonian, time).as_gate([qubits[i] for i in support][::-1])]
 
 
-def _pauli_rotation(letters: str, qubits: list[int], angle: float) -> list[Gate]:
+def _matrix_of(terms: list[tuple[str, list[int], complex]], qubits: int) -> np.ndarray:
+    """In long doubles. The sums are compensated, since the terms of an entry may cancel."""
+    columns = np.arange(2**qubits)
+    sums: dict[
+        int, Any
+    ] = {}  # By the bits that are flipped: each column's entry, and what it lost.
+    for letters, places, weight in terms:
+        flips, entries = 0, np.full(len(columns), weight, np.clongdouble)
+        for letter, place in zip(letters, places, strict=True):
+            flips |= (letter != "Z") << place
+            entries *= _PAULIS[letter].sum(0)[columns >> place & 1]
+        before, lost = sums.get(flips, (0, 0))
+        after = before + entries
+        added = after - before
+        sums[flips] = after, lost + ((before - (after - added)) + (entries - added))
+    matrix = np.zeros((len(columns), len(columns)), np.clongdouble)
+    for flips, (entries, lost) in sums.items():
+        matrix[columns ^ flips, columns] = entries + lost
+    return matrix
+
+
+def _turn(axis: np.ndarray, angle: Fraction) -> np.ndarray:
+    """exp(-i angle axis). Rounding the angle would spoil a sine or a cosine that is near zero."""
+    most = float(angle)
+    parts = np.array([most, float(angle - Fraction(most))], np.longdouble)
+    both = np.exp(-1j * parts).prod()
+    return float(both.real) * np.eye(len(axis)) + 1j * float(both.imag) * axis
+
+
+def _pauli_rotation(letters: str, qubits: list[int], angle: Fraction) -> list[Gate]:
     if len(qubits) <= _MOST_QUBITS_OF_A_SMALL_MATRIX:
         axis = functools.reduce(np.kron, map(_PAULIS.get, letters), np.eye(1))
-        return [Gate(rotation(axis, angle), qubits)]
+        return [Gate(_turn(axis, angle), qubits)]
     # The parity of all the qubits is gathered in the last.
     gather = [Gate(_TO_Z_BASIS[one], [qubit]) for one, qubit in zip(letters, qubits, strict=True)]
     gather += [Gate(controlled(gates.X), qubits[i : i + 2]) for i in range(len(qubits) - 1)]
-    return [*gather, Gate(rotation(gates.Z, angle), qubits[-1:]), *inverse(gather)]
+    return [*gather, Gate(_turn(gates.Z, angle), qubits[-1:]), *inverse(gather)]

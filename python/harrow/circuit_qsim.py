@@ -68,7 +68,8 @@ _MARK_ANGLES = "write every angle with a decimal point"
 class _Sign(enum.Enum):
     """What a line may show. A file that shows both has no one meaning."""
 
-    NOT_QSIMS = enum.auto()  # It has no time, or another name for its gate, or its angles first.
+    # It has no time, or that of its qubit's last gate; another name for its gate; or angles first.
+    NOT_QSIMS = enum.auto()
     # All its numbers are whole. qsim takes the first for qubits, and quimb the last.
     TWO_MEANINGS = enum.auto()
 
@@ -110,17 +111,19 @@ def _read_line(
         matrix, qubits = _read_gate(name, arguments, signs)
         if time is None or written not in _QSIMS_OWN_NAMES:
             signs.add(_Sign.NOT_QSIMS)
-        if signs == set(_Sign):
-            raise Refused(
-                "the file is in quimb's dialect, where a line of whole numbers may have its angles "
-                f"first; {_MARK_ANGLES}"
-            )
         circuit.apply(written, Gate(matrix, qubits, controls))
     if time is not None:
         for qubit in (*controls, *qubits):
             if time < times.get(qubit, 0):
                 raise Refused(f"qubit {qubit} is already at time {times[qubit]}; sort the lines")
+            if time == times.get(qubit):
+                signs.add(_Sign.NOT_QSIMS)
             times[qubit] = time
+    if signs == set(_Sign):
+        raise Refused(
+            "the file is in quimb's dialect, where a line of whole numbers may have its angles "
+            f"first; {_MARK_ANGLES}"
+        )
 
 
 def _read_gate(name: str, arguments: list[str], signs: set[_Sign]) -> tuple[np.ndarray, list[int]]:

@@ -3,6 +3,10 @@
 A job's check covers only what the engine does, so nothing here may round. That rules out any
 merging of gates. What is left is to use exact zeros: a diagonal gate becomes an index on many
 tensors, which can save a factor of 10^4 in flops.
+
+A matrix that Harrow had to compute may have lost digits. Its gate is then written as
+matrix + doubt * (1 - 1) * 2^53. That changes nothing, but a check moves each 1 by its last bit, and
+so measures what errors of that size do to the result, on whatever machine the network runs.
 """
 
 import itertools
@@ -18,6 +22,7 @@ if TYPE_CHECKING:
 
 _ZERO = np.array([1.0, 0])
 _AND = np.array([[[1, 0], [1, 0]], [[1, 0], [0, 1]]], float)
+_ONE_AND_NOTHING = np.array([[1.0, 0], [1, -1]])  # The sums of its rows.
 
 
 def exact_state(circuit: "Circuit") -> Any:
@@ -55,6 +60,12 @@ def _tensors_of(gate: "Gate", wires: list[Hashable], fresh: Iterator[Hashable]) 
     for qubit in gate.qubits:
         wires[qubit] = next(fresh)
     labels = [*(wires[qubit] for qubit in (*gate.selectors, *gate.qubits)), *inputs[zeros:]]
+    if gate.doubt is not None:
+        which, term = next(fresh), next(fresh)
+        tensors += [(_ONE_AND_NOTHING, [which, term]), (np.ones(2), [term])]
+        # Phases at random, lest a symmetry cancel the errors. The same circuit gets the same ones.
+        phases = np.exp(2j * np.pi * np.random.default_rng(0).random(matrix.shape))
+        matrix, labels = np.stack([matrix, gate.doubt * 2.0**53 * phases]), [which, *labels]
     if gate.controls:
         all_set, *others = (wires[qubit] for qubit in gate.controls)
         for control in others:

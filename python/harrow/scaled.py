@@ -105,7 +105,13 @@ def subtract(a: Scaled, b: Scaled) -> Scaled:
 def multiply(a: Scaled, b: Scaled) -> Scaled:
     with np.errstate(all="ignore"):
         errors = a.error * np.abs(b.mantissa) + b.error * np.abs(a.mantissa) + a.error * b.error
-        return _rounded(a.mantissa * b.mantissa, a.exp2 + b.exp2, errors)
+        # Each of the products above and below may underflow, by half of the least double.
+        lost = 4 * math.ulp(0) * (_may_be_nonzero(a) & _may_be_nonzero(b))
+        return _rounded(a.mantissa * b.mantissa, a.exp2 + b.exp2, errors + lost)
+
+
+def _may_be_nonzero(a: Scaled) -> np.ndarray:
+    return (a.mantissa != 0) | (a.error != 0)
 
 
 def divide(a: Scaled, b: Scaled) -> Scaled:

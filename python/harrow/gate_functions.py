@@ -1,0 +1,115 @@
+"""Exponentials and fractional powers of matrices, each with the error of every entry.
+
+These gates are the only ones whose entries Harrow adds up itself, outside a job's check. A library
+routine makes an error relative to the largest entry, which ruins an amplitude that rests on a small
+one. A power series keeps the digits of an entry that is small because its terms are. What an entry
+loses where its terms cancel is estimated along the way, and `Gate.doubt` shows it to the check.
+"""
+
+import itertools
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+import scipy.sparse
+from scipy.sparse.csgraph import connected_components
+
+from .circuit_gates import ROUNDING, Gate
+
+_MOST_ROWS_IN_LONG_DOUBLES = 128  # They have no BLAS. At this size an exponential takes a second.
+_DENSEST_SPARSE_MATRIX = 1 / 16  # Beyond this share of its entries, BLAS is the faster.
+_LARGEST_NORM_OF_A_BINOMIAL = 1 / 8  # Its series then ends after about 20 terms.
+_ROUNDINGS_OF_A_SCHUR_FORM = 16
+_SAFETY = 8  # In standard deviations.
+
+
+@dataclass(frozen=True)
+class Computed:
+    """`variance` is that of each entry's error, in squared roundings of the matrix's type."""
+
+    matrix: Any
+    variance: Any
+
+    def __matmul__(self, other: "Computed") -> "Computed":
+        product = self.matrix @ other.matrix
+        variance = squared(self.matrix) @ other.variance + self.variance @ squared(other.matrix)
+        return Computed(product, variance + squared(product))
+
+    def as_gate(self, qubits: list[int]) -> Gate:
+        """With no doubt about an entry that is right to its last bit."""
+        matrix = self.matrix.astype(complex)
+        doubt = _SAFETY * _rounding_of(self.matrix) * np.sqrt(self.variance)
+        doubt[doubt <= 2 * ROUNDING * np.abs(matrix)] = 0
+        return Gate(matrix, qubits, doubt=doubt if doubt.any() else None)
+
+
+def squared(matrix: Any) -> Any:
+    """Each entry's modulus. `matrix` may be sparse."""
+    return abs(matrix).astype(float) ** 2
+
+
+def evolution(hamiltonian: np.ndarray, time: float) -> Computed:
+    """exp(-iHt), by squaring the Taylor series of a short step."""
+    is_small = len(hamiltonian) <= _MOST_ROWS_IN_LONG_DOUBLES
+    exponent = hamiltonian.astype(np.clongdouble if is_small else complex) * time * -1j
+    squarings = max(0, math.frexp(np.abs(exponent).sum(0).max())[1])
+    exponent *= 2.0**-squarings
+    with np.errstate(over="ignore", invalid="ignore"):  # `Circuit` refuses what is not finite.
+        step = _series(Computed(exponent, squared(exponent)), lambda k: (1, k))
+        for _ in range(squarings):
+            step = step @ step
+            # Both factors have the same errors, which so may add up in full.
+            step = Computed(step.matrix, 2 * step.variance)
+    return step
+
+
+def fractional_power(unitary: Computed, power: float) -> Computed:
+    """On qiskit's branch, which gives the eigenvalue -1 the angle pi."""
+    from qiskit.quantum_info import Operator
+
+    offset = unitary.matrix - np.eye(len(unitary.matrix))
+    if np.abs(offset).sum(0).max() * max(1, abs(power)) <= _LARGEST_NORM_OF_A_BINOMIAL:
+        return _series(Computed(offset, unitary.variance), lambda k: (power - (k - 1), k))
+
+    # An error anywhere may reach any entry, but for those between states that nothing connects.
+    error = _ROUNDINGS_OF_A_SCHUR_FORM + math.sqrt(unitary.variance.sum(0).max())
+    error *= _condition_of_power(unitary.matrix, power)
+    _, groups = connected_components(unitary.variance + np.abs(unitary.matrix) > 0, directed=False)
+    connected = groups[:, None] == groups
+    return Computed(Operator(unitary.matrix).power(power).data * connected, error**2 * connected)
+
+
+def _condition_of_power(unitary: np.ndarray, power: float) -> float:
+    """It is large if two eigenvalues are close, with the branch cut between them."""
+    angles = np.angle(np.linalg.eigvals(unitary) * np.exp(-1e-12j * math.pi))
+    gap = 2 * math.pi - np.ptp(angles)
+    return max(1, abs(power), math.pi / max(gap, ROUNDING))
+
+
+def _series(x: Computed, ratio: Callable[[int], tuple[float, int]]) -> Computed:
+    """It begins with 1, and term k is the one before times `x` and the fraction `ratio(k)`.
+
+    It ends only when a term changes no entry, however small that is.
+    """
+    rows, rounding = len(x.matrix), _rounding_of(x.matrix)
+    term = Computed(np.eye(rows, dtype=x.matrix.dtype), np.zeros((rows, rows)))
+    total, variance, sizes = term.matrix.copy(), np.eye(rows), np.eye(rows)
+    if np.count_nonzero(x.variance) <= _DENSEST_SPARSE_MATRIX * rows**2:
+        x = Computed(scipy.sparse.csr_array(x.matrix), scipy.sparse.csr_array(x.variance))
+    for k in itertools.count(1):
+        above, below = ratio(k)
+        term = x @ term
+        term = Computed(term.matrix * above / below, term.variance * (above / below) ** 2)
+        total += term.matrix
+        variance += term.variance
+        size = np.abs(term.matrix).astype(float)
+        sizes += size
+        if not (size > rounding * sizes).any():
+            break
+    return Computed(total, variance + sizes**2)
+
+
+def _rounding_of(matrix: np.ndarray) -> float:
+    return float(np.finfo(matrix.dtype).eps) / 2
