@@ -6,6 +6,7 @@ import io
 import json
 import os
 import threading
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -100,6 +101,31 @@ def test_a_file_damaged_before_it_is_stored_is_made_again(cluster, client, find)
     with damage_once(cluster, find):
         result = client.submit([vector, vector], ["a", "b"], "ab").result(PATIENCE_SECONDS)
     np.testing.assert_array_equal(result.value, np.outer(vector, vector))
+
+
+def lose_writes(path: Path, size: int) -> bool:
+    """Puts a sum of this size back to an earlier version, if it is being added to."""
+    with contextlib.suppress(FileNotFoundError, IsADirectoryError), path.open("r+b", 0) as file:
+        earlier = file.read()
+        if size < len(earlier) < 1.05 * size:
+            time.sleep(0.01)
+            if os.pread(file.fileno(), len(earlier), 0) != earlier:
+                os.pwrite(file.fileno(), earlier, 0)
+                return path.exists()
+    return False
+
+
+def test_a_disk_that_loses_writes_to_a_running_sum_drops_no_slice(cluster, client):
+    random = np.random.default_rng(0)
+    a, b, w, v = (random.random((256, columns)) for columns in (256, 256, 4096, 4096))
+    path = [(1, 2), (4, 3), (0, 5)]
+    job = client.submit(
+        [a, w, v, b], ["ik", "ks", "js", "kj"], "ij", optimize=path, sliced_indices=["s"]
+    )
+    folders = [Path(node["data"], "store", "scratch") for node in cluster.layout["nodes"]]
+    while not any(lose_writes(file, a.nbytes) for one in folders for file in one.iterdir()):
+        assert not job.status().ended, "no sum was seen to change"
+    np.testing.assert_allclose(job.result(PATIENCE_SECONDS).value, a @ (b * (w @ v.T)), rtol=1e-10)
 
 
 def test_a_result_that_no_disk_could_hold_is_refused_before_it_fills_them():

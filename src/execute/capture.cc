@@ -13,7 +13,7 @@
 namespace harrow {
 namespace {
 
-constexpr std::uint64_t kCaptureFormat = 2;
+constexpr std::uint64_t kCaptureFormat = 3;
 constexpr std::uint64_t kSumRecord = UINT64_MAX;  // Stands for a value's id.
 
 // What every checksum in a capture is seeded with.
@@ -22,6 +22,7 @@ struct CaptureIdentity {
   Position position;
   SliceRange range;
   std::uint32_t run = 0;
+  std::optional<std::uint64_t> leaves;  // Jobs of one structure differ in nothing else.
 };
 
 Bytes record_bytes(Bytes elements) {
@@ -81,8 +82,8 @@ class Contents {
   Contents(const CaptureScope& scope, const Position& position)
       : program_(scope.context.program), element_(scope.context.values.element()) {
     const SliceRange range = position.invariant() ? SliceRange{} : scope.task.slices;
-    seed_ = checksum(
-        bytes_of(encode(CaptureIdentity{kCaptureFormat, position, range, scope.task.run})));
+    seed_ = checksum(bytes_of(encode(CaptureIdentity{
+        kCaptureFormat, position, range, scope.task.run, scope.context.plan.leaf_identity})));
     std::vector<ValueId> used_up;
     if (position.within.begun()) {
       add_unfinished_results(position);
@@ -172,6 +173,7 @@ void write_head(const CaptureScope& scope, const Contents& contents, CaptureImag
   for (auto chunk = contents.sum_chunks.begin; chunk < contents.sum_chunks.end; ++chunk) {
     write(kSumRecord, chunk, scope.sum->read(chunk), scope.sum_layout.chunk_bytes());
   }
+  if (scope.sum) scope.sum->confirm_reads(scope.sum->fingerprint());
 }
 
 // These are taken before the gang goes on. So if anything did change a pinned piece, the checkpoint

@@ -61,7 +61,7 @@ bool run(std::string_view input) {
                               ? resume(std::next(captures.begin(), number)->first, input)
                               : write_scratch("sum", input);
     const Path result_file = scratch_folder() / "result";
-    const auto only_sum = [&](std::uint64_t) { return sum_file; };
+    const auto only_sum = [&](std::uint64_t) { return SumFile{sum_file}; };
     const ResultSummary summary = assemble_result(job().plan, only_sum, result_file);
     HARROW_CHECK(job().problem.error_of(summary, result_file) < 1e-10);
     return true;

@@ -5,9 +5,13 @@ namespace harrow {
 EmbeddedResult run_embedded(const Plan& plan, const ClusterProfile& profile, const Path& leaf_file,
                             const Path& result_file) {
   const TemporaryFolder scratch(std::filesystem::absolute(result_file).parent_path());
+  const auto sum_path = [&](std::uint32_t run, std::uint64_t range) {
+    return scratch.path() / std::to_string(run * plan.ranges() + range);
+  };
+  std::vector<std::vector<Checksum>> fingerprints(plan.checks.runs.size());
   const RunSums sums = [&](std::uint32_t run) -> SumFiles {
     return [&, run](std::uint64_t range) {
-      return scratch.path() / std::to_string(run * plan.ranges() + range);
+      return SumFile{sum_path(run, range), fingerprints[run][range]};
     };
   };
   ExecutionStats total;
@@ -17,10 +21,10 @@ EmbeddedResult run_embedded(const Plan& plan, const ClusterProfile& profile, con
     Supervisor unsupervised;
     Executor executor({plan, leaf_file, nullptr, unsupervised, profile.threads});
     for (std::uint64_t range = 0; range < plan.ranges(); ++range) {
-      executor.run({.slices = plan.range(range),
-                    .sum_file = sums(run)(range),
-                    .run = run,
-                    .snapshot_file = scratch.path() / "snapshots"});
+      fingerprints[run].push_back(executor.run({.slices = plan.range(range),
+                                                .sum_file = sum_path(run, range),
+                                                .run = run,
+                                                .snapshot_file = scratch.path() / "snapshots"}));
     }
     total.flops += executor.stats().flops;
     total.computing += executor.stats().computing;

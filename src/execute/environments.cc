@@ -86,6 +86,7 @@ ResultSummary write_outputs(const Plan& plan, const SumLayout& layout, RangeSum&
     summary.running = running_errors(whole, summary.largest);
     summaries.push_back(std::move(summary));
   }
+  total.confirm_reads(total.fingerprint());
   ResultSummary value = std::move(summaries.front());
   summaries.erase(summaries.begin());
   value.environments = std::move(summaries);

@@ -212,6 +212,28 @@ struct Vandal : Supervisor {
   Path file;
 };
 
+// Its disk loses every write, so the file holds what the last job left there.
+struct Amnesiac : Supervisor {
+  void reached(const Position&, const ExecutionStats&) override {
+    if (!std::filesystem::exists(file)) return;
+    if (left.size() == calls) left.push_back(read_file(file));
+    File::reopen(file).write(0, bytes_of(left[calls++]));
+  }
+
+  Path file;
+  std::vector<std::string> left;
+  std::size_t calls = 0;
+};
+
+TEST_F(SnapshotTest, ASnapshotThatAnotherJobLeftInItsPlaceIsNeverUsed) {
+  const Plan plan = plan_with(64 * KiB, INFINITY);
+  std::vector<Amnesiac> disks(kSize);
+  disks[1].file = snapshot_file(problem_, 1);
+  run_gang(problem_, plan, disks, {task_});
+  disks[1].calls = 0;
+  EXPECT_THROW(run_gang(problem_, plan, disks, {task_}), Unavailable);
+}
+
 TEST_F(SnapshotTest, ASnapshotThatItsDiskHasDamagedIsNeverUsed) {
   std::vector<Vandal> vandals(kSize);
   vandals[1].file = snapshot_file(problem_, 1);

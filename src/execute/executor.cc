@@ -40,7 +40,7 @@ class Executor::Member {
     if (pools > 1) batch_threads_.emplace(pools);
   }
 
-  void run(const RangeTask& task) {
+  Checksum run(const RangeTask& task) {
     HARROW_CHECK(task.slices.begin < task.slices.end && task.slices.end <= context_.plan.slices);
     // Kernels set allowances of their own. This one covers the work between them, which moves at
     // most the pool's content, in memory or through a file.
@@ -71,9 +71,11 @@ class Executor::Member {
     }
 
     if (sum_) sum_->flush();
+    const Checksum fingerprint = sum_ ? sum_->fingerprint() : 0;
     sum_.reset();
     snapshots_.reset();
     count_time();
+    return fingerprint;
   }
 
   void abort() {
@@ -476,9 +478,9 @@ Executor::Executor(const ExecutorSetup& setup) try : member_(std::make_unique<Me
 
 Executor::~Executor() = default;
 
-void Executor::run(const RangeTask& task) {
+Checksum Executor::run(const RangeTask& task) {
   try {
-    member_->run(task);
+    return member_->run(task);
   } catch (...) {
     member_->abort();
     throw;

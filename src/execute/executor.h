@@ -8,6 +8,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/checksum.h"
 #include "base/file.h"
 #include "execute/capture_image.h"
 #include "execute/checkpoint.h"
@@ -105,7 +106,8 @@ class Executor {
   ~Executor();
 
   // Invariant values are computed or restored by the first call, and kept for later ones.
-  void run(const RangeTask& task);
+  // On rank 0 it returns the sum's fingerprint, without which its file is not to be trusted.
+  Checksum run(const RangeTask& task);
 
   const ExecutionStats& stats() const;
 

@@ -73,7 +73,7 @@ void benchmark(std::span<char*> arguments) {
   run_gang(plan, folder.path(), plan.gang_size);
   const Path result = folder.path() / "result";
   const ResultSummary summary = assemble_result(
-      plan, [&](std::uint64_t range) { return sum_path(folder.path(), range); }, result);
+      plan, [&](std::uint64_t range) { return SumFile{sum_path(folder.path(), range)}; }, result);
   Complex first;
   read_elements(File::open(result), summary.element, 0, {&first, 1});
   fmt::print("({:.15g}, {:.15g}) * 2^{}, error estimate {:.2g}\n", first.real(), first.imag(),

@@ -139,7 +139,7 @@ TEST_F(ExecutorTest, NeverTakesOneRangesSumForAnothers) {
   plan.slices_per_range = 1;
   const std::vector<RangeTask> tasks = all_ranges(problem, plan);
   run_gang(problem, plan, 1, tasks);
-  const auto first_twice = [&](std::uint64_t range) { return tasks[range / 2].sum_file; };
+  const auto first_twice = [&](std::uint64_t range) { return SumFile{tasks[range / 2].sum_file}; };
   EXPECT_THROW(assemble_result(plan, first_twice, problem.folder.path() / "result"), Corrupt);
 }
 

@@ -24,7 +24,9 @@ TEST_F(ExecutorTest, APerturbedRunDiffersFromTheAnswerOnlyInTheLastDigits) {
   }
   run_gang(problem, plan, 3, again);
   const RunSums sums = [&](std::uint32_t run) -> SumFiles {
-    return [&, run](std::uint64_t range) { return (run == 0 ? tasks : again)[range].sum_file; };
+    return [&, run](std::uint64_t range) {
+      return SumFile{(run == 0 ? tasks : again)[range].sum_file};
+    };
   };
   const Path folder = problem.folder.path();
   const auto accuracy =
@@ -38,7 +40,7 @@ double error_of_second_run(const Problem& problem, const Plan& plan,
                            const std::vector<RangeTask>& tasks) {
   const Path file = problem.folder.path() / "result";
   const ResultSummary summary = assemble_result(
-      plan, [&](std::uint64_t range) { return tasks[range].sum_file; }, file);
+      plan, [&](std::uint64_t range) { return SumFile{tasks[range].sum_file}; }, file);
   double factor = 1;
   for (std::size_t leaf = 0; leaf < problem.leaves.size(); ++leaf) factor *= leaf_factor(1, leaf);
   return problem.error_of(summary, file, factor);

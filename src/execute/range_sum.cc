@@ -1,6 +1,7 @@
 #include "execute/range_sum.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/error.h"
 #include "base/hang_detection/tick.h"
@@ -92,7 +93,8 @@ void RangeSum::add(std::uint64_t chunk, ElementType type, const Part& term) {
     return add(chunk, layout_.element, doubles);
   }
   if (chunk == end_chunk_) start(chunk);
-  read(chunk);
+  hold(chunk);
+  if (!changed_) unchanged_ -= held_checksum_;
   const DitherScope of_chunk(chunk);
   add_to(layout_.element, part_, term, layout_.chunk_elements);
   changed_ = true;
@@ -109,8 +111,28 @@ Magnitude RangeSum::magnitude_of(std::uint64_t first, std::uint64_t end) {
 }
 
 const Part& RangeSum::read(std::uint64_t chunk) {
+  hold(chunk);
+  ++reads_;
+  checksums_read_ += changed_ ? record_checksum(chunk) : held_checksum_;
+  return part_;
+}
+
+Checksum RangeSum::fingerprint() const {
+  return unchanged_ + (changed_ ? record_checksum(*held_) : 0);
+}
+
+void RangeSum::confirm_reads(Checksum fingerprint) {
+  const std::uint64_t chunks = std::max<std::uint64_t>(end_chunk_ - first_chunk_, 1);
+  const std::uint64_t reads = std::exchange(reads_, 0);
+  if (reads % chunks != 0 || std::exchange(checksums_read_, 0) != reads / chunks * fingerprint) {
+    throw Corrupt("the disk has lost a write to the sum of slices {} to {}", range_.begin,
+                  range_.end);
+  }
+}
+
+void RangeSum::hold(std::uint64_t chunk) {
   hang_detection::tick();
-  if (held_ == chunk) return part_;
+  if (held_ == chunk) return;
   flush();
   held_.reset();
   const Bytes offset = (chunk - first_chunk_) * layout_.record_bytes();
@@ -124,7 +146,7 @@ const Part& RangeSum::read(std::uint64_t chunk) {
                   range_.end, chunk);
   }
   held_ = chunk;
-  return part_;
+  held_checksum_ = trailer.checksum;
 }
 
 void RangeSum::restore(std::uint64_t chunk, const Part& sum) {
@@ -140,6 +162,8 @@ void RangeSum::flush() {
   const Trailer trailer{part_.magnitude, record_checksum(*held_)};
   file_.write(offset, bytes);
   file_.write(offset + bytes.size(), std::as_bytes(std::span(&trailer, 1)));
+  held_checksum_ = trailer.checksum;
+  unchanged_ += held_checksum_;
   changed_ = false;
 }
 

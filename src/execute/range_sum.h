@@ -46,6 +46,10 @@ struct SumLayout {
 
 // Chunks are numbered over the whole output. The latest one stays in memory, so that summing a
 // small output costs no I/O.
+//
+// A chunk is written again for each term, so a disk that loses a write gives an earlier version,
+// whose checksum is sound. The *fingerprint* shows that. It is the sum of the checksums written,
+// less those read in order to be written again, and so the sum of those that the file must hold.
 class RangeSum {
  public:
   // `file` is empty, or is a whole sum file of this range.
@@ -65,6 +69,13 @@ class RangeSum {
   // Valid until the next call. Throws Corrupt if the file does not hold it intact.
   const Part& read(std::uint64_t chunk);
 
+  // Of all that has been added or restored here.
+  Checksum fingerprint() const;
+
+  // What read() and magnitude_of() have given may be used only after this. They must have given
+  // every chunk equally often since the last call. Throws Corrupt if any was not of that sum.
+  void confirm_reads(Checksum fingerprint);
+
   // Appends a chunk as it was once read.
   void restore(std::uint64_t chunk, const Part& sum);
 
@@ -72,6 +83,7 @@ class RangeSum {
 
  private:
   void start(std::uint64_t chunk);
+  void hold(std::uint64_t chunk);
   Checksum record_checksum(std::uint64_t chunk) const;
 
   const SumLayout& layout_;
@@ -82,6 +94,10 @@ class RangeSum {
 
   std::optional<std::uint64_t> held_;
   bool changed_ = false;
+  Checksum held_checksum_ = 0;  // Unless it has changed.
+  Checksum unchanged_ = 0;      // The fingerprint, but for a chunk that has.
+  std::uint64_t reads_ = 0;
+  Checksum checksums_read_ = 0;
   std::vector<std::byte> elements_;
   std::vector<std::byte> widened_;  // A term that came in single precision.
   Part part_;

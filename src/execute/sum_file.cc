@@ -19,10 +19,12 @@ void add_ranges(const Plan& plan, const SumLayout& layout, const SumFiles& sums,
   for (std::uint64_t number = 0; number < plan.ranges(); ++number) {
     const SliceRange range = plan.range(number);
     const DitherScope of_range(plan.slices + number);
-    RangeSum sum(layout, range, File::open(sums(number)));
+    const SumFile file = sums(number);
+    RangeSum sum(layout, range, File::open(file.path));
     for (auto chunk = sum.first_chunk(); chunk < layout.chunks_before(range.end); ++chunk) {
       total.add(chunk, layout.element, sum.read(chunk));
     }
+    if (file.fingerprint) sum.confirm_reads(*file.fingerprint);
   }
 }
 
@@ -130,12 +132,13 @@ Bytes sum_file_size(const Plan& plan, SliceRange range) {
          layout.record_bytes();
 }
 
-void check_sum_file(const Plan& plan, SliceRange range, const Path& sum_file) {
+void check_sum_file(const Plan& plan, SliceRange range, const SumFile& sum_file) {
   const SumLayout layout(plan);
-  RangeSum sum(layout, range, File::open(sum_file));
+  RangeSum sum(layout, range, File::open(sum_file.path));
   for (auto chunk = sum.first_chunk(); chunk < layout.chunks_before(range.end); ++chunk) {
     sum.read(chunk);
   }
+  if (sum_file.fingerprint) sum.confirm_reads(*sum_file.fingerprint);
 }
 
 void check_result_file(const ResultSummary& summary, const Path& result_file) {
@@ -171,6 +174,7 @@ ResultSummary assemble_result(const Plan& plan, const SumFiles& sums, const Path
   if (plan.complex_result != ComplexResult::kNone) summary.element = ElementType::kComplex128;
   const bool in_pairs = plan.complex_result == ComplexResult::kBothParts;
   write_result(layout, total, whole, map, in_pairs, result, summary);
+  total.confirm_reads(total.fingerprint());
   summary.running = running_errors(whole, summary.largest);
   for (IndexId index : plan.network.output) summary.shape.push_back(plan.network.sizes[index]);
   if (in_pairs) summary.shape.pop_back();

@@ -5,8 +5,10 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <vector>
 
+#include "base/checksum.h"
 #include "base/file.h"
 #include "plan/plan.h"
 #include "tensor/magnitude.h"
@@ -36,13 +38,18 @@ struct ResultSummary {
 
 Bytes sum_file_size(const Plan& plan, SliceRange range);
 
-// These read a file through, and throw Corrupt unless it is as it was written.
-void check_sum_file(const Plan& plan, SliceRange range, const Path& sum_file);
+struct SumFile {
+  Path path;
+  std::optional<Checksum> fingerprint;  // As Executor::run() gave it. Only tests do without.
+};
+
+// These read a file through, and throw Corrupt unless it is as it was last written.
+void check_sum_file(const Plan& plan, SliceRange range, const SumFile& sum_file);
 void check_result_file(const ResultSummary& summary, const Path& result_file);
 
 // The content of each range's sum file, by range number. Each is asked for once, in order, and
 // need last only until the next call.
-using SumFiles = std::function<Path(std::uint64_t range)>;
+using SumFiles = std::function<SumFile(std::uint64_t range)>;
 
 // Adds the ranges in their fixed order, and writes the mantissa to `result_file` as row-major
 // doubles, real or complex as the network is. Holds about 2 MiB, and uses the folder of

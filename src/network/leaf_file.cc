@@ -4,20 +4,23 @@
 
 #include "base/codec.h"
 #include "base/error.h"
+#include "base/random.h"
 
 namespace harrow {
 namespace {
 
 // Small, because a program reads its leaves in the tree's order and not in the file's.
 constexpr std::uint64_t kPageElements = 512;
-constexpr std::uint32_t kLeafFormat = 1;
+constexpr std::uint32_t kLeafFormat = 2;
 
 struct LeafIndex {
   std::uint32_t format = kLeafFormat;
   std::vector<std::uint64_t> tensor_ends;
+  std::uint64_t identity = 0;
 };
 
-// On disk, a page is its elements and then their checksum, seeded with the page's number.
+// On disk, a page is its elements and then their checksum, seeded with the file's identity plus the
+// page's number.
 constexpr Bytes page_offset(std::uint64_t page) {
   return page * (kPageElements * sizeof(Complex) + sizeof(Checksum));
 }
@@ -28,7 +31,8 @@ bool all_real(std::span<const Complex> values) {
   return std::ranges::all_of(values, [](Complex value) { return value.imag() == 0; });
 }
 
-LeafWriter::LeafWriter(const Path& leaf_file) : file_(File::create(leaf_file)) {
+LeafWriter::LeafWriter(const Path& leaf_file)
+    : file_(File::create(leaf_file)), identity_(random_word()) {
   page_.reserve(kPageElements);
 }
 
@@ -49,7 +53,7 @@ void LeafWriter::end_tensor() {
 
 void LeafWriter::finish() {
   if (!page_.empty()) flush_page();
-  const std::string index = encode(LeafIndex{.tensor_ends = tensor_ends_});
+  const std::string index = encode(LeafIndex{.tensor_ends = tensor_ends_, .identity = identity_});
   const Bytes index_offset = page_offset(pages_);
   file_.write(index_offset, bytes_of(index));
   file_.write(index_offset + index.size(), std::as_bytes(std::span(&index_offset, 1)));
@@ -58,14 +62,15 @@ void LeafWriter::finish() {
 void LeafWriter::flush_page() {
   page_.resize(kPageElements);
   const auto bytes = std::as_bytes(std::span(page_));
-  const Checksum sum = checksum(bytes, pages_);
+  const Checksum sum = checksum(bytes, identity_ + pages_);
   file_.write(page_offset(pages_), bytes);
   file_.write(page_offset(pages_) + bytes.size(), std::as_bytes(std::span(&sum, 1)));
   ++pages_;
   page_.clear();
 }
 
-LeafReader::LeafReader(const Path& leaf_file) : file_(File::open(leaf_file)) {
+LeafReader::LeafReader(const Path& leaf_file, std::optional<std::uint64_t> identity)
+    : file_(File::open(leaf_file)) {
   constexpr Bytes kLargestIndex = 16 * MiB;
   Bytes index_offset = 0;
   if (file_.size() < sizeof index_offset) throw Corrupt("{} is truncated", leaf_file.string());
@@ -80,6 +85,10 @@ LeafReader::LeafReader(const Path& leaf_file) : file_(File::open(leaf_file)) {
   LeafIndex index = decode<LeafIndex>(bytes);
   if (index.format != kLeafFormat || !std::ranges::is_sorted(index.tensor_ends)) {
     throw Corrupt("{} is not a leaf file of format {}", leaf_file.string(), kLeafFormat);
+  }
+  identity_ = index.identity;
+  if (identity && identity != identity_) {
+    throw Corrupt("{} holds the tensors of another job", leaf_file.string());
   }
   const std::uint64_t room = index_offset / page_offset(1) * kPageElements;
   if (!index.tensor_ends.empty() && index.tensor_ends.back() > room) {
@@ -121,7 +130,7 @@ void LeafReader::load_page(std::uint64_t page) {
   file_.read(page_offset(page), bytes);
   Checksum stored = 0;
   std::memcpy(&stored, bytes.last(sizeof stored).data(), sizeof stored);
-  if (stored != checksum(bytes.first(bytes.size() - sizeof stored), page)) {
+  if (stored != checksum(bytes.first(bytes.size() - sizeof stored), identity_ + page)) {
     throw Corrupt("page {} of {} fails its checksum", page, file_.path().string());
   }
   page_number_ = page;

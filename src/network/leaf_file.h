@@ -1,7 +1,9 @@
 // A network's values as nodes keep them: plain complex doubles that can be read by offset, with a
-// checksum for each page (docs/formats/network.md).
+// checksum for each page (docs/formats/network.md). Each file has a random identity, which those
+// cover. So a disk that loses a write cannot give another job's page in place of this one's.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -29,6 +31,7 @@ class LeafWriter {
   void flush_page();
 
   File file_;
+  std::uint64_t identity_;
   std::vector<Complex> page_;
   std::vector<std::uint64_t> tensor_ends_;
   std::uint64_t elements_ = 0;
@@ -39,8 +42,10 @@ class LeafWriter {
 // Reads a leaf file, checking every byte that it hands out. Throws Corrupt. For one thread.
 class LeafReader {
  public:
-  explicit LeafReader(const Path& leaf_file);
+  // With an identity, any other file counts as damaged.
+  explicit LeafReader(const Path& leaf_file, std::optional<std::uint64_t> identity = {});
 
+  std::uint64_t identity() const { return identity_; }
   std::size_t tensors() const { return tensor_ends_.size(); }
   std::uint64_t elements(std::size_t tensor) const;
 
@@ -58,6 +63,7 @@ class LeafReader {
   void load_page(std::uint64_t page);
 
   File file_;
+  std::uint64_t identity_ = 0;
   std::uint64_t first_element_ = 0;
   std::vector<std::uint64_t> tensor_ends_;
   std::vector<Complex> page_;

@@ -8,7 +8,7 @@ namespace harrow {
 namespace {
 
 // The first byte of an encoded plan. See docs/formats/plan.md.
-constexpr char kPlanVersion = 11;
+constexpr char kPlanVersion = 12;
 
 }  // namespace
 

@@ -98,6 +98,8 @@ struct Plan {
   // If it gives the environments of a real form: the user's network, encoded, whose values follow
   // the plan's own in the leaf file.
   std::string given_network;
+  // Of the one leaf file that it may run on. None until it is a job's plan.
+  std::optional<std::uint64_t> leaf_identity;
 
   std::uint64_t ranges() const { return divide_up(slices, slices_per_range); }
   SliceRange range(std::uint64_t number) const {

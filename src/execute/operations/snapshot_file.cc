@@ -1,6 +1,7 @@
 #include "execute/operations/snapshot_file.h"
 
 #include "base/hang_detection/watched_thread.h"
+#include "base/random.h"
 #include "execute/transfers.h"
 
 namespace harrow {
@@ -12,10 +13,10 @@ struct Head {
 
   std::span<std::byte> bytes() { return std::as_writable_bytes(std::span(magnitudes)); }
 
-  // A record that an earlier value or slice left in the same place counts as damaged.
-  Checksum checksum_with(std::span<const std::byte> elements, std::uint64_t value,
-                         std::uint64_t block, std::uint64_t slice) {
-    const std::uint64_t identity[] = {value, block, slice};
+  // A record that another value, slice, run or job left in the same place counts as damaged.
+  Checksum checksum_with(std::span<const std::byte> elements, std::uint64_t writer,
+                         std::uint64_t value, std::uint64_t block, std::uint64_t slice) {
+    const std::uint64_t identity[] = {writer, value, block, slice};
     ChecksumStream stream;
     stream.add(std::as_bytes(std::span(identity)));
     stream.add(bytes());
@@ -31,7 +32,8 @@ struct Head {
 SnapshotFile::SnapshotFile(Context& context, const Path& path)
     : context_(context),
       places_(layout::place_on_disk(context.program, context.block_map.block_share(context.rank))),
-      file_(std::filesystem::exists(path) ? File::reopen(path) : File::create(path)) {}
+      file_(std::filesystem::exists(path) ? File::reopen(path) : File::create(path)),
+      identity_(random_word()) {}
 
 void SnapshotFile::execute(const Copy& copy, std::uint64_t slice) {
   Values& values = context_.values;
@@ -56,7 +58,7 @@ void SnapshotFile::write(ValueId on_disk, Share& share, std::uint64_t slice) {
       piece.elements.copy_to(&elements[i * share.piece_bytes]);
       head.magnitudes[i++] = piece.magnitude;
     }
-    Checksum sum = head.checksum_with(elements, on_disk, block, slice);
+    Checksum sum = head.checksum_with(elements, identity_, on_disk, block, slice);
     Bytes offset = offset_of(on_disk, share, block);
     for (const std::span<std::byte> part : {head.bytes(), bytes_at(sum), elements}) {
       file_.write(std::exchange(offset, offset + part.size()), part);
@@ -75,7 +77,7 @@ void SnapshotFile::read(ValueId on_disk, Share& share, std::uint64_t slice) {
     for (const std::span<std::byte> part : {head.bytes(), bytes_at(sum), elements}) {
       file_.read(std::exchange(offset, offset + part.size()), part);
     }
-    if (sum != head.checksum_with(elements, on_disk, block, slice)) {
+    if (sum != head.checksum_with(elements, identity_, on_disk, block, slice)) {
       throw Corrupt("block {} fails its checksum", block);
     }
     for (std::size_t i = 0; Piece & piece : share.block(block)) {

@@ -28,6 +28,7 @@ class SnapshotFile {
   Context& context_;
   const layout::DiskPlaces places_;
   File file_;
+  const std::uint64_t identity_;
 };
 
 }  // namespace harrow

@@ -11,7 +11,7 @@ namespace harrow {
 inline void expect_right_environments(Problem& problem, const Plan& plan, const RangeTask& task) {
   const Path file = problem.folder.path() / "result";
   const ResultSummary summary = assemble_result(
-      plan, [&](auto) { return task.sum_file; }, file);
+      plan, [&](auto) { return SumFile{task.sum_file}; }, file);
   EXPECT_LT(problem.error_of(summary, file), 1e-10);
   for (std::size_t leaf = 0; leaf < problem.leaves.size(); ++leaf) {
     const ResultSummary& output = summary.environments.at(leaf);

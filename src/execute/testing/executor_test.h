@@ -97,7 +97,7 @@ class ExecutorTest : public testing::Test {
                            const std::vector<RangeTask>& tasks) {
     const Path file = problem.folder.path() / "result";
     const ResultSummary summary = assemble_result(
-        plan, [&](std::uint64_t range) { return tasks[range].sum_file; }, file);
+        plan, [&](std::uint64_t range) { return SumFile{tasks[range].sum_file}; }, file);
     EXPECT_LT(problem.error_of(summary, file), 1e-10);
   }
 

@@ -36,6 +36,7 @@ struct BlobRecord {
 struct Content {
   std::string bytes;
   std::optional<BlobRecord> blob;
+  std::uint64_t fingerprint = 0;  // Of a sum, as it left memory: see execute/range_sum.h.
 };
 
 // How large a part of a job's blocks a node has memory for: see schedule/rooms.h.

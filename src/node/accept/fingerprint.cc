@@ -1,7 +1,7 @@
 #include "node/accept/fingerprint.h"
 
 #include "base/codec.h"
-#include "base/file_chunks.h"
+#include "network/leaf_file.h"
 
 namespace harrow {
 
@@ -23,7 +23,14 @@ Checksum fingerprint_of(const Network& network, const Path& leaf_file,
   for (const Indices& axes : network.inputs) add_axes(axes);
   add_axes(network.output);
   add(network.reversed);
-  add(checksum_of(File::open(leaf_file)));
+  LeafReader leaves(leaf_file);
+  for (std::size_t tensor = 0; tensor < leaves.tensors(); ++tensor) {
+    for (std::uint64_t done = 0; done < leaves.elements(tensor);) {
+      const std::span<const Complex> values = leaves.read(tensor, done);
+      stream.add(std::as_bytes(values));
+      done += values.size();
+    }
+  }
   add(submission.name);
   add(submission.accuracy);
   add(submission.plan.environments);

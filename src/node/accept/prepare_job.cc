@@ -6,6 +6,7 @@
 
 #include "base/codec.h"
 #include "execute/accuracy/accuracy.h"
+#include "network/leaf_file.h"
 #include "network/outer_products.h"
 #include "node/accept/real_norms.h"
 #include "node/accept/splitting.h"
@@ -159,6 +160,28 @@ std::optional<PreparedJob> prepare_rounded(const Network& given, Network split,
   return PreparedJob{decode_plan(encoded), std::move(fallback)};
 }
 
+PreparedJob prepare_with_values(Network network, const Path& leaf_file,
+                                const Submission& submission, const Planning& planning) {
+  network = with_diagonals_joined(std::move(network), leaf_file, submission);
+  const TemporaryFolder scratch(leaf_file.parent_path());
+  const Path split_file = scratch.path() / "split";
+  std::optional<SplitNetwork> split =
+      split_if_cheaper(network, leaf_file, split_file, submission, split_rules(submission.accuracy),
+                       memory_of(planning), planning.stop);
+  if (split && split->has_shifted_copies) {
+    std::optional<PreparedJob> job =
+        prepare_rounded(network, std::move(split->network), leaf_file, submission, planning);
+    if (!job) return {plan_exact_form(std::move(network), leaf_file, submission, planning)};
+    std::filesystem::rename(split_file, leaf_file);
+    return std::move(*job);
+  }
+  if (split) {
+    std::filesystem::rename(split_file, leaf_file);
+    network = std::move(split->network);
+  }
+  return {plan_real_or_as_given(std::move(network), leaf_file, submission, planning)};
+}
+
 }  // namespace
 
 Path fallback_leaves(const Path& leaf_file) {
@@ -170,24 +193,11 @@ PreparedJob prepare_job(Network network, const std::optional<Path>& leaf_file,
   if (planning.sum_disks) require_room_for_result(network, *planning.sum_disks);
   if (!leaf_file) return {plan_as_given(network, leaf_file, submission, planning)};
 
-  network = with_diagonals_joined(std::move(network), *leaf_file, submission);
-  const TemporaryFolder scratch(leaf_file->parent_path());
-  const Path split_file = scratch.path() / "split";
-  std::optional<SplitNetwork> split =
-      split_if_cheaper(network, *leaf_file, split_file, submission,
-                       split_rules(submission.accuracy), memory_of(planning), planning.stop);
-  if (split && split->has_shifted_copies) {
-    std::optional<PreparedJob> job =
-        prepare_rounded(network, std::move(split->network), *leaf_file, submission, planning);
-    if (!job) return {plan_exact_form(std::move(network), *leaf_file, submission, planning)};
-    std::filesystem::rename(split_file, *leaf_file);
-    return std::move(*job);
-  }
-  if (split) {
-    std::filesystem::rename(split_file, *leaf_file);
-    network = std::move(split->network);
-  }
-  return {plan_real_or_as_given(std::move(network), *leaf_file, submission, planning)};
+  PreparedJob job = prepare_with_values(std::move(network), *leaf_file, submission, planning);
+  job.plan.leaf_identity = LeafReader(*leaf_file).identity();
+  if (job.fallback)
+    job.fallback->leaf_identity = LeafReader(fallback_leaves(*leaf_file)).identity();
+  return job;
 }
 
 }  // namespace harrow

@@ -128,7 +128,7 @@ json seconds_left_json(const JobStatus& job) {
 }
 
 json stored_result_json(const JobStatus& job) {
-  const auto& [bytes, blob] = job.result->mantissa;
+  const auto& [bytes, blob, fingerprint] = job.result->mantissa;
   json result = result_json(job);
   result["bytes"] = blob ? blob->size : bytes.size();
   result["sha256"] = (blob ? blob->digest : digest(bytes_of(bytes))).hex();

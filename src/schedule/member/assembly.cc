@@ -17,7 +17,7 @@ class CommittedSums {
         scratch_(parts.disk, kInlineBytes),
         fetched_(parts.disk, 0) {}
 
-  Path file_of(std::uint64_t task) {
+  SumFile file_of(std::uint64_t task) {
     const std::string key = job_keys::sum(job_, task);
     if (next_ == page_.size() || page_[next_].key != key) {
       page_ = ledger_.read_page({job_keys::sums(job_), key, kSumsPerPage}).entries;
@@ -27,12 +27,12 @@ class CommittedSums {
       throw Unavailable("the sum of task {} is not in the ledger: job {} has ended", task, job_);
     }
     const auto sum = decode<Content>(page_[next_++].value);
-    if (sum.blob) return files_.fetch_sum(task, fetched_);
+    if (sum.blob) return {files_.fetch_sum(task, fetched_), sum.fingerprint};
     // One file serves all: making 65,536 would take longer than adding them.
     if (!inline_file_) inline_file_ = File::create(scratch_.path());
     inline_file_->write(0, bytes_of(sum.bytes));
     inline_file_->resize(sum.bytes.size());
-    return scratch_.path();
+    return {scratch_.path(), sum.fingerprint};
   }
 
  private:

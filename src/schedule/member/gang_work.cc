@@ -111,13 +111,16 @@ class GangWork {
     const SliceRange slices = plan.range(assignment.task % plan.ranges());
     // A want of room shows now, and not after the work. Only rank 0 writes the sum.
     const ScratchFile sum(parts_.disk, join_request_.rank == 0 ? sum_file_size(plan, slices) : 0);
-    execute(assignment, slices, sum.path());
+    const Checksum fingerprint = execute(assignment, slices, sum.path());
     supervisor_->end();
     const JobCosts costs = supervisor_->count_costs(executor_->stats());
     Finished finished{.serial = assignment.serial,
                       .costs = link_ ? link_->gather(costs) : std::vector{costs}};
-    const auto check = [&](const File& file) { check_sum_file(plan, slices, file.path()); };
+    const auto check = [&](const File& file) {
+      check_sum_file(plan, slices, {file.path(), fingerprint});
+    };
     if (join_request_.rank == 0) finished.sum = files_.keep(sum, check);
+    finished.sum.fingerprint = fingerprint;
     return finished;
   }
 
@@ -139,7 +142,7 @@ class GangWork {
                                     *supervisor_, self->profile.threads, setup_.weights});
   }
 
-  void execute(const Assignment& assignment, SliceRange slices, const Path& sum_file) {
+  Checksum execute(const Assignment& assignment, SliceRange slices, const Path& sum_file) {
     const Plan& plan = inputs_->plan;
     const auto checkpoint = assignment.resume_from ? files_.open(*assignment.resume_from) : nullptr;
     // It holds its room from the start, lest checkpoints or other jobs take it.
@@ -148,7 +151,7 @@ class GangWork {
         size == 0 ? Path() : parts_.disk.create_scratch(size, Disk::Need::kRecomputable).path();
     const store::Discarder discarder(snapshot_file);
     supervisor_->begin(assignment);
-    executor_->run({
+    return executor_->run({
         .slices = slices,
         .sum_file = sum_file,
         .resume_from = checkpoint.get(),
