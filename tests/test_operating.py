@@ -204,6 +204,18 @@ def test_the_doctor_finds_the_certificates_of_another_cluster(configure, tmp_pat
     assert "the same" in diagnose(configure(certificates=str(tmp_path / "other")))[0]
 
 
+def test_the_doctor_finds_the_settings_that_a_node_refuses(five, configure, tmp_path):
+    first = five.layout["nodes"][0]
+    for changes, fault in [
+        ({"data": first["data"]}, f"belongs to node {first['id']}"),
+        ({"voters": five.addresses[:4] + five.addresses[:1]}, "listed twice"),
+        ({"log": str(tmp_path / "missing" / "log")}, "cannot write to"),
+        ({"address": "127.0.0.1:65000"}, "no room for etcd"),
+    ]:
+        assert fault in "".join(diagnose(configure(**changes)))
+    assert not diagnose(configure(log=str(tmp_path / "data" / "log")))
+
+
 def test_the_doctor_names_a_node_that_is_out_of_reach_though_no_setting_does():
     with harrow.LocalCluster(nodes=6, memory="64MiB") as cluster:
         [node] = [node for node in cluster.client().nodes() if not node.voter]

@@ -18,6 +18,7 @@
 #include "cli/own_folder.h"
 #include "cli/tunables.h"
 #include "ledger/etcd/etcd_process.h"
+#include "ledger/etcd/member.h"
 #include "node/folder_format.h"
 #include "node/machine.h"
 #include "node/node.h"
@@ -33,6 +34,18 @@ void check_reachable(const NodeConfig& config) {
         "--address stands for {} here, which other hosts cannot reach; give an IP address",
         config.address.ip);
   }
+}
+
+// The ledger would refuse these too, but only in a node that has taken its folder.
+void check_addresses(const NodeConfig& config) {
+  etcd_addresses(config.address);
+  for (const std::vector<Address>* list : {&config.founders, &config.contacts}) {
+    for (const Address& address : *list) {
+      if (std::ranges::count(*list, address) > 1)
+        throw Refused("{} is listed twice", address.text());
+    }
+  }
+  for (const Address& founder : config.founders) etcd_addresses(founder);
 }
 
 // Besides its address: what a user is likely to type, also through a tunnel.
@@ -119,6 +132,7 @@ NodeConfig make_config(const NodeCommand& command) {
   if (resources.queue_limit) config.queue_limit = *resources.queue_limit;
   find_founders(command, config);
   check_reachable(config);
+  check_addresses(config);
   command.certificates.empty() ? set_up_plain(command, config) : set_up_tls(command, config);
   return config;
 }
@@ -145,6 +159,16 @@ void redirect_output(const Path& log) {
   ::dup2(file, STDOUT_FILENO);
   ::dup2(file, STDERR_FILENO);
   ::close(file);
+}
+
+// The data folder is made before the log is opened, so the log may lie in it.
+void check_writable(const Path& log, const Path& data) {
+  const Path folder = std::filesystem::absolute(log).parent_path();
+  const bool is_to_be_made = (data / "").string().starts_with((folder / "").string());
+  if (is_to_be_made && !std::filesystem::exists(folder)) return;
+  if (std::filesystem::is_directory(log)) throw Refused("{} is a folder", log.string());
+  if (::access((std::filesystem::exists(log) ? log : folder).c_str(), W_OK) == 0) return;
+  throw Unavailable("cannot write to {}: {}", log.string(), std::strerror(errno));
 }
 
 void rotate_if_large(const Path& log) {
@@ -178,7 +202,10 @@ void tend_log_until(const sigset_t& signals, const Path& log) {
 }  // namespace
 
 void NodeCommand::check() const {
-  make_config(*this);
+  const NodeConfig config = make_config(*this);
+  check_not_planted(config.data);
+  check_folder(config.data, config.id);
+  if (!log.empty()) check_writable(log, config.data);
 }
 
 ExitCode NodeCommand::run() const {

@@ -96,7 +96,7 @@ TEST_F(ExecutorTest, SendsDuringBothSidesOfAValleyUnlessACheckpointIsTakenThere)
   const auto answer = [&] {
     const Path file = problem.folder.path() / "result";
     const ResultSummary summary = assemble_result(
-        plan, [&](std::uint64_t) { return tasks[0].sum_file; }, file);
+        plan, [&](std::uint64_t) { return SumFile{tasks[0].sum_file}; }, file);
     std::filesystem::remove(tasks[0].sum_file);
     return std::pair(summary.exp2, read_file(file));
   };

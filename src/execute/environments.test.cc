@@ -125,7 +125,7 @@ class SnapshotTest : public ExecutorTest {
   std::vector<Complex> take_outputs(const Plan& plan) {
     const Path file = problem_.folder.path() / "result";
     const ResultSummary summary = assemble_result(
-        plan, [&](auto) { return task_.sum_file; }, file);
+        plan, [&](auto) { return SumFile{task_.sum_file}; }, file);
     std::filesystem::remove(task_.sum_file);
     std::vector<Complex> all;
     for (const ResultSummary& output : summary.environments) {

@@ -2,7 +2,7 @@
 // checksum: an earlier version of the same one, or one of a job whose file has been removed.
 #include <gtest/gtest.h>
 
-#include "execute/range_sum.h"
+#include "execute/capture.h"
 #include "execute/sum_file.h"
 #include "execute/testing/executor_test.h"
 

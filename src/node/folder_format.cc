@@ -63,10 +63,15 @@ void check_folder_owner(const Path& folder, const NodeId& node) {
       folder.string(), *owner, node, *owner);
 }
 
-void claim_folder(const Path& folder, const NodeId& node) {
+void check_folder(const Path& folder, const NodeId& node) {
   check_folder_format(folder);
   check_folder_owner(folder, node);
   check_folder_owner(folder / kStoreFolder, node);
+  check_store_cluster(folder);
+}
+
+void claim_folder(const Path& folder, const NodeId& node) {
+  check_folder(folder, node);
   const std::optional<ClusterId> cluster = check_store_cluster(folder);
   write_if_missing(folder / kFormatFile, own_version());
   write_if_missing(folder / kOwnerFile, node);

@@ -15,8 +15,11 @@ void check_folder_format(const Path& folder);
 // found. Throws Refused. Here too a mark that is missing or damaged passes.
 void check_folder_owner(const Path& folder, const NodeId& node);
 
-// Checks both, and that the store in it is this node's and its cluster's. Only then does it write
-// the marks that are missing. A folder without a cluster takes its store's.
+// Checks both, and that the store in it is this node's and its cluster's.
+void check_folder(const Path& folder, const NodeId& node);
+
+// Only after that check does it write the marks that are missing. A folder without a cluster takes
+// its store's.
 void claim_folder(const Path& folder, const NodeId& node);
 
 // The store may be a disk of its own, and outlast the folder or be moved to another. So it gets the

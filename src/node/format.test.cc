@@ -60,7 +60,7 @@ TEST(Format, ARecordOrAMessageChangesOnlyTogetherWithTheFormat) {
       layout_of_all<schedule::TaskSet, schedule::Manifest, schedule::JoinRequest,
                     schedule::Assignment, schedule::Order, schedule::Report>();
   EXPECT_EQ(fmt::format("format {}: {:x}", own_version().format, checksum(bytes_of(layout))),
-            "format 5: 22125af4741f8994")
+            "format 6: 3650b71b3c28745d")
       << "Raise HARROW_FORMAT in CMakeLists.txt, and then note the new pair here.";
 }
 

@@ -29,17 +29,18 @@ std::optional<BlobEntry> read_blob(Ledger& ledger, const std::string& key) {
 }
 
 std::vector<BlobNeed> read_blob_needs(Ledger& ledger, const std::vector<JobId>& jobs) {
-  enum Part { kAccepting, kPlanHash, kResultBlob, kParts };
+  enum Part { kAccepting, kPlanHash, kResultBlob, kDeletedResult, kParts };
   std::vector<std::string> keys;
   for (const JobId& job : jobs) {
-    keys.insert(keys.end(),
-                {job_keys::accepting(job), job_keys::plan_hash(job), job_keys::result_blob(job)});
+    keys.insert(keys.end(), {job_keys::accepting(job), job_keys::plan_hash(job),
+                             job_keys::result_blob(job), job_keys::deleted_result(job)});
   }
   const auto entries = ledger.get_all(std::move(keys));
   std::vector<BlobNeed> needs;
   for (auto parts = entries.begin(); parts != entries.end(); parts += kParts) {
     needs.push_back({.all = parts[kAccepting] || parts[kPlanHash],
-                     .result = decode_entry<BlobRecord>(parts[kResultBlob])});
+                     .result = decode_entry<BlobRecord>(parts[kResultBlob]),
+                     .result_was_deleted = parts[kDeletedResult].has_value()});
   }
   return needs;
 }

@@ -23,6 +23,7 @@ std::optional<BlobEntry> read_blob(Ledger& ledger, const std::string& key);
 struct BlobNeed {
   bool all = false;  // The job is being accepted, or has not ended.
   std::optional<BlobRecord> result;
+  bool result_was_deleted = false;
 };
 
 // For jobs of which some blob has been seen, in their order and in one read.

@@ -163,6 +163,11 @@ inline std::string result_blob(const JobId& job) {
   return fmt::format("{}{}/result", kBlobs, job);
 }
 
+// Takes its place for good, so that a deleted result differs from one that the ledger has lost.
+inline std::string deleted_result(const JobId& job) {
+  return "jobs/deleted/" + job.value;
+}
+
 // The job named in `key` right after `prefix`.
 inline JobId job_in(const std::string& key, const std::string& prefix) {
   return {key.substr(prefix.size(), key.find('/', prefix.size()) - prefix.size())};

@@ -116,8 +116,8 @@ void cancel_job(Ledger& ledger, const JobId& job) {
 }
 
 bool delete_job(Ledger& ledger, const JobId& job) {
-  const auto entries =
-      ledger.get_all({job_keys::end(job), job_keys::idempotency_of(job), job_keys::record(job)});
+  const auto entries = ledger.get_all({job_keys::end(job), job_keys::idempotency_of(job),
+                                       job_keys::record(job), job_keys::result_blob(job)});
   if (!entries[0]) return false;
   Transaction transaction{
       .conditions = {created_at(entries[0]->key, entries[0]->created)},
@@ -127,6 +127,7 @@ bool delete_job(Ledger& ledger, const JobId& job) {
   if (const auto record = decode_entry<JobRecord>(entries[2])) {
     transaction.deletes.push_back(job_keys::jobs_of(record->owner) + job.value);
   }
+  if (entries[3]) transaction.puts.push_back({job_keys::deleted_result(job), ""});
   ledger.commit_or_throw(transaction);
   return true;
 }

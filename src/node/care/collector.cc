@@ -17,6 +17,7 @@ Collector::Collector(const NodeParts& parts, NodeId self, std::stop_token stop,
       stop_(std::move(stop)),
       heard_era_(std::move(heard_era)),
       forgotten_(parts.ledger, parts.blobs, parts.disk.folder()),
+      results_(parts.disk.folder()),
       lineage_(parts.disk.folder() / "lineage") {}
 
 void Collector::collect() {
@@ -73,7 +74,10 @@ void Collector::ask_about(const Copies& due) {
     forgotten_.note_era(std::max(heard_era_(), roster ? roster->era : 0));
   }
   for (std::size_t i = 0; i < jobs.size(); ++i) {
-    if (!forgotten_.keeps(jobs[i])) remove_unneeded(jobs[i], due.at(jobs[i]), needs[i]);
+    const std::vector<LocalBlob>& copies = due.at(jobs[i]);
+    if (forgotten_.keeps(jobs[i]) || results_.is_lost_from_ledger(jobs[i], copies, needs[i]))
+      continue;
+    remove_unneeded(jobs[i], copies, needs[i]);
   }
 }
 

@@ -5,8 +5,8 @@
 // again. So "not needed" is final for any file already seen, however long either side pauses.
 //
 // One exception is a surplus or damaged copy of a result, which goes only once three others have
-// been confirmed. The other is a ledger that has gone back: see forgotten_jobs.h and
-// ledger/lineage.h.
+// been confirmed. The other is a ledger that has gone back: see forgotten_jobs.h,
+// known_results.h and ledger/lineage.h.
 #pragma once
 
 #include <map>
@@ -15,6 +15,7 @@
 #include "ledger/jobs/blobs.h"
 #include "ledger/lineage.h"
 #include "node/care/forgotten_jobs.h"
+#include "node/care/known_results.h"
 #include "schedule/node_parts.h"
 
 namespace harrow {
@@ -45,6 +46,7 @@ class Collector {
   const std::stop_token stop_;
   const std::function<Era()> heard_era_;
   ForgottenJobs forgotten_;
+  KnownResults results_;
   Lineage lineage_;
   std::set<NodeId> silent_;  // In this round, which waits for each only once.
   Clock::time_point last_try_;

@@ -18,11 +18,17 @@ void add_count(Duties& duties, std::string_view what, std::size_t count) {
   if (count > 0) duties.push_back(fmt::format("{}: {}", what, count));
 }
 
+// A dead node's address may be another's by now, and with it the vote.
+bool has_lost_its_address(Ledger& ledger, const NodeProfile& node) {
+  const auto has_it = [&](const LiveNode& other) { return other.profile.address == node.address; };
+  return !find_live_node(ledger, node.id) && std::ranges::any_of(read_live_nodes(ledger), has_it);
+}
+
 // A vote has moved only once its successor has caught up.
 void add_vote_and_offices(Ledger& ledger, const NodeProfile& node, Duties& duties) {
   const Roster roster = decode_entry<Roster>(ledger.get(kRosterKey)).value_or(Roster{});
   const Address address = Address::parse(node.address);
-  if (find_member(roster.members, address)) {
+  if (find_member(roster.members, address) && !has_lost_its_address(ledger, node)) {
     duties.push_back("it votes");
   } else if (roster.members != voters_among(roster.members)) {
     duties.push_back("a new voter is catching up");

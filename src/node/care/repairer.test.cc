@@ -1,6 +1,7 @@
 // The repairer and the collector, on real stores and a ledger in memory.
 #include "node/care/repairer.h"
 
+#include "ledger/jobs/lifecycle.h"
 #include "node/care/collector.h"
 #include "node/care/testing/care.h"
 #include "node/tunables.h"
@@ -123,6 +124,13 @@ class AfterARecovery : public Care {
     ledger_.commit({.deletes = {entry_of(stored).key, job_keys::record(stored.blob.job)}});
   }
 
+  // As a user does.
+  void remove(const StoredBlob& stored) {
+    ledger_.commit({.puts = {{job_keys::end(stored.blob.job), ""},
+                             {job_keys::record(stored.blob.job), encode(JobRecord{})}}});
+    ASSERT_TRUE(delete_job(ledger_, stored.blob.job));
+  }
+
   StoredBlob known_result() {
     const StoredBlob stored = result_on({0, 1, 2});
     ledger_.commit({.puts = {{job_keys::record(stored.blob.job), "its record"}}});
@@ -157,6 +165,8 @@ TEST_F(AfterARevival, NothingGoesOnTheWordOfALedgerThatNeverHadTheLaterVoters) {
   // The true ledger is back, has changed its voters again, and has deleted that job.
   publish(2);
   publish(4);
+  ledger_.commit({.puts = {{job_keys::result_blob(later.blob.job), encode(record_of(later))}}});
+  remove(later);
   collect(0);
   EXPECT_FALSE(nodes_[0].blobs.find(later.blob));
 }
@@ -168,7 +178,7 @@ TEST_F(AfterARevival, ALedgerThatTheOperatorHasRecoveredIsBelieved) {
   ledger_.commit({.deletes = {member_key({2})}});
   publish(1, 1);
   collect(1);
-  forget(stored);
+  remove(stored);
   collect(1);
   EXPECT_FALSE(nodes_[0].blobs.find(stored.blob));
 }
@@ -179,10 +189,30 @@ TEST_F(AfterARecovery, TheFilesOfForgottenJobsStayAndThoseOfJobsThatAreDeletedLa
   ledger_.commit({.puts = {{kRosterKey, encode(Roster{.era = 1})}}});
   collect(0);
   const StoredBlob later = known_result();
-  forget(remembered);
-  forget(later);
+  remove(remembered);
+  remove(later);
   collect(1);
   EXPECT_THAT(nodes_[0].blobs.jobs(), testing::ElementsAre(forgotten.blob.job));
+}
+
+TEST_F(AfterARecovery, AResultStaysThoughTheLedgerWentBackUnannounced) {
+  const StoredBlob forgotten = known_result(), deleted = known_result();
+  collect(0);
+  forget(forgotten);
+  remove(deleted);
+  collect(0);
+  EXPECT_THAT(nodes_[0].blobs.jobs(), testing::ElementsAre(forgotten.blob.job));
+}
+
+TEST_F(AfterARecovery, AResultStaysThoughItsJobIsUnfinishedAgainAndIsThenCancelled) {
+  const StoredBlob stored = known_result();
+  const JobId& job = stored.blob.job;
+  collect(0);
+  ledger_.commit({.puts = {{job_keys::plan_hash(job), ""}}, .deletes = {entry_of(stored).key}});
+  collect(1);
+  ledger_.commit({.deletes = {job_keys::plan_hash(job)}});
+  collect(1);
+  EXPECT_TRUE(nodes_[0].blobs.find(stored.blob));
 }
 
 TEST_F(AfterARecovery, TheyStayEvenBeforeItsRosterIsWritten) {
