@@ -334,6 +334,14 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N520](bug-N520-computed-gates-outside-the-check.md) | A gate's matrix was rounded outside the check |
 | [N521](bug-N521-one-time-twice-on-a-qubit.md) | A file with two gates on a qubit at one time was read as qsim's |
 | [N522](bug-N522-product-that-underflows.md) | A product of results that underflowed kept an estimate of zero |
+| [N440](bug-N440-lost-write-drops-slices.md) | A disk that lost a write to a running sum dropped slices, and the result was `bounded` |
+| [N441](bug-N441-another-jobs-record.md) | A page of another job's tensors, checkpoint or snapshot passed for this job's |
+| [N442](bug-N442-format-was-not-raised.md) | Records had changed since `683cd58`, but the format was still 5 |
+| [N443](bug-N443-restored-ledger-erases-results.md) | After the voters' ledger was restored from a snapshot, the nodes erased every newer result |
+| [N444](bug-N444-cancelling-after-a-recovery.md) | A job that a recovery had made unfinished again lost its result when it was cancelled |
+| [N445](bug-N445-drain-of-a-dead-voter.md) | The drain of a dead node never ended if its successor had its address and voted |
+| [N446](bug-N446-doctor-passes-refused-settings.md) | The doctor passed settings that a node refused |
+| [N447](bug-N447-plans-depend-on-threads.md) | The last bits of a result can depend on the nodes' threads, since its plan does (open) |
 
 ## Older names
 

@@ -23,7 +23,7 @@ its memory cap. Which nodes, and by how much, was not kept. One try to repeat it
 
 | change | what to do |
 |---|---|
-| The format is 5. Records, messages and the ledger's keys have changed, and a folder names its node and its cluster. | [Upgrade](../docs/operations.md#upgrade) as for any other format. A folder of format 4 is refused untouched. |
+| The format is 6. Records, messages and the ledger's keys have changed, and a folder names its node and its cluster. | [Upgrade](../docs/operations.md#upgrade) as for any other format. A folder of format 4 or 5 is refused untouched. |
 | On a cluster without TLS, the library and the command verify a node before they send a token. | Upgrade clients with the cluster. curl works as before. |
 | Users' tokens are longer. | Issue them again, as after any change of format. |
 | A folder is refused under another `--id`, or if another user owns it or its path. | Start the node with its old id, in a folder of its own. |

@@ -121,3 +121,14 @@ def running_in_group(group: int) -> list[int]:
             if int(its_group) == group and state != "Z":
                 found.append(int(file.parent.name))
     return found
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see N447")
+def test_a_plan_is_the_same_on_any_number_of_threads():
+    for side in (512, 1024):
+        factors = np.random.default_rng(0).normal(size=(2, side, side))
+        one, *others = (
+            harrow.contract(list(factors), ["ab", "bc"], "ac", threads=threads).value
+            for threads in (1, 2, 4)
+        )
+        assert all(np.array_equal(one, other) for other in others)

@@ -1,0 +1,25 @@
+# N441. A page of another job's tensors, checkpoint or snapshot passed for this job's
+
+Found by a developer, in looking for other cases of [N440](bug-N440-lost-write-drops-slices.md).
+
+## How it showed
+
+In the tests, and not on a cluster. A disk that loses a write gives what lay in those blocks before. In a scan over many networks of one structure, that can be the same page of a job that has ended.
+
+## Cause
+
+Checksums covered a record's place in its file, but nothing that told jobs of one structure apart.
+
+## Fix
+
+Each leaf file has a random identity. Its pages' checksums cover it, the job's plan names it, and the checkpoints' checksums cover it too. A file of snapshots has an identity of its own.
+
+The plan takes the identity from the file, at the end of planning. So one case is not seen: that, while a job is being planned, every block of its file comes to be read as that of another, whole leaf file with the same sizes.
+
+## Test
+
+`LostWrites.NoPageOfAnotherJobsTensorsIsUsed`, `LostWrites.NorAreAllOfThemOrThatJobsCheckpoint` and `SnapshotTest.ASnapshotThatAnotherJobLeftInItsPlaceIsNeverUsed`.
+
+## Cost
+
+Leaf files are of format 2, captures of 3 and plans of 12.

@@ -1,0 +1,27 @@
+# N443. After the voters' ledger was restored from a snapshot, the nodes erased every newer result
+
+Found by a tester.
+
+## How it showed
+
+All five voters' `ledger` folders were restored during a power cut. The ledger restarted by itself, and within 20 s the copies of five later results were gone, also from disks that had not been touched.
+
+## Cause
+
+To the collector, a job that the ledger does not know has been deleted. [N126](bug-N126-revived-ledger-deletes-results.md) and [N201](bug-N201-recovery-erased-forgotten-results.md) notice a change of voters or of era, and here there was neither.
+
+## Fix
+
+A node notes, in `store/results`, each copy that the ledger names as a result. From then on that copy goes only if the ledger names other holders or another result, or says that it was deleted. Deleting leaves a key to say so.
+
+A result that is too new for the collector to have seen it, a matter of seconds, has only the older two rules. Five disks that go back together are beyond [the failure model](../docs/failure-model.md).
+
+## Test
+
+`AfterARecovery.AResultStaysThoughTheLedgerWentBackUnannounced`.
+
+Three older tests there had deleted a job by removing its keys, which is now just how a lost one looks. They call `delete_job`, and ask for the same.
+
+## Cost
+
+One small file for each copy of a result. One empty key, for good, for each deleted result that was too large for the ledger itself.
