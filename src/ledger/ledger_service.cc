@@ -94,7 +94,7 @@ LedgerService::LedgerService(LedgerConfig config, HttpServer& open_server)
   });
   serve<AskFitness>(server, Lane::kQuick, [parts](const AskFitness&) {
     return Fitness{!parts->registration.ails() && !parts->witnessed.lacks_witness(),
-                   parts->missed_leader};
+                   parts->missed_leader, parts->voter.rotten()};
   });
   serve<Condemn>(server, Lane::kDisk, [parts](const Condemn& order) {
     const auto status = MemberClient(parts->gateway, parts->node).probe().status;

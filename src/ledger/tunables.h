@@ -207,6 +207,13 @@ inline constexpr double kLeastCopiedBytesPerSecond = 10e6;
 // long.
 inline constexpr Seconds kExclusionTime{20};
 
+// A voter reads its files from the disk this often, which with an audit and a join keeps within the
+// 120 s for repairs. But it rests at least so many times as long as it has read.
+inline constexpr Seconds kFolderScrubInterval{30};
+inline constexpr double kFolderScrubRests = 10;
+// It looks again this soon if it has found a fault, or its member does not answer.
+inline constexpr Seconds kFolderScrubRepeat{3};
+
 // How often the membership manager compares the members' contents, and calls on absent founders.
 inline constexpr Seconds kAuditInterval{30};
 inline constexpr Seconds kFounderCallInterval{2};

@@ -89,7 +89,8 @@ TEST_F(NetworkFile, NeverBelievesAnIndexThatListsMoreThanItsPages) {
   unpack();
   const std::string bytes = read_file(leaves_);
   const Bytes page = 512 * sizeof(Complex) + sizeof(Checksum);
-  const std::string index = encode(std::pair(2, std::pair(std::vector<std::uint64_t>{6, 1ULL << 60}, 7)));
+  const std::string index =
+      encode(std::pair(2, std::pair(std::vector<std::uint64_t>{6, 1ULL << 60}, 7)));
   write_file_durably(leaves_, bytes.substr(0, page) + index + raw<Bytes>({page}));
   EXPECT_THAT([&] { LeafReader{leaves_}; }, ThrowsMessage<Corrupt>(HasSubstr("pages for 512")));
 }

@@ -147,6 +147,7 @@ struct Condemn {
 struct Fitness {
   bool fit = false;        // The node has not withdrawn as hung, and reaches the ledger.
   MemberId missed_leader;  // The leader whose node has lately failed this one, if any.
+  MemberId rotten;         // Its own member, if that one's files have failed: see folder_scrub.h.
 };
 
 // Between voters' nodes: could you manage the members, and do you miss the one who should?

@@ -24,7 +24,8 @@ void check_records(MemberClient member) {
   }
 }
 
-// Whether the process or its host has run out of something, which says nothing about the disk.
+}  // namespace
+
 bool is_shortage(const std::exception& error) {
   const auto names = [&](int code) {
     return std::string_view(error.what()).find(std::generic_category().message(code)) !=
@@ -33,8 +34,6 @@ bool is_shortage(const std::exception& error) {
   return dynamic_cast<const std::bad_alloc*>(&error) ||
          std::ranges::any_of(std::array{EMFILE, ENFILE, ENOMEM}, names);
 }
-
-}  // namespace
 
 LocalMember::LocalMember(LocalMemberConfig config, Gateway& gateway, RosterKeeper& rosters)
     : config_(std::move(config)),

@@ -33,10 +33,15 @@ struct Serving {
   bool confirmed = false;  // A quorum has just confirmed a read through it.
 };
 
+// Whether the process or its host has run out of something, which says nothing about the disk.
+bool is_shortage(const std::exception& error);
+
 // For any number of threads.
 class LocalMember {
  public:
   LocalMember(LocalMemberConfig config, Gateway& gateway, RosterKeeper& rosters);
+
+  const Path& folder() const { return config_.folder; }
 
   // These throw Unavailable while the disk fails reads for a reason that may pass.
   VoterReport report();

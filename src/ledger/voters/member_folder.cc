@@ -48,6 +48,10 @@ bool MemberFolder::has_data() const {
   return fs::exists(data()) || fs::exists(original());
 }
 
+Path MemberFolder::era_file() const {
+  return folder_ / kEraFile;
+}
+
 std::optional<Era> MemberFolder::era() const {
   if (!fs::exists(folder_ / kEraFile)) return std::nullopt;
   try {

@@ -14,6 +14,7 @@ class MemberFolder {
   explicit MemberFolder(Path folder) : folder_(std::move(folder)) {}
 
   Path data() const { return etcd_data_in(folder_); }
+  Path era_file() const;
   bool has_data() const;
 
   // Of the data. Nothing if that is not recorded, or the record is damaged. Throws if it cannot

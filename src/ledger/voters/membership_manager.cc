@@ -114,7 +114,10 @@ Seconds MembershipManager::make_round(std::stop_token stop) {
   if (own == views.end()) return kBusyVoterInterval;
   const bool giving_up = gives_up(views);
   const bool audits = !giving_up && is_due(last_audit_, audit_interval_);
-  if (audits) audit(views, stop);
+  if (audits) {
+    ask_for_rot(views, stop);
+    audit(views, stop);
+  }
   if (own->health == Health::kDiverged || giving_up) {
     // At random, so that two bad managers cannot take turns.
     const std::vector<MemberId> fit = successors(views);
@@ -158,6 +161,7 @@ MembershipManager::Views MembershipManager::examine(const Members& members, cons
                               {kProbeTimeout, stop})[0]
                          .reply;
     }
+    view.rotten = rotten_.contains(member.id);
     // A leader whose log hangs never learns that it has been deposed.
     if (member.node != context_.node) view.leads = false;
   }
@@ -173,6 +177,17 @@ std::set<MemberId> MembershipManager::audit(Views& views, std::stop_token stop) 
   if (!auditor_.left_doubts()) audit_interval_ = kAuditInterval;
   auditor_.mark(views);
   return sound;
+}
+
+void MembershipManager::ask_for_rot(Views& views, std::stop_token stop) {
+  std::vector<Address> nodes;
+  for (const MemberView& view : views) {
+    if (view.health == Health::kSound && !view.absent) nodes.push_back(view.member.node);
+  }
+  for (const auto& answer : call_all(context_.peers, nodes, AskFitness{}, {kProbeTimeout, stop})) {
+    if (answer.reply) rotten_.insert(answer.reply->rotten);
+  }
+  for (MemberView& view : views) view.rotten = rotten_.contains(view.member.id);
 }
 
 // This node may be the only one that cannot reach the candidates, or pass an audit.

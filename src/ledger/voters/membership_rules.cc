@@ -24,7 +24,7 @@ bool can_spare(const MemberView& leaving, const Views& voters) {
 }
 
 bool should_leave(const MemberView& view) {
-  return view.draining || view.absent;
+  return view.draining || view.absent || view.rotten;
 }
 
 std::size_t voters_on(const std::string& host, const Views& voters) {
@@ -56,7 +56,7 @@ const MemberView* voter_to_replace(const Views& voters, const std::string& host)
   std::size_t crowd = voters_on(host, voters) + 1;
   for (const MemberView& view : voters) {
     if (view.leads) continue;
-    if (must_go(view) || view.absent || (all_sound && view.draining)) return &view;
+    if (must_go(view) || view.absent || (all_sound && should_leave(view))) return &view;
     if (all_sound && !view.host.empty() && voters_on(view.host, voters) > crowd) {
       crowded = &view;
       crowd = voters_on(view.host, voters);
@@ -148,6 +148,10 @@ Move upkeep(const Views& members, std::size_t wanted) {
   if (members.size() < wanted || !are_all_sound(members)) return {};
   const auto leader = std::ranges::find_if(members, &MemberView::leads);
   if (leader == members.end() || members.size() == 1) return {};
+  // No other node can take its place, so its own must. That costs a vote for a moment.
+  for (const MemberView& view : members) {
+    if (view.rotten && !view.leads) return {.stop = view.member.id};
+  }
   for (const MemberView& view : members) {
     if (view.bloated && !view.leads) return {.defragment = view.member.id};
   }
@@ -201,7 +205,7 @@ std::vector<MemberId> successors(const Views& members) {
   std::vector<MemberId> best, others;
   for (const MemberView& view : voters_in(members)) {
     if (view.leads || view.health != Health::kSound || view.absent) continue;
-    (view.draining || view.host.empty() ? others : best).push_back(view.member.id);
+    (should_leave(view) || view.host.empty() ? others : best).push_back(view.member.id);
   }
   return best.empty() ? others : best;
 }

@@ -32,6 +32,7 @@ struct MemberView {
   bool draining = false;  // Its node is.
   bool ended = false;     // Its port refuses.
   bool absent = false;    // Its node has failed, whether or not the member has.
+  bool rotten = false;    // It runs, but could not be started again from its disk.
 };
 
 inline bool must_go(const MemberView& view) {

@@ -143,6 +143,31 @@ TEST_F(MembershipRulesTest, ADrainingLeaderHandsOverAndGoesOnlyOnceItsSuccessorV
                 {.remove = MemberId{0}}});
 }
 
+TEST_F(MembershipRulesTest, ARottenVoterGoesOnlyOnceItsSuccessorVotes) {
+  candidates_ = {{node(5), "5"}};
+  views_[2].rotten = true;
+  expect_moves({{.add = node(5)}, {.promote = MemberId{100}}, {.remove = MemberId{2}}, {}});
+}
+
+TEST_F(MembershipRulesTest, FiveRottenVotersWithNoNodeToSpareAreReplacedOneAtATime) {
+  for (MemberView& view : views_) {
+    view.rotten = true;
+    candidates_.push_back({view.member.node, view.host});
+  }
+  for (int moves = 0; moves < 30 && next() != Move{}; ++moves) {
+    make(next());
+    const auto votes = [](auto& view) { return !view.ended && !view.member.learner; };
+    ASSERT_GE(std::ranges::count_if(views_, votes), 4);
+  }
+  EXPECT_FALSE(needs_repair(views_, 5));
+}
+
+TEST_F(MembershipRulesTest, NoRottenVoterIsStoppedWhileAnotherIsInDoubt) {
+  views_[2].rotten = true;
+  views_[3].health = Health::kDoubtful;
+  EXPECT_EQ(next(), Move{});
+}
+
 TEST_F(MembershipRulesTest, AMemberWhoseNodeHasFailedIsReplacedThoughItIsSound) {
   candidates_ = {{node(5), "5"}};
   views_[1].host.clear();

@@ -40,8 +40,10 @@ void Voter::run(std::stop_token stop) {
 Seconds Voter::attend(std::stop_token stop) {
   if (!local_member_.occupied()) {
     watchdog_.reset();
+    scrub_.reset();
   } else if (!watchdog_) {
     watchdog_.emplace(context_, local_member_, registration_);
+    scrub_.emplace(context_, local_member_.folder(), rotten_);
   }
   const std::optional<Serving> serving = local_member_.observe();
   votes_ = serving && !serving->status.learner;

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "ledger/registration.h"
+#include "ledger/voters/folder_scrub.h"
 #include "ledger/voters/membership_manager.h"
 #include "ledger/voters/restart_rules.h"
 #include "ledger/voters/watchdog.h"
@@ -19,6 +20,7 @@ class Voter {
 
   bool votes() const { return votes_; }
   bool convenes() const { return convenes_; }
+  MemberId rotten() const { return rotten_; }
 
   void want_audit() { audit_wanted_ = true; }
 
@@ -55,6 +57,8 @@ class Voter {
   std::optional<MembershipManager> membership_manager_;
   std::uint64_t managed_term_ = 0;
   std::optional<Watchdog> watchdog_;  // Only with a member: most nodes need not pay for its thread.
+  std::atomic<MemberId> rotten_{};
+  std::optional<FolderScrub> scrub_;  // Likewise.
   std::optional<Mark> mark_;
   std::optional<RestartDue> restart_due_;
   std::atomic<bool> votes_ = false;
