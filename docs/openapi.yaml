@@ -593,7 +593,7 @@ components:
         disk_size: {type: integer}
         disk_room:
           type: object
-          description: What its store had for checkpoints when it started, counting what it already held.
+          description: About the most that its store has had for checkpoints since it started, counting what it already held.
           required: [own, file_system, device]
           properties:
             own: {type: integer, description: Within its budget.}

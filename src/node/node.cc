@@ -1,7 +1,6 @@
 #include "node/node.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 #include <thread>
@@ -77,21 +76,15 @@ HttpClientOptions client_options(const NodeConfig& config) {
           .trust = config.trust};
 }
 
-Bytes disk_size(const NodeConfig& config) {
-  return std::min<Bytes>(config.disk_budget, std::filesystem::space(config.data).capacity);
-}
-
 // The store's folder may be a mount of its own.
-DiskRoom disk_room(const NodeConfig& config) {
+Path made_store(const NodeConfig& config) {
   const Path folder = config.data / "store";
   store::make_folder(folder);
-  const Bytes room = free_on_file_system(folder) + store::size_of(folder);
-  struct stat status {};
-  ::stat(folder.c_str(), &status);
-  const Bytes own = std::min(room, config.disk_budget);
-  return {.own = own - std::min(own, essential_reserve(config.disk_budget)),
-          .file_system = room,
-          .device = status.st_dev};
+  return folder;
+}
+
+Bytes disk_size(const NodeConfig& config) {
+  return std::min<Bytes>(config.disk_budget, std::filesystem::space(made_store(config)).capacity);
 }
 
 LedgerConfig ledger_config(const NodeConfig& config, const HangWatch& hang_watch) {
@@ -103,7 +96,7 @@ LedgerConfig ledger_config(const NodeConfig& config, const HangWatch& hang_watch
                    .host_cores = config.host_cores,
                    .disk_size = disk_size(config),
                    .pinned = config.pinned,
-                   .disk_room = disk_room(config)},
+                   .disk_room = measure_room(made_store(config), config.disk_budget)},
           .folder = config.data / "ledger",
           .stamp = config.data / "cluster",
           .secret = config.secret,
@@ -131,7 +124,7 @@ void do_chores(const NodeParts& parts, const NodeConfig& config, const LedgerSer
   Repairer repairer(parts);
   Collector collector(parts, config.id, stop, [&] { return ledger.era(); });
   bool store_is_marked = false;
-  DiskWatch disk_watch(parts);
+  DiskWatch disk_watch(parts, config.disk_budget);
   while (rest(kRepairPeriod, stop)) {
     attempt("marking the store",
             [&] { store_is_marked = store_is_marked || mark_store(config.data); });

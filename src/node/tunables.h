@@ -212,6 +212,9 @@ inline constexpr std::size_t kBlobsPerPage = 128;
 
 // A disk is full once it has room neither for the node's memory nor for one such share of itself.
 inline constexpr Bytes kFullDiskShare = 8;
+// A node reports its disk's room again once that has grown by one such share. Each report is a
+// write that every watcher of the nodes hears of.
+inline constexpr Bytes kReportedShareOfRoom = 8;
 // A node with more memory than this needs only this much room, or that share of its memory. Its
 // checkpoints are fitted to the disks job by job, and may themselves leave no more free.
 inline constexpr Bytes kAmpleDisk = 1 * GiB;

@@ -144,6 +144,10 @@ void mark_as_staying(Ledger& ledger, const NodeId& id) {
   amend(ledger, id, [](NodeProfile& profile) { profile.draining = false; });
 }
 
+void set_disk_room(Ledger& ledger, const NodeId& id, const DiskRoom& room) {
+  amend(ledger, id, [&](NodeProfile& profile) { profile.disk_room = room; });
+}
+
 LiveNode register_node(Ledger& ledger, NodeProfile profile, LeaseId lease) {
   const Listing listing(ledger, profile.id);
   if (listing.live) {

@@ -15,7 +15,8 @@
 
 namespace harrow {
 
-// What a node's store had for checkpoints when the node started, counting what it already held.
+// About the most that a node's store has had for checkpoints since the node started, counting what
+// it already held.
 struct DiskRoom {
   Bytes own = 0;             // Within its budget.
   Bytes file_system = 0;     // Without a budget. Other nodes of its host may share this,
@@ -80,6 +81,9 @@ std::optional<NodeProfile> live_node_for(Ledger& ledger, const std::string& name
 // The mark outlasts restarts, and does not change the incarnation. See node/care/drain.h.
 void mark_as_draining(Ledger& ledger, const NodeId& id);
 void mark_as_staying(Ledger& ledger, const NodeId& id);
+
+// Nor does this change the incarnation.
+void set_disk_room(Ledger& ledger, const NodeId& id, const DiskRoom& room);
 
 class NameTaken : public Unavailable {
  public:
