@@ -344,6 +344,9 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N447](bug-N447-plans-depend-on-threads.md) | The last bits of a result can depend on the nodes' threads, since its plan does (open) |
 | [N448](bug-N448-rot-in-a-running-voters-log.md) | Rot in running voters' logs added up unseen, and a plain power cut then lost the ledger |
 | [N449](bug-N449-room-measured-once.md) | A restart while the disks were full made the cluster refuse users for good |
+| [N523](bug-N523-deletion-that-said-it-failed.md) | `harrow delete` said that it had failed, and the repeat deleted an older job |
+| [N524](bug-N524-silent-connection-to-a-live-node.md) | The command waited for a week on a dead connection to a live node |
+| [N525](bug-N525-patience-spent-on-a-working-node.md) | A node's work used up the patience for its failure |
 
 ## Older names
 

@@ -269,7 +269,8 @@ def connect(
             that `harrow up` started in $HARROW_DIR, with its token and ca.pem.
         token: By default, what the file $HARROW_TOKEN_FILE holds.
         patience: For how many seconds a request tries node after node before raising Unavailable.
-            Nodes that are busy planning other jobs count as tried.
+            Nodes that are busy planning other jobs count as tried. The time for which a node
+            worked on the request before it failed is not counted, for up to four nodes.
         pinned: Use only the given addresses. Otherwise the client learns of all nodes, spreads its
             requests over them, and moves on by itself when one fails.
         ca_file: The cluster's ca.pem, which turns TLS on. By default, $HARROW_CA_FILE. Only a

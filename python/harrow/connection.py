@@ -6,6 +6,7 @@ Every request is safe to repeat, so any doubt about a node is settled by asking 
 import concurrent.futures
 import contextlib
 import dataclasses
+import heapq
 import math
 import random
 import threading
@@ -35,6 +36,9 @@ EAGER_ATTEMPTS = 4
 LONGEST_PAUSE_SECONDS = 0.5
 # While a node plans a submission, it is asked this often whether it is still there.
 PROBE_SECONDS = 2
+# The time for which nodes worked on a request is no part of our patience, in so many attempts. A
+# request that every node fails after long work must still end.
+LONG_ATTEMPTS = 3
 
 # Our own, so that a user's seeded sequence is neither disturbed nor followed.
 _RANDOM = random.SystemRandom()
@@ -139,7 +143,8 @@ class Connection:
         """Calls `attempt(address, timeout)` until it does not raise Unavailable.
 
         Patience runs from the first failure, since a submission may rightly have taken long before
-        its node failed. Only the caller's own `patience` runs from now.
+        its node failed. For the same reason it stands still while a later node is at work. Only the
+        caller's own `patience` runs from now, and never stops.
         """
         latest = math.inf if patience is None else time.monotonic() + patience
         deadline, timeout = math.inf, FIRST_TIMEOUT_SECONDS
@@ -147,9 +152,11 @@ class Connection:
         failures: dict[str, Unavailable] = {}  # The last of each address.
         habit = habit or Habit()
         attempts = 0
+        worked: list[float] = []  # The longest times, in the attempts since the first failure.
         while True:
             attempts += 1
             address = habit.address = self._choose(habit.address if attempts == 1 else None)
+            began = time.monotonic()
             try:
                 return attempt(address, timeout)
             except Unavailable as error:
@@ -160,13 +167,16 @@ class Connection:
                     untrusted = [one for one in failures.values() if isinstance(one, _Untrusted)]
                     if 2 * len(untrusted) > len(failures):
                         raise untrusted[-1].as_our_mistake() from None
-                deadline = min(deadline, time.monotonic() + patience, latest)
+                deadline = min(deadline, time.monotonic() + patience)
+                if attempts > 1:
+                    worked.append(_time_worked(error, time.monotonic() - began, timeout))
+                    worked = heapq.nlargest(LONG_ATTEMPTS, worked)
                 if not isinstance(error, _Busy):
                     self.learn({address: False})
                     timeout = min(timeout + 1, LONGEST_TIMEOUT_SECONDS)
                 if isinstance(error, _Silent):
                     self._avoided_until[_host_of(address)] = time.monotonic() + SILENT_HOST_SECONDS
-                if time.monotonic() >= deadline:
+                if time.monotonic() >= min(deadline + sum(worked), latest):
                     raise Unavailable(f"no node served in {patience:.0f} s; {error}") from None
             if attempts >= EAGER_ATTEMPTS:
                 time.sleep(_RANDOM.random() * min(0.01 * attempts, LONGEST_PAUSE_SECONDS))
@@ -234,6 +244,14 @@ class Connection:
     def _on_sound_hosts(self, addresses: list[str], now: float) -> list[str]:
         sound = [one for one in addresses if self._avoided_until.get(_host_of(one), 0) <= now]
         return sound if 2 * len(sound) >= len(addresses) else addresses
+
+
+def _time_worked(error: Unavailable, duration: float, timeout: float) -> float:
+    """How much of a failed attempt's time its node spent on the request, as far as we can tell."""
+    if isinstance(error, _Busy):
+        return 0
+    was_broken_off = isinstance(error.__cause__, FAILURES) and not isinstance(error, _Silent)
+    return duration if was_broken_off else max(duration - timeout, 0)
 
 
 def _host_of(address: str) -> str:

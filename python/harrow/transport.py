@@ -31,6 +31,9 @@ FAILURES = (
 )
 KEPT_CONNECTIONS = 16
 KEEP_SECONDS = 5
+# So often the kernel checks a submission's connection, which may be silent for minutes. That finds
+# one that has died while its node lives, and keeps a firewall from forgetting it.
+KEEPALIVE_SECONDS = 5
 
 _REQUEST_ID = b"harrow-request-id"
 
@@ -137,6 +140,10 @@ class BreakableTransport(Transport):
             if self._closed:
                 raise ConnectionAbortedError("the request was given up")
             self._connections.append(connection.dup())
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        for name in ("TCP_KEEPIDLE", "TCP_KEEPALIVE", "TCP_KEEPINTVL"):  # The second is macOS's.
+            if hasattr(socket, name):
+                connection.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), KEEPALIVE_SECONDS)
 
 
 class _Dialler(httpcore.SyncBackend):

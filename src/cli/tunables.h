@@ -31,6 +31,19 @@ inline constexpr Seconds kParentPollPeriod{0.25};
 // lives, and is left if that takes as long again.
 inline constexpr Seconds kProbePeriod{4};
 
+// A connection may die while its node lives. It is left when it has been silent for this long
+// beyond the time that the node may take. That doubles each time, in case the node is only busy.
+inline constexpr Seconds kFirstSilenceLimit{12};
+// What the node may take: for a submission, beyond the planner's budget; and to fetch a result.
+inline constexpr Seconds kAcceptanceTime{600};
+inline constexpr double kSlowestFetchBytesPerSecond = 10e6;
+// So often the kernel checks a silent connection, which also keeps a firewall from forgetting it.
+inline constexpr std::chrono::seconds kKeepalivePeriod{5};
+
+// The time for which nodes worked on a request is no part of --patience, in so many attempts. A
+// request that every node fails after long work must still end.
+inline constexpr std::size_t kLongAttempts = 3;
+
 // How often `drain` asks what a node still holds. The answer reads through all that is stored.
 inline constexpr Seconds kDrainPollPeriod{0.5};
 

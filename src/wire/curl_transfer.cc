@@ -32,6 +32,11 @@ void CurlTransfer::set_connection(const HttpClientOptions& options) {
   request_.set(CURLOPT_PATH_AS_IS, 1L);
   request_.set(CURLOPT_TIMEOUT_MS, timeout_ms);
   request_.set(CURLOPT_MAXAGE_CONN, static_cast<long>(kReuseLimit.count()));
+  if (const long period = options.keepalive.count(); period > 0) {
+    request_.set(CURLOPT_TCP_KEEPALIVE, 1L);
+    request_.set(CURLOPT_TCP_KEEPIDLE, period);
+    request_.set(CURLOPT_TCP_KEEPINTVL, period);
+  }
   request_.set(CURLOPT_OPENSOCKETFUNCTION, on_open);
   request_.set(CURLOPT_OPENSOCKETDATA, this);
 }

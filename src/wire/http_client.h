@@ -86,6 +86,7 @@ struct HttpClientOptions {
   std::string token;                     // Sent as the bearer token, unless empty.
   std::shared_ptr<const Trust> trust;    // With it, every request goes inside TLS.
   std::function<HttpHeaders()> headers;  // Further ones, for every request.
+  std::chrono::seconds keepalive{0};     // The period of TCP's own probes; none if zero.
 };
 
 // For any number of threads.

@@ -1,6 +1,7 @@
 #include "cli/client/cluster_client.h"
 
 #include <algorithm>
+#include <numeric>
 #include <random>
 #include <thread>
 
@@ -43,7 +44,8 @@ std::vector<Address> addresses_of(const ClusterAccess& access) {
 }
 
 HttpClientOptions options_of(const ClusterAccess& access) {
-  HttpClientOptions options{.token = token_of(access), .trust = trust_of(access)};
+  HttpClientOptions options{
+      .token = token_of(access), .trust = trust_of(access), .keepalive = kKeepalivePeriod};
   require_privacy(options, addresses_of(access));
   return options;
 }
@@ -55,7 +57,29 @@ void throw_if_final(const HttpResult& result) {
     throw Refused("{}", result.error_message());
   }
   constexpr std::array kFinal{401, 403, 404, 409, 500};
-  if (std::ranges::count(kFinal, result.status) > 0) throw Error("{}", result.error_message());
+  if (std::ranges::count(kFinal, result.status) > 0) {
+    throw HttpError(result.status, "{}", result.error_message());
+  }
+}
+
+bool may_have_been_served(const HttpResult& result) {
+  try {
+    result.check();
+  } catch (const ConnectionRefused&) {
+    return false;
+  } catch (const Untrusted&) {
+    return false;
+  } catch (const std::exception&) {
+    return result.status != 429;
+  }
+  return true;
+}
+
+// How much of a failed attempt's time its node spent on the request, as far as we can tell.
+Seconds time_worked(const HttpResult& result, bool met_silence, Seconds duration) {
+  if (result.status == 429) return {};
+  const bool was_broken_off = result.failure && !met_silence;
+  return was_broken_off ? duration : std::max(duration - 2 * kProbePeriod, Seconds{});
 }
 
 }  // namespace
@@ -80,25 +104,30 @@ void ClusterClient::discover_nodes() {
   std::shuffle(nodes_.begin() + 1, nodes_.end(), std::random_device());
 }
 
-json ClusterClient::request(const std::string& method, const std::string& target) {
+json ClusterClient::request(const std::string& method, const std::string& target, Seconds work) {
   const auto make_call = [&] {
     return HttpCall{.method = method, .target = target, .reply_limit = 1 * GiB};
   };
-  return json::parse(send(make_call).body);
+  return json::parse(send(make_call, work).body);
 }
 
-HttpResult ClusterClient::send(const std::function<HttpCall()>& make_call,
+HttpResult ClusterClient::send(const std::function<HttpCall()>& make_call, Seconds work,
                                const std::function<void()>& check) {
   std::optional<Clock::time_point> failing_since;
-  std::vector<HttpResult> untrusted;  // In this round of the nodes.
+  std::vector<HttpResult> untrusted;                  // In this round of the nodes.
+  std::array<Seconds, kLongAttempts> longest_work{};  // In the attempts since the first failure.
+  Seconds silence_limit = kFirstSilenceLimit;
+  may_have_been_served_before_ = false;
   for (std::size_t attempts = 1;; ++attempts) {
-    HttpResult result = send_while_alive(make_call());
+    const Clock::time_point began = Clock::now();
+    auto [result, met_silence] = send_while_alive(make_call(), work + silence_limit);
+    const Seconds duration = Clock::now() - began;
     try {
       if (result.ok() && check) check();
     } catch (const Corrupt&) {
       result.failure = std::current_exception();
     }
-    if (result.ok()) return result;
+    if (result.ok()) return std::move(result);
     is_untrusted(result) ? untrusted.push_back(result) : throw_if_final(result);
     // One impostor is no reason to give up. If no node serves and most seem so, our token or our
     // ca.pem is wrong.
@@ -110,8 +139,16 @@ HttpResult ClusterClient::send(const std::function<HttpCall()>& make_call,
       untrusted.clear();
     }
 
-    if (!failing_since) failing_since = Clock::now();
-    if (Clock::now() - *failing_since > patience_) {
+    may_have_been_served_before_ |= may_have_been_served(result);
+    if (met_silence && duration >= work + silence_limit) silence_limit *= 2;
+    if (failing_since) {
+      Seconds& least = *std::ranges::min_element(longest_work);
+      least = std::max(least, time_worked(result, met_silence, duration));
+    } else {
+      failing_since = Clock::now();
+    }
+    const Seconds worked = std::reduce(longest_work.begin(), longest_work.end());
+    if (Clock::now() - *failing_since - worked > patience_) {
       throw Unavailable("no node served the request in {} s; the last one tried, {}: {}",
                         patience_.count(), nodes_.front().text(), result.error_message());
     }
@@ -120,18 +157,21 @@ HttpResult ClusterClient::send(const std::function<HttpCall()>& make_call,
   }
 }
 
-HttpResult ClusterClient::send_while_alive(HttpCall call) {
+ClusterClient::Attempt ClusterClient::send_while_alive(HttpCall call, Seconds longest_silence) {
   call.to = nodes_.front();
   call.timeout = kNoTimeout;
   HttpBatch batch(client_);
   batch.start(0, std::move(call));
   while (true) {
-    if (auto finished = batch.next(kProbePeriod)) return std::move(finished->result);
+    if (auto finished = batch.next(kProbePeriod)) return {std::move(finished->result)};
     if (batch.silence(0) < kProbePeriod / 2) continue;
     try {
+      if (batch.silence(0) >= longest_silence) {
+        throw Unavailable("it has not answered in {:.0f} s", longest_silence.count());
+      }
       client_.send({.to = nodes_.front(), .target = "/v1/health", .timeout = kProbePeriod});
     } catch (const Unavailable&) {
-      return {.failure = std::current_exception()};
+      return {.result = {.failure = std::current_exception()}, .met_silence = true};
     }
   }
 }

@@ -20,20 +20,30 @@ class ClusterClient {
   // Adds the cluster's other nodes to those that we were told of.
   void discover_nodes();
 
-  nlohmann::json request(const std::string& method, const std::string& target);
+  // `work` is how long a sound node may take before it answers, if that is more than a moment.
+  nlohmann::json request(const std::string& method, const std::string& target, Seconds work = {});
 
   // `make_call` is asked anew for each attempt, and `check` may turn a reply down by throwing
-  // Corrupt. Throws Refused or Error for a node's verdict, and Unavailable when none gave one.
-  HttpResult send(const std::function<HttpCall()>& make_call,
+  // Corrupt. Throws Refused or HttpError for a node's verdict, and Unavailable when none gave one.
+  HttpResult send(const std::function<HttpCall()>& make_call, Seconds work,
                   const std::function<void()>& check = {});
 
+  // Whether a failed attempt at the last request may have been served all the same.
+  bool may_have_been_served_before() const { return may_have_been_served_before_; }
+
  private:
-  HttpResult send_while_alive(HttpCall call);
+  struct Attempt {
+    HttpResult result;
+    bool met_silence = false;
+  };
+
+  Attempt send_while_alive(HttpCall call, Seconds longest_silence);
 
   HttpClient client_;
   const bool uses_tls_;
   std::vector<Address> nodes_;  // The first is in use.
   Seconds patience_;
+  bool may_have_been_served_before_ = false;
 };
 
 }  // namespace harrow

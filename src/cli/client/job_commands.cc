@@ -115,7 +115,8 @@ json await_done(ClusterClient& client, const std::string& id, Seconds period,
                 const std::function<void(const json&)>& show) {
   const InterruptionNote note(fmt::format("the job goes on; `harrow result {}` picks it up", id));
   for (Seconds wait{0};; wait = period) {
-    const json job = client.request("GET", fmt::format("{}?wait={}", job_path(id), wait.count()));
+    const json job =
+        client.request("GET", fmt::format("{}?wait={}", job_path(id), wait.count()), wait);
     show(job);
     const std::string state = job.at("state");
     if (state == "done") return job;
@@ -131,7 +132,8 @@ ExitCode await_result(ClusterClient& client, const std::string& id, const Result
   const auto download = [&] {
     return HttpCall{.target = job_path(id) + "/result", .sink = sink_to_file(mantissa)};
   };
-  client.send(download, [&] {
+  const Seconds fetch{summary.at("bytes").get<double>() / kSlowestFetchBytesPerSecond};
+  client.send(download, fetch, [&] {
     if (digest_of(File::open(mantissa)).hex() != summary.at("sha256").get<std::string>()) {
       throw Corrupt("the result of job {} was damaged on its way", id);
     }
@@ -166,7 +168,8 @@ ExitCode SubmitCommand::run() const {
   ClusterClient client(access);
   client.discover_nodes();
   std::optional<PlanningNotice> notice(std::in_place);
-  const json job = json::parse(client.send([&] { return call; }).body);
+  const Seconds work = kAcceptanceTime + Seconds(submission.plan.planning_seconds.value_or(0));
+  const json job = json::parse(client.send([&] { return call; }, work).body);
   notice.reset();
   if (const json& warning = job.at("plan").at("warning"); !warning.is_null()) {
     fmt::print(stderr, "warning: {}\n", warning.get<std::string>());
@@ -205,7 +208,17 @@ ExitCode JobCommand::cancel() const {
 
 ExitCode JobCommand::remove() const {
   ClusterClient client(access);
-  client.request("DELETE", job_path(find_id(client, *this)));
+  const std::string id = find_id(client, *this);
+  try {
+    client.request("DELETE", job_path(id));
+  } catch (const HttpError& error) {
+    // Whoever is told of a failure tries again, and a name then means an older job.
+    const bool was_there = id != job || client.may_have_been_served_before();
+    if (error.status() != 404 || !was_there) throw;
+  } catch (const Unavailable& error) {
+    throw Unavailable("{}; the job may be gone all the same, so repeat this with its id, {}",
+                      error.what(), id);
+  }
   return ExitCode::kSuccess;
 }
 

@@ -1,0 +1,132 @@
+"""What the client and the command do when a connection fails and its cluster is well."""
+
+import contextlib
+import select
+import socket
+import subprocess
+import threading
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import harrow
+from harrow.connection import Connection
+from harrow.network import as_network
+
+from .support import PATIENCE_SECONDS, eventually, run_command
+
+NETWORK = as_network([np.array([3.0])], ["i"], ())
+
+# It is called in place of passing on a reply, and the connection is closed when it returns.
+Fault = Callable[[], object]
+
+
+@contextlib.contextmanager
+def tunnel(target: str, request: bytes, *faults: Fault) -> Iterator[str]:
+    """Gives its address. The faults meet the first requests that contain `request`, in turn."""
+    host, port = target.split(":")
+    left = list(faults)
+
+    def relay(client: socket.socket) -> None:
+        fault = None
+        with client, contextlib.suppress(OSError), socket.create_connection((host, port)) as node:
+            while True:
+                ready = select.select([client, node], [], [])[0][0]
+                if ready is node and fault:
+                    fault()
+                    return
+                if not (data := ready.recv(1 << 16)):
+                    return
+                if ready is client and request in data and left and not fault:
+                    fault = left.pop(0)
+                (node if ready is client else client).sendall(data)
+
+    def serve() -> None:
+        with contextlib.suppress(OSError):
+            while True:
+                threading.Thread(target=relay, args=[listener.accept()[0]], daemon=True).start()
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=serve, daemon=True).start()
+        try:
+            yield f"127.0.0.1:{listener.getsockname()[1]}"
+        finally:
+            listener.shutdown(socket.SHUT_RDWR)
+    assert not left
+
+
+def cut() -> None:
+    pass
+
+
+def through(address: str, cluster, *words) -> subprocess.CompletedProcess:
+    return run_command(*words, "--address", address, "--token-file", cluster.layout["token_file"])
+
+
+@pytest.mark.parametrize("by", ["name", "id"])
+def test_a_deletion_whose_reply_was_lost_succeeds(cluster, client, by):
+    older, newer = (client.submit(NETWORK, name=f"by {by}") for _ in range(2))
+    with tunnel(cluster.addresses[0], b"DELETE", cut) as address:
+        done = through(address, cluster, "delete", getattr(newer, by))
+    assert done.returncode == 0, done.stderr
+    assert [job.id for job in client.jobs(name=older.name)] == [older.id]
+    assert through(cluster.addresses[0], cluster, "delete", newer.id).returncode == 1
+
+
+def test_the_command_leaves_a_silent_connection_to_a_live_node(cluster, client):
+    job, over = client.submit(NETWORK), threading.Event()
+    job.result()
+    with tunnel(cluster.addresses[0], job.id.encode(), over.wait) as address:
+        done = through(address, cluster, "status", job.id)
+    over.set()
+    assert done.returncode == 0, done.stderr
+
+
+def test_a_later_nodes_work_uses_up_no_patience_of_the_client(cluster):
+    with (
+        tunnel(cluster.addresses[0], b"POST", cut, lambda: time.sleep(6)) as address,
+        harrow.connect(address, cluster.token, patience=5, pinned=True) as client,
+    ):
+        assert client.submit(NETWORK).result(PATIENCE_SECONDS).value == 3
+
+
+def test_nor_of_the_command(cluster, client):
+    job = client.submit(NETWORK)
+    with tunnel(cluster.addresses[0], job.id.encode(), cut, lambda: time.sleep(6)) as address:
+        done = through(address, cluster, "status", job.id, "--patience", 5)
+    assert done.returncode == 0, done.stderr
+
+
+def test_a_request_that_every_node_fails_after_long_work_ends():
+    def attempt(address, timeout):
+        time.sleep(0.2)
+        raise harrow.Unavailable(address) from ConnectionResetError()
+
+    with pytest.raises(harrow.Unavailable, match="no node served"):
+        Connection(["127.0.0.1:1"], "", patience=0.1).on_any_node(attempt)
+
+
+@pytest.mark.parametrize("kind", ["client", "command"])
+def test_the_kernel_probes_a_submissions_connection(cluster, kind, tmp_path):
+    with open(tmp_path / "network.npz", "wb") as file:
+        NETWORK.write(file)
+    probed = []
+
+    def has_timer() -> bool:
+        rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()]
+        remote = f"0100007F:{int(address.split(':')[1]):04X}"
+        return any(row[2] == remote and row[5].startswith("02:") for row in rows)
+
+    def look() -> None:
+        probed.append(eventually(has_timer))
+
+    with tunnel(cluster.addresses[0], b"POST", look) as address:
+        if kind == "client":
+            with harrow.connect(address, cluster.token, pinned=True) as client:
+                client.submit(NETWORK)
+        else:
+            assert through(address, cluster, "submit", file.name).returncode == 0
+    assert probed
