@@ -323,13 +323,13 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N380](bug-N380-struck-while-making-way.md) | A job that was struck as it made way, or just after a long pause, was not owed its minute |
 | [N400](bug-N400-too-few-blocks-for-the-disks.md) | A job was given more nodes for its checkpoints, and still never saved one |
 | [N401](bug-N401-damaged-files-outlast-their-job.md) | A damaged copy of a finished job's network, plan or sum kept its room until the job was deleted |
-| [N402](bug-N402-shards-rebuilt-by-one-node.md) | Large checkpoints take longer than 120 s to repair (open) |
+| [N402](bug-N402-shards-rebuilt-by-one-node.md) | One node rebuilt all of a checkpoint's lost shards (the largest can still take over 120 s) |
 | [N403](bug-N403-test-took-an-old-gang-for-the-resumed-one.md) | A test took a gang from before its fault for the one that had resumed |
 | [N420](bug-N420-fractions-in-whole-fields.md) | Three integers of the API had become fractions |
 | [N421](bug-N421-later-stage-was-ignored.md) | A job did not go back to a checkpoint within the operation that it had begun again |
 | [N422](bug-N422-recalled-gang-did-not-save.md) | A recalled gang within a long operation was not asked to save |
 | [N423](bug-N423-unsaved-without-a-reason.md) | A long operation that the disks could not save gave no reason |
-| [N424](bug-N424-a-loop-that-ticks.md) | An endless loop that keeps ticking can hold a job for hours (open) |
+| [N424](bug-N424-a-loop-that-ticks.md) | An endless loop that keeps ticking could hold a job for hours (minutes remain on large nodes) |
 | [N425](bug-N425-gang-shown-behind-its-start.md) | A gang was shown behind the checkpoint that it had started from |
 | [N520](bug-N520-computed-gates-outside-the-check.md) | A gate's matrix was rounded outside the check |
 | [N521](bug-N521-one-time-twice-on-a-qubit.md) | A file with two gates on a qubit at one time was read as qsim's |

@@ -232,6 +232,9 @@ inline constexpr std::size_t kRollCallSize = 32;
 // read through, if a third of the time is enough for that.
 inline constexpr Seconds kCheckpointCarePeriod{2};
 inline constexpr Seconds kCheckpointScrubPeriod{20};
+// A worn capture of this size is rebuilt by one of its holders. The repairer mends the eight or so
+// smaller ones that a node held in less than the round that asking would take.
+inline constexpr Bytes kLeastCaptureToHandOut = 16 * MiB;
 inline constexpr std::size_t kManifestsPerPage = 8;
 // A voter that has left repairs to another, since it could not mend a checkpoint while a node or
 // two were silent, does not do so again for this long.

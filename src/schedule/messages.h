@@ -184,6 +184,7 @@ struct Report {
   bool disk_crawls = false;  // Work has long been waiting for it, and got little done.
   std::optional<Headway> headway;
   std::optional<LinkTest> link_test;
+  double overrun = 0;  // Of the piece of work in hand: see base/hang_detection/symptoms.h.
 };
 
 }  // namespace harrow::schedule

@@ -6,6 +6,7 @@
 
 #include "base/block_checksums.h"
 #include "store/folders.h"
+#include "store/rebuilder.h"
 #include "store/roll_call.h"
 #include "store/shards/shard_maker.h"
 #include "store/shards/shard_names.h"
@@ -196,9 +197,14 @@ BlockChecksums copy_capture(CaptureReader& reader, Rank rank, File& file) {
 }  // namespace
 
 CaptureStore::CaptureStore(Peer self, Disk& disk, HttpServer& server, HttpClient& client)
-    : self_(std::move(self)), disk_(disk), client_(client) {
+    : self_(std::move(self)),
+      disk_(disk),
+      client_(client),
+      rebuilder_(std::make_unique<store::Rebuilder>(*this)) {
   add_routes(server);
 }
+
+CaptureStore::~CaptureStore() = default;
 
 void CaptureStore::add_routes(HttpServer& server) {
   const auto path_named_by = [this](const HttpRequest& request) {
@@ -237,6 +243,11 @@ void CaptureStore::add_routes(HttpServer& server) {
     }
     return names;
   });
+  serve<store::RebuildCaptures>(server, Lane::kQuick,
+                                [this](const store::RebuildCaptures& request) {
+                                  store::check_addressee(request.node, self_.id);
+                                  return rebuilder_->answer(request);
+                                });
   serve<RemoveWiderShards>(server, Lane::kDisk, [this](const RemoveWiderShards& request) {
     for (const Path& file : store::entries_of(folder_of(request.checkpoint))) {
       const auto name = store::parse_shard_name(file);

@@ -17,6 +17,10 @@
 
 namespace harrow {
 
+namespace store {
+class Rebuilder;
+}
+
 // Never used for two checkpoints.
 struct CheckpointId {
   JobId job;
@@ -54,6 +58,7 @@ class CaptureStore {
  public:
   // Adds its routes, so before server.start(). Stop the server before destroying this.
   CaptureStore(Peer self, Disk& disk, HttpServer& server, HttpClient& client);
+  ~CaptureStore();
 
   // Returns once every shard is synced; call it on a background thread. Throws Unavailable unless
   // at least three nodes take a shard. This node is the first choice, and then `live` in its order.
@@ -127,6 +132,7 @@ class CaptureStore {
   const Peer self_;
   Disk& disk_;
   HttpClient& client_;
+  const std::unique_ptr<store::Rebuilder> rebuilder_;
 };
 
 // What the shards of a capture take, with enough nodes to spread them on.

@@ -93,4 +93,8 @@ inline constexpr Bytes kCopyBuffer = 64 * KiB;
 // The most that is read again when a holder fails in the middle.
 inline constexpr Bytes kLargestFetch = 32 * MiB;
 
+// A node begins no further rebuild once the repairer has not asked for this long. It may have left
+// office, or given the captures to others.
+inline constexpr Seconds kRebuildRequestLife{20};
+
 }  // namespace harrow::store

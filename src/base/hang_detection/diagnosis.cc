@@ -63,6 +63,7 @@ Symptoms Diagnosis::symptoms() const {
     found.disk_delays_work |= at_disk && one.computes() && one.crawl.time > Seconds{};
     found.disk_crawls |= at_disk && one.crawl.time >= kCrawlsAfter;
     found.work_spins |= one.computes() && one.excess_cpu() > Seconds{};
+    if (one.computes()) found.overrun = std::max(found.overrun, one.overrun());
   }
   return found;
 }
@@ -83,6 +84,11 @@ void Diagnosis::LostTime::clear(Bytes file_bytes) {
 Seconds Diagnosis::History::excess_cpu() const {
   return std::max(spin.time - last.pulse.value_or(Pulse{}).most_cpu_per_beat,
                   without_tick.time - kMostCpuPerTick);
+}
+
+double Diagnosis::History::overrun() const {
+  return spin.time /
+         std::max(kLeastLikelyCpu, kLikelyShareOfAllowance * last.pulse->most_cpu_per_beat);
 }
 
 Diagnosis::History Diagnosis::continued(History history, const ThreadSample& thread,

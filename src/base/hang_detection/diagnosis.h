@@ -53,6 +53,7 @@ class Diagnosis {
     bool computes() const { return last.pulse && last.pulse->computes; }
     // Over what its WatchedThread or kMostCpuPerTick allows. Negative if it is within both.
     Seconds excess_cpu() const;
+    double overrun() const;  // Of a thread that computes: see Symptoms.
   };
 
   static History continued(History history, const ThreadSample& thread, Seconds elapsed);

@@ -170,15 +170,44 @@ TEST_F(HangDetection, TicksExcuseNeitherAnEndlessLoopNorAHungDisk) {
   EXPECT_THAT(after(kSoon, [&] { ++thread_.pulse->ticks; }), HasSubstr("disk"));
 }
 
+TEST_F(HangDetection, ALoopThatTicksOverrunsLongBeforeItSpins) {
+  const auto in_kernel = [&] { thread_.cpu += kLookInterval; };
+  const auto ticking = [&] {
+    in_kernel(), thread_.user_cpu += kLookInterval, ++thread_.pulse->ticks;
+  };
+  for (const auto& loop : {std::function(ticking), std::function(in_kernel)}) {
+    for (const auto& [allowance, found_after] : {std::pair{kHour / 2, 25}, {9 * kHour, 324}}) {
+      diagnosis_ = {};
+      thread_.pulse = {.most_cpu_per_beat = allowance, .computes = true};
+      after(Seconds{found_after} - kLookInterval, loop);
+      EXPECT_LE(diagnosis_.symptoms().overrun, 1);
+      after(3 * kLookInterval, loop);
+      EXPECT_GT(diagnosis_.symptoms().overrun, 1);
+      EXPECT_FALSE(diagnosis_.symptoms().work_spins);
+    }
+  }
+}
+
+TEST_F(HangDetection, WorkThatIsStarvedOrBeatsOrMovesAFileDoesNotOverrun) {
+  thread_.pulse = {.most_cpu_per_beat = kHour, .computes = true};
+  const auto run = [&] { thread_.cpu += kLookInterval; };
+  after(kHour, [&] { thread_.cpu += kLookInterval / 1000; });
+  EXPECT_LT(diagnosis_.symptoms().overrun, 1);
+  after(kHour, [&] { run(), ++thread_.pulse->beats; });
+  EXPECT_LT(diagnosis_.symptoms().overrun, 1);
+  after(kHour, [&] { run(), thread_.pulse->file_bytes += MiB; });
+  EXPECT_LT(diagnosis_.symptoms().overrun, 1);
+}
+
 // A known issue, which is expected to fail: see journal/bug-N424-a-loop-that-ticks.md.
-TEST_F(HangDetection, AnEndlessLoopThatTicksIsNotYetFoundWithinAMinute) {
+TEST_F(HangDetection, ALoopThatTicksInTheLongestPiecesIsNotYetFoundWithinAMinute) {
   thread_.pulse = {.most_cpu_per_beat = 9 * kHour, .computes = true};
   after(Seconds{60}, [&] {
     thread_.cpu += kLookInterval;
     thread_.user_cpu += kLookInterval;
     ++thread_.pulse->ticks;
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(diagnosis_.symptoms().work_spins), "work_spins");
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(diagnosis_.symptoms().overrun, 1), "overrun");
 }
 
 TEST_F(HangDetection, TheInnermostAllowanceHolds) {

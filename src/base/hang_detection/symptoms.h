@@ -13,6 +13,9 @@ struct Symptoms {
   // A thread that computes is past its Allowance. It is hung only kHungAfter later, so that its job
   // hears the cause before the node withdraws.
   bool work_spins = false;
+  // The processor time that such a thread has spent since its last beat, over what it is likely to
+  // need at most. Above 1 it may be in a loop that ticks, but its numbers may also just be slow.
+  double overrun = 0;
 };
 
 }  // namespace harrow::hang_detection

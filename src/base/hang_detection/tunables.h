@@ -18,6 +18,11 @@ inline constexpr Seconds kLookInterval{1.5};
 // bytes. That is a thousand times the work between two ticks, which leaves room for sanitizers and
 // subnormal numbers. Time in the kernel does not count, since nothing bounds that of a page fault.
 inline constexpr Seconds kMostCpuPerTick{15};
+// A piece of work is unlikely to need more than this share of its Allowance, which is ten times its
+// predicted time on one core. But it gets at least this long, so that a loop without ticks is found
+// first as a spin: only such findings end a job that spins wherever it runs.
+inline constexpr double kLikelyShareOfAllowance = 0.01;
+inline constexpr Seconds kLeastLikelyCpu{25};
 
 // Moving this much to or from files in those times is as good as a beat. A disk under 280 kB/s is
 // hung. One under 18 MB/s only crawls: that may be a fault, or a disk that many nodes share.

@@ -12,6 +12,7 @@
 #include "node/care/policy.h"
 #include "node/tunables.h"
 #include "schedule/peers.h"
+#include "schedule/tunables.h"
 #include "store/shards/shard_code.h"
 
 namespace harrow {
@@ -50,6 +51,8 @@ CheckpointCare::CheckpointCare(const NodeParts& parts, const LiveNodes& live)
 void CheckpointCare::tend_all(std::stop_token stop) {
   const hang_detection::WatchedThread watched;
   std::vector<Task> tasks = survey_all(stop);
+  if (stop.stop_requested()) return;
+  collect_rebuilds(stop);
   std::ranges::stable_sort(tasks, {}, [](const Task& task) {
     return std::tuple(!task.urgent, task.urgent ? SIZE_MAX - task.missing : 0, task.due);
   });
@@ -98,9 +101,13 @@ void CheckpointCare::survey(const Manifest& manifest, Record& record, std::vecto
     const std::size_t missing = count_missing(capture, states[rank]);
     whole &=
         health_of(states[rank]) == CaptureHealth::kWhole && !watch.suspect && !watch.failed_with;
-    const bool wants =
-        missing > 0 || watch.suspect || placement.should_move_shards(capture.holders);
+    const bool worn = missing > 0 || watch.suspect;
+    const bool wants = worn || placement.should_move_shards(capture.holders);
     const bool urgent = wants && watch.failed_with != missing;
+    if (urgent && worn && watch.failed_rebuilds < schedule::kAttempts &&
+        hand_out(manifest, rank, states[rank], missing, *live)) {
+      continue;
+    }
     if (urgent || watch.due <= Clock::now()) {
       tasks.push_back({manifest.id, rank, missing, urgent, watch.due});
     }
@@ -122,6 +129,68 @@ std::size_t CheckpointCare::count_missing(const CapturePlacement& placement,
     missing += states[shard] != ShardState::kThere && !may_be_busy;
   }
   return missing;
+}
+
+// Whether one of its holders is to rebuild it.
+bool CheckpointCare::hand_out(const Manifest& manifest, Rank rank, const ShardStates& states,
+                              std::size_t missing, const LiveNodes::Snapshot& live) {
+  const CapturePlacement& capture = manifest.captures[rank];
+  if (capture.size < kLeastCaptureToHandOut || !is_readable(states)) return false;
+  const auto self = parts_.self();
+  std::vector<Peer> rebuilders;
+  for (std::size_t shard = 0; shard < states.size(); ++shard) {
+    const NodeId& holder = capture.holders[shard];
+    if (states[shard] != ShardState::kThere || (self && holder == self->profile.id)) continue;
+    rebuilders.push_back(peer_of(live.at(holder).profile));
+  }
+  if (rebuilders.empty()) return false;
+  rebuilds_.want(manifest.id, rank, capture, missing, rebuilders);
+  return true;
+}
+
+void CheckpointCare::collect_rebuilds(std::stop_token stop) {
+  const std::vector<Peer> peers = answering(*live_.snapshot());
+  std::map<CheckpointId, std::vector<Rebuilds::Outcome>> mended;
+  for (const Rebuilds::Outcome& outcome : rebuilds_.ask(parts_.client, peers, stop)) {
+    const auto record = records_->find(outcome.worn.checkpoint);
+    if (record == records_->end()) continue;
+    if (outcome.mended) {
+      mended[record->first].push_back(outcome);
+    } else {
+      ++record->second.watches[outcome.worn.rank].failed_rebuilds;
+      rebuilds_.settle(outcome.worn);
+    }
+  }
+  for (const auto& [checkpoint, outcomes] : mended) {
+    hang_detection::beat();
+    commit_rebuilds(checkpoint, outcomes, peers);
+  }
+}
+
+// If the manifest has changed meanwhile, the next round tries again.
+void CheckpointCare::commit_rebuilds(const CheckpointId& checkpoint,
+                                     const std::vector<Rebuilds::Outcome>& mended,
+                                     const std::vector<Peer>& peers) {
+  Record& record = records_->at(checkpoint);
+  const std::optional<Entry> entry = parts_.ledger.get(record.key);
+  std::optional<Manifest> manifest = decode_entry<Manifest>(entry);
+  if (!manifest || manifest->id != checkpoint) return;
+  for (const auto& [worn, placement] : mended) {
+    if (manifest->captures[worn.rank] != worn.placement) return;
+    manifest->captures[worn.rank] = *placement;
+  }
+  const Transaction change{.conditions = {modified_at(entry->key, entry->modified)},
+                           .puts = {{entry->key, encode(*manifest)}}};
+  if (!parts_.ledger.commit_or_throw(change).committed()) return;
+  record.mended = true;
+  for (const auto& [worn, placement] : mended) {
+    record.watches[worn.rank] = {.due = after_rest({}, kCheckpointScrubPeriod)};
+    rebuilds_.settle(worn);
+    if (placement->holders.size() == worn.placement.holders.size()) continue;
+    hang_detection::beat();
+    parts_.captures.remove_wider(among(peers, worn.placement.holders), checkpoint, worn.rank,
+                                 *placement);
+  }
 }
 
 void CheckpointCare::carry_out(const Task& task, std::stop_token stop) {

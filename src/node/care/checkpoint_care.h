@@ -7,6 +7,9 @@
 // mended first. The rest of the work gets a short turn in each round, the longest due first:
 // captures whose repair has failed, and reading the others through.
 //
+// Large captures that are worn are rebuilt by their holders, side by side (rebuilds.h). The
+// repairer mends such a one itself only after they have failed.
+//
 // Only a capture's holders change, by compare-and-swap on the manifest, so a checkpoint that was
 // superseded meanwhile never comes back. It has a thread of its own, since a capture may be large.
 #pragma once
@@ -16,6 +19,7 @@
 #include <thread>
 
 #include "ledger/nodes/live_nodes.h"
+#include "node/care/rebuilds.h"
 #include "schedule/messages.h"
 #include "schedule/node_parts.h"
 
@@ -39,6 +43,7 @@ class CheckpointCare {
     // How many shards were missing when it could not be mended or moved. With any other number it
     // is tried as if for the first time.
     std::optional<std::size_t> failed_with;
+    unsigned failed_rebuilds = 0;  // By other nodes.
   };
 
   struct Record {
@@ -60,6 +65,11 @@ class CheckpointCare {
   void survey(const schedule::Manifest& manifest, Record& record, std::vector<Task>& tasks,
               std::stop_token stop);
   std::size_t count_missing(const CapturePlacement& placement, const ShardStates& states);
+  bool hand_out(const schedule::Manifest& manifest, Rank rank, const ShardStates& states,
+                std::size_t missing, const LiveNodes::Snapshot& live);
+  void collect_rebuilds(std::stop_token stop);
+  void commit_rebuilds(const CheckpointId& checkpoint, const std::vector<Rebuilds::Outcome>& mended,
+                       const std::vector<Peer>& peers);
   void carry_out(const Task& task, std::stop_token stop);
   bool renew(const Task& task, const Entry& entry, schedule::Manifest manifest,
              std::stop_token stop);
@@ -69,6 +79,7 @@ class CheckpointCare {
   const LiveNodes& live_;
   std::optional<std::map<CheckpointId, Record>> records_;  // From the first round on.
   std::set<NodeId> silent_, silent_before_;                // In this round, and in the last.
+  Rebuilds rebuilds_;
   std::atomic<bool> failed_ = false;
   std::jthread thread_;
 };

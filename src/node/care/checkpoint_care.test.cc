@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "node/care/testing/care.h"
+#include "node/tunables.h"
 
 namespace harrow {
 namespace {
@@ -23,13 +24,13 @@ class CareOfCheckpoints : public Care {
   ~CareOfCheckpoints() override { spdlog::default_logger()->sinks().pop_back(); }
 
   // Each capture has its shards on the first of these nodes and the three after it.
-  Manifest save(const std::vector<std::size_t>& firsts) {
+  Manifest save(const std::vector<std::size_t>& firsts, const std::string& content = kContent) {
     Manifest manifest{.id = {job_, Epoch{1}, 1}};
     const std::vector<Peer> peers = nodes_.peers();
     for (const std::size_t first : firsts) {
       StoreNode& node = nodes_[first];
       manifest.captures.push_back(node.captures.protect(manifest.id, manifest.captures.size(),
-                                                        node.write_scratch(kContent),
+                                                        node.write_scratch(content),
                                                         {&peers[first], &peers[first] + 4}));
     }
     return manifest;
@@ -106,12 +107,87 @@ TEST_F(CareOfCheckpoints, OneThatMustNarrowLeavesNoOldShardsInTheWayOfItsSuccess
   }
 }
 
-// A known issue, which is expected to fail: see journal/bug-N402-shards-rebuilt-by-one-node.md.
-TEST_F(CareOfCheckpoints, CapturesAreNotYetRebuiltAwayFromTheRepairer) {
-  commit(save({1, 2}));
+class CareOfLargeCheckpoints : public CareOfCheckpoints {
+ protected:
+  Manifest save_large(const std::vector<std::size_t>& firsts) { return save(firsts, content_); }
+
+  bool reads_back(Rank rank) {
+    const Manifest manifest = committed();
+    std::string read(content_.size(), 0);
+    nodes_[0]
+        .captures.open(manifest.id, manifest.captures, nodes_.peers())
+        ->read(rank, 0, std::as_writable_bytes(std::span(read)));
+    return read == content_;
+  }
+
+  const std::string content_ = random_content(kLeastCaptureToHandOut);
+};
+
+TEST_F(CareOfLargeCheckpoints, CapturesAreRebuiltAwayFromTheRepairer) {
+  commit(save_large({1, 2, 2}));
   evict(ledger_, live_[0]);  // So it is given no shard to hold.
   nodes_[0].wipe();
   kill(3);
+  LiveNodes others(ledger_);
+  const CheckpointCare care(parts_, others);
+  ASSERT_TRUE(eventually([&] { return logged("is protected again"); }));
+  EXPECT_FALSE(std::filesystem::exists(nodes_[0].disk.folder()));
+  kill(2);
+  kill(4);
+  EXPECT_TRUE(reads_back(0) && reads_back(1) && reads_back(2));
+}
+
+TEST_F(CareOfLargeCheckpoints, OneThatMustNarrowLeavesNoOldShards) {
+  commit(save_large({0}));
+  for (const std::size_t node : {3, 4, 5, 6, 7}) kill(node);
+  const CheckpointCare care(parts_, live_nodes_);
+  ASSERT_TRUE(eventually([&] { return logged("is protected again"); }));
+  EXPECT_TRUE(is_whole(0) && reads_back(0));
+  for (const std::size_t node : {0, 1, 2}) {
+    EXPECT_THAT(store::entries_of(nodes_[node].disk.folder() / "shards" / "job.1.1"),
+                testing::SizeIs(1));
+  }
+}
+
+TEST_F(CareOfLargeCheckpoints, DamageIsMendedInEveryCapture) {
+  commit(save_large({1, 2, 4}));
+  nodes_[3].corrupt();
+  const CheckpointCare care(parts_, live_nodes_);
+  ASSERT_TRUE(eventually([&] { return logged("is protected again"); }));
+  EXPECT_TRUE(is_whole(0) && is_whole(1) && is_whole(2));
+}
+
+TEST_F(CareOfLargeCheckpoints, TheRepairerMendsWhatTheHoldersCannot) {
+  commit(save_large({1}));
+  kill(4);
+  for (const std::size_t node : {1, 2, 3}) {
+    std::destroy_at(&nodes_[node].client);
+    std::construct_at(&nodes_[node].client, HttpClientOptions{"127.0.0.1", "a wrong secret"});
+  }
+  const CheckpointCare care(parts_, live_nodes_);
+  ASSERT_TRUE(eventually([&] { return logged("is protected again"); }));
+  EXPECT_TRUE(is_whole(0) && reads_back(0));
+}
+
+TEST_F(CareOfLargeCheckpoints, TheCapturesAreSharedOutAndARebuilderThatIsGoneIsGivenUp) {
+  const Manifest manifest = save({1, 1, 1});
+  const std::vector<Peer> holders = nodes_.peers(manifest.captures[0].holders);
+  Rebuilds rebuilds;
+  for (Rank rank = 0; rank < 3; ++rank) {
+    rebuilds.want(manifest.id, rank, manifest.captures[rank], 1, {&holders[0], &holders[3]});
+  }
+  nodes_[holders[0].id].kill();
+  const auto outcomes = rebuilds.ask(nodes_[0].client, nodes_.peers(), {});
+  ASSERT_THAT(outcomes, testing::SizeIs(1));
+  EXPECT_FALSE(outcomes[0].mended);
+}
+
+// A known issue, which is expected to fail: see journal/bug-N402-shards-rebuilt-by-one-node.md.
+TEST_F(CareOfLargeCheckpoints, ShardsAreNotYetMovedAwayFromTheRepairerForADrain) {
+  commit(save_large({1}));
+  evict(ledger_, live_[0]);
+  nodes_[0].wipe();
+  mark_as_draining(ledger_, live_[3].profile.id);
   LiveNodes others(ledger_);
   const CheckpointCare care(parts_, others);
   ASSERT_TRUE(eventually([&] { return logged("is protected again"); }));

@@ -117,6 +117,7 @@ void Coordinator::on_tick(Seconds now) {
   check_gangs();
   check_health();
   drop_a_holdout();
+  drop_an_overrunner();
   end_a_race_to_resume();
   stop_overdue_gangs();
   drop_members_that_cannot_save();

@@ -180,6 +180,7 @@ class Coordinator {
   // health.cc
   void check_health();
   void drop_a_holdout();
+  void drop_an_overrunner();
   void take_pace(Gang& gang);
   double least_pace() const;
   void note_link_test(Gang& gang, Rank rank, const LinkTest& test);

@@ -97,6 +97,14 @@ std::optional<Rank> Gang::holdout(Seconds limit) const {
   return found - members.begin();
 }
 
+std::optional<Rank> Gang::overrunner(double limit) const {
+  const auto is_busy = [](const GangMember& member) { return member.waiting < kStallLimit; };
+  if (!has_task() || std::ranges::count_if(members, is_busy) != 1) return std::nullopt;
+  const auto found = std::ranges::find_if(members, is_busy);
+  if (found->overrun <= limit) return std::nullopt;
+  return found - members.begin();
+}
+
 JobCosts Gang::costs() const {
   JobCosts all;
   for (const GangMember& member : members) all.add(member.costs);

@@ -15,6 +15,7 @@ struct GangMember {
   std::optional<Seconds> heard_by_peer_at;
   Seconds waiting{};
   Waits waits;
+  double overrun = 0;
   JobCosts costs;  // As far as they have been added to the job's.
   BlockWork block_work;
   BlockWork before_spell;  // See speeds.h.
@@ -129,6 +130,9 @@ struct Gang {
   // The member that has begun to compute, and waits for nobody, while all the others have waited
   // this long. Never rank 0, or one without a disk, which have work that the others do not.
   std::optional<Rank> holdout(Seconds limit) const;
+  // The member, of any rank, whose overrun is above this while all the others only wait. So it is
+  // not spending its processor time on moving bytes to or from them.
+  std::optional<Rank> overrunner(double limit) const;
   // Whether every member has said how it failed, or cannot.
   bool all_accounted_for() const;
 

@@ -53,6 +53,20 @@ void Coordinator::drop_a_holdout() {
   }
 }
 
+// Processor time tells an endless loop from a busy host or a slow network, but not from numbers
+// that are slow to compute with. So this counts as no spin, and the limit doubles each time.
+void Coordinator::drop_an_overrunner() {
+  for (auto& [epoch, gang] : gangs_) {
+    const std::optional<Rank> rank = gang.overrunner(std::exp2(holdouts_));
+    if (!rank || gang.broken_at) continue;
+    ++holdouts_;
+    gang.members[*rank].failure =
+        Failure{Failure::Kind::kOwn,
+                "a piece of its work has taken many times its predicted processor time"};
+    return close_inquiry(epoch);
+  }
+}
+
 void Coordinator::take_pace(Gang& gang) {
   Health& health = gang.health;
   ++health.looks;

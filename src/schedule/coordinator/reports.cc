@@ -41,6 +41,7 @@ Order Coordinator::on_report(const Report& report, Seconds now) {
   faults_.note_report(member.borrowed.node, now);
   member.waiting = report.waiting;
   member.waits = report.waits;
+  member.overrun = report.overrun;
   member.headway = report.headway;
   member.disk_crawls = report.disk_crawls;
   if (report.link_test) note_link_test(gang, report.rank, *report.link_test);

@@ -17,6 +17,7 @@ namespace {
 // What the node has found wrong with the work, whose own thread cannot say.
 void add_symptoms(const hang_detection::Symptoms& symptoms, Report& report) {
   report.disk_crawls = symptoms.disk_crawls;
+  report.overrun = symptoms.overrun;
   if (!symptoms.work_spins) return;
   report.failure = Failure{Failure::Kind::kSpinning,
                            "its compute thread spins: a piece of the work has taken far more "

@@ -41,6 +41,10 @@ void Members::report(MachineNumber machine) {
   enlistment.report.disk_crawls =
       world_.disk_crawls(machine) &&
       world_.now() - enlistment.joined_at >= hang_detection::kCrawlsAfter;
+  const auto since = world_.machines[machine].overruns_since;
+  enlistment.report.overrun = since ? (world_.now() - std::max(*since, enlistment.joined_at)) /
+                                          hang_detection::kLeastLikelyCpu
+                                    : 0;
   const MachineNumber coordinator = world_.number_of(enlistment.join_request.address);
   if (world_.refuses(machine, coordinator)) return leave_dead_coordinator(machine);
   world_.send(machine, coordinator, [=, this, round = enlistment.round, sent = enlistment.report] {

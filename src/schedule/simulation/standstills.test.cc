@@ -195,6 +195,37 @@ TEST_F(Standstill, AMemberThatSpinsUnnoticedByItsNodeIsLeft) {
   EXPECT_TRUE(goes_on(job, before));
 }
 
+TEST_F(Standstill, AFirstOrOnlyMemberInALoopThatTicksIsLeft) {
+  for (const Rank size : {1, 2, 4}) {
+    start(5);
+    const JobId job = run(long_job(size, size));
+    const GangStatus before = status(job).gangs.at(0);
+    auto& machine = cluster_->world().machines[member(job, 0)];
+    machine.spins_until = kForEver;
+    machine.overruns_since = cluster_->world().now();
+    EXPECT_TRUE(goes_on(job, before)) << size;
+  }
+}
+
+TEST_F(Standstill, APieceThatIsSlowOnEveryNodeIsGivenItsTimeInTheEnd) {
+  start(5);
+  const JobId job = run(long_job(1, 1));
+  for (auto& machine : cluster_->world().machines) machine.overruns_since = cluster_->world().now();
+  pass(Seconds{900});  // A node is left after 25, 50, 100, 200 and 400 s.
+  EXPECT_EQ(status(job).progress.recoveries, 5u);
+  pass(Seconds{600});
+  EXPECT_EQ(status(job).progress.recoveries, 5u);
+  EXPECT_EQ(status(job).state, JobState::kRunning);
+}
+
+TEST_F(Standstill, AMemberThatOverrunsWhileItsPeersAreBusyIsKept) {
+  start(5);
+  const JobId job = run(long_job(2, 2));
+  cluster_->world().machines[member(job, 0)].overruns_since = cluster_->world().now();
+  pass(Seconds{200});
+  EXPECT_EQ(status(job).progress.recoveries, 0u);
+}
+
 // Only its own node can find that it spins, which tests/test_spinning.py shows.
 TEST_F(Standstill, AJobWhoseFirstMemberStandsStillUnnoticedSaysSo) {
   start(7);

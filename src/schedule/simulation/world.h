@@ -25,13 +25,14 @@ struct Machine {
   Seconds paused_until{};
   Seconds off_ledger_until{};
   Seconds disk_full_until{};
-  Seconds damaging_until{};      // Its network damages bulk data.
-  Seconds work_hung_until{};     // It reports, and claims to wait for nobody, but computes nothing.
-  Seconds spins_until{};         // The same, but its own node does not notice.
-  Seconds disk_crawls_until{};   // Its gang works at a hundredth of the pace.
-  Seconds roles_hung_until{};    // Its allocator's and coordinators' loops stand still.
-  Seconds commits_lost_until{};  // Its transactions never land, though it keeps its lease.
-  double slowness = 1;           // Of its computing.
+  Seconds damaging_until{};   // Its network damages bulk data.
+  Seconds work_hung_until{};  // It reports, and claims to wait for nobody, but computes nothing.
+  Seconds spins_until{};      // The same, but its own node does not notice.
+  std::optional<Seconds> overruns_since;  // Its node sees that such a spin uses the processor.
+  Seconds disk_crawls_until{};            // Its gang works at a hundredth of the pace.
+  Seconds roles_hung_until{};             // Its allocator's and coordinators' loops stand still.
+  Seconds commits_lost_until{};           // Its transactions never land, though it keeps its lease.
+  double slowness = 1;                    // Of its computing.
 };
 
 // The chance of each, for each message or transaction.
