@@ -152,6 +152,7 @@ paths:
     post:
       operationId: startDrain
       summary: Begins to free a node of its duties (node.md). For administrators.
+      parameters: [{$ref: "#/components/parameters/Call"}]
       responses: &drain
         "200":
           description: The drain, afterwards.
@@ -170,6 +171,7 @@ paths:
     delete:
       operationId: undoDrain
       summary: Puts the node back in service. For administrators.
+      parameters: [{$ref: "#/components/parameters/Call"}]
       responses: *drain
 
   /v1/usage:
@@ -276,6 +278,7 @@ paths:
       parameters:
         - {name: upload_bytes, in: query, schema: {type: integer, minimum: 0}}
         - {name: jobs, in: query, schema: {type: integer, minimum: 0}}
+        - {$ref: "#/components/parameters/Call"}
       responses: *quota
 
   /v1/health:
@@ -384,6 +387,11 @@ components:
 
   parameters:
     Id: {name: id, in: path, required: true, schema: {type: string}}
+    Call:
+      name: Harrow-Call
+      in: header
+      description: A random text, the same in all attempts to send one request and never used again. Only one of them then has an effect, and the others answer with the present state.
+      schema: {type: string}
 
   responses:
     Job:

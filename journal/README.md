@@ -347,6 +347,10 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N523](bug-N523-deletion-that-said-it-failed.md) | `harrow delete` said that it had failed, and the repeat deleted an older job |
 | [N524](bug-N524-silent-connection-to-a-live-node.md) | The command waited for a week on a dead connection to a live node |
 | [N525](bug-N525-patience-spent-on-a-working-node.md) | A node's work used up the patience for its failure |
+| [N526](bug-N526-arithmetic-that-forgot-errors.md) | Arithmetic on results forgot errors, and compared a zero wrongly |
+| [N527](bug-N527-download-from-a-paused-node.md) | A paused node held Python's download of a large result |
+| [N528](bug-N528-late-attempt-undid-a-quota-or-drain.md) | A request that was left at a paused node undid a later quota or drain |
+| [N529](bug-N529-requests-dropped-without-a-word.md) | Nine small breaches of the documented interfaces |
 
 ## Older names
 

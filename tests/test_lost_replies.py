@@ -1,6 +1,7 @@
 """What the client and the command do when a connection fails and its cluster is well."""
 
 import contextlib
+import re
 import select
 import socket
 import subprocess
@@ -13,10 +14,11 @@ import numpy as np
 import pytest
 
 import harrow
+from harrow import job as job_module
 from harrow.connection import Connection
 from harrow.network import as_network
 
-from .support import PATIENCE_SECONDS, eventually, run_command
+from .support import PATIENCE_SECONDS, eventually, request, run_command
 
 NETWORK = as_network([np.array([3.0])], ["i"], ())
 
@@ -25,8 +27,13 @@ Fault = Callable[[], object]
 
 
 @contextlib.contextmanager
-def tunnel(target: str, request: bytes, *faults: Fault) -> Iterator[str]:
-    """Gives its address. The faults meet the first requests that contain `request`, in turn."""
+def tunnel(
+    target: str, wanted: bytes, *faults: Fault, seen: list[bytes] | None = None
+) -> Iterator[str]:
+    """Gives its address. The faults meet the first requests that contain `wanted`, in turn.
+
+    `seen` gets those requests.
+    """
     host, port = target.split(":")
     left = list(faults)
 
@@ -40,8 +47,10 @@ def tunnel(target: str, request: bytes, *faults: Fault) -> Iterator[str]:
                     return
                 if not (data := ready.recv(1 << 16)):
                     return
-                if ready is client and request in data and left and not fault:
+                if ready is client and wanted in data and left and not fault:
                     fault = left.pop(0)
+                    if seen is not None:
+                        seen.append(data)
                 (node if ready is client else client).sendall(data)
 
     def serve() -> None:
@@ -130,3 +139,67 @@ def test_the_kernel_probes_a_submissions_connection(cluster, kind, tmp_path):
         else:
             assert through(address, cluster, "submit", file.name).returncode == 0
     assert probed
+
+
+def serve_again(cluster, attempt: bytes) -> None:
+    """As a node does that was paused with this request unread."""
+    method, path, _ = attempt.decode().split(" ", 2)
+    headers = dict(re.findall(r"(?i)(authorization|harrow-call): (.*)\r", attempt.decode()))
+    assert request(cluster, method, path, node=1, headers=headers).is_success
+
+
+@pytest.mark.parametrize("kind", ["client", "command"])
+def test_a_late_attempt_does_not_undo_a_later_quota(cluster, client, kind):
+    seen = []
+    with tunnel(cluster.addresses[0], b"PUT", cut, seen=seen) as address:
+        if kind == "client":
+            with harrow.connect(address, cluster.token, pinned=True) as first:
+                assert first.set_quota("late", jobs=1000).jobs == 1000
+        else:
+            assert through(address, cluster, "quota", "late", "--jobs", 1000).returncode == 0
+    client.set_quota("late", jobs=0)
+    serve_again(cluster, seen[0])
+    assert client.quota("late").jobs == 0
+
+
+def test_nor_a_later_drain_or_its_end():
+    with harrow.LocalCluster(nodes=6, memory="64MiB") as cluster:
+        path, seen = f"/v1/nodes/{cluster.layout['nodes'][5]['id']}/drain", []
+        for flags in ([], ["--undo"]):
+            with tunnel(cluster.addresses[0], b"/drain", cut, seen=seen) as address:
+                done = through(address, cluster, "drain", path.split("/")[3], *flags)
+            assert done.returncode == 0, done.stderr
+        serve_again(cluster, seen[0])
+        assert not request(cluster, "GET", path).json()["draining"]
+        assert request(cluster, "POST", path).json()["draining"]
+        serve_again(cluster, seen[1])
+        assert request(cluster, "GET", path).json()["draining"]
+
+
+def test_a_large_download_is_awaited_only_while_its_node_shows_life(cluster, client, monkeypatch):
+    monkeypatch.setattr(job_module, "SLOWEST_FETCH_BYTES_PER_SECOND", 8 / PATIENCE_SECONDS)
+    submitted, over, gave_up = client.submit(NETWORK), threading.Event(), []
+
+    def silence() -> None:
+        gave_up.append(not over.wait(PATIENCE_SECONDS / 2))
+
+    with (
+        tunnel(cluster.addresses[0], b"/health", silence) as inner,
+        tunnel(inner, b"/result", silence) as address,
+        harrow.connect(address, cluster.token, pinned=True) as behind,
+    ):
+        assert behind.job(submitted.id).result().value == 3
+        over.set()
+    assert not any(gave_up)
+
+
+def test_a_results_timeout_ends_the_search_for_a_node_that_sends_it(cluster, client):
+    submitted = client.submit(NETWORK)
+    submitted.wait()
+    with (
+        tunnel(cluster.addresses[0], b"/result", cut) as address,
+        harrow.connect(address, cluster.token, pinned=True) as behind,
+    ):
+        with pytest.raises(TimeoutError, match="is done"):
+            behind.job(submitted.id).result(timeout=0)
+        assert behind.job(submitted.id).result(timeout=0).value == 3

@@ -218,3 +218,28 @@ def test_a_product_that_underflows_is_within_its_estimate(small):
     truth = np.longdouble(small) ** 2
     found = np.ldexp(np.longdouble(product.mantissa[1].real), product.exp2)
     assert abs(found - truth) <= product.error_estimate * truth
+
+
+def test_results_in_a_list_keep_their_errors():
+    poor, good = result(0.5, 3, 0.01, "unchecked"), result(0.5, 1, 0, "bounded")
+    for operand in ([poor, good], ([poor, 1], [poor, good])):
+        product = result([1, 1], 0, 0, "bounded") * operand
+        assert (product.value == [4, 1]).all()
+        assert 0.01 <= product.error_estimate < 0.011 and product.assurance == "unchecked"
+    assert np.multiply([poor, good], good).error_estimate >= 0.01
+
+
+@pytest.mark.parametrize("entries", [[1, 2e-11j], [1 + 5e-11j]])
+def test_a_root_counts_the_imaginary_part_that_it_drops(entries):
+    root = result(entries, 0) ** 0.5
+    assert np.abs(root.value - np.sqrt(entries)).max() <= root.error_estimate
+
+
+@pytest.mark.parametrize("exp2", [2000, 10**12])
+def test_a_zero_beside_a_huge_entry_compares_as_zero(exp2):
+    weights = result([0.5, 0], exp2)
+    assert (weights == 1).tolist() == [False, False] and (weights != 1).all()
+    assert (weights >= 1).tolist() == (weights > -0.0).tolist() == [True, False]
+    assert (weights < 1).tolist() == (weights <= 1).tolist() == [False, True]
+    assert (result([0.5, 0], -exp2) > [1, 0]).tolist() == [False, False]
+    assert (result([0.5, 0.5], -exp2) > [1, 0]).tolist() == [False, True]

@@ -11,6 +11,7 @@ import math
 import random
 import threading
 import time
+import uuid
 from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any, TypeVar
@@ -127,10 +128,14 @@ class Connection:
         **params: Any,
     ) -> Any:
         """A request with no body, and its JSON. The node may take `params["wait"]` seconds more."""
+        # The same in all attempts, so that one that was held up cannot undo a later request.
+        headers = {} if method == "GET" else {"Harrow-Call": uuid.uuid4().hex}
 
         def attempt(address: str, timeout: float) -> Any:
             timeouts = httpx.Timeout(timeout, read=timeout + params.get("wait", 0))
-            return self.send(method, address, path, timeout=timeouts, params=params).json()
+            return self.send(
+                method, address, path, timeout=timeouts, params=params, headers=headers
+            ).json()
 
         return self.on_any_node(attempt, patience, habit)
 

@@ -46,10 +46,16 @@ def einsum(
     value = contract(arrays, inputs, output, optimize=optimize, client=client, **options).value
     if any(np.iscomplexobj(array) for array in arrays):
         value = value.astype(complex)  # As in numpy, even if no imaginary part is used.
+    target = np.dtype(dtype or value.dtype) if out is None else out.dtype
+    # numpy judges a cast by the operands' type, which may be narrower than the one we compute in.
+    if target.kind in "fc" and all(
+        np.can_cast(np.asarray(array).dtype, target, casting) for array in arrays
+    ):
+        casting = "unsafe"
     if out is not None:
         np.copyto(out, value, casting=casting)
         return out
-    return value.astype(dtype or value.dtype, order=order, casting=casting, copy=False)
+    return value.astype(target, order=order, casting=casting, copy=False)
 
 
 def _parse(equation: str) -> tuple[list[Term], Term | None]:

@@ -11,7 +11,7 @@ from typing import Any
 import httpx
 import numpy as np
 
-from .connection import Connection, Habit
+from .connection import PROBE_SECONDS, Connection, Habit
 from .environments import element_type, read_environments
 from .errors import JobFailed, NotFound, Unavailable, printable
 from .network import Structure
@@ -65,11 +65,12 @@ class Job:
         Raises TimeoutError, which leaves the job running; JobFailed; or Inexact, which carries
         the result.
         """
+        deadline = time.monotonic() + (math.inf if timeout is None else timeout)
         job = self._wait(timeout, progress)
         if job["state"] != "done":
             raise JobFailed(JobStatus.from_json(job))
         summary = job["result"]
-        content = self._download(summary)
+        content = self._download(summary, deadline)
         if summary["environments"]:
             return read_environments(summary, content, self._structure)
         mantissa = np.frombuffer(content, element_type(summary)).reshape(summary["shape"])
@@ -135,14 +136,28 @@ class Job:
                 raise
             raise TimeoutError(f"no news of job {self.id} in the time given") from error
 
-    def _download(self, summary: dict[str, Any]) -> bytes:
+    def _download(self, summary: dict[str, Any], deadline: float) -> bytes:
+        """No attempt begins after `deadline` but the first, and none is broken off for it."""
+        path = f"{self._path}/result"
         fetch_seconds = summary["bytes"] / SLOWEST_FETCH_BYTES_PER_SECOND
 
         def attempt(address: str, timeout: float) -> bytes:
             timeouts = httpx.Timeout(timeout, read=timeout + fetch_seconds)
-            reply = self._connection.send("GET", address, f"{self._path}/result", timeout=timeouts)
+            if fetch_seconds < PROBE_SECONDS:
+                reply = self._connection.send("GET", address, path, timeout=timeouts)
+            else:
+                reply = self._connection.send_while_healthy(
+                    "GET", address, path, probe_timeout=timeout, timeout=timeouts
+                )
             if hashlib.sha256(reply.content).hexdigest() != summary["sha256"]:
                 raise Unavailable(f"{address}: the result does not match its checksum")
             return reply.content
 
-        return self._connection.on_any_node(attempt)
+        try:
+            return self._connection.on_any_node(attempt, max(deadline - time.monotonic(), 0))
+        except Unavailable as error:
+            if time.monotonic() < deadline:
+                raise
+            raise TimeoutError(
+                f"job {self.id} is done, but no node sent its result in the time given"
+            ) from error

@@ -27,6 +27,7 @@ _PLANNER_OPTIONS = {
 _JOB_OPTIONS = _PLANNER_OPTIONS | {"atol", "atol_exp2", "tolerance"}
 _MACHINE_OPTIONS = {"memory", "search_memory", "search_threads", "threads"}
 SUBMIT_OPTIONS = _JOB_OPTIONS | {"name", "owner", "priority", "reuse_plan"}
+_CLUSTER_OPTIONS = SUBMIT_OPTIONS | {"idempotency_key"}  # The key travels in a header.
 RUN_OPTIONS = _JOB_OPTIONS | _MACHINE_OPTIONS
 PLAN_OPTIONS = {
     *_PLANNER_OPTIONS,
@@ -41,7 +42,7 @@ def check_keywords(function: str, given: Iterable[str], known: set[str]) -> None
     for name in given:
         if name in known:
             continue
-        if known >= RUN_OPTIONS and name in SUBMIT_OPTIONS:
+        if known >= RUN_OPTIONS and name in _CLUSTER_OPTIONS:
             hint = "it needs `client=`"
         elif known >= SUBMIT_OPTIONS and name in RUN_OPTIONS:
             hint = "a cluster's operator sets that"
@@ -54,7 +55,7 @@ def check_keywords(function: str, given: Iterable[str], known: set[str]) -> None
 
 def check_job_keywords(function: str, options: dict[str, Any]) -> None:
     """For a function that passes `options` on to `contract`, perhaps much later."""
-    known = RUN_OPTIONS if options.get("client") is None else SUBMIT_OPTIONS
+    known = RUN_OPTIONS if options.get("client") is None else _CLUSTER_OPTIONS
     check_keywords(function, options, known | {"client", "optimize", "progress"})
 
 

@@ -9,6 +9,8 @@ from collections.abc import Iterator
 # The `harrow` command's own notice begins with the same words, after the same time.
 FIRST_WORDS = "still planning"
 NOTICE_SECONDS = 10
+# The pipe's own end may never come: a fork in another thread keeps a copy of it open.
+_LAST_LINE = "\0\n"
 
 
 def _tell(line: str) -> None:
@@ -45,6 +47,8 @@ def standard_error() -> Iterator[tuple[int, list[str]]]:
     def read() -> None:
         with open(reading, encoding="utf-8", errors="replace") as pipe:
             for line in pipe:
+                if line == _LAST_LINE:
+                    return
                 (_tell if line.startswith(FIRST_WORDS) else lines.append)(line)
 
     reader = threading.Thread(target=read, daemon=True)
@@ -52,5 +56,7 @@ def standard_error() -> Iterator[tuple[int, list[str]]]:
     try:
         yield writing, lines
     finally:
+        with contextlib.suppress(BrokenPipeError):
+            os.write(writing, f"\n{_LAST_LINE}".encode())
         os.close(writing)
     reader.join()

@@ -4,7 +4,7 @@ import decimal
 import math
 import numbers
 import operator
-from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -266,27 +266,31 @@ class Result:
         base = self._as_real() if exponent % 1 else self
         if exponent % 1 and (base.mantissa < 0).any():
             raise ValueError(f"{self} is negative, so it has no real power {exponent}")
-        return _derived(scaled.power(base._scaled(), float(exponent)), self.assurance, self.labels)
+        base = base._scaled()
+        if exponent % 1:  # The imaginary part was dropped. Near 0 that may move a root by more.
+            dropped = scaled.shifted(scaled.largest(self.mantissa.imag), self.exp2 - base.exp2)
+            base = Scaled(base.mantissa, base.exp2, base.error + 2 * float(dropped))
+        return _derived(scaled.power(base, float(exponent)), self.assurance, self.labels)
 
     def __eq__(self, other: Any) -> Any:
-        difference = self.__sub__(other)
-        return difference if difference is NotImplemented else difference.mantissa == 0
+        signs = self._combine(other, scaled.signs_of_difference)
+        return signs if signs is NotImplemented else signs.mantissa == 0
 
     def __ne__(self, other: Any) -> Any:
-        difference = self.__sub__(other)
-        return difference if difference is NotImplemented else difference.mantissa != 0
+        signs = self._combine(other, scaled.signs_of_difference)
+        return signs if signs is NotImplemented else signs.mantissa != 0
 
     def __lt__(self, other: Any) -> Any:
-        return (self - other)._as_real().mantissa < 0
+        return self._compared_with(other) < 0
 
     def __le__(self, other: Any) -> Any:
-        return (self - other)._as_real().mantissa <= 0
+        return self._compared_with(other) <= 0
 
     def __gt__(self, other: Any) -> Any:
-        return (self - other)._as_real().mantissa > 0
+        return self._compared_with(other) > 0
 
     def __ge__(self, other: Any) -> Any:
-        return (self - other)._as_real().mantissa >= 0
+        return self._compared_with(other) >= 0
 
     def __repr__(self) -> str:
         text = self._text(_DEFAULT_FORMAT, prefix="Result(")
@@ -326,6 +330,11 @@ class Result:
         if scaled.largest(self.mantissa.imag) > noise:
             raise TypeError(f"{self} is not real; take its `.real`, or use complex() or abs()")
         return self.real
+
+    def _compared_with(self, other: Any) -> np.ndarray:
+        """The sign of each difference. Raises TypeError unless those are real."""
+        (self - other)._as_real()
+        return self._combine(other, scaled.signs_of_difference).mantissa.real
 
     def _axis_of(self, label: Hashable) -> int:
         if label not in (self.labels or ()):
@@ -400,8 +409,21 @@ def _as_result(operand: Any) -> Result | None:
     """A plain number or array is exact. None stands for anything else."""
     if isinstance(operand, Result):
         return operand
+    if _holds_results(operand):
+        parts = list(map(_as_result, operand))
+        if any(part is None for part in parts):
+            return None
+        weakest = weakest_assurance(part.assurance for part in parts)
+        return _derived(scaled.stack([part._scaled() for part in parts]), weakest, None)
     plain = scaled.exact(operand)
     return None if plain is None else _derived(plain, "bounded", None)
+
+
+def _holds_results(operand: Any) -> bool:
+    """numpy would take their values, and forget their errors."""
+    if isinstance(operand, str) or not isinstance(operand, Sequence):
+        return isinstance(operand, Result)
+    return any(map(_holds_results, operand))
 
 
 def _labels_left(labels: tuple[Hashable, ...] | None, index: Any) -> tuple[Hashable, ...] | None:

@@ -102,6 +102,27 @@ def subtract(a: Scaled, b: Scaled) -> Scaled:
     return add(a, Scaled(-b.mantissa, b.exp2, b.error))
 
 
+def signs_of_difference(a: Scaled, b: Scaled) -> Scaled:
+    """Of each entry's real and imaginary part, however small that is beside the other entries."""
+    shift = max(-_LONGEST_SHIFT, min(a.exp2 - b.exp2, _LONGEST_SHIFT))
+
+    def signs(left: np.ndarray, right: np.ndarray) -> np.ndarray:
+        (left, left_exp2), (right, right_exp2) = np.frexp(left), np.frexp(right)
+        return np.sign(np.ldexp(left, np.clip(shift + left_exp2 - right_exp2, -2, 2)) - right)
+
+    real, imag = (signs(part(a.mantissa), part(b.mantissa)) for part in (np.real, np.imag))
+    return Scaled(np.asarray(real + 1j * imag), 0, 0)
+
+
+def stack(parts: list[Scaled]) -> Scaled:
+    """Along a new first axis."""
+    exp2 = max((part.exp2 for part in parts if part.error or part.mantissa.any()), default=0)
+    entries = np.stack([shifted(part.mantissa, part.exp2 - exp2) for part in parts])
+    error = max(float(shifted(part.error, part.exp2 - exp2)) for part in parts)
+    may_underflow = any(part.exp2 < exp2 and _may_be_nonzero(part).any() for part in parts)
+    return normalised(entries, exp2, error + 2 * math.ulp(0) * may_underflow)
+
+
 def multiply(a: Scaled, b: Scaled) -> Scaled:
     with np.errstate(all="ignore"):
         errors = a.error * np.abs(b.mantissa) + b.error * np.abs(a.mantissa) + a.error * b.error

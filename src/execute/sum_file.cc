@@ -160,6 +160,16 @@ void check_result_file(const ResultSummary& summary, const Path& result_file) {
     check_result_file(environment, result_file);
 }
 
+std::optional<Complex> read_number(const ResultSummary& summary, const Path& result_file) {
+  if (!summary.shape.empty()) return std::nullopt;
+  Complex number;
+  read_elements(File::open(result_file), summary.element, summary.first_element, {&number, 1});
+  if (fingerprint_of({&number, 1}, summary.first_element) != summary.fingerprint) {
+    throw Corrupt("the disk has damaged a result's value");
+  }
+  return number;
+}
+
 ResultSummary assemble_result(const Plan& plan, const SumFiles& sums, const Path& result_file) {
   const SumLayout layout(plan);
   const TemporaryFolder scratch(std::filesystem::absolute(result_file).parent_path());

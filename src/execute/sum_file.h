@@ -47,6 +47,9 @@ struct SumFile {
 void check_sum_file(const Plan& plan, SliceRange range, const SumFile& sum_file);
 void check_result_file(const ResultSummary& summary, const Path& result_file);
 
+// The mantissa, if the shape is empty. Throws Corrupt unless it is as it was written.
+std::optional<Complex> read_number(const ResultSummary& summary, const Path& result_file);
+
 // The content of each range's sum file, by range number. Each is asked for once, in order, and
 // need last only until the next call.
 using SumFiles = std::function<SumFile(std::uint64_t range)>;

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 #include <optional>
+#include <set>
 #include <unordered_map>
 #include <utility>
 
@@ -33,6 +34,10 @@ class NetworkBuilder {
       }
     } else if (depth == 1 && event == key) {
       section_ = token.get<std::string>();
+      const bool is_read = section_ == "inputs" || section_ == "output" || section_ == "size_dict";
+      if (is_read && !sections_read_.insert(section_).second) {
+        throw Refused("the network's JSON has `{}` twice; keep one", section_);
+      }
     } else if (section_ == "inputs") {
       on_inputs(depth, event, token);
     } else if (section_ == "output") {
@@ -143,6 +148,7 @@ class NetworkBuilder {
   std::vector<std::string> output_labels_;
   bool has_output_ = false;
   std::string section_;
+  std::set<std::string> sections_read_;
   std::string sized_label_;
 };
 

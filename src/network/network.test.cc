@@ -19,6 +19,8 @@ TEST(Network, RefusesABadStructureByName) {
       {R"({"inputs": [[], [1.5]], "output": [], "size_dict": {}})", "tensor t1"},
       {R"({"inputs": [], "output": [], "size_dict": {}})", "no tensors"},
       {R"({"inputs": [[]]})", "no `output`"},
+      {R"({"inputs": [[]], "inputs": [[]], "output": []})", "`inputs` twice"},
+      {R"({"inputs": [["a"]], "output": ["a"], "output": []})", "`output` twice"},
       {R"([1])", "JSON object"},
       {R"({"inputs": [)", "not valid JSON"}};
   for (const auto& [json, words] : cases) {

@@ -3,6 +3,7 @@
 #include <zip.h>
 
 #include <algorithm>
+#include <charconv>
 #include <cmath>
 #include <map>
 #include <memory>
@@ -67,6 +68,22 @@ class Archive {
     }
   }
 
+  // A tensor that `inputs` does not list would be left out of the product.
+  void require_no_tensor_from(std::size_t count) const {
+    for (zip_int64_t i = 0; i < zip_get_num_entries(zip_.get(), 0); ++i) {
+      const char* entry = zip_get_name(zip_.get(), i, 0);
+      std::string_view name = entry ? entry : "";
+      if (name.ends_with(".npy")) name.remove_suffix(4);
+      if (!name.starts_with('t')) continue;
+      std::size_t number = 0;
+      std::from_chars(name.data() + 1, name.data() + name.size(), number);
+      if (number >= count && name == fmt::format("t{}", number)) {
+        throw Refused("the .npz file has a tensor {}, but `inputs` lists only t0 to t{}", name,
+                      count - 1);
+      }
+    }
+  }
+
  private:
   struct Close {
     void operator()(zip_t* zip) const { zip_discard(zip); }
@@ -113,7 +130,9 @@ Network structure_in(Archive& archive, MemoryBudget budget) {
   archive.read_entry("network", "the entry `network`", [&](const ByteSource& source) {
     json = read_npy_text(read_npy_header(source), source, budget);
   });
-  return parse_network(json, budget);
+  Network network = parse_network(json, budget);
+  archive.require_no_tensor_from(network.inputs.size());
+  return network;
 }
 
 void check_shape(const Network& network, const Indices& axes, const NpyHeader& header) {

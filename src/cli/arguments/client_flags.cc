@@ -19,7 +19,7 @@ void add_submit(CLI::App& app, ExitCode& exit_code) {
   add_plan_request(flags, submit.submission.plan);
   flags.add_flag("--reuse-plan,!--plan-afresh", submit.submission.reuse_plan,
                  "Whether an earlier plan for this structure will do");
-  flags.add_flag("--wait", submit.wait, "Wait for the result, and print it");
+  flags.add_flag("--wait", submit.wait, "Wait for the result, and print it; --out implies this");
   add_output(flags, submit.output);
 }
 

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "base/random.h"
 #include "cli/local/cluster_folder.h"
 #include "cli/tunables.h"
 #include "node/config.h"
@@ -105,10 +106,9 @@ void ClusterClient::discover_nodes() {
 }
 
 json ClusterClient::request(const std::string& method, const std::string& target, Seconds work) {
-  const auto make_call = [&] {
-    return HttpCall{.method = method, .target = target, .reply_limit = 1 * GiB};
-  };
-  return json::parse(send(make_call, work).body);
+  HttpCall call{.method = method, .target = target, .reply_limit = 1 * GiB};
+  if (method != "GET") call.headers = {{"harrow-call", random_hex(16)}};  // See ledger/calls.h.
+  return json::parse(send([&] { return call; }, work).body);
 }
 
 HttpResult ClusterClient::send(const std::function<HttpCall()>& make_call, Seconds work,

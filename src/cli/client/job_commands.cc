@@ -141,6 +141,15 @@ ExitCode await_result(ClusterClient& client, const std::string& id, const Result
   return report_result(summary, mantissa, output);
 }
 
+// It travels in a header, which would change it.
+void check_key(const std::string& key) {
+  const auto is_control = [](unsigned char byte) { return byte < ' ' || byte == 0x7f; };
+  if (std::ranges::any_of(key, is_control) || key.starts_with(' ') || key.ends_with(' ')) {
+    throw Refused("a key is printable text with no space at its ends, unlike '{:.80}'",
+                  printable(key));
+  }
+}
+
 // The line of options, then the file.
 BodySource submission_body(const std::string& options, const File& network) {
   const auto read = [&](Bytes offset, std::span<std::byte> into) {
@@ -157,6 +166,7 @@ BodySource submission_body(const std::string& options, const File& network) {
 }  // namespace
 
 ExitCode SubmitCommand::run() const {
+  check_key(key);
   const std::string options = format_submission(submission) + "\n";
   const File file = File::open(network);
   const HttpCall call{.method = "POST",
@@ -174,7 +184,8 @@ ExitCode SubmitCommand::run() const {
   if (const json& warning = job.at("plan").at("warning"); !warning.is_null()) {
     fmt::print(stderr, "warning: {}\n", warning.get<std::string>());
   }
-  if (wait) return await_result(client, job.at("id"), output);
+  const bool saves = !output.npy_file.empty() || !output.environments_file.empty();
+  if (wait || saves) return await_result(client, job.at("id"), output);
   fmt::print("{}\n", output.format == Format::kJson ? job.dump() : text(job, "id"));
   return ExitCode::kSuccess;
 }

@@ -222,6 +222,8 @@ struct JobResult {
   ElementType element = ElementType::kComplex128;
   // So many follow the mantissa: see docs/formats/environments.md. `accuracy` is then the worst.
   std::uint64_t environments = 0;
+  // The mantissa again if the shape is empty, since environments may make a blob of that.
+  std::optional<Complex> number;
 };
 
 // Written once.

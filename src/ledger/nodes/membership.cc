@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/random.h"
+#include "ledger/calls.h"
 #include "ledger/entries.h"
 #include "ledger/nodes/keys.h"
 #include "ledger/tunables.h"
@@ -54,13 +55,15 @@ struct Listing {
 };
 
 // A put under a lease that has ended is rejected, so this never revives a node.
-void amend(Ledger& ledger, const NodeId& id, const std::function<void(NodeProfile&)>& change) {
+void amend(Ledger& ledger, const NodeId& id, const std::function<void(NodeProfile&)>& change,
+           const std::string& call = {}) {
   const Listing listing(ledger, id);
   if (!listing.known) throw Refused("there is no node {}", id);
   auto profile = decode<NodeProfile>(listing.known->value);
   change(profile);
   const auto lease = listing.live ? std::optional(listing.live->lease) : std::nullopt;
-  if (!ledger.commit_or_throw(listing.rewrite(profile, lease)).committed()) {
+  const Transaction rewrite = claiming(call, listing.rewrite(profile, lease));
+  if (!ledger.commit_or_throw(rewrite).committed() && !was_served(ledger, call)) {
     throw Unavailable("node {} came or went meanwhile; try again", id);
   }
 }
@@ -136,12 +139,14 @@ std::optional<NodeProfile> live_node_for(Ledger& ledger, const std::string& name
   return nodes.empty() ? std::nullopt : std::optional(nodes.front());
 }
 
-void mark_as_draining(Ledger& ledger, const NodeId& id) {
-  amend(ledger, id, [](NodeProfile& profile) { profile.draining = true; });
+void mark_as_draining(Ledger& ledger, const NodeId& id, const std::string& call) {
+  amend(
+      ledger, id, [](NodeProfile& profile) { profile.draining = true; }, call);
 }
 
-void mark_as_staying(Ledger& ledger, const NodeId& id) {
-  amend(ledger, id, [](NodeProfile& profile) { profile.draining = false; });
+void mark_as_staying(Ledger& ledger, const NodeId& id, const std::string& call) {
+  amend(
+      ledger, id, [](NodeProfile& profile) { profile.draining = false; }, call);
 }
 
 void set_disk_room(Ledger& ledger, const NodeId& id, const DiskRoom& room) {

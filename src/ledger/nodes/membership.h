@@ -78,9 +78,10 @@ std::vector<NodeProfile> sample_live_nodes(Ledger& ledger);
 // The one that `name` hashes to. A node that comes or goes moves only its own share of the names.
 std::optional<NodeProfile> live_node_for(Ledger& ledger, const std::string& name);
 
-// The mark outlasts restarts, and does not change the incarnation. See node/care/drain.h.
-void mark_as_draining(Ledger& ledger, const NodeId& id);
-void mark_as_staying(Ledger& ledger, const NodeId& id);
+// The mark outlasts restarts, and does not change the incarnation. See node/care/drain.h. Neither
+// has an effect if `call` has been served: see ledger/calls.h.
+void mark_as_draining(Ledger& ledger, const NodeId& id, const std::string& call = {});
+void mark_as_staying(Ledger& ledger, const NodeId& id, const std::string& call = {});
 
 // Nor does this change the incarnation.
 void set_disk_room(Ledger& ledger, const NodeId& id, const DiskRoom& room);

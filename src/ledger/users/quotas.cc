@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "ledger/calls.h"
 #include "ledger/entries.h"
 #include "ledger/jobs/keys.h"
 #include "ledger/jobs/status.h"
@@ -42,16 +43,17 @@ Quota read_quota(Ledger& ledger, const std::string& user) {
 }
 
 Quota change_quota(Ledger& ledger, const std::string& user,
-                   const std::function<void(Quota&)>& change) {
+                   const std::function<void(Quota&)>& change, const std::string& call) {
   const std::string key = quota_key(user);
-  while (true) {
+  while (!was_served(ledger, call)) {
     const std::optional<Entry> entry = ledger.get(key);
     Quota quota = quota_in(entry);
     change(quota);
     const Transaction update{.conditions = {unchanged(key, entry)},
                              .puts = {{key, encode(quota)}, {fence_key(user), ""}}};
-    if (ledger.commit_or_throw(update).committed()) return quota;
+    if (ledger.commit_or_throw(claiming(call, update)).committed()) return quota;
   }
+  return read_quota(ledger, user);
 }
 
 std::size_t count_unfinished_jobs_of(Ledger& ledger, const std::string& user) {

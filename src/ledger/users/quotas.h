@@ -17,9 +17,10 @@ std::string quota_key(const std::string& user);
 Quota quota_in(const std::optional<Entry>& entry);  // The default, if there is none.
 
 Quota read_quota(Ledger& ledger, const std::string& user);
-// Returns the quota afterwards. `change` may be called more than once.
+// Returns the quota afterwards. `change` may be called more than once, and has no effect if
+// `call` has been served: see ledger/calls.h.
 Quota change_quota(Ledger& ledger, const std::string& user,
-                   const std::function<void(Quota&)>& change);
+                   const std::function<void(Quota&)>& change, const std::string& call = {});
 
 std::size_t count_unfinished_jobs_of(Ledger& ledger, const std::string& user);
 

@@ -42,6 +42,19 @@ class Quotas : public testing::Test {
   const TokenRecord token_{.digest = digest(bytes_of("ada's")), .user = "ada"};
 };
 
+TEST_F(Quotas, AnAttemptThatIsPausedBeforeItsWriteUndoesNoLaterChange) {
+  const auto raise = [&] {
+    return change_quota(
+        ledger_, "ada", [](Quota& quota) { quota.jobs = 1000; }, "one call");
+  };
+  ledger_.before_write = [&] {
+    EXPECT_EQ(raise().jobs, 1000u);
+    allow(0);
+  };
+  EXPECT_EQ(raise().jobs, 0u);
+  EXPECT_EQ(read_quota(ledger_, "ada").jobs, 0u);
+}
+
 TEST_F(Quotas, OnlyTheUsersOwnUnfinishedJobsCount) {
   create_job(ledger_, {.record = {.id = {"j0"}, .owner = "bob"}});
   EXPECT_EQ(create("j1"), JobId{"j1"});

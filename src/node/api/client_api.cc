@@ -1,5 +1,6 @@
 #include "node/api/client_api.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include "base/hang_detection/watched_thread.h"
@@ -36,18 +37,28 @@ HttpResponse answer_drain_request(const NodeParts& parts, const HttpRequest& req
   Ledger& ledger = parts.ledger;
   const NodeId node{request.parameter("id")};
   if (!find_known_node(ledger, node)) throw HttpError(404, "there is no node {:.64}", node.value);
-  if (request.method == "POST") {
-    start_drain(ledger, node);
-    spdlog::info("node {} is being drained", node);
-  } else if (request.method == "DELETE") {
-    mark_as_staying(ledger, node);
-    spdlog::info("node {} is in service again", node);
-  }
+  const std::string call = header_or_empty(request, "harrow-call");
+  if (request.method == "POST") start_drain(ledger, node, call);
+  if (request.method == "DELETE") mark_as_staying(ledger, node, call);
   const Drain drain = read_drain(ledger, node).value();
+  if (request.method != "GET") {
+    spdlog::info("node {} is {}", node, drain.draining ? "being drained" : "in service again");
+  }
   return json_response({{"node", node.value},
                         {"draining", drain.draining},
                         {"safe_to_stop", drain.safe_to_stop()},
                         {"duties", drain.duties}});
+}
+
+// An empty list for a mistyped state would read as "none failed".
+void check_state_filter(const std::string& given) {
+  using enum JobState;
+  std::vector<std::string_view> names;
+  for (const JobState state : {kQueued, kRunning, kPaused, kDone, kFailed, kCancelled}) {
+    names.push_back(name_of(state));
+  }
+  if (given.empty() || std::ranges::count(names, given) > 0) return;
+  throw Refused("there is no state '{:.20}'; give one of {}", given, fmt::join(names, ", "));
 }
 
 }  // namespace
@@ -259,6 +270,7 @@ void ClientApi::list_jobs(const HttpRequest& request, const HttpReply& reply) {
     const std::string wanted = parameter_or_empty(request, filter);
     return wanted.empty() || wanted == value;
   };
+  check_state_filter(parameter_or_empty(request, "state"));
   const bool only_own = parameter_or_empty(request, "mine") == "true";
   const WallTime since = seconds_or_zero(request, "since");
   std::map<JobId, std::string> unfinished;

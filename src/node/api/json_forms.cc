@@ -1,7 +1,6 @@
 #include "node/api/json_forms.h"
 
 #include <cmath>
-#include <cstring>
 
 #include "execute/accuracy/wording.h"
 #include "node/api/time_left.h"
@@ -132,13 +131,8 @@ json stored_result_json(const JobStatus& job) {
   json result = result_json(job);
   result["bytes"] = blob ? blob->size : bytes.size();
   result["sha256"] = (blob ? blob->digest : digest(bytes_of(bytes))).hex();
-  result["number"] = nullptr;
-  if (!blob && job.result->shape.empty()) {
-    Complex number;
-    std::memcpy(static_cast<void*>(&number), bytes.data(),
-                std::min<Bytes>(bytes.size(), size_of(job.result->element)));
-    result["number"] = {number.real(), number.imag()};
-  }
+  const std::optional<Complex>& number = job.result->number;
+  result["number"] = number ? json{number->real(), number->imag()} : json();
   return result;
 }
 

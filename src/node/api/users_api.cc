@@ -26,9 +26,10 @@ Quota set_quota(Ledger& ledger, const std::string& user, const HttpRequest& requ
   const auto upload_bytes = count_if_given(request, "upload_bytes");
   const auto jobs = count_if_given(request, "jobs");
   if (!upload_bytes && !jobs) throw Refused("give the parameter upload_bytes, jobs, or both");
-  const Quota quota = change_quota(ledger, user, [&](Quota& changed) {
+  const auto change = [&](Quota& changed) {
     changed = {upload_bytes.value_or(changed.upload_bytes), jobs.value_or(changed.jobs)};
-  });
+  };
+  const Quota quota = change_quota(ledger, user, change, header_or_empty(request, "harrow-call"));
   spdlog::info("{} may now have {} unfinished jobs, of {} each", user, quota.jobs,
                format_bytes(quota.upload_bytes));
   return quota;

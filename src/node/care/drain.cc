@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "ledger/calls.h"
 #include "ledger/jobs/keys.h"
 #include "ledger/roles/election.h"
 #include "ledger/roster.h"
@@ -81,16 +82,17 @@ void add_copies_and_shards(Ledger& ledger, const NodeId& node, Duties& duties) {
 
 }  // namespace
 
-void start_drain(Ledger& ledger, const NodeId& node) {
+void start_drain(Ledger& ledger, const NodeId& node, const std::string& call) {
   const std::vector<LiveNode> live = read_live_nodes(ledger);
   const std::size_t staying = std::ranges::count_if(live, [&](const LiveNode& other) {
     return other.profile.id != node && !other.profile.draining;
   });
-  if (staying < kLeastNodes) {
+  if (staying < kLeastNodes && !was_served(ledger, call)) {
     throw Refused("a cluster needs {} nodes, but without node {} only {} would stay", kLeastNodes,
                   node, staying);
   }
-  mark_as_draining(ledger, node);
+  mark_as_draining(ledger, node, call);
+  if (!find_known_node(ledger, node).value().draining) return;  // A later request has undone it.
   // A node that is being drained cannot be elected again. Its successors need nothing from it,
   // since they read their state from the ledger.
   for (const Tenure& tenure : read_tenures(ledger)) {

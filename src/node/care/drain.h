@@ -16,8 +16,8 @@ struct Drain {
   bool safe_to_stop() const { return draining && duties.empty(); }
 };
 
-// May be repeated. Throws Refused if too few nodes would stay.
-void start_drain(Ledger& ledger, const NodeId& node);
+// May be repeated. Throws Refused if too few nodes would stay. For `call`, see ledger/calls.h.
+void start_drain(Ledger& ledger, const NodeId& node, const std::string& call = {});
 
 // Nothing if the node is unknown.
 std::optional<Drain> read_drain(Ledger& ledger, const NodeId& node);

@@ -65,10 +65,11 @@ Finished assemble(const NodeParts& parts, JobFiles& files, const JobId& job,
   }
   const ResultSummary& summary = conclusion.summary;
   const auto check = [&](const File& file) { check_result_file(summary, file.path()); };
+  const std::optional<Complex> number = read_number(summary, mantissa.path());
   return {.serial = assignment.serial,
-          .result =
-              JobResult{summary.shape, summary.exp2, std::get<Accuracy>(conclusion.verdict),
-                        files.keep(mantissa, check), summary.element, summary.environments.size()}};
+          .result = JobResult{summary.shape, summary.exp2, std::get<Accuracy>(conclusion.verdict),
+                              files.keep(mantissa, check), summary.element,
+                              summary.environments.size(), number}};
 }
 
 }  // namespace harrow::schedule

@@ -1,0 +1,20 @@
+// A client sends one request to node after node, and a node that was paused may serve its copy long
+// afterwards. If a later request can undo its effect, as with a quota or a drain, that would undo
+// the later one in turn. So all copies carry one random text, their call, and the transaction that
+// serves one of them claims it for good. Submissions do the same: see ledger/jobs/keys.h.
+//
+// An empty call is never claimed.
+#pragma once
+
+#include <string>
+
+#include "ledger/ledger.h"
+
+namespace harrow {
+
+bool was_served(Ledger& ledger, const std::string& call);
+
+// `change`, but only if `call` has not been served, which it then has.
+Transaction claiming(const std::string& call, Transaction change);
+
+}  // namespace harrow
