@@ -351,6 +351,9 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N527](bug-N527-download-from-a-paused-node.md) | A paused node held Python's download of a large result |
 | [N528](bug-N528-late-attempt-undid-a-quota-or-drain.md) | A request that was left at a paused node undid a later quota or drain |
 | [N529](bug-N529-requests-dropped-without-a-word.md) | Nine small breaches of the documented interfaces |
+| [N530](bug-N530-synthesis-outside-the-check.md) | What a state's synthesis dropped was outside the check |
+| [N531](bug-N531-nodes-learnt-only-once.md) | A waiting client never learnt of new nodes |
+| [N532](bug-N532-empty-label-and-bits-by-key.md) | The empty label could not be sliced, and bits in a dictionary were read by their keys |
 
 ## Older names
 

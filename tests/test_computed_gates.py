@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from qiskit import QuantumCircuit
 from qiskit.circuit import AnnotatedOperation, ControlModifier, InverseModifier, PowerModifier
-from qiskit.circuit.library import HamiltonianGate, PauliEvolutionGate, RXGate
+from qiskit.circuit.library import HamiltonianGate, PauliEvolutionGate, RXGate, StatePreparation
 from qiskit.quantum_info import SparsePauliOp
 
 import harrow
@@ -53,7 +53,10 @@ def assert_within_estimate(circuit, bits: str, truth: complex) -> None:
         result = harrow.amplitude(circuit, bits)
     except harrow.Inexact as alarm:
         result = alarm.result
-    assert abs(result.value / truth - 1) <= result.error_estimate + 2**-52
+    is_unknown = math.isinf(result.error_estimate)
+    assert is_unknown or abs(result.value - truth) <= (result.error_estimate + 2**-52) * abs(
+        result.value
+    )
 
 
 @pytest.mark.parametrize(("spins", "field", "time"), [(4, 1, 0.002), (6, 0.3, 1e-3), (8, 0.01, 1)])
@@ -110,3 +113,16 @@ def test_the_check_sees_what_a_fractional_power_lost(angle, power):
     truth = exact_column(SparsePauliOp("X", power / 2), angle)[0]
     gate = AnnotatedOperation(RXGate(angle), PowerModifier(power))
     assert_within_estimate(circuit_of(gate), "0", truth)
+
+
+@pytest.mark.parametrize("qubits", [1, 5])
+@pytest.mark.parametrize("is_inverse", [False, True])
+def test_the_check_sees_what_a_states_synthesis_lost(qubits, is_inverse):
+    vector = np.array([1, *[0] * (2**qubits - 2), 1e-14])
+    circuit = QuantumCircuit(qubits)
+    for _ in range(1 if is_inverse else 2):
+        circuit.x(range(qubits))
+    circuit.append(StatePreparation(vector, inverse=is_inverse), range(qubits))
+    assert_within_estimate(circuit, ("0" if is_inverse else "1") * qubits, vector[-1])
+    if not is_inverse:
+        assert harrow.amplitude(circuit, "0" * qubits).value == pytest.approx(vector[0], 1e-12)

@@ -82,3 +82,13 @@ def test_a_copy_of_the_commands_pipe_in_a_fork_holds_nobody_up():
     is_held = thread.is_alive()
     os.close(copies[0])
     assert not is_held
+
+
+def test_the_empty_label_can_be_sliced():
+    plan = harrow.plan([[""], [""]], [], {"": 2}, sliced_indices=[""])
+    assert plan.sliced_indices == [""]
+
+
+def test_bits_in_a_dictionary_are_not_read_by_their_keys():
+    with pytest.raises(harrow.Refused, match="in the order of the qubits"):
+        harrow.amplitude("2\n0 x 0\n", {0: 1, 1: 0})

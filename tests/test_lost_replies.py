@@ -14,16 +14,19 @@ import numpy as np
 import pytest
 
 import harrow
+from harrow import client as client_module
 from harrow import job as job_module
+from harrow.command import find_program
 from harrow.connection import Connection
 from harrow.network import as_network
 
-from .support import PATIENCE_SECONDS, eventually, request, run_command
+from .support import PATIENCE_SECONDS, eventually, request, run_command, submit_endless_job
 
 NETWORK = as_network([np.array([3.0])], ["i"], ())
 
 # It is called in place of passing on a reply, and the connection is closed when it returns.
-Fault = Callable[[], object]
+# None lets the reply pass.
+Fault = Callable[[], object] | None
 
 
 @contextlib.contextmanager
@@ -203,3 +206,33 @@ def test_a_results_timeout_ends_the_search_for_a_node_that_sends_it(cluster, cli
         with pytest.raises(TimeoutError, match="is done"):
             behind.job(submitted.id).result(timeout=0)
         assert behind.job(submitted.id).result(timeout=0).value == 3
+
+
+def test_the_command_learns_of_new_nodes_while_it_waits(cluster, client):
+    job, seen = submit_endless_job(client), []
+    with tunnel(cluster.addresses[0], b"/v1/nodes", None, None, seen=seen) as address:
+        flags = ["--address", address, "--token-file", cluster.layout["token_file"]]
+        command = [find_program(), "watch", job.id, "--patience", "1", *flags]
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as watch:
+            try:
+                eventually(lambda: len(seen) == 2)
+            finally:
+                watch.kill()
+                job.delete()
+
+
+def test_so_does_the_client(cluster, client, monkeypatch):
+    job, learnt = submit_endless_job(client), []
+    monkeypatch.setattr(client_module, "NODE_LIST_SECONDS", 0)
+
+    def learn(nodes: dict[str, bool]) -> None:
+        learnt.append(set(nodes))
+        if len(nodes) > 1:
+            job.cancel()
+
+    monkeypatch.setattr(client._connection, "learn", learn)
+    try:
+        job.wait(PATIENCE_SECONDS)
+    finally:
+        job.delete()
+    assert set(cluster.addresses) in learnt

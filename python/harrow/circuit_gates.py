@@ -133,7 +133,7 @@ def inverse(parts: list[Gate]) -> list[Gate]:
         replace(
             part,
             matrix=part.matrix.conj().swapaxes(-1, -2),
-            doubt=None if part.doubt is None else part.doubt.T,
+            doubt=None if part.doubt is None else part.doubt.swapaxes(-1, -2),
         )
         for part in reversed(parts)
     ]

@@ -23,11 +23,12 @@ from qiskit.synthesis import LieTrotter, SuzukiTrotter
 from . import circuit_gates as gates
 from .circuit_gates import ROUNDING, Circuit, Gate, controlled, inverse, rotation, under_control
 from .errors import Refused
-from .gate_functions import Computed, evolution, fractional_power, squared
+from .gate_functions import SAFETY, Computed, evolution, fractional_power, squared
 
 _MOST_QUBITS_OF_A_SMALL_MATRIX = 3  # A larger gate is taken apart, if that can be done exactly.
 _MOST_QUBITS_OF_A_COMPUTED_MATRIX = 12  # That is 256 MiB, and some minutes.
 _LARGEST_ERROR_OF_SYNTHESIS = 1e-13  # What its rounding alone explains.
+_LAST_BITS = 8 * ROUNDING  # An entry that is off by no more, of itself, is as good as rounded.
 _MOST_QUBITS_OF_A_COMPARISON = 12
 _GROSS_DIFFERENCE = 1e-4  # More than any synthesis explains, but for Trotter steps.
 _PAULIS = {"X": gates.X, "Y": gates.Y, "Z": gates.Z}
@@ -156,14 +157,33 @@ class _Reader:
         if self.zeros.issuperset(qubits[inputs:]) and not is_inverse:
             return [Gate(columns, qubits[:outputs][::-1])]
         synthesis = gate.definition.inverse() if is_inverse else gate.definition
+        doubt = 0.0
         for number, column in enumerate(columns.T):
             found = Statevector.from_int(number, 2 ** len(qubits)).evolve(synthesis).data
-            if (error := np.abs(found[: len(column)] - column).max()) > _LARGEST_ERROR_OF_SYNTHESIS:
+            errors = np.abs(found[: len(column)] - column)
+            if (errors > _LAST_BITS * np.abs(column)).any():
+                doubt = max(doubt, errors.max())
+            if (error := errors.max()) > _LARGEST_ERROR_OF_SYNTHESIS:
                 raise Refused(
                     f"qiskit's synthesis of '{gate.name}' is off by {error:.0e}; apply it to "
                     "qubits that no gate has touched, or give its whole matrix with `unitary`"
                 )
-        return None
+        if not doubt:
+            return None
+        parts = [part for _, part in _Reader(None, set()).circuit(gate.definition, qubits)]
+        noise = _identity_in_doubt(doubt, qubits)
+        return [*noise, *parts] if is_inverse else [*parts, *noise]
+
+
+def _identity_in_doubt(error: float, qubits: list[int]) -> list[Gate]:
+    """Tells the check that any entry of the state may be off by `error`, however small it is.
+
+    Between two layers of H, the doubts of a diagonal gate spread evenly over all entries.
+    """
+    layer = [Gate(gates.H, [qubit]) for qubit in qubits]
+    diagonal = _selected(np.ones((2 ** len(qubits), 1, 1)), [], qubits)
+    doubt = SAFETY * error * math.sqrt(diagonal.matrix.size) * diagonal.matrix
+    return [*layer, dataclasses.replace(diagonal, doubt=doubt), *layer]
 
 
 def _own_matrix(gate: Any, qubits: list[int]) -> list[Gate] | None:

@@ -1,7 +1,7 @@
 """Amplitudes of quantum circuits."""
 
 import dataclasses
-from collections.abc import Container, Iterable, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence, Set
 from typing import Any
 
 import numpy as np
@@ -186,6 +186,8 @@ def _deep_labels(network: Any, labels: Container[str]) -> list[str]:
 
 def _read_bits(bits: Bits, qubits: int) -> tuple[dict[str, int], list[str]]:
     """The values of the fixed qubits by their labels, and the labels of the open ones."""
+    if isinstance(bits, Mapping | Set):
+        raise Refused(f"give the bits in the order of the qubits, not as {bits!r:.80}")
     values = [str(int(bit) if isinstance(bit, bool | np.bool_) else bit) for bit in bits]
     if len(values) != qubits or not set(values) <= {"0", "1", _OPEN}:
         raise Refused(f"give 0, 1 or * for each of {qubits} qubits, not {bits!r:.80}")

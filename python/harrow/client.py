@@ -1,5 +1,6 @@
 """Submitting to a cluster, and asking about it."""
 
+import contextlib
 import dataclasses
 import hashlib
 import json
@@ -20,7 +21,7 @@ import httpx
 import numpy as np
 
 from .connection import Connection
-from .errors import NotFound, Refused
+from .errors import NotFound, Refused, Unavailable
 from .job import Job
 from .network import Labels, as_network
 from .options import SUBMIT_OPTIONS, check_keywords, engine_options
@@ -31,7 +32,7 @@ from .transport import PerProcess
 DEFAULT_PORT = 7411
 # Long enough for a cluster to get over the loss of two voters several times.
 DEFAULT_PATIENCE_SECONDS = 120
-# A submission first refreshes a list of nodes that is older than this.
+# A submission, or a long wait, refreshes a list of nodes that is older than this.
 NODE_LIST_SECONDS = 60
 # Beyond the planner's budget. This only ends a wait for a node that is healthy, yet never answers.
 ACCEPTANCE_SECONDS = 600
@@ -61,6 +62,7 @@ class Client:
         # once spend most of their time passing it around, and all finish late.
         self._packing = PerProcess(threading.Lock)
         self._nodes_listed_at = time.monotonic()
+        self._connection.rediscover = self._rediscover
 
     def __enter__(self) -> "Client":
         return self
@@ -198,6 +200,14 @@ class Client:
         limits = {name: limit for name, limit in limits.items() if limit is not None}
         reply = self._connection.call("PUT", f"/v1/quotas/{quote(user, '')}", **limits)
         return from_json(Quota, reply)
+
+    def _rediscover(self) -> None:
+        """One attempt, if the list of nodes is old."""
+        if not self._pinned and time.monotonic() - self._nodes_listed_at > NODE_LIST_SECONDS:
+            self._nodes_listed_at = time.monotonic()  # At once, or every thread would ask.
+            with contextlib.suppress(Unavailable):
+                nodes = self._connection.call("GET", "/v1/nodes", patience=0)["nodes"]
+                self._connection.learn({node["address"]: node["alive"] for node in nodes})
 
     def _list_jobs(self, **filters: Any) -> Iterator[dict[str, Any]]:
         after: str | None = ""

@@ -101,6 +101,8 @@ class Connection:
         self._lock = PerProcess(threading.Lock)
         self._backoff_until = dict.fromkeys(addresses, 0.0)  # By address.
         self._avoided_until: dict[str, float] = {}  # By host.
+        # For a long wait to call now and then, since nodes are replaced meanwhile.
+        self.rediscover: Callable[[], None] = lambda: None
         require_privacy(map(self._url_of, self._backoff_until))
 
     def close(self) -> None:

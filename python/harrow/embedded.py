@@ -166,7 +166,10 @@ def _are_arrays(tensors: Any) -> bool:
 def _report(*arguments: str | IO[bytes], options: dict[str, Any]) -> Any:
     """Runs a command with `options` as its flags. It takes a path in a file."""
     options = options | {"parent": os.getpid()}
-    flags: list[Any] = [f"--slice={name}" for name in options.pop("sliced_indices", [])]
+    flags: list[Any] = []
+    for name in options.pop("sliced_indices", []):
+        # A label may begin with a dash; but with nothing after its "=", a flag takes the next word.
+        flags += [f"--slice={name}"] if name else ["--slice", ""]
     if options.get("verify") is False:
         flags.append("--no-verify")
     with TemporaryFile() as path_file:

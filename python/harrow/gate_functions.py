@@ -22,7 +22,7 @@ _MOST_ROWS_IN_LONG_DOUBLES = 128  # They have no BLAS. At this size an exponenti
 _DENSEST_SPARSE_MATRIX = 1 / 16  # Beyond this share of its entries, BLAS is the faster.
 _LARGEST_NORM_OF_A_BINOMIAL = 1 / 8  # Its series then ends after about 20 terms.
 _ROUNDINGS_OF_A_SCHUR_FORM = 16
-_SAFETY = 8  # In standard deviations.
+SAFETY = 8  # In standard deviations.
 
 
 @dataclass(frozen=True)
@@ -40,7 +40,7 @@ class Computed:
     def as_gate(self, qubits: list[int]) -> Gate:
         """With no doubt about an entry that is right to its last bit."""
         matrix = self.matrix.astype(complex)
-        doubt = _SAFETY * _rounding_of(self.matrix) * np.sqrt(self.variance)
+        doubt = SAFETY * _rounding_of(self.matrix) * np.sqrt(self.variance)
         doubt[doubt <= 2 * ROUNDING * np.abs(matrix)] = 0
         return Gate(matrix, qubits, doubt=doubt if doubt.any() else None)
 

@@ -105,6 +105,16 @@ void ClusterClient::discover_nodes() {
   std::shuffle(nodes_.begin() + 1, nodes_.end(), std::random_device());
 }
 
+void ClusterClient::rediscover_nodes() {
+  if (Clock::now() - discovered_at_ < patience_) return;
+  try {
+    discover_nodes();
+  } catch (const Unavailable&) {
+    // A cluster that is too busy to list its nodes may still tell of a job.
+  }
+  discovered_at_ = Clock::now();
+}
+
 json ClusterClient::request(const std::string& method, const std::string& target, Seconds work) {
   HttpCall call{.method = method, .target = target, .reply_limit = 1 * GiB};
   if (method != "GET") call.headers = {{"harrow-call", random_hex(16)}};  // See ledger/calls.h.

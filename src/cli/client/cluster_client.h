@@ -19,6 +19,8 @@ class ClusterClient {
 
   // Adds the cluster's other nodes to those that we were told of.
   void discover_nodes();
+  // Again, if the last time is longer ago than our patience: nodes are replaced during a long wait.
+  void rediscover_nodes();
 
   // `work` is how long a sound node may take before it answers, if that is more than a moment.
   nlohmann::json request(const std::string& method, const std::string& target, Seconds work = {});
@@ -43,6 +45,7 @@ class ClusterClient {
   const bool uses_tls_;
   std::vector<Address> nodes_;  // The first is in use.
   Seconds patience_;
+  Clock::time_point discovered_at_ = Clock::now();
   bool may_have_been_served_before_ = false;
 };
 

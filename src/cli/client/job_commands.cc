@@ -122,6 +122,7 @@ json await_done(ClusterClient& client, const std::string& id, Seconds period,
     if (state == "done") return job;
     if (state == "failed") throw Error("job {} failed: {}", id, text(job, "reason"));
     if (state == "cancelled") throw Error("job {} was cancelled", id);
+    client.rediscover_nodes();
   }
 }
 
