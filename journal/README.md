@@ -344,6 +344,11 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N447](bug-N447-plans-depend-on-threads.md) | The last bits of a result can depend on the nodes' threads, since its plan does (open) |
 | [N448](bug-N448-rot-in-a-running-voters-log.md) | Rot in running voters' logs added up unseen, and a plain power cut then lost the ledger |
 | [N449](bug-N449-room-measured-once.md) | A restart while the disks were full made the cluster refuse users for good |
+| [N450](bug-N450-commands-ignore-contacts.md) | Once the five founders had gone, every command with `--config` failed |
+| [N451](bug-N451-drains-leave-too-few.md) | A refused drain left nodes drained without a word, and drains at once left fewer than five |
+| [N452](bug-N452-up-runs-the-old-program.md) | `harrow up` restarted a cluster with the program that had first made its folder |
+| [N453](bug-N453-false-reason-for-min-slices.md) | A job that fitted only unsliced was told that its indices allowed no 16 slices |
+| [N454](bug-N454-a-second-gang-in-the-hang-tests.md) | The tests of hangs failed when a job's check ran in a second gang |
 | [N523](bug-N523-deletion-that-said-it-failed.md) | `harrow delete` said that it had failed, and the repeat deleted an older job |
 | [N524](bug-N524-silent-connection-to-a-live-node.md) | The command waited for a week on a dead connection to a live node |
 | [N525](bug-N525-patience-spent-on-a-working-node.md) | A node's work used up the patience for its failure |

@@ -17,8 +17,8 @@ A profile of its heap at that moment showed 44 MiB of tensors, 14 MiB in use, an
 
 ## Fix
 
-`operator new` looks at the process's size after every 256 KiB, and gives the holes back whenever that has grown by a 128th of the cap (`base/heap_holes.h`). That depends on no clock and no other thread.
-A thread of low priority never does it, since it could wait for a core with the allocator's lock in its hand.
+`operator new` looks at the process's size after every 256 KiB, and gives the holes back whenever that has grown by a 128th of the cap (`base/heap_holes.h`). That depends on no clock.
+The threads that plan and compute leave it to those that serve requests, since with their low priority they could wait for a core with the allocator's lock in hand.
 A call's buffer for its body has 16 KiB, and a coordinator has 64 messages under way at most.
 
 ## Test

@@ -21,6 +21,7 @@ A result that is too new for the collector to have seen it, a matter of seconds,
 `AfterARecovery.AResultStaysThoughTheLedgerWentBackUnannounced`.
 
 Three older tests there had deleted a job by removing its keys, which is now just how a lost one looks. They call `delete_job`, and ask for the same.
+`JobLifecycle.AJobEndsOnceAndThenNeedsOnlyItsResult` asked that deleting leaves no key, and now that it leaves exactly that empty one.
 
 ## Cost
 

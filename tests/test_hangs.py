@@ -133,17 +133,24 @@ def gang_with_a_checkpoint(client: harrow.Client, job: harrow.Job) -> list[harro
 
 
 def assert_resumes_without(job: harrow.Job, *hung: harrow.Node, clock=time.monotonic) -> None:
+    began = clock()
+    names = {node.id for node in hung}
+    gangs = job.status().gangs
+    spared = [gang for gang in gangs if not names & set(gang.nodes)]
+    # A gang beside the one that was struck must not pass for its successor.
+    others = {gang.range for gang in spared} if spared != gangs else set()
+
     def resumed() -> bool:
         status = job.status()
         assert not status.ended, "the job is too short for this test"
         return any(
             gang.resumed_at
             and gang.current_step > gang.resumed_at
-            and not {node.id for node in hung} & set(gang.nodes)
+            and not names & set(gang.nodes)
+            and gang.range not in others
             for gang in status.gangs
         )
 
-    began = clock()
     while not resumed():
         assert clock() - began < PROMISED_SECONDS, "the job stands still"
         time.sleep(0.05)

@@ -6,6 +6,7 @@ import resource
 import shutil
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from pathlib import Path
 
@@ -149,6 +150,42 @@ def test_a_full_log_of_etcd_is_emptied(five):
     with log.open("a") as file:
         file.write("x" * LOG_LIMIT + "\n")
     eventually(lambda: log.stat().st_size < LOG_LIMIT)
+
+
+def test_commands_find_a_cluster_by_its_contacts_once_its_founders_have_gone(five, configure):
+    config = configure(voters=[f"127.0.0.{i}:1" for i in range(2, 7)], contacts=five.addresses)
+    assert run_command("nodes", "--config", config).returncode == 0
+    assert "quorum" in run_command("recover", "--config", config).stderr
+    elsewhere = ("--address", "127.0.0.2:1", "--patience", "1")
+    assert run_command("nodes", "--config", config, *elsewhere).returncode == 3
+    assert run_command("nodes", "--config", configure(contacts=[])).returncode == 0
+
+
+def test_a_stopped_cluster_is_started_by_the_program_that_is_asked_to(tmp_path):
+    first, folder = Path(shutil.copy(find_program(), tmp_path)), tmp_path / "cluster"
+    try:
+        assert run(first, "up", "--dir", folder, "--nodes", "1").returncode == 0
+        assert run(first, "down", "--dir", folder, "--keep-data").returncode == 0
+        first.unlink()
+        assert run_command("up", "--dir", folder).returncode == 0
+    finally:
+        run_command("down", "--dir", folder)
+
+
+def test_a_drain_that_is_refused_drains_nothing_and_drains_at_once_leave_five():
+    with harrow.LocalCluster(nodes=7, memory="64MiB") as cluster:
+        ids = [node.id for node in cluster.client().nodes()]
+
+        def drain(*nodes):
+            return run_command("drain", "--dir", cluster.directory, "--no-wait", *nodes)
+
+        for nodes in (ids[-3:], [ids[-1], "nobody"]):
+            assert drain(*nodes).returncode == 2
+        assert not any(node.draining for node in cluster.client().nodes())
+        with ThreadPoolExecutor(len(ids)) as pool:
+            codes = sorted(done.returncode for done in pool.map(drain, ids))
+        assert codes == [0] * 2 + [2] * 5
+        assert sum(node.draining for node in cluster.client().nodes()) == 2
 
 
 def test_a_misspelt_setting_is_refused_by_name(configure):

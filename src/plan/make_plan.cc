@@ -105,8 +105,10 @@ class Planner {
     }
     Plan plan = best_plan();
     if (plan.slices < options_.min_slices) {
-      throw Refused("min_slices is {}, but the next number that the indices allow is over {:.3g}",
-                    options_.min_slices, kMostSlices);
+      throw Refused(
+          "min_slices is {}, but no plan with between that and {:.3g} slices was found to fit; one "
+          "with {} does, so lower it",
+          options_.min_slices, kMostSlices, plan.slices);
     }
     if (options_.share < 1) size_for_whole_cluster(plan);
     check_not_absurd(plan);

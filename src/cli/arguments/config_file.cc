@@ -1,6 +1,7 @@
 #include "cli/arguments/config_file.h"
 
 #include <CLI/CLI.hpp>
+#include <set>
 
 #include "base/error.h"
 #include "base/file.h"
@@ -20,9 +21,12 @@ void add_config_option(CLI::App& flags, SettingReader read_setting) {
       ->check(CLI::ExistingFile);
 }
 
-void fill_in(CLI::Option& option, const CLI::ConfigItem& item, const std::string& suffix = "") {
-  if (!option.empty()) return;
+void add_values(CLI::Option& option, const CLI::ConfigItem& item, const std::string& suffix) {
   for (const std::string& value : item.inputs) option.add_result(value + suffix);
+}
+
+void fill_in(CLI::Option& option, const CLI::ConfigItem& item, const std::string& suffix = "") {
+  if (option.empty()) add_values(option, item, suffix);
 }
 
 }  // namespace
@@ -39,11 +43,18 @@ void add_config_file(CLI::App& flags) {
 }
 
 void add_config_file(CLI::App& flags, std::vector<SettingAlias> aliases) {
-  add_config_option(flags, [&flags, aliases](const CLI::ConfigItem& item, const Path&) {
-    for (const auto& [setting, option, suffix] : aliases) {
-      if (setting == item.fullname()) fill_in(*flags.get_option(option), item, suffix);
-    }
-  });
+  auto filled_lists = std::make_shared<std::set<std::string>>();
+  add_config_option(flags,
+                    [&flags, aliases, filled_lists](const CLI::ConfigItem& item, const Path&) {
+                      for (const auto& [setting, name, suffix] : aliases) {
+                        if (setting != item.fullname()) continue;
+                        CLI::Option& option = *flags.get_option(name);
+                        if (option.empty() && option.get_delimiter() != '\0')
+                          filled_lists->insert(name);
+                        filled_lists->contains(name) ? add_values(option, item, suffix)
+                                                     : fill_in(option, item, suffix);
+                      }
+                    });
 }
 
 }  // namespace harrow

@@ -21,7 +21,7 @@ struct SettingAlias {
 };
 
 // For commands that only speak to the cluster: these settings stand for these options, and the rest
-// are ignored.
+// are ignored. An option that takes a list gets the values of all its settings.
 void add_config_file(CLI::App& flags, std::vector<SettingAlias> aliases);
 
 }  // namespace harrow

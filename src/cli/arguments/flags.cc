@@ -88,6 +88,7 @@ void add_accuracy(CLI::App& flags, Submission& submission) {
 
 void add_access(CLI::App& flags, ClusterAccess& access) {
   add_config_file(flags, {{"voters", "--address"},
+                          {"contacts", "--address"},
                           {"admin-token-file", "--token-file"},
                           {"certificates", "--token-file", "/admin.token"},
                           {"certificates", "--ca-file", "/ca.pem"}});

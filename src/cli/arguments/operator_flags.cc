@@ -127,6 +127,7 @@ void add_recover(CLI::App& app, ExitCode& exit_code) {
       "The newest log that is found becomes the ledger. Jobs and progress that only the lost\n"
       "voters knew are lost. If those voters are merely cut off, you get two clusters.");
   add_config_file(flags, {{"voters", "--address"},
+                          {"contacts", "--address"},
                           {"secret-file", "--secret-file"},
                           {"certificates", "--certificates"}});
   flags.add_option("--dir", recover.folder, "A local cluster's folder");

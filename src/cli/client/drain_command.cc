@@ -2,11 +2,13 @@
 
 #include <fmt/ranges.h>
 
+#include <set>
 #include <thread>
 
 #include "base/error.h"
 #include "cli/client/cluster_client.h"
 #include "cli/tunables.h"
+#include "node/config.h"
 
 namespace harrow {
 namespace {
@@ -25,6 +27,24 @@ std::vector<std::string> nodes_on(const std::string& host, ClusterClient& client
   }
   if (ids.empty()) throw Refused("no node is on the host {}", host);
   return ids;
+}
+
+// The cluster would refuse too, but only once the first of them had been marked.
+void require_spare(const std::vector<std::string>& ids, ClusterClient& client) {
+  std::set<std::string> known, staying;
+  const json reply = client.request("GET", "/v1/nodes");
+  for (const json& node : reply.at("nodes")) {
+    const std::string id = node.at("id");
+    known.insert(id);
+    if (node.at("alive") == true && node.at("draining") != true) staying.insert(id);
+  }
+  for (auto id = ids.begin(); id != ids.end(); ++id) {
+    if (!known.contains(*id)) throw Refused("there is no node {}", *id);
+    staying.erase(*id);
+    if (staying.size() >= kLeastNodes) continue;
+    throw Refused("a cluster needs {} nodes, but without {} only {} would stay, so none is drained",
+                  kLeastNodes, fmt::join(ids.begin(), id + 1, ", "), staying.size());
+  }
 }
 
 std::string describe(const json& drain, Format format) {
@@ -57,9 +77,18 @@ ExitCode DrainCommand::run() const {
 
   // All are marked first, so that duties do not go from one of them to the next.
   const bool follows = wait && !undo;
-  for (const std::string& id : ids) {
-    const json drain = client.request(undo ? "DELETE" : "POST", drain_path(id));
-    if (!follows) fmt::print("{}\n", describe(drain, format));
+  if (!undo && ids.size() > 1) require_spare(ids, client);
+  for (auto id = ids.begin(); id != ids.end(); ++id) {
+    try {
+      const json drain = client.request(undo ? "DELETE" : "POST", drain_path(*id));
+      if (!follows) fmt::print("{}\n", describe(drain, format));
+    } catch (const Error&) {
+      if (follows && id != ids.begin()) {
+        fmt::print(stderr, "these stay drained until --undo: {}\n",
+                   fmt::join(ids.begin(), id, " "));
+      }
+      throw;
+    }
   }
   if (!follows) return ExitCode::kSuccess;
   for (const std::string& id : ids) follow(id, client, format);

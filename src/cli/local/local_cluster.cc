@@ -78,6 +78,10 @@ std::vector<LocalNode> reopen_cluster(const ClusterFolder& folder) {
     }
   }
   folder.adopt();
+  for (LocalNode& node : nodes) {
+    node.command.at(0) = own_program();  // The one that made the folder may have gone.
+    std::filesystem::create_directories(Path(node.log).parent_path());
+  }
   return nodes;
 }
 

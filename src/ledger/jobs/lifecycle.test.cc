@@ -76,7 +76,9 @@ TEST_F(JobLifecycle, AJobEndsOnceAndThenNeedsOnlyItsResult) {
   EXPECT_EQ(status.result->mantissa.blob->holders.at(0).value, "new");
 
   EXPECT_TRUE(delete_job(ledger_, job));
-  ledger_.scan("jobs/", [](Entry entry) { ADD_FAILURE() << entry.key << " is left"; });
+  std::vector<std::string> left;
+  ledger_.scan("jobs/", [&](Entry entry) { left.push_back(entry.key + entry.value); });
+  EXPECT_EQ(left, std::vector{job_keys::deleted_result(job)});
 }
 
 TEST_F(JobLifecycle, AGangIsShownOnlyWhileTheJobHasAllItsMembers) {

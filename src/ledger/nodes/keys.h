@@ -13,6 +13,8 @@ inline const std::string kRatesPrefix = "hosts/rates/";  // HostRecord, for good
 // The addresses of the voters that the membership manager may remove at any moment, whatever their
 // own marks still say.
 inline const std::string kLostVotersKey = "nodes/lost-voters";
+// Is written by each drain that begins, so that two cannot count on each other's node.
+inline const std::string kDrainsKey = "nodes/drains";
 // The live nodes again, in the order of their hashed names, so that a page is a random sample.
 inline const std::string kShuffledPrefix = "shuffled-nodes/";
 

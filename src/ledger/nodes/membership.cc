@@ -56,15 +56,17 @@ struct Listing {
 
 // A put under a lease that has ended is rejected, so this never revives a node.
 void amend(Ledger& ledger, const NodeId& id, const std::function<void(NodeProfile&)>& change,
-           const std::string& call = {}) {
+           const std::string& call = {}, const Transaction& with = {}) {
   const Listing listing(ledger, id);
   if (!listing.known) throw Refused("there is no node {}", id);
   auto profile = decode<NodeProfile>(listing.known->value);
   change(profile);
   const auto lease = listing.live ? std::optional(listing.live->lease) : std::nullopt;
-  const Transaction rewrite = claiming(call, listing.rewrite(profile, lease));
+  Transaction rewrite = claiming(call, listing.rewrite(profile, lease));
+  std::ranges::copy(with.conditions, std::back_inserter(rewrite.conditions));
+  std::ranges::copy(with.puts, std::back_inserter(rewrite.puts));
   if (!ledger.commit_or_throw(rewrite).committed() && !was_served(ledger, call)) {
-    throw Unavailable("node {} came or went meanwhile; try again", id);
+    throw Unavailable("node {} came or went meanwhile, or another was drained; try again", id);
   }
 }
 
@@ -139,9 +141,10 @@ std::optional<NodeProfile> live_node_for(Ledger& ledger, const std::string& name
   return nodes.empty() ? std::nullopt : std::optional(nodes.front());
 }
 
-void mark_as_draining(Ledger& ledger, const NodeId& id, const std::string& call) {
+void mark_as_draining(Ledger& ledger, const NodeId& id, const std::string& call,
+                      const Transaction& with) {
   amend(
-      ledger, id, [](NodeProfile& profile) { profile.draining = true; }, call);
+      ledger, id, [](NodeProfile& profile) { profile.draining = true; }, call, with);
 }
 
 void mark_as_staying(Ledger& ledger, const NodeId& id, const std::string& call) {

@@ -80,7 +80,8 @@ std::optional<NodeProfile> live_node_for(Ledger& ledger, const std::string& name
 
 // The mark outlasts restarts, and does not change the incarnation. See node/care/drain.h. Neither
 // has an effect if `call` has been served: see ledger/calls.h.
-void mark_as_draining(Ledger& ledger, const NodeId& id, const std::string& call = {});
+void mark_as_draining(Ledger& ledger, const NodeId& id, const std::string& call = {},
+                      const Transaction& with = {});
 void mark_as_staying(Ledger& ledger, const NodeId& id, const std::string& call = {});
 
 // Nor does this change the incarnation.

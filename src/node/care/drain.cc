@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "ledger/calls.h"
+#include "ledger/entries.h"
 #include "ledger/jobs/keys.h"
+#include "ledger/nodes/keys.h"
 #include "ledger/roles/election.h"
 #include "ledger/roster.h"
 #include "node/care/checkpoint_care.h"
@@ -83,6 +85,8 @@ void add_copies_and_shards(Ledger& ledger, const NodeId& node, Duties& duties) {
 }  // namespace
 
 void start_drain(Ledger& ledger, const NodeId& node, const std::string& call) {
+  const Transaction alone{.conditions = {unchanged(kDrainsKey, ledger.get(kDrainsKey))},
+                          .puts = {{kDrainsKey, ""}}};
   const std::vector<LiveNode> live = read_live_nodes(ledger);
   const std::size_t staying = std::ranges::count_if(live, [&](const LiveNode& other) {
     return other.profile.id != node && !other.profile.draining;
@@ -91,7 +95,7 @@ void start_drain(Ledger& ledger, const NodeId& node, const std::string& call) {
     throw Refused("a cluster needs {} nodes, but without node {} only {} would stay", kLeastNodes,
                   node, staying);
   }
-  mark_as_draining(ledger, node, call);
+  mark_as_draining(ledger, node, call, alone);
   if (!find_known_node(ledger, node).value().draining) return;  // A later request has undone it.
   // A node that is being drained cannot be elected again. Its successors need nothing from it,
   // since they read their state from the ledger.
