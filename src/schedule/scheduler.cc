@@ -40,9 +40,10 @@ bool checkpoint_is_needed(Ledger& ledger, const CheckpointId& checkpoint) {
   const auto names_it = [&](const auto& slot) { return slot.second.id == checkpoint; };
   if (std::ranges::any_of(schedule::read_manifests(ledger, job), names_it)) return true;
   // A gang that is behind its newest checkpoint may still be reading the one before.
-  return std::ranges::any_of(
-      gangs_in(ledger.get(job_keys::gangs(job))),
-      [](const GangStatus& gang) { return gang.current_step < gang.checkpoint_step; });
+  const auto is_behind = [](const GangStatus& gang) {
+    return gang.current_step + gang.current_within < gang.checkpoint_step + gang.checkpoint_within;
+  };
+  return std::ranges::any_of(gangs_in(ledger.get(job_keys::gangs(job))), is_behind);
 }
 
 }  // namespace harrow

@@ -187,6 +187,9 @@ inline constexpr Seconds kCommitInterval{0.2};
 inline constexpr double kProgressIntervalPerAge = 0.1;
 inline constexpr Seconds kLongestProgressInterval{1};
 inline constexpr std::size_t kSumsPerCommit = 256;
+// Beside the sums, these keep a commit within kMaxOperations and kMaxTransactionBytes.
+inline constexpr std::size_t kPlacesPerCommit = 1024;
+inline constexpr Bytes kManifestBytesPerCommit = 1 * MiB;
 inline constexpr std::size_t kSumsPerPage = 128;  // When they are read back.
 // With this many sums waiting for the ledger, no more work is handed out.
 inline constexpr std::size_t kMostWaitingSums = 1024;

@@ -106,6 +106,7 @@ void Coordinator::on_written(const Outcome& outcome, Seconds now) {
       return write_within({});
     case JobBook::Fate::kApplied:
       if (has_concluded() || book_.waiting_sums() >= kSumsPerCommit) write_within({});
+      if (book_.has_waiting_checkpoints()) write_within({});
       staff();
       write_if_due();
   }

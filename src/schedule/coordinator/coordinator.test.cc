@@ -140,6 +140,39 @@ TEST_F(LongOperation, AGangThatHasPassedThatStageGoesOn) {
   EXPECT_FALSE(report(0.6, now_).dismissed);
 }
 
+// Of two ranges one is soon done, and its gang duplicates the other. That range's first gang then
+// saves the middle of a long operation, and fails.
+bool duplicate_carries_on_from(double share_done) {
+  const NodeRef slow{{"n0"}}, fast{{"n1"}};
+  const JobShape shape{.slices = 200, .slices_per_range = 100, .slice_steps = 10};
+  Coordinator coordinator({.epoch = {1}, .entry = {.shape = shape}}, {slow}, {});
+  coordinator.on_loan({.nodes = {{slow}, {fast}}}, 1, {});
+  const std::vector<Message> messages = coordinator.take_actions().messages;
+  Report original{.gang = messages.at(0).join_request.gang, .serial = 1, .step = 10};
+  Report duplicate{.gang = messages.at(1).join_request.gang, .serial = 1};
+  const Seconds now{100};
+  coordinator.on_report(original, now);
+  duplicate.finished = Finished{.serial = 1};
+  HARROW_CHECK(coordinator.on_report(duplicate, now).assignment.value().task == 0);
+
+  duplicate = {.gang = duplicate.gang, .serial = 2, .step = 10};
+  duplicate.headway = Headway{.steps = 10 + share_done};
+  coordinator.on_report(duplicate, now);
+  original.capture = Capture{.number = 1,
+                             .position = {.slice = 1, .within = {1, 2, {1}}},
+                             .step = 10,
+                             .sections = {{1, {{"holder"}}}},
+                             .steps_within = 0.5};
+  original.failure = Failure{Failure::Kind::kOwn, "it failed"};
+  coordinator.on_report(original, now);
+  return !coordinator.on_report(duplicate, now).dismissed;
+}
+
+TEST(Coordinator, ADuplicateTakesOverOnlyIfItHasPassedTheSavedStage) {
+  EXPECT_TRUE(duplicate_carries_on_from(0.6));
+  EXPECT_FALSE(duplicate_carries_on_from(0.1));
+}
+
 // Two gangs of one node each. The first saves the invariant work, from which the second starts.
 TEST(Coordinator, AGangIsNeverShownBehindTheStageThatItStartedFrom) {
   const NodeRef first{{"n0"}}, second{{"n1"}};

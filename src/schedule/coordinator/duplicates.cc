@@ -165,7 +165,8 @@ void Coordinator::end_twin_of(const Gang& winner) {
 bool Coordinator::hand_over_to_duplicate(const Gang& ended) {
   Gang* heir = twin_of(ended);
   if (!heir) return false;
-  if (heir->broken_at || heir->step < saved_step(ended.assignment.task)) {
+  const Manifest* saved = resume_point(ended.assignment.task);
+  if (heir->broken_at || (saved && heir->is_behind(*saved))) {
     disband(heir->epoch);
     return false;
   }

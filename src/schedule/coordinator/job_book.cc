@@ -108,9 +108,16 @@ const std::optional<Transaction>& JobBook::write(Snapshot snapshot) {
   if (snapshot.is_last()) {
     transaction = snapshot.end ? ending(job_, *snapshot.end) : falling_back(*snapshot.fallback);
     while (!manifests_.empty()) drop_checkpoint(manifests_.begin()->first);
+    changed_slots_.clear();
   } else {
     write_sums(transaction);
     write_checkpoints(transaction);
+    // A gang stays listed, and its nodes in use, until its manifests are in the ledger. Otherwise
+    // their shards could be collected, or this coordinator be relieved before it has written them.
+    if (has_waiting_checkpoints()) {
+      snapshot.gangs = written_.gangs;
+      snapshot.demand = written_.demand;
+    }
   }
 
   snapshot.progress.epoch = epoch_;
@@ -129,7 +136,7 @@ const std::optional<Transaction>& JobBook::write(Snapshot snapshot) {
   transaction.conditions.push_back(modified_at(job_keys::epoch(job_), epoch_.value));
   transaction.conditions.push_back(modified_at(job_keys::progress(job_), progress_revision_));
   transaction.reads = {job_keys::progress(job_)};
-  discards_in_flight_ = std::exchange(discards_waiting_, {});
+  if (!has_waiting_checkpoints()) discards_in_flight_ = std::exchange(discards_waiting_, {});
   return in_flight_ = std::move(transaction);
 }
 
@@ -160,20 +167,39 @@ void JobBook::write_sums(Transaction& transaction) {
     transaction.puts.push_back({job_keys::sum(job_, task), encode(sum)});
     if (sum.blob) transaction.puts.push_back({job_keys::sum_blob(job_, task), encode(*sum.blob)});
     drop_checkpoints(task);
+    write_slot(task, transaction);
     waiting_sums_.pop_front();
   }
   if (sums_in_flight_ > 0) transaction.puts.push_back({job_keys::done_tasks(job_), encode(done_)});
 }
 
+// As many slots as there is room for, and at least one.
 void JobBook::write_checkpoints(Transaction& transaction) {
-  for (const std::uint64_t slot : std::exchange(changed_slots_, {})) {
-    std::string key = job_keys::checkpoint(job_, slot);
-    if (const auto kept = manifests_.find(slot); kept != manifests_.end()) {
+  Bytes bytes = 0;
+  for (std::size_t places = 0; has_waiting_checkpoints() && places < kPlacesPerCommit;) {
+    const std::uint64_t slot = slot_at(*changed_slots_.begin());
+    for (const Manifest* manifest : checkpoints(slot)) bytes += encode(*manifest).size();
+    if (places > 0 && bytes > kManifestBytesPerCommit) return;
+    places += write_slot(slot, transaction);
+  }
+}
+
+// All its places change together, so that no checkpoint goes before its successor is there.
+// Returns how many did.
+std::size_t JobBook::write_slot(std::uint64_t slot, Transaction& transaction) {
+  std::size_t written = 0;
+  for (std::uint64_t number = 0; number < kPlacesOfASlot; ++number) {
+    const std::uint64_t place = slot + number * kPlaceStride;
+    if (changed_slots_.erase(place) == 0) continue;
+    ++written;
+    std::string key = job_keys::checkpoint(job_, place);
+    if (const auto kept = manifests_.find(place); kept != manifests_.end()) {
       transaction.puts.push_back({std::move(key), encode(kept->second)});
     } else {
       transaction.deletes.push_back(std::move(key));
     }
   }
+  return written;
 }
 
 void JobBook::write_snapshot(const Snapshot& snapshot, Transaction& transaction) {

@@ -51,6 +51,8 @@ class JobBook {
   // It supersedes those of the slot that are no further on.
   void set_checkpoint(std::uint64_t slot, Manifest manifest);
   void drop_checkpoint(std::uint64_t place);
+  // Changes that no transaction holds yet. One has room for only so many.
+  bool has_waiting_checkpoints() const { return !changed_slots_.empty(); }
 
   // The transaction in flight, or else a new one. None if nothing has changed.
   const std::optional<Transaction>& write(Snapshot snapshot);
@@ -67,6 +69,7 @@ class JobBook {
   void drop_checkpoints(std::uint64_t slot);
   void write_sums(Transaction& transaction);
   void write_checkpoints(Transaction& transaction);
+  std::size_t write_slot(std::uint64_t slot, Transaction& transaction);
   void write_snapshot(const Snapshot& snapshot, Transaction& transaction);
   bool is_news(const Snapshot& snapshot) const;
   bool is_ours(const std::optional<Entry>& progress) const;
