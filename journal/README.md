@@ -359,6 +359,9 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N530](bug-N530-synthesis-outside-the-check.md) | What a state's synthesis dropped was outside the check |
 | [N531](bug-N531-nodes-learnt-only-once.md) | A waiting client never learnt of new nodes |
 | [N532](bug-N532-empty-label-and-bits-by-key.md) | The empty label could not be sliced, and bits in a dictionary were read by their keys |
+| [N600](bug-N600-a-commit-too-large-for-etcd.md) | Many checkpoints at once made a commit too large for etcd |
+| [N601](bug-N601-stages-compared-by-whole-steps.md) | Two checkpoints within one operation were taken to be equally far |
+| [N602](bug-N602-an-assembly-that-cannot-be-stopped.md) | A cancelled job kept its node until its result was added up |
 
 ## Older names
 

@@ -16,6 +16,7 @@ constexpr unsigned kAllocationsPerClockReading = 256;
 constexpr std::int64_t kLeastBytesToTrim = 512 * KiB;
 
 thread_local Confinement* current_confinement = nullptr;
+thread_local const std::stop_token* stop_of_files = nullptr;
 thread_local unsigned allocations = 0;
 
 Seconds processor_time_of_thread() {
@@ -109,8 +110,18 @@ Confined::~Confined() {
   current_confinement = before_;
 }
 
+FilesStoppedBy::FilesStoppedBy(std::stop_token stop)
+    : stop_(std::move(stop)), before_(std::exchange(stop_of_files, &stop_)) {}
+
+FilesStoppedBy::~FilesStoppedBy() {
+  stop_of_files = before_;
+}
+
 void heed_confinement() {
   if (current_confinement) current_confinement->heed();
+  if (stop_of_files && stop_of_files->stop_requested() && std::uncaught_exceptions() == 0) {
+    throw Breach(Breach::Kind::kStopped);
+  }
 }
 
 }  // namespace harrow

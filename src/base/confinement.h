@@ -87,6 +87,20 @@ class Confined {
   Confinement* const before_;
 };
 
+// A lesser confinement, for work that shares state with others, and so cannot bear an exception at
+// any allocation. Once stopped, the calling thread's use of a File throws Breach, as it may throw
+// Unavailable at any time. That is no Error, so nobody takes the file for damaged.
+class FilesStoppedBy {
+ public:
+  explicit FilesStoppedBy(std::stop_token stop);
+  FilesStoppedBy(const FilesStoppedBy&) = delete;
+  ~FilesStoppedBy();
+
+ private:
+  const std::stop_token stop_;
+  const std::stop_token* const before_;
+};
+
 // For a long loop that neither allocates nor reads a file. Does nothing on an unconfined thread.
 void heed_confinement();
 

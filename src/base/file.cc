@@ -41,6 +41,7 @@ void write_back_in_pieces(const File& file) {
   const Bytes size = file.size();
   if (size <= kPiece) return;
   for (Bytes offset = 0; offset < size + kAhead; offset += kPiece) {
+    heed_confinement();
     if (offset < size) write_back(offset, SYNC_FILE_RANGE_WRITE);
     if (offset < kAhead) continue;
     write_back(offset - kAhead, SYNC_FILE_RANGE_WAIT_BEFORE);

@@ -4,6 +4,7 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
+#include "base/confinement.h"
 #include "base/cores.h"
 #include "base/hang_detection/watched_thread.h"
 #include "base/priority.h"
@@ -197,6 +198,8 @@ Failure current_failure() {
     return {Kind::kOwn, error.what()};
   } catch (const std::system_error& error) {
     return {Kind::kOwn, error.what()};
+  } catch (const Breach&) {
+    return {Kind::kGangBroken, "the gang was dismissed"};
   } catch (const std::bad_alloc&) {
     return {Kind::kOwn, "the system has no memory left"};
   } catch (const std::exception& error) {
@@ -223,6 +226,8 @@ void work_in_gang(const NodeParts& parts, const JoinRequest& join_request, const
   try {
     const hang_detection::WatchedThread watched;
     const hang_detection::Allowance allowance(kMostCpuBesideSteps);
+    // Adding up, checking or storing a large sum takes minutes, all of them spent on files.
+    const FilesStoppedBy dismissal(stop);
     work->run();
   } catch (...) {
     const Failure failure = current_failure();
