@@ -22,19 +22,23 @@ Collector::Collector(const NodeParts& parts, NodeId self, std::stop_token stop,
 
 void Collector::collect() {
   const auto began = Clock::now();
-  const Seconds elapsed = last_round_ ? began - *last_round_ : kLongestCollectionGap;
   const Seconds gap = std::max(kFirstCollectionAge, parts_.cluster_size() * kCollectionGapPerNode);
   if (began - last_try_ < gap) return;
   last_try_ = began;
   silent_.clear();
 
   forgotten_.note_era(heard_era_());
-  collect_blobs(elapsed);
-  collect_checkpoints(elapsed);
+  collect_blobs();
+  collect_checkpoints();
   last_round_ = began;
 }
 
-void Collector::collect_blobs(Seconds elapsed) {
+// The last round read the file's age no sooner than it began, and this one no later than now.
+bool Collector::is_due(Seconds age) const {
+  return collection_is_due(age, last_round_ ? Clock::now() - *last_round_ : kLongestCollectionGap);
+}
+
+void Collector::collect_blobs() {
   Copies due;
   for (const JobId& job : parts_.blobs.jobs()) {
     std::vector<LocalBlob> copies = parts_.blobs.list(job);
@@ -43,17 +47,17 @@ void Collector::collect_blobs(Seconds elapsed) {
     const auto youngest = std::ranges::min_element(copies, {}, &LocalBlob::age);
     // A folder without copies has no age; the node's own clock spaces the questions then.
     const Seconds age = copies.empty() ? Clock::now().time_since_epoch() : youngest->age;
-    if (collection_is_due(age, elapsed)) due[job] = std::move(copies);
+    if (is_due(age)) due[job] = std::move(copies);
     if (due.size() == kJobsPerCollectionRead) ask_about(std::exchange(due, {}));
   }
   if (!due.empty()) ask_about(due);
 }
 
-void Collector::collect_checkpoints(Seconds elapsed) {
+void Collector::collect_checkpoints() {
   const Seconds least_age =
       kIntervalScaling.stretch(kCheckpointCollectionAge, parts_.cluster_size());
   for (const LocalCheckpoint& checkpoint : parts_.captures.list()) {
-    if (checkpoint.age >= least_age && collection_is_due(checkpoint.age, elapsed) &&
+    if (checkpoint.age >= least_age && is_due(checkpoint.age) &&
         !checkpoint_is_needed(parts_.ledger, checkpoint.id)) {
       lineage_.check(parts_.ledger);
       parts_.captures.remove(checkpoint.id);

@@ -34,8 +34,9 @@ class Collector {
  private:
   using Copies = std::map<JobId, std::vector<LocalBlob>>;
 
-  void collect_blobs(Seconds elapsed);
-  void collect_checkpoints(Seconds elapsed);
+  bool is_due(Seconds age) const;
+  void collect_blobs();
+  void collect_checkpoints();
   void ask_about(const Copies& due);
   void remove_unneeded(const JobId& job, const std::vector<LocalBlob>& copies,
                        const BlobNeed& need);

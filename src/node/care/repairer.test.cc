@@ -138,6 +138,25 @@ class AfterARecovery : public Care {
   }
 };
 
+TEST_F(AfterARecovery, AFileThatFallsDueWhileARoundIsHeldUpIsNotPassedOver) {
+  const StoredBlob stored = known_result();
+  const Seconds gap = kFirstCollectionAge * 1.1;
+  Seconds delay{};
+  Collector collector(parts_, nodes_[0].peer.id, {}, [&] {
+    std::this_thread::sleep_for(std::exchange(delay, {}));
+    return Era{};
+  });
+  const auto age = std::chrono::ceil<std::chrono::milliseconds>(kLongestCollectionGap - gap);
+  std::filesystem::last_write_time(nodes_[0].blobs.find(stored.blob).value(),
+                                   std::filesystem::file_time_type::clock::now() - age);
+  collector.collect();
+  remove(stored);
+  std::this_thread::sleep_for(gap);
+  delay = 1.5 * gap;
+  collector.collect();
+  EXPECT_FALSE(nodes_[0].blobs.find(stored.blob));
+}
+
 class AfterARevival : public AfterARecovery {
  protected:
   // As the membership manager does.
