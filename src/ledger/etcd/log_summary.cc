@@ -61,11 +61,32 @@ void take_entry(const protobuf::Message& entry, Replay& log) {
   log.end = at;
 }
 
+// No checksum covers a record's kind. But its data fit no other kind that is one bit away.
+bool fits_its_kind(const WalRecord& record, const protobuf::Message& fields,
+                   std::string_view identity) {
+  if (record.kind == WalRecord::kChain || record.data.empty()) {
+    return record.kind == WalRecord::kChain && record.data.empty();
+  }
+  if (identity.empty()) return record.kind == WalRecord::kIdentity;
+  if (record.data == identity) return record.kind == WalRecord::kIdentity;
+  const bool has_data = !fields.bytes[kEntryData].empty();
+  const std::uint64_t entry_kind = fields.number[kEntryKind];
+  if (record.kind == WalRecord::kEntry) return entry_kind == 0 || has_data;
+  if (record.kind == WalRecord::kState) return fields.number[kTerm] > 0 && !has_data;
+  return record.kind == WalRecord::kSnapshot;
+}
+
 Replay replay(Wal& wal) {
   Replay log;
+  std::string identity;
   while (const auto record = wal.next()) {
     const protobuf::Message fields = protobuf::parse(record->data);
+    if (!fits_its_kind(*record, fields, identity)) {
+      throw Corrupt("etcd's log has a record of the wrong kind, {}, after entry {}", record->kind,
+                    log.end.index);
+    }
     if (record->kind == WalRecord::kIdentity) {
+      identity = record->data;
       log.owner = {fields.number[kOwner]};
       log.cluster = fields.number[kCluster];
     } else if (record->kind == WalRecord::kState) {

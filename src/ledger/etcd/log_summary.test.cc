@@ -84,6 +84,51 @@ TEST(LogCopy, AClosingEntryCommitsTheLog) {
 }
 
 // It would name no voters, or the wrong ones, and if it were the newest none would ever start.
+TEST(LogSummaryTest, NoFlippedBitGoesUnseenButInThePadding) {
+  const TemporaryFolder data;
+  const Path folder = data.path() / "member" / "wal";
+  std::filesystem::create_directories(folder.parent_path());
+  create_empty_log(data.path(), {7}, 9);
+  const auto state = [](std::uint64_t term) {
+    return number_field(1, term) + number_field(2, 7) + number_field(3, 1);
+  };
+  const std::string command = protobuf::bytes_field(4, number_field(2, 1));
+  const std::vector<std::string> records = {
+      number_field(1, 0) + entry(1, 1),           state(1),
+      number_field(1, 1) + entry(2, 2) + command, state(2),
+      number_field(1, 0) + entry(2, 3) + command, number_field(1, 7) + number_field(2, 9)};
+  Wal wal(folder);
+  while (wal.next()) continue;
+  wal.append({{WalRecord::kEntry, records[0]},
+              {WalRecord::kState, records[1]},
+              {WalRecord::kEntry, records[2]},
+              {WalRecord::kState, records[3]},
+              {WalRecord::kIdentity, records[5]},
+              {WalRecord::kEntry, records[4]}});
+  const auto reads_whole = [&] {
+    try {
+      const auto summary = summarize_log(data.path());
+      return summary && summary->end.index == 3;
+    } catch (const Corrupt&) {
+      return false;
+    }
+  };
+  ASSERT_TRUE(reads_whole());
+
+  File file = File::reopen(files_in(folder, ".wal").at(0));
+  const std::string sound = read_file(file.path());
+  for (Bytes frame = 0; frame < sound.size();) {
+    const Bytes end = frame + 8 + static_cast<unsigned char>(sound[frame]);
+    for (Bytes bit = 8 * frame; bit < 8 * end; ++bit) {
+      std::string flipped = sound;
+      flipped[bit / 8] ^= 1 << bit % 8;
+      file.write(0, std::as_bytes(std::span(flipped)));
+      EXPECT_FALSE(reads_whole()) << "bit " << bit - 8 * frame << " of the frame at " << frame;
+    }
+    frame = round_up(end, 8);
+  }
+}
+
 TEST(LogSummaryTest, ALogWhoseBeginningIsInNoSnapshotIsDamaged) {
   Log log({});
   log.write(WalRecord::kEntry, entry(2, 500));

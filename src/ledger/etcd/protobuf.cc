@@ -49,8 +49,12 @@ std::string number_field(int field, std::uint64_t value) {
   return varint(field * 8 + kVarint) + varint(value);
 }
 
+std::string start_of_bytes_field(int field, std::uint64_t size) {
+  return varint(field * 8 + kBytes) + varint(size);
+}
+
 std::string bytes_field(int field, std::string_view value) {
-  return (varint(field * 8 + kBytes) + varint(value.size())).append(value);
+  return start_of_bytes_field(field, value.size()).append(value);
 }
 
 }  // namespace harrow::protobuf

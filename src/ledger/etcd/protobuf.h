@@ -18,6 +18,7 @@ struct Message {
 Message parse(std::string_view text);
 
 std::string number_field(int field, std::uint64_t value);
+std::string start_of_bytes_field(int field, std::uint64_t size);
 std::string bytes_field(int field, std::string_view value);
 
 }  // namespace harrow::protobuf

@@ -22,6 +22,20 @@ constexpr Bytes kLargestRecord = kMaxTransactionBytes + MiB;
 
 enum RecordField { kKindField = 1, kChecksumField = 2, kDataField = 3 };
 
+std::uint64_t word_for(Bytes size) {
+  const Bytes padding = round_up(size, kWord) - size;
+  return size | (padding == 0 ? 0 : (0x80 | padding) << kSizeBits);
+}
+
+// The checksum covers only the data, so what surrounds that must be exactly as etcd writes it.
+bool is_framed_as_usual(std::string_view encoded, const WalRecord& record, std::uint32_t checksum) {
+  std::string head = protobuf::number_field(kKindField, record.kind) +
+                     protobuf::number_field(kChecksumField, checksum);
+  if (encoded == head) return true;
+  head += protobuf::start_of_bytes_field(kDataField, record.data.size());
+  return encoded.starts_with(head) && encoded.size() == head.size() + record.data.size();
+}
+
 }  // namespace
 
 std::uint32_t etcd_checksum(std::string_view bytes, std::uint32_t before) {
@@ -62,6 +76,9 @@ std::optional<WalRecord> Wal::next_in_file() {
   const Bytes frame_end = offset_ + kWord + round_up(size, kWord);
   buffer_.resize(std::min(frame_end, file_size_) - offset_ - kWord);
   file_->read(offset_ + kWord, std::as_writable_bytes(std::span(buffer_)));
+  if (word != word_for(size)) {
+    throw Corrupt("{} has a damaged frame at byte {}", file_->path().string(), offset_);
+  }
   try {
     const WalRecord record = check(std::string_view(buffer_).substr(0, size));
     offset_ = frame_end;
@@ -80,7 +97,7 @@ WalRecord Wal::check(std::string_view encoded) {
     checksum_ = message.number[kChecksumField];
   }
   const std::uint32_t expected = etcd_checksum(record.data, checksum_);
-  if (expected != message.number[kChecksumField]) {
+  if (!is_framed_as_usual(encoded, record, expected)) {
     throw Corrupt("{} fails its checksum at byte {}", file_->path().string(), offset_);
   }
   checksum_ = expected;
@@ -108,7 +125,7 @@ void Wal::append(const std::vector<WalRecord>& records) {
                           protobuf::number_field(kChecksumField, checksum_) +
                           protobuf::bytes_field(kDataField, record.data);
     const Bytes padding = round_up(encoded.size(), kWord) - encoded.size();
-    const std::uint64_t word = encoded.size() | (padding == 0 ? 0 : (0x80 | padding) << kSizeBits);
+    const std::uint64_t word = word_for(encoded.size());
     out << encoded.append(padding, '\0').insert(0, reinterpret_cast<const char*>(&word), kWord);
     file_size_ = offset_ += encoded.size();
   }
