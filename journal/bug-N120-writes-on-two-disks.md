@@ -24,6 +24,6 @@ The call `ledger-renew-log` is new, `ClosingEntry` has changed, and `LogSummary:
 
 A ledger still has fewer than four voters while it grows, if the operator has founded it with fewer or has run `harrow recover`. It takes no job then.
 
-Holding back users' writes until there were four voters was not chosen: a node with an old roster would not know when to, and a read could show a write that was never confirmed.
+Holding back users' writes until there were four voters was not chosen: a node with an old roster would not know when to, and a read could show a write that was never confirmed. [N580](bug-N580-recovered-ledger-confirms-on-one-disk.md) later found a way.
 
 Checked independently of the code: four voters with two bad disks had four more power cuts, each within 2 s of a start, five times over. They came back with every write. A disk that takes no new log gave [N322](bug-N322-empty-log-for-the-wrong-disk.md).

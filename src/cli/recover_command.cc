@@ -31,7 +31,8 @@ ExitCode RecoverCommand::run() const {
   const RecoveryPlan plan = plan_recovery(nodes, access);
   fmt::print("{}\n{}\n", plan.findings, plan.risk);
   if (!accept_the_risk) throw Refused("nothing was changed; to go on, add --accept-the-risk");
-  fmt::print("The ledger continues from the log of {}.\n", force_recovery(plan, access));
+  fmt::print("The ledger continues from the log of {}. It takes changes once four nodes vote.\n",
+             force_recovery(plan, access));
   return ExitCode::kSuccess;
 }
 

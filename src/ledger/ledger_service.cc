@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/random.h"
+#include "ledger/durable_ledger.h"
 #include "ledger/tunables.h"
 #include "ledger/voters/voter.h"
 
@@ -64,6 +65,7 @@ struct LedgerService::Parts {
   Gateway gateway{ledger_credentials(config.secret, node.ip)};
   EtcdLedger ledger{gateway, founders, [this] { return stamp.get().value; }};
   WitnessedLedger witnessed{ledger};
+  DurableLedger durable{witnessed, founders.size()};
   RosterKeeper rosters{config.folder / "roster"};
   Relocations relocations{config.folder / "address", node};
   std::atomic<MemberId> missed_leader{};
@@ -143,7 +145,7 @@ void LedgerService::leave() {
 }
 
 Ledger& LedgerService::ledger() {
-  return parts_->witnessed;
+  return parts_->durable;
 }
 
 const NodeProfile& LedgerService::profile() const {

@@ -25,7 +25,7 @@ struct LedgerConfig {
 
   // HTTP addresses ("ip:port") of the first five voters: the same list on every node, at every
   // start. A node whose own address is among them is a founder. etcd takes the ports 1000 and 2000
-  // above. A lone founder gives a ledger that survives nothing, for tests.
+  // above. Fewer than four give a ledger that takes no writes until it has grown.
   std::vector<std::string> founders;
   // Further nodes to ask who the voters are, for joining when no founder is left.
   std::vector<std::string> contacts;
@@ -53,7 +53,8 @@ class LedgerService {
   // the node's other parts can stop without waiting for it.
   void leave();
 
-  // Usable at once; it is Unavailable until a quorum has been found.
+  // Usable at once; it is Unavailable until a quorum has been found. It takes writes only once
+  // there are four voters: see durable_ledger.h.
   Ledger& ledger();
 
   // This node's profile, completed.

@@ -4,11 +4,17 @@
 
 #include <algorithm>
 
+#include "ledger/durable_ledger.h"
 #include "ledger/entries.h"
 
 namespace harrow {
 
 void Lineage::check(Ledger& ledger) {
+  follow(ledger);
+  require_durable(ledger);
+}
+
+void Lineage::follow(Ledger& ledger) {
   if (!known_) load();
   std::vector<std::string> keys = {kRosterKey};
   for (const Member& member : known_->members) keys.push_back(member_key(member.id));

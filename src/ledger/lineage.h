@@ -15,10 +15,11 @@ class Lineage {
   explicit Lineage(Path file) : file_(std::move(file)) {}
 
   // Throws Unavailable unless the ledger has had all of that roster's members, or an operator has
-  // recovered it since.
+  // recovered it since. Also throws while it is growing, as one failure could then undo its word.
   void check(Ledger& ledger);
 
  private:
+  void follow(Ledger& ledger);
   void load();
 
   const Path file_;

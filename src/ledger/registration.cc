@@ -155,7 +155,9 @@ bool Registration::look_for_cluster(std::stop_token stop) {
   std::vector<Address> of_other_formats;
   for (std::size_t i = 0; i < asked.size(); ++i) {
     if (answers[i].reply) replies[asked[i]] = *answers[i].reply;
-    if (is_format_complaint(answers[i].error)) of_other_formats.push_back(asked[i]);
+    if (is_format_complaint(answers[i].error) || is_unknown_call(answers[i].error)) {
+      of_other_formats.push_back(asked[i]);
+    }
   }
   // Such nodes answer no call of ours. If they have a ledger, waiting for them is of no use.
   if (of_other_formats.size() > replies.size()) {

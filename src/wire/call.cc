@@ -21,6 +21,11 @@ bool is_format_complaint(std::string_view error) {
   return error.starts_with(kFormatComplaint);
 }
 
+// Every release words it so: see Router.
+bool is_unknown_call(std::string_view error) {
+  return error.find("there is nothing at " + call_path("")) != std::string_view::npos;
+}
+
 const std::string& call_body(const HttpRequest& request) {
   const Version own = own_version();
   const auto format = request.headers.find(kFormatHeader);

@@ -35,6 +35,8 @@ struct PeerReply {
 
 // Whether a call failed because the peer's build has another format (base/version.h).
 bool is_format_complaint(std::string_view error);
+// Whether it failed because the peer's build does not have that call.
+bool is_unknown_call(std::string_view error);
 
 // The parts that do not depend on the type.
 const std::string& call_body(const HttpRequest& request);  // Throws for another format.

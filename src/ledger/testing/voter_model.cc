@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "ledger/durable_ledger.h"
 #include "ledger/tunables.h"
 
 namespace harrow {
@@ -275,7 +276,12 @@ void VoterModel::commit(Node& leader) {
     for (LogIndex i = leader.committed; i < index; ++i) {
       if (log[i].roster) hear(leader, rosters_[*log[i].roster]);
     }
-    if (leader.disk.era == 0 && std::ranges::count_if(members_of(leader), holds) < 3) {
+    // After a recovery, clients may write from the first roster of four voters on.
+    const std::optional<Roster>& roster = leader.disk.roster;
+    const bool durable =
+        leader.disk.era == 0 || (roster && roster->era == leader.disk.era &&
+                                 voters_among(roster->members).size() >= kDurableVoters);
+    if (durable && std::ranges::count_if(members_of(leader), holds) < 3) {
       throw Error("an entry has committed on fewer than three disks");
     }
     leader.committed = index;
@@ -388,7 +394,12 @@ bool VoterModel::give_up_log(Node& node, const Node& leader) {
   });
   stop(node);
   const Roster& roster = *leader.disk.roster;
-  if (disposal_of(report(node).log, node.disk.era, roster, known) == Disposal::kKeep) return false;
+  const std::optional<LogSummary> log = report(node).log;
+  const bool joins = find_member(roster.members, node.address) && flaw_ != Flaw::kKeepsAMovedLog;
+  const Disposal disposal =
+      joins ? disposal_on_joining(node.address, log, node.disk.era, roster, known)
+            : disposal_of(log, node.disk.era, roster, known);
+  if (disposal == Disposal::kKeep) return false;
   hear(node, roster);
   node.disk = {.roster = node.disk.roster};
   return true;

@@ -19,6 +19,7 @@ enum class Flaw {
   kIgnoresLogOfFailedEtcd,
   kAsksNoOtherNode,
   kPassesOnNoCommit,
+  kKeepsAMovedLog,
 };
 
 class VoterModel {

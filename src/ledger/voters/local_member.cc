@@ -5,7 +5,11 @@
 #include <algorithm>
 #include <array>
 
+#include "base/rest.h"
+#include "ledger/durable_ledger.h"
+#include "ledger/etcd/etcd_ledger.h"
 #include "ledger/tunables.h"
+#include "ledger/voters/membership_rules.h"
 #include "ledger/voters/restart_rules.h"
 
 namespace harrow {
@@ -21,6 +25,25 @@ void check_records(MemberClient member) {
     const Page page = member.read_page(request, kDiskOrderTimeout);
     if (!page.more || page.entries.empty()) return;
     request.from = page.entries.back().key + '\0';
+  }
+}
+
+// No order from before the recovery can arrive, and one against the survivor would take it from
+// four voters back to three. So the last removal is forgotten.
+void mark_as_growing(Gateway& gateway, const Address& node,
+                     const std::optional<MemberStatus>& own) {
+  if (own && own->out_of_space) {
+    MemberClient member(gateway, node);
+    member.defragment();
+    member.end_space_alarms();
+  }
+  const Transaction mark{.puts = {{kGrowingKey, encode<std::uint32_t>(1)}},
+                         .deletes = {kRemovalKey}};
+  // A slow write must not condemn the disk.
+  for (const auto deadline = Clock::now() + kRecoveryCheckTime;; rest(kRetryInterval, {})) {
+    const Outcome outcome = EtcdLedger(gateway, {node}).commit(mark);
+    if (outcome.committed()) return;
+    if (Clock::now() >= deadline) throw Unavailable("it takes no write: {}", outcome.reason);
   }
 }
 
@@ -108,7 +131,7 @@ void LocalMember::start(const StartMember& order) {
   std::lock_guard lock(mutex_);
   check_ballot(order.ballot);
   ballot_ = {random_word()};
-  if (order.mode == Mode::kJoin) give_up_data(order.roster.value());
+  if (order.mode == Mode::kJoin) give_up_data(order.roster.value(), Purpose::kJoining);
   const std::optional<LogSummary> log =
       order.mode == Mode::kResume ? make_report().log : std::nullopt;
   if (order.mode == Mode::kResume && !log) {
@@ -146,7 +169,7 @@ std::optional<Serving> LocalMember::observe() {
   const std::shared_ptr<Gateway> trial = trial_gateway_;
   lock.unlock();
   if (trial) {
-    judge_recovery(ballot, {*trial, config_.node});
+    judge_recovery(ballot, *trial);
     return std::nullopt;
   }
   const auto status = MemberClient(gateway_, config_.node).probe().status;
@@ -215,7 +238,8 @@ void LocalMember::begin_recovery() {
   commit_whole_log(folder_.data());
 }
 
-void LocalMember::judge_recovery(Ballot ballot, MemberClient member) {
+void LocalMember::judge_recovery(Ballot ballot, Gateway& trial) {
+  MemberClient member(trial, config_.node);
   const auto status = member.probe().status;
   std::unique_lock lock(mutex_);
   // A disk that has failed before is tried again only when there is no better one.
@@ -227,6 +251,7 @@ void LocalMember::judge_recovery(Ballot ballot, MemberClient member) {
   try {
     member.entry(kRosterKey);
     if (strict) check_records(member);
+    mark_as_growing(trial, config_.node, status);
     members = member.members();
   } catch (const Error& error) {
     spdlog::error("the ledger cannot be recovered from this disk: {}", error.what());
@@ -268,7 +293,7 @@ void LocalMember::abandon(pid_t pid) {
 void LocalMember::vacate(Ballot ballot, const Roster& roster) {
   std::lock_guard lock(mutex_);
   if (ballot != ballot_ || !occupied_) return;
-  give_up_data(roster);
+  give_up_data(roster, Purpose::kRetiring);
   spdlog::info("this node is no longer a voter");
 }
 
@@ -282,7 +307,7 @@ void LocalMember::check_ballot(Ballot ballot) const {
   throw Unavailable("the node at {} has restarted or had another order since", config_.node.text());
 }
 
-void LocalMember::give_up_data(const Roster& roster) {
+void LocalMember::give_up_data(const Roster& roster, Purpose purpose) {
   if (recovering_) stop();
   read_disk();
   const std::optional<LogSummary> log = disk_->log;
@@ -290,7 +315,9 @@ void LocalMember::give_up_data(const Roster& roster) {
   const bool known =
       log && era_ == roster.era &&
       MemberClient(gateway_, roster.leader).entry(member_key(log->owner)).has_value();
-  const Disposal disposal = disposal_of(log, era_, roster, known);
+  const Disposal disposal = purpose == Purpose::kJoining
+                                ? disposal_on_joining(config_.node, log, era_, roster, known)
+                                : disposal_of(log, era_, roster, known);
   if (disposal == Disposal::kKeep) {
     throw Unavailable(
         "the node at {} keeps its copy of the ledger, which the ledger at {} has not superseded; "

@@ -78,15 +78,17 @@ class LocalMember {
   bool occupied(Seconds time = {}, std::stop_token stop = {});
 
  private:
+  enum class Purpose { kJoining, kRetiring };
+
   bool confirm_quorum();
   // Once a recovery's member has shown itself sound, begins its era. If it is not, undoes it.
-  void judge_recovery(Ballot ballot, MemberClient member);
+  void judge_recovery(Ballot ballot, Gateway& trial);
 
   // These need the mutex held.
   void check_ballot(Ballot ballot) const;
   void launch(EtcdLaunch::Mode mode, const Members& members);
   void begin_recovery();
-  void give_up_data(const Roster& roster);
+  void give_up_data(const Roster& roster, Purpose purpose);
   VoterReport make_report();
   VoterReport::State state() const;
   bool hung_lately() const;

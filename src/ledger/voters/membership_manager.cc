@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "ledger/durable_ledger.h"
 #include "ledger/entries.h"
 #include "ledger/nodes/keys.h"
 #include "ledger/tunables.h"
@@ -390,7 +391,8 @@ void MembershipManager::note_failure() {
 }
 
 Roster MembershipManager::publish_roster(const Nodes& nodes) {
-  const auto entry = context_.ledger.get(kRosterKey);
+  const Reads entries = context_.ledger.get_all({kRosterKey, kGrowingKey});
+  const std::optional<Entry>& entry = entries[0];
   // Read before the members, so that they are at least as new as the index claims.
   const auto status = own_.probe().status;
   if (!status || !status->leads()) throw Unavailable("this node's member no longer leads");
@@ -404,9 +406,17 @@ Roster MembershipManager::publish_roster(const Nodes& nodes) {
     if (roster == stored) return *(published_ = roster);
     roster.index = index;
   }
-  Transaction update{.conditions = {unchanged(kRosterKey, entry)},
-                     .puts = {{kRosterKey, encode(roster)}}};
+  Transaction update{
+      .conditions = {unchanged(kRosterKey, entry), unchanged(kGrowingKey, entries[1])},
+      .puts = {{kRosterKey, encode(roster)}}};
   for (const Member& member : roster.members) update.puts.push_back({member_key(member.id), ""});
+  // Our member has applied the fourth promotion, so this write puts all before it on three disks.
+  const std::uint32_t voters = voters_among(roster.members).size();
+  if (voters >= kDurableVoters) {
+    update.deletes.push_back(kGrowingKey);
+  } else {
+    update.puts.push_back({kGrowingKey, encode(voters)});
+  }
   if (!context_.ledger.commit(update).committed()) throw Unavailable("the roster was not written");
   context_.rosters.hear(roster);
   return *(published_ = roster);

@@ -13,8 +13,6 @@
 
 namespace harrow {
 
-inline constexpr char kRemovalKey[] = "ledger/removal";  // A Removal.
-
 class MembershipManager {
  public:
   MembershipManager(const LedgerContext& context, LocalMember& local_member, Era era);

@@ -57,6 +57,8 @@ struct Removal {
   bool ended = false;  // The member had, and was one of no more than a full set.
 };
 
+inline constexpr char kRemovalKey[] = "ledger/removal";
+
 // At most one of these is set, except that a node may be added in place of its own member, which is
 // then removed first. All empty means that nothing is to be done.
 struct Move {

@@ -421,6 +421,18 @@ TEST_F(RestartTest, ALogIsNotGivenUpForALedgerThatNeverHadItsMember) {
   EXPECT_TRUE(stranger.report().log);
 }
 
+TEST_F(RestartTest, TwoOfFiveNodesThatSwapTheirDisksVoteAgain) {
+  found(5);
+  const Nodes pair = {voters_[1], voters_[2]};
+  cluster_->kill(pair);
+  const Path one = cluster_->folder(pair[0]), other = cluster_->folder(pair[1]);
+  fs::rename(one, Path(one) += ".moving");
+  fs::rename(other, one);
+  fs::rename(Path(one) += ".moving", other);
+  cluster_->start(pair);
+  cluster_->settle();
+}
+
 TEST_F(RestartTest, ARecoveryAtOtherAddressesServesAndDeletesNoLog) {
   found(5);
   cluster_->kill(cluster_->all());

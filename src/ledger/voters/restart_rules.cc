@@ -438,6 +438,17 @@ Disposal disposal_of(const std::optional<LogSummary>& log, Era era, const Roster
   return known && !find_member(roster.members, log->owner) ? Disposal::kDelete : Disposal::kKeep;
 }
 
+// The learner was added, and the roster written, after this node had started, and a log does not
+// run at another address than its owner's. So a quorum without this disk has all that it ever
+// confirmed.
+Disposal disposal_on_joining(const Address& node, const std::optional<LogSummary>& log, Era era,
+                             const Roster& roster, bool known) {
+  const Member* owner =
+      log && era == roster.era ? find_member(roster.members, log->owner) : nullptr;
+  if (known && owner && owner->node != node) return Disposal::kSetAside;
+  return disposal_of(log, era, roster, known);
+}
+
 // A learner's log would do as well, but etcd cannot start one alone.
 std::vector<Address> survivors(const VoterReports& reports) {
   std::vector<Address> nodes;

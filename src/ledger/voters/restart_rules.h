@@ -64,6 +64,9 @@ enum class Disposal { kKeep, kSetAside, kDelete };
 // `known` is whether that ledger has ever had the log's owner as a member.
 Disposal disposal_of(const std::optional<LogSummary>& log, Era era, const Roster& roster,
                      bool known);
+// The same for a node that this roster has just made a learner. It may have another member's disk.
+Disposal disposal_on_joining(const Address& node, const std::optional<LogSummary>& log, Era era,
+                             const Roster& roster, bool known);
 
 // The nodes from whose disks an operator's recovery may go on, the best first.
 std::vector<Address> survivors(const VoterReports& reports);

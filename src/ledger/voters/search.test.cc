@@ -45,6 +45,32 @@ class Trial {
     return error.what() + model_.describe();
   }
 
+  // Likewise. Two disks change places, which makes both bad, and then any nodes crash.
+  std::string run_with_swapped_disks() try {
+    expect_repair("at its founding");
+    for (int round = 0; round < kRounds; ++round) {
+      Node &one = any_member(), &other = one_in(4) ? any_node() : any_member();
+      for (Node* node : {&one, &other}) {
+        model_.switch_off(*node);
+        if (one_in(2)) run_for_at_most(100);
+      }
+      std::swap(one.disk, other.disk);
+      one.on = other.on = true;
+      for (int faults = random_() % 6; faults > 0; --faults) {
+        run_for_at_most(200);
+        const bool power_cut = one_in(3);
+        for (Node& node : model_.nodes()) {
+          if (power_cut || one_in(5)) model_.switch_off(node);
+          node.on = true;
+        }
+      }
+      expect_repair("after two disks were swapped");
+    }
+    return "";
+  } catch (const Error& error) {
+    return error.what() + model_.describe();
+  }
+
  private:
   bool one_in(int cases) { return random_() % cases == 0; }
   Node& any_node() { return model_.nodes()[random_() % model_.nodes().size()]; }
@@ -234,6 +260,17 @@ TEST(VoterSearch, NoCommittedEntryIsLostAndTheLedgerAlwaysComesBack) {
   const char* seeds = std::getenv("HARROW_SEARCH_SEEDS");
   const std::string failure = first_failure(Flaw::kNone, seeds ? std::stoull(seeds) : kSeeds);
   EXPECT_TRUE(failure.empty()) << failure;
+}
+
+TEST(VoterSearch, TwoDisksThatChangePlacesLoseNothingAndAreRepaired) {
+  for (std::uint64_t seed = 0; seed < kSeeds; ++seed) {
+    ASSERT_EQ(Trial(seed, Flaw::kNone).run_with_swapped_disks(), "") << "seed " << seed;
+  }
+}
+
+TEST(VoterSearch, FindsThatALogAtAnotherAddressMustGiveWay) {
+  EXPECT_THAT(Trial(0, Flaw::kKeepsAMovedLog).run_with_swapped_disks(),
+              testing::HasSubstr("down after two disks were swapped"));
 }
 
 TEST(VoterSearch, FindsThatALearnerProvesNoQuorum) {

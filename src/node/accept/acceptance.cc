@@ -7,6 +7,7 @@
 #include "base/confinement.h"
 #include "base/counters.h"
 #include "base/file_chunks.h"
+#include "ledger/durable_ledger.h"
 #include "ledger/jobs/keys.h"
 #include "ledger/nodes/census.h"
 #include "ledger/users/ledger_share.h"
@@ -146,6 +147,7 @@ JobId Acceptance::find_or_create(const Upload& upload, const Submission& submiss
 // Every way of answering with an earlier job leads through here.
 JobId Acceptance::repeat(const JobId& earlier, const Upload& upload, const Submission& submission,
                          std::stop_token stop) const {
+  require_durable(parts_.ledger);
   const std::optional<Fingerprints> first = read_fingerprints(parts_.ledger, earlier);
   if (first && first->upload != upload.checksum) {
     const TemporaryFolder folder(parts_.disk.scratch_path().parent_path());

@@ -4,9 +4,8 @@
 
 #include "base/hang_detection/watched_thread.h"
 #include "base/rest.h"
-#include "ledger/entries.h"
+#include "ledger/durable_ledger.h"
 #include "ledger/nodes/census.h"
-#include "ledger/roster.h"
 #include "node/accept/planning_mark.h"
 #include "node/accept/profile.h"
 #include "node/config.h"
@@ -27,16 +26,6 @@ std::vector<NodeStatus> nodes_to_plan_for(std::vector<NodeStatus> nodes, const N
   }
   std::erase_if(nodes, drains);
   return nodes;
-}
-
-// A ledger that fewer than five nodes have founded, or that was recovered, is still growing. One
-// voter may be missing at any time, while it is replaced.
-void require_voters(Ledger& ledger) {
-  const auto roster = decode_entry<Roster>(ledger.get(kRosterKey));
-  if (!roster || voters_among(roster->members).size() + 1 >= kLeastNodes) return;
-  throw Unavailable(
-      "a job must survive two failures, but the ledger has only {} of its {} voters yet",
-      voters_among(roster->members).size(), kLeastNodes);
 }
 
 }  // namespace
@@ -63,7 +52,7 @@ ClusterCensus take_census(const NodeParts& parts, const NodeId& self) {
     throw Refused("a job must survive two failures, which takes {} live nodes, but there are {}",
                   kLeastNodes, live.size());
   }
-  require_voters(parts.ledger);
+  require_durable(parts.ledger);
   ClusterRates rates(live, read_host_rates(parts.ledger));
   return {view_of(live, rates.for_search()), view_of(known, rates.for_search()), std::move(rates),
           std::move(disk_sizes), ClusterDisks(live)};

@@ -5,6 +5,7 @@
 
 #include "base/hang_detection/watched_thread.h"
 #include "base/priority.h"
+#include "ledger/durable_ledger.h"
 #include "ledger/nodes/full_disks.h"
 #include "ledger/nodes/host_rates.h"
 #include "node/api/json_forms.h"
@@ -88,6 +89,9 @@ void ClientApi::add_routes(Bytes largest_upload) {
     parts_.server.route_deferred(route, [=, this](const HttpRequest& request, HttpReply reply) {
       try {
         require_ledger();
+        // A request that is repeated may find its work done, and write nothing. A submission is
+        // checked later, so that one to a cluster that is too small is told so at once.
+        if (route.method != "GET" && !route.open_upload) require_durable(parts_.ledger);
         (this->*handler)(request, reply);
       } catch (const std::exception& error) {
         reply(failure(error));

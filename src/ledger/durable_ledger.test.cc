@@ -1,0 +1,56 @@
+#include "ledger/durable_ledger.h"
+
+#include <gmock/gmock.h>
+
+#include "base/codec.h"
+#include "ledger/lineage.h"
+#include "ledger/memory_ledger.h"
+
+namespace harrow {
+namespace {
+
+const Transaction kWrite{.conditions = {absent("key")}, .puts = {{"key", "v"}}, .reads = {"key"}};
+const Transaction kRecovery{.puts = {{kGrowingKey, encode<std::uint32_t>(1)}}};
+const Transaction kFourthVoter{.deletes = {kGrowingKey}};
+
+TEST(DurableLedger, WhileTheLedgerGrowsItIsReadButNotChanged) {
+  MemoryLedger members;
+  DurableLedger ledger(members, kFullSet);
+  ASSERT_TRUE(ledger.commit({.puts = {{"old", "v"}}}).committed());
+  members.commit(kRecovery);
+  for (const Transaction& write : {kWrite, {.deletes = {"old"}}, {.prefix_deletes = {"o"}}}) {
+    const Outcome outcome = ledger.commit(write);
+    EXPECT_EQ(outcome.verdict, Verdict::kNotSent);
+    EXPECT_THAT(outcome.reason, testing::HasSubstr("only 1 of its 5 voters"));
+  }
+  EXPECT_TRUE(ledger.get("old"));
+  EXPECT_FALSE(ledger.get("key"));
+
+  members.commit(kFourthVoter);
+  for (const Verdict verdict : {Verdict::kCommitted, Verdict::kRejected}) {
+    const Outcome outcome = ledger.commit(kWrite);
+    EXPECT_EQ(outcome.verdict, verdict);
+    EXPECT_EQ(outcome.reads, Reads{members.get("key")});
+  }
+}
+
+TEST(DurableLedger, TooFewFoundersTakeNoWriteBeforeTheirFirstRoster) {
+  MemoryLedger members;
+  DurableLedger ledger(members, 3);
+  EXPECT_EQ(ledger.commit(kWrite).verdict, Verdict::kNotSent);
+  members.commit({.puts = {{kRosterKey, encode(Roster{})}}});
+  EXPECT_TRUE(ledger.commit(kWrite).committed());
+}
+
+TEST(DurableLedger, NoFileIsDeletedOnTheWordOfALedgerThatIsGrowing) {
+  MemoryLedger ledger;
+  const TemporaryFolder folder;
+  Lineage lineage(folder.path() / "lineage");
+  ledger.commit(kRecovery);
+  EXPECT_THROW(lineage.check(ledger), Unavailable);
+  ledger.commit(kFourthVoter);
+  EXPECT_NO_THROW(lineage.check(ledger));
+}
+
+}  // namespace
+}  // namespace harrow

@@ -1,0 +1,43 @@
+#include <gmock/gmock.h>
+
+#include "base/version.h"
+#include "ledger/etcd/etcd_ledger.h"
+#include "ledger/etcd/etcd_process.h"
+#include "ledger/ledger_service.h"
+#include "ledger/testing/eventually.h"
+#include "ledger/testing/loopback.h"
+#include "wire/call.h"
+
+namespace harrow {
+namespace {
+
+// Its node has no route for the call with which a new node begins, and so cannot complain.
+TEST(Registration, ANewNodeIsTurnedAwayByAReleaseThatLacksItsFirstCall) {
+  const TemporaryFolder folder;
+  const std::vector<Address> nodes = random_loopback_addresses(2);
+  const Address &old = nodes[0], &fresh = nodes[1];
+  std::filesystem::create_directories(folder.path() / "old");
+  Gateway gateway{ledger_credentials("test", old.ip)};
+  const EtcdProcess etcd{{.folder = folder.path() / "old", .node = old, .members = {{.node = old}}},
+                         gateway.credentials()};
+  EtcdLedger ledger{gateway, {old}};
+  ASSERT_TRUE(eventually([&] {
+    return ledger.commit({.puts = {{"ledger/format", encode(Version{4, "old"})}}}).committed();
+  }));
+  HttpServer old_server({.address = old, .cluster_secret = "test"});
+  old_server.start();
+
+  std::atomic<bool> turned_away = false;
+  HttpServer server({.address = fresh, .cluster_secret = "test"});
+  const LedgerService service({.self = {.id = {"new"}, .host = "host", .address = fresh.text()},
+                               .folder = folder.path() / "new",
+                               .secret = "test",
+                               .founders = {old.text()},
+                               .turned_away = [&](const std::string&) { turned_away = true; }},
+                              server);
+  ASSERT_TRUE(eventually([&] { return turned_away.load(); }));
+  EXPECT_THAT(service.trouble(), testing::HasSubstr("install a release of format 4"));
+}
+
+}  // namespace
+}  // namespace harrow
