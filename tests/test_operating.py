@@ -247,10 +247,11 @@ def test_the_doctor_finds_the_settings_that_a_node_refuses(five, configure, tmp_
         ({"data": first["data"]}, f"belongs to node {first['id']}"),
         ({"voters": five.addresses[:4] + five.addresses[:1]}, "listed twice"),
         ({"log": str(tmp_path / "missing" / "log")}, "cannot write to"),
+        ({"log": str(tmp_path / "harrow.toml" / "log")}, "cannot write to"),
         ({"address": "127.0.0.1:65000"}, "no room for etcd"),
     ]:
         assert fault in "".join(diagnose(configure(**changes)))
-    assert not diagnose(configure(log=str(tmp_path / "data" / "log")))
+    assert not diagnose(configure(data=f"{tmp_path}/./data", log=str(tmp_path / "data" / "log")))
 
 
 def test_the_doctor_names_a_node_that_is_out_of_reach_though_no_setting_does():

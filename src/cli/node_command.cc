@@ -163,11 +163,15 @@ void redirect_output(const Path& log) {
 
 // The data folder is made before the log is opened, so the log may lie in it.
 void check_writable(const Path& log, const Path& data) {
-  const Path folder = std::filesystem::absolute(log).parent_path();
-  const bool is_to_be_made = (data / "").string().starts_with((folder / "").string());
-  if (is_to_be_made && !std::filesystem::exists(folder)) return;
-  if (std::filesystem::is_directory(log)) throw Refused("{} is a folder", log.string());
-  if (::access((std::filesystem::exists(log) ? log : folder).c_str(), W_OK) == 0) return;
+  namespace fs = std::filesystem;
+  const Path file = fs::weakly_canonical(
+      fs::is_symlink(log) && !fs::exists(log) ? log.parent_path() / fs::read_symlink(log) : log);
+  const Path folder = fs::absolute(file).parent_path();
+  const bool is_to_be_made =
+      (fs::weakly_canonical(data) / "").string().starts_with((folder / "").string());
+  if (is_to_be_made && !fs::exists(folder)) return;
+  if (fs::is_directory(log)) throw Refused("{} is a folder", log.string());
+  if (::access((fs::exists(log) ? log : folder / "").c_str(), W_OK) == 0) return;
   throw Unavailable("cannot write to {}: {}", log.string(), std::strerror(errno));
 }
 

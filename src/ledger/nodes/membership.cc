@@ -169,7 +169,13 @@ LiveNode register_node(Ledger& ledger, NodeProfile profile, LeaseId lease) {
     }
     evict(ledger, earlier);
   }
-  profile.draining = listing.known && decode<NodeProfile>(listing.known->value).draining;
+  const auto before = decode_entry<NodeProfile>(listing.known);
+  profile.draining = before && before->draining;
+  // A process that has only lost its lease may have found more room since it started.
+  if (before && before->pid == profile.pid && before->disk == profile.disk &&
+      before->disk_size == profile.disk_size && before->disk_room.own > profile.disk_room.own) {
+    profile.disk_room = before->disk_room;
+  }
   Transaction change = listing.rewrite(profile, lease);
   change.conditions.push_back(absent(kLivePrefix + profile.id.value));
   const Outcome outcome = ledger.commit_or_throw(change);

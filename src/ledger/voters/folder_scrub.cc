@@ -7,6 +7,7 @@
 #include <array>
 
 #include "base/rest.h"
+#include "ledger/etcd/database_tree.h"
 #include "ledger/etcd/wal.h"
 #include "ledger/tunables.h"
 #include "ledger/voters/local_member.h"
@@ -104,7 +105,8 @@ std::string FolderScrub::find_fault(std::stop_token stop) const try {
   // A sector of zeros reads as the end. What was applied a round ago has long been written.
   if (log->end.index < applied_) return fmt::format("its log ends at entry {}", log->end.index);
   compare_disk_with_cache(member / "snap" / "db", stop);
-  return "";
+  const auto page = find_damaged_page(member / "snap" / "db", stop);
+  return page ? fmt::format("page {} of its database is damaged", *page) : "";
 } catch (const std::exception& error) {
   if (is_shortage(error)) throw;
   return error.what();

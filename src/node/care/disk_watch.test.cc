@@ -15,7 +15,6 @@ TEST_F(Care, ANodeThatStartedOnAFullDiskReportsItsRoomOnceThereIsSome) {
 
   evict(ledger_, live_[0]);
   live_[0] = register_node(ledger_, live_[0].profile, ledger_.grant_lease(std::chrono::hours{1}));
-  watch.look();
   EXPECT_GT(listed().profile.disk_room.own, 0);
 }
 
