@@ -369,6 +369,9 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N580](bug-N580-recovered-ledger-confirms-on-one-disk.md) | A ledger of fewer than four voters confirmed writes that were on one or two disks |
 | [N581](bug-N581-swapped-voters-are-never-repaired.md) | Two of five voters that swapped disks or addresses were never repaired |
 | [N582](bug-N582-new-node-waits-among-old-ones.md) | A new node among nodes of format 4 stayed up, and did not exit with code 2 |
+| [N560](bug-N560-race-won-before-reading.md) | A gang that had finished another range won a race to resume before it had read anything |
+| [N561](bug-N561-race-run-only-once.md) | A race to resume was run only once |
+| [N562](bug-N562-slow-member-of-a-large-gang.md) | A slow member kept a gang from resuming, unless a whole second gang was idle (open in part) |
 
 ## Older names
 

@@ -28,3 +28,4 @@ A duplicate that took another's place never saved the work that slices share, si
 
 A late gang's job asks for as many nodes again, which other jobs may have to give from their surplus, and its checkpoint is read twice.
 There is no race if no nodes can be had, or if a gang of several has over 256 MiB each to read, since the second reader could then be what makes it late.
+N560 to N562 closed holes in this.

@@ -259,6 +259,10 @@ inline constexpr double kLeastLag = 1.5;
 inline constexpr double kLeastLead = 1.2;
 // And if its gang has not resumed in the predicted time, or in this if that is longer.
 inline constexpr Seconds kLateResume{20};
+// A member of such a gang is left if it has worked this long on its restore, and this many times as
+// long as any other. Where a checkpoint's shards lie can make a difference of two.
+inline constexpr Seconds kLeastSlowRestore{15};
+inline constexpr double kSlowRestoreRatio = 3;
 
 // --- The member
 

@@ -41,7 +41,7 @@ Finding examine(const Gang& gang, const NodeId& coordinator, LinkRecord& record)
 class NodeBackoff {
  public:
   void add(const NodeRef& node, Seconds now);
-  // One that a predecessor blamed, whose exclusion is over.
+  // Without excluding it: a predecessor blamed it, say, and its exclusion is over.
   void add_suspect(const NodeRef& node, Seconds now);
   // Returns whether any was let back.
   bool expire(Seconds now);

@@ -120,6 +120,7 @@ void Coordinator::on_tick(Seconds now) {
   drop_a_holdout();
   drop_an_overrunner();
   end_a_race_to_resume();
+  drop_members_that_delay_resuming();
   stop_overdue_gangs();
   drop_members_that_cannot_save();
   for (auto& [epoch, gang] : gangs_) speeds_.measure(gang, now);

@@ -16,6 +16,8 @@
 // shell/ runs it on a node.
 #pragma once
 
+#include <functional>
+
 #include "schedule/coordinator/absent_holders.h"
 #include "schedule/coordinator/bad_links.h"
 #include "schedule/coordinator/checkpoint_policy.h"
@@ -145,7 +147,10 @@ class Coordinator {
   // duplicates.cc
   void note_pace(Gang& gang);
   double work_of_run(const Gang& gang) const;
-  bool is_late_to_resume(const Gang& gang) const;
+  bool should_have_resumed(const Gang& gang) const;
+  bool worth_racing(const Gang& gang) const;
+  std::vector<Rank> members_that_delay_resuming(const Gang& gang) const;
+  void drop_members_that_delay_resuming();
   bool worth_duplicating(const Gang& gang, Seconds pace) const;
   std::vector<Epoch> laggards(Seconds pace) const;
   void assign_duplicate(Gang& gang, Epoch laggard);
@@ -186,7 +191,7 @@ class Coordinator {
   void note_link_test(Gang& gang, Rank rank, const LinkTest& test);
   void conclude_link_test(Gang& gang);
   enum class Spares { kTrusted, kAny };
-  bool can_do_without(const Gang& gang, bool (*unfit)(const GangMember&),
+  bool can_do_without(const Gang& gang, const std::function<bool(const GangMember&)>& unfit,
                       Spares spares = Spares::kTrusted) const;
   void note_held_up(Seconds already);
   void test_own_links();

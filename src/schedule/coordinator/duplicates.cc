@@ -3,11 +3,13 @@
 // the same event, so only one sum is ever committed. A duplicate saves no checkpoints, and its
 // failure does not count as an interruption.
 //
-// A gang that is late to resume gets a duplicate too, since only a race tells a slow member from a
-// busy host or a wrong prediction. That race ends as soon as either has resumed.
+// A gang that is late to resume may have a slow member, or a busy host or a wrong prediction. Only
+// a comparison tells. If its other members wait for one, it goes on without that one. Otherwise it
+// is raced by a duplicate, until either has resumed.
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "plan/tunables.h"
 #include "schedule/coordinator/coordinator.h"
@@ -33,22 +35,48 @@ double Coordinator::work_of_run(const Gang& gang) const {
   return shape_.work_of_run(gang.assignment.task / shape_.ranges());
 }
 
+bool Coordinator::should_have_resumed(const Gang& gang) const {
+  const Seconds due = std::max(kLateResume, shape_.resume_time - kFailureNoticeTime);
+  return gang.has_task() && gang.assignment.resume_from && now_ - gang.assigned_at >= due;
+}
+
 // Unless a second reader of its checkpoint could make it later still. One member is hardly enough
 // to keep the holders busy.
-bool Coordinator::is_late_to_resume(const Gang& gang) const {
-  if (!gang.is_starting() || !gang.assignment.resume_from) return false;
-  const Seconds due = std::max(kLateResume, shape_.resume_time - kFailureNoticeTime);
-  if (now_ - gang.assigned_at < due) return false;
-  Bytes to_read = 0;
-  for (const CapturePlacement& one : gang.assignment.resume_from->captures) to_read += one.size;
-  return gang.size() == 1 || to_read <= gang.size() * kQuickRestoreBytes;
+bool Coordinator::worth_racing(const Gang& gang) const {
+  if (!should_have_resumed(gang) || !gang.is_starting()) return false;
+  // A racer that could not reach the checkpoint would win by starting from an earlier point.
+  if (absent_.contains(gang.assignment.resume_from->id)) return false;
+  return gang.size() == 1 || gang.checkpoint_bytes() <= gang.size() * kQuickRestoreBytes;
+}
+
+std::vector<Rank> Coordinator::members_that_delay_resuming(const Gang& gang) const {
+  if (!should_have_resumed(gang) || gang.broken_at || gang.duplicate) return {};
+  const std::vector<Rank> slow = gang.slow_to_restore(shape_.sum_bytes);
+  return faults_.could_blame(slow.size()) ? slow : std::vector<Rank>{};
+}
+
+void Coordinator::drop_members_that_delay_resuming() {
+  for (auto& [epoch, gang] : gangs_) {
+    const std::vector<Rank> slow = members_that_delay_resuming(gang);
+    if (slow.empty() || twin_of(gang)) continue;
+    const auto is_slow = [&](const GangMember& one) {
+      return std::ranges::count(slow, &one - gang.members.data()) > 0;
+    };
+    if (!can_do_without(gang, is_slow)) continue;
+    for (const Rank rank : slow) {
+      gang.members[rank].failure =
+          Failure{Failure::Kind::kOwn, "it is far slower than the others to restore its part"};
+    }
+    note_held_up(now_ - gang.assigned_at);
+    return close_inquiry(epoch);
+  }
 }
 
 // Steps differ in length, so only whole slices show that a gang lags. It is therefore credited with
 // all of the slice that it is in, and with the time that forming takes.
 bool Coordinator::worth_duplicating(const Gang& gang, Seconds pace) const {
   if (!gang.has_task() || gang.broken_at || gang.duplicate || gang.duplicated) return false;
-  if (is_late_to_resume(gang)) return true;
+  if (worth_racing(gang)) return true;
   if (paces_.empty()) return false;
   const Seconds spent =
       gang.members.front().heard_at - gang.assigned_at;  // On the steps we know of.
@@ -82,7 +110,7 @@ void Coordinator::assign_duplicate(Gang& gang, Epoch laggard) {
                original.assignment.task, gang.epoch);
   original.duplicated = true;
   gang.duplicate = true;
-  gang.races_to_resume = is_late_to_resume(original);
+  gang.races_to_resume = worth_racing(original);
   assign_task(gang, original.assignment.task);
 }
 
@@ -98,7 +126,10 @@ std::span<const Borrowed> Coordinator::form_duplicates(std::span<const Borrowed>
   for (const Epoch laggard : laggards(usual_pace_)) {
     const std::size_t size = gang_from(shape_, idle, shape_.gang_size);
     const auto is_slow = [&](const Borrowed& one) { return speeds_.slowness(one.node) > 1; };
-    if (size < gangs_.at(laggard).size() || std::ranges::any_of(idle.first(size), is_slow)) break;
+    // To resume is all that a racer must do, and any gang that holds the job can.
+    const Gang& gang = gangs_.at(laggard);
+    const std::size_t least = worth_racing(gang) ? 1 : gang.size();
+    if (size < least || std::ranges::any_of(idle.first(size), is_slow)) continue;
     assign_duplicate(form_gang(idle.first(size)), laggard);
     idle = idle.subspan(size);
   }
@@ -122,7 +153,6 @@ void Coordinator::end_a_race_to_resume() {
     Gang* original = gang.duplicate && gang.races_to_resume ? twin_of(gang) : nullptr;
     if (!original || (original->is_starting() && gang.is_starting())) continue;
     if (original->is_starting()) return take_over_from(*original, gang);
-    original->duplicated = false;
     return disband(Epoch{epoch});
   }
 }
@@ -132,6 +162,12 @@ void Coordinator::take_over_from(const Gang& late, Gang& winner) {
   spdlog::info("job {}: gang {} has resumed before gang {}, and takes its place", job_,
                winner.epoch, late.epoch);
   note_outrun(late);
+  // Or the winner would grow onto the slow node at once, and be late in its turn.
+  if (winner.size() < late.size()) {
+    const auto cost = [&](Rank rank) { return late.restore_cost(rank, shape_.sum_bytes); };
+    const Rank slowest = std::ranges::max(std::views::iota(Rank{0}, late.size()), {}, cost);
+    faults_.suspect(late.members[slowest].borrowed.node, now_);
+  }
   const Epoch heir = winner.epoch;
   disband(late.epoch);
   if (gangs_.contains(heir)) winner.resumed_at = winner.first_step;

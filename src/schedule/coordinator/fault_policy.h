@@ -50,6 +50,8 @@ class FaultPolicy {
   // Likewise for a node whose links have failed a test. One that has been left before is kept,
   // unless there is `nothing_to_lose` by leaving it again.
   bool should_leave_for_bad_link(const NodeId& node, bool nothing_to_lose, Seconds now);
+  // No gang is to grow onto it for a while.
+  void suspect(const NodeRef& node, Seconds now) { excluded_.add_suspect(node, now); }
   // The allocator has deposed it.
   void exclude_predecessor(const NodeRef& node, std::string cause, Seconds now);
 

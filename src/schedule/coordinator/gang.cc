@@ -60,6 +60,43 @@ Headway Gang::headway() const {
           sum.work / reporting};
 }
 
+Bytes Gang::checkpoint_bytes() const {
+  Bytes bytes = 0;
+  if (!assignment.resume_from) return bytes;
+  for (const CapturePlacement& one : assignment.resume_from->captures) bytes += one.size;
+  return bytes;
+}
+
+void Gang::sample_effort(GangMember& member, Seconds interval) {
+  if (all_have_begun) (member.waiting > Seconds{} ? member.waited : member.worked) += interval;
+  all_have_begun = all_have_begun || std::ranges::all_of(members, [&](const GangMember& one) {
+                     return one.headway && one.headway->task == assignment.task;
+                   });
+}
+
+// Rank 0 also reads the sum.
+double Gang::restore_cost(Rank rank, Bytes sum_bytes) const {
+  const double bytes = std::max<Bytes>(checkpoint_bytes(), 1);
+  const double share = 1.0 * weights[rank] / std::reduce(weights.begin(), weights.end());
+  return members[rank].worked.count() / (share + (rank == 0 ? sum_bytes / bytes : 0));
+}
+
+std::vector<Rank> Gang::slow_to_restore(Bytes sum_bytes) const {
+  if (!has_task() || !assignment.resume_from) return {};
+  std::vector<Rank> slow, others;
+  for (Rank rank = 0; rank < size(); ++rank) {
+    const GangMember& member = members[rank];
+    const bool restores = member.headway && member.headway->steps <= starting_point();
+    const bool is_busy = member.worked >= std::max(kLeastSlowRestore, member.waited);
+    (restores && is_busy ? slow : others).push_back(rank);
+  }
+  if (slow.empty() || slow.size() > kFaultyNodes || others.empty()) return {};
+  const auto cost = [&](Rank rank) { return restore_cost(rank, sum_bytes); };
+  const double usual = cost(std::ranges::max(others, {}, cost));
+  if (cost(std::ranges::min(slow, {}, cost)) < kSlowRestoreRatio * usual) return {};
+  return slow;
+}
+
 Seconds Gang::time_left(Seconds now) const {
   if (step <= first_step || step >= last_step) return {};
   return (now - assigned_at) * (static_cast<double>(last_step - step) / (step - first_step));

@@ -16,7 +16,8 @@ struct GangMember {
   Seconds waiting{};
   Waits waits;
   double overrun = 0;
-  JobCosts costs;  // As far as they have been added to the job's.
+  Seconds worked{}, waited{};  // In this assignment: see Gang::sample_effort.
+  JobCosts costs;              // As far as they have been added to the job's.
   BlockWork block_work;
   BlockWork before_spell;  // See speeds.h.
   std::optional<Headway> headway;
@@ -70,6 +71,7 @@ struct Gang {
   double own_checkpoint = 0;  // In steps: the last that it saved, or else its starting_point().
   std::optional<std::uint64_t> resumed_at;
   std::optional<WallTime> resumed_time;
+  bool all_have_begun = false;
   bool duplicate = false;        // Another gang has the same task, and had it first.
   bool duplicated = false;       // Its task has been given to a duplicate.
   bool races_to_resume = false;  // As a duplicate, it is needed only until one of the two has.
@@ -100,10 +102,19 @@ struct Gang {
   // long as any of them works.
   Headway headway() const;
 
-  // It is still forming, or reading its checkpoint, and has computed nothing.
-  bool is_starting() const {
-    return has_task() && steps_worked == 0 && headway().steps <= starting_point();
-  }
+  // It is still forming, or reading its checkpoint, and has computed nothing of this assignment.
+  bool is_starting() const { return has_task() && headway().steps <= starting_point(); }
+
+  Bytes checkpoint_bytes() const;  // Of the one that its assignment starts from.
+
+  // Counts the time since a member's last report as work or as waiting, by what it is doing now.
+  // Nothing counts until all have the job's inputs, which only a newcomer has to fetch.
+  void sample_effort(GangMember& member, Seconds interval);
+  // How long a member has worked on its assignment, for each part of the checkpoint that is its.
+  double restore_cost(Rank rank, Bytes sum_bytes) const;
+  // The one or two members that are still restoring, and have taken several times as long as any
+  // other. So there are none where all are slow, or where all wait for the network.
+  std::vector<Rank> slow_to_restore(Bytes sum_bytes) const;
 
   // Whether it has yet to get as far as this checkpoint of its task.
   bool is_behind(const Manifest& saved) const {

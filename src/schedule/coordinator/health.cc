@@ -163,7 +163,8 @@ void Coordinator::conclude_link_test(Gang& gang) {
   }
 }
 
-bool Coordinator::can_do_without(const Gang& gang, bool (*unfit)(const GangMember&),
+bool Coordinator::can_do_without(const Gang& gang,
+                                 const std::function<bool(const GangMember&)>& unfit,
                                  Spares spares) const {
   GangCapacity left(shape_);
   for (const Borrowed& one : idle_nodes()) {

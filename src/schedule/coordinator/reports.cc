@@ -33,7 +33,7 @@ Order Coordinator::on_report(const Report& report, Seconds now) {
     return {};
   }
   member.nonce = report.nonce;
-  member.heard_at = now;
+  const Seconds interval = now - std::exchange(member.heard_at, now);
   member.lost = false;
   for (const Rank peer : report.heard) {
     if (peer < gang.size()) gang.members[peer].heard_by_peer_at = now;
@@ -44,6 +44,7 @@ Order Coordinator::on_report(const Report& report, Seconds now) {
   member.overrun = report.overrun;
   member.headway = report.headway;
   member.disk_crawls = report.disk_crawls;
+  gang.sample_effort(member, interval);
   if (report.link_test) note_link_test(gang, report.rank, *report.link_test);
   if (report.block_work.time > member.block_work.time) member.block_work = report.block_work;
   progress_.costs.add(member.account(report.costs));

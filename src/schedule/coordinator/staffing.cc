@@ -91,6 +91,8 @@ void Coordinator::assign_task(Gang& gang, std::uint64_t task) {
     gang.first_step = saved->step;
   }
   gang.assigned_at = gang.saved_at = now_;
+  gang.all_have_begun = false;
+  for (GangMember& member : gang.members) member.worked = member.waited = {};
   gang.step = gang.first_step;
   gang.own_checkpoint = gang.starting_point();
   gang.last_step = shape_.invariant_steps + slices_in(shape_, next.task) * shape_.slice_steps;
@@ -194,6 +196,9 @@ void Coordinator::disband(Epoch epoch) {
   if (gang.has_task() && !gang.duplicate && !hand_over_to_duplicate(gang)) {
     pending_.insert(gang.assignment.task);
   }
+  if (gang.duplicate && gang.races_to_resume) {
+    if (Gang* original = twin_of(gang)) original->duplicated = false;
+  }
   std::vector<CapturePlacement> unfinished;
   for (Rank rank = 0; rank < gang.size(); ++rank) {
     const GangMember& member = gang.members[rank];
@@ -251,7 +256,7 @@ Rank Coordinator::nodes_wanted() const {
     // Until its pace is known a gang keeps its claim, so that its nodes are not lent to and fro.
     const bool may_grow = gang.step == gang.first_step || worth_growing(gang, shape_.gang_size);
     wanted += gang.has_task() && may_grow ? std::max(shape_.gang_size, gang.size()) : gang.size();
-    wanted += members_worth_dropping(gang);
+    wanted += members_worth_dropping(gang) + members_that_delay_resuming(gang).size();
     wanted += std::min<std::size_t>(kFaultyNodes,
                                     std::ranges::count_if(gang.members, &GangMember::disk_crawls));
     wanted += std::ranges::count_if(gang.members,

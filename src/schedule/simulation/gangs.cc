@@ -1,5 +1,6 @@
 // The model members' work together: forming, computing, checkpointing and breaking.
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 #include "schedule/rooms.h"
@@ -181,7 +182,7 @@ void Members::begin(Gang& gang, Enlistment& leader) {
     gang.step = manifest->step;
   }
   gang.working = true;
-  gang.saved_at = world_.now();
+  gang.assigned_at = gang.saved_at = world_.now();
 }
 
 void Members::check_rooms(const Gang& gang, const JobShape& shape) const {
@@ -209,6 +210,24 @@ double Members::work_on_blocks(const Gang& gang) {
   return std::reduce(gang.weights.begin(), gang.weights.end()) / longest;
 }
 
+// For one stride. Returns whether there was anything left to restore.
+bool Members::restore(const Gang& gang, const Nature& nature, std::uint64_t task) {
+  const auto time_of = [&](MachineNumber one) {
+    return nature.restore_time * world_.machines[one].slowness;
+  };
+  const Seconds longest = time_of(std::ranges::max(gang.members, {}, time_of));
+  const Seconds spent = world_.now() - gang.assigned_at;
+  if (spent >= longest) return false;
+  for (Rank rank = 0; rank < gang.members.size(); ++rank) {
+    const Seconds own = time_of(gang.members[rank]);
+    Report& report = member(gang, rank)->report;
+    report.headway = Headway{task, std::floor(gang.step)};
+    const bool waits = nature.restores_in_step ? !world_.chance(own / longest) : spent >= own;
+    if (waits) report.waiting += kStride;
+  }
+  return true;
+}
+
 void Members::compute(Gang& gang, Enlistment& leader) {
   const JobId& job = leader.report.job;
   const JobShape& shape = checker_.jobs().at(job).shape;
@@ -220,10 +239,8 @@ void Members::compute(Gang& gang, Enlistment& leader) {
     member(gang, receiver)->report.failure->unlinked = {*damaging};
     return;
   }
-  const auto is_restoring = [&](MachineNumber one) {
-    return world_.now() - gang.began_at < nature.restore_time * world_.machines[one].slowness;
-  };
-  if (leader.assignment->resume_from && std::ranges::any_of(gang.members, is_restoring)) return;
+  if (leader.assignment->resume_from && restore(gang, nature, task)) return;
+  leader.report.headway.reset();  // Its step says as much.
   const bool crawls =
       std::ranges::any_of(gang.members, [&](MachineNumber one) { return world_.disk_crawls(one); });
   const double slowness = (crawls ? 100 : 1) * (worst_link(gang) == Link::kTrickles ? 500 : 1) *
@@ -271,7 +288,7 @@ void Members::take_checkpoint(Gang& gang, const Enlistment& leader) {
     capture.unwritten = !has_room || machine.disk_full_until > world_.now();
     const bool from_memory = std::ranges::count(member(gang, rank)->order.without_disk, rank) > 0;
     if (has_room && (!capture.unwritten || from_memory) && can_spread(gang.members[rank]))
-      capture.sections = {{1, {machine.self.profile.id}}};
+      capture.sections = {{natures_.at(report.job).capture_bytes, {machine.self.profile.id}}};
     member(gang, rank)->report.capture = capture;
     report_after(gang.members[rank], Seconds{world_.uniform(0, 0.2)});
   }

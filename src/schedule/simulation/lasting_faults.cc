@@ -113,8 +113,10 @@ class Trial {
       // Only a second fault on its own nodes gives a struck job a new minute.
       const bool is_resuming =
           job.struck_at && !advanced(job, *job.struck_at + 2 * kLookInterval, world_.now());
-      if ((was_going || is_resuming) && !gangs.empty() && std::ranges::all_of(gangs, has_it))
+      if ((was_going || is_resuming) && !gangs.empty() && std::ranges::all_of(gangs, has_it)) {
         job.struck_at = world_.now();
+        job.made_way = false;
+      }
     }
     const Fault fault = kLastingFaults[world_.below(std::size(kLastingFaults))];
     spdlog::debug("at {:.0f} s, fault {} strikes node {}", world_.now().count(), int(fault), node);

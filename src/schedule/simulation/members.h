@@ -16,6 +16,8 @@ struct Nature {
   std::uint32_t further_runs = 0;  // That its accuracy needs.
   bool saves = true;               // Otherwise each range is one long operation.
   Seconds restore_time{};          // Of a checkpoint, on sound nodes.
+  bool restores_in_step = false;   // It is computed again, with exchanges, rather than read.
+  Bytes capture_bytes = 1;
 };
 
 class Members {
@@ -62,6 +64,7 @@ class Members {
     std::vector<std::uint64_t> nonces;  // Of those that have come to form it; otherwise 0.
     Weights weights;
     Seconds began_at{};
+    Seconds assigned_at{};
     bool formed = false;
     Seconds moved_at{};
     std::uint64_t serial = 0;  // Of the assignment in hand, or last finished.
@@ -98,6 +101,7 @@ class Members {
   void begin(Gang& gang, Enlistment& leader);
   void check_rooms(const Gang& gang, const JobShape& shape) const;
   double work_on_blocks(const Gang& gang);
+  bool restore(const Gang& gang, const Nature& nature, std::uint64_t task);
   void compute(Gang& gang, Enlistment& leader);
   void take_checkpoint(Gang& gang, const Enlistment& leader);
   void fail(Gang& gang, Rank culprit, schedule::Failure::Kind kind);

@@ -1,5 +1,6 @@
 // Nodes of different caps and speeds, as a client sees them.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include "ledger/jobs/status.h"
@@ -58,17 +59,48 @@ class Uneven : public testing::Test {
                          .resume_time = Seconds{37}};
     start({.nodes = 9, .checkpoint_interval = Seconds{2}}, shape,
           {.steps_per_node_second = 10, .restore_time = restore_time});
+    return lose_a_member();
+  }
+
+  // Likewise, but with a checkpoint that is too large for a race, and one spare once it has struck.
+  GangStatus large_restoring_gang(Rank size, Nature nature, Bytes sum_bytes = 0) {
+    JobShape shape{.slice_steps = 1'000'000, .min_nodes = size, .gang_size = size};
+    shape.work = Seconds{1e5};
+    shape.sum_bytes = sum_bytes;
+    nature.steps_per_node_second = 10;
+    nature.capture_bytes = 1024 * MiB;
+    start({.nodes = size + 2u, .checkpoint_interval = Seconds{2}}, shape, nature);
+    return lose_a_member();
+  }
+
+  GangStatus lose_a_member() {
     watch(Seconds{10});
     const Epoch old = status().gangs.at(0).epoch;
     strike(*cluster_, Fault::kKill, member(0), 0, kForEver);
+    struck_at_ = cluster_->world().now();
     while (status().gangs.empty() || status().gangs[0].epoch == old) watch(Seconds{0.5});
     return status().gangs[0];
+  }
+
+  bool resumes_in_time(const GangStatus& late) {
+    const auto has_saved = [&](const GangStatus& gang) {
+      return gang.range == late.range && gang.checkpoint_step > late.checkpoint_step;
+    };
+    return cluster_->run_until([&] { return std::ranges::any_of(status().gangs, has_saved); },
+                               struck_at_ + Seconds{60} - cluster_->world().now());
+  }
+
+  MachineNumber await_racer() {
+    const auto races = [&] { return std::ranges::any_of(status().gangs, &GangStatus::duplicate); };
+    EXPECT_TRUE(cluster_->run_until(races, Seconds{30}));
+    return cluster_->world().number_of(status().gangs.back().members.at(0).value);
   }
 
   std::optional<Cluster> cluster_;
   JobId job_;
   std::set<Epoch> epochs_;  // Of all gangs seen.
   bool duplicated_ = false;
+  Seconds struck_at_{};
 };
 
 // Two nodes of 256 MiB and four of 64 MiB just hold it.
@@ -167,6 +199,98 @@ TEST_F(Uneven, AGangThatIsLateToResumeLosesNoTimeIfOthersAreNoFaster) {
   restoring_gang(1, Seconds{20});
   watch(Seconds{60});
   EXPECT_FALSE(duplicated_);
+}
+
+TEST_F(Uneven, ARaceToResumeIsRunAgainIfTheRacerIsLost) {
+  const GangStatus late = restoring_gang(1, Seconds{10});
+  slow_down(member(0), 30);
+  strike(*cluster_, Fault::kKill, await_racer(), 0, kForEver);
+  EXPECT_TRUE(resumes_in_time(late));
+}
+
+TEST_F(Uneven, AGangThatHasFinishedAnotherRangeWinsNoRaceBeforeItHasResumed) {
+  const JobShape shape{.slice_steps = 2'000, .runs = 2, .min_nodes = 2, .gang_size = 2};
+  start({.nodes = 5, .checkpoint_interval = Seconds{2}}, shape,
+        {.steps_per_node_second = 10, .restore_time = Seconds{40}});
+  watch(Seconds{65});
+  const GangStatus old = status().gangs.at(0);
+  const bool first_coordinates = old.members[0] == status().coordinator;
+  strike(*cluster_, Fault::kKill, member(first_coordinates ? 1 : 0), 0, kForEver);
+  watch(Seconds{10});
+  ASSERT_THAT(status().gangs, testing::SizeIs(2));
+  const GangStatus late = status().gangs[1];
+  watch(Seconds{40});
+  ASSERT_THAT(status().gangs, testing::SizeIs(1));
+  EXPECT_EQ(status().gangs[0].epoch, late.epoch);
+  EXPECT_GT(status().gangs[0].current_step, late.checkpoint_step);
+  EXPECT_TRUE(duplicated_);
+}
+
+TEST_F(Uneven, ASmallerGangMayRaceAndDoesNotGrowOntoTheSlowNode) {
+  const JobShape shape{.slice_steps = 1'000'000, .min_nodes = 2, .gang_size = 3};
+  start({.nodes = 6, .checkpoint_interval = Seconds{2}}, shape,
+        {.steps_per_node_second = 10, .restore_time = Seconds{18}});
+  const GangStatus late = lose_a_member();
+  const MachineNumber slow = member(0);
+  slow_down(slow, 25);
+  EXPECT_TRUE(resumes_in_time(late));
+  watch(Seconds{10});
+  const GangStatus grown = status().gangs.at(0);
+  for (Rank rank = 0; rank < grown.members.size(); ++rank) EXPECT_NE(member(rank), slow);
+}
+
+TEST_F(Uneven, AMemberThatKeepsALargeGangFromResumingIsLeft) {
+  for (const Rank size : {2, 8}) {
+    for (const Rank rank : {0, 1}) {
+      for (const Nature& nature : {Nature{.restore_time = Seconds{10}},
+                                   Nature{.restore_time = Seconds{20}, .restores_in_step = true}}) {
+        const GangStatus late = large_restoring_gang(size, nature);
+        slow_down(member(rank), 25);
+        EXPECT_TRUE(resumes_in_time(late)) << size << " " << rank << " " << nature.restores_in_step;
+        EXPECT_EQ(status().progress.recoveries, 1u);
+      }
+    }
+  }
+}
+
+TEST_F(Uneven, NoMemberIsLeftForARestoreThatIsSlowOnAllOrThatCannotDoWithoutIt) {
+  for (const bool in_step : {false, true}) {
+    const Nature nature{.restore_time = Seconds{10}, .restores_in_step = in_step};
+    GangStatus late = large_restoring_gang(4, nature);
+    for (Rank rank = 0; rank < 4; ++rank) slow_down(member(rank), 10 + 2 * rank);
+    watch(Seconds{155});
+    EXPECT_EQ(status().gangs.at(0).epoch, late.epoch) << "an overloaded host";
+
+    late = large_restoring_gang(4, nature);
+    cluster_->world().network_slowness = 10;
+    for (Rank rank = 0; rank < 4; ++rank) slow_down(member(rank), 10);
+    watch(Seconds{95});
+    EXPECT_EQ(status().gangs.at(0).epoch, late.epoch) << "a slow network";
+
+    late = large_restoring_gang(4, nature, 10'240 * MiB);
+    slow_down(member(0), 10);
+    watch(Seconds{95});
+    EXPECT_EQ(status().gangs.at(0).epoch, late.epoch) << "rank 0 has a large sum to read";
+
+    late = large_restoring_gang(4, nature);
+    for (MachineNumber one = 0; one < 6; ++one) {
+      const NodeId& id = cluster_->world().machines[one].self.profile.id;
+      if (std::ranges::count(late.members, id) == 0)
+        strike(*cluster_, Fault::kKill, one, 0, kForEver);
+    }
+    slow_down(member(1), 10);
+    watch(Seconds{95});
+    EXPECT_EQ(status().gangs.at(0).epoch, late.epoch) << "there is no other node";
+  }
+}
+
+// A known issue, which is expected to fail: see journal/bug-N562-slow-member-of-a-large-gang.md.
+TEST_F(Uneven, AMemberThatIsSlowToReadALargeCheckpointIsNotYetLeftInTime) {
+  const GangStatus late = large_restoring_gang(8, {.restore_time = Seconds{20}});
+  slow_down(member(1), 25);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(resumes_in_time(late)), "resumes_in_time");
+  watch(Seconds{30});
+  EXPECT_GT(status().gangs.at(0).checkpoint_step, late.checkpoint_step);
 }
 
 TEST_F(Uneven, ARunInDoublesIsNotTakenToLagBesideOneInSinglePrecision) {
