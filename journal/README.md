@@ -372,6 +372,8 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N560](bug-N560-race-won-before-reading.md) | A gang that had finished another range won a race to resume before it had read anything |
 | [N561](bug-N561-race-run-only-once.md) | A race to resume was run only once |
 | [N562](bug-N562-slow-member-of-a-large-gang.md) | A slow member kept a gang from resuming, unless a whole second gang was idle (open in part) |
+| [N563](bug-N563-missing-inputs-blamed-on-nodes.md) | A job whose network or plan was gone blamed one node after another, and gave a false reason |
+| [N564](bug-N564-recoveries-within-a-long-operation.md) | Two failures within one long operation counted as one recovery |
 
 ## Older names
 

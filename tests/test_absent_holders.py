@@ -14,7 +14,7 @@ from bench.workloads.circuit import Grid
 from bench.workloads.standard import Recipe
 
 from .holding import held_job
-from .support import PATIENCE_SECONDS, SANITIZED, assert_right, eventually, submit
+from .support import PATIENCE_SECONDS, SANITIZED, assert_right, eventually, strip, submit
 from .test_care import kill, logging, restart
 
 # What befalls a page of a job's leaves in the thread that computes, by the size of the file that
@@ -107,3 +107,29 @@ def test_a_checkpoint_is_not_given_up_for_what_its_readers_own_disks_misread(tmp
         fault.unlink()
         assert_right(problem, job.result(PATIENCE_SECONDS))
         assert min(resumed_from(cluster)) >= saved
+
+
+def test_a_job_whose_inputs_are_gone_says_so_and_goes_on_when_a_copy_is_back():
+    problem = strip(8, 100)
+    with harrow.LocalCluster(nodes=6, memory="64MiB", checkpoint_seconds=0.1) as cluster:
+        client, layout = cluster.client(), cluster.layout["nodes"]
+        nodes = client.nodes()
+        job = submit(client, problem, gang_size=1, planning_seconds=0.1, verify=False)
+        with held_job(nodes) as hold:
+            hold.advance_until(lambda: saved_step(job))
+            [member] = job.status().gangs[0].nodes
+            copies = sorted(cluster.directory.glob(f"nodes/*/data/store/blobs/{job.id}/*"))
+            for number, file in enumerate(copies):
+                file.rename(cluster.directory / f"copy-{number}")
+            victim = next(entry for entry in layout if entry["id"] == member)
+            kill(victim)
+
+        eventually(lambda: "submit it again" in job.status().reason)
+        assert job.status().state == "paused"
+        assert not logged(cluster, "broke at .*gave a good copy")
+
+        # One copy of each file comes back.
+        alive = [file for file in copies if not file.is_relative_to(victim["data"])]
+        for file in {file.name: file for file in alive}.values():
+            (cluster.directory / f"copy-{copies.index(file)}").rename(file)
+        assert_right(problem, job.result(PATIENCE_SECONDS))

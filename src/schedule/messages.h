@@ -138,6 +138,7 @@ struct Failure {
     kSum,            // It could not fetch a committed sum, but another may.
     kSpinning,       // Its work is far past the processor time that the plan allows for.
     kDeterministic,  // Any node would fail in the same way.
+    kInput,          // No live holder has the job's network, or its plan.
   };
 
   Kind kind = Kind::kGangBroken;
@@ -146,6 +147,7 @@ struct Failure {
   std::vector<Rank> unlinked;
   // With kSum: that sum's task, and then those whose sums have no other holders that live.
   std::vector<std::uint64_t> sums_out_of_reach;
+  std::string missing_input;  // With kInput: the key of its record.
 };
 
 // How long a link took for a test's bytes, or would have at its pace. See link_test.h.

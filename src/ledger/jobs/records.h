@@ -266,6 +266,7 @@ struct Demand {
   std::optional<WallTime> held_up_since;
   Bytes least_disk = 0;  // A node with a smaller disk is of no use for the work that is left.
   std::optional<WallTime> saved_in_stint;  // The Loan::running_since of a trial that saved work.
+  bool lacks_input = false;  // It rests because no live holder has its network, or its plan.
 
   bool operator==(const Demand&) const = default;
 };

@@ -53,6 +53,11 @@ class Admission {
     // Nobody has made way for it, and a node that has failed it may be better than none.
     if (!job.running() && !capacity_.has_nodes_for(job, needed_)) job.takes_suspects = true;
     job.loan.reason = job.running() ? "" : job.loan.paused ? shortage(job) : obstacle(job);
+    if (job.demand().lacks_input) {
+      job.loan.reason =
+          "its network or plan is missing; it will go on if a copy comes back, and otherwise you "
+          "must cancel it and submit it again";
+    }
     if (!job.loan.reason.empty()) return;
     job.target = job.need();
     needed_ += job.need();

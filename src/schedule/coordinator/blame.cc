@@ -35,6 +35,14 @@ Finding lost_members(const Gang& gang) {
   return finding;
 }
 
+Finding missing_input(const Gang& gang) {
+  for (const GangMember& member : gang.members) {
+    if (!member.failure || member.failure->kind != Failure::Kind::kInput) continue;
+    return {Cause::kInput, member.failure->message, {}, member.failure->missing_input};
+  }
+  return {};
+}
+
 // Blames a few members that between them touch every cut link: a greedy vertex cover.
 Finding cut_links(const Gang& gang, const NodeId& coordinator, LinkRecord& record) {
   std::set<std::pair<Rank, Rank>> links;
@@ -78,6 +86,7 @@ Finding examine(const Gang& gang, const NodeId& coordinator, LinkRecord& record)
            failures_of(gang, Failure::Kind::kSpinning, Cause::kSpinning),
            failures_of(gang, Failure::Kind::kDeterministic, Cause::kDeterministic),
            lost_members(gang),
+           missing_input(gang),
            failures_of(gang, Failure::Kind::kOwn, Cause::kOwnTrouble),
            failures_of(gang, Failure::Kind::kCheckpoint, Cause::kCheckpoint),
            failures_of(gang, Failure::Kind::kHoldersAway, Cause::kHoldersAway),

@@ -14,6 +14,7 @@ struct Finding {
     kSpinning,
     kDeterministic,
     kLostMembers,
+    kInput,
     kOwnTrouble,
     kCheckpoint,
     kHoldersAway,
@@ -26,6 +27,7 @@ struct Finding {
   Cause cause = Cause::kUnknown;
   std::string message;
   std::vector<NodeRef> culprits;
+  std::string missing_input;  // With kInput: see Failure.
 };
 
 // How many bad links each node has been an end of.

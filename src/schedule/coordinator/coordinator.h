@@ -51,8 +51,9 @@ struct Actions {
   bool test_own_links = false;  // To witnesses. Tell the result: on_own_links_tested.
 };
 
-// Saved work whose holders are away.
+// Files whose holders are away.
 struct Missing {
+  std::optional<std::string> input;  // The key of the network's record, or the plan's.
   std::vector<Manifest> checkpoints;
   std::vector<std::uint64_t> sums;  // By task.
 };
@@ -74,6 +75,7 @@ class Coordinator {
 
   // Look for these every kLookForHoldersInterval, and tell of those that are found.
   Missing missing(Seconds now) const;
+  void on_input_back(Seconds now);
   void on_checkpoint_back(const CheckpointId& checkpoint, Seconds now);
   void on_sum_back(std::uint64_t task, Seconds now);
   void on_sum_gone(std::uint64_t task, Seconds now);  // On the word of all its holders.

@@ -133,6 +133,38 @@ TEST_F(LongOperation, AGangThatBeganItAgainReturnsToALaterStageWhoseHoldersAreBa
   EXPECT_TRUE(report(0.1, now_).dismissed);
 }
 
+TEST_F(LongOperation, EachFailureOfAGangThatHasSavedAStageCountsAsARecovery) {
+  Coordinator coordinator({.epoch = {1}, .entry = {.shape = {.slice_steps = 2}}}, {node_}, {});
+  Report report{.serial = 1, .failure = Failure{}};
+  Progress shown;
+  const auto act = [&] {
+    for (Actions actions; (actions = coordinator.take_actions()).write;) {
+      if (!actions.messages.empty()) report.gang = actions.messages.back().join_request.gang;
+      const auto progress =
+          std::ranges::find(actions.write->puts, actions.write->reads.front(), &Put::key);
+      shown = decode<Progress>(progress->value);
+      coordinator.on_written(
+          {.verdict = Verdict::kCommitted, .reads = {Entry{progress->key, progress->value}}}, {});
+    }
+  };
+  coordinator.on_loan({.nodes = {{node_}}}, 1, {});
+  act();
+  for (const std::uint32_t stage : {1, 2}) {
+    const Capture capture{.number = 1,
+                          .position = {.operation = 1, .within = {stage, 4, {stage}}},
+                          .sections = {{1, {{"holder"}}}},
+                          .steps_within = stage / 4.0};
+    coordinator.on_report({.gang = report.gang, .serial = 1, .capture = capture}, {});
+    act();
+    coordinator.on_report(report, {});
+    act();
+    EXPECT_EQ(shown.recoveries, stage);
+  }
+  coordinator.on_report(report, {});
+  act();
+  EXPECT_EQ(shown.recoveries, 2) << "that gang had not resumed";
+}
+
 TEST_F(LongOperation, AGangThatHasPassedThatStageGoesOn) {
   const CheckpointId checkpoint = set_aside_at(0.5);
   report(0.6, now_);

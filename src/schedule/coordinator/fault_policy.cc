@@ -47,6 +47,10 @@ Remedy FaultPolicy::respond_to(const Finding& finding, const Gang& broken, std::
                         ++deterministic_failures_[broken.assignment.task] >= kAttempts);
     case Finding::Cause::kLostMembers:
       return regroup_or(Remedy::kResign, seems_cut_off(finding.culprits, gangs_left, now));
+    case Finding::Cause::kInput:
+      missing_input_ = finding.missing_input;
+      last_trouble_ = finding.message;
+      break;
     case Finding::Cause::kOwnTrouble:
       rest_if_all_fail(finding.culprits.front(), now);
       [[fallthrough]];

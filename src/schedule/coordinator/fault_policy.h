@@ -59,6 +59,7 @@ class FaultPolicy {
   void note_report(const NodeRef& from, Seconds now);
   void note_step_done();
   void note_work_saved();
+  void note_input_back() { missing_input_.reset(); }
   void note_own_links(bool reaches_others) { reaches_others_ = reaches_others; }
   // Lets back the nodes whose backoff is over, and returns whether there were any.
   bool expire_backoffs(Seconds now);
@@ -67,8 +68,9 @@ class FaultPolicy {
   const NodeBackoff& excluded() const { return excluded_; }
   // A node was excluded just now, so the allocator may be about to lend another in its place.
   bool expects_replacement(Seconds now) const { return now < replacement_due_; }
-  // Node after node has failed, so the job forms no gang for a while.
-  bool resting(Seconds now) const { return now < rest_until_; }
+  // The job forms no gang for a while, since node after node has failed or an input is missing.
+  bool resting(Seconds now) const { return now < rest_until_ || missing_input_; }
+  const std::optional<std::string>& missing_input() const { return missing_input_; }  // Its key.
   bool has_rested() const { return rests_ > 0; }  // Since it last saved work.
   // Whether so many more nodes could have troubles of their own, and still be the ones at fault.
   bool could_blame(std::size_t more_nodes) const;
@@ -112,6 +114,7 @@ class FaultPolicy {
 
   // Failures that may be the job's own, or a checkpoint's.
   std::uint64_t spins_;
+  std::optional<std::string> missing_input_;
   std::map<std::uint64_t, unsigned> deterministic_failures_;  // By task.
   std::map<CheckpointId, unsigned> failed_restores_;
   std::map<CheckpointId, FailedReads> failed_reads_;

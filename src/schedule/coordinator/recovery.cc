@@ -135,7 +135,11 @@ void Coordinator::close_inquiry(Epoch epoch) {
   progress_.steps_done = std::max(progress_.steps_done, steps_done());
   disband(epoch);
   const bool cut_short = gang.has_task() && !gang.duplicate;
-  if (cut_short && interrupted_.insert(gang.assignment.task).second) ++progress_.recoveries;
+  // Within a long operation, a gang may have resumed and saved work without finishing a step.
+  const bool has_saved = gang.own_checkpoint > gang.starting_point();
+  if (cut_short && (interrupted_.insert(gang.assignment.task).second || has_saved)) {
+    ++progress_.recoveries;
+  }
   const Remedy remedy = faults_.respond_to(finding, gang, gangs_.size(), now_);
   if (remedy == Remedy::kGiveUpCheckpoint) give_up_checkpoint(*gang.assignment.resume_from);
   if (could_not_read(finding)) absent_.note_failed_read(gang.formed_at);
@@ -191,7 +195,7 @@ void Coordinator::set_sums_aside(const std::vector<std::uint64_t>& tasks) {
 }
 
 Missing Coordinator::missing(Seconds now) const {
-  Missing missing;
+  Missing missing{.input = faults_.missing_input()};
   for (const AbsentHolders::Work& work : absent_.due(now)) {
     if (const auto* task = std::get_if<std::uint64_t>(&work)) {
       missing.sums.push_back(*task);
@@ -200,6 +204,14 @@ Missing Coordinator::missing(Seconds now) const {
     }
   }
   return missing;
+}
+
+void Coordinator::on_input_back(Seconds now) {
+  if (over_) return;
+  now_ = now;
+  spdlog::info("job {}: a copy of its missing file is back", job_);
+  faults_.note_input_back();
+  staff();
 }
 
 void Coordinator::on_checkpoint_back(const CheckpointId& checkpoint, Seconds now) {

@@ -226,6 +226,7 @@ void Coordinator::update_demand() {
   next.in_use = nodes_in_use();
   next.started = progress_.started_at.has_value();
   next.resting = resting() && gangs_.empty();
+  next.lacks_input = next.resting && faults_.missing_input();
   next.excluded = faults_.excluded().nodes();
   next.held_up_since = held_up_since_;
   next.suspects = faults_.excluded().suspects();

@@ -190,6 +190,8 @@ Failure current_failure() {
     return {Kind::kHoldersAway, error.what()};
   } catch (const CheckpointOutOfReach& error) {
     return {Kind::kRestore, error.what()};
+  } catch (const InputMissing& error) {
+    return {.kind = Kind::kInput, .message = error.what(), .missing_input = error.key};
   } catch (const SumsOutOfReach& error) {
     return {.kind = Kind::kSum, .message = error.what(), .sums_out_of_reach = error.tasks};
   } catch (const Unavailable& error) {

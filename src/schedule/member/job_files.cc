@@ -1,5 +1,7 @@
 #include "schedule/member/job_files.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "base/hang_detection/watched_thread.h"
@@ -233,10 +235,35 @@ std::vector<Path> JobFiles::fetch_all(const std::vector<std::string>& keys,
     std::ranges::copy_if(*live, std::back_inserter(holders), [&](const Peer& peer) {
       return std::ranges::find(record.holders, peer.id) != record.holders.end();
     });
-    files.push_back(relay ? parts_.blobs.fetch_through(peer_of(*relay), blob, holders, stop_)
-                          : parts_.blobs.fetch(blob, holders, {}, stop_));
+    try {
+      files.push_back(relay ? parts_.blobs.fetch_through(peer_of(*relay), blob, holders, stop_)
+                            : parts_.blobs.fetch(blob, holders, {}, stop_));
+    } catch (const Unavailable&) {
+      if (!stop_.stop_requested()) check_not_missing(keys[files.size()]);
+      throw;
+    }
   }
   return files;
+}
+
+// A holder that lives and is silent may have it, and the fault be in this node's links.
+void JobFiles::check_not_missing(const std::string& key) {
+  const StoredBlob stored = stored_blob(job_, read_records({key}).front());
+  const std::vector<Peer> live = reachable_among({stored.holders.begin(), stored.holders.end()});
+  if (parts_.blobs.ask_holders(stored, live, stop_).lacking.size() < live.size()) return;
+  throw InputMissing(
+      fmt::format("of the holders of its file {:.12} ({}), {} answer that they have no good copy, "
+                  "and {} are not alive",
+                  stored.blob.digest.hex(), fmt::join(stored.holders, ", "), live.size(),
+                  stored.holders.size() - live.size()),
+      key);
+}
+
+bool JobFiles::is_held(const std::string& key) {
+  const StoredBlob stored = stored_blob(job_, read_records({key}).front());
+  const std::vector<Peer> live = reachable_among({stored.holders.begin(), stored.holders.end()});
+  const std::vector<Peer> present = call_roll(parts_.client, live, stop_).present;
+  return !parts_.blobs.ask_holders(stored, present, stop_).confirmed.empty();
 }
 
 bool JobFiles::verify_copies() {

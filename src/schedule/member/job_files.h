@@ -52,6 +52,15 @@ class SumsOutOfReach : public Unavailable {
   std::vector<std::uint64_t> tasks;
 };
 
+// Each holder of the job's network or plan has left the cluster, or answers that it has no copy.
+class InputMissing : public Unavailable {
+ public:
+  InputMissing(std::string_view cause, std::string key)
+      : Unavailable("{}", cause), key(std::move(key)) {}
+
+  std::string key;  // Of its record.
+};
+
 class JobFiles {
  public:
   JobFiles(const NodeParts& parts, JobId job, std::span<const Borrowed> gang, std::stop_token stop);
@@ -60,7 +69,7 @@ class JobFiles {
     Plan plan;
     Path leaf_file;
   };
-  // The plan must be the one with this hash.
+  // The plan must be the one with this hash. These three may throw InputMissing.
   Inputs fetch_inputs(const Digest& plan, const std::optional<Borrowed>& relay = {});
   Plan fetch_plan(const Digest& plan);
   Path fetch_leaves(const Digest& plan);
@@ -80,6 +89,8 @@ class JobFiles {
 
   // Whether enough of them are live, and list their shards, for a restore to be worth trying.
   bool holders_answer(const Manifest& manifest);
+  // Whether a holder has checked its copy of the input with this key.
+  bool is_held(const std::string& key);
   // By task: true if a holder has checked its copy of the sum, and false if all answer that they
   // have none. Those of which neither is known are left out.
   std::map<std::uint64_t, bool> ask_for_sums(const std::vector<std::uint64_t>& tasks);
@@ -87,6 +98,7 @@ class JobFiles {
  private:
   std::vector<Path> fetch_all(const std::vector<std::string>& keys,
                               const std::optional<Borrowed>& relay = {});
+  void check_not_missing(const std::string& key);
   std::vector<BlobRecord> read_records(const std::vector<std::string>& keys);
   std::vector<std::uint64_t> sums_lost_with(std::uint64_t task, const BlobRecord& record);
   std::vector<Peer> reachable_among(const std::set<NodeId>& holders);

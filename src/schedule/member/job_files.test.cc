@@ -135,6 +135,36 @@ TEST_F(Restoring, ASumIsGoneOnlyIfAllItsHoldersSaySo) {
   EXPECT_EQ(files_.ask_for_sums({7}), Known{});
 }
 
+TEST_F(Restoring, AnInputIsMissingOnlyIfEachHolderSaysSoOrHasLeftTheCluster) {
+  const JobId& job = manifest_.id.job;
+  const std::vector<Peer> holders(holders_.begin(), holders_.begin() + 3);
+  const auto put = [&] {
+    return nodes_[0].blobs.put(job, nodes_[0].write_scratch(kContent), holders);
+  };
+  const std::string key = job_keys::leaves_blob(job, {});
+  ledger_.commit({.puts = {{key, encode(record_of(put()))}}});
+  const auto is_missing = [&] {
+    try {
+      files_.fetch_leaves({});
+    } catch (const InputMissing& error) {
+      return error.key == key;
+    } catch (const Unavailable&) {
+    }
+    return false;
+  };
+  for (const int holder : {0, 1, 2}) nodes_[holder].wipe();
+  EXPECT_TRUE(is_missing());
+  EXPECT_FALSE(files_.is_held(key));
+  put();
+  EXPECT_TRUE(files_.is_held(key));
+
+  for (const int holder : {0, 1}) nodes_[holder].wipe();
+  nodes_[2].kill();
+  EXPECT_FALSE(is_missing()) << "this node's own links may be at fault";
+  evict(ledger_, find_live_node(ledger_, holders_[2].id).value());
+  EXPECT_TRUE(is_missing());
+}
+
 TEST_F(Restoring, TheBytesOfASmallResultThatAreKeptAreThoseThatWereChecked) {
   const ScratchFile file(reader_.disk, 4);
   File::create(file.path()).write(0, bytes_of("evil"));

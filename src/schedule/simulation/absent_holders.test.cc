@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include "ledger/jobs/keys.h"
 #include "ledger/jobs/status.h"
 #include "schedule/simulation/schedules.h"
 
@@ -129,6 +130,30 @@ TEST_F(HoldersAway, ASumIsReplacedIfTheyNeverReturn) {
   ASSERT_TRUE(cluster_.run_until([&] { return cluster_.all_ended(); }, Seconds{160}));
   EXPECT_EQ(seen().end->state, JobState::kDone);
   EXPECT_EQ(seen().sums_replaced, 1u);
+}
+
+TEST_F(HoldersAway, AJobWithoutItsInputsSaysWhatToDoBlamesNobodyAndGoesOnIfTheyReturn) {
+  job_ = cluster_.submit("ann", {.slice_steps = 1'000'000, .min_nodes = 4, .gang_size = 4},
+                         {.steps_per_node_second = 10});
+  pass(Seconds{30});
+  const std::uint64_t saved = status().gangs.at(0).checkpoint_step;
+  cluster_.members().hide_inputs(job_, Seconds{600});
+  for (int coordinator = 0; coordinator < 2; ++coordinator) {
+    kill_coordinator();
+    pass(Seconds{30});
+    const auto has_changed = [&] {
+      const JobStatus now = status();
+      return now.state != JobState::kPaused ||
+             now.reason.find("submit it again") == std::string::npos || !seen().loan.nodes.empty();
+    };
+    EXPECT_FALSE(cluster_.run_until(has_changed, Seconds{265})) << status().reason;
+    EXPECT_EQ(status().progress.breaks.count, coordinator + 1u);
+    const auto entry = decode_entry<QueueEntry>(cluster_.ledger().get(job_keys::queue(job_)));
+    EXPECT_THAT(entry->demand.suspects, testing::IsEmpty());
+  }
+  pass(Seconds{15});
+  EXPECT_GT(step(), saved);
+  EXPECT_EQ(status().reason, "");
 }
 
 TEST_F(HoldersAway, JobsEndWheneverTheyComeAndGoAndWhateverElseFails) {

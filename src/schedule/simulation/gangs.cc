@@ -140,7 +140,8 @@ bool Members::disk_holds(const Gang& gang, Bytes size) const {
 void Members::begin(Gang& gang, Enlistment& leader) {
   const Assignment& assignment = *leader.assignment;
   const Checker::Job& job = checker_.jobs().at(leader.report.job);
-  gang.serial = assignment.serial;
+  const bool has_inputs = std::exchange(gang.serial, assignment.serial) > 0;
+  if (!has_inputs && inputs_missing(leader.report.job)) return fail(gang, 0, Failure::Kind::kInput);
   if (assignment.kind == Assignment::Kind::kAssembly) {
     if (!disk_holds(gang, 3 * job.shape.result_bytes)) return fail(gang, 0, Failure::Kind::kOwn);
     // A late order may be for fewer runs than the job has by now. Only their sums are read.

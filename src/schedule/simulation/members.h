@@ -40,6 +40,10 @@ class Members {
     const auto stored = stored_.find(checkpoint);
     return stored != stored_.end() && stored->second.away_until > world_.now();
   }
+  void hide_inputs(const JobId& job, Seconds time) { inputs_back_at_[job] = world_.now() + time; }
+  bool inputs_missing(const JobId& job) const {
+    return inputs_back_at_.contains(job) && inputs_back_at_.at(job) > world_.now();
+  }
   // Only those that are open now.
   void spoil_connections();
   // The disks take a further checkpoint only while they hold fewer than so many.
@@ -116,6 +120,7 @@ class Members {
   std::map<MachineNumber, Enlistment> enlistments_;
   std::map<GangName, Gang> gangs_;
   std::map<CheckpointId, Stored> stored_;
+  std::map<JobId, Seconds> inputs_back_at_;
   std::size_t room_for_checkpoints_ = SIZE_MAX;
   std::uint64_t nonces_ = 0;
 };

@@ -164,6 +164,7 @@ void Cluster::look_for_holders(CoordinatorShell& shell) {
   shell.handle([&](Coordinator& it, Seconds now) {
     const Checker::Job& job = checker_.jobs().at(shell.job());
     const Missing missing = it.missing(now);
+    if (missing.input && !members_.inputs_missing(shell.job())) it.on_input_back(now);
     for (const Manifest& manifest : missing.checkpoints) {
       if (!members_.holders_away(manifest.id)) it.on_checkpoint_back(manifest.id, now);
     }

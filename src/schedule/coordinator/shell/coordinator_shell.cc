@@ -145,6 +145,9 @@ void CoordinatorShell::look_for_holders(std::stop_token stop) {
     Missing missing;
     handle([&](Coordinator& it, Seconds now) { missing = it.missing(now); });
     try {
+      if (missing.input && files.is_held(*missing.input)) {
+        handle([](Coordinator& it, Seconds now) { it.on_input_back(now); });
+      }
       for (const Manifest& manifest : missing.checkpoints) {
         if (!files.holders_answer(manifest)) continue;
         handle([&](Coordinator& it, Seconds now) { it.on_checkpoint_back(manifest.id, now); });
