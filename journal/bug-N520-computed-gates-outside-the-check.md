@@ -28,6 +28,6 @@ Arbitrary precision would take hours on 12 qubits.
 
 ## Cost
 
-An exponential on 10 qubits takes 3.8 s and took 2.2 s; on 7 qubits 0.4 s and 0.02 s; on 2 qubits 1 to 4 ms and under 1 ms. A gate in doubt is twice as large, and has two small tensors beside it.
+An exponential on 12 qubits took 200 s and 2.8 GB on an overloaded machine. One on 10 qubits takes 3.8 s and took 2.2 s; on 7 qubits 0.4 s and 0.02 s; on 2 qubits 1 to 4 ms and under 1 ms. A gate in doubt is twice as large, and has two small tensors beside it.
 That is every exponential on 8 qubits or more, and every fractional power. An amplitude that such a gate makes by cancellation now raises `Inexact`, as it would in any network.
 The errors are tracked as squares, so cancellation in an entry below 1e-160 is not seen.
