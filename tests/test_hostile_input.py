@@ -11,7 +11,7 @@ from bench.memory import MemoryWatch
 
 from . import hostile
 from .hostile import archive, filled, listed, network, npy, ring, text, with_options, zip64
-from .support import assert_within_caps, request, solve, strip
+from .support import assert_within_caps, eventually, request, solve, strip
 
 MIB = 1 << 20
 EMPTY_FIELDS = b"\x99\x99\0\0" * 1000
@@ -89,8 +89,13 @@ def cluster():
 
 
 def refusal(cluster: harrow.LocalCluster, body: bytes) -> str:
-    with MemoryWatch(cluster.client().nodes()) as watch:
+    def answer():
         reply = request(cluster, "POST", "/v1/jobs", content=body)
+        # A node that is timing its rates has lent its memory for that, and rightly says so.
+        return None if reply.status_code == 429 and "cannot spare" in reply.text else reply
+
+    with MemoryWatch(cluster.client().nodes()) as watch:
+        reply = eventually(answer)
     assert_within_caps(watch)
     assert reply.status_code == 400, reply.text
     return reply.json()["error"]

@@ -1,0 +1,23 @@
+# N459. Two tests of hostile uploads got 429 and not 400 on an overloaded host
+
+Found by a developer.
+
+## How it showed
+
+At a load of over 200, the first two requests to a new cluster were told that the node "cannot spare 20 MiB to plan in". It had no job.
+
+## Cause
+
+Read from the code: `harrow up` waits only 10 s for the survey of rates, and a node lends all its gang's memory to that. 429 is the documented answer then, and the tests took it for a final one.
+
+## Fix
+
+They ask the same node again after that one reply. The final answer must be 400 with the same text as before, and the cap is watched throughout.
+
+## Test
+
+`tests/test_hostile_input.py`.
+
+## Cost
+
+None.
