@@ -375,6 +375,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N562](bug-N562-slow-member-of-a-large-gang.md) | A slow member kept a gang from resuming, unless a whole second gang was idle (open in part) |
 | [N563](bug-N563-missing-inputs-blamed-on-nodes.md) | A job whose network or plan was gone blamed one node after another, and gave a false reason |
 | [N564](bug-N564-recoveries-within-a-long-operation.md) | Two failures within one long operation counted as one recovery |
+| [N603](bug-N603-clients-tls-was-not-counted.md) | A small TLS node went over its memory cap under a crowd |
 
 ## Older names
 

@@ -51,7 +51,7 @@ struct NodeConfig {
   std::function<void(std::string)> turned_away = [](const std::string&) {};
 };
 
-// What the node spends on TLS, out of the memory that it holds back from gangs.
+// What the node spends on TLS with its peers, out of the memory that it holds back from gangs.
 Bytes tls_memory(const NodeConfig& config);
 
 // These throw Refused, or Unavailable if no name server answers.

@@ -37,6 +37,9 @@ inline constexpr Bytes kCapPerTlsMemory = 256;
 inline constexpr Bytes kAmpleTlsMemory = 19 * MiB;
 // A session takes 13 KiB. The rest is for the node's own calls.
 inline constexpr Bytes kTlsMemoryPerPeer = 19 * KiB;
+// Planning also leaves this much for the handshakes and kept sessions of a crowd of clients, 1.3
+// MiB by their limits in wire/tunables.h, and for the holes that they make in the heap.
+inline constexpr Bytes kClientsTlsMemory = 2 * MiB;
 
 // Too long to guess, if it is random.
 inline constexpr std::size_t kMinSecretLength = 16;

@@ -7,6 +7,13 @@
 #include "plan/memory_bound.h"
 
 namespace harrow {
+namespace {
+
+Bytes left_to_tls(const NodeConfig& config) {
+  return config.credentials ? tls_memory(config) + kClientsTlsMemory : 0;
+}
+
+}  // namespace
 
 Bytes planning_need(const Network& network) {
   Bytes need = network.inputs.size() * kPlanningBytesPerTensor;
@@ -31,8 +38,8 @@ MemoryInUse::MemoryInUse(Bytes needed)
 PlanningMemory::PlanningMemory(const NodeConfig& config, GangMemory& gang_memory,
                                std::stop_token stop)
     : cap_(config.memory_cap),
-      largest_size_(most_planning_memory(cap_) - tls_memory(config)),
-      size_(cap_ - gang_allowance(cap_) - tls_memory(config)),
+      largest_size_(most_planning_memory(cap_) - left_to_tls(config)),
+      size_(cap_ - gang_allowance(cap_) - left_to_tls(config)),
       gang_memory_(gang_memory),
       client_stop_(stop),
       forward_stop_(stop, [this] { stop_.request_stop(); }),

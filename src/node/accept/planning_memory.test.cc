@@ -9,6 +9,7 @@
 #include "plan/layout/lay_out.h"
 #include "plan/memory_bound.h"
 #include "plan/testing/networks.h"
+#include "wire/tunables.h"
 
 namespace harrow {
 namespace {
@@ -47,6 +48,16 @@ TEST_F(ConfinedPlanning, BorrowsAsItGrowsUpToTheCap) {
 TEST_F(ConfinedPlanning, TakesNothingThatAGangHas) {
   const GangMemory::Hold gang = gang_memory_.take(50 * MiB, {});
   EXPECT_THROW(memory_->confine([] { hold(20 * MiB); }), MemoryInUse);
+}
+
+TEST_F(ConfinedPlanning, LeavesRoomForTheTlsOfPeersAndOfACrowdOfClients) {
+  NodeConfig config = config_;
+  config.credentials.emplace();
+  const GangMemory::Hold gang = gang_memory_.take(gang_memory_.size(), {});
+  const Bytes of_clients = wire::kHandshakes * 60 * KiB + wire::kUsersSessions * wire::kTlsSession;
+  EXPECT_LE(gang_memory_.size() + PlanningMemory(config, gang_memory_, {}).size() +
+                tls_memory(config) + of_clients,
+            config.memory_cap);
 }
 
 TEST_F(ConfinedPlanning, GivesBackWhatAGangNeedsWhateverItIsDoing) {
