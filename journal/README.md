@@ -376,6 +376,8 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N563](bug-N563-missing-inputs-blamed-on-nodes.md) | A job whose network or plan was gone blamed one node after another, and gave a false reason |
 | [N564](bug-N564-recoveries-within-a-long-operation.md) | Two failures within one long operation counted as one recovery |
 | [N603](bug-N603-clients-tls-was-not-counted.md) | A small TLS node went over its memory cap under a crowd |
+| [N620](bug-N620-new-nodes-stranded-by-a-drain.md) | Replacing the old hosts left new nodes out for good |
+| [N621](bug-N621-drained-node-took-the-successors-turn.md) | A drain never ended if the only successor had once been away |
 
 ## Older names
 

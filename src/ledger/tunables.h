@@ -214,9 +214,11 @@ inline constexpr double kFolderScrubRests = 10;
 // It looks again this soon if it has found a fault, or its member does not answer.
 inline constexpr Seconds kFolderScrubRepeat{3};
 
-// How often the membership manager compares the members' contents, and calls on absent founders.
+// How often the membership manager compares the members' contents, and calls on absent nodes.
 inline constexpr Seconds kAuditInterval{30};
-inline constexpr Seconds kFounderCallInterval{2};
+inline constexpr Seconds kAbsentCallInterval{2};
+// It looks for them among this many each time, so that with the founders all are called at once.
+inline constexpr std::size_t kKnownNodesPerCall = 56;
 
 // However many nodes ask for an audit, it is not repeated sooner than this.
 inline constexpr Seconds kLeastAuditInterval{1};

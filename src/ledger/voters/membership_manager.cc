@@ -141,7 +141,7 @@ Seconds MembershipManager::make_round(std::stop_token stop) {
   if (move != Move{} || members != voters_among(members)) return kBusyVoterInterval;
   if (!needs_repair(views, context_.full_set())) keep_failed_candidates({});
   if (status) space_.note_fullness(*status);
-  if (is_due(last_founder_call_, kFounderCallInterval)) call_absent_founders(*nodes, stop);
+  if (is_due(last_absent_call_, kAbsentCallInterval)) call_absent_nodes(*nodes, stop);
   return kVoterInterval;
 }
 
@@ -278,6 +278,7 @@ void MembershipManager::change_members(Move move, Views views, const Members& me
     const Address& node = leaving.member.node;
     if (leaving.member.learner) exclude(node, nodes);
     if (leaving.member.learner ? must_go(leaving) : leaving.silent) pass_over(node, nodes);
+    if (leaving.draining) tell_live_nodes(nodes, stop);
     spdlog::info("removing the ledger's member at {}", node.text());
     own_.remove(*move.remove);
   }
@@ -422,11 +423,26 @@ Roster MembershipManager::publish_roster(const Nodes& nodes) {
   return *(published_ = roster);
 }
 
-// A founder that returns with an empty disk knows only the other founders, and all may be gone.
-void MembershipManager::call_absent_founders(const Nodes& nodes, std::stop_token stop) {
-  std::vector<Address> absent = context_.founders;
-  std::erase_if(absent, [&](const Address& founder) { return node_at(founder, nodes); });
-  call_all(context_.peers, absent, TellRoster{*published_}, {kVoterInterval, stop});
+// A drained voter may be stopped as soon as it has been removed, and with it every other node that
+// some node's roster names. Those that miss this lose their leases, and are then called as absent.
+void MembershipManager::tell_live_nodes(const Nodes& nodes, std::stop_token stop) {
+  std::vector<Address> live;
+  for (const auto& [id, node] : nodes) live.push_back(Address::parse(node.profile.address));
+  call_all(context_.peers, live, TellRoster{*published_}, {kOrderTimeout, stop});
+}
+
+// All the nodes that an absent one knows may be gone. The founders are called each time, since
+// every node knows them, and the others in turn.
+void MembershipManager::call_absent_nodes(const Nodes& nodes, std::stop_token stop) {
+  std::set<Address> absent(context_.founders.begin(), context_.founders.end());
+  const Page known = context_.ledger.read_page({kKnownPrefix, next_known_, kKnownNodesPerCall});
+  next_known_ = known.more ? known.entries.back().key + '\0' : "";
+  for (const Entry& entry : known.entries) {
+    absent.insert(Address::parse(decode<NodeProfile>(entry.value).address));
+  }
+  std::erase_if(absent, [&](const Address& node) { return node_at(node, nodes); });
+  call_all(context_.peers, {absent.begin(), absent.end()}, TellRoster{*published_},
+           {kVoterInterval, stop});
 }
 
 }  // namespace harrow

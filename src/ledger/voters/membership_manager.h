@@ -48,7 +48,8 @@ class MembershipManager {
   void keep_failed_candidates(std::vector<Address> failed);
   void note_failure();
   Roster publish_roster(const Nodes& nodes);
-  void call_absent_founders(const Nodes& nodes, std::stop_token stop);
+  void tell_live_nodes(const Nodes& nodes, std::stop_token stop);
+  void call_absent_nodes(const Nodes& nodes, std::stop_token stop);
 
   const LedgerContext& context_;
   LocalMember& local_member_;
@@ -67,7 +68,8 @@ class MembershipManager {
   std::optional<Clock::time_point> failing_since_;  // To make a repair that is needed.
   Clock::time_point last_audit_;
   Seconds audit_interval_ = kAuditInterval;
-  Clock::time_point last_founder_call_;
+  Clock::time_point last_absent_call_;
+  std::string next_known_;  // The key at which the next call on absent nodes begins.
   Clock::time_point last_defragmentation_;
 };
 

@@ -73,6 +73,11 @@ const Candidate* best_candidate(const std::vector<Candidate>& candidates, const 
     return must_go(own) && (own.ended || own.health == Health::kDiverged) &&
            voters.size() >= wanted && can_spare(own, voters);
   };
+  // A node that is being drained is better than no voter, but not than one that works.
+  const bool lacks_voter =
+      voters.size() < wanted || std::ranges::any_of(voters, [](const MemberView& view) {
+        return !view.leads && (must_go(view) || view.absent);
+      });
   const auto cost = [&](const Candidate& each) {
     const MemberView* own = view_at(each.node, voters);
     // A member that has diverged casts doubt on its node's disk.
@@ -82,7 +87,7 @@ const Candidate* best_candidate(const std::vector<Candidate>& candidates, const 
   const Candidate* best = nullptr;
   for (const Candidate& candidate : candidates) {
     const MemberView* own = view_at(candidate.node, voters);
-    if (own && !can_give_way(*own)) continue;
+    if ((own && !can_give_way(*own)) || (candidate.draining && !lacks_voter)) continue;
     if (!best || cost(candidate) < cost(*best)) best = &candidate;
   }
   return best;
@@ -123,9 +128,7 @@ Move change_of_members(const Views& members, const std::vector<Candidate>& candi
     return own->ended ? Move{.remove = own->member.id, .add = candidate->node}
                       : Move{.stop = own->member.id};
   }
-  const MemberView* leaving = voter_to_replace(voters, candidate->host);
-  if (!leaving || (candidate->draining && !must_go(*leaving) && !leaving->absent)) return {};
-  return {.add = candidate->node};
+  return voter_to_replace(voters, candidate->host) ? Move{.add = candidate->node} : Move{};
 }
 
 // Finishes the removal that was decided on, before any other. But a member that had ended, and now

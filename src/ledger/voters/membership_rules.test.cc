@@ -192,6 +192,23 @@ TEST_F(MembershipRulesTest, NodesThatHaveFailedToJoinComeLastAndThenInTurn) {
   EXPECT_EQ(next(), Move{.add = node(6)});
 }
 
+TEST_F(MembershipRulesTest, ANodeThatIsBeingDrainedTakesNoTurnButToReplaceAFailedVoter) {
+  candidates_ = {{.node = node(5), .host = "5", .draining = true},
+                 {.node = node(6), .host = "6", .failure = 1}};
+  views_[1].draining = true;
+  EXPECT_EQ(next(), Move{.add = node(6)});
+  views_[1].draining = false;
+  views_[1].rotten = true;
+  EXPECT_EQ(next(), Move{.add = node(6)});
+  candidates_.pop_back();
+  views_[1].rotten = false;
+  views_[1].draining = true;
+  EXPECT_EQ(next(), Move{});
+  views_[2].host.clear();
+  views_[2].absent = true;
+  expect_moves({{.add = node(5)}, {.promote = MemberId{100}}, {.remove = MemberId{2}}, {}});
+}
+
 TEST_F(MembershipRulesTest, AManagerThatCannotFinishAJoinHandsOverInTheEnd) {
   end(views_[1]);
   EXPECT_FALSE(has_failed_too_long(views_, Seconds(10)));

@@ -154,6 +154,36 @@ TEST_F(VoterTest, LostVotersAreReplacedUntilNoFounderIsLeftAndAllStillFindTheLed
   }
 }
 
+// Node 5 is off throughout, and the others have no cause to read the roster again so soon.
+TEST_F(VoterTest, NoNodeIsStrandedWhenAllThatItKnewAreDrainedAndStopped) {
+  cluster_.emplace(std::vector<std::string>(13, "host"));
+  const Nodes old = {0, 1, 2, 3, 4}, added = {6, 7, 8, 9, 10, 11, 12};
+  cluster_->start({0, 1, 2, 3, 4, 5});
+  cluster_->settle();
+  ASSERT_TRUE(eventually([&] { return status_of(5).alive && cluster_->report(5).roster; }));
+  cluster_->kill({5});
+  cluster_->start(added);
+  for (const std::size_t node : added) {
+    ASSERT_TRUE(eventually([&] { return status_of(node).alive; }));
+  }
+  for (const std::size_t node : old) {
+    mark_as_draining(cluster_->ledger(), status_of(node).profile.id);
+  }
+  ASSERT_TRUE(eventually([&] { return std::ranges::min(voters_ = cluster_->settle()) > 5; }));
+  cluster_->kill(old);
+  for (const std::size_t node : added) {
+    const Members known = cluster_->report(node).roster.value_or(Roster{}).members;
+    for (const std::size_t voter : voters_) {
+      EXPECT_TRUE(find_member(known, cluster_->address(voter))) << node << " lacks " << voter;
+    }
+  }
+  cluster_->start({5});
+  EXPECT_TRUE(eventually([&] {
+    const NodeStatus status = status_of(5);
+    return status.alive && pid_t(status.profile.pid) == cluster_->pid(5);
+  }));
+}
+
 TEST_F(VoterTest, ThreeRestartWhileTwoRunOnAndOneLogIsDamaged) {
   found(5);
   const Nodes restarted = {voters_[1], voters_[2], voters_[3]};
