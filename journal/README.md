@@ -378,6 +378,10 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N603](bug-N603-clients-tls-was-not-counted.md) | A small TLS node went over its memory cap under a crowd |
 | [N620](bug-N620-new-nodes-stranded-by-a-drain.md) | Replacing the old hosts left new nodes out for good |
 | [N621](bug-N621-drained-node-took-the-successors-turn.md) | A drain never ended if the only successor had once been away |
+| [N622](bug-N622-lost-blob-holds-up-a-drain.md) | A blob with no copy left kept its holders' drains from ending |
+| [N623](bug-N623-wiped-disk-waits-for-the-recheck.md) | A wiped disk waited until the whole store had been read |
+| [N624](bug-N624-up-ignored-flags-for-a-kept-cluster.md) | `up` ignored `--tls` and `--memory` for a kept cluster |
+| [N625](bug-N625-checkpoint-on-its-way.md) | A checkpoint on its way can land on nodes that are safe to stop (open) |
 
 ## Older names
 

@@ -88,6 +88,21 @@ with harrow.LocalCluster(5, "64MiB") as cluster:
     subprocess.run([sys.executable, "-c", script], check=True, timeout=PATIENCE_SECONDS)
 
 
+def test_up_refuses_flags_that_a_kept_cluster_would_not_get(tmp_path):
+    folder = tmp_path / "kept"
+    own = ("--dir", folder, "--memory", "64MiB", "--threads", 2, "--no-bind")
+    try:
+        assert run_command("up", "--nodes", 1, *own).returncode == 0
+        run_command("down", "--dir", folder, "--keep-data")
+        for flags in (["--tls"], ["--memory", "128MiB"], ["--threads", 1], ["--disk", "1GiB"]):
+            up = run_command("up", "--dir", folder, *flags)
+            assert up.returncode == 2 and flags[0] in up.stderr, up
+            assert not processes_naming(folder)
+        assert run_command("up", *own).returncode == 0
+    finally:
+        run_command("down", "--dir", folder)
+
+
 def test_a_copied_cluster_runs_in_its_own_folder(tmp_path, monkeypatch):
     original, copy = tmp_path / "original", tmp_path / "copy"
     monkeypatch.setenv("HARROW_DIR", str(copy))

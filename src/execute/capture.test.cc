@@ -135,6 +135,30 @@ TEST_F(ExecutorTest, NeverResumesFromADamagedCapture) {
   }
 }
 
+// After a recovery of the ledger, two checkpoints of a job may have one id, and so swap shards.
+TEST_F(ExecutorTest, NeverResumesFromTheCaptureOfAnotherPosition) {
+  int tried = 0;
+  for (std::uint64_t seed = 2000; seed < 2030; ++seed) {
+    SCOPED_TRACE(seed);
+    Problem problem(seed);
+    const Plan plan = problem.plan(1);
+    RangeTask task = all_ranges(problem, plan)[0];
+    const std::vector<FileCheckpoint> checkpoints = take_checkpoints(problem, plan, 1, task);
+    for (FileCheckpoint mixed : checkpoints) {
+      const Bytes size = std::filesystem::file_size(mixed.captures[0]);
+      const auto other = std::ranges::find_if(checkpoints, [&](const FileCheckpoint& one) {
+        return one.at != mixed.at && std::filesystem::file_size(one.captures[0]) == size;
+      });
+      if (size == 0 || other == checkpoints.end()) continue;
+      ++tried;
+      mixed.captures = other->captures;
+      task.resume_from = &mixed;
+      EXPECT_THROW(run_gang(problem, plan, 1, {task}), CheckpointDamaged);
+    }
+  }
+  EXPECT_GT(tried, 5);
+}
+
 TEST_F(ExecutorTest, ASecondRunCheckpointsTheWorkThatSlicesShareAndResumesOnlyFromItsOwn) {
   int resumed = 0;
   for (std::uint64_t seed = 3100; seed < 3200; ++seed) {

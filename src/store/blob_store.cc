@@ -30,6 +30,14 @@ struct TakeCopy {
   std::vector<std::pair<NodeId, std::string>> sources;  // With their addresses.
 };
 
+struct LookForCopies {
+  static constexpr char kName[] = "look-for-copies";
+  using Reply = std::vector<Blob>;  // Those for which the node has no file.
+
+  NodeId node;
+  std::vector<Blob> blobs;
+};
+
 std::optional<Digest> digest_if_readable(const File& file) {
   try {
     return digest_of(file);
@@ -115,6 +123,12 @@ void BlobStore::add_routes(HttpServer& server) {
   serve<store::ConfirmBlob>(server, Lane::kDisk, [this](const store::ConfirmBlob& request) {
     store::check_addressee(request.node, self_.id);
     return confirm(request.blob);
+  });
+  serve<LookForCopies>(server, Lane::kDisk, [this](LookForCopies request) {
+    store::check_addressee(request.node, self_.id);
+    std::erase_if(request.blobs,
+                  [&](const Blob& blob) { return std::filesystem::exists(path_of(blob)); });
+    return request.blobs;
   });
   serve_deferred<TakeCopy>(server, Lane::kDisk, [this](TakeCopy request, Responder<Done> reply) {
     store::check_addressee(request.node, self_.id);
@@ -256,6 +270,32 @@ HoldersWord BlobStore::ask_holders(const StoredBlob& stored, const std::vector<P
     if (answers[i].reply == false) word.lacking.push_back(holders[i].id);
   }
   return word;
+}
+
+MissingCopies BlobStore::look_for_copies(const std::vector<StoredBlob>& blobs,
+                                         const std::vector<Peer>& asked, std::stop_token stop) {
+  std::map<NodeId, std::vector<Blob>> by_holder;
+  for (const auto& [blob, holders] : blobs) {
+    for (const NodeId& holder : holders) by_holder[holder].push_back(blob);
+  }
+  std::vector<Address> addresses;
+  std::vector<LookForCopies> questions;
+  for (const Peer& peer : asked) {
+    if (!by_holder.contains(peer.id)) continue;
+    addresses.push_back(peer.address);
+    questions.push_back({peer.id, by_holder.at(peer.id)});
+  }
+  const auto question = [&](std::size_t i) { return questions[i]; };
+  const auto answers = call_each(client_, addresses, question, {.stop = std::move(stop)});
+  MissingCopies missing;
+  for (std::size_t i = 0; i < answers.size(); ++i) {
+    if (const auto& reply = answers[i].reply) {
+      missing.blobs.insert(reply->begin(), reply->end());
+    } else {
+      missing.silent.insert(questions[i].node);
+    }
+  }
+  return missing;
 }
 
 std::vector<NodeId> BlobStore::repair(const StoredBlob& stored, const std::vector<Peer>& live,

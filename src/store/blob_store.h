@@ -9,6 +9,7 @@
 #include <atomic>
 #include <functional>
 #include <optional>
+#include <set>
 #include <stop_token>
 #include <thread>
 #include <vector>
@@ -51,6 +52,11 @@ struct HoldersWord {
   std::vector<NodeId> lacking;
 };
 
+struct MissingCopies {
+  std::set<Blob> blobs;  // Some holder has no file for each of these.
+  std::set<NodeId> silent;
+};
+
 class BlobStore {
  public:
   // Adds its routes, so before server.start(). Stop the server before destroying this.
@@ -88,6 +94,11 @@ class BlobStore {
 
   HoldersWord ask_holders(const StoredBlob& stored, const std::vector<Peer>& live,
                           std::stop_token stop = {});
+
+  // Has the holders that are in `asked` only look for their files, which shows a wiped or old disk
+  // but no damage. For a page of blobs at a time.
+  MissingCopies look_for_copies(const std::vector<StoredBlob>& blobs,
+                                const std::vector<Peer>& asked, std::stop_token stop = {});
 
   // Has the live holders check their copies, makes up any that are missing, and returns the three
   // that hold it now. Runs on any node, and no byte passes through that one. Throws Unavailable if

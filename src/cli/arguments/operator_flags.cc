@@ -35,6 +35,9 @@ void add_up(CLI::App& app, ExitCode& exit_code) {
   flags.add_flag("--tls", up.tls, "Speak TLS, as a cluster across hosts must");
   add_positive(flags, "--parent", up.parent, "Take the cluster down when this process ends");
   add_format(flags, up.format);
+  for (CLI::Option* option : flags.get_options()) {
+    option->each([&given = up.given_flags, option](auto) { given.insert(option->get_name()); });
+  }
 }
 
 void add_down(CLI::App& app, ExitCode& exit_code) {

@@ -69,10 +69,11 @@ std::vector<LocalNode> create_cluster(const UpCommand& up, const ClusterFolder& 
   return nodes;
 }
 
-std::vector<LocalNode> reopen_cluster(const ClusterFolder& folder) {
+std::vector<LocalNode> reopen_cluster(const UpCommand& up, const ClusterFolder& folder) {
   check_not_planted(folder.description_file());  // We are about to run the commands in it.
   std::vector<LocalNode> nodes = folder.read_nodes();
   for (const LocalNode& node : nodes) {
+    check_flags_of_kept_node(up, folder, node);
     if (!is_free(Address::parse(node.address))) {
       throw Refused("{} is in use, so node {} seems to be up already", node.address, node.id);
     }
@@ -93,7 +94,7 @@ ExitCode UpCommand::run() const {
   continue_in_new_session();
   const ClusterFolder cluster(folder);
   const std::vector<LocalNode> members =
-      nodes ? create_cluster(*this, cluster) : reopen_cluster(cluster);
+      nodes ? create_cluster(*this, cluster) : reopen_cluster(*this, cluster);
   try {
     if (parent) start_parent_watch(cluster, *parent);
     Launch launch(cluster);

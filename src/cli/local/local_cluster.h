@@ -5,6 +5,7 @@
 #include <sys/types.h>
 
 #include <optional>
+#include <set>
 
 #include "cli/command.h"
 #include "cli/node_resources.h"
@@ -27,6 +28,7 @@ struct UpCommand {
   bool tls = false;
   std::optional<pid_t> parent;
   Format format = Format::kText;
+  std::set<std::string> given_flags;
 
   ExitCode run() const;
 };

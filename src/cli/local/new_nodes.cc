@@ -83,7 +83,27 @@ CommandLine node_command(const UpCommand& up, const ClusterFolder& folder, const
   return command;
 }
 
+std::optional<std::string> value_of(const std::string& flag, const CommandLine& command) {
+  const auto found = std::ranges::find(command, flag);
+  return command.end() - found < 2 ? std::nullopt : std::optional(found[1]);
+}
+
 }  // namespace
+
+void check_flags_of_kept_node(const UpCommand& up, const ClusterFolder& folder,
+                              const LocalNode& node) {
+  const CommandLine wanted = node_command(up, folder, node, {});
+  for (const std::string& flag : up.given_flags) {
+    const std::string own = flag == "--tls"       ? "--certificates"
+                            : flag == "--no-bind" ? "--bind"
+                                                  : flag;
+    if (value_of(own, wanted) == value_of(own, node.command)) continue;
+    throw Refused(
+        "the cluster in {} keeps the settings that it was made with, and {} differs from them; "
+        "leave that out, or make a new cluster with --nodes in another folder",
+        folder.path().string(), flag);
+  }
+}
 
 bool is_free(const Address& address) {
   try {

@@ -18,4 +18,8 @@ bool is_free(const Address& address);
 // As many as `up.nodes`. Creates and starts nothing. Throws Unavailable.
 std::vector<LocalNode> describe_nodes(const UpCommand& up, const ClusterFolder& folder);
 
+// Throws Refused if `up` was given a flag that the node's kept command does not agree with.
+void check_flags_of_kept_node(const UpCommand& up, const ClusterFolder& folder,
+                              const LocalNode& node);
+
 }  // namespace harrow

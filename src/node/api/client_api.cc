@@ -41,7 +41,7 @@ HttpResponse answer_drain_request(const NodeParts& parts, const HttpRequest& req
   const std::string call = header_or_empty(request, "harrow-call");
   if (request.method == "POST") start_drain(ledger, node, call);
   if (request.method == "DELETE") mark_as_staying(ledger, node, call);
-  const Drain drain = read_drain(ledger, node).value();
+  const Drain drain = read_drain(parts, node).value();
   if (request.method != "GET") {
     spdlog::info("node {} is {}", node, drain.draining ? "being drained" : "in service again");
   }

@@ -4,6 +4,7 @@
 #include <spdlog/sinks/ringbuffer_sink.h>
 #include <spdlog/spdlog.h>
 
+#include "node/care/drain.h"
 #include "node/care/testing/care.h"
 #include "node/tunables.h"
 
@@ -105,6 +106,17 @@ TEST_F(CareOfCheckpoints, OneThatMustNarrowLeavesNoOldShardsInTheWayOfItsSuccess
     EXPECT_THAT(store::entries_of(nodes_[node].disk.folder() / "shards" / "job.1.1"),
                 testing::SizeIs(1));
   }
+}
+
+// A known issue, which is expected to fail: see journal/bug-N625-checkpoint-on-its-way.md.
+TEST_F(CareOfCheckpoints, ADrainDoesNotYetWaitForACheckpointThatIsOnItsWay) {
+  const Manifest on_its_way = save({1});
+  for (const std::size_t node : {2, 3, 4}) {
+    mark_as_draining(ledger_, live_[node].profile.id);
+    if (read_drain(parts_, live_[node].profile.id)->safe_to_stop()) kill(node);
+  }
+  commit(on_its_way);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_whole(0)), "is_whole");
 }
 
 class CareOfLargeCheckpoints : public CareOfCheckpoints {

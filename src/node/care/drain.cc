@@ -11,6 +11,7 @@
 #include "node/care/checkpoint_care.h"
 #include "node/config.h"
 #include "node/tunables.h"
+#include "schedule/peers.h"
 
 namespace harrow {
 namespace {
@@ -65,8 +66,8 @@ void add_loans(Ledger& ledger, const NodeId& node, Duties& duties) {
   });
 }
 
-void add_copies_and_shards(Ledger& ledger, const NodeId& node, Duties& duties) {
-  std::size_t shards = 0, copies = 0;
+void add_shards(Ledger& ledger, const NodeId& node, Duties& duties) {
+  std::size_t shards = 0;
   const auto count_shards = [&](Entry entry) {
     for (const CapturePlacement& capture : decode<schedule::Manifest>(entry.value).captures) {
       shards += std::ranges::count(capture.holders, node);
@@ -75,10 +76,30 @@ void add_copies_and_shards(Ledger& ledger, const NodeId& node, Duties& duties) {
   for (const JobId& job : started_jobs(ledger)) {
     ledger.scan(job_keys::checkpoints(job), count_shards, kManifestsPerPage);
   }
-  ledger.scan(job_keys::kBlobs, [&](Entry entry) {
-    copies += std::ranges::count(decode<BlobRecord>(entry.value).holders, node);
-  });
   add_count(duties, "shards of checkpoints on it", shards);
+}
+
+// A blob with no copy left keeps its holders, since no repair can move it. So a copy does not count
+// if the node says that it has none. It is asked only until one does count.
+void add_copies(const NodeParts& parts, const NodeId& node, Duties& duties) {
+  std::vector<Peer> asked = peers_of(find_live_nodes(parts.ledger, {node}));
+  std::vector<StoredBlob> page;
+  std::size_t copies = 0;
+  const auto count_page = [&] {
+    copies += page.size();
+    for (const Blob& missing : parts.blobs.look_for_copies(page, asked).blobs) {
+      copies -= std::ranges::count(page, missing, &StoredBlob::blob);
+    }
+    if (copies > 0) asked.clear();
+    page.clear();
+  };
+  parts.ledger.scan(job_keys::kBlobs, [&](Entry entry) {
+    const auto record = decode<BlobRecord>(entry.value);
+    if (std::ranges::count(record.holders, node) == 0) return;
+    page.push_back(stored_blob(job_keys::job_in(entry.key, job_keys::kBlobs), record));
+    if (page.size() == kBlobsPerPage) count_page();
+  });
+  count_page();
   add_count(duties, "copies of files on it", copies);
 }
 
@@ -105,14 +126,16 @@ void start_drain(Ledger& ledger, const NodeId& node, const std::string& call) {
 }
 
 // Work leaves files behind, so it is looked for first.
-std::optional<Drain> read_drain(Ledger& ledger, const NodeId& node) {
+std::optional<Drain> read_drain(const NodeParts& parts, const NodeId& node) {
+  Ledger& ledger = parts.ledger;
   const std::optional<NodeProfile> profile = find_known_node(ledger, node);
   if (!profile) return std::nullopt;
   Drain drain{.draining = profile->draining};
   add_vote_and_offices(ledger, *profile, drain.duties);
   add_acceptance(ledger, node, drain.duties);
   add_loans(ledger, node, drain.duties);
-  add_copies_and_shards(ledger, node, drain.duties);
+  add_shards(ledger, node, drain.duties);
+  add_copies(parts, node, drain.duties);
   return drain;
 }
 

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "ledger/nodes/membership.h"
+#include "schedule/node_parts.h"
 
 namespace harrow {
 
@@ -20,6 +21,6 @@ struct Drain {
 void start_drain(Ledger& ledger, const NodeId& node, const std::string& call = {});
 
 // Nothing if the node is unknown.
-std::optional<Drain> read_drain(Ledger& ledger, const NodeId& node);
+std::optional<Drain> read_drain(const NodeParts& parts, const NodeId& node);
 
 }  // namespace harrow

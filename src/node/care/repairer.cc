@@ -52,7 +52,8 @@ void Repairer::tend(std::stop_token stop) {
     repair_endangered(without_dead_holders(*live, stop), stop);
   }
   // Each may have taken a while, so the next goes by the nodes that are live by then.
-  if (goes_on(stop)) recheck_some(*live_->snapshot(), stop);
+  if (goes_on(stop)) search_some(*live_->snapshot(), stop);
+  if (goes_on(stop) && !search_) recheck_some(*live_->snapshot(), stop);
   if (goes_on(stop) && Clock::now() >= next_retry_) retry_some(*live_->snapshot(), stop);
   if (goes_on(stop) && suspects_.empty() && Clock::now() >= next_scrub_) {
     scrub_some(*live_->snapshot(), stop);
@@ -153,7 +154,34 @@ void Repairer::repair_endangered(const LiveNodes::Snapshot& live, std::stop_toke
   if (!misplaced.empty() && Clock::now() >= next_move_) move_some(misplaced, live, stop);
 }
 
-// A node that has restarted may have done so on a wiped or old disk.
+// A node that has restarted may have done so on a wiped or old disk. The recheck would find that,
+// but under a new repairer, or after a restart of all nodes, it reads the whole store.
+void Repairer::search_some(const LiveNodes::Snapshot& live, std::stop_token stop) {
+  if (!search_ && newest_incarnation(live) > searched_) search_ = {newest_incarnation(live)};
+  const auto began = Clock::now();
+  while (search_) {
+    hang_detection::beat();
+    std::vector<Peer> asked = peers_of(live);
+    std::erase_if(asked, [&](const Peer& peer) {
+      return all_trusted({peer.id}, live, searched_) || search_->silent.contains(peer.id);
+    });
+    const auto page = read_blobs_after(parts_.ledger, search_->searched_up_to, kBlobsPerPage);
+    std::vector<StoredBlob> blobs;
+    for (const BlobEntry& entry : page) blobs.push_back(stored_blob(entry.job, entry.blob));
+    MissingCopies missing = parts_.blobs.look_for_copies(blobs, asked, stop);
+    search_->silent.merge(missing.silent);
+    for (std::size_t i = 0; i < page.size(); ++i) {
+      if (missing.blobs.contains(blobs[i].blob) && !failed_.contains(page[i].key)) {
+        repair(page[i], live, stop);
+      }
+      search_->searched_up_to = page[i].key;
+      if (!goes_on(stop) || Clock::now() - began > kScrubPeriod) return;
+    }
+    if (page.size() < kBlobsPerPage) searched_ = std::exchange(search_, std::nullopt)->up_to;
+  }
+}
+
+// Files that are there may still be damaged, or may not have been synced.
 void Repairer::recheck_some(const LiveNodes::Snapshot& live, std::stop_token stop) {
   if (!recheck_ && newest_incarnation(live) > trusted_) recheck_ = {newest_incarnation(live)};
   const auto began = Clock::now();

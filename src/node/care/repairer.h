@@ -3,8 +3,8 @@
 // their census, and has their hosts surveyed.
 //
 // No kind of work keeps the others waiting for longer than a stretch. In order: blobs that have
-// lost holders, those with the fewest left first; blobs whose holders have restarted; those whose
-// repair has failed before, in turn; and the scrub.
+// lost holders, those with the fewest left first; blobs whose holders have restarted, first those
+// whose files are gone; those whose repair has failed before, in turn; and the scrub.
 //
 // Damage on a running node is found by the scrub, which may take long to go round. But a disk that
 // has lost one copy has often lost many. So the scrub also samples each holder in turn, and one
@@ -51,6 +51,13 @@ class Repairer {
     std::string checked_up_to;
   };
 
+  // The same for those since `searched_`, but it only has them look for their files.
+  struct Search {
+    Incarnation up_to;
+    std::string searched_up_to;
+    std::set<NodeId> silent;  // They are left to the recheck.
+  };
+
   bool goes_on(const std::stop_token& stop) const { return live_ && !stop.stop_requested(); }
   void keep_census(const std::shared_ptr<const LiveNodes::Snapshot>& live);
   void step_aside_if_cut_off(const LiveNodes::Snapshot& live, const std::vector<NodeId>& holders,
@@ -58,6 +65,7 @@ class Repairer {
   void leave_office();
   LiveNodes::Snapshot without_dead_holders(LiveNodes::Snapshot live, std::stop_token stop);
   void repair_endangered(const LiveNodes::Snapshot& live, std::stop_token stop);
+  void search_some(const LiveNodes::Snapshot& live, std::stop_token stop);
   void recheck_some(const LiveNodes::Snapshot& live, std::stop_token stop);
   void retry_some(const LiveNodes::Snapshot& live, std::stop_token stop);
   bool note_failure(const BlobEntry& entry, const LiveNodes::Snapshot& live,
@@ -82,6 +90,8 @@ class Repairer {
   Incarnation trusted_;                    // The copies of nodes up to this one have been checked,
   std::map<std::string, Failure> failed_;  // but for these entries.
   std::optional<Recheck> recheck_;
+  Incarnation searched_;
+  std::optional<Search> search_;
   Bytes scrub_weight_ = 0;  // Of all blobs.
   std::string scrubbed_up_to_;
   Clock::time_point scrub_recorded_at_;  // Or when this round began.

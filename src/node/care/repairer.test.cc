@@ -28,6 +28,22 @@ TEST_F(Care, TheBlobWithTheFewestCopiesIsRepairedFirst) {
   EXPECT_LT(entry_of(one_left).modified, entry_of(two_left).modified);
 }
 
+// A new repairer reads every blob through, in order. Only that finds the damage.
+TEST_F(Care, AWipedDiskDoesNotWaitUntilTheOtherBlobsHaveBeenRead) {
+  const StoredBlob damaged = result_on({1, 2, 3});
+  write_file_durably(nodes_[1].blobs.find(damaged.blob).value(), "rot");
+  const StoredBlob wiped = result_on({4, 5, 6});
+  nodes_[4].wipe();
+  // Both must then move, which the ledger shows.
+  for (const std::size_t node : {1, 4}) mark_as_draining(ledger_, live_[node].profile.id);
+  const Revision before = entry_of(wiped).modified;
+  Repairer repairer(parts_);
+  ASSERT_TRUE(tend_until(repairer, [&] {
+    return std::min(entry_of(wiped).modified, entry_of(damaged).modified) > before;
+  }));
+  EXPECT_LT(entry_of(wiped).modified, entry_of(damaged).modified);
+}
+
 TEST_F(Care, ARepairThatHasFailedIsTriedAgain) {
   const StoredBlob stored = result_on({1, 2, 3}), later = result_on({1, 4, 5});
   const Path copy = nodes_[2].blobs.find(stored.blob).value();
