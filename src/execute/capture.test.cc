@@ -138,7 +138,7 @@ TEST_F(ExecutorTest, NeverResumesFromADamagedCapture) {
 // After a recovery of the ledger, two checkpoints of a job may have one id, and so swap shards.
 TEST_F(ExecutorTest, NeverResumesFromTheCaptureOfAnotherPosition) {
   int tried = 0;
-  for (std::uint64_t seed = 2000; seed < 2030; ++seed) {
+  for (std::uint64_t seed = 2000; seed < 2300; ++seed) {
     SCOPED_TRACE(seed);
     Problem problem(seed);
     const Plan plan = problem.plan(1);
@@ -147,7 +147,7 @@ TEST_F(ExecutorTest, NeverResumesFromTheCaptureOfAnotherPosition) {
     for (FileCheckpoint mixed : checkpoints) {
       const Bytes size = std::filesystem::file_size(mixed.captures[0]);
       const auto other = std::ranges::find_if(checkpoints, [&](const FileCheckpoint& one) {
-        return one.at != mixed.at && std::filesystem::file_size(one.captures[0]) == size;
+        return one.at != mixed.at && std::filesystem::file_size(one.captures[0]) >= size;
       });
       if (size == 0 || other == checkpoints.end()) continue;
       ++tried;
