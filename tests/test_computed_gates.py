@@ -53,6 +53,7 @@ def assert_within_estimate(circuit, bits: str, truth: complex) -> None:
         result = harrow.amplitude(circuit, bits)
     except harrow.Inexact as alarm:
         result = alarm.result
+    assert abs(result.value / truth - 1) <= result.error_estimate + 2**-52
     is_unknown = math.isinf(result.error_estimate)
     assert is_unknown or abs(result.value - truth) <= (result.error_estimate + 2**-52) * abs(
         result.value
