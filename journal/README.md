@@ -382,6 +382,9 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N623](bug-N623-wiped-disk-waits-for-the-recheck.md) | A wiped disk waited until the whole store had been read |
 | [N624](bug-N624-up-ignored-flags-for-a-kept-cluster.md) | `up` ignored `--tls` and `--memory` for a kept cluster |
 | [N625](bug-N625-checkpoint-on-its-way.md) | A checkpoint on its way can land on nodes that are safe to stop (open) |
+| [N660](bug-N660-weakened-assertion.md) | A test's assertion had been weakened |
+| [N661](bug-N661-comparison-with-a-list.md) | A comparison lost the small items of a list |
+| [N662](bug-N662-moving-transfer-broken-off.md) | Python broke off a transfer that was moving |
 
 ## Older names
 

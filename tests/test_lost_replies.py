@@ -15,6 +15,7 @@ import pytest
 
 import harrow
 from harrow import client as client_module
+from harrow import connection as connection_module
 from harrow import job as job_module
 from harrow.command import find_program
 from harrow.connection import Connection
@@ -177,6 +178,43 @@ def test_nor_a_later_drain_or_its_end():
         assert request(cluster, "POST", path).json()["draining"]
         serve_again(cluster, seen[1])
         assert request(cluster, "GET", path).json()["draining"]
+
+
+@pytest.mark.parametrize("method", ["GET", "POST"])
+def test_a_transfer_that_moves_outlasts_a_failed_probe(method, monkeypatch):
+    size = 1 << 26  # More than the kernel's buffers hold.
+    probed, moved, probed_again = (threading.Event() for _ in range(3))
+    chunks = [bytes(1 << 20)] * (size >> 20)
+    upload = {"content": iter(chunks), "headers": {"Content-Length": str(size)}}
+
+    def probe(*_, **__) -> None:
+        if probed.is_set():
+            return probed_again.set()
+        probed.set()
+        moved.wait(PATIENCE_SECONDS)
+        raise harrow.Unavailable("the probe queued behind the transfer")
+
+    def serve() -> None:
+        with listener.accept()[0] as peer, peer.makefile("rb") as incoming:
+            while incoming.readline().strip():
+                pass
+            probed.wait(PATIENCE_SECONDS)
+            reply = bytes(size) if method == "GET" else incoming.read(size)[:1]
+            peer.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n" % (len(reply) + 1))
+            peer.sendall(reply)
+            moved.set()
+            if probed_again.wait(PATIENCE_SECONDS):
+                peer.sendall(b"!")
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=serve, daemon=True).start()
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+        connection = Connection([address], "", PATIENCE_SECONDS)
+        monkeypatch.setattr(connection, "send", probe)
+        monkeypatch.setattr(connection_module, "PROBE_SECONDS", 0.05)
+        arguments = upload if method == "POST" else {}
+        reply = connection.send_while_healthy(method, address, "/", 1, timeout=None, **arguments)
+    assert reply.content.endswith(b"!")
 
 
 def test_a_large_download_is_awaited_only_while_its_node_shows_life(cluster, client, monkeypatch):

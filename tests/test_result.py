@@ -243,3 +243,14 @@ def test_a_zero_beside_a_huge_entry_compares_as_zero(exp2):
     assert (weights < 1).tolist() == (weights <= 1).tolist() == [False, True]
     assert (result([0.5, 0], -exp2) > [1, 0]).tolist() == [False, False]
     assert (result([0.5, 0.5], -exp2) > [1, 0]).tolist() == [False, True]
+
+
+def test_a_small_item_beside_a_huge_one_is_compared_by_itself():
+    pair, huge, three = result([1, 2], 0), result(0.5, 2000), result(3, 0)
+    assert (pair < [huge, three]).all() and (pair * 0 != [huge, three]).all()
+    assert np.greater([huge, three], pair).all() and np.less(pair, (huge, 3)).all()
+    assert (pair < [[huge, three], [1, three]]).tolist() == [[True, True], [False, True]]
+    assert (pair < [[huge], [pair[1]]]).tolist() == [[True, True], [True, False]]
+    assert (result([[1, 4], [4, 2]], 0) < [huge, three]).tolist() == [[True, False], [True, True]]
+    assert (three >= [huge, three, 4]).tolist() == [False, True, False]
+    assert (np.array([1e300, 1e-300]) > pair * 0).all()

@@ -197,9 +197,11 @@ class Connection:
     ) -> httpx.Response:
         """An attempt that may rightly take long, but is awaited only while its node shows life.
 
+        Bytes that move show life, and so does an answer to a probe.
         One that is given up is broken off, or a paused node would serve it on waking.
         """
         future: concurrent.futures.Future[httpx.Response] = concurrent.futures.Future()
+        began = time.monotonic()
         transport = BreakableTransport(self._token, self._trust)
         http = httpx.Client(transport=transport, trust_env=False)
 
@@ -213,10 +215,15 @@ class Connection:
             # Not an executor's thread: one that is still connecting must not delay our exit.
             threading.Thread(target=run, daemon=True).start()
             while not concurrent.futures.wait([future], PROBE_SECONDS).done:
+                moved_at = transport.moved_at()
+                if time.monotonic() - moved_at < PROBE_SECONDS / 2:
+                    continue
+                # On a slow link a probe queues behind what a tunnel still holds of the transfer.
+                queueing = min(moved_at - began, LONGEST_TIMEOUT_SECONDS)
                 try:
-                    self.send("GET", address, "/v1/health", timeout=probe_timeout)
+                    self.send("GET", address, "/v1/health", timeout=probe_timeout + queueing)
                 except Unavailable:
-                    if not future.done():
+                    if not future.done() and transport.moved_at() == moved_at:
                         raise
             return future.result()
 

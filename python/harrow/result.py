@@ -1,6 +1,7 @@
 """The value of a network, which may be far beyond the range of a float."""
 
 import decimal
+import itertools
 import math
 import numbers
 import operator
@@ -31,6 +32,15 @@ _OPERATORS_BY_UFUNC: dict[np.ufunc, Callable[..., Any]] = {
     np.multiply: operator.mul,
     np.not_equal: operator.ne,
     np.subtract: operator.sub,
+}
+# With the operator that says the same of swapped operands.
+_COMPARISONS: dict[np.ufunc, Callable[..., Any]] = {
+    np.equal: operator.eq,
+    np.greater: operator.lt,
+    np.greater_equal: operator.le,
+    np.less: operator.gt,
+    np.less_equal: operator.ge,
+    np.not_equal: operator.ne,
 }
 _LOGARITHMS = (np.log, np.log2, np.log10)
 
@@ -224,6 +234,11 @@ class Result:
                 operands = list(map(_as_result, inputs))
                 if any(operand is None for operand in operands):
                     return NotImplemented
+                if ufunc in _COMPARISONS:  # The other operand is compared as it was given.
+                    left, right = inputs
+                    if isinstance(left, Result):
+                        return _OPERATORS_BY_UFUNC[ufunc](left, right)
+                    return _COMPARISONS[ufunc](right, left)
                 return _OPERATORS_BY_UFUNC[ufunc](*operands)
         plain = (one.value if isinstance(one, Result) else one for one in inputs)
         return getattr(ufunc, method)(*plain, **options)
@@ -273,12 +288,12 @@ class Result:
         return _derived(scaled.power(base, float(exponent)), self.assurance, self.labels)
 
     def __eq__(self, other: Any) -> Any:
-        signs = self._combine(other, scaled.signs_of_difference)
-        return signs if signs is NotImplemented else signs.mantissa == 0
+        signs = self._signs_against(other)
+        return signs if signs is NotImplemented else signs == 0
 
     def __ne__(self, other: Any) -> Any:
-        signs = self._combine(other, scaled.signs_of_difference)
-        return signs if signs is NotImplemented else signs.mantissa != 0
+        signs = self._signs_against(other)
+        return signs if signs is NotImplemented else signs != 0
 
     def __lt__(self, other: Any) -> Any:
         return self._compared_with(other) < 0
@@ -334,7 +349,14 @@ class Result:
     def _compared_with(self, other: Any) -> np.ndarray:
         """The sign of each difference. Raises TypeError unless those are real."""
         (self - other)._as_real()
-        return self._combine(other, scaled.signs_of_difference).mantissa.real
+        return self._signs_against(other).real
+
+    def _signs_against(self, other: Any) -> np.ndarray:
+        if isinstance(other, Result):
+            return self._combine(other, scaled.signs_of_difference).mantissa
+        if _as_result(other) is None:
+            return NotImplemented
+        return _signs_of_difference(self._scaled(), other)
 
     def _axis_of(self, label: Hashable) -> int:
         if label not in (self.labels or ()):
@@ -417,6 +439,23 @@ def _as_result(operand: Any) -> Result | None:
         return _derived(scaled.stack([part._scaled() for part in parts]), weakest, None)
     plain = scaled.exact(operand)
     return None if plain is None else _derived(plain, "bounded", None)
+
+
+def _signs_of_difference(own: Scaled, operand: Any) -> np.ndarray:
+    """The operand is not brought to one exponent, since its small items would underflow."""
+    whole = _as_result(operand)
+    if isinstance(operand, Result):
+        return scaled.signs_of_difference(own, whole._scaled()).mantissa
+    if not _holds_results(operand):
+        plain = np.asarray(operand)
+        other = Scaled(plain, 0, 0) if plain.dtype.kind in "fc" else whole._scaled()
+        return scaled.signs_of_difference(own, other).mantissa
+    entries = np.broadcast_to(own.mantissa, np.broadcast_shapes(own.mantissa.shape, whole.shape))
+    signs = [
+        _signs_of_difference(Scaled(part, own.exp2, 0), item)
+        for part, item in zip(np.moveaxis(entries, -whole.ndim, 0), itertools.cycle(operand))
+    ]
+    return np.stack(signs, -whole.ndim) if signs else entries
 
 
 def _holds_results(operand: Any) -> bool:

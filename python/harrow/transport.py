@@ -7,13 +7,16 @@
 """
 
 import contextlib
+import fcntl
 import os
 import socket
 import ssl
 import struct
+import termios
 import threading
+import time
 import uuid
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any, Generic, TypeVar
 
 import httpcore
@@ -72,19 +75,21 @@ class Transport(httpx.BaseTransport):
         headers = [*request.headers.raw, (_REQUEST_ID, request_id)]
         if self._token:
             headers.append((b"authorization", f"Bearer {self._token}".encode()))
+        body = self._watched(request.stream)
         with self._pools.get()[url.raw_scheme].stream(
             request.method,
             httpcore.URL(
                 scheme=url.raw_scheme, host=url.raw_host, port=url.port, target=url.raw_path
             ),
             headers=headers,
-            content=request.stream if "content-length" in request.headers else None,
+            content=body if "content-length" in request.headers else None,
             extensions=request.extensions,
         ) as reply:
             # Left unread, it takes its connection with it.
             if dict(reply.headers).get(_REQUEST_ID, request_id) != request_id:
                 raise httpcore.RemoteProtocolError("the reply belongs to another request")
-            return httpx.Response(reply.status, headers=reply.headers, content=reply.read())
+            content = b"".join(self._watched(reply.iter_stream()))
+            return httpx.Response(reply.status, headers=reply.headers, content=content)
 
     def close(self) -> None:
         for pool in self._pools.get().values():
@@ -92,6 +97,10 @@ class Transport(httpx.BaseTransport):
 
     def _on_connect(self, connection: socket.socket) -> None:
         """Sees each new connection before anything is sent on it."""
+
+    def _watched(self, chunks: Iterable[bytes]) -> Iterable[bytes]:
+        """Sees the body of each request and of each reply."""
+        return chunks
 
     def _make_pool(self, plain: bool) -> httpcore.ConnectionPool:
         def prepare(stream: httpcore.NetworkStream, timeout: float | None) -> None:
@@ -117,6 +126,17 @@ class BreakableTransport(Transport):
         self._closed = False
         # Duplicates, since TLS takes the original over, and its own thread may close that.
         self._connections: list[socket.socket] = []
+        self._moved_at = time.monotonic()
+        self._unsent = 0
+
+    def moved_at(self) -> float:
+        """When bytes were last seen to move, in either direction."""
+        # The kernel takes megabytes of an upload at once, and may send them slowly.
+        with self._lock:
+            unsent = sum(map(_unsent_bytes, self._connections))
+        if unsent != self._unsent:
+            self._unsent, self._moved_at = unsent, time.monotonic()
+        return self._moved_at
 
     def handle_request(self, request: httpx.Request) -> httpx.Response:
         try:
@@ -144,6 +164,19 @@ class BreakableTransport(Transport):
         for name in ("TCP_KEEPIDLE", "TCP_KEEPALIVE", "TCP_KEEPINTVL"):  # The second is macOS's.
             if hasattr(socket, name):
                 connection.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), KEEPALIVE_SECONDS)
+
+    def _watched(self, chunks: Iterable[bytes]) -> Iterable[bytes]:
+        for chunk in chunks:
+            self._moved_at = time.monotonic()
+            yield chunk
+
+
+def _unsent_bytes(connection: socket.socket) -> int:
+    """0 where the system does not tell."""
+    try:
+        return struct.unpack("i", fcntl.ioctl(connection, termios.TIOCOUTQ, bytes(4)))[0]
+    except OSError:
+        return 0
 
 
 class _Dialler(httpcore.SyncBackend):
