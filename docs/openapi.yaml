@@ -390,7 +390,7 @@ components:
     Call:
       name: Harrow-Call
       in: header
-      description: A random text, the same in all attempts to send one request and never used again. Only one of them then has an effect, and the others answer with the present state.
+      description: A random text, the same in all attempts to send one request and never used again. Only one of them then has an effect, and the others answer with the present state. A drain that one of them refused is refused by all.
       schema: {type: string}
 
   responses:

@@ -385,6 +385,9 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N660](bug-N660-weakened-assertion.md) | A test's assertion had been weakened |
 | [N661](bug-N661-comparison-with-a-list.md) | A comparison lost the small items of a list |
 | [N662](bug-N662-moving-transfer-broken-off.md) | Python broke off a transfer that was moving |
+| [N663](bug-N663-refused-drain-carried-out.md) | A refused drain was carried out when a paused node woke |
+| [N664](bug-N664-patient-client-learns-no-nodes.md) | A patient command, or a loop of short waits, never learnt of new nodes |
+| [N665](bug-N665-overrun-prolongs-wait-for-holdout.md) | An overrun doubled the wait for a later holdout |
 
 ## Older names
 

@@ -31,3 +31,7 @@ Arbitrary precision would take hours on 12 qubits.
 An exponential on 12 qubits took 200 s and 2.8 GB on an overloaded machine. One on 10 qubits takes 3.8 s and took 2.2 s; on 7 qubits 0.4 s and 0.02 s; on 2 qubits 1 to 4 ms and under 1 ms. A gate in doubt is twice as large, and has two small tensors beside it.
 That is every exponential on 8 qubits or more, and every fractional power. An amplitude that such a gate makes by cancellation now raises `Inexact`, as it would in any network.
 The errors are tracked as squares, so cancellation in an entry below 1e-160 is not seen.
+
+A tester later measured false alarms on long evolutions of 8 qubits or more, where the work is in doubles. Of the amplitudes of an Ising chain that were right to 1e-12, 3 of 15 raised `Inexact`
+for 8 spins at t = 50, 2 of 4 at t = 100, and 3 of 16 for 9 spins at t = 50. None did before, and none does for 7 spins. The matrix is also less exact there than scipy's: at t = 100, 4 of 15
+amplitudes were right to 1e-12, against all 15. This was left as it is. A smaller margin on the doubt could make an estimate too low, and no estimate was found to be so.

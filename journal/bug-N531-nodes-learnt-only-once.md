@@ -13,6 +13,7 @@ Only a submission refreshed the list.
 ## Fix
 
 A wait refreshes it too: each minute in Python, and each `--patience` in the command. A refresh that fails is passed over.
+[N664](bug-N664-patient-client-learns-no-nodes.md) extends this to a long patience and to short waits.
 
 ## Test
 

@@ -180,6 +180,20 @@ def test_nor_a_later_drain_or_its_end():
         assert request(cluster, "GET", path).json()["draining"]
 
 
+def test_a_drain_that_was_refused_stays_refused():
+    with harrow.LocalCluster(nodes=6, memory="64MiB") as cluster:
+        other, path = (f"/v1/nodes/{cluster.layout['nodes'][k]['id']}/drain" for k in (5, 4))
+        call = {"Authorization": f"Bearer {cluster.token}", "Harrow-Call": "refused"}
+        assert request(cluster, "POST", other).is_success
+        refusal = request(cluster, "POST", path, headers=call)
+        assert refusal.status_code == 400
+        assert request(cluster, "DELETE", other).is_success
+        late = request(cluster, "POST", path, node=1, headers=call)
+        assert (late.status_code, late.json()) == (400, refusal.json())
+        assert not request(cluster, "GET", path).json()["draining"]
+        assert request(cluster, "POST", path).json()["draining"]
+
+
 @pytest.mark.parametrize("method", ["GET", "POST"])
 def test_a_transfer_that_moves_outlasts_a_failed_probe(method, monkeypatch):
     size = 1 << 26  # More than the kernel's buffers hold.
@@ -274,3 +288,13 @@ def test_so_does_the_client(cluster, client, monkeypatch):
     finally:
         job.delete()
     assert set(cluster.addresses) in learnt
+
+
+@pytest.mark.parametrize("kind", ["status", "list"])
+def test_and_so_do_its_short_requests(cluster, client, monkeypatch, kind):
+    job, learnt = client.submit(NETWORK), []
+    monkeypatch.setattr(client_module, "NODE_LIST_SECONDS", 0)
+    monkeypatch.setattr(client._connection, "learn", lambda nodes: learnt.append(set(nodes)))
+    with contextlib.suppress(TimeoutError):
+        job.status(5) if kind == "status" else list(client.jobs())
+    eventually(lambda: set(cluster.addresses) in learnt)

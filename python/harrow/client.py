@@ -21,7 +21,7 @@ import httpx
 import numpy as np
 
 from .connection import Connection
-from .errors import NotFound, Refused, Unavailable
+from .errors import HarrowError, NotFound, Refused
 from .job import Job
 from .network import Labels, as_network
 from .options import SUBMIT_OPTIONS, check_keywords, engine_options
@@ -32,7 +32,7 @@ from .transport import PerProcess
 DEFAULT_PORT = 7411
 # Long enough for a cluster to get over the loss of two voters several times.
 DEFAULT_PATIENCE_SECONDS = 120
-# A submission, or a long wait, refreshes a list of nodes that is older than this.
+# A request refreshes a list of nodes that is older than this.
 NODE_LIST_SECONDS = 60
 # Beyond the planner's budget. This only ends a wait for a node that is healthy, yet never answers.
 ACCEPTANCE_SECONDS = 600
@@ -202,12 +202,15 @@ class Client:
         return from_json(Quota, reply)
 
     def _rediscover(self) -> None:
-        """One attempt, if the list of nodes is old."""
+        """If the list of nodes is old. In the background, so that it takes no caller's time."""
         if not self._pinned and time.monotonic() - self._nodes_listed_at > NODE_LIST_SECONDS:
             self._nodes_listed_at = time.monotonic()  # At once, or every thread would ask.
-            with contextlib.suppress(Unavailable):
-                nodes = self._connection.call("GET", "/v1/nodes", patience=0)["nodes"]
-                self._connection.learn({node["address"]: node["alive"] for node in nodes})
+            threading.Thread(target=self._try_to_learn_nodes, daemon=True).start()
+
+    def _try_to_learn_nodes(self) -> None:
+        with contextlib.suppress(HarrowError, RuntimeError):  # The latter if we were closed.
+            nodes = self._connection.call("GET", "/v1/nodes", patience=0)["nodes"]
+            self._connection.learn({node["address"]: node["alive"] for node in nodes})
 
     def _list_jobs(self, **filters: Any) -> Iterator[dict[str, Any]]:
         after: str | None = ""

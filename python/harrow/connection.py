@@ -101,7 +101,7 @@ class Connection:
         self._lock = PerProcess(threading.Lock)
         self._backoff_until = dict.fromkeys(addresses, 0.0)  # By address.
         self._avoided_until: dict[str, float] = {}  # By host.
-        # For a long wait to call now and then, since nodes are replaced meanwhile.
+        # Called with each request, since nodes are replaced in time. It must not block.
         self.rediscover: Callable[[], None] = lambda: None
         require_privacy(map(self._url_of, self._backoff_until))
 
@@ -130,6 +130,8 @@ class Connection:
         **params: Any,
     ) -> Any:
         """A request with no body, and its JSON. The node may take `params["wait"]` seconds more."""
+        if path != "/v1/nodes":
+            self.rediscover()
         # The same in all attempts, so that one that was held up cannot undo a later request.
         headers = {} if method == "GET" else {"Harrow-Call": uuid.uuid4().hex}
 

@@ -129,8 +129,6 @@ class Job:
 
     def _read(self, timeout: float, habit: Habit | None = None, **parameters: Any) -> Any:
         deadline = time.monotonic() + timeout
-        if timeout > LONGEST_POLL_SECONDS:
-            self._connection.rediscover()
         try:
             return self._connection.call("GET", self._path, timeout, habit, **parameters)
         except Unavailable as error:

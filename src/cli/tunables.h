@@ -44,6 +44,9 @@ inline constexpr std::chrono::seconds kKeepalivePeriod{5};
 // request that every node fails after long work must still end.
 inline constexpr std::size_t kLongAttempts = 3;
 
+// A wait lists the nodes anew this often, or sooner if --patience is shorter.
+inline constexpr Seconds kNodeListPeriod{60};
+
 // How often `drain` asks what a node still holds. The answer reads through all that is stored.
 inline constexpr Seconds kDrainPollPeriod{0.5};
 

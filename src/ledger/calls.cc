@@ -1,6 +1,7 @@
 #include "ledger/calls.h"
 
 #include "base/checksum.h"
+#include "base/error.h"
 
 namespace harrow {
 namespace {
@@ -20,6 +21,17 @@ Transaction claiming(const std::string& call, Transaction change) {
   change.conditions.push_back(absent(key_of(call)));
   change.puts.push_back({key_of(call), ""});
   return change;
+}
+
+void refuse_unless_served(Ledger& ledger, const std::string& call, const std::string& reason) {
+  const Transaction claim{.conditions = {absent(key_of(call))}, .puts = {{key_of(call), reason}}};
+  if (call.empty() || ledger.commit_or_throw(claim).committed()) throw Refused("{}", reason);
+}
+
+void repeat_any_refusal(Ledger& ledger, const std::string& call) {
+  if (call.empty()) return;
+  const std::optional<Entry> claim = ledger.get(key_of(call));
+  if (claim && !claim->value.empty()) throw Refused("{}", claim->value);
 }
 
 }  // namespace harrow

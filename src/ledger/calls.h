@@ -17,4 +17,11 @@ bool was_served(Ledger& ledger, const std::string& call);
 // `change`, but only if `call` has not been served, which it then has.
 Transaction claiming(const std::string& call, Transaction change);
 
+// A refusal is final too, or a late copy would be judged afresh. This claims `call` for one and
+// throws Refused, unless it has been served.
+void refuse_unless_served(Ledger& ledger, const std::string& call, const std::string& reason);
+
+// Throws Refused if another copy of `call` was.
+void repeat_any_refusal(Ledger& ledger, const std::string& call);
+
 }  // namespace harrow

@@ -85,6 +85,10 @@ Seconds time_worked(const HttpResult& result, bool met_silence, Seconds duration
 
 }  // namespace
 
+Seconds node_list_period(Seconds patience) {
+  return std::min(patience, kNodeListPeriod);
+}
+
 ClusterClient::ClusterClient(const ClusterAccess& access)
     : client_(options_of(access)),
       uses_tls_(trust_of(access) != nullptr),
@@ -106,7 +110,7 @@ void ClusterClient::discover_nodes() {
 }
 
 void ClusterClient::rediscover_nodes() {
-  if (Clock::now() - discovered_at_ < patience_) return;
+  if (Clock::now() - discovered_at_ < node_list_period(patience_)) return;
   try {
     discover_nodes();
   } catch (const Unavailable&) {

@@ -12,6 +12,9 @@
 
 namespace harrow {
 
+// How old a waiting client lets its list of nodes become.
+Seconds node_list_period(Seconds patience);
+
 class ClusterClient {
  public:
   // Throws Refused if `access` names no cluster.
@@ -19,7 +22,7 @@ class ClusterClient {
 
   // Adds the cluster's other nodes to those that we were told of.
   void discover_nodes();
-  // Again, if the last time is longer ago than our patience: nodes are replaced during a long wait.
+  // Again, if the list is old: nodes are replaced during a long wait.
   void rediscover_nodes();
 
   // `work` is how long a sound node may take before it answers, if that is more than a moment.

@@ -112,11 +112,15 @@ void start_drain(Ledger& ledger, const NodeId& node, const std::string& call) {
   const std::size_t staying = std::ranges::count_if(live, [&](const LiveNode& other) {
     return other.profile.id != node && !other.profile.draining;
   });
-  if (staying < kLeastNodes && !was_served(ledger, call)) {
-    throw Refused("a cluster needs {} nodes, but without node {} only {} would stay", kLeastNodes,
-                  node, staying);
+  if (staying < kLeastNodes) {
+    refuse_unless_served(
+        ledger, call,
+        fmt::format("a cluster needs {} nodes, but without node {} only {} would stay", kLeastNodes,
+                    node, staying));
+  } else {
+    mark_as_draining(ledger, node, call, alone);
   }
-  mark_as_draining(ledger, node, call, alone);
+  repeat_any_refusal(ledger, call);
   if (!find_known_node(ledger, node).value().draining) return;  // A later request has undone it.
   // A node that is being drained cannot be elected again. Its successors need nothing from it,
   // since they read their state from the ledger.

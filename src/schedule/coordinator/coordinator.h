@@ -246,6 +246,7 @@ class Coordinator {
   std::optional<WallTime> held_up_since_;  // See Demand.
   unsigned suspects_tried_ = 0;            // In place of slow members, since work was saved.
   unsigned holdouts_ = 0;
+  unsigned overruns_ = 0;
   Seconds link_test_due_{};
   Seconds own_link_test_due_{};
   AbsentHolders absent_;

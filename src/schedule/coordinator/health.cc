@@ -57,9 +57,9 @@ void Coordinator::drop_a_holdout() {
 // that are slow to compute with. So this counts as no spin, and the limit doubles each time.
 void Coordinator::drop_an_overrunner() {
   for (auto& [epoch, gang] : gangs_) {
-    const std::optional<Rank> rank = gang.overrunner(std::exp2(holdouts_));
+    const std::optional<Rank> rank = gang.overrunner(std::exp2(overruns_));
     if (!rank || gang.broken_at) continue;
-    ++holdouts_;
+    ++overruns_;
     gang.members[*rank].failure =
         Failure{Failure::Kind::kOwn,
                 "a piece of its work has taken many times its predicted processor time"};

@@ -207,6 +207,20 @@ TEST_F(Standstill, AFirstOrOnlyMemberInALoopThatTicksIsLeft) {
   }
 }
 
+TEST_F(Standstill, AnOverrunDoesNotProlongTheWaitForALaterHoldout) {
+  start(7);
+  const JobId job = run(long_job(4, 4));
+  GangStatus before = status(job).gangs.at(0);
+  auto& machine = cluster_->world().machines[member(job, 0)];
+  machine.spins_until = kForEver;
+  machine.overruns_since = cluster_->world().now();
+  ASSERT_TRUE(goes_on(job, before));
+
+  before = status(job).gangs.at(0);
+  cluster_->world().machines[member(job, 2)].spins_until = kForEver;
+  EXPECT_TRUE(goes_on(job, before));
+}
+
 TEST_F(Standstill, APieceThatIsSlowOnEveryNodeIsGivenItsTimeInTheEnd) {
   start(5);
   const JobId job = run(long_job(1, 1));
