@@ -367,6 +367,8 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N600](bug-N600-a-commit-too-large-for-etcd.md) | Many checkpoints at once made a commit too large for etcd |
 | [N601](bug-N601-stages-compared-by-whole-steps.md) | Two checkpoints within one operation were taken to be equally far |
 | [N602](bug-N602-an-assembly-that-cannot-be-stopped.md) | A cancelled job kept its node until its result was added up |
+| [N640](bug-N640-two-damaged-voters-witness-each-other.md) | Two damaged voters were each other's witness |
+| [N641](bug-N641-one-damaged-voter-gave-verdicts-and-revisions.md) | One damaged voter could reject a write that had committed, or make a scan stale |
 | [N580](bug-N580-recovered-ledger-confirms-on-one-disk.md) | A ledger of fewer than four voters confirmed writes that were on one or two disks |
 | [N581](bug-N581-swapped-voters-are-never-repaired.md) | Two of five voters that swapped disks or addresses were never repaired |
 | [N582](bug-N582-new-node-waits-among-old-ones.md) | A new node among nodes of format 4 stayed up, and did not exit with code 2 |

@@ -73,7 +73,7 @@ We then counted every node's calls by their first key, on one busy host. Each re
 A burst of 700 tiny jobs on 64 nodes, run once each, made 24,659 calls before and 20,565 after. Those of collection fell from 4,753
 to 455. We have no such pair for a night, since the host's load made one run twice as long as the other. A measurement of
 690 waiting clients did not finish in the time that we gave it. Dropping the second member's confirmation would halve the reads, but it
-guards against a damaged member, so it stays.
+guards against a damaged member, so it stays. [A third has since been added](bug-N640-two-damaged-voters-witness-each-other.md).
 
 ## The fourfold night
 

@@ -197,6 +197,8 @@ void Registration::look_after_ledger(std::stop_token stop) {
     try {
       if (!stamp_.is_set()) continue;
       check_witness();
+      // The members that this node misses may have been replaced.
+      if (!missing_witness().empty()) context_.rosters.refresh(context_.ledger);
       if (!trouble().empty()) continue;
       if (context_.ledger.take_doubt()) ask_for_audit(stop);
       refresh_roster();
@@ -227,7 +229,8 @@ void Registration::refresh_roster() {
   // A damaged member may have confirmed a registration that the others lack, while its lease lasts.
   if (const auto node = self(); node && !recent) {
     const auto listed = find_live_node(context_.witnessed, profile_.id);
-    if (!listed || listed->lease != node->lease) evict(context_.ledger, *node);
+    if (!listed || listed->lease != node->lease || listed->incarnation != node->incarnation)
+      evict(context_.ledger, *node);
   }
 }
 
@@ -236,11 +239,12 @@ std::string Registration::missing_witness() const {
   return context_.witnessed.lacks_witness() ? no_witness_ : "";
 }
 
-// A node that reaches one member alone can do no work, so its lease should end. But a busy ledger
-// also leaves reads unconfirmed, and then renewals still get through two members in turn.
+// A node that reaches too few members can do no work, so its lease should end. But a busy ledger
+// also leaves reads unconfirmed, and then renewals still get through enough members in turn.
 bool Registration::renew(LeaseId lease) {
-  return missing_witness().empty() ? context_.ledger.renew_lease(lease)
-                                   : context_.ledger.renew_lease_elsewhere(lease);
+  return missing_witness().empty()
+             ? context_.ledger.renew_lease(lease)
+             : context_.ledger.renew_lease_in_turn(lease, context_.witnessed.witnesses_needed());
 }
 
 void Registration::stay_registered(std::stop_token stop) {

@@ -107,6 +107,9 @@ inline constexpr Seconds kResignationGap{30};
 // A write is then on three disks, and two voters may fail.
 inline constexpr std::size_t kFullSet = 5;
 
+// The members that must give an answer before it counts: one more than the disks that may be bad.
+inline constexpr std::size_t kWitnesses = 3;
+
 // A restart waits this long for nodes that would know if its voters had been replaced, where it
 // need not wait for good. Machines that get their power back together boot about this far apart.
 inline constexpr Seconds kLateNodeGrace{20};

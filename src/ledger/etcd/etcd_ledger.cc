@@ -120,9 +120,10 @@ Page EtcdLedger::read_page(const PageRequest& request) {
   return read_page(request, any);
 }
 
-Outcome EtcdLedger::commit(const Transaction& transaction, Route& route) {
-  GatewayRequest request{.body = etcd::transaction_request(transaction),
-                         .repeat = transaction.only_reads() ? Repeat::kHarmless : Repeat::kNever};
+Outcome EtcdLedger::commit(const Transaction& transaction, Route& route, const std::string& token) {
+  const bool harmless = transaction.only_reads() && token.empty();
+  GatewayRequest request{.body = etcd::transaction_request(transaction, 0, token),
+                         .repeat = harmless ? Repeat::kHarmless : Repeat::kNever};
   GatewayReply reply;
   Outcome outcome;
   const auto take = [&](std::string_view body) {
@@ -188,16 +189,17 @@ bool EtcdLedger::renew_lease(LeaseId lease) {
   Route route;
   {
     std::lock_guard lock(mutex_);
-    if (timeout_scale_.strained(Clock::now())) route.first = renewed_at_;
+    if (timeout_scale_.strained(Clock::now()) && !renewed_at_.empty()) route.first = renewed_at_[0];
     route.second = second_for_renewals_;
   }
   return renew_lease(lease, route);
 }
 
-bool EtcdLedger::renew_lease_elsewhere(LeaseId lease) {
+bool EtcdLedger::renew_lease_in_turn(LeaseId lease, std::size_t members) {
   std::unique_lock lock(mutex_);
   Route route{.except = renewed_at_};
   lock.unlock();
+  if (route.except.size() >= members) route.except.resize(members - 1);
   return renew_lease(lease, route);
 }
 
@@ -211,7 +213,9 @@ bool EtcdLedger::renew_lease(LeaseId lease, Route& route) {
       [&](std::string_view body) { renewed = etcd::read_renewal(body); }, route);
   if (!reply.ok()) throw Unavailable("the ledger declined: {}", etcd::read_error(reply.body));
   std::lock_guard lock(mutex_);
-  renewed_at_ = route.answered;
+  std::erase(renewed_at_, route.answered);
+  renewed_at_.insert(renewed_at_.begin(), route.answered);
+  if (renewed_at_.size() > kWitnesses) renewed_at_.pop_back();
   return renewed;
 }
 
@@ -248,6 +252,9 @@ GatewayReply EtcdLedger::send(std::string_view path, GatewayRequest request, con
     const bool unreadable = !fault && reply.ok() && is_final(reply);
     if (!fault) fault = fault_of(reply, read);
     if (!fault) return reply;
+    if (lacks_revision(reply) && route.if_behind == IfBehind::kThrow) {
+      throw LacksRevision("the voter at {} is behind: {}", choice.voter.text(), *fault);
+    }
     if (unreadable || lacks_revision(reply)) {
       doubt(choice.voter);
     } else {
@@ -277,10 +284,13 @@ GatewayReply EtcdLedger::send_once(GatewayRequest& request, Seconds least_timeou
   return reply;
 }
 
-EtcdLedger::Choice EtcdLedger::choose(const std::optional<Address>& except) const {
+EtcdLedger::Choice EtcdLedger::choose(const std::vector<Address>& except) const {
   std::lock_guard lock(mutex_);
-  const bool skip_first = voters_[0] == except && voters_.size() > 1;
-  return {voters_[skip_first], chosen_.get_token(), voters_.size()};
+  const auto may_ask = [&](const Address& voter) { return std::ranges::count(except, voter) == 0; };
+  const auto voter = std::ranges::find_if(voters_, may_ask);
+  if (voter == voters_.end()) throw Unavailable("the ledger has no further voter to ask");
+  return {*voter, chosen_.get_token(),
+          static_cast<std::size_t>(std::ranges::count_if(voters_, may_ask))};
 }
 
 EtcdLedger::Choice EtcdLedger::choose_along(const Route& route, std::size_t attempt) const {

@@ -7,6 +7,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/error.h"
 #include "ledger/etcd/gateway.h"
 #include "ledger/etcd/timeout_scale.h"
 #include "ledger/ledger.h"
@@ -16,12 +17,21 @@ namespace harrow {
 
 class EtcdLedger : public Ledger {
  public:
-  // Steers a call to a particular member, so that a caller can compare the answers of two.
+  // What becomes of a call whose member has not reached the revision that it names.
+  enum class IfBehind { kAskAnother, kThrow };
+
+  class LacksRevision : public Unavailable {
+   public:
+    using Unavailable::Unavailable;
+  };
+
+  // Steers a call to a particular member, so that a caller can compare the answers of several.
   struct Route {
-    std::optional<Address> except;  // In: not this one.
-    std::optional<Address> first;   // In: this one, before the chosen one.
-    std::optional<Address> second;  // In: this one, if another has failed the call.
-    Address answered;               // Out.
+    std::vector<Address> except;                 // In: none of these.
+    std::optional<Address> first;                // In: this one, before the chosen one.
+    std::optional<Address> second;               // In: this one, if another has failed the call.
+    IfBehind if_behind = IfBehind::kAskAnother;  // In.
+    Address answered;                            // Out.
   };
 
   // `voters` are the addresses of nodes, never none.
@@ -48,7 +58,7 @@ class EtcdLedger : public Ledger {
   // Counts the times that a member has failed a call.
   std::uint64_t failovers() const;
 
-  // This member's answer was damaged, or was one of two that differ. Calls move on from it.
+  // This member's answer was damaged, or differs from the others'. Calls move on from it.
   void doubt(const Address& voter);
   // Whether that has happened since this was last asked.
   bool take_doubt() { return doubted_.exchange(false); }
@@ -56,13 +66,14 @@ class EtcdLedger : public Ledger {
   // Ends the calls in flight, and fails all later ones at once.
   void shut_down();
 
-  Outcome commit(const Transaction& transaction, Route& route);
+  // With a `token`, it leaves a receipt: see messages.h.
+  Outcome commit(const Transaction& transaction, Route& route, const std::string& token = "");
   Page read_page(const PageRequest& request, Route& route);
   // The keys as they were at `revision`.
   Reads read_at(const std::vector<std::string>& keys, Revision revision, Route& route);
 
-  // Through another member than the last renewal's.
-  bool renew_lease_elsewhere(LeaseId lease);
+  // Such renewals go on only while as many as `members` take them in turn.
+  bool renew_lease_in_turn(LeaseId lease, std::size_t members);
 
   Outcome commit(const Transaction& transaction) override;
   Page read_page(const PageRequest& request) override;
@@ -89,7 +100,7 @@ class EtcdLedger : public Ledger {
   GatewayReply send_once(GatewayRequest& request, Seconds least_timeout);
   template <typename Read>
   auto ask(std::string_view path, std::string body, Read read, Route& route);
-  Choice choose(const std::optional<Address>& except = {}) const;
+  Choice choose(const std::vector<Address>& except = {}) const;
   Choice choose_along(const Route& route, std::size_t attempt) const;  // Attempts count from 1.
   void leave(const Address& voter);
   std::optional<std::string> foreignness(const Address& voter, std::string_view body);
@@ -104,7 +115,7 @@ class EtcdLedger : public Ledger {
   std::map<Address, Clock::time_point>
       ours_at_;  // Each one's last answer, unless it has failed since.
   std::uint64_t failovers_ = 0;
-  std::optional<Address> renewed_at_;
+  std::vector<Address> renewed_at_;  // The last few members that took a renewal, the latest first.
   std::optional<Address> second_for_renewals_;
   std::atomic<std::size_t> cluster_size_ = 0;
   TimeoutScale timeout_scale_;

@@ -92,9 +92,14 @@ Entry entry_of(const Json& pair) {
 
 }  // namespace
 
-std::string transaction_request(const Transaction& transaction, Revision read_at) {
+std::string receipt(const std::string& token, Verdict verdict) {
+  return (verdict == Verdict::kCommitted ? "+" : "-") + token;
+}
+
+std::string transaction_request(const Transaction& transaction, Revision read_at,
+                                const std::string& token) {
   // Written piece by piece: a tree of thousands of operations would take megabytes.
-  std::vector<std::string> conditions, changes, reads;
+  std::vector<std::string> conditions, changes, if_rejected, reads;
   const auto operation = [](const char* kind, const Json& request) {
     return Json{{kind, request}}.dump();
   };
@@ -107,11 +112,16 @@ std::string transaction_request(const Transaction& transaction, Revision read_at
   for (const std::string& prefix : transaction.prefix_deletes) {
     changes.push_back(operation("request_delete_range", keys_under(prefix)));
   }
-  for (const Put& put : transaction.puts) {
+  const auto putting = [&](const Put& put) {
     Json request = one_key(put.key);
     request.update({{"value", to_base64(with_checksum(put.key, put.value))},
                     {"lease", std::to_string(put.lease.value)}});
-    changes.push_back(operation("request_put", request));
+    return operation("request_put", request);
+  };
+  for (const Put& put : transaction.puts) changes.push_back(putting(put));
+  if (!token.empty()) {
+    changes.push_back(putting({kReceiptKey, receipt(token, Verdict::kCommitted)}));
+    if_rejected.push_back(putting({kReceiptKey, receipt(token, Verdict::kRejected)}));
   }
   for (const std::string& key : transaction.reads) {
     Json request = one_key(key);
@@ -121,8 +131,10 @@ std::string transaction_request(const Transaction& transaction, Revision read_at
   // A member would judge conditions alone from its own copy, however stale.
   if (changes.empty() && reads.empty()) reads.push_back(operation("request_range", one_key("-")));
   changes.insert(changes.end(), reads.begin(), reads.end());
+  if_rejected.insert(if_rejected.end(), reads.begin(), reads.end());
   return fmt::format(R"({{"compare":[{}],"success":[{}],"failure":[{}]}})",
-                     fmt::join(conditions, ","), fmt::join(changes, ","), fmt::join(reads, ","));
+                     fmt::join(conditions, ","), fmt::join(changes, ","),
+                     fmt::join(if_rejected, ","));
 }
 
 Outcome read_outcome(std::string_view reply, std::size_t reads) {

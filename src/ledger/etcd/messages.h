@@ -10,8 +10,14 @@
 
 namespace harrow::etcd {
 
+// A transaction with a token writes its receipt here, whether or not its conditions hold. So the
+// key's history shows which transaction each revision was, and how a member judged it.
+inline constexpr char kReceiptKey[] = "ledger/receipt";
+std::string receipt(const std::string& token, Verdict verdict);
+
 // Its reads are of the past if `read_at` is given.
-std::string transaction_request(const Transaction& transaction, Revision read_at = 0);
+std::string transaction_request(const Transaction& transaction, Revision read_at = 0,
+                                const std::string& token = "");
 Outcome read_outcome(std::string_view reply, std::size_t reads);
 
 std::string page_request(const PageRequest& request);

@@ -1,6 +1,11 @@
 #include "ledger/etcd/witnessed_ledger.h"
 
+#include <algorithm>
+
 #include "base/error.h"
+#include "base/random.h"
+#include "ledger/etcd/member.h"
+#include "ledger/etcd/messages.h"
 #include "ledger/tunables.h"
 
 namespace harrow {
@@ -11,73 +16,86 @@ bool agree(const Outcome& one, const Outcome& other) {
 }
 
 bool agree(const Page& one, const Page& other) {
-  return one.more == other.more && one.entries == other.entries;
-}
-
-// The keys that show whether a write went as `outcome` says: its reads, and one that it changed.
-std::vector<std::string> traces_of(const Transaction& write) {
-  std::vector<std::string> keys = write.reads;
-  if (!write.puts.empty()) {
-    keys.push_back(write.puts[0].key);
-  } else if (!write.deletes.empty()) {
-    keys.push_back(write.deletes[0]);
-  }
-  return keys;
-}
-
-bool bear_out(Reads traces, const Transaction& write, const Outcome& outcome) {
-  if (traces.size() > outcome.reads.size() && outcome.committed()) {
-    const std::optional<Entry>& changed = traces.back();
-    const bool shows = write.puts.empty() ? !changed
-                                          : changed && changed->modified == outcome.revision &&
-                                                changed->value == write.puts[0].value;
-    if (!shows) return false;
-  }
-  traces.resize(outcome.reads.size());
-  return traces == outcome.reads;
+  return one.more == other.more && one.total == other.total && one.entries == other.entries;
 }
 
 }  // namespace
 
+std::size_t WitnessedLedger::witnesses_needed() const {
+  return std::min(kWitnesses, quorum_of(members_.voters()));
+}
+
 template <typename Ask>
 auto WitnessedLedger::hear_witness(Ask ask) {
   try {
-    auto answer = ask();
-    lacks_witness_ = false;
-    return answer;
+    return ask();
+  } catch (const EtcdLedger::LacksRevision&) {
+    throw;
   } catch (const Unavailable& error) {
     lacks_witness_ = true;
-    throw Unavailable("no second member of the ledger confirmed the first: {}", error.what());
+    throw Unavailable("too few members of the ledger confirmed an answer: {}", error.what());
   }
 }
 
-// Both are asked for the present: a member with a history of its own may count revisions behind the
-// others, and what it says of its present could be true of their past.
-template <typename Ask>
-auto WitnessedLedger::read(Ask ask) {
-  const auto deadline = Clock::now() + kLedgerPatience;
-  while (true) {
-    Route first;
-    auto answer = ask(0, first);
-    if (alone()) return answer;
-    Route second{.except = first.answered};
-    auto later = hear_witness([&] { return ask(0, second); });
-    if (agree(answer, later)) return answer;
-    // Most likely the keys have changed in between.
-    Route third{.except = second.answered};
-    if (later.revision > answer.revision && agree(later, ask(later.revision, third))) return later;
-    members_.doubt(first.answered);
-    if (Clock::now() >= deadline) {
-      throw Unavailable("the ledger's members at {} and {} give different answers",
-                        first.answered.text(), second.answered.text());
+// Those that are outnumbered are doubted, so that the next call begins with others.
+bool WitnessedLedger::confirm(std::vector<Address> witnesses,
+                              const std::function<bool(Route&)>& agrees) {
+  const std::size_t needed = witnesses_needed();
+  std::vector<Address> asked = witnesses, differing;
+  while (witnesses.size() < needed && differing.size() < needed &&
+         asked.size() < members_.voters()) {
+    Route route{.except = asked, .if_behind = EtcdLedger::IfBehind::kThrow};
+    try {
+      (hear_witness([&] { return agrees(route); }) ? witnesses : differing)
+          .push_back(route.answered);
+    } catch (const EtcdLedger::LacksRevision&) {
+      differing.push_back(route.answered);
     }
+    asked.push_back(route.answered);
   }
+  lacks_witness_ = false;
+  const bool confirmed = witnesses.size() >= needed;
+  for (const Address& voter : confirmed ? differing : witnesses) members_.doubt(voter);
+  return confirmed;
+}
+
+// All are asked for the present, and only the latest answer can count: a damaged member may be
+// behind the others, and what it says of its present could be true of their past. One of them is
+// sound, so the latest revision is no earlier than the call.
+template <typename Ask>
+auto WitnessedLedger::read(Revisions revisions, Ask ask) {
+  using Answer = decltype(ask(0, std::declval<Route&>()));
+  // A try that fails turns away from a damaged member.
+  for (std::size_t tries = 0; tries < kWitnesses; ++tries) {
+    Route first;
+    Answer latest = ask(0, first);
+    std::vector<Address> asked{first.answered}, witnesses = asked;
+    bool all_agree = true;
+    while (asked.size() < witnesses_needed()) {
+      Route route{.except = asked};
+      Answer answer = hear_witness([&] { return ask(0, route); });
+      asked.push_back(route.answered);
+      const bool agrees = agree(answer, latest);
+      all_agree &= agrees;
+      if (answer.revision > latest.revision) {
+        latest = std::move(answer);
+        witnesses = {route.answered};
+      } else if (answer.revision == latest.revision && agrees) {
+        witnesses.push_back(route.answered);
+      }
+    }
+    if (all_agree && revisions == Revisions::kMayDiffer) witnesses = asked;
+    // If any is missing, most likely the ledger has changed in between.
+    const auto holds_it = [&](Route& route) { return agree(latest, ask(latest.revision, route)); };
+    if (confirm(std::move(witnesses), holds_it)) return latest;
+  }
+  throw Unavailable("no {} of the ledger's members give the same answer", witnesses_needed());
 }
 
 Outcome WitnessedLedger::commit(const Transaction& transaction) {
   if (!transaction.only_reads() || !transaction.conditions.empty()) return write(transaction);
   try {
-    return read([&](Revision revision, Route& route) {
+    return read(Revisions::kMayDiffer, [&](Revision revision, Route& route) {
       if (revision != 0) {
         return Outcome{Verdict::kCommitted, revision,
                        members_.read_at(transaction.reads, revision, route)};
@@ -91,26 +109,40 @@ Outcome WitnessedLedger::commit(const Transaction& transaction) {
   }
 }
 
+// Without the receipt a rejection would leave no trace, and nor would the deletion of a key that
+// one member lacks. That member could then name an old revision, at which the others agree with it.
 Outcome WitnessedLedger::write(const Transaction& transaction) {
+  const std::string token = random_hex(8);
   Route first;
-  Outcome outcome = members_.commit(transaction, first);
-  if (outcome.revision == 0 || alone()) return outcome;
-  Route second{.except = first.answered};
+  Outcome outcome = members_.commit(transaction, first, token);
+  if (!outcome.decided()) return outcome;
+  if (outcome.revision == 0) {
+    // There is no receipt, and the other members may have had the lease.
+    return {.verdict = Verdict::kUnknown,
+            .reason = fmt::format("the voter at {} says that the lease of a write has ended",
+                                  first.answered.text())};
+  }
+  std::vector<std::string> keys = transaction.reads;
+  keys.push_back(etcd::kReceiptKey);
+  const auto shows_it = [&](Route& route) {
+    Reads reads = members_.read_at(keys, outcome.revision, route);
+    const std::optional<Entry> receipt = std::move(reads.back());
+    reads.pop_back();
+    return receipt && receipt->modified == outcome.revision &&
+           receipt->value == etcd::receipt(token, outcome.verdict) && reads == outcome.reads;
+  };
   try {
-    Reads traces = hear_witness(
-        [&] { return members_.read_at(traces_of(transaction), outcome.revision, second); });
-    if (bear_out(std::move(traces), transaction, outcome)) return outcome;
+    if (confirm({first.answered}, shows_it)) return outcome;
   } catch (const Unavailable& error) {
     return {.verdict = Verdict::kUnknown, .reason = error.what()};
   }
-  members_.doubt(first.answered);
   return {.verdict = Verdict::kUnknown,
-          .reason = fmt::format("the ledger's members at {} and {} differ about a write",
-                                first.answered.text(), second.answered.text())};
+          .reason = fmt::format("the ledger's other members differ from that at {} about a write",
+                                first.answered.text())};
 }
 
 Page WitnessedLedger::read_page(const PageRequest& request) {
-  return read([&](Revision revision, Route& route) {
+  return read(Revisions::kMustMatch, [&](Revision revision, Route& route) {
     PageRequest asked = request;
     if (revision != 0) asked.revision = revision;
     return members_.read_page(asked, route);
@@ -132,13 +164,6 @@ bool WitnessedLedger::renew_lease(LeaseId lease) {
 
 void WitnessedLedger::revoke_lease(LeaseId lease) {
   members_.revoke_lease(lease);
-}
-
-// A cluster of one node, or one that an operator has just recovered.
-bool WitnessedLedger::alone() {
-  if (members_.voters() > 1) return false;
-  lacks_witness_ = false;
-  return true;
 }
 
 }  // namespace harrow

@@ -1,11 +1,17 @@
-// The ledger as two members agree on it. Raft makes the members' logs equal, but each applies its
+// The ledger as three members agree on it. Raft makes the members' logs equal, but each applies its
 // log to its own database. One that judges a condition on a damaged record takes the other branch,
 // and from then on serves a history of its own: keys are missing, writes that the others rejected
-// have committed, and every entry passes its checksum. So no answer counts until a second member,
-// the *witness*, has given the same.
+// have committed, and every entry passes its checksum. Another skips every write, and serves the
+// past as its present. Two disks may be damaged, and alike. So no answer counts until three
+// members, the *witnesses*, have given it: one of any three is sound, and three are left with two
+// down.
 //
-// Not confirmed, since they can cost only time: watches, leases, and the verdict of a transaction
-// that changed nothing.
+// - A read is the present of three members. Its revision is the highest of theirs.
+// - A page is also what three members hold at its revision, so a scan may go on from there.
+// - A write leaves a receipt, whether it commits or is rejected, and three members show that.
+//
+// Not confirmed, since they can cost only time: watches and leases. What is done on their word is a
+// write with conditions, which each member judges for itself.
 #pragma once
 
 #include <atomic>
@@ -18,8 +24,11 @@ class WitnessedLedger : public Ledger {
  public:
   explicit WitnessedLedger(EtcdLedger& members) : members_(members) {}
 
-  // Whether the last answer went unconfirmed because no other member could be reached.
+  // Whether the last answer went unconfirmed because too few members could be reached.
   bool lacks_witness() const { return lacks_witness_; }
+
+  // How many members must agree. It is under three only while the ledger has under four voters.
+  std::size_t witnesses_needed() const;
 
   Outcome commit(const Transaction& transaction) override;
   Page read_page(const PageRequest& request) override;
@@ -32,13 +41,17 @@ class WitnessedLedger : public Ledger {
  private:
   using Route = EtcdLedger::Route;
 
+  // Whether two answers must also be of the same revision to count as one.
+  enum class Revisions { kMayDiffer, kMustMatch };
+
   Outcome write(const Transaction& transaction);
   // `ask(revision, route)` gives an answer with a `revision`; 0 asks for the present.
   template <typename Ask>
-  auto read(Ask ask);
+  auto read(Revisions revisions, Ask ask);
+  // Asks further members than `witnesses`, until enough of them agree or enough differ.
+  bool confirm(std::vector<Address> witnesses, const std::function<bool(Route&)>& agrees);
   template <typename Ask>
   auto hear_witness(Ask ask);
-  bool alone();
 
   EtcdLedger& members_;
   std::atomic<bool> lacks_witness_ = false;
