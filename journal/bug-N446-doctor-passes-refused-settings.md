@@ -12,7 +12,7 @@ A node checked those only after it had taken its folder, in code that the doctor
 
 ## Fix
 
-The doctor makes those checks too, and changes nothing by them. A tester then found that it misjudged a log beneath a plain file, behind a dangling link, or in a data folder that was spelt otherwise. Those are mended too.
+The doctor makes those checks too, and changes nothing by them. A tester then found that it misjudged a log beneath a plain file, behind a dangling link, or in a data folder that was spelt otherwise. Those are mended too, and so is a false fault for `/dev/stderr` that this brought, which another tester found.
 
 ## Test
 

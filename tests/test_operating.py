@@ -251,6 +251,7 @@ def test_the_doctor_finds_the_settings_that_a_node_refuses(five, configure, tmp_
         ({"address": "127.0.0.1:65000"}, "no room for etcd"),
     ]:
         assert fault in "".join(diagnose(configure(**changes)))
+    assert not diagnose(configure(log="/dev/stderr"))
     assert not diagnose(configure(data=f"{tmp_path}/./data", log=str(tmp_path / "data" / "log")))
 
 

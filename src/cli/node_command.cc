@@ -164,14 +164,16 @@ void redirect_output(const Path& log) {
 // The data folder is made before the log is opened, so the log may lie in it.
 void check_writable(const Path& log, const Path& data) {
   namespace fs = std::filesystem;
-  const Path file = fs::weakly_canonical(
-      fs::is_symlink(log) && !fs::exists(log) ? log.parent_path() / fs::read_symlink(log) : log);
-  const Path folder = fs::absolute(file).parent_path();
-  const bool is_to_be_made =
-      (fs::weakly_canonical(data) / "").string().starts_with((folder / "").string());
-  if (is_to_be_made && !fs::exists(folder)) return;
   if (fs::is_directory(log)) throw Refused("{} is a folder", log.string());
-  if (::access((fs::exists(log) ? log : folder / "").c_str(), W_OK) == 0) return;
+  Path written = log;
+  if (!fs::exists(log)) {
+    const Path file = fs::is_symlink(log) ? log.parent_path() / fs::read_symlink(log) : log;
+    written = fs::weakly_canonical(fs::absolute(file)).parent_path() / "";
+    const bool is_to_be_made =
+        (fs::weakly_canonical(data) / "").string().starts_with(written.string());
+    if (is_to_be_made && !fs::exists(written)) return;
+  }
+  if (::access(written.c_str(), W_OK) == 0) return;
   throw Unavailable("cannot write to {}: {}", log.string(), std::strerror(errno));
 }
 
