@@ -353,6 +353,8 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N457](bug-N457-rot-in-the-databases-tree.md) | Damage to the tree of a voter's database went unseen once the page cache had it too |
 | [N458](bug-N458-room-forgotten-with-the-lease.md) | A node that had lost its lease listed the room that it had at its start again |
 | [N459](bug-N459-hostile-uploads-during-the-survey.md) | Two tests of hostile uploads got 429 and not 400 on an overloaded host |
+| [N460](bug-N460-job-id-from-the-future.md) | One damaged voter could give a job an id from the future, and its name then meant that job for good |
+| [N461](bug-N461-scrub-condemns-sound-voters.md) | The walk of a large, busy database condemned sound voters |
 | [N455](bug-N455-log-bits-without-a-checksum.md) | Rot in the bits of a log that no checksum covers still went unseen |
 | [N523](bug-N523-deletion-that-said-it-failed.md) | `harrow delete` said that it had failed, and the repeat deleted an older job |
 | [N524](bug-N524-silent-connection-to-a-live-node.md) | The command waited for a week on a dead connection to a live node |

@@ -14,7 +14,7 @@ The audit hashes only keys and values. etcd walks the whole tree only when it st
 
 The scrub walks the tree too. It checks each page's number, kind and length, where its elements lie, and that each lease can be read.
 
-etcd writes meanwhile, so a page counts as damaged only if three walks in a row say so, in two rounds. A copy from etcd's own snapshot would have been steady, but takes as much disk again.
+etcd writes meanwhile, so a page counts as damaged only if the way from the root to it shows that again between two commits ([N461](bug-N461-scrub-condemns-sound-voters.md)). A copy from etcd's own snapshot would have been steady, but takes as much disk again.
 
 ## Test
 

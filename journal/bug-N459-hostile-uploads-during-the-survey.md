@@ -12,7 +12,9 @@ Read from the code: `harrow up` waits only 10 s for the survey of rates, and a n
 
 ## Fix
 
-They ask the same node again after that one reply. The final answer must be 400 with the same text as before, and the cap is watched throughout.
+Their cluster is handed to them only once the survey is over. The tests themselves are as they were.
+
+At first they asked again after any such 429. Checked independently of the code: that was weaker, since it also excused a node that kept a loan by mistake.
 
 ## Test
 

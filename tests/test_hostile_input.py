@@ -84,18 +84,17 @@ STRUCTURES = {
 @pytest.fixture(scope="module")
 def cluster():
     with harrow.LocalCluster(nodes=5, memory="64MiB") as cluster:
+        # While a node times its rates it has lent its memory, and rightly answers 429.
+        eventually(lambda: all(node.rates for node in cluster.client().nodes()))
+        bomb = UPLOADS["structure bomb"][0]()
+        eventually(lambda: request(cluster, "POST", "/v1/jobs", content=bomb).status_code != 429)
         yield cluster
         solve(cluster.client(), strip(5, 10))
 
 
 def refusal(cluster: harrow.LocalCluster, body: bytes) -> str:
-    def answer():
-        reply = request(cluster, "POST", "/v1/jobs", content=body)
-        # A node that is timing its rates has lent its memory for that, and rightly says so.
-        return None if reply.status_code == 429 and "cannot spare" in reply.text else reply
-
     with MemoryWatch(cluster.client().nodes()) as watch:
-        reply = eventually(answer)
+        reply = request(cluster, "POST", "/v1/jobs", content=body)
     assert_within_caps(watch)
     assert reply.status_code == 400, reply.text
     return reply.json()["error"]

@@ -2,7 +2,8 @@
 
 #include <algorithm>
 #include <cstring>
-#include <set>
+#include <map>
+#include <ranges>
 #include <vector>
 
 #include "base/error.h"
@@ -40,29 +41,44 @@ constexpr std::uint32_t kIsBucket = 1;
 constexpr Bytes kElement = 16;
 constexpr Bytes kBucketHead = 16;  // Its root and a counter. With no root, its one page follows.
 constexpr Bytes kLargestLease = 64;
-constexpr int kDeepest = 32;
+constexpr std::size_t kDeepest = 32;
 constexpr std::size_t kMostFaults = 64;
 
-// etcd uses a page again soon after it has left the tree, so a walk can take a wrong turn. But
-// three do not take the same one.
-constexpr int kWalks = 3;
+constexpr int kTriesBetweenCommits = 5;
+
+// The element that was followed in each page, from the root on.
+using Way = std::vector<Bytes>;
 
 // etcd has no buckets within buckets.
 enum class Content { kBuckets, kLeases, kOther };
 
 class Walk {
  public:
-  Walk(const File& file, std::stop_token stop) : file_(file), stop_(std::move(stop)) {}
+  // With a way, only the pages along it.
+  Walk(const File& file, std::stop_token stop, std::optional<Way> only = {})
+      : file_(file), stop_(std::move(stop)), only_(std::move(only)), meta_(newest_meta()) {}
 
-  std::set<PageNumber> find_faults() {
-    meta_ = read<Meta>(0);
-    const auto second = read<Meta>(meta_.page_size);
-    if (second.transaction > meta_.transaction) meta_ = second;
-    visit(meta_.root, Content::kBuckets, 0);
+  std::map<PageNumber, Way> find_faults() {
+    visit({0, meta_.root, Content::kBuckets, true});
     return faults_;
   }
 
+  // No page of the tree is written again before the commit after the next.
+  bool saw_one_tree() const { return newest_meta().transaction == meta_.transaction; }
+
  private:
+  struct Child {
+    Bytes element;
+    PageNumber number;
+    Content content;
+    bool is_root;  // Of its bucket. No other page may be empty.
+  };
+
+  Meta newest_meta() const {
+    const auto first = read<Meta>(0), second = read<Meta>(first.page_size);
+    return second.transaction > first.transaction ? second : first;
+  }
+
   template <typename T>
   T read(Bytes offset) const {
     T value;
@@ -80,22 +96,37 @@ class Walk {
     if (!condition) throw Corrupt("a page of etcd's database is damaged");
   }
 
-  // `depth` is within its bucket. Only a root may be empty.
-  void visit(PageNumber number, Content content, int depth) try {
+  // The last children come first, since those are the ones that etcd soon writes again.
+  void visit(const Child& page) {
     if (stop_.stop_requested() || faults_.size() >= kMostFaults || ++visits_ > meta_.pages) return;
-    require(number < meta_.pages && depth < kDeepest);
+    const std::vector<Child> children = children_of(page);
+    for (const Child& child : std::views::reverse(children)) {
+      if (only_ && (way_.size() == only_->size() || (*only_)[way_.size()] != child.element))
+        continue;
+      way_.push_back(child.element);
+      visit(child);
+      way_.pop_back();
+    }
+  }
+
+  std::vector<Child> children_of(const Child& page) try {
+    const PageNumber number = page.number;
+    require(number < meta_.pages && way_.size() < kDeepest);
     const Bytes offset = number * meta_.page_size;
     const auto head = read<PageHead>(offset);
     require(head.number == number && head.more_pages < meta_.pages - number);
-    require(head.elements > 0 || depth == 0);
+    require(head.elements > 0 || page.is_root);
     const Bytes size = (head.more_pages + Bytes{1}) * meta_.page_size;
-    require(visit_elements(offset, size, content, depth) >= size - meta_.page_size);
+    std::vector<Child> children;
+    require(check_elements(offset, size, page.content, children) >= size - meta_.page_size);
+    return children;
   } catch (const Corrupt&) {
-    faults_.insert(number);
+    faults_[page.number] = way_;
+    return {};
   }
 
   // Returns how much of the page is used. Keys and values follow each other without a gap.
-  Bytes visit_elements(Bytes offset, Bytes size, Content content, int depth) {
+  Bytes check_elements(Bytes offset, Bytes size, Content content, std::vector<Child>& children) {
     require(size >= sizeof(PageHead));
     const auto head = read<PageHead>(offset);
     Bytes used = sizeof head + head.elements * kElement;
@@ -107,7 +138,7 @@ class Walk {
         BranchElement element;
         std::memcpy(&element, &elements[at], kElement);
         require(sizeof head + at + element.start == used && (used += element.key_size) <= size);
-        visit(element.child, content, depth + 1);
+        children.push_back({at, element.child, content, false});
         continue;
       }
       LeafElement element;
@@ -116,12 +147,13 @@ class Walk {
       require(sizeof head + at + element.start == used &&
               element.flags == (content == Content::kBuckets ? kIsBucket : 0) &&
               (used += Bytes{element.key_size} + element.value_size) <= size);
-      visit_value(element, key, content);
+      check_value(element, at, key, content, children);
     }
     return used;
   }
 
-  void visit_value(const LeafElement& element, Bytes key, Content content) {
+  void check_value(const LeafElement& element, Bytes at, Bytes key, Content content,
+                   std::vector<Child>& children) {
     const Bytes value = key + element.key_size;
     if (content == Content::kBuckets) {
       constexpr std::string_view kLeases = "lease";
@@ -129,8 +161,9 @@ class Walk {
           element.key_size == kLeases.size() && read_text(key, kLeases.size()) == kLeases;
       const Content inside = leases ? Content::kLeases : Content::kOther;
       require(element.value_size >= kBucketHead);
-      if (const auto root = read<PageNumber>(value)) return visit(root, inside, 0);
-      visit_elements(value + kBucketHead, element.value_size - kBucketHead, inside, 0);
+      if (const auto root = read<PageNumber>(value))
+        return children.push_back({at, root, inside, true});
+      check_elements(value + kBucketHead, element.value_size - kBucketHead, inside, children);
     } else if (content == Content::kLeases) {
       // The audit's hash covers the other values that a start reads.
       require(element.value_size <= kLargestLease);
@@ -142,21 +175,27 @@ class Walk {
 
   const File& file_;
   const std::stop_token stop_;
-  Meta meta_{};
+  const std::optional<Way> only_;
+  const Meta meta_;
+  Way way_;
   std::uint64_t visits_ = 0;
-  std::set<PageNumber> faults_;
+  std::map<PageNumber, Way> faults_;
 };
 
 }  // namespace
 
+// etcd uses a page again soon after it has left the tree, so a long walk can take a wrong turn. A
+// fault counts only if the short way to it shows it too, between two commits.
 std::optional<std::uint64_t> find_damaged_page(const Path& database, std::stop_token stop) {
   const File file = File::open(database);
-  std::set<PageNumber> faults = Walk(file, stop).find_faults();
-  for (int walks = 1; walks < kWalks && !faults.empty(); ++walks) {
-    const std::set<PageNumber> again = Walk(file, stop).find_faults();
-    std::erase_if(faults, [&](PageNumber page) { return !again.contains(page); });
+  for (const auto& [page, way] : Walk(file, stop).find_faults()) {
+    for (int tries = 0; tries < kTriesBetweenCommits; ++tries) {
+      Walk again(file, stop, way);
+      if (!again.find_faults().contains(page)) break;
+      if (again.saw_one_tree()) return page;
+    }
   }
-  return faults.empty() ? std::nullopt : std::optional(*faults.begin());
+  return std::nullopt;
 }
 
 }  // namespace harrow

@@ -28,10 +28,7 @@ TEST(DatabaseTree, WritesAreNoDamageButAnyBitOfAPagesHeadIs) {
     }
   });
   while (writer.wait_for(std::chrono::milliseconds{5}) == std::future_status::timeout) {
-    const auto page = find_damaged_page(database);
-    if (!page) continue;
-    std::this_thread::sleep_for(std::chrono::seconds{3});
-    ASSERT_NE(find_damaged_page(database), page);  // As the scrub asks.
+    ASSERT_EQ(find_damaged_page(database), std::nullopt);
   }
   writer.get();
   ASSERT_TRUE(eventually([&] { return read_file(database).find(mark) != std::string::npos; }));

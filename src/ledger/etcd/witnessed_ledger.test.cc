@@ -7,6 +7,7 @@
 #include <map>
 
 #include "ledger/etcd/etcd_process.h"
+#include "ledger/jobs/lifecycle.h"
 #include "ledger/testing/eventually.h"
 #include "ledger/testing/loopback.h"
 
@@ -197,6 +198,9 @@ TEST_F(TwoBadDisksTest, MembersThatJudgeAConditionWronglyGiveNoVerdict) {
   for (const auto& order : orders_) {
     EXPECT_FALSE(answer(order, [&] { return ledger_.get("phantom").has_value(); }));
     EXPECT_EQ(answer(order, [&] { return ledger_.scan("none", [](Entry) {}); }), now);
+    const auto place_of_id = [](Ledger& ledger) { return new_job_id(ledger).value.substr(0, 12); };
+    EXPECT_EQ(answer(order, [&] { return place_of_id(ledger_); }),
+              answer(order, [&] { return place_of_id(others_); }));
   }
 }
 

@@ -29,7 +29,8 @@ QueueEntry queue_entry_of(const JobRecord& record) {
 }  // namespace
 
 JobId new_job_id(Ledger& ledger) {
-  const Revision now = ledger.commit_or_throw({.reads = {job_keys::kRecords}}).revision;
+  // Only a page's revision has witnesses. This one is empty, since every id begins with a j.
+  const Revision now = ledger.read_page({.prefix = job_keys::kRecords + "-", .limit = 1}).revision;
   return {fmt::format("j{:011x}{}", kFirstIdPrefix + now, random_hex(4))};
 }
 
