@@ -124,7 +124,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [The baseline](baseline.md) | Speed is measured against `fbad079`, where the workloads were frozen. |
 | [The night with every answer checked](checked-night.md) | Faster than before where the networks have structure, and slower where they hide it. Every run, a profile, and what holds it back. |
 | [The night, timed again](night-timed-again.md) | The latest figures beside their targets, with every run. The checked night is 1.3 times as fast as the baseline's unchecked one. |
-| [What the fixes cost](what-the-fixes-cost.md) | The small night takes about a quarter longer. Each change of format, and what an operator must do about it. |
+| [What the fixes cost](what-the-fixes-cost.md) | The small night takes about a sixth longer. Each change of format, and what an operator must do about it. |
 | [The night](night.md) | Every run against the baseline, a profile, and why two threads share a core. |
 | [One job](one-job.md) | Every run of the single workloads against their targets. |
 | [The peers at their best](peers.md) | How cotengra, Cyclops, Qulacs and Aer were tuned, and three comparisons with them. |
@@ -355,6 +355,8 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N459](bug-N459-hostile-uploads-during-the-survey.md) | Two tests of hostile uploads got 429 and not 400 on an overloaded host |
 | [N460](bug-N460-job-id-from-the-future.md) | One damaged voter could give a job an id from the future, and its name then meant that job for good |
 | [N461](bug-N461-scrub-condemns-sound-voters.md) | The walk of a large, busy database condemned sound voters |
+| [N462](bug-N462-lost-shards-hold-up-a-drain.md) | The shards of a lost checkpoint kept their holders' drains from ending |
+| [N463](bug-N463-alarms-on-long-evolutions.md) | A long evolution of eight qubits or more raises `Inexact` for amplitudes that are right (open) |
 | [N455](bug-N455-log-bits-without-a-checksum.md) | Rot in the bits of a log that no checksum covers still went unseen |
 | [N523](bug-N523-deletion-that-said-it-failed.md) | `harrow delete` said that it had failed, and the repeat deleted an older job |
 | [N524](bug-N524-silent-connection-to-a-live-node.md) | The command waited for a week on a dead connection to a live node |

@@ -1,5 +1,7 @@
 # N402. One node rebuilt all of a checkpoint's lost shards (the largest can still take over 120 s)
 
+Found by a reviewer of earlier fixes, who had not written them.
+
 ## How it showed
 By reading the fix of [N200](bug-N200-shards-repaired-late.md). Then it was timed: `python -m tests.faults.large_repair` kills one of the eight holders of a checkpoint of 1 GiB, on links of 30 MB/s.
 It was protected again after 99 and 92 s, on a busy host. No other node is left for the lost shards there, so each capture is also written anew, in a narrower code.

@@ -1,5 +1,7 @@
 # N424. An endless loop that keeps ticking could hold a job for hours (minutes remain on large nodes)
 
+Found by a reviewer of earlier fixes, who had not written them.
+
 ## How it showed
 
 It is what remained of [S14d](bug-S14d-spinning-thread.md), and was found by reading. No such loop has been seen.

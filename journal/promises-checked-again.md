@@ -99,3 +99,31 @@ That is 738 faults under 3,389 jobs. Only the two runs at 0c491a5 had the schedu
 In the independent runs the longest stall after a fault was 32 s. The soak's seed took 52 minutes, so the other five that had failed were not run again.
 
 Everything in `tests/faults` that has changed since `6b9627d` was also read for its strictness. Two excuses were too wide, and are narrowed: [S12](bug-S12-made-way-and-waits.md#the-checker) and [T2](bug-T2-eased-trials.md). No limit, seed or workload was eased.
+
+## With testers at the fixes
+
+Testers who had not written the code attacked it and each later fix, on real processes. Their finds are N440 to N665 in [the index](README.md#bugs). One of them extended the independent check to most of the 48 promises, and it reported all 43 records that were spoilt on purpose.
+Each cluster had three cores, on a host whose load was 100 to 480. No run had a wrong number, a lost job or result, progress that went back, a crash, or a node over its cap. Within the failure model the longest stall was 46 s.
+
+| commit | seed | faults | jobs | reports |
+|---|---|---|---|---|
+| c797d7b | 3001 | 73 | 166 | A lost checkpoint (m). |
+| c797d7b | 3002 | 71 | 201 | None. |
+| c797d7b | 3003, light | 81 | 193 | None. |
+| c797d7b | 3004, a trial of the check | 11 | 35 | Five (n). |
+| c797d7b | 3005 | 69 | 481 | None. |
+| c797d7b | 3006, power cuts, skewed clocks, mixed nodes | 46 | 474 | Two (n). Shards that stayed for 144 s (o). |
+| c797d7b | 3007, light, power cuts | 103 | 491 | None. |
+| c797d7b | 3008, seven nodes | 74 | 361 | A node 1.3 MB above its plan's bound, though below its cap. That was not explained. |
+| c797d7b | 3009, restarts, skewed clocks | 147 | 402 | 190 (n), and none when it was judged again. |
+| c797d7b | 3010, links, hangs, disks | 77 | 463 | A lost checkpoint (m). |
+| 2c62334 | 3011 | 54 | 407 | None. |
+| 2c62334 | 3012, as 3006 | 81 | 339 | One (n). Twenty waits for disk (p). |
+| 2c62334 | 3013, restarts, power cuts | 200 | 327 | An accepted job was denied: [N640](bug-N640-two-damaged-voters-witness-each-other.md). |
+| 2c62334 | 3014, a trial of the check | 4 | 42 | None. |
+| 5e9bc3b | 7641, seven nodes | 67 | 300 | None. |
+
+- **(m)** Three holders failed before a repair, which is beyond the model. The job computed that range again.
+- **(n)** The tester took these for the check's own mistakes, and changed it. Its rules for P1 and P19 are looser for that, which nobody else has reviewed, and the two reports of P19 were explained only by inference.
+- **(o)** Probably [N456](bug-N456-collector-skips-a-turn.md).
+- **(p)** With 40 users at once, jobs with results of 2 MB waited over 60 s for disk beside idle nodes. They said why, but P28 promises a start within 60 s. It was not repeated, and is in the known issues.

@@ -1,8 +1,23 @@
 # What the fixes cost
 
-**The small night takes about a quarter longer.** Each bug's own file has its own costs; this page has the total, and what an operator must do.
+**The small night takes about a sixth longer, and the small strip a third.** Each bug's own file has its own costs; this page has the total, and what an operator must do.
 
 ## Time
+
+`6b9627d` and `fd5b193` ran in alternation, with seed 70731, on a virtual machine of 32 cores that ran nothing else. In the first run of `6b9627d` its host was busy.
+
+| | `6b9627d` | `fd5b193` | ratio of medians |
+|---|---|---|---|
+| `night --small`, seconds | 134.5; 72.9; 83.2 | 96.8; 89.6; 108.7 | 1.16 |
+| its median turnaround, seconds | 12.4; 8.5; 9.1 | 12.1; 12.4; 12.8 | 1.36 |
+| its planning, summed over the jobs, seconds | 81.4; 63.2; 68.1 | 76.6; 79.3; 76.5 | 1.13 |
+| its largest node, MiB of 64 | 62.3; 61.8; 62.2 | 58.1; 56.4; 55.3 | |
+| `strip --small`, seconds | 5.68; 5.21; 4.93 | 6.81; 7.04; 6.87 | 1.32 |
+
+Every answer was right, and no node passed its cap. The night's ratio lies within the old code's own spread. The strip's does not; its check is now in doubles ([N51](bug-N51-hidden-bias-of-short-sums.md)).
+Each night ran on 512 nodes with three kills, so the new ones also tried [N640](bug-N640-two-damaged-voters-witness-each-other.md)'s third request at that size.
+
+### An earlier timing
 
 `6b9627d` and `3583129` ran in alternation, with seed 70731, on a virtual machine of 32 cores that ran nothing else. Its host was busy: the processors waited for it a sixth to a third of the time,
 and the night took three times as long as [it has elsewhere](night-timed-again.md). So trust only the ratios, and those roughly. Some later fixes, N51's among them, are not in these figures.
@@ -17,7 +32,7 @@ and the night took three times as long as [it has elsewhere](night-timed-again.m
 No fix explains the quicker strip. The machine's own rate of zgemm varied by half between runs.
 
 Every answer was right. **But the night reported itself as not `ok` in one of the old code's two finished runs, and in all three of the new code's.** With every answer right, the only other cause of that is a node above
-its memory cap. Which nodes, and by how much, was not kept. One try to repeat it, beside other work, did not end in 170 s. It is in [the known issues](../README.md#known-issues).
+its memory cap. Which nodes, and by how much, was not kept. One try to repeat it, beside other work, did not end in 170 s. The cause was found later: [N260](bug-N260-holes-in-the-heap.md).
 
 ## Formats and protocols
 
@@ -32,4 +47,8 @@ its memory cap. Which nodes, and by how much, was not kept. One try to repeat it
 | etcd has no quota. New jobs are refused once the ledger has 8 GiB. | Delete old jobs. |
 | A user's results may take half of the disks that others leave. | Delete old results. |
 | A key that is used again for another network is refused. Ids no longer tell the time. `GET /v1/jobs` has pages. | Clients of your own should send `Harrow-Call`, and follow `next`. |
+| An answer of the ledger needs three voters, and each voter reads its own files every 30 s. | Give the voters' hosts about half as much processor time again for reads. |
+| After `harrow recover`, nothing can be changed until four nodes vote. | Start at least four nodes. |
+| A result that a restored ledger does not know stays on its disks. | Remove it by hand; the nodes' logs name it. |
+| Quotas and drains are safe from late attempts only with `Harrow-Call`. | Clients of your own should send it with those too. |
 | Inputs that were misread are now read rightly, or refused. | Follow the refusal's advice. |

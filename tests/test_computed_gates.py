@@ -127,3 +127,11 @@ def test_the_check_sees_what_a_states_synthesis_lost(qubits, is_inverse):
     assert_within_estimate(circuit, ("0" if is_inverse else "1") * qubits, vector[-1])
     if not is_inverse:
         assert harrow.amplitude(circuit, "0" * qubits).value == pytest.approx(vector[0], 1e-12)
+
+
+@pytest.mark.xfail(strict=True, raises=harrow.Inexact, reason="a known issue: see N463")
+def test_a_long_evolution_of_eight_spins_raises_no_false_alarm():
+    terms = [("ZZ", [i, i + 1], 1) for i in range(7)] + [("X", [i], 0.9) for i in range(8)]
+    circuit = circuit_of(PauliEvolutionGate(SparsePauliOp.from_sparse_list(terms, 8), 100))
+    for index in range(1, 256, 17):
+        harrow.amplitude(circuit, f"{index:08b}"[::-1])

@@ -108,6 +108,19 @@ TEST_F(CareOfCheckpoints, OneThatMustNarrowLeavesNoOldShardsInTheWayOfItsSuccess
   }
 }
 
+TEST_F(CareOfCheckpoints, ShardsThatANodeLacksDoNotHoldUpItsDrain) {
+  const Manifest manifest = save({1});
+  commit(manifest);
+  for (const std::size_t node : {1, 2, 3}) nodes_[node].captures.remove(manifest.id);
+  kill(3);
+  const auto duties = [&](std::size_t node) {
+    return read_drain(parts_, live_[node].profile.id)->duties;
+  };
+  EXPECT_THAT(duties(2), testing::IsEmpty());
+  EXPECT_THAT(duties(3), testing::ElementsAre("shards of checkpoints on it: 1"));
+  EXPECT_THAT(duties(4), testing::ElementsAre("shards of checkpoints on it: 1"));
+}
+
 // A known issue, which is expected to fail: see journal/bug-N625-checkpoint-on-its-way.md.
 TEST_F(CareOfCheckpoints, ADrainDoesNotYetWaitForACheckpointThatIsOnItsWay) {
   const Manifest on_its_way = save({1});

@@ -66,12 +66,23 @@ void add_loans(Ledger& ledger, const NodeId& node, Duties& duties) {
   });
 }
 
-void add_shards(Ledger& ledger, const NodeId& node, Duties& duties) {
+// A checkpoint that is lost keeps its holders until a gang tries to restore it. So a shard does not
+// count if the node says that it has none. It is asked only until one does count.
+void add_shards(const NodeParts& parts, const NodeId& node, Duties& duties) {
+  Ledger& ledger = parts.ledger;
+  std::vector<Peer> asked = peers_of(find_live_nodes(ledger, {node}));
   std::size_t shards = 0;
   const auto count_shards = [&](Entry entry) {
-    for (const CapturePlacement& capture : decode<schedule::Manifest>(entry.value).captures) {
+    const auto manifest = decode<schedule::Manifest>(entry.value);
+    for (const CapturePlacement& capture : manifest.captures) {
       shards += std::ranges::count(capture.holders, node);
     }
+    if (shards == 0) return;
+    for (const ShardStates& states :
+         parts.captures.look_for_shards(manifest.id, manifest.captures, asked)) {
+      shards -= std::ranges::count(states, ShardState::kLacking);
+    }
+    if (shards > 0) asked.clear();
   };
   for (const JobId& job : started_jobs(ledger)) {
     ledger.scan(job_keys::checkpoints(job), count_shards, kManifestsPerPage);
@@ -138,7 +149,7 @@ std::optional<Drain> read_drain(const NodeParts& parts, const NodeId& node) {
   add_vote_and_offices(ledger, *profile, drain.duties);
   add_acceptance(ledger, node, drain.duties);
   add_loans(ledger, node, drain.duties);
-  add_shards(ledger, node, drain.duties);
+  add_shards(parts, node, drain.duties);
   add_copies(parts, node, drain.duties);
   return drain;
 }
