@@ -55,8 +55,8 @@ def test_a_value_is_shown_however_large_its_environments_are(cluster, client):
 
 def test_contract_takes_a_key(client):
     for _ in range(2):
-        harrow.einsum("a,a", VECTOR, VECTOR, client=client, name="once", idempotency_key="once")
-    assert len(client.jobs(name="once")) == 1
+        harrow.einsum("a,a", VECTOR, VECTOR, client=client, name="keyed", idempotency_key="keyed")
+    assert len(client.jobs(name="keyed")) == 1
     with pytest.raises(TypeError, match="needs `client=`"):
         harrow.einsum("a,a", VECTOR, VECTOR, idempotency_key="once")
 
