@@ -34,6 +34,8 @@ and the time that they have waited for holders would have to be told from their 
 `Uneven.AMemberThatKeepsALargeGangFromResumingIsLeft` and `Uneven.ASmallerGangMayRaceAndDoesNotGrowOntoTheSlowNode` fail without the fix. `Uneven.NoMemberIsLeftForARestore...` is the other side.
 `Uneven.AMemberThatIsSlowToReadALargeCheckpointIsNotYetLeftInTime` is expected to fail.
 
+The search of full clusters now also owes a job its minute after a second strike, though it had made way after the first. Checked independently of the code: that is stricter.
+
 ## Cost
 
 The sound members' restore is done twice. A node that is slow only for a while may be left just before it would have finished.

@@ -1,6 +1,7 @@
 #include "schedule/simulation/schedules.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include <atomic>
@@ -74,6 +75,14 @@ TEST_F(Simulation, SchedulesWithSmallDisksAndLongOperationsFinishEveryJob) {
 
 TEST_F(Simulation, InFullClustersWithLastingFaultsStruckJobsResumeAndNoneTakeTurns) {
   for_each_seed(250, run_full_cluster_with_lasting_faults);
+}
+
+// A known issue, which is expected to fail: see journal/bug-N465-vain-tries-keep-a-job-waiting.md.
+TEST_F(Simulation, InAFewFullClustersJobsStillTakeTurns) {
+  for (const std::uint64_t seed : {463, 550, 771, 966}) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(run_full_cluster_with_lasting_faults(seed)),
+                            "takes turns");
+  }
 }
 
 TEST_F(Simulation, ASeedReplaysExactly) {
