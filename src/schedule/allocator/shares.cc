@@ -13,13 +13,20 @@ bool waited_long(const Applicant& job, WallTime now) {
   return now - job.entry->accepted_at > kQueuePatience;
 }
 
+// Of the jobs that have made way, those that have tried a suspect in vain go last, the widest last
+// of all. Or one could try for ever on a gang whose sound nodes would hold another. A job of one
+// node holds none beside the suspect, and keeps its place.
+std::size_t nodes_held_in_vain(const Applicant& job) {
+  return !job.running() && job.interrupted() && job.loan.on_trial ? job.need() - 1 : 0;
+}
+
 // A job that has just lost a node still holds the rest. Any waiting job put before it would be
 // given those, and it would then wait for that job's end.
 auto standing(const Applicant& job) {
   const bool waits_to_resume = !job.running() && job.owed_a_resume();
   const bool just_struck = waits_to_resume && job.held() > 0;
   return std::tuple(!job.running(), !just_struck, !waits_to_resume, !job.favoured,
-                    !job.interrupted());
+                    !job.interrupted(), nodes_held_in_vain(job));
 }
 
 auto urgency(const Applicant& job, const Capacity& capacity, WallTime now) {

@@ -77,11 +77,23 @@ TEST_F(Simulation, InFullClustersWithLastingFaultsStruckJobsResumeAndNoneTakeTur
   for_each_seed(250, run_full_cluster_with_lasting_faults);
 }
 
-// A known issue, which is expected to fail: see journal/bug-N465-vain-tries-keep-a-job-waiting.md.
+TEST_F(Simulation, AJobThatTriesASuspectInVainLetsANarrowerOneHaveItsSoundNodes) {
+  for (const std::uint64_t seed : {771, 966, 2468, 2796, 3153, 4014, 5385})
+    EXPECT_NO_THROW(run_full_cluster_with_lasting_faults(seed)) << seed;
+}
+
+// Known issues, which are expected to fail: see journal/bug-N465-vain-tries-keep-a-job-waiting.md.
 TEST_F(Simulation, InAFewFullClustersJobsStillTakeTurns) {
-  for (const std::uint64_t seed : {463, 550, 771, 966}) {
+  for (const std::uint64_t seed : {463, 550, 2259, 3133, 4434}) {
     EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(run_full_cluster_with_lasting_faults(seed)),
                             "takes turns");
+  }
+}
+
+TEST_F(Simulation, InAFewFullClustersWithTwoFaultsAStruckJobIsLate) {
+  for (const std::uint64_t seed : {1991, 2548, 3318, 4877, 5222}) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(run_full_cluster_with_lasting_faults(seed)),
+                            "has not resumed");
   }
 }
 
