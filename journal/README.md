@@ -359,6 +359,9 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N463](bug-N463-alarms-on-long-evolutions.md) | A long evolution of eight qubits or more raises `Inexact` for amplitudes that are right (open) |
 | [N464](bug-N464-two-tests-shared-a-name.md) | Two tests gave their jobs one name on the cluster that they share |
 | [N465](bug-N465-vain-tries-keep-a-job-waiting.md) | In a full cluster with half-dead nodes, one job's vain tries kept another waiting (fixed; other failures of its search are open) |
+| [N466](bug-N466-bound-left-no-margin.md) | A node held more than its plan's bound, though less than its cap |
+| [N467](bug-N467-no-request-as-python-ends.md) | Under Python 3.12 a client that was a minute old sent no request once the main thread had ended |
+| [N468](bug-N468-rest-of-a-lost-checkpoint.md) | The remaining shards of a lost checkpoint keep their holders' drains from ending (open) |
 | [N455](bug-N455-log-bits-without-a-checksum.md) | Rot in the bits of a log that no checksum covers still went unseen |
 | [N523](bug-N523-deletion-that-said-it-failed.md) | `harrow delete` said that it had failed, and the repeat deleted an older job |
 | [N524](bug-N524-silent-connection-to-a-live-node.md) | The command waited for a week on a dead connection to a live node |

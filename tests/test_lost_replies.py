@@ -298,3 +298,13 @@ def test_and_so_do_its_short_requests(cluster, client, monkeypatch, kind):
     with contextlib.suppress(TimeoutError):
         job.status(5) if kind == "status" else list(client.jobs())
     eventually(lambda: set(cluster.addresses) in learnt)
+
+
+def test_a_request_is_sent_though_no_thread_can_start(client, monkeypatch):
+    def as_python_ends(thread: threading.Thread) -> None:
+        raise RuntimeError("can't create new thread at interpreter shutdown")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(client_module, "NODE_LIST_SECONDS", 0)
+        patch.setattr(threading.Thread, "start", as_python_ends)
+        assert not client.jobs(name="none has this name")

@@ -205,7 +205,8 @@ class Client:
         """If the list of nodes is old. In the background, so that it takes no caller's time."""
         if not self._pinned and time.monotonic() - self._nodes_listed_at > NODE_LIST_SECONDS:
             self._nodes_listed_at = time.monotonic()  # At once, or every thread would ask.
-            threading.Thread(target=self._try_to_learn_nodes, daemon=True).start()
+            with contextlib.suppress(RuntimeError):  # No thread starts while Python is ending.
+                threading.Thread(target=self._try_to_learn_nodes, daemon=True).start()
 
     def _try_to_learn_nodes(self) -> None:
         with contextlib.suppress(HarrowError, RuntimeError):  # The latter if we were closed.

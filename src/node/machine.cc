@@ -61,7 +61,7 @@ Bytes peak_private_memory() {
 
 Bytes library_memory() {
   const bool newer = OPENSSL_version_major() > 3 || OPENSSL_version_minor() > 0;
-  return newer ? kNewerLibraryMemory : 0;
+  return kLaterDutiesMemory + (newer ? kNewerLibraryMemory : 0);
 }
 
 void prepare_process() {

@@ -17,8 +17,8 @@ Bytes total_memory();
 // The most that this process has held, less the files that it maps now.
 Bytes peak_private_memory();
 
-// What this system's libraries hold beyond a plan's bound. Every bound that a user is shown
-// includes it. Plans do not, so that they are the same on every system.
+// What this system's libraries, and a node's later duties, hold beyond a plan's bound. Every bound
+// that a user is shown includes it. Plans do not, so that they are the same on every system.
 Bytes library_memory();
 
 // Before any thread starts: ignores SIGPIPE, and raises the limit on descriptors.

@@ -27,6 +27,8 @@ inline constexpr Bytes kCapPerHole = 128;
 // The bound was fitted to Debian 12, with OpenSSL 3.0. On Debian 13 a node holds 1 to 2 MiB more,
 // mostly for its connections to etcd (journal/memory-bound.md).
 inline constexpr Bytes kNewerLibraryMemory = 2 * MiB;
+// Nodes have also grown since then, voters most (journal/bug-N466-bound-left-no-margin.md).
+inline constexpr Bytes kLaterDutiesMemory = 2 * MiB;
 
 // What TLS adds to a node that coordinates (journal/security.md). It is taken from the memory held
 // back for planning, so that a cluster's plans are the same with and without it.

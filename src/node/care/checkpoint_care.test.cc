@@ -121,6 +121,16 @@ TEST_F(CareOfCheckpoints, ShardsThatANodeLacksDoNotHoldUpItsDrain) {
   EXPECT_THAT(duties(4), testing::ElementsAre("shards of checkpoints on it: 1"));
 }
 
+// A known issue, which is expected to fail: see journal/bug-N468-rest-of-a-lost-checkpoint.md.
+TEST_F(CareOfCheckpoints, TheLastShardOfALostCheckpointStillHoldsUpADrain) {
+  const Manifest manifest = save({1});
+  commit(manifest);
+  for (const std::size_t node : {1, 2, 3}) nodes_[node].captures.remove(manifest.id);
+  mark_as_draining(ledger_, live_[4].profile.id);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(read_drain(parts_, live_[4].profile.id)->safe_to_stop()),
+                          "safe_to_stop");
+}
+
 // A known issue, which is expected to fail: see journal/bug-N625-checkpoint-on-its-way.md.
 TEST_F(CareOfCheckpoints, ADrainDoesNotYetWaitForACheckpointThatIsOnItsWay) {
   const Manifest on_its_way = save({1});
