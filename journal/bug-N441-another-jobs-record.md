@@ -20,6 +20,8 @@ The plan takes the identity from the file, at the end of planning. So one case i
 
 `LostWrites.NoPageOfAnotherJobsTensorsIsUsed`, `LostWrites.NorAreAllOfThemOrThatJobsCheckpoint` and `SnapshotTest.ASnapshotThatAnotherJobLeftInItsPlaceIsNeverUsed`.
 
+The second of these at first failed now and then: it wrote one file over the other, and a smaller identity takes a byte less. It now replaces the file, and asserts the same.
+
 ## Cost
 
 Leaf files are of format 2, captures of 3 and plans of 12.

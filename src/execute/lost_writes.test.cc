@@ -110,7 +110,7 @@ TEST_F(LostWrites, NorAreAllOfThemOrThatJobsCheckpoint) {
   plan_.leaf_identity = LeafReader(problem_.leaf_file).identity();
   std::vector<FileCheckpoint> checkpoints = take_checkpoints(problem_, plan_, 1, task_);
   const Problem other(product(), {{0, std::vector<Complex>(512, 1.0)}});
-  overwrite(problem_.leaf_file, read_file(other.leaf_file));
+  write_file_durably(problem_.leaf_file, read_file(other.leaf_file));  // It may be a byte shorter.
   EXPECT_THROW(run(plain_), Corrupt);
 
   plan_.leaf_identity = LeafReader(other.leaf_file).identity();
