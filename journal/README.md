@@ -392,13 +392,15 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N622](bug-N622-lost-blob-holds-up-a-drain.md) | A blob with no copy left kept its holders' drains from ending |
 | [N623](bug-N623-wiped-disk-waits-for-the-recheck.md) | A wiped disk waited until the whole store had been read |
 | [N624](bug-N624-up-ignored-flags-for-a-kept-cluster.md) | `up` ignored `--tls` and `--memory` for a kept cluster |
-| [N625](bug-N625-checkpoint-on-its-way.md) | A checkpoint on its way can land on nodes that are safe to stop (open) |
+| [N625](bug-N625-checkpoint-on-its-way.md) | A checkpoint on its way could land on nodes that are safe to stop |
 | [N660](bug-N660-weakened-assertion.md) | A test's assertion had been weakened |
 | [N661](bug-N661-comparison-with-a-list.md) | A comparison lost the small items of a list |
 | [N662](bug-N662-moving-transfer-broken-off.md) | Python broke off a transfer that was moving |
 | [N663](bug-N663-refused-drain-carried-out.md) | A refused drain was carried out when a paused node woke |
 | [N664](bug-N664-patient-client-learns-no-nodes.md) | A patient command, or a loop of short waits, never learnt of new nodes |
 | [N665](bug-N665-overrun-prolongs-wait-for-holdout.md) | An overrun doubled the wait for a later holdout |
+| [N700](bug-N700-superseded-while-a-drain-was-read.md) | A drain overlooked a checkpoint that was committed while it was being read |
+| [N701](bug-N701-collected-while-a-member-read-it.md) | The collector could remove a superseded checkpoint that a member was still reading |
 
 ## Older names
 

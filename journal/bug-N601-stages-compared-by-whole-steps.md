@@ -15,11 +15,11 @@ A gang once broke on the missing shards of a superseded checkpoint that lay with
 
 ## Fix
 
-Both count the steps within the operation too. The coordinator's own guard, `Gang::reads`, was right: a member reports no headway until it has read its checkpoint.
+Both count the steps within the operation too. The coordinator's own guard, `Gang::reads`, was right: a member reports no headway until it has read its checkpoint. Since [N701](bug-N701-collected-while-a-member-read-it.md) the collector goes by that guard too.
 
 ## Test
 
-`BookInALedger.AStageIsNeededWhileAGangMayReadItThoughALaterOneIsSaved` and `Coordinator.ADuplicateTakesOverOnlyIfItHasPassedTheSavedStage`.
+`CoordinatorInALedger.AStageIsNeededWhileAGangMayReadItThoughALaterOneIsSaved` and `Coordinator.ADuplicateTakesOverOnlyIfItHasPassedTheSavedStage`.
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# N625. A checkpoint on its way can land on nodes that are safe to stop (open)
+# N625. A checkpoint on its way could land on nodes that were safe to stop
 
 Found by a tester.
 
@@ -12,14 +12,23 @@ The job computes on. A failure or a pause before its next checkpoint costs the r
 
 A drain knows only of the shards that a manifest names. A member chooses its holders when it begins to save.
 
-## Why it is open
+## Fix
 
-These cures were weighed, and none was built:
+Each side acts first and looks afterwards, so one of them always sees the other.
 
-- The drained node could refuse further shards, and report those that no manifest names. But it cannot tell them from shards that a missed discard or a repair has left, so a drain could last as long as a gang.
-- Each member could read its holders' marks again after sending. That leaves the time until the slowest member has finished.
-- The drain could wait until every coordinator has heard of it, and drops such a checkpoint. That is always right, but needs the drained nodes in every loan, and an exception for a gang that has no other holders.
+- A member reads the marks of its holders outside the gang *after* they have their shards. If one is being drained, it sends that section again without it (`JobFiles::protect`).
+- A drain, *after* its mark, asks the node of which checkpoints it has shards. It waits for those that may yet be committed, and only then reads the manifests. The ledger now shows exactly which those are (`checkpoint_is_on_its_way`), so shards that a missed discard has left hold up nothing.
+
+A drained node outside the gang is no longer a last resort for a new checkpoint, since it may have been called safe already.
+
+Either half had been weighed alone. The first leaves the time until the slowest member has finished, and the second the shards that have yet to arrive.
 
 ## Test
 
-`CareOfCheckpoints.ADrainDoesNotYetWaitForACheckpointThatIsOnItsWay`, which is expected to fail.
+`CareOfARunningJob.ADrainWaitsForACheckpointThatIsOnItsWay`, `Restoring.ASectionIsNotLeftOnNodesThatWereDrainedWhileItWasSent`, and `CoordinatorInALedger.ACheckpointIsOnItsWayUntilItIsCommittedOrGivenUpOrItsGangHasEnded`.
+
+## Cost
+
+One read of the ledger for each section that has holders outside its gang. A drain may wait for one more checkpoint to be saved, and a silent node is not safe to stop until its lease has ended. A job saves no checkpoint while fewer than three nodes, of its gang or not drained, can take shards.
+
+Format 6 has a new call, `list-checkpoints`, and the fields `GangStatus::checkpoints` and `Progress::newest_gang`.

@@ -7,6 +7,13 @@
 #include "schedule/member/member.h"
 
 namespace harrow {
+namespace {
+
+std::vector<GangStatus> gangs_in(const std::optional<Entry>& entry) {
+  return decode_entry<std::vector<GangStatus>>(entry).value_or(std::vector<GangStatus>{});
+}
+
+}  // namespace
 
 struct Scheduler::Roles {
   explicit Roles(NodeParts node_parts) : parts(std::move(node_parts)) {}
@@ -25,9 +32,6 @@ Scheduler::~Scheduler() = default;
 // A gang is listed from its forming on, and its manifests are in the ledger no later than its
 // removal from the list. So the list is read first.
 bool checkpoint_is_needed(Ledger& ledger, const CheckpointId& checkpoint) {
-  const auto gangs_in = [](const std::optional<Entry>& entry) {
-    return decode_entry<std::vector<GangStatus>>(entry).value_or(std::vector<GangStatus>{});
-  };
   const JobId& job = checkpoint.job;
   const auto entries = ledger.get_all({job_keys::epoch(job), job_keys::gangs(job)});
   const auto &epoch = entries[0], &listed = entries[1];
@@ -39,11 +43,26 @@ bool checkpoint_is_needed(Ledger& ledger, const CheckpointId& checkpoint) {
   }
   const auto names_it = [&](const auto& slot) { return slot.second.id == checkpoint; };
   if (std::ranges::any_of(schedule::read_manifests(ledger, job), names_it)) return true;
-  // A gang that is behind its newest checkpoint may still be reading the one before.
-  const auto is_behind = [](const GangStatus& gang) {
-    return gang.current_step + gang.current_within < gang.checkpoint_step + gang.checkpoint_within;
-  };
-  return std::ranges::any_of(gangs_in(ledger.get(job_keys::gangs(job))), is_behind);
+  const auto progress = decode_entry<Progress>(ledger.get(job_keys::progress(job)));
+  return progress && progress->being_read.contains({checkpoint.epoch, checkpoint.number});
+}
+
+// A coordinator that has died leaves its gangs listed, and a paused job gets no successor.
+bool checkpoint_is_on_its_way(Ledger& ledger, const CheckpointId& checkpoint) {
+  const JobId& job = checkpoint.job;
+  const auto entries = ledger.get_all(
+      {job_keys::epoch(job), job_keys::loan(job), job_keys::progress(job), job_keys::gangs(job)});
+  const auto &epoch = entries[0], &loan = entries[1], &progress = entries[2], &listed = entries[3];
+  if (!epoch || schedule::coordinator_epoch_of(checkpoint.epoch).value != epoch->modified ||
+      !decode_entry<Loan>(loan).value_or(Loan{}).coordinator) {
+    return false;
+  }
+  if (checkpoint.epoch > decode_entry<Progress>(progress).value_or(Progress{}).newest_gang) {
+    return true;
+  }
+  return std::ranges::any_of(gangs_in(listed), [&](const GangStatus& gang) {
+    return gang.epoch == checkpoint.epoch && gang.checkpoints < checkpoint.number;
+  });
 }
 
 }  // namespace harrow

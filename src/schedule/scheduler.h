@@ -25,4 +25,8 @@ class Scheduler {
 // shards may go for good. Coordinators remove most of them; this is for those that they miss.
 bool checkpoint_is_needed(Ledger& ledger, const CheckpointId& checkpoint);
 
+// Whether it is still being saved, or its coordinator has yet to commit it or give it up. If not,
+// the ledger has its manifest already, or never will.
+bool checkpoint_is_on_its_way(Ledger& ledger, const CheckpointId& checkpoint);
+
 }  // namespace harrow

@@ -53,6 +53,13 @@ struct ListShards {
   CheckpointId checkpoint;
 };
 
+struct ListCheckpoints {
+  static constexpr char kName[] = "list-checkpoints";
+  using Reply = std::vector<CheckpointId>;
+
+  NodeId node;
+};
+
 // Of the live holders. One that is silent has no list.
 using FilesByHolder = std::map<NodeId, std::optional<ListShards::Reply>>;
 
@@ -243,6 +250,14 @@ void CaptureStore::add_routes(HttpServer& server) {
     }
     return names;
   });
+  serve<ListCheckpoints>(server, Lane::kDisk, [this](const ListCheckpoints& request) {
+    store::check_addressee(request.node, self_.id);
+    ListCheckpoints::Reply ids;
+    for (const Path& folder : store::entries_of(disk_.folder() / "shards")) {
+      if (const auto id = store::parse_checkpoint_name(folder.filename())) ids.push_back(*id);
+    }
+    return ids;
+  });
   serve<store::RebuildCaptures>(server, Lane::kQuick,
                                 [this](const store::RebuildCaptures& request) {
                                   store::check_addressee(request.node, self_.id);
@@ -349,6 +364,11 @@ std::vector<ShardStates> CaptureStore::look_for_shards(
     }
   }
   return states;
+}
+
+std::optional<std::vector<CheckpointId>> CaptureStore::look_for_checkpoints(const Peer& node) {
+  return call_all(client_, {node.address}, ListCheckpoints{node.id}, {store::kShardPatience})[0]
+      .reply;
 }
 
 bool CaptureStore::within_reach(const CheckpointId& checkpoint,

@@ -84,8 +84,11 @@ class CaptureStore {
                                            const std::vector<CapturePlacement>& placements,
                                            const std::vector<Peer>& live,
                                            std::stop_token stop = {});
-  // By that, whether a restore would get an answer now: of each capture, enough shards are on
-  // holders that answer, or too many are gone.
+  // The checkpoints of which that node has shards, named by a manifest or not. Nothing if it does
+  // not say.
+  std::optional<std::vector<CheckpointId>> look_for_checkpoints(const Peer& node);
+  // By look_for_shards, whether a restore would get an answer now: of each capture, enough shards
+  // are on holders that answer, or too many are gone.
   bool within_reach(const CheckpointId& checkpoint, const std::vector<CapturePlacement>& placements,
                     const std::vector<Peer>& live, std::stop_token stop = {});
 

@@ -173,6 +173,9 @@ struct Progress {
   Seconds lost_to_recalls{};  // The time of gangs that were stopped unsaved, since work was saved.
   std::set<NodeId> badly_linked;  // The nodes that it has left for their links, since then.
   std::string hindrance;          // Why a gang that runs is hardly getting on; otherwise empty.
+  Epoch newest_gang;              // Those up to it that are not listed have ended.
+  // The checkpoints that gangs are restoring, each by the gang that took it and its number.
+  std::set<std::pair<Epoch, std::uint64_t>> being_read;
 
   bool operator==(const Progress&) const = default;
 };
@@ -205,6 +208,7 @@ struct GangStatus {
   bool duplicate = false;     // It runs the range of a gang that lags.
   // Steps beyond those three, within a long operation. Only what a checkpoint holds is counted.
   double current_within = 0, checkpoint_within = 0, resumed_within = 0;
+  std::uint64_t checkpoints = 0;  // So many of its own have been committed or given up.
 
   bool operator==(const GangStatus&) const = default;
 };

@@ -26,7 +26,7 @@ class CareOfCheckpoints : public Care {
 
   // Each capture has its shards on the first of these nodes and the three after it.
   Manifest save(const std::vector<std::size_t>& firsts, const std::string& content = kContent) {
-    Manifest manifest{.id = {job_, Epoch{1}, 1}};
+    Manifest manifest{.id = {job_, gang_, ++saved_}};
     const std::vector<Peer> peers = nodes_.peers();
     for (const std::size_t first : firsts) {
       StoreNode& node = nodes_[first];
@@ -53,6 +53,8 @@ class CareOfCheckpoints : public Care {
   }
 
   const JobId job_{"job"};
+  Epoch gang_{1};
+  std::uint64_t saved_ = 0;
   const std::string key_ = job_keys::checkpoint(job_, 0);
   const std::shared_ptr<spdlog::sinks::ringbuffer_sink_mt> log_ =
       std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(1000);
@@ -131,15 +133,67 @@ TEST_F(CareOfCheckpoints, TheLastShardOfALostCheckpointStillHoldsUpADrain) {
                           "safe_to_stop");
 }
 
-// A known issue, which is expected to fail: see journal/bug-N625-checkpoint-on-its-way.md.
-TEST_F(CareOfCheckpoints, ADrainDoesNotYetWaitForACheckpointThatIsOnItsWay) {
+// The job has a coordinator, on node 0, and one gang.
+class CareOfARunningJob : public CareOfCheckpoints {
+ protected:
+  CareOfARunningJob() {
+    const Outcome claim = ledger_.commit(
+        {.puts = {{job_keys::epoch(job_), ""},
+                  {job_keys::loan(job_), encode(Loan{.coordinator = ref_of(live_[0])})}}});
+    gang_ = {claim.revision << schedule::kGangSerialBits | 1};
+    list_gang(0);
+  }
+
+  void list_gang(std::uint64_t checkpoints) {
+    const std::vector<GangStatus> gangs{{.epoch = gang_, .checkpoints = checkpoints}};
+    ledger_.commit({.puts = {{job_keys::gangs(job_), encode(gangs)},
+                             {job_keys::progress(job_), encode(Progress{.newest_gang = gang_})}}});
+  }
+
+  bool is_safe_once_drained(std::size_t node) {
+    mark_as_draining(ledger_, live_[node].profile.id);
+    return read_drain(parts_, live_[node].profile.id)->safe_to_stop();
+  }
+};
+
+TEST_F(CareOfARunningJob, ADrainWaitsForACheckpointThatIsOnItsWay) {
   const Manifest on_its_way = save({1});
   for (const std::size_t node : {2, 3, 4}) {
-    mark_as_draining(ledger_, live_[node].profile.id);
-    if (read_drain(parts_, live_[node].profile.id)->safe_to_stop()) kill(node);
+    if (is_safe_once_drained(node)) kill(node);
   }
   commit(on_its_way);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_whole(0)), "is_whole");
+  list_gang(1);
+  ASSERT_TRUE(is_whole(0));
+
+  const CheckpointCare care(parts_, live_nodes_);
+  for (const std::size_t node : {2, 3, 4}) {
+    ASSERT_TRUE(eventually([&] { return is_safe_once_drained(node); }));
+    kill(node);
+  }
+  EXPECT_TRUE(is_whole(0));
+}
+
+TEST_F(CareOfARunningJob, ShardsOfACheckpointThatWasGivenUpDoNotHoldUpADrain) {
+  save({1});
+  list_gang(1);
+  EXPECT_TRUE(is_safe_once_drained(2));
+  nodes_[2].kill();
+  EXPECT_FALSE(is_safe_once_drained(2)) << "it is listed as live, and may have others";
+  kill(2);
+  EXPECT_TRUE(is_safe_once_drained(2));
+}
+
+TEST_F(CareOfARunningJob, ADrainIsNotMisledByACheckpointThatIsSupersededWhileItIsRead) {
+  const Manifest first = save({1}), second = save({1});
+  commit(first);
+  list_gang(1);
+  ledger_.interrupt(job_keys::checkpoints(job_), [&] {
+    commit(second);
+    list_gang(2);
+    nodes_[2].captures.remove(first.id);
+  });
+  EXPECT_FALSE(is_safe_once_drained(2));
+  EXPECT_EQ(committed().id, second.id);
 }
 
 class CareOfLargeCheckpoints : public CareOfCheckpoints {

@@ -12,6 +12,7 @@
 #include "node/config.h"
 #include "node/tunables.h"
 #include "schedule/peers.h"
+#include "schedule/scheduler.h"
 
 namespace harrow {
 namespace {
@@ -64,6 +65,19 @@ void add_loans(Ledger& ledger, const NodeId& node, Duties& duties) {
       duties.push_back(fmt::format("it coordinates job {}", job));
     }
   });
+}
+
+// No manifest names these yet. Shards that come after the node was marked need no waiting for,
+// since their sender then replaces them: see JobFiles::protect.
+void add_checkpoints_on_their_way(const NodeParts& parts, const NodeId& node, Duties& duties) {
+  const auto live = find_live_node(parts.ledger, node);
+  if (!live) return;
+  const auto held = parts.captures.look_for_checkpoints(peer_of(live->profile));
+  if (!held) return duties.push_back("it does not say which shards it has");
+  const auto is_on_its_way = [&](const CheckpointId& checkpoint) {
+    return checkpoint_is_on_its_way(parts.ledger, checkpoint);
+  };
+  add_count(duties, "checkpoints being saved to it", std::ranges::count_if(*held, is_on_its_way));
 }
 
 // A checkpoint that is lost keeps its holders until a gang tries to restore it. So a shard does not
@@ -140,7 +154,7 @@ void start_drain(Ledger& ledger, const NodeId& node, const std::string& call) {
   }
 }
 
-// Work leaves files behind, so it is looked for first.
+// Work leaves files behind, and a checkpoint on its way a manifest, so those are looked for first.
 std::optional<Drain> read_drain(const NodeParts& parts, const NodeId& node) {
   Ledger& ledger = parts.ledger;
   const std::optional<NodeProfile> profile = find_known_node(ledger, node);
@@ -149,6 +163,7 @@ std::optional<Drain> read_drain(const NodeParts& parts, const NodeId& node) {
   add_vote_and_offices(ledger, *profile, drain.duties);
   add_acceptance(ledger, node, drain.duties);
   add_loans(ledger, node, drain.duties);
+  if (drain.duties.empty()) add_checkpoints_on_their_way(parts, node, drain.duties);
   add_shards(parts, node, drain.duties);
   add_copies(parts, node, drain.duties);
   return drain;

@@ -198,6 +198,12 @@ Snapshot Coordinator::snapshot() {
   progress_.spins = faults_.spins();
   progress_.badly_linked = faults_.badly_linked();
   progress_.hindrance = hindrance();
+  progress_.being_read.clear();
+  for (const auto& [epoch, gang] : gangs_) {
+    const std::optional<Manifest>& start = gang.assignment.resume_from;
+    if (!start || !gang.reads(start->id)) continue;
+    progress_.being_read.emplace(start->id.epoch, start->id.number);
+  }
   Snapshot snapshot{.progress = progress_, .demand = demand_, .end = end_};
   snapshot.is_sign_of_life = now_ - wrote_at_ >= kSignOfLifeInterval;
   for (const auto& [epoch, gang] : gangs_) {
@@ -219,7 +225,8 @@ GangStatus Coordinator::status_of(const Gang& gang) const {
                     .resumed_time = gang.resumed_time,
                     .shares = gang.shares(),
                     .duplicate = gang.duplicate,
-                    .current_within = std::max(gang.own_checkpoint - gang.step, 0.0)};
+                    .current_within = std::max(gang.own_checkpoint - gang.step, 0.0),
+                    .checkpoints = gang.checkpoints};
   if (const Manifest* saved = resume_point(gang.assignment.task)) {
     status.checkpoint_within = saved->steps_within;
   }

@@ -116,6 +116,7 @@ const std::optional<Transaction>& JobBook::write(Snapshot snapshot) {
     // their shards could be collected, or this coordinator be relieved before it has written them.
     if (has_waiting_checkpoints()) {
       snapshot.gangs = written_.gangs;
+      snapshot.progress.newest_gang = written_.progress.newest_gang;
       snapshot.demand = written_.demand;
     }
   }

@@ -5,6 +5,7 @@
 #include "ledger/jobs/keys.h"
 #include "ledger/memory_ledger.h"
 #include "ledger/tunables.h"
+#include "schedule/coordinator/coordinator.h"
 #include "schedule/scheduler.h"
 #include "schedule/tunables.h"
 
@@ -99,23 +100,125 @@ TEST_F(BookInALedger, NothingIsGivenUpUntilTheLastManifestIsWritten) {
   }
 }
 
-// Gang 0 saved it and has ended. Two others began from it, and one of them has saved a later stage.
-TEST_F(BookInALedger, AStageIsNeededWhileAGangMayReadItThoughALaterOneIsSaved) {
-  const CheckpointId stage = save(0, 1, 1);
-  commit({});
-  save(0, 2, 1);
-  const GangStatus saver{.epoch = gang(1),
-                         .current_step = 10,
-                         .checkpoint_step = 10,
-                         .current_within = 0.6,
-                         .checkpoint_within = 0.6};
-  GangStatus reader = saver;
-  reader.epoch = gang(2);
-  reader.current_within = 0.3;
-  commit({.gangs = {saver, reader}});
-  EXPECT_TRUE(checkpoint_is_needed(ledger_, stage));
-  commit({.gangs = {saver}});
-  EXPECT_FALSE(checkpoint_is_needed(ledger_, stage));
+// Its gangs have two members each, and the invariant work is 1,000 steps.
+class CoordinatorInALedger : public BookInALedger {
+ protected:
+  CoordinatorInALedger() {
+    ledger_.commit({.puts = {{job_keys::loan(job_), encode(Loan{.coordinator = NodeRef{}})}}});
+  }
+
+  Claim claim_of_two_ranges() const {
+    Claim claim = claim_;
+    claim.entry.shape = {
+        .slices = 2, .invariant_steps = 1000, .slice_steps = 1000, .min_nodes = 2, .gang_size = 2};
+    return claim;
+  }
+
+  void lend(std::vector<std::string> nodes) {
+    Loan loan;
+    for (const std::string& node : nodes) loan.nodes.push_back({{{node}}});
+    coordinator_.on_loan(loan, ++loans_, now_);
+  }
+
+  void write() {
+    coordinator_.on_tick(now_ += kLongestProgressInterval);
+    while (const auto write = coordinator_.take_actions().write) {
+      coordinator_.on_written(ledger_.commit(*write), now_);
+    }
+  }
+
+  void report(std::uint64_t serial, Rank rank, Report report) {
+    report.gang = gang(serial);
+    report.rank = rank;
+    report.serial = 1;
+    coordinator_.on_report(report, now_);
+  }
+
+  // In one operation, at so many tenths of it.
+  static Capture stage(std::uint64_t number, std::uint32_t tenths) {
+    return {.number = number,
+            .position = {.operation = 1, .within = {tenths, 10, {tenths}}},
+            .step = 10,
+            .sections = {{1, {{"holder"}}}},
+            .steps_within = tenths / 10.0};
+  }
+
+  CheckpointId save(std::uint64_t serial, const Capture& capture) {
+    const Headway headway{.steps = capture.step + capture.steps_within};
+    for (const Rank rank : {0, 1}) {
+      report(serial, rank, {.step = capture.step, .capture = capture, .headway = headway});
+    }
+    return {job_, gang(serial), capture.number};
+  }
+
+  // Gang 1 saved it and has ended. Gangs 2 and 3 begin from it.
+  CheckpointId leave_to_two_readers(const Capture& capture) {
+    lend({"a", "b"});
+    const CheckpointId id = save(1, capture);
+    write();
+    lend({});
+    for (const Rank rank : {0, 1}) report(1, rank, {.failure = Failure{}});
+    lend({"c", "d", "e", "f"});
+    write();
+    return id;
+  }
+
+  Coordinator coordinator_{claim_of_two_ranges(), {}, {}};
+  Revision loans_ = 0;
+  Seconds now_{};
+};
+
+TEST_F(CoordinatorInALedger, ACheckpointIsOnItsWayUntilItIsCommittedOrGivenUpOrItsGangHasEnded) {
+  const auto on_its_way = [&](std::uint64_t number) {
+    return checkpoint_is_on_its_way(ledger_, {job_, gang(1), number});
+  };
+  lend({"a", "b"});
+  EXPECT_TRUE(on_its_way(1)) << "its gang is not yet listed";
+  report(1, 0, {.capture = stage(1, 3)});
+  write();
+  EXPECT_TRUE(on_its_way(1));
+  save(1, stage(1, 3));
+  EXPECT_TRUE(on_its_way(1));
+  write();
+  EXPECT_EQ(manifests(), 1);
+  EXPECT_FALSE(on_its_way(1));
+
+  save(1, {.number = 2, .trouble = "no room"});
+  write();
+  EXPECT_FALSE(on_its_way(2));
+  EXPECT_TRUE(on_its_way(3));
+  lend({});
+  for (const Rank rank : {0, 1}) report(1, rank, {.failure = Failure{}});
+  write();
+  EXPECT_FALSE(on_its_way(3));
+}
+
+TEST_F(CoordinatorInALedger, NoCheckpointIsOnItsWayOnceItsCoordinatorHasGone) {
+  lend({"a", "b"});
+  write();
+  const CheckpointId id{job_, gang(1), 1};
+  const Entry loan = ledger_.get(job_keys::loan(job_)).value();
+  ledger_.commit({.puts = {{loan.key, encode(Loan{.paused = true})}}});
+  EXPECT_FALSE(checkpoint_is_on_its_way(ledger_, id));
+  ledger_.commit({.puts = {{loan.key, loan.value}}});
+  EXPECT_TRUE(checkpoint_is_on_its_way(ledger_, id));
+  claim();
+  EXPECT_FALSE(checkpoint_is_on_its_way(ledger_, id));
+}
+
+TEST_F(CoordinatorInALedger, AStageIsNeededWhileAGangMayReadItThoughALaterOneIsSaved) {
+  const CheckpointId first = leave_to_two_readers(stage(1, 3));
+  const CheckpointId later = save(2, stage(1, 6));
+  write();
+  ASSERT_EQ(read_manifests(ledger_, job_).begin()->second.id, later);
+  EXPECT_TRUE(checkpoint_is_needed(ledger_, first));
+
+  report(3, 0, {.step = 11, .headway = Headway{.task = 1, .steps = 11}});
+  write();
+  EXPECT_TRUE(checkpoint_is_needed(ledger_, first)) << "rank 1 has yet to read its part";
+  report(3, 1, {.step = 11, .headway = Headway{.task = 1, .steps = 11}});
+  write();
+  EXPECT_FALSE(checkpoint_is_needed(ledger_, first));
 }
 
 }  // namespace

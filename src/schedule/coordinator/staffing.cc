@@ -43,6 +43,7 @@ void Coordinator::staff() {
 Gang& Coordinator::form_gang(std::span<const Borrowed> members) {
   HARROW_CHECK(++gangs_formed_ >> kGangSerialBits == 0);
   const Epoch epoch{epoch_.value << kGangSerialBits | gangs_formed_};
+  progress_.newest_gang = epoch;
   Gang& gang = gangs_[epoch] = {.epoch = epoch,
                                 .loan = loan_revision_,
                                 .formed_at = now_,

@@ -7,8 +7,11 @@
 #include "base/hang_detection/watched_thread.h"
 #include "base/rest.h"
 #include "ledger/jobs/keys.h"
+#include "ledger/tunables.h"
 #include "schedule/tunables.h"
 #include "store/roll_call.h"
+#include "store/shards/shard_code.h"
+#include "store/tunables.h"
 
 namespace harrow::schedule {
 namespace {
@@ -280,6 +283,36 @@ Content JobFiles::keep(const ScratchFile& file, const WritersCheck& check) {
   }
   const std::vector<Peer> live = with_retries(stop_, [&] { return sample_peers(parts_.ledger); });
   return {.blob = record_of(parts_.blobs.put(job_, file.path(), live, stop_, check))};
+}
+
+std::vector<Peer> JobFiles::sample_staying_peers() {
+  std::vector<Peer> peers = sample_peers(parts_.ledger);
+  const bool may_be_more = peers.size() == kSampledNodes;
+  std::erase_if(peers, std::mem_fn(&Peer::draining));
+  if (may_be_more && peers.size() < store::kMostDataShards + store::kParityShards) {
+    peers = peers_of(read_live_nodes(parts_.ledger));
+    std::erase_if(peers, std::mem_fn(&Peer::draining));
+  }
+  return peers;
+}
+
+// A member's own drain waits for its gang.
+CapturePlacement JobFiles::protect(const CheckpointId& checkpoint, Rank section,
+                                   const BodySource& bytes, std::vector<Peer> candidates) {
+  while (true) {
+    CapturePlacement placement =
+        parts_.captures.protect(checkpoint, section, bytes, candidates, stop_);
+    std::set<NodeId> outsiders(placement.holders.begin(), placement.holders.end());
+    for (const Borrowed& member : gang_) outsiders.erase(member.node.id);
+    if (outsiders.empty()) return placement;
+    const auto now =
+        with_retries(stop_, [&] { return find_known_nodes(parts_.ledger, outsiders); });
+    const auto is_drained = [&](const Peer& peer) {
+      const auto node = std::ranges::find(now, peer.id, &NodeProfile::id);
+      return node != now.end() && node->draining;
+    };
+    if (std::erase_if(candidates, is_drained) == 0) return placement;
+  }
 }
 
 std::unique_ptr<Checkpoint> JobFiles::open(const Manifest& first_placed) {

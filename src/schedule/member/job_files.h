@@ -83,6 +83,13 @@ class JobFiles {
   // Makes a sum or a result safe to commit: three nodes have synced it, unless it is small.
   Content keep(const ScratchFile& file, const WritersCheck& check);
 
+  // Enough live nodes that are not being drained to choose a checkpoint's holders from.
+  std::vector<Peer> sample_staying_peers();
+  // As CaptureStore::protect. No holder outside the gang is being drained by the time that all have
+  // their shards, so a drain that begins later finds them there, and waits for the checkpoint.
+  CapturePlacement protect(const CheckpointId& checkpoint, Rank section, const BodySource& bytes,
+                           std::vector<Peer> candidates);
+
   // Throws HoldersAway. Its reads throw CheckpointLost or CheckpointOutOfReach. This must outlive
   // it.
   std::unique_ptr<Checkpoint> open(const Manifest& manifest);

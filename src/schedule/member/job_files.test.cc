@@ -70,6 +70,37 @@ TEST_F(Restoring, ACaptureIsReadAcrossItsSections) {
   EXPECT_TRUE(read() == kContent);
 }
 
+// The sender chose its candidates before the drain began, and no shard had arrived by then.
+TEST_F(Restoring, ASectionIsNotLeftOnNodesThatWereDrainedWhileItWasSent) {
+  for (const int drained : {0, 1, 2}) mark_as_draining(ledger_, nodes_[drained].peer.id);
+  ++manifest_.id.number;
+  const BodySource bytes = BodySource::from_file(reader_.write_scratch(kContent));
+  ledger_.stall();
+  manifest_.captures = {files_.protect(manifest_.id, 0, bytes, holders_)};
+  for (const int drained : {0, 1, 2}) nodes_[drained].kill();
+  EXPECT_TRUE(read() == kContent);
+}
+
+TEST_F(Restoring, ARecalledGangKeepsShardsOnItsDrainedMembers) {
+  std::vector<Borrowed> gang;
+  for (const Peer& peer : holders_) {
+    gang.push_back({{peer.id}, peer.host, peer.address.text()});
+    mark_as_draining(ledger_, peer.id);
+  }
+  const BodySource bytes = BodySource::from_file(reader_.write_scratch(kContent));
+  JobFiles files(parts_, manifest_.id.job, gang, {});
+  EXPECT_EQ(files.protect(manifest_.id, 1, bytes, holders_).holders.size(), 6);
+}
+
+TEST_F(Restoring, TheFewNodesThatStayAreFoundAmongManyThatAreDrained) {
+  for (int number = 0; number < 500; ++number) {
+    const NodeProfile profile{.id = {fmt::format("leaving{}", number)}, .address = "127.0.0.1:1"};
+    register_node(ledger_, profile, ledger_.grant_lease(std::chrono::seconds{10}));
+    mark_as_draining(ledger_, profile.id);
+  }
+  EXPECT_EQ(files_.sample_staying_peers().size(), 6);
+}
+
 TEST_F(Restoring, HoldersThatHaveAllLostTheirLeasesStillServe) {
   for (const LiveNode& node : read_live_nodes(ledger_)) evict(ledger_, node);
   EXPECT_TRUE(read() == kContent);

@@ -343,7 +343,8 @@ void MemberSupervisor::send_sections(Capture& capture, CaptureImage& image,
                                      std::stop_token stop) const {
   const std::size_t sections = image.sections();
   capture.sections.resize(sections);
-  const std::vector<Peer> outsiders = outside_holders();
+  JobFiles files(parts_, join_request_.job, setup_.members, stop);
+  const std::vector<Peer> outsiders = outside_holders(files);
   const BlockShare block_share = BlockMap(setup_.weights).block_share(join_request_.rank);
   const unsigned streams = bound_memory(plan_.program, block_share).large_streams;
   std::atomic<bool> failed = false;
@@ -354,10 +355,9 @@ void MemberSupervisor::send_sections(Capture& capture, CaptureImage& image,
         const BodySource bytes{image.size(section),
                                std::bind_front(&CaptureImage::read, &image, section)};
         try {
-          CapturePlacement placement =
-              parts_.captures.protect({join_request_.job, join_request_.gang, capture.number},
-                                      join_request_.rank * sections + section, bytes,
-                                      shard_holders(section, outsiders), stop);
+          CapturePlacement placement = files.protect(
+              {join_request_.job, join_request_.gang, capture.number},
+              join_request_.rank * sections + section, bytes, shard_holders(section, outsiders));
           image.finish(section);
           capture.sections[section] = std::move(placement);
         } catch (...) {
@@ -369,12 +369,12 @@ void MemberSupervisor::send_sections(Capture& capture, CaptureImage& image,
 
 // Where it can, a gang keeps its checkpoints to itself, and disturbs no other job. One on few hosts
 // borrows disks on the others, so that its checkpoints outlive a host.
-std::vector<Peer> MemberSupervisor::outside_holders() const {
+std::vector<Peer> MemberSupervisor::outside_holders(JobFiles& files) const {
   std::set<std::string_view> hosts;
   for (const Borrowed& member : setup_.members) hosts.insert(member.host);
   const bool large = setup_.members.size() >= kSelfSufficientGang;
   if (large && hosts.size() >= kSelfSufficientHosts) return {};
-  std::vector<Peer> peers = store::in_random_order(sample_peers(parts_.ledger));
+  std::vector<Peer> peers = store::in_random_order(files.sample_staying_peers());
   std::erase_if(peers, [&](const Peer& peer) { return large && hosts.contains(peer.host); });
   return peers;
 }

@@ -9,6 +9,7 @@
 #include "execute/executor.h"
 #include "plan/work_scale.h"
 #include "schedule/member/core_waits.h"
+#include "schedule/member/job_files.h"
 #include "schedule/member/mailbox.h"
 #include "schedule/node_parts.h"
 #include "schedule/tunables.h"
@@ -57,7 +58,7 @@ class MemberSupervisor : public Supervisor {
   Bytes surplus_of_shards() const;
   std::vector<File> files_without_room(std::span<const Bytes> section_sizes);
   void send_sections(Capture& capture, CaptureImage& image, std::stop_token stop) const;
-  std::vector<Peer> outside_holders() const;
+  std::vector<Peer> outside_holders(JobFiles& files) const;
   std::vector<Peer> shard_holders(std::size_t section, const std::vector<Peer>& outsiders) const;
 
   const NodeParts& parts_;

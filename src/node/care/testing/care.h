@@ -11,6 +11,25 @@
 
 namespace harrow {
 
+class InterruptedLedger : public MemoryLedger {
+ public:
+  // Once, between the next read of a page under `prefix` and its answer.
+  void interrupt(std::string prefix, std::function<void()> event) {
+    prefix_ = std::move(prefix);
+    event_ = std::move(event);
+  }
+
+  Page read_page(const PageRequest& request) override {
+    Page page = MemoryLedger::read_page(request);
+    if (request.prefix == prefix_ && event_) std::exchange(event_, {})();
+    return page;
+  }
+
+ private:
+  std::string prefix_;
+  std::function<void()> event_;
+};
+
 class Care : public testing::Test {
  protected:
   Care() {
@@ -58,7 +77,7 @@ class Care : public testing::Test {
   }
 
   LocalStores nodes_{8};
-  MemoryLedger ledger_;
+  InterruptedLedger ledger_;
   std::vector<LiveNode> live_;
   std::size_t results_ = 0;
   HttpServer unstarted_{{{"127.0.0.1", 0}, "secret"}};
