@@ -14,11 +14,12 @@ Checksums covered a record's place in its file, but nothing that told jobs of on
 
 Each leaf file has a random identity. Its pages' checksums cover it, the job's plan names it, and the checkpoints' checksums cover it too. A file of snapshots has an identity of its own.
 
-The plan takes the identity from the file, at the end of planning. So one case is not seen: that, while a job is being planned, every block of its file comes to be read as that of another, whole leaf file with the same sizes.
+At first the plan took the identity from the file, at the end of planning. That missed a file which, while its job was being planned, came to be read as another job's, whole. Now the identity is drawn before the file is written, and stays in memory (`LeafFile`).
+Every reading in planning asks for it, and so does the check before the file is stored. [N720](bug-N720-another-jobs-upload.md) is the same for the upload.
 
 ## Test
 
-`LostWrites.NoPageOfAnotherJobsTensorsIsUsed`, `LostWrites.NorAreAllOfThemOrThatJobsCheckpoint` and `SnapshotTest.ASnapshotThatAnotherJobLeftInItsPlaceIsNeverUsed`.
+`LostWrites.NoPageOfAnotherJobsTensorsIsUsed`, `LostWrites.NorAreAllOfThemOrThatJobsCheckpoint` and `SnapshotTest.ASnapshotThatAnotherJobLeftInItsPlaceIsNeverUsed`. For the whole file, `SwappedLeaves`.
 
 The second of these at first failed now and then: it wrote one file over the other, and a smaller identity takes a byte less. It now replaces the file, and asserts the same.
 

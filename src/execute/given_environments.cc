@@ -73,7 +73,7 @@ std::vector<Complex> levelled(const norms::PulledBack& pulled, const ResultSumma
 }  // namespace
 
 GivenEnvironments::GivenEnvironments(const Plan& plan, const Path& leaf_file)
-    : given_(decode<Network>(plan.given_network)), leaves_(leaf_file, plan.leaf_identity) {
+    : given_(decode<Network>(plan.given_network)), leaves_({leaf_file, plan.leaf_identity}) {
   std::optional<norms::RealForm> form;
   if (leaves_.tensors() == plan.network.inputs.size() + given_.inputs.size()) {
     leaves_.skip(plan.network.inputs.size());

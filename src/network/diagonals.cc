@@ -102,7 +102,7 @@ Network renamed(const Network& network, JoinedIndices& joined) {
 
 }  // namespace
 
-std::optional<Network> join_diagonals(const Network& network, const Path& leaf_file) {
+std::optional<Network> join_diagonals(const Network& network, const LeafFile& leaf_file) {
   LeafReader leaves(leaf_file);
   JoinedIndices joined(network);
   std::size_t junctions = 0, whole = 0;

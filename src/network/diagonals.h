@@ -18,12 +18,13 @@
 #include <optional>
 
 #include "base/file.h"
+#include "network/leaf_file.h"
 #include "network/network.h"
 
 namespace harrow {
 
 // The same tensors with the same axes, and so the same leaf file, but fewer indices. Open indices
 // stay apart. None if too few tensors would lose an index to matter.
-std::optional<Network> join_diagonals(const Network& network, const Path& leaf_file);
+std::optional<Network> join_diagonals(const Network& network, const LeafFile& leaf_file);
 
 }  // namespace harrow

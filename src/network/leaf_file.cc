@@ -31,8 +31,17 @@ bool all_real(std::span<const Complex> values) {
   return std::ranges::all_of(values, [](Complex value) { return value.imag() == 0; });
 }
 
-LeafWriter::LeafWriter(const Path& leaf_file)
-    : file_(File::create(leaf_file)), identity_(random_word()) {
+LeafFile LeafFile::fresh(Path path) {
+  return {std::move(path), random_word()};
+}
+
+void LeafFile::replace_with(const LeafFile& other) {
+  std::filesystem::rename(other.path, path);
+  identity = other.identity;
+}
+
+LeafWriter::LeafWriter(const LeafFile& leaf_file)
+    : file_(File::create(leaf_file.path)), identity_(leaf_file.identity.value_or(random_word())) {
   page_.reserve(kPageElements);
 }
 
@@ -69,30 +78,29 @@ void LeafWriter::flush_page() {
   page_.clear();
 }
 
-LeafReader::LeafReader(const Path& leaf_file, std::optional<std::uint64_t> identity)
-    : file_(File::open(leaf_file)) {
+LeafReader::LeafReader(const LeafFile& leaf_file) : file_(File::open(leaf_file.path)) {
   constexpr Bytes kLargestIndex = 16 * MiB;
   Bytes index_offset = 0;
-  if (file_.size() < sizeof index_offset) throw Corrupt("{} is truncated", leaf_file.string());
+  if (file_.size() < sizeof index_offset) throw Corrupt("{} is truncated", leaf_file.path.string());
   const Bytes index_end = file_.size() - sizeof index_offset;
   file_.read(index_end, std::as_writable_bytes(std::span(&index_offset, 1)));
   if (index_offset > index_end || index_end - index_offset > kLargestIndex) {
-    throw Corrupt("{} has a damaged index", leaf_file.string());
+    throw Corrupt("{} has a damaged index", leaf_file.path.string());
   }
 
   std::string bytes(index_end - index_offset, '\0');
   file_.read(index_offset, std::as_writable_bytes(std::span(bytes)));
   LeafIndex index = decode<LeafIndex>(bytes);
   if (index.format != kLeafFormat || !std::ranges::is_sorted(index.tensor_ends)) {
-    throw Corrupt("{} is not a leaf file of format {}", leaf_file.string(), kLeafFormat);
+    throw Corrupt("{} is not a leaf file of format {}", leaf_file.path.string(), kLeafFormat);
   }
   identity_ = index.identity;
-  if (identity && identity != identity_) {
-    throw Corrupt("{} holds the tensors of another job", leaf_file.string());
+  if (leaf_file.identity && leaf_file.identity != identity_) {
+    throw Corrupt("{} holds the tensors of another job", leaf_file.path.string());
   }
   const std::uint64_t room = index_offset / page_offset(1) * kPageElements;
   if (!index.tensor_ends.empty() && index.tensor_ends.back() > room) {
-    throw Corrupt("{} lists {} elements, but has pages for {}", leaf_file.string(),
+    throw Corrupt("{} lists {} elements, but has pages for {}", leaf_file.path.string(),
                   index.tensor_ends.back(), room);
   }
   tensor_ends_ = std::move(index.tensor_ends);

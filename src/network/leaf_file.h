@@ -15,10 +15,27 @@ namespace harrow {
 
 bool all_real(std::span<const Complex> values);
 
+// Names a leaf file. A job's files get their identities before they are written, and keep them in
+// memory: what a disk says of a file cannot vouch for that file.
+struct LeafFile {
+  // Without an identity, it names whatever file is there.
+  LeafFile(Path path, std::optional<std::uint64_t> identity = {})
+      : path(std::move(path)), identity(identity) {}
+
+  // For a file that is yet to be written, with one content only.
+  static LeafFile fresh(Path path);
+
+  // Moves `other` to this path.
+  void replace_with(const LeafFile& other);
+
+  Path path;
+  std::optional<std::uint64_t> identity;
+};
+
 // Writes a leaf file: tensor after tensor, each in row-major order.
 class LeafWriter {
  public:
-  explicit LeafWriter(const Path& leaf_file);
+  explicit LeafWriter(const LeafFile& leaf_file);
 
   void append(std::span<const Complex> values);
   void end_tensor();
@@ -43,7 +60,7 @@ class LeafWriter {
 class LeafReader {
  public:
   // With an identity, any other file counts as damaged.
-  explicit LeafReader(const Path& leaf_file, std::optional<std::uint64_t> identity = {});
+  explicit LeafReader(const LeafFile& leaf_file);
 
   std::uint64_t identity() const { return identity_; }
   std::size_t tensors() const { return tensor_ends_.size(); }

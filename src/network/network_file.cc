@@ -240,7 +240,7 @@ Network read_structure(const Path& file) {
   return network;
 }
 
-Network unpack_network(const Path& npz, const Path& leaf_file, const NetworkLimits& limits) {
+Network unpack_network(const Path& npz, const LeafFile& leaf_file, const NetworkLimits& limits) {
   if (!std::filesystem::is_regular_file(npz)) throw Refused("there is no file {}", npz.string());
   MemoryBudget budget(limits.memory);
   Archive archive(npz, budget);

@@ -30,6 +30,7 @@ Network read_structure(const Path& file);
 // Checks every array of `npz` against the structure, and writes the leaf file (not yet synced).
 // The same input always gives the same bytes. Throws Refused, naming the tensor at fault.
 // An array in Fortran order is kept as it is, and its indices are reversed in the network returned.
-Network unpack_network(const Path& npz, const Path& leaf_file, const NetworkLimits& limits = {});
+Network unpack_network(const Path& npz, const LeafFile& leaf_file,
+                       const NetworkLimits& limits = {});
 
 }  // namespace harrow

@@ -21,7 +21,7 @@ bool is_outer_product(const std::vector<Complex>& entries, std::size_t columns) 
 
 }  // namespace
 
-std::vector<std::uint32_t> find_outer_products(const Network& network, const Path& leaf_file) {
+std::vector<std::uint32_t> find_outer_products(const Network& network, const LeafFile& leaf_file) {
   LeafReader leaves(leaf_file);
   std::vector<std::uint32_t> found;
   for (std::uint32_t leaf = 0; leaf < network.inputs.size(); ++leaf) {

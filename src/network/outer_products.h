@@ -11,6 +11,6 @@ namespace harrow {
 
 // The small matrices that have no negative entry and are the product of their row sums and their
 // column sums, to well beyond a double's last bit. They ascend.
-std::vector<std::uint32_t> find_outer_products(const Network& network, const Path& leaf_file);
+std::vector<std::uint32_t> find_outer_products(const Network& network, const LeafFile& leaf_file);
 
 }  // namespace harrow

@@ -80,7 +80,7 @@ bool is_junction(const Indices& axes) {
 
 class Splitter {
  public:
-  Splitter(const Network& network, const Path& leaf_file, const Path& split_file,
+  Splitter(const Network& network, const LeafFile& leaf_file, const LeafFile& split_file,
            const SplitRules& rules)
       : network_(network),
         rules_(rules),
@@ -161,13 +161,13 @@ class Splitter {
 
 }  // namespace
 
-std::optional<SplitNetwork> split_tensors(const Network& network, const Path& leaf_file,
-                                          const Path& split_file, const SplitRules& rules) {
+std::optional<SplitNetwork> split_tensors(const Network& network, const LeafFile& leaf_file,
+                                          const LeafFile& split_file, const SplitRules& rules) {
   std::vector<std::size_t> junctions;
   for (std::size_t tensor = 0; tensor < network.inputs.size(); ++tensor) {
     if (is_junction(network.inputs[tensor])) junctions.push_back(tensor);
   }
-  if (junctions.empty() || std::filesystem::file_size(leaf_file) > kLargestSplitFile) {
+  if (junctions.empty() || std::filesystem::file_size(leaf_file.path) > kLargestSplitFile) {
     return std::nullopt;
   }
   Splitter splitter(network, leaf_file, split_file, rules);

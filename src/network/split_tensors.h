@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/file.h"
+#include "network/leaf_file.h"
 #include "network/network.h"
 
 namespace harrow {
@@ -22,7 +23,7 @@ struct SplitNetwork {
 };
 
 // Writes the new network's values to `split_file`. None if too few tensors split to matter.
-std::optional<SplitNetwork> split_tensors(const Network& network, const Path& leaf_file,
-                                          const Path& split_file, const SplitRules& rules);
+std::optional<SplitNetwork> split_tensors(const Network& network, const LeafFile& leaf_file,
+                                          const LeafFile& split_file, const SplitRules& rules);
 
 }  // namespace harrow

@@ -125,7 +125,7 @@ ExitCode RunCommand::run() const {
   const SearchResources resources{search.threads, search.memory.value_or(*profile.memory / 2)};
 
   const ScratchFolder scratch(output.npy_file);
-  const Path leaves = scratch.path() / "leaves";
+  const LeafFile leaves = LeafFile::fresh(scratch.path() / "leaves");
   const Path mantissa = scratch.path() / "mantissa";
   Network given = unpack_network(network, leaves, {.value_bytes = scratch.free_bytes()});
   Planning planning = planning_for(profile, resources, ClusterDisks(scratch.free_bytes()));
@@ -136,7 +136,7 @@ ExitCode RunCommand::run() const {
   const Seconds planning_time = Clock::now() - began;
   release_free_memory();
 
-  JobStatus job = run_job(prepared, profile, leaves, mantissa);
+  JobStatus job = run_job(prepared, profile, leaves.path, mantissa);
   job.record.planning_time = planning_time;
   return report_result(result_json(job), mantissa, output);
 }
@@ -145,8 +145,10 @@ ExitCode PlanCommand::run() const {
   if (parent) exit_with(*parent);
   // The values decide in what form the job would run, and how it would be checked.
   std::optional<ScratchFolder> scratch;
-  std::optional<Path> leaves;
-  if (holds_values(network) && !real) leaves = scratch.emplace(Path()).path() / "leaves";
+  std::optional<LeafFile> leaves;
+  if (holds_values(network) && !real) {
+    leaves = LeafFile::fresh(scratch.emplace(Path()).path() / "leaves");
+  }
   Network structure = leaves
                           ? unpack_network(network, *leaves, {.value_bytes = scratch->free_bytes()})
                           : read_structure(network);

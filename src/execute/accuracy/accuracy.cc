@@ -98,7 +98,7 @@ Conclusion judge_outputs(const Checks& checks, const std::vector<Evidence>& evid
 
 }  // namespace
 
-Checks choose_checks(const Plan& plan, const std::optional<Path>& leaf_file,
+Checks choose_checks(const Plan& plan, const std::optional<LeafFile>& leaf_file,
                      const AccuracyGoal& goal) {
   Checks checks{.goal = goal};
   if (goal.verify == false) return checks;

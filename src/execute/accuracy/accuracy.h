@@ -27,12 +27,13 @@
 #include "base/file.h"
 #include "execute/accuracy/verdict.h"
 #include "execute/sum_file.h"
+#include "network/leaf_file.h"
 #include "plan/plan.h"
 
 namespace harrow {
 
 // Reads the leaves through. Without them it assumes the usual case, that some are negative.
-Checks choose_checks(const Plan& plan, const std::optional<Path>& leaf_file,
+Checks choose_checks(const Plan& plan, const std::optional<LeafFile>& leaf_file,
                      const AccuracyGoal& goal);
 
 // For a plan whose leaf file has shifted copies.

@@ -28,7 +28,7 @@ double roundings_in(const Program& program, const Operation& operation) {
 
 }  // namespace
 
-bool all_non_negative(const Path& leaf_file) {
+bool all_non_negative(const LeafFile& leaf_file) {
   LeafReader leaves(leaf_file);
   const auto non_negative = [](Complex value) { return value.real() >= 0 && value.imag() == 0; };
   for (std::size_t tensor = 0; tensor < leaves.tensors(); ++tensor) {

@@ -8,11 +8,12 @@
 #pragma once
 
 #include "base/file.h"
+#include "network/leaf_file.h"
 #include "plan/plan.h"
 
 namespace harrow {
 
-bool all_non_negative(const Path& leaf_file);
+bool all_non_negative(const LeafFile& leaf_file);
 
 // Relative to the computed result.
 double rounding_bound(const Plan& plan);

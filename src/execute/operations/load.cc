@@ -201,7 +201,7 @@ std::vector<Target> make_targets(Context& context, ValueId result, const ArrayMa
 
 Loader::Loader(Context& context, const Path& leaf_file)
     : context_(context),
-      reader_(leaf_file, context.plan.leaf_identity),
+      reader_({leaf_file, context.plan.leaf_identity}),
       cache_(context.program.cache_bytes / kCacheParts) {
   const std::size_t leaves = context.plan.network.inputs.size();
   if (context.plan.given_network.empty() ? reader_.tensors() != leaves

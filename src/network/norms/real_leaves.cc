@@ -25,7 +25,7 @@ Ball change_of_basis_entry(const Network& given, const Recipe& recipe, Part part
 
 class Writer {
  public:
-  Writer(const Network& given, const Path& given_file, const Path& real_file, Bytes memory,
+  Writer(const Network& given, const LeafFile& given_file, const LeafFile& real_file, Bytes memory,
          std::stop_token stop)
       : given_(given),
         leaves_(given_file),
@@ -101,8 +101,8 @@ LeafCost cost_of_leaves(const Network& given, const RealForm& form) {
   return cost;
 }
 
-bool write_leaves(const Network& given, const Path& given_file, const RealForm& form,
-                  const Path& real_file, Bytes memory, std::stop_token stop) {
+bool write_leaves(const Network& given, const LeafFile& given_file, const RealForm& form,
+                  const LeafFile& real_file, Bytes memory, std::stop_token stop) {
   Writer writer(given, given_file, real_file, memory, std::move(stop));
   for (const Recipe& recipe : form.recipes) {
     if (!writer.write(recipe)) return false;

@@ -47,10 +47,12 @@ void require_room_in_queue(Ledger& ledger, std::size_t limit) {
 
 JobId create_for(const Caller& caller, Ledger& ledger, const PlannedJob& planned,
                  const Transaction& with) {
-  const auto& [job, capacity] = planned;
+  const NewJob& job = planned.job;
   if (caller.administrator) return create_job(ledger, job, with);
-  if (const auto created = create_users_job(ledger, job, {caller.token_id}, with, capacity))
+  if (const auto created =
+          create_users_job(ledger, job, {caller.token_id}, with, planned.capacity)) {
     return *created;
+  }
   throw HttpError(401, "the token has been revoked");
 }
 
@@ -104,7 +106,10 @@ JobId Acceptance::accept(const Upload& upload, std::stop_token stop) {
       // Nothing else would show a misread option.
       if (upload.body->size() < whole) rule_out_damage();
     }
-    return find_or_create(upload, read_submission(upload, options), stop);
+    const Submission submission = read_submission(upload, options);
+    Upload rest = upload;
+    if (upload.body->size() < whole) rest.options = options;
+    return find_or_create(rest, submission, stop);
   } catch (const TooLarge& refusal) {
     rule_out_damage();
     refer_to_larger_node(parts_.ledger, cap, refusal);
@@ -172,19 +177,21 @@ JobId Acceptance::store_and_commit(PlannedJob planned, const Caller& caller, con
   const std::vector<Peer> live = sample_peers(parts_.ledger);
 
   const AcceptanceMark mark(marks_, id, parts_.self());
-  const auto check_leaves = [](const File& file) { LeafReader(file.path()).read_through(); };
-  const auto store = [&](const Path& leaf_file, BlobRecord& leaves, const Path& plan_file,
+  const auto store = [&](const LeafFile& leaf_file, BlobRecord& leaves, const Path& plan_file,
                          BlobRecord& plan) {
+    const auto check_leaves = [&](const File& file) {
+      LeafReader({file.path(), leaf_file.identity}).read_through();
+    };
     const auto check_plan = [&](const File& file) {
       if (digest_of(file) != plan.digest) throw Corrupt("this node's disk has damaged the plan");
     };
-    leaves = record_of(parts_.blobs.put(id, leaf_file, live, stop, check_leaves));
+    leaves = record_of(parts_.blobs.put(id, leaf_file.path, live, stop, check_leaves));
     plan = record_of(parts_.blobs.put(id, plan_file, live, stop, check_plan));
   };
-  store(folder / kLeafFile, job.leaves, folder / kPlanFile, job.plan);
+  store({folder / kLeafFile, planned.leaf_identity}, job.leaves, folder / kPlanFile, job.plan);
   if (job.fallback) {
-    store(fallback_leaves(folder / kLeafFile), job.fallback->leaves, folder / kFallbackPlanFile,
-          job.fallback->plan);
+    store({fallback_leaves(folder / kLeafFile), planned.fallback_leaf_identity},
+          job.fallback->leaves, folder / kFallbackPlanFile, job.fallback->plan);
   }
   job.record.accepted_at = wall_now();
   if (job.fallback) job.fallback->record.accepted_at = job.record.accepted_at;

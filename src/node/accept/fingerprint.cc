@@ -5,7 +5,7 @@
 
 namespace harrow {
 
-Checksum fingerprint_of(const Network& network, const Path& leaf_file,
+Checksum fingerprint_of(const Network& network, const LeafFile& leaf_file,
                         const Submission& submission) {
   ChecksumStream stream;
   const auto add = [&](const auto& value) { stream.add(bytes_of(encode(value))); };

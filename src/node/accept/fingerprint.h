@@ -3,6 +3,7 @@
 
 #include "base/checksum.h"
 #include "base/file.h"
+#include "network/leaf_file.h"
 #include "node/accept/submission.h"
 
 namespace harrow {
@@ -10,7 +11,7 @@ namespace harrow {
 // Covers the tensors' values, how they are joined, the job's name, and the options that bear on
 // the result. It leaves out what may differ when a script is run again: the indices' labels, how
 // the file was packed, and all that only guides the planner.
-Checksum fingerprint_of(const Network& network, const Path& leaf_file,
+Checksum fingerprint_of(const Network& network, const LeafFile& leaf_file,
                         const Submission& submission);
 
 }  // namespace harrow

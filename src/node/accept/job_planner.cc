@@ -115,7 +115,7 @@ PlannedJob JobPlanner::prepare(const Upload& upload, const Submission& submissio
   const PlanningMark mark(marks_, parts_.self(), upload.caller);
   mark.require_fair_share(census.live.caps.size());
   const double share = expected_share(count_rivals(parts_.ledger));
-  NewJob job;
+  PlannedJob job;
   with_memory(upload, stop, [&](PlanningMemory& memory, bool recalled) {
     std::optional<Submission> brief;
     if (recalled && submission.plan.planning_seconds > kLongestRecalledSearch.count()) {
@@ -123,7 +123,7 @@ PlannedJob JobPlanner::prepare(const Upload& upload, const Submission& submissio
     }
     job = prepare_in(memory, {id, upload, brief ? *brief : submission, folder, census, share});
   });
-  return {std::move(job), blob_capacity(census)};
+  return job;
 }
 
 // Most nodes can plan beside their gangs. One that cannot is recalled from its job, unless the
@@ -144,17 +144,17 @@ void JobPlanner::with_memory(const Upload& upload, std::stop_token stop, const W
   }
 }
 
-NewJob JobPlanner::prepare_in(PlanningMemory& memory, const Task& task) {
+PlannedJob JobPlanner::prepare_in(PlanningMemory& memory, const Task& task) {
   const Upload& upload = task.upload;
   const Submission& submission = task.submission;
   const ClusterCensus& census = task.census;
   const Path& folder = task.folder;
   const double share = task.share;
-  Network given = unpack(upload, folder / kLeafFile, census, memory);
+  const LeafFile leaf_file = LeafFile::fresh(folder / kLeafFile);
+  Network given = unpack(upload, leaf_file, census, memory);
   const Bytes leaves = File::open(folder / kLeafFile).size();
   memory.allow(time_for_leaves(leaves));
-  const Fingerprints fingerprints{upload.checksum,
-                                  fingerprint_of(given, folder / kLeafFile, submission)};
+  const Fingerprints fingerprints{upload.checksum, fingerprint_of(given, leaf_file, submission)};
   make_room_to_plan(given, submission.plan, census, memory);
 
   const auto began = Clock::now();
@@ -180,8 +180,7 @@ NewJob JobPlanner::prepare_in(PlanningMemory& memory, const Task& task) {
       .share = share,
       .stop = memory.stop(),
       .disks = census.disks};
-  const PreparedJob prepared =
-      prepare_job(std::move(given), folder / kLeafFile, submission, planning);
+  const PreparedJob prepared = prepare_job(std::move(given), leaf_file, submission, planning);
   const JobRecord common{.id = task.id,
                          .owner = submission.owner,
                          .name = submission.name,
@@ -206,13 +205,17 @@ NewJob JobPlanner::prepare_in(PlanningMemory& memory, const Task& task) {
                                      job.fallback->record.shape, census) +
                    size(folder / kFallbackPlanFile);
   }
-  return job;
+  return {.job = std::move(job),
+          .capacity = blob_capacity(census),
+          .leaf_identity = prepared.plan.leaf_identity,
+          .fallback_leaf_identity =
+              prepared.fallback ? prepared.fallback->leaf_identity : std::nullopt};
 }
 
 Checksum JobPlanner::fingerprint(const Upload& upload, const Submission& submission,
                                  const Path& folder, std::stop_token stop) const {
   const ClusterCensus census = take_census(parts_, config_.id);
-  const Path leaf_file = folder / kLeafFile;
+  const LeafFile leaf_file = LeafFile::fresh(folder / kLeafFile);
   Checksum found = 0;
   with_memory(upload, stop, [&](PlanningMemory& memory, bool) {
     found = fingerprint_of(unpack(upload, leaf_file, census, memory), leaf_file, submission);
@@ -220,9 +223,9 @@ Checksum JobPlanner::fingerprint(const Upload& upload, const Submission& submiss
   return found;
 }
 
-Network JobPlanner::unpack(const Upload& upload, const Path& leaf_file, const ClusterCensus& census,
-                           PlanningMemory& memory) const {
-  std::filesystem::remove(leaf_file);  // That of an attempt which ran out of memory.
+Network JobPlanner::unpack(const Upload& upload, const LeafFile& leaf_file,
+                           const ClusterCensus& census, PlanningMemory& memory) const {
+  std::filesystem::remove(leaf_file.path);  // That of an attempt which ran out of memory.
   NetworkLimits limits{.value_bytes = std::ranges::max(census.disk_sizes),
                        .free_bytes = room_to_unpack(upload, free_disk()),
                        .quota_bytes = upload.caller.upload_quota};
@@ -230,7 +233,7 @@ Network JobPlanner::unpack(const Upload& upload, const Path& leaf_file, const Cl
   for (bool refused = false;;) {
     try {
       limits.memory = memory.size();
-      return unpack_network(upload.body->path(), leaf_file, limits);
+      return unpack_upload(upload, leaf_file, limits);
     } catch (const TooLarge&) {
       if (limits.memory == memory.largest_size()) throw;
       const Bytes more = std::min(2 * limits.memory, memory.largest_size());

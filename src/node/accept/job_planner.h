@@ -5,6 +5,7 @@
 #include <stop_token>
 
 #include "ledger/jobs/lifecycle.h"
+#include "network/leaf_file.h"
 #include "node/accept/cluster_census.h"
 #include "node/accept/marks.h"
 #include "node/accept/plan_cache.h"
@@ -21,6 +22,8 @@ inline constexpr char kFallbackPlanFile[] = "plan-fallback";  // Beside its fall
 struct PlannedJob {
   NewJob job;
   Bytes capacity = 0;  // Of the cluster's disks, for one copy of each blob.
+  // As its plans name them.
+  std::optional<std::uint64_t> leaf_identity, fallback_leaf_identity;
 };
 
 // For one thread.
@@ -51,10 +54,10 @@ class JobPlanner {
   using Work = std::function<void(PlanningMemory&, bool recalled)>;
 
   void with_memory(const Upload& upload, std::stop_token stop, const Work& work) const;
-  NewJob prepare_in(PlanningMemory& memory, const Task& task);
+  PlannedJob prepare_in(PlanningMemory& memory, const Task& task);
   Bytes used_disk() const;
   Bytes free_disk() const;
-  Network unpack(const Upload& upload, const Path& leaf_file, const ClusterCensus& census,
+  Network unpack(const Upload& upload, const LeafFile& leaf_file, const ClusterCensus& census,
                  PlanningMemory& memory) const;
   void make_room_to_plan(const Network& network, const PlanRequest& request,
                          const ClusterCensus& census, PlanningMemory& memory) const;

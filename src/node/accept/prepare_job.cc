@@ -62,7 +62,7 @@ Plan finish(Plan plan, const std::function<Checks(const Plan&)>& checks_for,
   return plan;
 }
 
-Plan plan_as_given(const Network& network, const std::optional<Path>& leaf_file,
+Plan plan_as_given(const Network& network, const std::optional<LeafFile>& leaf_file,
                    const Submission& submission, const Planning& planning) {
   const auto checks_for = [&](const Plan& plan) {
     return choose_checks(plan, leaf_file, submission.accuracy);
@@ -70,7 +70,7 @@ Plan plan_as_given(const Network& network, const std::optional<Path>& leaf_file,
   return finish(find_plan(network, submission.plan, planning), checks_for, submission, planning);
 }
 
-Plan plan_real_or_as_given(Network network, const Path& leaf_file, const Submission& submission,
+Plan plan_real_or_as_given(Network network, LeafFile& leaf_file, const Submission& submission,
                            const Planning& planning) {
   std::optional<RealNetwork> real = make_real_if_cheaper(network, leaf_file, submission, planning);
   if (!real) return plan_as_given(network, leaf_file, submission, planning);
@@ -91,13 +91,13 @@ Plan plan_real_or_as_given(Network network, const Path& leaf_file, const Submiss
 }
 
 // Splits only the tensors that split exactly. It may replace the leaf file.
-Plan plan_exact_form(Network network, const Path& leaf_file, const Submission& submission,
+Plan plan_exact_form(Network network, LeafFile& leaf_file, const Submission& submission,
                      const Planning& planning) {
-  const TemporaryFolder scratch(leaf_file.parent_path());
-  const Path split_file = scratch.path() / "split";
+  const TemporaryFolder scratch(leaf_file.path.parent_path());
+  const LeafFile split_file = LeafFile::fresh(scratch.path() / "split");
   if (auto split = split_if_cheaper(network, leaf_file, split_file, submission, {},
                                     memory_of(planning), planning.stop)) {
-    std::filesystem::rename(split_file, leaf_file);
+    leaf_file.replace_with(split_file);
     network = std::move(split->network);
   }
   return plan_real_or_as_given(std::move(network), leaf_file, submission, planning);
@@ -124,18 +124,22 @@ std::optional<Plan> plan_shifted(Network network, const Submission& submission,
 // The plan for a job whose rounded splits leave a doubt. It seldom runs, so its search gets only
 // the budget of a job of `first_time`, unless that finds nothing. The budget is part of the plan
 // cache's key, so it is rounded to a power of two. None if whole tensors do not fit.
-std::optional<Plan> plan_fallback(const Network& network, const Path& leaf_file, Seconds first_time,
-                                  const Submission& submission, const Planning& planning) {
+std::optional<Plan> plan_fallback(const Network& network, const LeafFile& leaf_file,
+                                  Seconds first_time, const Submission& submission,
+                                  const Planning& planning) {
   Submission briefly = submission;
   const double deserved = order::kBudgetShare * planning.share * first_time.count();
   briefly.plan.planning_seconds =
       submission.plan.planning_seconds.value_or(std::exp2(std::ilogb(deserved)));
   for (const Submission* request : {&std::as_const(briefly), &submission}) {
-    std::filesystem::copy_file(leaf_file, fallback_leaves(leaf_file),
+    LeafFile copy(fallback_leaves(leaf_file.path), leaf_file.identity);
+    std::filesystem::copy_file(leaf_file.path, copy.path,
                                std::filesystem::copy_options::overwrite_existing);
     try {
-      return plan_exact_form(network, fallback_leaves(leaf_file), *request,
-                             with_share_of_disks(planning, 1 - kRoundedSplitShareOfDisk));
+      Plan plan = plan_exact_form(network, copy, *request,
+                                  with_share_of_disks(planning, 1 - kRoundedSplitShareOfDisk));
+      plan.leaf_identity = copy.identity;
+      return plan;
     } catch (const Refused&) {
       if (submission.plan.planning_seconds) break;
     }
@@ -145,7 +149,7 @@ std::optional<Plan> plan_fallback(const Network& network, const Path& leaf_file,
 
 // None if the network is better left whole.
 std::optional<PreparedJob> prepare_rounded(const Network& given, Network split,
-                                           const Path& leaf_file, const Submission& submission,
+                                           const LeafFile& leaf_file, const Submission& submission,
                                            const Planning& planning) {
   std::optional<Plan> plan = plan_shifted(std::move(split), submission, planning);
   if (!plan) return std::nullopt;
@@ -160,11 +164,11 @@ std::optional<PreparedJob> prepare_rounded(const Network& given, Network split,
   return PreparedJob{decode_plan(encoded), std::move(fallback)};
 }
 
-PreparedJob prepare_with_values(Network network, const Path& leaf_file,
-                                const Submission& submission, const Planning& planning) {
+PreparedJob prepare_with_values(Network network, LeafFile& leaf_file, const Submission& submission,
+                                const Planning& planning) {
   network = with_diagonals_joined(std::move(network), leaf_file, submission);
-  const TemporaryFolder scratch(leaf_file.parent_path());
-  const Path split_file = scratch.path() / "split";
+  const TemporaryFolder scratch(leaf_file.path.parent_path());
+  const LeafFile split_file = LeafFile::fresh(scratch.path() / "split");
   std::optional<SplitNetwork> split =
       split_if_cheaper(network, leaf_file, split_file, submission, split_rules(submission.accuracy),
                        memory_of(planning), planning.stop);
@@ -172,11 +176,11 @@ PreparedJob prepare_with_values(Network network, const Path& leaf_file,
     std::optional<PreparedJob> job =
         prepare_rounded(network, std::move(split->network), leaf_file, submission, planning);
     if (!job) return {plan_exact_form(std::move(network), leaf_file, submission, planning)};
-    std::filesystem::rename(split_file, leaf_file);
+    leaf_file.replace_with(split_file);
     return std::move(*job);
   }
   if (split) {
-    std::filesystem::rename(split_file, leaf_file);
+    leaf_file.replace_with(split_file);
     network = std::move(split->network);
   }
   return {plan_real_or_as_given(std::move(network), leaf_file, submission, planning)};
@@ -188,15 +192,13 @@ Path fallback_leaves(const Path& leaf_file) {
   return Path(leaf_file).concat("-fallback");
 }
 
-PreparedJob prepare_job(Network network, const std::optional<Path>& leaf_file,
+PreparedJob prepare_job(Network network, std::optional<LeafFile> leaf_file,
                         const Submission& submission, const Planning& planning) {
   if (planning.sum_disks) require_room_for_result(network, *planning.sum_disks);
   if (!leaf_file) return {plan_as_given(network, leaf_file, submission, planning)};
 
   PreparedJob job = prepare_with_values(std::move(network), *leaf_file, submission, planning);
-  job.plan.leaf_identity = LeafReader(*leaf_file).identity();
-  if (job.fallback)
-    job.fallback->leaf_identity = LeafReader(fallback_leaves(*leaf_file)).identity();
+  job.plan.leaf_identity = leaf_file->identity;
   return job;
 }
 

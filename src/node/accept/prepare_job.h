@@ -9,6 +9,7 @@
 
 #include "base/file.h"
 #include "execute/sum_room.h"
+#include "network/leaf_file.h"
 #include "node/accept/cluster_disks.h"
 #include "node/accept/submission.h"
 #include "plan/plan.h"
@@ -43,7 +44,7 @@ Path fallback_leaves(const Path& leaf_file);
 
 // May replace `leaf_file` with the leaves of a cheaper network of the same value, which is then the
 // plan's. With no leaf file only the structure is known, and the plan is a prediction.
-PreparedJob prepare_job(Network network, const std::optional<Path>& leaf_file,
+PreparedJob prepare_job(Network network, std::optional<LeafFile> leaf_file,
                         const Submission& submission, const Planning& planning);
 
 }  // namespace harrow

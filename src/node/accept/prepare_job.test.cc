@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/error.h"
 #include "plan/liveness.h"
 #include "plan/testing/examples.h"
 #include "store/capture_store.h"
@@ -29,6 +30,52 @@ TEST(PrepareJob, AJobIsLaidOutForTheGangThatItsDisksAskFor) {
     if (!plan.program.operations[i].checkpoint_after) continue;
     ASSERT_LE(checkpoint_disk_need(saved[i] * size_of(plan.program.element)), disk);
   }
+}
+
+// A ring of matrices, whose file the disk comes to read as that of another ring.
+class SwappedLeaves : public testing::Test {
+ protected:
+  SwappedLeaves() {
+    for (const auto& [file, value] : {std::pair(own_, 1.0), std::pair(other_, 2.0)}) {
+      LeafWriter writer(file);
+      for (std::size_t tensor = 0; tensor < ring_.inputs.size(); ++tensor) {
+        writer.append(std::vector<Complex>(4, value));
+        writer.end_tensor();
+      }
+      writer.finish();
+    }
+  }
+
+  void swap() { std::filesystem::rename(other_.path, own_.path); }
+
+  Plan prepare(const std::function<void()>& during_search) {
+    const Planning planning{.search =
+                                [&](const Network& network, const PlanRequest& request) {
+                                  during_search();
+                                  return make_plan(network, {}, plan_options(request, network));
+                                },
+                            .profile_for = [](Rank) { return ClusterProfile(); }};
+    return prepare_job(ring_, own_, {}, planning).plan;
+  }
+
+  const TemporaryFolder folder_;
+  const LeafFile own_ = LeafFile::fresh(folder_.path() / "own");
+  const LeafFile other_ = LeafFile::fresh(folder_.path() / "other");
+  const Network ring_ = parse_network(
+      R"({"inputs": [[0, 1], [1, 2], [2, 0]], "output": [], "size_dict": {"0": 2, "1": 2, "2": 2}})");
+};
+
+TEST_F(SwappedLeaves, APlanNamesTheFileThatWasWritten) {
+  EXPECT_EQ(prepare([] {}).leaf_identity, own_.identity);
+}
+
+TEST_F(SwappedLeaves, AreNoticedBeforeTheSearch) {
+  swap();
+  EXPECT_THROW(prepare([] {}), Corrupt);
+}
+
+TEST_F(SwappedLeaves, AreNoticedAfterTheSearch) {
+  EXPECT_THROW(prepare([&] { swap(); }), Corrupt);
 }
 
 }  // namespace

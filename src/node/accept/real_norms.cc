@@ -105,7 +105,7 @@ class Chooser {
 
 }  // namespace
 
-std::optional<RealNetwork> make_real_if_cheaper(const Network& network, const Path& leaf_file,
+std::optional<RealNetwork> make_real_if_cheaper(const Network& network, LeafFile& leaf_file,
                                                 const Submission& submission,
                                                 const Planning& planning) {
   const PlanRequest& request = submission.plan;
@@ -123,13 +123,13 @@ std::optional<RealNetwork> make_real_if_cheaper(const Network& network, const Pa
   if (!chooser.fits_planning(*form)) return std::nullopt;
   form = chooser.choose(std::move(*form));
 
-  const TemporaryFolder scratch(leaf_file.parent_path());
-  const Path real_file = scratch.path() / "real";
+  const TemporaryFolder scratch(leaf_file.path.parent_path());
+  const LeafFile real_file = LeafFile::fresh(scratch.path() / "real");
   if (!form ||
       !norms::write_leaves(network, leaf_file, *form, real_file, memory / 2, planning.stop)) {
     return std::nullopt;
   }
-  std::filesystem::rename(real_file, leaf_file);
+  leaf_file.replace_with(real_file);
   return RealNetwork{
       std::move(form->network), std::move(form->path),
       form->has_imaginary_part ? ComplexResult::kBothParts : ComplexResult::kRealPart};

@@ -13,7 +13,7 @@ struct RealNetwork {
 };
 
 // Replaces `leaf_file`, unless it returns nothing.
-std::optional<RealNetwork> make_real_if_cheaper(const Network& network, const Path& leaf_file,
+std::optional<RealNetwork> make_real_if_cheaper(const Network& network, LeafFile& leaf_file,
                                                 const Submission& submission,
                                                 const Planning& planning);
 

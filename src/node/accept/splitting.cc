@@ -26,7 +26,7 @@ bool is_cheaper(const Network& split, const Network& whole, std::stop_token stop
 }  // namespace
 
 // Joining makes no order more expensive, so the two networks need not be compared.
-Network with_diagonals_joined(Network network, const Path& leaf_file,
+Network with_diagonals_joined(Network network, const LeafFile& leaf_file,
                               const Submission& submission) {
   if (must_stay_as_given(submission)) return network;
   std::optional<Network> joined = join_diagonals(network, leaf_file);
@@ -40,10 +40,10 @@ SplitRules split_rules(const AccuracyGoal& goal) {
   return {kMostSplitChange, goal.verify == false ? 0 : kShiftedPairs};
 }
 
-std::optional<SplitNetwork> split_if_cheaper(const Network& network, const Path& leaf_file,
-                                             const Path& split_file, const Submission& submission,
-                                             const SplitRules& rules, Bytes memory,
-                                             std::stop_token stop) {
+std::optional<SplitNetwork> split_if_cheaper(const Network& network, const LeafFile& leaf_file,
+                                             const LeafFile& split_file,
+                                             const Submission& submission, const SplitRules& rules,
+                                             Bytes memory, std::stop_token stop) {
   if (must_stay_as_given(submission)) return std::nullopt;
   std::optional<SplitNetwork> split = split_tensors(network, leaf_file, split_file, rules);
   if (!split || planning_need(split->network) > memory ||

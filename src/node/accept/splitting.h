@@ -12,16 +12,17 @@ namespace harrow {
 
 // Returns the network unchanged if that would gain too little. Either way it has the same leaf
 // file.
-Network with_diagonals_joined(Network network, const Path& leaf_file, const Submission& submission);
+Network with_diagonals_joined(Network network, const LeafFile& leaf_file,
+                              const Submission& submission);
 
 // How much a split may round, given the accuracy that was asked for. A checked job also gets the
 // shifted copies that measure that rounding (network/shifted_halves.h).
 SplitRules split_rules(const AccuracyGoal& goal);
 
 // Writes the values to `split_file`. None unless it can be planned in `memory`, and seems cheaper.
-std::optional<SplitNetwork> split_if_cheaper(const Network& network, const Path& leaf_file,
-                                             const Path& split_file, const Submission& submission,
-                                             const SplitRules& rules, Bytes memory,
-                                             std::stop_token stop = {});
+std::optional<SplitNetwork> split_if_cheaper(const Network& network, const LeafFile& leaf_file,
+                                             const LeafFile& split_file,
+                                             const Submission& submission, const SplitRules& rules,
+                                             Bytes memory, std::stop_token stop = {});
 
 }  // namespace harrow

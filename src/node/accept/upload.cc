@@ -55,6 +55,13 @@ std::string take_options(File& body, Bytes limit) {
   return line;
 }
 
+Network unpack_upload(const Upload& upload, const LeafFile& leaf_file,
+                      const NetworkLimits& limits) {
+  Network network = unpack_network(upload.body->path(), leaf_file, limits);
+  check_as_it_arrived(upload, upload.options.empty() ? "" : std::string(upload.options) + '\n');
+  return network;
+}
+
 Submission read_submission(const Upload& upload, const std::string& options) {
   Submission submission = parse_submission(options);
   if (submission.owner.empty()) submission.owner = upload.caller.owner;

@@ -6,6 +6,7 @@
 
 #include "base/file.h"
 #include "ledger/jobs/records.h"
+#include "network/network_file.h"
 #include "node/accept/submission.h"
 #include "wire/http_server.h"
 
@@ -19,6 +20,7 @@ struct Upload {
   std::string call;             // Likewise. See NewJob.
   std::string sha256;           // Likewise.
   WallTime arrived_at{};
+  std::string_view options;  // Their line, once it has been cut from `body`.
 };
 
 // Throws Corrupt if this node's disk has damaged it. `taken` has been cut from the front of its
@@ -31,6 +33,11 @@ void check_as_it_was_sent(const Upload& upload);
 // Returns the options ("{}" if there are none), and leaves the .npz alone in `body`.
 // Throws Refused if their line is longer than `limit`.
 std::string take_options(File& body, Bytes limit);
+
+// As unpack_network(). The archive's own checksums would pass an earlier job's upload, which the
+// disk may give in place of this one, so the body is checked again once it has been read. Throws
+// Corrupt.
+Network unpack_upload(const Upload& upload, const LeafFile& leaf_file, const NetworkLimits& limits);
 
 // With its owner filled in. Throws Refused, or a 403 for what only an administrator may ask.
 Submission read_submission(const Upload& upload, const std::string& options);

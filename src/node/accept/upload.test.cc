@@ -4,7 +4,9 @@
 
 #include "base/checksum.h"
 #include "base/error.h"
+#include "base/file_chunks.h"
 #include "base/random.h"
+#include "network/testing/archives.h"
 
 namespace harrow {
 namespace {
@@ -31,6 +33,21 @@ TEST(Upload, OptionsOfAnyLengthComeOffWhole) {
     const std::string options = "{" + std::string(padding, ' ') + "}";
     EXPECT_TRUE(split(options + "\n" + network) == Parts(options, network)) << padding;
   }
+}
+
+TEST(Upload, AnotherUploadInItsPlaceIsNotUnpackedForIt) {
+  const TemporaryFolder folder;
+  const Path body = folder.path() / "body", other = folder.path() / "other";
+  Entries entries = matrix_times_vector();
+  write_archive(body, entries);
+  entries["t0"] = npy("<f4", "(2, 3)", raw<float>({6, 5, 4, 3, 2, 1}));
+  write_archive(other, entries);
+  Upload upload{.body = std::make_shared<File>(File::open(body)), .options = "{}"};
+  upload.checksum = checksum_of(*upload.body, "{}\n");
+  EXPECT_NO_THROW(unpack_upload(upload, folder.path() / "first", {}));
+
+  std::filesystem::copy_file(other, body, std::filesystem::copy_options::overwrite_existing);
+  EXPECT_THROW(unpack_upload(upload, folder.path() / "second", {}), Corrupt);
 }
 
 TEST(Upload, EndlessOptionsAreRefused) {
