@@ -14,15 +14,19 @@ To the collector, a job that the ledger does not know has been deleted. [N126](b
 
 A node notes, in `store/results`, each copy that the ledger names as a result. From then on that copy goes only if the ledger names other holders or another result, or says that it was deleted. Deleting leaves a key to say so.
 
-A result that is too new for the collector to have seen it, a matter of seconds, has only the older two rules. Five disks that go back together are beyond [the failure model](../docs/failure-model.md).
+That at first left out a result which was too new for the collector to have seen it, a matter of seconds. So a result's holders now note it as it arrives, in `store/ending`, before the ledger can name it.
+Such a copy stays if the ledger knows nothing of its job. It goes if the ledger says that the job has ended without it, since the job may have been cancelled while it was on its way.
+
+Five disks that go back together are beyond [the failure model](../docs/failure-model.md), and what was on them alone is gone: the job's record, and a result of up to 2 KiB. No rule can bring that back.
+What the rules ensure is that the other nodes destroy nothing more.
 
 ## Test
 
-`AfterARecovery.AResultStaysThoughTheLedgerWentBackUnannounced`.
+`AfterARecovery.AResultStaysThoughTheLedgerWentBackUnannounced`, and `WithAResultOnItsWay`.
 
 Three older tests there had deleted a job by removing its keys, which is now just how a lost one looks. They call `delete_job`, and ask for the same.
 `JobLifecycle.AJobEndsOnceAndThenNeedsOnlyItsResult` asked that deleting leaves no key, and now that it leaves exactly that empty one.
 
 ## Cost
 
-One small file for each copy of a result. One empty key, for good, for each deleted result that was too large for the ledger itself.
+Two small files for each copy of a result, one of them synced before the job ends. One empty key, for good, for each deleted job whose result was, or would have been, too large for the ledger itself.

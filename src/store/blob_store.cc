@@ -19,6 +19,8 @@ namespace {
 
 // Repeats the job's id, which the digest does not cover: a copy filed under another is of no use.
 constexpr char kJobHeader[] = "harrow-job";
+// "result", or "other".
+constexpr char kKindHeader[] = "harrow-kind";
 
 // Has a node fetch a blob from those that hold it, and then check and sync its copy.
 struct TakeCopy {
@@ -107,6 +109,9 @@ void BlobStore::add_routes(HttpServer& server) {
                    throw Corrupt("a copy of {} bytes arrived damaged", blob.size);
                  }
                  keep(blob, *request.upload);
+                 const auto kind = request.headers.find(kKindHeader);
+                 if (kind != request.headers.end() && kind->second == "result")
+                   note_result(blob.job);
                  return HttpResponse{};
                });
   // Whoever reads a copy checks it, so it can be sent as it lies.
@@ -159,7 +164,7 @@ void BlobStore::add_routes(HttpServer& server) {
 }
 
 StoredBlob BlobStore::put(const JobId& job, const Path& path, const std::vector<Peer>& live,
-                          std::stop_token stop, const WritersCheck& check) {
+                          std::stop_token stop, const WritersCheck& check, BlobKind kind) {
   const store::Discarder discarder(path);
   const BodySource content = BodySource::from_file(path);
   File file = File::open(path);
@@ -168,6 +173,7 @@ StoredBlob BlobStore::put(const JobId& job, const Path& path, const std::vector<
   std::vector<Peer> confirmed;
   try {
     keep(blob, file);
+    if (kind == BlobKind::kResult) note_result(job);
     confirmed.push_back(self_);
   } catch (const Unavailable& error) {
     spdlog::warn("this node keeps no copy of a file of job {}: {}", job, error.what());
@@ -176,7 +182,8 @@ StoredBlob BlobStore::put(const JobId& job, const Path& path, const std::vector<
     return HttpCall{.to = peer.address,
                     .method = "PUT",
                     .target = store::blob_target(peer.id, blob),
-                    .headers = {{kJobHeader, blob.job.value}},
+                    .headers = {{kJobHeader, blob.job.value},
+                                {kKindHeader, kind == BlobKind::kResult ? "result" : "other"}},
                     .source = content};
   };
   const Seconds syncing = store::disk_time(blob.size);
@@ -380,6 +387,11 @@ std::vector<LocalBlob> BlobStore::list(const JobId& job) const {
   return blobs;
 }
 
+bool BlobStore::was_sent_result(const JobId& job) const {
+  std::error_code ignored;
+  return std::filesystem::exists(path_of_note(job), ignored);
+}
+
 bool BlobStore::has_damaged(const Blob& blob) const {
   std::error_code ignored;
   return std::filesystem::exists(path_of_damaged(blob), ignored);
@@ -407,6 +419,7 @@ void BlobStore::remove_if_older(const Blob& blob, Seconds age) {
 }
 
 void BlobStore::remove_job(const JobId& job) {
+  store::discard(path_of_note(job));
   store::discard(path_of_damaged({job}).parent_path());
   store::discard(folder_of(job));
 }
@@ -421,6 +434,17 @@ Path BlobStore::path_of(const Blob& blob) const {
 
 Path BlobStore::path_of_damaged(const Blob& blob) const {
   return disk_.folder() / "damaged" / store::checked_name(blob.job) / blob.digest.hex();
+}
+
+Path BlobStore::path_of_note(const JobId& job) const {
+  return disk_.folder() / "ending" / store::checked_name(job);
+}
+
+void BlobStore::note_result(const JobId& job) {
+  const Path note = path_of_note(job);
+  store::make_folder(note.parent_path());
+  File::create(note);
+  store::sync_way_to(note, disk_.folder());
 }
 
 void BlobStore::keep(const Blob& blob, File& file) {

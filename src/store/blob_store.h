@@ -36,6 +36,9 @@ struct Blob {
   auto operator<=>(const Blob&) const = default;
 };
 
+// A result's holders note that it is one before the ledger can name it: see was_sent_result().
+enum class BlobKind { kResult, kOther };
+
 struct StoredBlob {
   Blob blob;
   std::vector<NodeId> holders;  // Each has checked and synced its copy.
@@ -65,7 +68,8 @@ class BlobStore {
   // Takes over `file`, which is on the store's disk (Disk::scratch_path). Returns once three nodes
   // have synced it, on three hosts if so many answer. Otherwise throws Unavailable.
   StoredBlob put(const JobId& job, const Path& file, const std::vector<Peer>& live,
-                 std::stop_token stop = {}, const WritersCheck& check = {});
+                 std::stop_token stop = {}, const WritersCheck& check = {},
+                 BlobKind kind = BlobKind::kOther);
 
   // The path of a checked local copy, if there is one.
   std::optional<Path> find(const Blob& blob);
@@ -117,6 +121,9 @@ class BlobStore {
   std::vector<JobId> jobs() const;
   std::vector<LocalBlob> list(const JobId& job) const;
 
+  // Whether `put` has left a result of this job here. That may never have been committed.
+  bool was_sent_result(const JobId& job) const;
+
   bool has_damaged(const Blob& blob) const;
 
   // Both also remove what is set aside as damaged.
@@ -132,9 +139,11 @@ class BlobStore {
   Path folder_of(const JobId& job) const;
   Path path_of(const Blob& blob) const;
   Path path_of_damaged(const Blob& blob) const;
+  Path path_of_note(const JobId& job) const;
 
   void add_routes(HttpServer& server);
   void keep(const Blob& blob, File& file);
+  void note_result(const JobId& job);
   Path download_copy(const Blob& blob, const store::BlobSources& sources, std::stop_token stop);
   bool confirm(const Blob& blob);
   void take_copy(const Blob& blob, const std::vector<Peer>& sources, std::stop_token stop);

@@ -29,18 +29,20 @@ std::optional<BlobEntry> read_blob(Ledger& ledger, const std::string& key) {
 }
 
 std::vector<BlobNeed> read_blob_needs(Ledger& ledger, const std::vector<JobId>& jobs) {
-  enum Part { kAccepting, kPlanHash, kResultBlob, kDeletedResult, kParts };
+  enum Part { kAccepting, kPlanHash, kResultBlob, kDeletedResult, kEnd, kParts };
   std::vector<std::string> keys;
   for (const JobId& job : jobs) {
-    keys.insert(keys.end(), {job_keys::accepting(job), job_keys::plan_hash(job),
-                             job_keys::result_blob(job), job_keys::deleted_result(job)});
+    keys.insert(keys.end(),
+                {job_keys::accepting(job), job_keys::plan_hash(job), job_keys::result_blob(job),
+                 job_keys::deleted_result(job), job_keys::end(job)});
   }
   const auto entries = ledger.get_all(std::move(keys));
   std::vector<BlobNeed> needs;
   for (auto parts = entries.begin(); parts != entries.end(); parts += kParts) {
     needs.push_back({.all = parts[kAccepting] || parts[kPlanHash],
                      .result = decode_entry<BlobRecord>(parts[kResultBlob]),
-                     .result_was_deleted = parts[kDeletedResult].has_value()});
+                     .result_was_deleted = parts[kDeletedResult].has_value(),
+                     .has_ended = parts[kEnd].has_value()});
   }
   return needs;
 }

@@ -24,6 +24,7 @@ struct BlobNeed {
   bool all = false;  // The job is being accepted, or has not ended.
   std::optional<BlobRecord> result;
   bool result_was_deleted = false;
+  bool has_ended = false;  // And has not been deleted.
 };
 
 // For jobs of which some blob has been seen, in their order and in one read.

@@ -125,10 +125,12 @@ bool delete_job(Ledger& ledger, const JobId& job) {
       .deletes = {job_keys::record(job), job_keys::end(job), job_keys::progress(job),
                   job_keys::result_blob(job), job_keys::idempotency_of(job)}};
   if (entries[1]) transaction.deletes.push_back(decode<KeyOfJob>(entries[1]->value).key);
-  if (const auto record = decode_entry<JobRecord>(entries[2])) {
-    transaction.deletes.push_back(job_keys::jobs_of(record->owner) + job.value);
+  const auto record = decode_entry<JobRecord>(entries[2]);
+  if (record) transaction.deletes.push_back(job_keys::jobs_of(record->owner) + job.value);
+  // Nodes may also hold a result that came too late, or that a fallback was to replace.
+  if (entries[3] || (record && record->shape.share_of_disks > 0)) {
+    transaction.puts.push_back({job_keys::deleted_result(job), ""});
   }
-  if (entries[3]) transaction.puts.push_back({job_keys::deleted_result(job), ""});
   ledger.commit_or_throw(transaction);
   return true;
 }

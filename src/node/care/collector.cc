@@ -17,7 +17,7 @@ Collector::Collector(const NodeParts& parts, NodeId self, std::stop_token stop,
       stop_(std::move(stop)),
       heard_era_(std::move(heard_era)),
       forgotten_(parts.ledger, parts.blobs, parts.disk.folder()),
-      results_(parts.disk.folder()),
+      results_(parts.blobs, parts.disk.folder()),
       lineage_(parts.disk.folder() / "lineage") {}
 
 void Collector::collect() {

@@ -38,18 +38,25 @@ bool KnownResults::is_lost_from_ledger(const JobId& job, const std::vector<Local
     if (known != result && is_here(result)) write_note(file, result);
     return false;
   }
-  if (!known || !is_here(*known)) {
-    std::error_code ignored;
-    std::filesystem::remove(file, ignored);
-    return false;
+  const Path folder = store_ / "blobs" / job.value;
+  if (known && is_here(*known)) {
+    report(job, folder / known->hex());
+    return true;
   }
-  if (reported_.insert(job).second) {
-    spdlog::warn(
-        "job {}: the ledger has gone back to before its end, so its result stays in {} until you "
-        "remove it",
-        job, (store_ / "blobs" / job.value / known->hex()).string());
-  }
+  std::error_code ignored;
+  std::filesystem::remove(file, ignored);
+  const bool ledger_knows_job = need.all || need.has_ended || need.result_was_deleted;
+  if (ledger_knows_job || copies.empty() || !blobs_.was_sent_result(job)) return false;
+  report(job, folder);
   return true;
+}
+
+void KnownResults::report(const JobId& job, const Path& kept) {
+  if (!reported_.insert(job).second) return;
+  spdlog::warn(
+      "job {}: the ledger has gone back to before its end, so its result stays in {} until you "
+      "remove it",
+      job, kept.string());
 }
 
 }  // namespace harrow

@@ -1,6 +1,9 @@
 // The jobs of which this disk has a copy that the ledger once named as their result. A ledger that
 // has been restored from a backup may know such a job as unfinished, or not at all, and the copies
 // are then all that is left of it. So they go only when the ledger says that they were deleted.
+//
+// A copy that is too new for that was noted as it came. It stays if the ledger knows nothing at all
+// of its job.
 #pragma once
 
 #include <set>
@@ -13,13 +16,16 @@ namespace harrow {
 // For one thread. It keeps a file for each job in store/results.
 class KnownResults {
  public:
-  explicit KnownResults(Path store) : store_(std::move(store)) {}
+  KnownResults(const BlobStore& blobs, Path store) : blobs_(blobs), store_(std::move(store)) {}
 
   // Takes note of what the ledger says. True if it has lost a result that is among these copies.
   bool is_lost_from_ledger(const JobId& job, const std::vector<LocalBlob>& copies,
                            const BlobNeed& need);
 
  private:
+  void report(const JobId& job, const Path& kept);
+
+  const BlobStore& blobs_;
   const Path store_;
   std::set<JobId> reported_;
 };

@@ -239,6 +239,40 @@ TEST_F(AfterARecovery, AResultStaysThoughTheLedgerWentBackUnannounced) {
   EXPECT_THAT(nodes_[0].blobs.jobs(), testing::ElementsAre(forgotten.blob.job));
 }
 
+class WithAResultOnItsWay : public AfterARecovery {
+ protected:
+  // The collector is on node 0, and has not yet seen the job.
+  JobId send(const std::string& name, std::size_t sender, BlobKind kind) {
+    const JobId job{name};
+    nodes_[sender].blobs.put(job, nodes_[sender].write_scratch(name),
+                             {nodes_[0].peer, nodes_[1].peer, nodes_[2].peer}, {}, {}, kind);
+    return job;
+  }
+
+  void cancel(const JobId& job) {
+    const JobRecord record{.shape = {.share_of_disks = 0.1}};
+    ledger_.commit({.puts = {{job_keys::end(job), ""}, {job_keys::record(job), encode(record)}}});
+  }
+};
+
+TEST_F(WithAResultOnItsWay, ItStaysIfTheLedgerHasLostItsJobBeforeTheFirstCollection) {
+  const JobId own = send("own", 0, BlobKind::kResult), sent = send("sent", 1, BlobKind::kResult);
+  send("never-accepted", 1, BlobKind::kOther);
+  collect(0);
+  EXPECT_THAT(nodes_[0].blobs.jobs(), testing::UnorderedElementsAre(own, sent));
+}
+
+TEST_F(WithAResultOnItsWay, ItGoesIfItsJobWasCancelledFirstOrThenDeleted) {
+  const JobId cancelled = send("cancelled", 1, BlobKind::kResult);
+  const JobId deleted = send("deleted", 1, BlobKind::kResult);
+  cancel(cancelled);
+  cancel(deleted);
+  ASSERT_TRUE(delete_job(ledger_, deleted));
+  collect(0);
+  EXPECT_THAT(nodes_[0].blobs.jobs(), testing::IsEmpty());
+  EXPECT_FALSE(nodes_[0].blobs.was_sent_result(deleted));
+}
+
 TEST_F(AfterARecovery, AResultStaysThoughItsJobIsUnfinishedAgainAndIsThenCancelled) {
   const StoredBlob stored = known_result();
   const JobId& job = stored.blob.job;

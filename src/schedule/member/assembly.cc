@@ -68,7 +68,7 @@ Finished assemble(const NodeParts& parts, JobFiles& files, const JobId& job,
   const std::optional<Complex> number = read_number(summary, mantissa.path());
   return {.serial = assignment.serial,
           .result = JobResult{summary.shape, summary.exp2, std::get<Accuracy>(conclusion.verdict),
-                              files.keep(mantissa, check), summary.element,
+                              files.keep(mantissa, check, BlobKind::kResult), summary.element,
                               summary.environments.size(), number}};
 }
 

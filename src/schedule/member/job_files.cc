@@ -275,14 +275,14 @@ bool JobFiles::verify_copies() {
   return intact;
 }
 
-Content JobFiles::keep(const ScratchFile& file, const WritersCheck& check) {
+Content JobFiles::keep(const ScratchFile& file, const WritersCheck& check, BlobKind kind) {
   if (File::open(file.path()).size() <= kInlineBytes) {
     Content content{.bytes = read_file(file.path())};
     check_bytes(content.bytes, check);
     return content;
   }
   const std::vector<Peer> live = with_retries(stop_, [&] { return sample_peers(parts_.ledger); });
-  return {.blob = record_of(parts_.blobs.put(job_, file.path(), live, stop_, check))};
+  return {.blob = record_of(parts_.blobs.put(job_, file.path(), live, stop_, check, kind))};
 }
 
 std::vector<Peer> JobFiles::sample_staying_peers() {

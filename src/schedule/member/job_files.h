@@ -81,7 +81,8 @@ class JobFiles {
   bool verify_copies();
 
   // Makes a sum or a result safe to commit: three nodes have synced it, unless it is small.
-  Content keep(const ScratchFile& file, const WritersCheck& check);
+  Content keep(const ScratchFile& file, const WritersCheck& check,
+               BlobKind kind = BlobKind::kOther);
 
   // Enough live nodes that are not being drained to choose a checkpoint's holders from.
   std::vector<Peer> sample_staying_peers();
