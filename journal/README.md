@@ -356,7 +356,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N460](bug-N460-job-id-from-the-future.md) | One damaged voter could give a job an id from the future, and its name then meant that job for good |
 | [N461](bug-N461-scrub-condemns-sound-voters.md) | The walk of a large, busy database condemned sound voters |
 | [N462](bug-N462-lost-shards-hold-up-a-drain.md) | The shards of a lost checkpoint kept their holders' drains from ending |
-| [N463](bug-N463-alarms-on-long-evolutions.md) | A long evolution of eight qubits or more raises `Inexact` for amplitudes that are right (open) |
+| [N463](bug-N463-alarms-on-long-evolutions.md) | A long evolution of eight qubits or more raised `Inexact` for amplitudes that were right |
 | [N464](bug-N464-two-tests-shared-a-name.md) | Two tests gave their jobs one name on the cluster that they share |
 | [N465](bug-N465-vain-tries-keep-a-job-waiting.md) | In a full cluster with half-dead nodes, one job's vain tries kept another waiting (fixed; other failures of its search are open) |
 | [N466](bug-N466-bound-left-no-margin.md) | A node held more than its plan's bound, though less than its cap |

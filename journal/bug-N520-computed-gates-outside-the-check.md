@@ -34,4 +34,4 @@ The errors are tracked as squares, so cancellation in an entry below 1e-160 is n
 
 A tester later measured false alarms on long evolutions of 8 qubits or more, where the work is in doubles. Of the amplitudes of an Ising chain that were right to 1e-12, 3 of 15 raised `Inexact`
 for 8 spins at t = 50, 2 of 4 at t = 100, and 3 of 16 for 9 spins at t = 50. None did before, and none does for 7 spins. The matrix is also less exact there than scipy's: at t = 100, 4 of 15
-amplitudes were right to 1e-12, against all 15. This was left as it is. A smaller margin on the doubt could make an estimate too low, and no estimate was found to be so.
+amplitudes were right to 1e-12, against all 15. [N463](bug-N463-alarms-on-long-evolutions.md) has mended that, with long doubles at every size.

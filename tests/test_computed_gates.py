@@ -11,6 +11,7 @@ from qiskit.circuit.library import HamiltonianGate, PauliEvolutionGate, RXGate, 
 from qiskit.quantum_info import SparsePauliOp
 
 import harrow
+from harrow.gate_functions import evolution
 
 from .test_circuit_objects import ising
 
@@ -129,9 +130,17 @@ def test_the_check_sees_what_a_states_synthesis_lost(qubits, is_inverse):
         assert harrow.amplitude(circuit, "0" * qubits).value == pytest.approx(vector[0], 1e-12)
 
 
-@pytest.mark.xfail(strict=True, raises=harrow.Inexact, reason="a known issue: see N463")
 def test_a_long_evolution_of_eight_spins_raises_no_false_alarm():
     terms = [("ZZ", [i, i + 1], 1) for i in range(7)] + [("X", [i], 0.9) for i in range(8)]
     circuit = circuit_of(PauliEvolutionGate(SparsePauliOp.from_sparse_list(terms, 8), 100))
     for index in range(1, 256, 17):
         harrow.amplitude(circuit, f"{index:08b}"[::-1])
+
+
+@pytest.mark.parametrize(("spins", "field", "time"), [(8, 0.9, 4), (8, 0.01, 4), (9, 0.012, 0.3)])
+def test_each_entry_of_a_large_evolution_is_within_its_doubt(spins, field, time):
+    hamiltonian = ising(spins, field)
+    gate = evolution(hamiltonian.to_matrix(), time).as_gate(list(range(spins)))
+    truth = exact_column(hamiltonian, time)
+    doubt = 0 if gate.doubt is None else gate.doubt[:, 0]
+    assert (abs(gate.matrix[:, 0] - truth) <= doubt + 2**-51 * abs(truth)).all()

@@ -18,7 +18,9 @@ from scipy.sparse.csgraph import connected_components
 
 from .circuit_gates import ROUNDING, Gate
 
-_MOST_ROWS_IN_LONG_DOUBLES = 128  # They have no BLAS. At this size an exponential takes a second.
+_MOST_ROWS_WITHOUT_BLAS = 128  # Long doubles have none. At this size an exponential takes a second.
+_LEADING_BITS = 25  # Two such numbers multiply exactly in a double, and leave room for their sum.
+_VARIANCE_FOR_EACH_TERM = 1 / 32  # Of a long sum, in squared roundings of its terms' total size.
 _DENSEST_SPARSE_MATRIX = 1 / 16  # Beyond this share of its entries, BLAS is the faster.
 _LARGEST_NORM_OF_A_BINOMIAL = 1 / 8  # Its series then ends after about 20 terms.
 _ROUNDINGS_OF_A_SCHUR_FORM = 16
@@ -33,6 +35,13 @@ class Computed:
     variance: Any
 
     def __matmul__(self, other: "Computed") -> "Computed":
+        is_large = len(other.matrix) > _MOST_ROWS_WITHOUT_BLAS
+        if (
+            is_large
+            and other.matrix.dtype == np.clongdouble
+            and isinstance(self.matrix, np.ndarray)
+        ):
+            return _product_in_doubles(self, other)
         product = self.matrix @ other.matrix
         variance = squared(self.matrix) @ other.variance + self.variance @ squared(other.matrix)
         return Computed(product, variance + squared(product))
@@ -47,13 +56,38 @@ class Computed:
 
 def squared(matrix: Any) -> Any:
     """Each entry's modulus. `matrix` may be sparse."""
-    return abs(matrix).astype(float) ** 2
+    return abs(matrix.astype(complex, copy=False)) ** 2
+
+
+def _product_in_doubles(left: Computed, right: Computed) -> Computed:
+    """Of long doubles. Their leading bits multiply exactly, and only the rest's share is rounded.
+
+    So large entries keep the digits of long doubles, and tiny ones those of doubles.
+    """
+    left_lead, left_rest = _parted(left.matrix, axis=1)
+    right_lead, right_rest = _parted(right.matrix, axis=0)
+    rest = left_lead @ right_rest + left_rest @ right.matrix.astype(complex)
+    product = (left_lead @ right_lead).astype(np.clongdouble) + rest
+    variance = squared(left.matrix) @ right.variance + left.variance @ squared(right.matrix)
+    # A symmetry makes terms equal, and their roundings too. So their sizes are added in full.
+    terms = abs(left_lead) @ abs(right_rest) + abs(left_rest) @ abs(right.matrix.astype(complex))
+    terms *= ROUNDING / _rounding_of(product)
+    variance += len(right_rest) * _VARIANCE_FOR_EACH_TERM * terms**2
+    return Computed(product, variance + squared(product))
+
+
+def _parted(matrix: np.ndarray, axis: int) -> tuple[np.ndarray, np.ndarray]:
+    """The leading bits, counted from the norm of each row or column, and what is left."""
+    doubles = matrix.astype(complex)
+    exponents = np.frexp(np.linalg.norm(doubles, axis=axis, keepdims=True))[1]
+    unit = np.ldexp(1.0, exponents - _LEADING_BITS)
+    lead = np.round(doubles / unit) * unit
+    return lead, (matrix - lead).astype(complex)
 
 
 def evolution(hamiltonian: np.ndarray, time: float) -> Computed:
     """exp(-iHt), by squaring the Taylor series of a short step."""
-    is_small = len(hamiltonian) <= _MOST_ROWS_IN_LONG_DOUBLES
-    exponent = hamiltonian.astype(np.clongdouble if is_small else complex) * time * -1j
+    exponent = hamiltonian.astype(np.clongdouble) * time * -1j
     squarings = max(0, math.frexp(np.abs(exponent).sum(0).max())[1])
     exponent *= 2.0**-squarings
     with np.errstate(over="ignore", invalid="ignore"):  # `Circuit` refuses what is not finite.
@@ -104,7 +138,7 @@ def _series(x: Computed, ratio: Callable[[int], tuple[float, int]]) -> Computed:
         term = Computed(term.matrix * above / below, term.variance * (above / below) ** 2)
         total += term.matrix
         variance += term.variance
-        size = np.abs(term.matrix).astype(float)
+        size = np.abs(term.matrix.astype(complex, copy=False))
         sizes += size
         if not (size > rounding * sizes).any():
             break
