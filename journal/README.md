@@ -402,6 +402,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N700](bug-N700-superseded-while-a-drain-was-read.md) | A drain overlooked a checkpoint that was committed while it was being read |
 | [N701](bug-N701-collected-while-a-member-read-it.md) | The collector could remove a superseded checkpoint that a member was still reading |
 | [N720](bug-N720-another-jobs-upload.md) | Another job's upload could be unpacked in place of this one's |
+| [N721](bug-N721-comparing-with-huge-integers.md) | A result was unequal to any list that held a huge integer |
 
 ## Older names
 

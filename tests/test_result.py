@@ -3,6 +3,7 @@
 import math
 import operator
 import pickle
+from decimal import Decimal
 from fractions import Fraction
 
 import numpy as np
@@ -254,3 +255,21 @@ def test_a_small_item_beside_a_huge_one_is_compared_by_itself():
     assert (result([[1, 4], [4, 2]], 0) < [huge, three]).tolist() == [[True, False], [True, True]]
     assert (three >= [huge, three, 4]).tolist() == [False, True, False]
     assert (np.array([1e300, 1e-300]) > pair * 0).all()
+
+
+@pytest.mark.parametrize("container", [list, tuple, np.array])
+def test_integers_too_large_for_numpy_are_compared_item_by_item(container):
+    huge = result([0.5, 0.25], 1401)
+    assert (huge == container([2**1400, 2])).tolist() == [True, False]
+    assert (container([2**1400, 2]) != huge).tolist() == [False, True]
+    assert (result([0.5, 0.25], 3) == container([10**400, 2])).tolist() == [False, True]
+    assert (huge > container([[10**400, 10**500]])).tolist() == [[True, False]]
+    assert (huge / container([2**1400, 2**1400])).value.tolist() == [1, 0.5]
+
+
+@pytest.mark.parametrize("kind", [Fraction, Decimal])
+def test_fractions_and_decimals_are_compared_as_numbers(kind):
+    assert result(-0.5, -1) == kind("-0.25")
+    assert result(0.5, 0) != kind(0)
+    assert kind("1e-400") > result(0.5, -1400)
+    assert (result([0.5, 0], 0) == [kind("0.5"), kind("1e-400")]).tolist() == [True, False]

@@ -431,7 +431,7 @@ def _as_result(operand: Any) -> Result | None:
     """A plain number or array is exact. None stands for anything else."""
     if isinstance(operand, Result):
         return operand
-    if _holds_results(operand):
+    if _is_taken_by_item(operand):
         parts = list(map(_as_result, operand))
         if any(part is None for part in parts):
             return None
@@ -446,7 +446,7 @@ def _signs_of_difference(own: Scaled, operand: Any) -> np.ndarray:
     whole = _as_result(operand)
     if isinstance(operand, Result):
         return scaled.signs_of_difference(own, whole._scaled()).mantissa
-    if not _holds_results(operand):
+    if not _is_taken_by_item(operand):
         plain = np.asarray(operand)
         other = Scaled(plain, 0, 0) if plain.dtype.kind in "fc" else whole._scaled()
         return scaled.signs_of_difference(own, other).mantissa
@@ -456,6 +456,14 @@ def _signs_of_difference(own: Scaled, operand: Any) -> np.ndarray:
         for part, item in zip(np.moveaxis(entries, -whole.ndim, 0), itertools.cycle(operand))
     ]
     return np.stack(signs, -whole.ndim) if signs else entries
+
+
+def _is_taken_by_item(operand: Any) -> bool:
+    """numpy has no type for some numbers, such as 10**400, and keeps them as objects."""
+    if _holds_results(operand):
+        return True
+    plain = np.asarray(operand)
+    return plain.dtype == object and plain.ndim > 0 and plain.size > 0
 
 
 def _holds_results(operand: Any) -> bool:

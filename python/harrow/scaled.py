@@ -6,6 +6,7 @@ rounding of the operation itself. `Result` is built on this.
 
 import math
 from dataclasses import dataclass
+from decimal import Decimal
 from fractions import Fraction
 
 import numpy as np
@@ -62,6 +63,14 @@ def exact(value: object) -> Scaled | None:
     if isinstance(value, int):  # It may be too large for a float.
         bits = value.bit_length()
         return normalised(np.array(value / 2**bits), bits, 0 if bits <= 53 else _ROUNDING)
+    if isinstance(value, Fraction) or (isinstance(value, Decimal) and value.is_finite()):
+        ratio = Fraction(value)
+        bits = ratio.numerator.bit_length() - ratio.denominator.bit_length()
+        ratio /= Fraction(2) ** bits
+        rounded = float(ratio)
+        return normalised(
+            np.array(rounded), bits, 0 if rounded == ratio else _ROUNDING * abs(rounded)
+        )
     array = np.asarray(value)
     if array.dtype.kind not in "biufc":
         return None
