@@ -82,6 +82,7 @@ def submit_with_fault(tmp_path_factory):
     def submit(body: bytes, call: str, successes: int):
         fault.write_text(f"{call} {successes}")
         reply = request(cluster, "POST", "/v1/jobs", content=body)
+        assert call == "misread" or not fault.exists(), "the fault was never met"
         fault.unlink(missing_ok=True)
         return reply
 

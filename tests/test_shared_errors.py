@@ -250,6 +250,17 @@ def test_what_many_short_sums_drop_is_covered_if_it_is_amplified(small, factors,
     assert all(for_each_seed(is_covered, range(30), CORES))
 
 
+def test_and_so_it_is_in_plain_view_at_the_default_tolerance():
+    column = np.array([1] + [1e-8] * 15)
+    rows = np.repeat([column, np.eye(16)[0]], 8, axis=0)
+
+    def is_covered(seed):
+        error, estimate = power_of_a_sum([rows], column, 400 + seed, np.repeat([1, 1 / 300 - 1], 8))
+        return error < estimate
+
+    assert all(for_each_seed(is_covered, range(40), CORES))
+
+
 def test_equal_long_sums_of_equal_terms_are_covered():
     def is_covered(seed):
         entry = np.random.default_rng(seed).uniform(0.5, 1)

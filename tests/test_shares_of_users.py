@@ -70,7 +70,10 @@ def test_one_users_downloads_leave_room_for_anothers_job():
         for job, node in itertools.product(jobs, range(nodes)):
             reply = request(cluster, "GET", f"/v1/jobs/{job.id}/result", node, headers=headers)
             assert reply.status_code in (200, 503)
-        submit_anothers_job(cluster).result(PATIENCE_SECONDS)
+        matrix = np.random.default_rng(0).random((1000, 1000))
+        bob = user_of(cluster, "bob", patience=PATIENCE_SECONDS / 3)
+        total = bob.submit([matrix], ["ab"], "").result(PATIENCE_SECONDS).value
+        assert total == pytest.approx(matrix.sum())
         for job in jobs:
             assert (job.result(PATIENCE_SECONDS).value == np.outer(vector, vector)).all()
 

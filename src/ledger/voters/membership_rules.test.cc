@@ -160,6 +160,7 @@ TEST_F(MembershipRulesTest, FiveRottenVotersWithNoNodeToSpareAreReplacedOneAtATi
     ASSERT_GE(std::ranges::count_if(views_, votes), 4);
   }
   EXPECT_FALSE(needs_repair(views_, 5));
+  EXPECT_EQ(std::ranges::count(views_, true, &MemberView::rotten), 0);
 }
 
 TEST_F(MembershipRulesTest, NoRottenVoterIsStoppedWhileAnotherIsInDoubt) {
@@ -266,20 +267,23 @@ TEST_F(MembershipRulesTest, AlwaysEndsWithFiveSoundVotersAndNoMoveLowersTheFailu
   const auto failures_survived = [&] {
     return voters() - std::ranges::count(views_, true, &MemberView::ended) - (voters() / 2 + 1);
   };
-  for (int trial = 0; trial < 2000; ++trial) {
+  for (int trial = 0; trial < 4000; ++trial) {
     candidates_.clear();
     for (std::uint16_t i = 0; i < 8; ++i)
       candidates_.push_back({node(i), std::to_string(random() % 4)});
     for (MemberView& view : views_) view.host = candidates_[view.member.node.port].host;
     for (int faults = 0; faults < 2; ++faults) {
-      MemberView& view = views_[random() % 5];
-      const int fault = view.leads ? 0 : random() % 3;
+      const bool only_losses = trial >= 2000;
+      std::size_t place = random() % 5;
+      while (only_losses && views_[place].leads) place = random() % 5;
+      MemberView& view = views_[place];
+      const int fault = only_losses ? 2 : view.leads ? 0 : random() % 3;
       if (fault == 0) view.draining = candidates_[view.member.node.port].draining = true;
       if (fault == 1) end(view);
       if (fault == 2 && !view.ended) view.health = Health::kLost;
     }
     for (int moves = 0; next() != Move{}; ++moves) {
-      ASSERT_LT(moves, 30);
+      ASSERT_LT(moves, 20);
       const auto before = failures_survived();
       make(next());
       ASSERT_THAT(voters(), testing::AnyOf(4, 5, 6));
