@@ -403,6 +403,9 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N701](bug-N701-collected-while-a-member-read-it.md) | The collector could remove a superseded checkpoint that a member was still reading |
 | [N720](bug-N720-another-jobs-upload.md) | Another job's upload could be unpacked in place of this one's |
 | [N721](bug-N721-comparing-with-huge-integers.md) | A result was unequal to any list that held a huge integer |
+| [N740](bug-N740-leader-with-a-bad-link.md) | A ledger's leader with a bad link kept the lead, and slowed every job |
+| [N741](bug-N741-slow-witness.md) | A follower with a bad link slowed every call that it witnessed |
+| [N745](bug-N745-four-eased-tests.md) | Four tests had been eased in passing |
 
 ## Older names
 

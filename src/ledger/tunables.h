@@ -195,6 +195,20 @@ inline constexpr double kForgiveness = 0.5;
 inline constexpr Seconds kSlowSync{0.4};
 inline constexpr double kSlowSyncRatio = 5;
 
+// A follower's read is held up by the leader if it takes this long, and this many times as long as
+// a quorum of followers take to answer by themselves.
+inline constexpr Seconds kSlowRead{0.25};
+inline constexpr double kSlowReadRatio = 4;
+// A witness that is as slow, beside the member that was asked first, is asked last from then on.
+// A node does that at most once in this time.
+inline constexpr Seconds kLeastTimeWithAWitness{10};
+// A spell of reads that are held up ends after this long without one.
+inline constexpr Seconds kQuickReadsToEndASpell{6};
+// The leader has failed a follower once a spell has lasted this long. That doubles whenever the
+// lead moves during a spell, up to a limit, until no read has been held up for a minute.
+inline constexpr Seconds kLeastSpellAllowance{8}, kLongestSpellAllowance{512};
+inline constexpr Seconds kSpellMemory{60};
+
 // A voter whose node has been unfit for this long gives up its vote. It outlasts a renewal, and the
 // absence that follows a hang which ends at once.
 inline constexpr Seconds kAilingVoterTime{8};

@@ -247,7 +247,12 @@ GatewayReply EtcdLedger::send(std::string_view path, GatewayRequest request, con
       fault = reply.ok() ? foreignness(choice.voter, reply.body) : etcd::read_error(reply.body);
     }
     const bool sent = !fault;
+    const auto began = Clock::now();
     if (sent) reply = send_once(request, least_timeout);
+    if (reply.ok() && request.repeat == Repeat::kHarmless &&
+        request.connections == Connections::kShared) {
+      note_pace(choice.voter, Clock::now() - began);
+    }
     if (sent && reply.ok()) fault = foreignness(choice.voter, reply.body);
     const bool unreadable = !fault && reply.ok() && is_final(reply);
     if (!fault) fault = fault_of(reply, read);
@@ -320,6 +325,18 @@ bool EtcdLedger::was_ours_lately(const Address& voter) const {
   std::lock_guard lock(mutex_);
   const auto answered = ours_at_.find(voter);
   return answered != ours_at_.end() && Clock::now() - answered->second < kLeaseLifetime;
+}
+
+// A follower with a bad link answers within every timeout, and would slow each call that it
+// witnesses. But another witness costs a handshake, which must not add to an overload.
+void EtcdLedger::note_pace(const Address& voter, Seconds took) {
+  std::lock_guard lock(mutex_);
+  const auto place = std::ranges::find(voters_, voter);
+  if (place == voters_.begin()) return void(chosen_took_ = took);
+  if (place == voters_.end() || took < std::max(kSlowRead, kSlowReadRatio * chosen_took_)) return;
+  if (passed_over_at_ && Clock::now() - *passed_over_at_ < kLeastTimeWithAWitness) return;
+  passed_over_at_ = Clock::now();
+  std::rotate(place, place + 1, voters_.end());
 }
 
 void EtcdLedger::leave(const Address& voter) {

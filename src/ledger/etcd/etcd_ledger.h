@@ -102,6 +102,7 @@ class EtcdLedger : public Ledger {
   auto ask(std::string_view path, std::string body, Read read, Route& route);
   Choice choose(const std::vector<Address>& except = {}) const;
   Choice choose_along(const Route& route, std::size_t attempt) const;  // Attempts count from 1.
+  void note_pace(const Address& voter, Seconds took);
   void leave(const Address& voter);
   std::optional<std::string> foreignness(const Address& voter, std::string_view body);
   bool was_ours_lately(const Address& voter) const;
@@ -115,6 +116,8 @@ class EtcdLedger : public Ledger {
   std::map<Address, Clock::time_point>
       ours_at_;  // Each one's last answer, unless it has failed since.
   std::uint64_t failovers_ = 0;
+  Seconds chosen_took_{};  // For its last read.
+  std::optional<Clock::time_point> passed_over_at_;
   std::vector<Address> renewed_at_;  // The last few members that took a renewal, the latest first.
   std::optional<Address> second_for_renewals_;
   std::atomic<std::size_t> cluster_size_ = 0;

@@ -3,10 +3,13 @@
 
 #include <gmock/gmock.h>
 
+#include <csignal>
 #include <fstream>
 #include <map>
 
+#include "base/rest.h"
 #include "ledger/etcd/etcd_process.h"
+#include "ledger/etcd/member_client.h"
 #include "ledger/jobs/lifecycle.h"
 #include "ledger/testing/eventually.h"
 #include "ledger/testing/loopback.h"
@@ -90,6 +93,27 @@ TEST_F(WitnessTest, KeysThatKeepChangingRaiseNoDoubt) {
     ledger_.scan("busy", [](Entry) {});
   }
   EXPECT_FALSE(members_.take_doubt());
+}
+
+// It answers before any timeout, as one behind a link that loses packets does.
+TEST_F(WitnessTest, ASlowWitnessIsAskedLast) {
+  EXPECT_TRUE(eventually([&] {
+    const auto second = MemberClient(gateway_, nodes_[1]).probe().status;
+    const std::size_t slow = second && second->leads() ? 2 : 1;
+    members_.set_voters({nodes_[0], nodes_[slow], nodes_[3 - slow]});
+    {
+      const pid_t etcd = processes_.at(slow).pid();
+      kill(etcd, SIGSTOP);
+      const std::jthread waking([&] {
+        rest(Seconds(0.7), {});
+        kill(etcd, SIGCONT);
+      });
+      ledger_.get("key");
+    }
+    EtcdLedger::Route route{.except = {nodes_[0]}};
+    members_.read_page({.prefix = "key", .limit = 1}, route);
+    return route.answered != nodes_[slow];
+  }));
 }
 
 TEST_F(WitnessTest, RenewalsInTurnNeedTwoMembers) {

@@ -280,6 +280,25 @@ TEST_F(ReplacementTest, ALeaderWhoseNodeIsSlowToAnswerKeepsTheLead) {
                           kManagerSilence + kSuccessorHeadStart));
 }
 
+// As behind a link that loses packets: enough heartbeats get through, and every probe is answered.
+TEST_F(ReplacementTest, ALeaderThatKeepsStallingLosesTheLead) {
+  run_etcd_with("--election-timeout=8000");
+  found(5);
+  const pid_t etcd = etcd_of(voters_[0]);
+  const MemberId leader = status_of(voters_[0]).id;
+  const std::jthread stalling([&](std::stop_token stop) {
+    while (rest(Seconds(0.2), stop)) {
+      ::kill(etcd, SIGSTOP);
+      rest(Seconds(0.6), stop);
+      ::kill(etcd, SIGCONT);
+    }
+  });
+  EXPECT_TRUE(eventually([&] {
+    const MemberStatus status = status_of(voters_[1]);
+    return status.has_leader() && status.leader != leader;
+  }));
+}
+
 // The pauses are too short for an election, and too frequent for a new manager's clock to run out.
 TEST_F(ReplacementTest, ASilentVoterIsFoundThoughTheLeadersMemberKeepsMissingProbes) {
   run_etcd_with("--election-timeout=8000");

@@ -24,7 +24,8 @@ void Watchdog::run(std::stop_token stop) {
     const std::optional<pid_t> pid = local_member_.running();
     const auto roster = context_.rosters.get();
     if (!pid || !roster) continue;
-    if (!watch || watch->pid != *pid) watch = {*pid, Lateness(quorum_of(context_.full_set()))};
+    const std::size_t quorum = quorum_of(context_.full_set());
+    if (!watch || watch->pid != *pid) watch = {*pid, Lateness(quorum), SlowReads(quorum)};
     try {
       check(*watch, roster->members, stop);
     } catch (const std::exception& error) {
@@ -34,7 +35,7 @@ void Watchdog::run(std::stop_token stop) {
 }
 
 void Watchdog::check(Watch& watch, const Members& members, std::stop_token stop) {
-  Observation own{MemberClient(context_.gateway, context_.node).probe()};
+  Observation own = observe(context_.node);
   const std::optional<MemberStatus>& status = own.probe.status;
   const Member* listed = find_member(members, context_.node);
   watch.votes |= status ? !status->learner : listed && !listed->learner;
@@ -43,13 +44,18 @@ void Watchdog::check(Watch& watch, const Members& members, std::stop_token stop)
   // One that has not opened its port yet is starting, and holds nobody up.
   if (!watch.votes || own.probe.refused) return;
 
+  // Before all that waits for the leader, which would leave the read only its good moments.
+  const bool follows = status && status->has_leader() && !status->leads();
+  const Seconds read = follows ? time_a_read() : Seconds{};
   try {
     watch_manager(watch, status, elapsed, stop);
   } catch (const Unavailable& error) {
     spdlog::debug("watching the leader's node: {}", error.what());
   }
   if (status && status->leads()) own.sync = recent_sync(context_.node);
-  watch.lateness.note(own, probe_other_voters(own, members, stop), elapsed);
+  const std::vector<Observation> others = probe_other_voters(own, members, stop);
+  watch.lateness.note(own, others, elapsed);
+  watch.slow_reads.note(own, others, read, elapsed);
   if (watch.lateness.dispensable() && ails_alone()) {
     local_member_.abandon(watch.pid);
     return spdlog::warn("stopped the etcd of this withdrawn node, so that another votes instead");
@@ -79,7 +85,8 @@ void Watchdog::watch_manager(Watch& watch, const std::optional<MemberStatus>& ow
   if (!leader) return forget();
   const std::optional<Fitness> fitness = hear_from(leader->node);
   const bool no_fitter = registration_.ails() || context_.witnessed.lacks_witness();
-  if (fitness && (fitness->fit || no_fitter)) return forget();
+  const bool failed = !fitness || !(fitness->fit || no_fitter);
+  if (!failed && (no_fitter || !watch.slow_reads.are_due_to(leader->id))) return forget();
   context_.missed_leader = leader->id;
   watch.manager_missed += std::min(elapsed, kLongestWatchdogRound);
   if (watch.manager_missed < kManagerSilence) return;
@@ -98,7 +105,7 @@ void Watchdog::watch_manager(Watch& watch, const std::optional<MemberStatus>& ow
   }
   if (missing < quorum_of(context_.full_set()) || watch.manager_missed < turn) return;
   watch.manager_missed = {};
-  take_lead(*own, leader->node);
+  take_lead(*own, leader->node, failed ? "whose node has failed" : "which holds up the reads");
 }
 
 // A late answer counts, in a later round. On a busy host it is the leader's own etcd that keeps its
@@ -117,8 +124,8 @@ std::optional<Fitness> Watchdog::hear_from(const Address& leader) {
 }
 
 // A leader that hands over first brings its successor's log up to date, so that is tried first.
-void Watchdog::take_lead(const MemberStatus& own, const Address& leader) {
-  spdlog::warn("taking the lead from the voter at {}, whose node has failed", leader.text());
+void Watchdog::take_lead(const MemberStatus& own, const Address& leader, std::string_view why) {
+  spdlog::warn("taking the lead from the voter at {}, {}", leader.text(), why);
   try {
     MemberClient(context_.gateway, leader).hand_over(own.id);
   } catch (const Unavailable& error) {
@@ -127,16 +134,33 @@ void Watchdog::take_lead(const MemberStatus& own, const Address& leader) {
   }
 }
 
+Observation Watchdog::observe(const Address& node) {
+  const auto began = Clock::now();
+  return {.probe = MemberClient(context_.gateway, node).probe(), .took = Clock::now() - began};
+}
+
+Seconds Watchdog::time_a_read() {
+  const auto began = Clock::now();
+  try {
+    MemberClient(context_.gateway, context_.node)
+        .read_page({.prefix = kVoterPrefix, .limit = 1}, kProbeTimeout);
+  } catch (const Unavailable& error) {
+    spdlog::debug("timing a read: {}", error.what());
+  }
+  return Clock::now() - began;
+}
+
 std::vector<Observation> Watchdog::probe_other_voters(const Observation& own,
                                                       const Members& members,
                                                       std::stop_token stop) {
   std::vector<Observation> observations;
   for (const Member& member : members) {
     if (member.node == context_.node || stop.stop_requested()) continue;
-    const Probe probe = MemberClient(context_.gateway, member.node).probe();
+    const Observation other = observe(member.node);
+    const Probe& probe = other.probe;
     // The roster may be older than a promotion.
     if (probe.status ? probe.status->learner : member.learner) continue;
-    observations.push_back({probe});
+    observations.push_back(other);
     // The metrics are bulky, so the others' are read only when they could matter.
     if (probe.status && own.sync >= kSlowSync) observations.back().sync = recent_sync(member.node);
   }

@@ -7,7 +7,7 @@
 // membership manager.
 //
 // And it takes the lead from a member whose node has failed, since nobody would then replace
-// voters.
+// voters; and from one that holds up the followers' reads.
 //
 // It has a thread of its own and waits for no disk, since the disk may be what hangs.
 #pragma once
@@ -33,6 +33,7 @@ class Watchdog {
   struct Watch {
     pid_t pid;
     Lateness lateness;
+    SlowReads slow_reads;
     Clock::time_point last_round = Clock::now();
     bool votes = false;  // A learner always lags, so the watchdog leaves it alone.
     Members voters;
@@ -45,7 +46,9 @@ class Watchdog {
   void watch_manager(Watch& watch, const std::optional<MemberStatus>& own, Seconds elapsed,
                      std::stop_token stop);
   std::optional<Fitness> hear_from(const Address& leader);
-  void take_lead(const MemberStatus& own, const Address& leader);
+  void take_lead(const MemberStatus& own, const Address& leader, std::string_view why);
+  Observation observe(const Address& node);
+  Seconds time_a_read();
   std::vector<Observation> probe_other_voters(const Observation& own, const Members& members,
                                               std::stop_token stop);
   std::optional<Seconds> recent_sync(const Address& node);

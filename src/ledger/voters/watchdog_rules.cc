@@ -1,8 +1,7 @@
 #include "ledger/voters/watchdog_rules.h"
 
 #include <algorithm>
-
-#include "ledger/tunables.h"
+#include <utility>
 
 namespace harrow {
 
@@ -45,6 +44,32 @@ void Lateness::note(const Observation& own, const std::vector<Observation>& othe
 
 bool Lateness::useless() const {
   return to_blame_ && late_time_ >= kLatenessAllowance;
+}
+
+void SlowReads::note(const Observation& own, const std::vector<Observation>& others, Seconds read,
+                     Seconds elapsed) {
+  const std::optional<MemberStatus>& status = own.probe.status;
+  if (!status || !status->has_leader()) return;
+  if (const MemberId last = std::exchange(leader_, status->leader); last != leader_) {
+    // A former leader waits longer than the rest, or two bad ones could pass the lead to and fro.
+    const int factor = last == status->id ? 4 : spell_ >= kLeastSpellAllowance ? 2 : 1;
+    allowance_ = std::min(factor * allowance_, kLongestSpellAllowance);
+    spell_ = {};
+    if (factor > 1) quick_for_ = {};
+  }
+
+  const auto is_quick = [&](const Observation& member) {
+    return member.probe.status && member.probe.status->id != leader_ &&
+           member.took * kSlowReadRatio <= read;
+  };
+  const std::size_t quick = is_quick(own) ? 1 + std::ranges::count_if(others, is_quick) : 0;
+  const bool held_up = read >= kSlowRead && quick >= quorum_;
+
+  const Seconds weight = std::min(elapsed, kLongestWatchdogRound);
+  quick_for_ = held_up ? Seconds::zero() : quick_for_ + weight;
+  if (held_up || spell_ > Seconds::zero()) spell_ += weight;
+  if (quick_for_ >= kQuickReadsToEndASpell) spell_ = {};
+  if (quick_for_ >= kSpellMemory) allowance_ = kLeastSpellAllowance;
 }
 
 }  // namespace harrow

@@ -1,4 +1,4 @@
-// Whether a node's own member is alive but useless. Pure.
+// Whether a node's own member, or the leader that it follows, is alive but useless. Pure.
 //
 // A member is judged only against the others, never against the clock alone: when the host or the
 // network slows them all, or most of them, nobody is to blame.
@@ -8,6 +8,7 @@
 
 #include "base/units.h"
 #include "ledger/etcd/member_client.h"
+#include "ledger/tunables.h"
 
 namespace harrow {
 
@@ -15,6 +16,7 @@ namespace harrow {
 struct Observation {
   Probe probe;
   std::optional<Seconds> sync;  // How long a sync of its log has lately taken, if that is known.
+  Seconds took{};               // The probe.
 };
 
 class Lateness {
@@ -38,6 +40,29 @@ class Lateness {
   std::size_t prompt_others_ = 0;
   bool to_blame_ = false;  // In the last round.
   Seconds late_time_{};    // Rises while the member is to blame, and falls otherwise.
+};
+
+// Raft keeps a leader as long as one heartbeat a second gets through. But every read and write of
+// every node waits for that leader's links, so one that loses packets slows the whole cluster.
+//
+// The fault may also be everybody's, such as a disk that all share. Only another leader can show
+// that, so each move of the lead that does not help makes the next one wait twice as long.
+class SlowReads {
+ public:
+  explicit SlowReads(std::size_t quorum) : quorum_(quorum) {}
+
+  // The same round, in which a read from this node's member, which asks the leader, took `read`.
+  void note(const Observation& own, const std::vector<Observation>& others, Seconds read,
+            Seconds elapsed);
+
+  bool are_due_to(MemberId leader) const { return leader == leader_ && spell_ >= allowance_; }
+
+ private:
+  std::size_t quorum_;
+  MemberId leader_;
+  Seconds spell_{};
+  Seconds quick_for_{};
+  Seconds allowance_ = kLeastSpellAllowance;
 };
 
 }  // namespace harrow

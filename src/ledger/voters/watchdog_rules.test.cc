@@ -82,5 +82,60 @@ TEST_F(LatenessTest, OneOfThreeThatRunCanBeUselessButIsNotDispensable) {
   EXPECT_FALSE(lateness_.dispensable());
 }
 
+class SlowReadsTest : public testing::Test {
+ protected:
+  // This node's member is 2. Its reads are slow or quick in the order of `reads`, again and again.
+  // A letter for each follower, this node's first: prompt, sluggish or silent.
+  // Returns the seconds until the leader is blamed, if it is within `most`.
+  std::optional<int> blamed_after(std::uint64_t leader, std::string_view reads,
+                                  std::string_view followers = "pppp", int most = 1000) {
+    std::vector<Observation> others;
+    for (std::uint64_t id = 3; const char letter : followers.substr(1)) {
+      others.push_back(pulse(id++, leader, letter));
+    }
+    for (int round = 0; round < most; ++round) {
+      const Seconds read(reads[round % reads.size()] == 's' ? 0.5 : 0.02);
+      slow_reads_.note(pulse(2, leader, followers[0]), others, read, Seconds(1));
+      if (slow_reads_.are_due_to({leader})) return round + 1;
+    }
+    return std::nullopt;
+  }
+
+  static Observation pulse(std::uint64_t id, std::uint64_t leader, char letter) {
+    if (letter == 's') return {};
+    return {.probe = {MemberStatus{.id = {id}, .leader = {leader}}},
+            .took = Seconds(letter == 'g' ? 0.3 : 0.01)};
+  }
+
+  SlowReads slow_reads_{3};
+};
+
+TEST_F(SlowReadsTest, ALeaderThatHoldsUpEveryFourthReadIsBlamedUntilItMends) {
+  EXPECT_EQ(blamed_after(1, "sqqq", "ppps"), 8);
+  EXPECT_FALSE(slow_reads_.are_due_to({7}));
+  for (int i = 0; i < 6; ++i) blamed_after(1, "q");
+  EXPECT_FALSE(slow_reads_.are_due_to({1}));
+}
+
+TEST_F(SlowReadsTest, NoLeaderIsBlamedForRareDelaysOrWhenTheFollowersAreSlowToo) {
+  EXPECT_EQ(blamed_after(1, "ssqqqqqqqq"), std::nullopt);
+  for (const char* followers : {"gggg", "gppp", "ppgg", "ppss"}) {
+    EXPECT_EQ(blamed_after(1, "s", followers), std::nullopt) << followers;
+  }
+}
+
+TEST_F(SlowReadsTest, EachLeaderThatDoesNoBetterIsGivenTwiceAsLong) {
+  EXPECT_EQ(blamed_after(1, "s"), 8);
+  EXPECT_EQ(blamed_after(7, "s"), 16);
+  EXPECT_EQ(blamed_after(1, "s"), 32);
+  EXPECT_EQ(blamed_after(7, "q", "pppp", 60), std::nullopt);
+  EXPECT_EQ(blamed_after(7, "s"), 8);
+}
+
+TEST_F(SlowReadsTest, AFormerLeaderIsTheLastToBlameItsSuccessor) {
+  EXPECT_EQ(blamed_after(2, "q"), std::nullopt);
+  EXPECT_EQ(blamed_after(1, "s"), 32);
+}
+
 }  // namespace
 }  // namespace harrow

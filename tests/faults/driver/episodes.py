@@ -24,6 +24,8 @@ SHORTEST_HANG_SECONDS = 12
 THROTTLED_SECONDS = (5, 12)
 # docs/failure-model.md: a job waits 35 s for the holders of its checkpoint.
 LATE_SECONDS = (8, 20)
+# Time enough for jobs of every kind to meet a slow ledger.
+LEADERS_FAULT_SECONDS = 45
 # The oldest threads last as long as the node, and the newest come with its roles.
 THREAD_PLACES = [-1, -2, -3, -4, -5, -6, *range(10)]
 
@@ -42,6 +44,13 @@ def in_a_gang(driver: Driver, first: Fault) -> None:
 def as_coordinator(driver: Driver, first: Fault) -> None:
     """The same, for the node that must itself be replaced before anything can be."""
     _strike_one(driver, first, aims.coordinator)
+    driver.hold_until_jobs_go_on()
+
+
+def as_leader(driver: Driver, first: Fault) -> None:
+    """The same, for the node that every read and write of the ledger passes through."""
+    _strike_one(driver, first, aims.leader)
+    time.sleep(LEADERS_FAULT_SECONDS)
     driver.hold_until_jobs_go_on()
 
 
@@ -432,7 +441,12 @@ ADDED: dict[str, Episode] = {
         uneven_disks,
     )
 }
-EPISODES = DRAWN | VARIED | SWEEPS | ADDED
+# These run only when named, so that old seeds keep their episodes.
+OF_LEADERS: dict[str, Episode] = {
+    f"as_leader:{fault.__name__}": partial(as_leader, first=fault)
+    for fault in (faults.damage_wire, *faults.OF_LOSSY_LINKS)
+}
+EPISODES = DRAWN | VARIED | SWEEPS | ADDED | OF_LEADERS
 # For disks that forget what was not synced.
 POWER_CUTS = [
     "blackout",
