@@ -361,7 +361,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N465](bug-N465-vain-tries-keep-a-job-waiting.md) | In a full cluster with half-dead nodes, one job's vain tries kept another waiting (fixed; other failures of its search are open) |
 | [N466](bug-N466-bound-left-no-margin.md) | A node held more than its plan's bound, though less than its cap |
 | [N467](bug-N467-no-request-as-python-ends.md) | Under Python 3.12 a client that was a minute old sent no request once the main thread had ended |
-| [N468](bug-N468-rest-of-a-lost-checkpoint.md) | The remaining shards of a lost checkpoint keep their holders' drains from ending (open) |
+| [N468](bug-N468-rest-of-a-lost-checkpoint.md) | The remaining shards of a lost checkpoint kept their holders' drains from ending |
 | [N455](bug-N455-log-bits-without-a-checksum.md) | Rot in the bits of a log that no checksum covers still went unseen |
 | [N523](bug-N523-deletion-that-said-it-failed.md) | `harrow delete` said that it had failed, and the repeat deleted an older job |
 | [N524](bug-N524-silent-connection-to-a-live-node.md) | The command waited for a week on a dead connection to a live node |
@@ -406,6 +406,10 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N740](bug-N740-leader-with-a-bad-link.md) | A ledger's leader with a bad link kept the lead, and slowed every job |
 | [N741](bug-N741-slow-witness.md) | A follower with a bad link slowed every call that it witnessed |
 | [N745](bug-N745-four-eased-tests.md) | Four tests had been eased in passing |
+| [N702](bug-N702-unreadable-folder-taken-for-empty.md) | A folder that could not be listed was taken to be empty |
+| [N703](bug-N703-damaged-last-copy-and-a-drain.md) | A node whose damaged copy was the last was safe to stop |
+| [N704](bug-N704-repair-onto-drained-nodes.md) | A repair could hand a result to nodes that had been drained meanwhile |
+| [N705](bug-N705-hung-scrub-stops-the-voter.md) | A hung scrub stopped a retired voter from tending its next member |
 
 ## Older names
 

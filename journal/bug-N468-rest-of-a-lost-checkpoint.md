@@ -1,4 +1,4 @@
-# N468. The remaining shards of a lost checkpoint keep their holders' drains from ending (open)
+# N468. The remaining shards of a lost checkpoint kept their holders' drains from ending
 
 Found by a tester.
 
@@ -12,12 +12,14 @@ Too few shards are left to move the rest, and only a gang gives a checkpoint up.
 
 ## Fix
 
-None has been tried. A drain could leave out a capture that its holders show to be lost, but would have to ask all of them each time that it is read.
+The repairer asks all holders anyway. If more than two say that they lack their shards of a capture, or have only damaged ones, it notes that in the manifest, and drains leave that checkpoint out. Nothing is removed, and the note goes if the capture can be read again. Holders that are only dead or silent prove no loss, so the drain then still waits.
+
+A drain could have asked the holders itself, but at each reading, and it could not afford to look for damage.
 
 ## Test
 
-`CareOfCheckpoints.TheLastShardOfALostCheckpointStillHoldsUpADrain` is expected to fail.
+`CareOfCheckpoints.TheLastShardOfALostCheckpointDoesNotHoldUpADrain`, `OneThatIsLostToDamageHoldsUpNoDrainAndCountsAgainOnceItIsReadRightly` and `OneWhoseHoldersAreOnlyAwayStillHoldsUpADrain`.
 
 ## Cost
 
-None.
+A new field in format 6, `Manifest::lost_capture`, and one write for each lost checkpoint.

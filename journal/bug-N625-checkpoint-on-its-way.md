@@ -29,6 +29,6 @@ Either half had been weighed alone. The first leaves the time until the slowest 
 
 ## Cost
 
-One read of the ledger for each section that has holders outside its gang. A drain may wait for one more checkpoint to be saved, and a silent node is not safe to stop until its lease has ended. A job saves no checkpoint while fewer than three nodes, of its gang or not drained, can take shards.
+One read of the ledger for each section that has holders outside its gang. Shards that were replaced may stay until their gang ends. A drain may wait for one more checkpoint to be saved, and a silent node is not safe to stop until its lease has ended. A job saves no checkpoint while fewer than three nodes, of its gang or not drained, can take shards.
 
 Format 6 has a new call, `list-checkpoints`, and the fields `GangStatus::checkpoints` and `Progress::newest_gang`.

@@ -36,6 +36,8 @@ struct Manifest {
   std::uint64_t slot = 0;   // See coordinator/claim.h.
   Weights weights;          // Of the gang that took it.
   double steps_within = 0;  // As in a Capture.
+  // One that repair found too many holders to lack, until it is read again. No drain waits then.
+  std::optional<Rank> lost_capture;
 };
 
 struct JoinRequest {

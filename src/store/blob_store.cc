@@ -34,7 +34,8 @@ struct TakeCopy {
 
 struct LookForCopies {
   static constexpr char kName[] = "look-for-copies";
-  using Reply = std::vector<Blob>;  // Those for which the node has no file.
+  // Those for which the node has no file, each with whether it has set a damaged one aside.
+  using Reply = std::vector<std::pair<Blob, bool>>;
 
   NodeId node;
   std::vector<Blob> blobs;
@@ -129,11 +130,16 @@ void BlobStore::add_routes(HttpServer& server) {
     store::check_addressee(request.node, self_.id);
     return confirm(request.blob);
   });
-  serve<LookForCopies>(server, Lane::kDisk, [this](LookForCopies request) {
+  serve<LookForCopies>(server, Lane::kDisk, [this](const LookForCopies& request) {
     store::check_addressee(request.node, self_.id);
-    std::erase_if(request.blobs,
-                  [&](const Blob& blob) { return std::filesystem::exists(path_of(blob)); });
-    return request.blobs;
+    LookForCopies::Reply missing;
+    for (const Blob& blob : request.blobs) {
+      if (std::filesystem::exists(path_of(blob))) continue;
+      const bool damaged = std::filesystem::exists(path_of_damaged(blob));
+      // It may have been taken back between the two looks.
+      if (damaged || !std::filesystem::exists(path_of(blob))) missing.emplace_back(blob, damaged);
+    }
+    return missing;
   });
   serve_deferred<TakeCopy>(server, Lane::kDisk, [this](TakeCopy request, Responder<Done> reply) {
     store::check_addressee(request.node, self_.id);
@@ -297,7 +303,10 @@ MissingCopies BlobStore::look_for_copies(const std::vector<StoredBlob>& blobs,
   MissingCopies missing;
   for (std::size_t i = 0; i < answers.size(); ++i) {
     if (const auto& reply = answers[i].reply) {
-      missing.blobs.insert(reply->begin(), reply->end());
+      for (const auto& [blob, damaged] : *reply) {
+        missing.blobs.insert(blob);
+        if (damaged) missing.damaged.insert(blob);
+      }
     } else {
       missing.silent.insert(questions[i].node);
     }
@@ -401,11 +410,13 @@ void BlobStore::remove_damaged(const Blob& blob) {
   store::discard(path_of_damaged(blob));
 }
 
-void BlobStore::remove_damaged_except(const Blob& blob) {
+void BlobStore::remove_damaged_except(const Blob& blob) try {
   const Path kept = path_of_damaged(blob);
   for (const Path& path : store::entries_of(kept.parent_path())) {
     if (path != kept) store::discard(path);
   }
+} catch (const Unavailable& error) {
+  spdlog::debug("damaged copies stay: {}", error.what());
 }
 
 void BlobStore::remove(const Blob& blob) {

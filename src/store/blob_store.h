@@ -56,7 +56,8 @@ struct HoldersWord {
 };
 
 struct MissingCopies {
-  std::set<Blob> blobs;  // Some holder has no file for each of these.
+  std::set<Blob> blobs;    // Some holder has no file for each of these.
+  std::set<Blob> damaged;  // Those of them that it has set aside, and may yet read rightly.
   std::set<NodeId> silent;
 };
 
@@ -117,7 +118,8 @@ class BlobStore {
   // change its age.
   bool verify(const Blob& blob);
 
-  // What is on this disk: copies held for others and fetched ones alike.
+  // What is on this disk: copies held for others and fetched ones alike. Both throw Unavailable if
+  // a folder cannot be read.
   std::vector<JobId> jobs() const;
   std::vector<LocalBlob> list(const JobId& job) const;
 

@@ -9,6 +9,19 @@ namespace harrow::store {
 
 namespace fs = std::filesystem;
 
+namespace {
+
+std::vector<Path> read_folder(const Path& folder, std::error_code& error) {
+  std::vector<Path> entries;
+  for (fs::directory_iterator entry(folder, error); !error && entry != end(entry);
+       entry.increment(error)) {
+    entries.push_back(entry->path());
+  }
+  return entries;
+}
+
+}  // namespace
+
 bool is_safe_name(std::string_view name) {
   constexpr std::size_t kLongest = 64;
   const auto safe = [](unsigned char c) { return std::isalnum(c) || c == '-' || c == '_'; };
@@ -41,11 +54,11 @@ void sync_way_to(const Path& file, const Path& root) {
 }
 
 std::vector<Path> entries_of(const Path& folder) {
-  std::vector<Path> entries;
   std::error_code error;
-  for (fs::directory_iterator entry(folder, error); !error && entry != end(entry);
-       entry.increment(error)) {
-    entries.push_back(entry->path());
+  std::vector<Path> entries = read_folder(folder, error);
+  if (error && error != std::errc::no_such_file_or_directory &&
+      error != std::errc::not_a_directory) {
+    throw Unavailable("cannot list {}: {}", folder.string(), error.message());
   }
   return entries;
 }
@@ -55,7 +68,7 @@ Bytes size_of(const Path& path) {
   const Bytes size = fs::file_size(path, error);
   if (!error) return size;
   Bytes total = 0;
-  for (const Path& entry : entries_of(path)) total += size_of(entry);
+  for (const Path& entry : read_folder(path, error)) total += size_of(entry);
   return total;
 }
 

@@ -17,8 +17,10 @@ void make_folder(const Path& folder);  // With its parents.
 void move_file(const Path& from, const Path& to);
 void sync_way_to(const Path& file, const Path& root);  // Syncs each folder from `root` down.
 
-// These take what is missing as empty.
+// A missing folder is empty. Throws Unavailable if it cannot be read.
 std::vector<Path> entries_of(const Path& folder);
+
+// These take what is missing, or cannot be read, as empty.
 Bytes size_of(const Path& path);   // Of a file, or of all that is in a folder.
 Seconds age_of(const Path& path);  // One that is dated in the future is dated now instead.
 void discard(const Path& path);

@@ -48,11 +48,11 @@ std::vector<BlobNeed> read_blob_needs(Ledger& ledger, const std::vector<JobId>& 
 }
 
 bool replace_holders(Ledger& ledger, const BlobEntry& entry, std::vector<NodeId> holders,
-                     const Condition& fence) {
+                     std::vector<Condition> fences) {
   const BlobRecord record{entry.blob.digest, entry.blob.size, std::move(holders)};
+  fences.push_back(modified_at(entry.key, entry.modified));
   return ledger
-      .commit_or_throw({.conditions = {modified_at(entry.key, entry.modified), fence},
-                        .puts = {{entry.key, encode(record)}}})
+      .commit_or_throw({.conditions = std::move(fences), .puts = {{entry.key, encode(record)}}})
       .committed();
 }
 

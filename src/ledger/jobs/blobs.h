@@ -30,9 +30,9 @@ struct BlobNeed {
 // For jobs of which some blob has been seen, in their order and in one read.
 std::vector<BlobNeed> read_blob_needs(Ledger& ledger, const std::vector<JobId>& jobs);
 
-// False, with nothing changed, if the entry has changed or gone since it was read, or if the
-// `fence` does not hold: copies that a repair made before a long pause may have been collected.
+// False, with nothing changed, if the entry has changed or gone since it was read, or if one of the
+// `fences` does not hold: copies that a repair made before a long pause may have been collected.
 bool replace_holders(Ledger& ledger, const BlobEntry& entry, std::vector<NodeId> holders,
-                     const Condition& fence);
+                     std::vector<Condition> fences);
 
 }  // namespace harrow

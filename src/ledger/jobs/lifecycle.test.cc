@@ -67,10 +67,10 @@ TEST_F(JobLifecycle, AJobEndsOnceAndThenNeedsOnlyItsResult) {
   ASSERT_TRUE(ledger_.commit(ending(job, {JobState::kDone, "", {}, result})).committed());
   cancel_job(ledger_, job);
   const Condition in_office = absent("role"), deposed = created_at("role", 1);
-  EXPECT_FALSE(replace_holders(ledger_, leaves, {}, in_office));
+  EXPECT_FALSE(replace_holders(ledger_, leaves, {}, {in_office}));
   ASSERT_EQ(blobs().size(), 1u);
-  EXPECT_FALSE(replace_holders(ledger_, blobs()[0], {NodeId{"new"}}, deposed));
-  EXPECT_TRUE(replace_holders(ledger_, blobs()[0], {NodeId{"new"}}, in_office));
+  EXPECT_FALSE(replace_holders(ledger_, blobs()[0], {NodeId{"new"}}, {deposed}));
+  EXPECT_TRUE(replace_holders(ledger_, blobs()[0], {NodeId{"new"}}, {in_office}));
   const JobStatus status = *read_job_status(ledger_, job);
   EXPECT_EQ(status.state, JobState::kDone);
   EXPECT_EQ(status.result->mantissa.blob->holders.at(0).value, "new");

@@ -64,6 +64,12 @@ void FolderScrub::run(std::stop_token stop) {
       pause = kFolderScrubInterval;
     }
   }
+  ended_ = true;
+}
+
+bool FolderScrub::wind_down() {
+  thread_.request_stop();
+  return ended_;
 }
 
 // etcd writes, renames and removes files meanwhile. That may spoil a reading, but not the next one
@@ -81,7 +87,7 @@ Seconds FolderScrub::make_round(std::stop_token stop) {
     applied_ = status->applied;
     return std::max<Seconds>(kFolderScrubInterval, kFolderScrubRests * (Clock::now() - began));
   }
-  if (fault_ == earlier) {
+  if (fault_ == earlier && !stop.stop_requested()) {
     spdlog::error(
         "this node's copy of the ledger would not survive a restart, and will be replaced: {}",
         fault_);

@@ -21,6 +21,9 @@ class FolderScrub {
   // `rotten` is set to a member whose files have failed.
   FolderScrub(const LedgerContext& context, Path folder, std::atomic<MemberId>& rotten);
 
+  // Asks it to end, and returns whether it has. Until then the destructor would wait for the disk.
+  bool wind_down();
+
  private:
   void run(std::stop_token stop);
   // Returns the time until the next is due.
@@ -34,6 +37,7 @@ class FolderScrub {
   MemberId member_;
   LogIndex applied_ = 0;
   std::string fault_;
+  std::atomic<bool> ended_ = false;
   std::jthread thread_;
 };
 

@@ -40,10 +40,15 @@ void Voter::run(std::stop_token stop) {
 Seconds Voter::attend(std::stop_token stop) {
   if (!local_member_.occupied()) {
     watchdog_.reset();
+    scrub_is_over_ = scrub_.has_value();
+  } else {
+    if (!watchdog_) watchdog_.emplace(context_, local_member_, registration_);
+    if (!scrub_) scrub_.emplace(context_, local_member_.folder(), rotten_);
+  }
+  // A read that hangs may be why the member has gone, and the node may be needed as a voter again.
+  if (scrub_is_over_ && scrub_->wind_down()) {
     scrub_.reset();
-  } else if (!watchdog_) {
-    watchdog_.emplace(context_, local_member_, registration_);
-    scrub_.emplace(context_, local_member_.folder(), rotten_);
+    scrub_is_over_ = false;
   }
   const std::optional<Serving> serving = local_member_.observe();
   votes_ = serving && !serving->status.learner;

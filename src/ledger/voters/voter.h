@@ -59,6 +59,7 @@ class Voter {
   std::optional<Watchdog> watchdog_;  // Only with a member: most nodes need not pay for its thread.
   std::atomic<MemberId> rotten_{};
   std::optional<FolderScrub> scrub_;  // Likewise.
+  bool scrub_is_over_ = false;        // Its member has gone, but its thread may not have ended.
   std::optional<Mark> mark_;
   std::optional<RestartDue> restart_due_;
   std::atomic<bool> votes_ = false;

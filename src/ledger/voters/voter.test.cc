@@ -1,5 +1,7 @@
 // Real nodes and real etcd members, failing under a load of writes.
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include <csignal>
 #include <fstream>
@@ -283,6 +285,29 @@ TEST_F(VoterTest, VotersSpreadOverHostsAndACrashedMemberIsReplaced) {
   kill(crashed, SIGKILL);
   EXPECT_TRUE(eventually([&] { return kill(crashed, 0) != 0; }));
   cluster_->settle();
+}
+
+// Opening a pipe blocks, as a read of a bad sector may. The first shows that the scrub has come.
+TEST_F(VoterTest, ANodeWhoseScrubHangsCanRetireAndVoteAgain) {
+  found(6);
+  const std::size_t node = voters_[1];
+  const Path first = cluster_->etcd_data(node) / "member" / "snap" / "1.snap";
+  const Path second = first.parent_path() / "2.snap";
+  for (const Path& pipe : {second, first}) ASSERT_EQ(::mkfifo(pipe.c_str(), 0600), 0);
+  ASSERT_TRUE(
+      eventually([&] { return ::close(::open(first.c_str(), O_WRONLY | O_NONBLOCK)) == 0; }));
+  ASSERT_TRUE(eventually([&] { return status_of(node).voter; }));
+  ASSERT_TRUE(writers_->progress());
+  for (const Path& pipe : {second, first}) std::filesystem::remove(pipe);
+
+  const NodeId id = status_of(node).profile.id;
+  ASSERT_TRUE(eventually([&] { return mark_as_draining(cluster_->ledger(), id), true; }));
+  ASSERT_TRUE(eventually([&] { return !std::filesystem::exists(first.parent_path()); }));
+  voters_ = cluster_->settle();
+  ASSERT_TRUE(eventually([&] { return mark_as_staying(cluster_->ledger(), id), true; }));
+  cluster_->kill({voters_[1]});
+  cluster_->settle();
+  EXPECT_TRUE(eventually([&] { return status_of(node).voter; }));
 }
 
 TEST_F(VoterTest, SpaceThatTheLedgerNoLongerNeedsGoesBackToEveryDisk) {

@@ -8,6 +8,7 @@
 #include "base/rest.h"
 #include "ledger/jobs/keys.h"
 #include "ledger/tunables.h"
+#include "node/care/drain.h"
 #include "node/care/placement.h"
 #include "node/care/policy.h"
 #include "node/tunables.h"
@@ -24,6 +25,11 @@ namespace {
 std::vector<Peer> among(std::vector<Peer> peers, const std::vector<NodeId>& ids) {
   std::erase_if(peers, [&](const Peer& peer) { return std::ranges::count(ids, peer.id) == 0; });
   return peers;
+}
+
+Transaction rewriting(const Entry& entry, const Manifest& manifest) {
+  return {.conditions = {modified_at(entry.key, entry.modified)},
+          .puts = {{entry.key, encode(manifest)}}};
 }
 
 }  // namespace
@@ -102,14 +108,16 @@ void CheckpointCare::survey(const Manifest& manifest, Record& record, std::vecto
     whole &=
         health_of(states[rank]) == CaptureHealth::kWhole && !watch.suspect && !watch.failed_with;
     const bool worn = missing > 0 || watch.suspect;
-    const bool wants = worn || placement.should_move_shards(capture.holders);
+    const bool wants =
+        worn || manifest.lost_capture == rank || placement.should_move_shards(capture.holders);
     const bool urgent = wants && watch.failed_with != missing;
     if (urgent && worn && watch.failed_rebuilds < schedule::kAttempts &&
         hand_out(manifest, rank, states[rank], missing, *live)) {
       continue;
     }
     if (urgent || watch.due <= Clock::now()) {
-      tasks.push_back({manifest.id, rank, missing, urgent, watch.due});
+      const bool lost = health_of(states[rank]) == CaptureHealth::kLost;
+      tasks.push_back({manifest.id, rank, missing, lost, urgent, watch.due});
     }
   }
   if (whole && std::exchange(record.mended, false)) {
@@ -157,14 +165,18 @@ void CheckpointCare::collect_rebuilds(std::stop_token stop) {
     if (outcome.mended) {
       mended[record->first].push_back(outcome);
     } else {
-      ++record->second.watches[outcome.worn.rank].failed_rebuilds;
-      rebuilds_.settle(outcome.worn);
+      give_up(outcome, record->second);
     }
   }
   for (const auto& [checkpoint, outcomes] : mended) {
     hang_detection::beat();
     commit_rebuilds(checkpoint, outcomes, peers);
   }
+}
+
+void CheckpointCare::give_up(const Rebuilds::Outcome& outcome, Record& record) {
+  ++record.watches[outcome.worn.rank].failed_rebuilds;
+  rebuilds_.settle(outcome.worn);
 }
 
 // If the manifest has changed meanwhile, the next round tries again.
@@ -175,12 +187,20 @@ void CheckpointCare::commit_rebuilds(const CheckpointId& checkpoint,
   const std::optional<Entry> entry = parts_.ledger.get(record.key);
   std::optional<Manifest> manifest = decode_entry<Manifest>(entry);
   if (!manifest || manifest->id != checkpoint) return;
+  std::vector<NodeId> holders;
   for (const auto& [worn, placement] : mended) {
     if (manifest->captures[worn.rank] != worn.placement) return;
     manifest->captures[worn.rank] = *placement;
+    if (manifest->lost_capture == worn.rank) manifest->lost_capture.reset();
+    std::ranges::copy(placement->holders, std::back_inserter(holders));
   }
-  const Transaction change{.conditions = {modified_at(entry->key, entry->modified)},
-                           .puts = {{entry->key, encode(*manifest)}}};
+  Transaction change = rewriting(*entry, *manifest);
+  try {
+    change.conditions.push_back(no_drain_begins(parts_.ledger, holders, {}));
+  } catch (const DrainedMeanwhile&) {
+    for (const Rebuilds::Outcome& outcome : mended) give_up(outcome, record);
+    return;
+  }
   if (!parts_.ledger.commit_or_throw(change).committed()) return;
   record.mended = true;
   for (const auto& [worn, placement] : mended) {
@@ -195,7 +215,7 @@ void CheckpointCare::commit_rebuilds(const CheckpointId& checkpoint,
 
 void CheckpointCare::carry_out(const Task& task, std::stop_token stop) {
   Record& record = records_->at(task.checkpoint);
-  const std::optional<Entry> entry = parts_.ledger.get(record.key);
+  std::optional<Entry> entry = parts_.ledger.get(record.key);
   std::optional<Manifest> manifest = decode_entry<Manifest>(entry);
   if (!manifest || manifest->id != task.checkpoint) return;
   Watch& watch = record.watches[task.rank];
@@ -204,6 +224,9 @@ void CheckpointCare::carry_out(const Task& task, std::stop_token stop) {
       watch = {.due = after_rest({}, kCheckpointScrubPeriod)};
       return;
     }
+  } catch (const DrainedMeanwhile& error) {
+    return spdlog::info("job {}: a checkpoint is repaired anew: {}", task.checkpoint.job,
+                        error.what());
   } catch (const Error& error) {
     // Most often the checkpoint has just been superseded, and its shards removed.
     const auto now = parts_.ledger.get(record.key);
@@ -218,17 +241,20 @@ void CheckpointCare::carry_out(const Task& task, std::stop_token stop) {
 }
 
 // Whether the capture is whole and well placed by then.
-bool CheckpointCare::renew(const Task& task, const Entry& entry, Manifest manifest,
+bool CheckpointCare::renew(const Task& task, Entry& entry, Manifest manifest,
                            std::stop_token stop) {
   const auto live = live_.snapshot();
   const std::vector<Peer> peers = answering(*live);
   CapturePlacement& capture = manifest.captures[task.rank];
   const auto well_placed = [&] { return !Placement(*live).should_move_shards(capture.holders); };
   if (task.missing > store::kParityShards) {
+    if (task.lost) record_loss(entry, manifest, task.rank, true);
     throw Unavailable("{} shards of capture {} are missing", task.missing, task.rank);
   }
   const ShardStates states =
       parts_.captures.check_shards(manifest.id, task.rank, capture, peers, stop);
+  if (health_of(states) == CaptureHealth::kLost) record_loss(entry, manifest, task.rank, true);
+  if (is_readable(states)) record_loss(entry, manifest, task.rank, false);
   if (health_of(states) == CaptureHealth::kWhole && well_placed()) return true;
   if (!is_readable(states)) {
     throw Unavailable("only {} of the {} shards of capture {} are in reach",
@@ -241,8 +267,8 @@ bool CheckpointCare::renew(const Task& task, const Entry& entry, Manifest manife
   }
   const std::vector<NodeId> before = capture.holders;
   capture = parts_.captures.mend(manifest.id, task.rank, capture, states, peers, stop);
-  const Transaction change{.conditions = {modified_at(entry.key, entry.modified)},
-                           .puts = {{entry.key, encode(manifest)}}};
+  Transaction change = rewriting(entry, manifest);
+  change.conditions.push_back(no_drain_begins(parts_.ledger, capture.holders, peers));
   if (!parts_.ledger.commit_or_throw(change).committed()) throw Unavailable("it has changed");
   record.mended = true;
   // Or they would take the room of the checkpoint's successor.
@@ -250,6 +276,16 @@ bool CheckpointCare::renew(const Task& task, const Entry& entry, Manifest manife
     parts_.captures.remove_wider(among(peers, before), manifest.id, task.rank, capture);
   }
   return well_placed();
+}
+
+// One lost capture makes the whole checkpoint useless, so only the first is recorded.
+void CheckpointCare::record_loss(Entry& entry, Manifest& manifest, Rank rank, bool lost) {
+  const bool is_news = lost ? !manifest.lost_capture : manifest.lost_capture == rank;
+  if (!is_news) return;
+  manifest.lost_capture = lost ? std::optional(rank) : std::nullopt;
+  const Outcome outcome = parts_.ledger.commit_or_throw(rewriting(entry, manifest));
+  if (!outcome.committed()) throw Unavailable("it has changed");
+  entry.modified = outcome.revision;
 }
 
 std::vector<Peer> CheckpointCare::answering(const LiveNodes::Snapshot& live) const {

@@ -10,8 +10,9 @@
 // Large captures that are worn are rebuilt by their holders, side by side (rebuilds.h). The
 // repairer mends such a one itself only after they have failed.
 //
-// Only a capture's holders change, by compare-and-swap on the manifest, so a checkpoint that was
-// superseded meanwhile never comes back. It has a thread of its own, since a capture may be large.
+// Only a capture's holders change, and whether it is lost, by compare-and-swap on the manifest, so
+// a checkpoint that was superseded meanwhile never comes back. It has a thread of its own, since a
+// capture may be large.
 #pragma once
 
 #include <atomic>
@@ -56,6 +57,7 @@ class CheckpointCare {
     CheckpointId checkpoint;
     Rank rank = 0;
     std::size_t missing = 0;
+    bool lost = false;  // Too many holders say that they have no file.
     bool urgent = false;
     Clock::time_point due;
   };
@@ -68,11 +70,12 @@ class CheckpointCare {
   bool hand_out(const schedule::Manifest& manifest, Rank rank, const ShardStates& states,
                 std::size_t missing, const LiveNodes::Snapshot& live);
   void collect_rebuilds(std::stop_token stop);
+  void give_up(const Rebuilds::Outcome& outcome, Record& record);
   void commit_rebuilds(const CheckpointId& checkpoint, const std::vector<Rebuilds::Outcome>& mended,
                        const std::vector<Peer>& peers);
   void carry_out(const Task& task, std::stop_token stop);
-  bool renew(const Task& task, const Entry& entry, schedule::Manifest manifest,
-             std::stop_token stop);
+  bool renew(const Task& task, Entry& entry, schedule::Manifest manifest, std::stop_token stop);
+  void record_loss(Entry& entry, schedule::Manifest& manifest, Rank rank, bool lost);
   std::vector<Peer> answering(const LiveNodes::Snapshot& live) const;
 
   const NodeParts& parts_;

@@ -123,14 +123,71 @@ TEST_F(CareOfCheckpoints, ShardsThatANodeLacksDoNotHoldUpItsDrain) {
   EXPECT_THAT(duties(4), testing::ElementsAre("shards of checkpoints on it: 1"));
 }
 
-// A known issue, which is expected to fail: see journal/bug-N468-rest-of-a-lost-checkpoint.md.
-TEST_F(CareOfCheckpoints, TheLastShardOfALostCheckpointStillHoldsUpADrain) {
+TEST_F(CareOfCheckpoints, ShardsThatANodeCannotListStillHoldUpItsDrain) {
+  commit(save({1}));
+  mark_as_draining(ledger_, live_[2].profile.id);
+  const UnreadableFolder unreadable(nodes_[2].disk.folder() / "shards" / "job.1.1");
+  EXPECT_FALSE(read_drain(parts_, live_[2].profile.id)->safe_to_stop());
+}
+
+TEST_F(CareOfCheckpoints, TheLastShardOfALostCheckpointDoesNotHoldUpADrain) {
   const Manifest manifest = save({1});
   commit(manifest);
   for (const std::size_t node : {1, 2, 3}) nodes_[node].captures.remove(manifest.id);
   mark_as_draining(ledger_, live_[4].profile.id);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(read_drain(parts_, live_[4].profile.id)->safe_to_stop()),
-                          "safe_to_stop");
+  const CheckpointCare care(parts_, live_nodes_);
+  const auto is_safe = [&] { return read_drain(parts_, live_[4].profile.id)->safe_to_stop(); };
+  ASSERT_TRUE(eventually(is_safe));
+  kill(1);
+  EXPECT_FALSE(eventually([&] { return !is_safe(); }, 2 * kCheckpointCarePeriod));
+}
+
+TEST_F(CareOfCheckpoints, OneThatIsLostToDamageHoldsUpNoDrainAndCountsAgainOnceItIsReadRightly) {
+  commit(save({1}));
+  const auto flip_bits = [&] {
+    for (const std::size_t node : {1, 2, 3}) nodes_[node].corrupt();
+  };
+  const auto is_safe = [&](std::size_t node) {
+    return read_drain(parts_, live_[node].profile.id)->safe_to_stop();
+  };
+  flip_bits();
+  mark_as_draining(ledger_, live_[4].profile.id);
+  {
+    const CheckpointCare care(parts_, live_nodes_);
+    ASSERT_TRUE(eventually([&] { return is_safe(4); }));
+  }
+  flip_bits();
+  const CheckpointCare care(parts_, live_nodes_);
+  ASSERT_TRUE(eventually([&] { return logged("is protected again"); }));
+  EXPECT_THAT(read_drain(parts_, live_[1].profile.id)->duties,
+              testing::ElementsAre("shards of checkpoints on it: 1"));
+}
+
+TEST_F(CareOfCheckpoints, OneWhoseHoldersAreOnlyAwayStillHoldsUpADrain) {
+  commit(save({1}));
+  for (const std::size_t node : {1, 2, 3}) kill(node);
+  mark_as_draining(ledger_, live_[4].profile.id);
+  const CheckpointCare care(parts_, live_nodes_);
+  ASSERT_TRUE(eventually([&] { return logged("cannot yet repair"); }));
+  EXPECT_FALSE(read_drain(parts_, live_[4].profile.id)->safe_to_stop());
+}
+
+// The repairer's view of the nodes is from before the second drain.
+TEST_F(CareOfCheckpoints, ShardsAreNotHandedToNodesThatWereDrainedMeanwhile) {
+  const Manifest manifest = save({1});
+  commit(manifest);
+  MemoryLedger earlier;
+  for (const LiveNode& node : live_) {
+    register_node(earlier, node.profile, earlier.grant_lease(std::chrono::hours{1}));
+  }
+  for (const std::size_t node : {2, 3, 4}) mark_as_draining(earlier, live_[node].profile.id);
+  for (const std::size_t node : {2, 3, 4, 5, 6, 7}) {
+    mark_as_draining(ledger_, live_[node].profile.id);
+  }
+  const LiveNodes view(earlier);
+  const CheckpointCare care(parts_, view);
+  ASSERT_TRUE(eventually([&] { return logged("drained") || logged("is protected again"); }));
+  EXPECT_EQ(committed().captures, manifest.captures);
 }
 
 // The job has a coordinator, on node 0, and one gang.

@@ -1,5 +1,7 @@
 #include "node/care/collector.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "ledger/entries.h"
@@ -41,7 +43,13 @@ bool Collector::is_due(Seconds age) const {
 void Collector::collect_blobs() {
   Copies due;
   for (const JobId& job : parts_.blobs.jobs()) {
-    std::vector<LocalBlob> copies = parts_.blobs.list(job);
+    std::vector<LocalBlob> copies;
+    try {
+      copies = parts_.blobs.list(job);
+    } catch (const Unavailable& error) {
+      spdlog::debug("job {}: its files are not collected: {}", job, error.what());
+      continue;
+    }
     // A job is as old as its youngest file. Otherwise a job that still adds files would be asked
     // about in every round.
     const auto youngest = std::ranges::min_element(copies, {}, &LocalBlob::age);

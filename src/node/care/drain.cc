@@ -88,6 +88,7 @@ void add_shards(const NodeParts& parts, const NodeId& node, Duties& duties) {
   std::size_t shards = 0;
   const auto count_shards = [&](Entry entry) {
     const auto manifest = decode<schedule::Manifest>(entry.value);
+    if (manifest.lost_capture) return;
     for (const CapturePlacement& capture : manifest.captures) {
       shards += std::ranges::count(capture.holders, node);
     }
@@ -105,16 +106,20 @@ void add_shards(const NodeParts& parts, const NodeId& node, Duties& duties) {
 }
 
 // A blob with no copy left keeps its holders, since no repair can move it. So a copy does not count
-// if the node says that it has none. It is asked only until one does count.
+// if the node says that it has none. It is asked only until one does count. A copy that it has read
+// wrongly may be the last, and the fault that it is drained for may pass.
 void add_copies(const NodeParts& parts, const NodeId& node, Duties& duties) {
   std::vector<Peer> asked = peers_of(find_live_nodes(parts.ledger, {node}));
   std::vector<StoredBlob> page;
   std::size_t copies = 0;
+  std::optional<JobId> damaged;
   const auto count_page = [&] {
     copies += page.size();
-    for (const Blob& missing : parts.blobs.look_for_copies(page, asked).blobs) {
-      copies -= std::ranges::count(page, missing, &StoredBlob::blob);
+    const MissingCopies missing = parts.blobs.look_for_copies(page, asked);
+    for (const Blob& blob : missing.blobs) {
+      copies -= std::ranges::count(page, blob, &StoredBlob::blob);
     }
+    if (!missing.damaged.empty()) damaged = missing.damaged.begin()->job;
     if (copies > 0) asked.clear();
     page.clear();
   };
@@ -126,6 +131,9 @@ void add_copies(const NodeParts& parts, const NodeId& node, Duties& duties) {
   });
   count_page();
   add_count(duties, "copies of files on it", copies);
+  if (!damaged) return;
+  duties.push_back(
+      fmt::format("its damaged copy of a file of job {} is not yet replaced", *damaged));
 }
 
 }  // namespace
@@ -167,6 +175,18 @@ std::optional<Drain> read_drain(const NodeParts& parts, const NodeId& node) {
   add_shards(parts, node, drain.duties);
   add_copies(parts, node, drain.duties);
   return drain;
+}
+
+Condition no_drain_begins(Ledger& ledger, const std::vector<NodeId>& holders,
+                          const std::vector<Peer>& chosen_from) {
+  const Condition fence = unchanged(kDrainsKey, ledger.get(kDrainsKey));
+  for (const NodeProfile& node : find_known_nodes(ledger, {holders.begin(), holders.end()})) {
+    const auto then = std::ranges::find(chosen_from, node.id, &Peer::id);
+    if (node.draining && (then == chosen_from.end() || !then->draining)) {
+      throw DrainedMeanwhile("node {} was drained while the repair was under way", node.id);
+    }
+  }
+  return fence;
 }
 
 }  // namespace harrow

@@ -23,4 +23,15 @@ void start_drain(Ledger& ledger, const NodeId& node, const std::string& call = {
 // Nothing if the node is unknown.
 std::optional<Drain> read_drain(const NodeParts& parts, const NodeId& node);
 
+class DrainedMeanwhile : public Unavailable {
+ public:
+  using Unavailable::Unavailable;
+};
+
+// For the transaction that records a repair's holders: a drain knows nothing of them until then.
+// Throws DrainedMeanwhile if one is being drained, unless `chosen_from` shows that it was taken as
+// a last resort.
+Condition no_drain_begins(Ledger& ledger, const std::vector<NodeId>& holders,
+                          const std::vector<Peer>& chosen_from);
+
 }  // namespace harrow

@@ -39,5 +39,38 @@ TEST_F(Care, BlobsWithNoCopyLeftDoNotHoldUpADrainButALastCopyDoes) {
   EXPECT_FALSE(read_drain(parts_, node)->safe_to_stop());
 }
 
+TEST_F(Care, ALastCopyThatWasReadWronglyHoldsUpADrainUntilItIsReadRightlyAndMoved) {
+  const StoredBlob stored = result_on({1, 2, 3});
+  for (const std::size_t other : {2, 3}) nodes_[other].blobs.remove(stored.blob);
+  nodes_[1].corrupt();
+  ASSERT_FALSE(nodes_[1].blobs.find(stored.blob));
+  const NodeId node = live_[1].profile.id;
+  mark_as_draining(ledger_, node);
+  EXPECT_THAT(read_drain(parts_, node)->duties,
+              testing::ElementsAre(testing::HasSubstr(stored.blob.job.value)));
+
+  nodes_[1].corrupt();  // The same bit again.
+  Repairer repairer(parts_);
+  ASSERT_TRUE(tend_until(repairer, [&] { return read_drain(parts_, node)->safe_to_stop(); }));
+  kill(1);
+  EXPECT_EQ(copies_of(stored), 3);
+}
+
+// The others would be safe to stop at once, and the last two holders as soon as the record changed.
+TEST_F(Care, ARepairDoesNotHandAResultToNodesThatWereDrainedMeanwhile) {
+  const StoredBlob stored = result_on({1, 2, 3});
+  const Revision before = entry_of(stored).modified;
+  kill(1);
+  for (const std::size_t node : {2, 3}) mark_as_draining(ledger_, live_[node].profile.id);
+  ledger_.interrupt(job_keys::kBlobs, [&] {
+    for (const std::size_t node : {0, 4, 5, 6, 7})
+      mark_as_draining(ledger_, live_[node].profile.id);
+  });
+  Repairer repairer(parts_);
+  ASSERT_TRUE(tend_until(repairer, [&] { return entry_of(stored).modified > before; }));
+  EXPECT_THAT(entry_of(stored).blob.holders,
+              testing::IsSupersetOf({live_[2].profile.id, live_[3].profile.id}));
+}
+
 }  // namespace
 }  // namespace harrow

@@ -8,6 +8,7 @@
 
 #include "base/hang_detection/watched_thread.h"
 #include "ledger/nodes/census.h"
+#include "node/care/drain.h"
 #include "node/care/placement.h"
 #include "node/care/policy.h"
 #include "node/tunables.h"
@@ -328,11 +329,13 @@ Repairer::Repair Repairer::repair(const BlobEntry& entry, const LiveNodes::Snaps
   hang_detection::beat();
   try {
     const auto on_loss = [&](const NodeId& holder) { note_loss(entry, holder, live); };
+    const std::vector<Peer> peers = peers_of(live);
     const auto holders =
-        parts_.blobs.repair(stored_blob(entry.job, entry.blob), peers_of(live), stop, on_loss);
+        parts_.blobs.repair(stored_blob(entry.job, entry.blob), peers, stop, on_loss);
     const bool moved = !std::ranges::is_permutation(holders, entry.blob.holders);
     if (moved) {
-      if (!replace_holders(parts_.ledger, entry, holders, office_.fence())) {
+      const Condition no_drain = no_drain_begins(parts_.ledger, holders, peers);
+      if (!replace_holders(parts_.ledger, entry, holders, {office_.fence(), no_drain})) {
         return Repair::kUnchanged;
       }
       spdlog::info("job {}: {} is now held by {}", entry.job, entry.key, fmt::join(holders, ", "));

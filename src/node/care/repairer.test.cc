@@ -173,6 +173,27 @@ TEST_F(AfterARecovery, AFileThatFallsDueWhileARoundIsHeldUpIsNotPassedOver) {
   EXPECT_FALSE(nodes_[0].blobs.find(stored.blob));
 }
 
+TEST_F(AfterARecovery, AStoreThatCannotBeListedIsNotTakenToHaveNoForgottenJobs) {
+  const StoredBlob stored = known_result();
+  forget(stored);
+  {
+    const UnreadableFolder unreadable(nodes_[0].disk.folder() / "blobs");
+    EXPECT_THROW(Collector(parts_, nodes_[0].peer.id, {}, [] { return 1; }).collect(), Unavailable);
+  }
+  collect(1);
+  EXPECT_TRUE(nodes_[0].blobs.find(stored.blob));
+}
+
+TEST_F(AfterARecovery, AJobsFolderThatCannotBeListedIsKeptAndHoldsUpNoOther) {
+  const StoredBlob stored = known_result(), garbage = known_result();
+  collect(0);
+  forget(stored);
+  remove(garbage);
+  const UnreadableFolder unreadable(nodes_[0].disk.folder() / "blobs" / stored.blob.job.value);
+  Collector(parts_, nodes_[0].peer.id).collect();
+  EXPECT_FALSE(nodes_[0].blobs.find(garbage.blob));
+}
+
 class AfterARevival : public AfterARecovery {
  protected:
   // As the membership manager does.

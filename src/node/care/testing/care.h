@@ -30,6 +30,23 @@ class InterruptedLedger : public MemoryLedger {
   std::function<void()> event_;
 };
 
+// While it lasts, listing the folder fails, as on a bad disk or for want of descriptors.
+class UnreadableFolder {
+ public:
+  explicit UnreadableFolder(Path folder) : folder_(std::move(folder)) {
+    std::filesystem::rename(folder_, aside_.path() / "folder");
+    std::filesystem::create_symlink(folder_, folder_);
+  }
+  ~UnreadableFolder() {
+    EXPECT_TRUE(std::filesystem::remove(folder_)) << folder_ << " was removed";
+    std::filesystem::rename(aside_.path() / "folder", folder_);
+  }
+
+ private:
+  const Path folder_;
+  const TemporaryFolder aside_;
+};
+
 class Care : public testing::Test {
  protected:
   Care() {
