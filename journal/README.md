@@ -341,7 +341,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N444](bug-N444-cancelling-after-a-recovery.md) | A job that a recovery had made unfinished again lost its result when it was cancelled |
 | [N445](bug-N445-drain-of-a-dead-voter.md) | The drain of a dead node never ended if its successor had its address and voted |
 | [N446](bug-N446-doctor-passes-refused-settings.md) | The doctor passed settings that a node refused |
-| [N447](bug-N447-plans-depend-on-threads.md) | The last bits of a result can depend on the nodes' threads, since its plan does (open) |
+| [N447](bug-N447-plans-depend-on-threads.md) | The last bits of a result can depend on the nodes' threads, since its plan does (open on a cluster) |
 | [N448](bug-N448-rot-in-a-running-voters-log.md) | Rot in running voters' logs added up unseen, and a plain power cut then lost the ledger |
 | [N449](bug-N449-room-measured-once.md) | A restart while the disks were full made the cluster refuse users for good |
 | [N450](bug-N450-commands-ignore-contacts.md) | Once the five founders had gone, every command with `--config` failed |

@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 
 import harrow
+from bench.workloads.standard import Chain, Grid, Lattice, Recipe
 
 from .networks import Family, random_network
 from .support import PATIENCE_SECONDS, assert_right, contract, eventually, processes_naming, strip
@@ -123,7 +124,6 @@ def running_in_group(group: int) -> list[int]:
     return found
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see N447")
 def test_a_plan_is_the_same_on_any_number_of_threads():
     for side in (512, 1024):
         factors = np.random.default_rng(0).normal(size=(2, side, side))
@@ -132,3 +132,39 @@ def test_a_plan_is_the_same_on_any_number_of_threads():
             for threads in (1, 2, 4)
         )
         assert all(np.array_equal(one, other) for other in others)
+
+
+@pytest.mark.parametrize(
+    ("shape", "options"),
+    [
+        (Lattice("square", 9, 8), {"memory": "48MiB"}),
+        (Lattice("square", 4, 8), {"min_slices": 512}),
+        (Grid(5, 5, 9), {}),
+        (Chain((6, 8, 10), 3), {}),
+    ],
+    ids=["little memory", "slices", "circuit", "products"],
+)
+def test_no_bit_of_a_result_depends_on_the_threads(shape, options):
+    problem = Recipe("problem", shape).make(seed=0)
+    one, *others = (contract(problem, threads=threads, **options) for threads in (1, 3, 32))
+    assert_right(problem, one)
+    for other in others:
+        assert other.exp2 == one.exp2
+        assert np.array_equal(other.mantissa, one.mantissa)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see N447")
+def test_a_clusters_plan_is_the_same_on_any_number_of_threads():
+    problem = Recipe("problem", Grid(5, 5, 9)).make(seed=0)
+    one, many = (
+        harrow.plan(
+            problem.inputs,
+            problem.output,
+            problem.size_dict,
+            nodes=5,
+            memory="8GiB",
+            threads=threads,
+        )
+        for threads in (1, 64)
+    )
+    assert (one.ssa_path, one.sliced_indices) == (many.ssa_path, many.sliced_indices)

@@ -21,6 +21,7 @@
 #include "node/api/json_forms.h"
 #include "node/machine.h"
 #include "node/tunables.h"
+#include "plan/share_among_threads.h"
 #include "tensor/blas.h"
 #include "tensor/simd/simd.h"
 
@@ -128,11 +129,19 @@ ExitCode RunCommand::run() const {
   const LeafFile leaves = LeafFile::fresh(scratch.path() / "leaves");
   const Path mantissa = scratch.path() / "mantissa";
   Network given = unpack_network(network, leaves, {.value_bytes = scratch.free_bytes()});
-  Planning planning = planning_for(profile, resources, ClusterDisks(scratch.free_bytes()));
+  // The plan decides the last bits of the result, so it is made without regard to the threads.
+  // Environments are excepted: their snapshots would take the memory that the threads need.
+  ClusterProfile planned_for = profile;
+  if (!submission.plan.environments) planned_for.threads = 1;
+  Planning planning = planning_for(planned_for, resources, ClusterDisks(scratch.free_bytes()));
   planning.sum_disks = disk_of(scratch);
   planning.room_for_leaves = room_for_leaves_in(scratch);
   const auto began = Clock::now();
-  const PreparedJob prepared = prepare_job(std::move(given), leaves, submission, planning);
+  PreparedJob prepared = prepare_job(std::move(given), leaves, submission, planning);
+  if (planned_for.threads < profile.threads) {
+    share_among_threads(prepared.plan, profile);
+    if (prepared.fallback) share_among_threads(*prepared.fallback, profile);
+  }
   const Seconds planning_time = Clock::now() - began;
   release_free_memory();
 

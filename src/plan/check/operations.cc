@@ -127,8 +127,9 @@ class Walk {
   // Returns the modes that remain.
   Modes check_steps(const Phase& phase) {
     check_modes(program_, phase.block_modes);
+    // Two keep the threads from sharing the run of a lone block: see share_among_threads.h.
     require(phase.blocks_at_once >= 1 && phase.blocks_at_once <= program_.threads &&
-                phase.blocks_at_once <= volume(phase.block_modes),
+                phase.blocks_at_once <= std::max<std::uint64_t>(volume(phase.block_modes), 2),
             "a phase runs more blocks at once than it has, or than there are threads");
     const Value& input = use(phase.input);
     require(!input.blocked() || input.block_modes == phase.block_modes,

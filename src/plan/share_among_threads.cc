@@ -1,0 +1,55 @@
+#include "plan/share_among_threads.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "plan/layout/fit.h"
+#include "plan/layout/gang_size.h"
+#include "plan/memory_bound.h"
+
+namespace harrow {
+namespace {
+
+// A phase that took one block at once would have its run shared. So each takes at least two, even
+// if it has only one.
+void give_threads(Program& program, unsigned threads, RunCosts& runs) {
+  program.threads = threads;
+  for (Operation& operation : program.operations) {
+    if (auto* phase = std::get_if<Phase>(&operation.action)) {
+      const std::uint64_t blocks = std::max<std::uint64_t>(volume(phase->block_modes), 2);
+      phase->blocks_at_once = std::min<std::uint64_t>(threads, blocks);
+    }
+  }
+  program.workspace_elements = needed_workspace(program, runs);
+}
+
+// Gives each slice so many threads, and further slices the rest. Returns the time, if it fits.
+std::optional<Seconds> divide(Plan& plan, unsigned threads, const ClusterProfile& profile,
+                              RunCosts& runs) {
+  Program& program = plan.program;
+  give_threads(program, threads, runs);
+  unsigned& at_once = program.slices_at_once;
+  at_once = std::min<std::uint64_t>(profile.threads / threads, plan.slices_per_range);
+  while (!layout::fewest_nodes(program, profile, 1)) {
+    if (at_once == 1) return std::nullopt;
+    at_once -= divide_up(at_once, 8);
+  }
+  return layout::job_time(CostModel(program, profile, runs), profile, 1, plan.slices);
+}
+
+}  // namespace
+
+void share_among_threads(Plan& plan, const ClusterProfile& profile) {
+  HARROW_CHECK(plan.gang_size == 1 && plan.program.environments.empty());
+  RunCosts runs;
+  std::pair best(divide(plan, 1, profile, runs).value_or(Seconds::max()), 1u);
+  for (unsigned threads = profile.threads; threads > 1; threads /= 2) {
+    if (const auto time = divide(plan, threads, profile, runs))
+      best = std::min(best, std::pair(*time, threads));
+  }
+  divide(plan, best.second, profile, runs);
+  layout::predict_all(plan, CostModel(plan.program, profile, runs), profile);
+  retime(plan, profile);
+}
+
+}  // namespace harrow

@@ -1,0 +1,15 @@
+// Puts more threads to work on a plan that was made for one, without changing any bit of its sums.
+//
+// Order, slices, blocks and ranges stay as they are. Threads take whole slices, whole blocks, or
+// strips of a multiply's products. They never share a phase's run: that would be cut into other
+// passes for them, which round differently.
+#pragma once
+
+#include "plan/plan.h"
+
+namespace harrow {
+
+// For a gang of one, and no environments. It takes as many of the profile's threads as pay and fit.
+void share_among_threads(Plan& plan, const ClusterProfile& profile);
+
+}  // namespace harrow
