@@ -140,8 +140,11 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [nodes]
+                required: [nodes, cluster]
                 properties:
+                  cluster:
+                    type: string
+                    description: Its name. A client that goes on to these nodes should send it in the header Harrow-Cluster. A host that has since joined another cluster then answers 503.
                   nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         "401": {$ref: "#/components/responses/Unknown"}
         "429": {$ref: "#/components/responses/Busy"}

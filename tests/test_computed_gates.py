@@ -5,10 +5,17 @@ from fractions import Fraction
 
 import numpy as np
 import pytest
+import scipy.linalg
 from qiskit import QuantumCircuit
 from qiskit.circuit import AnnotatedOperation, ControlModifier, InverseModifier, PowerModifier
-from qiskit.circuit.library import HamiltonianGate, PauliEvolutionGate, RXGate, StatePreparation
-from qiskit.quantum_info import SparsePauliOp
+from qiskit.circuit.library import (
+    HamiltonianGate,
+    PauliEvolutionGate,
+    PauliProductRotationGate,
+    RXGate,
+    StatePreparation,
+)
+from qiskit.quantum_info import Pauli, SparsePauliOp, Statevector
 
 import harrow
 from harrow.gate_functions import evolution
@@ -59,6 +66,24 @@ def assert_within_estimate(circuit, bits: str, truth: complex) -> None:
     assert is_unknown or abs(result.value - truth) <= (result.error_estimate + 2**-52) * abs(
         result.value
     )
+
+
+@pytest.mark.parametrize("pauli", ["IIII", "-IIIII", "IYIZ", "XYZIY", "II"])
+@pytest.mark.parametrize("is_controlled", [False, True])
+def test_a_rotation_about_any_pauli_keeps_its_phase(pauli, is_controlled):
+    gate = PauliProductRotationGate(Pauli(pauli), 0.7)
+    size, matrix = gate.num_qubits, gate.to_matrix()
+    circuit = QuantumCircuit(size + is_controlled)
+    for qubit in range(circuit.num_qubits):
+        circuit.u(1 + qubit, 2, 3, qubit)
+    start = Statevector(circuit).data
+    if is_controlled:
+        circuit.append(circuit_of(gate).to_gate().control(annotated=False), [size, *range(size)])
+        matrix = scipy.linalg.block_diag(np.eye(2**size), matrix)
+    else:
+        circuit.append(gate, range(size))
+    truth = pytest.approx((matrix @ start)[-1], abs=1e-13)
+    assert harrow.amplitude(circuit, "1" * circuit.num_qubits).value == truth
 
 
 @pytest.mark.parametrize(("spins", "field", "time"), [(4, 1, 0.002), (6, 0.3, 1e-3), (8, 0.01, 1)])

@@ -84,6 +84,16 @@ def test_a_node_waits_for_the_folder_of_a_predecessor_that_is_still_dying(cluste
     kill(node)
 
 
+def assert_clients_keep_to_their_cluster(cluster, job: harrow.Job, moved: list[str]) -> None:
+    """Its list has the addresses of hosts that now serve another, with the same secret."""
+    for token in (cluster.token, cluster.client().issue_token("alice").token):
+        with harrow.connect(cluster.addresses, token) as client:
+            client._connection.learn(dict.fromkeys(moved, True))
+            for _ in range(20):
+                is_listed = job.id in [status.id for status in client.jobs()]
+                assert is_listed == (token == cluster.token)
+
+
 def test_a_folder_keeps_its_results_among_the_nodes_of_another_cluster(cluster):
     """The other cluster has the same secret, and its ledger knows none of the folder's jobs."""
     client, node = cluster.client(), cluster.layout["nodes"][-1]
@@ -111,6 +121,7 @@ def test_a_folder_keeps_its_results_among_the_nodes_of_another_cluster(cluster):
     )
     assert result.exists()
     assert "the ledger answers" not in stray["log"].read_text()
+    assert_clients_keep_to_their_cluster(cluster, job, [other["address"] for other in others])
     for other in [*others, stray]:
         kill(other)
     assert client.job(job.id).result(PATIENCE_SECONDS).value.shape == (300, 300)

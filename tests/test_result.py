@@ -45,6 +45,14 @@ def test_a_result_formats_like_a_number():
     assert f"{result(0.5 + 0.25j, 0):+.2f}" == "+0.50+0.25j"
 
 
+@pytest.mark.filterwarnings("ignore:invalid value")
+def test_what_is_not_finite_is_printed_and_hides_no_other_entry():
+    spoilt = result([1, 2, 3j], 0) - np.array([0.5, np.nan, 0])
+    assert f"{spoilt:.1f}" == "[0.5, NaN, 3.0j]"
+    assert math.isinf(spoilt.error_estimate)
+    assert str(result(1, 0) + np.inf) == "Infinity"
+
+
 def test_results_divide_however_large_they_are():
     ratio = result([0.5, 0.25j], 9001) / result(0.5, 9000)
     assert ratio.value.tolist() == [2, 1j]

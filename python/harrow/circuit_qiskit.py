@@ -40,7 +40,8 @@ def _library(*names: str) -> tuple[type, ...]:
     return tuple(getattr(library, name) for name in names if hasattr(library, name))
 
 
-_EXACTLY_DEFINED = _library("QFTGate", "PauliGate", "PauliProductRotationGate")
+_EXACTLY_DEFINED = _library("QFTGate", "PauliGate")
+_PAULI_ROTATIONS = _library("PauliProductRotationGate")
 # All their numbers are parameters, which a QPY file keeps. Other library gates may lose some.
 _KEPT_BY_QPY = _library(
     "DiagonalGate",
@@ -126,6 +127,10 @@ class _Reader:
             return _plainly_controlled(gate, qubits)
         if isinstance(gate, library.PauliEvolutionGate):
             return _evolution(gate, qubits)
+        if isinstance(gate, _PAULI_ROTATIONS):
+            [(letters, places, _)] = SparsePauliOp(gate.pauli()).to_sparse_list()
+            angle = Fraction(_bound(gate.params[0], gate)) / 2
+            return _pauli_rotation(letters, [qubits[i] for i in places], angle)
         if isinstance(gate, library.HamiltonianGate):
             hamiltonian, time = gate.params
             return [evolution(hamiltonian, _bound(time, gate)).as_gate(qubits[::-1])]
@@ -272,7 +277,9 @@ def _is_synthesis_of_base(gate: Any) -> bool:
 
 
 def _may_be_changed_by_qpy(gate: Any) -> bool:
-    is_kept = isinstance(gate, _KEPT_BY_QPY + _EXACTLY_DEFINED) or _has_formula(gate)
+    is_kept = isinstance(gate, _KEPT_BY_QPY + _EXACTLY_DEFINED + _PAULI_ROTATIONS) or _has_formula(
+        gate
+    )
     return _is_from(gate, "qiskit.circuit.library") and not is_kept
 
 

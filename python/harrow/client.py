@@ -170,7 +170,7 @@ class Client:
         reply = self._connection.call("GET", "/v1/nodes")
         nodes = [from_json(Node, node) for node in reply["nodes"]]
         if not self._pinned:
-            self._connection.learn({node.address: node.alive for node in nodes})
+            self._learn_from(reply)
             self._nodes_listed_at = time.monotonic()
         return nodes
 
@@ -210,8 +210,11 @@ class Client:
 
     def _try_to_learn_nodes(self) -> None:
         with contextlib.suppress(HarrowError, RuntimeError):  # The latter if we were closed.
-            nodes = self._connection.call("GET", "/v1/nodes", patience=0)["nodes"]
-            self._connection.learn({node["address"]: node["alive"] for node in nodes})
+            self._learn_from(self._connection.call("GET", "/v1/nodes", patience=0))
+
+    def _learn_from(self, listing: dict[str, Any]) -> None:
+        self._connection.keep_to(listing.get("cluster"))
+        self._connection.learn({node["address"]: node["alive"] for node in listing["nodes"]})
 
     def _list_jobs(self, **filters: Any) -> Iterator[dict[str, Any]]:
         after: str | None = ""

@@ -101,12 +101,17 @@ class Connection:
         self._lock = PerProcess(threading.Lock)
         self._backoff_until = dict.fromkeys(addresses, 0.0)  # By address.
         self._avoided_until: dict[str, float] = {}  # By host.
+        self._cluster: str | None = None
         # Called with each request, since nodes are replaced in time. It must not block.
         self.rediscover: Callable[[], None] = lambda: None
         require_privacy(map(self._url_of, self._backoff_until))
 
     def close(self) -> None:
         self._http.close()
+
+    def keep_to(self, cluster: str | None) -> None:
+        """A host that is listed may have gone on to another cluster. It then declines with 503."""
+        self._cluster = self._cluster or cluster
 
     def learn(self, alive_by_address: dict[str, bool]) -> None:
         """Leaves out nodes to which the token would go in the clear, as from a tunnel's end."""
@@ -232,6 +237,8 @@ class Connection:
     def _send_on(
         self, http: httpx.Client, method: str, address: str, path: str, **arguments: Any
     ) -> httpx.Response:
+        if self._cluster:
+            arguments["headers"] = {**arguments.get("headers", {}), "Harrow-Cluster": self._cluster}
         try:
             response = http.request(method, self._url_of(address) + path, **arguments)
         except FAILURES as error:

@@ -397,11 +397,13 @@ class Result:
 
     def _format_entry(self, entry: complex, spec: str) -> str:
         """Leaves out a real or imaginary part that is only the other's rounding error."""
-        noise = abs(entry) * min(self.error_estimate, _LARGEST_HIDDEN_PART)
+        noise = abs(entry) * min(_LARGEST_HIDDEN_PART, self.error_estimate)
+        if not math.isfinite(noise):
+            noise = 0
         with decimal.localcontext(_WIDE_DECIMALS):
             scale = decimal.Decimal(2) ** self.exp2
             real, imag = (
-                format(decimal.Decimal(part) * scale, spec) if abs(part) > noise else ""
+                "" if abs(part) <= noise else format(decimal.Decimal(part) * scale, spec)
                 for part in (entry.real, entry.imag)
             )
         if not imag:
@@ -416,10 +418,11 @@ def weakest_assurance(assurances: Iterable[str]) -> str:
 
 def _derived(value: Scaled, assurance: str, labels: tuple[Hashable, ...] | None) -> Result:
     largest = scaled.largest(value.mantissa)
+    estimate = value.error / largest if largest else math.inf if value.error else 0.0
     return Result(
         value.mantissa,
         value.exp2,
-        value.error / largest if largest else math.inf if value.error else 0.0,
+        math.inf if math.isnan(estimate) else estimate,
         Stats(),
         assurance,
         labels=labels,

@@ -36,8 +36,12 @@ void ClusterStamp::set(ClusterId cluster) {
   spdlog::info("this folder now belongs to cluster {}", text_of(cluster));
 }
 
+std::string ClusterStamp::text() const {
+  return text_of(get());
+}
+
 HttpHeaders ClusterStamp::headers() const {
-  return {{kClusterHeader, text_of(get())}};
+  return {{kClusterHeader, text()}};
 }
 
 void ClusterStamp::check_caller(const HttpRequest& request) const {

@@ -32,10 +32,12 @@ class ClusterStamp {
   // Unless it has been set before.
   void set(ClusterId cluster);
 
+  // As clients are told it, and then say it in the header `harrow-cluster`.
+  std::string text() const;
   // What this node's calls about the ledger carry.
   HttpHeaders headers() const;
   // Throws Unavailable if this node has a stamp, and the node that calls has another or none. A
-  // caller that is no node, such as `harrow recover`, passes.
+  // caller that names no cluster, such as `harrow recover`, passes.
   void check_caller(const HttpRequest& request) const;
 
  private:

@@ -160,6 +160,10 @@ std::size_t LedgerService::cluster_size() const {
   return parts_->ledger.cluster_size();
 }
 
+const ClusterStamp& LedgerService::stamp() const {
+  return parts_->stamp;
+}
+
 Era LedgerService::era() const {
   const auto roster = parts_->rosters.get();
   return roster ? roster->era : 0;

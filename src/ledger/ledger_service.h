@@ -14,6 +14,7 @@
 
 namespace harrow {
 
+class ClusterStamp;
 class HttpServer;
 
 struct LedgerConfig {
@@ -59,6 +60,8 @@ class LedgerService {
 
   // This node's profile, completed.
   const NodeProfile& profile() const;
+
+  const ClusterStamp& stamp() const;
 
   // This node's current incarnation. Empty before it has registered, and from when it learns that
   // its lease has ended until it has registered again.

@@ -8,6 +8,7 @@
 #include "base/heap_holes.h"
 #include "base/priority.h"
 #include "base/rest.h"
+#include "ledger/cluster_stamp.h"
 #include "ledger/ledger_service.h"
 #include "node/api/client_api.h"
 #include "node/api/token_text.h"
@@ -55,7 +56,8 @@ bool has_node_at_localhost(const NodeConfig& config) {
          std::ranges::any_of(config.contacts, is_there);
 }
 
-HttpServerOptions server_options(const NodeConfig& config, Callers& callers) {
+HttpServerOptions server_options(const NodeConfig& config, Callers& callers,
+                                 const LedgerService& ledger_service) {
   return {.address = config.listen,
           .cluster_secret = config.secret,
           .authenticate = std::bind_front(&Callers::identify, &callers),
@@ -64,6 +66,8 @@ HttpServerOptions server_options(const NodeConfig& config, Callers& callers) {
           .connections = (config.memory_cap - kCapWithoutConnections) / kCapPerConnection,
           .more_disk_threads = count_large_streams(config.memory_cap, config.threads),
           .recognise = std::bind_front(recognise, std::cref(config)),
+          .check_client =
+              [&](const HttpRequest& request) { ledger_service.stamp().check_caller(request); },
           .tokens_named = std::bind_front(tokens_named, std::cref(config)),
           .advertised = config.address,
           .admits_tunnels = !has_node_at_localhost(config)};
@@ -147,7 +151,8 @@ struct StepBack {
 struct Node::Parts {
   const NodeConfig config;
   const Peer self{config.id, config.host, config.address};
-  HttpServer server{server_options(config, callers)};  // Asks `callers` only once started.
+  // Asks the other two only once started.
+  HttpServer server{server_options(config, callers, ledger_service)};
   HttpClient client{client_options(config)};
   HangWatch hang_watch;
   LedgerService ledger_service{ledger_config(config, hang_watch), server};

@@ -128,6 +128,9 @@ struct HttpServerOptions {
   // Whose token this is by its text alone, or nothing if `authenticate` need not even be asked.
   // Must not block. Without it, each token counts as a user's of its own.
   std::function<std::optional<Caller>(std::string_view token)> recognise;
+  // Sees the head of a client's request before its token is looked at, and may throw to turn it
+  // away. Must not block.
+  std::function<void(const HttpRequest&)> check_client;
 
   // The rest is for proving itself to clients without TLS: see wire/hello.h.
 

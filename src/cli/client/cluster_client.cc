@@ -99,6 +99,7 @@ ClusterClient::ClusterClient(const ClusterAccess& access)
 
 void ClusterClient::discover_nodes() {
   const json reply = request("GET", "/v1/nodes");
+  cluster_ = reply.value("cluster", cluster_);
   for (const json& node : reply.at("nodes")) {
     const Address address = Address::parse(node.at("address").get<std::string>());
     if (!uses_tls_ && !address.is_loopback()) continue;  // We have come through a tunnel.
@@ -174,6 +175,7 @@ HttpResult ClusterClient::send(const std::function<HttpCall()>& make_call, Secon
 ClusterClient::Attempt ClusterClient::send_while_alive(HttpCall call, Seconds longest_silence) {
   call.to = nodes_.front();
   call.timeout = kNoTimeout;
+  if (!cluster_.empty()) call.headers["harrow-cluster"] = cluster_;
   HttpBatch batch(client_);
   batch.start(0, std::move(call));
   while (true) {

@@ -47,6 +47,7 @@ class ClusterClient {
   HttpClient client_;
   const bool uses_tls_;
   std::vector<Address> nodes_;  // The first is in use.
+  std::string cluster_;  // That listed them. A host may have gone on to another, which declines.
   Seconds patience_;
   Clock::time_point discovered_at_ = Clock::now();
   bool may_have_been_served_before_ = false;

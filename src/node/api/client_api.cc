@@ -5,6 +5,7 @@
 
 #include "base/hang_detection/watched_thread.h"
 #include "base/priority.h"
+#include "ledger/cluster_stamp.h"
 #include "ledger/durable_ledger.h"
 #include "ledger/nodes/full_disks.h"
 #include "ledger/nodes/host_rates.h"
@@ -316,6 +317,7 @@ HttpResponse ClientApi::node_list(const HttpRequest& request) const {
   const HostRates hosts = read_host_rates(parts_.ledger);
   const std::set<NodeId> full_disks = read_full_disks(parts_.ledger);
   JsonList list("nodes", parts_.disk);
+  list.add_field("cluster", to_text(ledger_service_.stamp().text()));
   for (const NodeStatus& node : read_all_nodes(parts_.ledger)) {
     const NodeId& id = node.profile.id;
     NodeLoad load{.busy = jobs.contains(id), .disk_full = full_disks.contains(id)};

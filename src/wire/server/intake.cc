@@ -58,6 +58,9 @@ Intake::Intake(ServerCore& core, HttpRequest head)
     authenticated_ = true;
     return;
   }
+  if (route().access == Access::kUser && core.options.check_client) {
+    core.options.check_client(request_);
+  }
   party_ = identify();
   share_.emplace(core.budget, *party_);
   const Bytes size = kRequestOverhead + head_size(request_) + (core_.tls ? kTlsSession : 0);
