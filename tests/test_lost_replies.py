@@ -57,6 +57,13 @@ def tunnel(
                         seen.append(data)
                 (node if ready is client else client).sendall(data)
 
+    with accepting(relay) as address:
+        yield address
+    assert not left
+
+
+@contextlib.contextmanager
+def accepting(relay: Callable[[socket.socket], None]) -> Iterator[str]:
     def serve() -> None:
         with contextlib.suppress(OSError):
             while True:
@@ -68,7 +75,6 @@ def tunnel(
             yield f"127.0.0.1:{listener.getsockname()[1]}"
         finally:
             listener.shutdown(socket.SHUT_RDWR)
-    assert not left
 
 
 def cut() -> None:
@@ -192,6 +198,36 @@ def test_a_drain_that_was_refused_stays_refused():
         assert (late.status_code, late.json()) == (400, refusal.json())
         assert not request(cluster, "GET", path).json()["draining"]
         assert request(cluster, "POST", path).json()["draining"]
+
+
+def test_an_upload_of_the_command_that_moves_outlasts_a_failed_probe(cluster, tmp_path):
+    """The upload stands until a probe comes, which is never answered. Its reply waits for that."""
+    with open(tmp_path / "network.npz", "wb") as file:
+        as_network([np.random.default_rng(0).random((1000, 1000))], ["ab"], ()).write(file)
+    probed, probe_failed, uploads = threading.Event(), threading.Event(), []
+    host, port = cluster.addresses[0].split(":")
+
+    def relay(client: socket.socket) -> None:
+        with client, contextlib.suppress(OSError), socket.create_connection((host, port)) as node:
+            while True:
+                ready = select.select([client, node], [], [])[0][0]
+                if not (data := ready.recv(1 << 16)):
+                    return
+                if ready is client and b"POST /v1/jobs" in data:
+                    uploads.append(client)
+                    probed.wait(PATIENCE_SECONDS)
+                elif ready is client and b"/v1/health" in data and not probed.is_set():
+                    probed.set()
+                    client.recv(1)
+                    return probe_failed.set()
+                elif ready is node and client in uploads and b"HTTP/1.1 200" in data:
+                    probe_failed.wait(PATIENCE_SECONDS)
+                (node if ready is client else client).sendall(data)
+
+    with accepting(relay) as address:
+        done = through(address, cluster, "submit", file.name)
+    assert done.returncode == 0, done.stderr
+    assert probe_failed.is_set() and len(uploads) == 1
 
 
 @pytest.mark.parametrize("method", ["GET", "POST"])

@@ -30,6 +30,8 @@ inline constexpr Seconds kParentPollPeriod{0.25};
 // A request may rightly take hours, so a node that is silent for this long is asked whether it
 // lives, and is left if that takes as long again.
 inline constexpr Seconds kProbePeriod{4};
+// That question may take as much longer as the request's bytes have been moving, up to this.
+inline constexpr Seconds kLongestQueueing{20};
 
 // A connection may die while its node lives. It is left when it has been silent for this long
 // beyond the time that the node may take. That doubles each time, in case the node is only busy.

@@ -218,8 +218,7 @@ Path BlobStore::fetch_once(const Blob& blob, const std::vector<Peer>& holders, c
                            std::stop_token stop) {
   store::discard(scratch);
   if (verify(blob)) return path_of(blob);
-  store::download(client_, disk_, *downloads_, blob, {store::in_random_order(holders)}, scratch,
-                  std::move(stop));
+  store::download(client_, disk_, *downloads_, blob, {holders}, scratch, std::move(stop));
   return scratch;
 }
 

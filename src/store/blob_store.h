@@ -82,7 +82,7 @@ class BlobStore {
              const std::vector<Peer>& hints = {}, std::stop_token stop = {});
 
   // The same, for a blob that is read once. A download goes to `scratch`, in place of whatever is
-  // there, and does not become a local copy.
+  // there, and does not become a local copy. The holders are tried in their order.
   Path fetch_once(const Blob& blob, const std::vector<Peer>& holders, const Path& scratch,
                   std::stop_token stop = {});
 

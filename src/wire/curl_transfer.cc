@@ -1,5 +1,7 @@
 #include "wire/curl_transfer.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -9,6 +11,15 @@
 #include "wire/tunables.h"
 
 namespace harrow::wire {
+namespace {
+
+int queue_little(void*, curl_socket_t socket, curlsocktype) {
+  const int most = kTransferBuffer;
+  ::setsockopt(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &most, sizeof most);
+  return CURL_SOCKOPT_OK;
+}
+
+}  // namespace
 
 CurlTransfer::CurlTransfer(const HttpClientOptions& options, HttpCall call)
     : call_(std::move(call)),
@@ -37,6 +48,7 @@ void CurlTransfer::set_connection(const HttpClientOptions& options) {
     request_.set(CURLOPT_TCP_KEEPIDLE, period);
     request_.set(CURLOPT_TCP_KEEPINTVL, period);
   }
+  if (options.queues_little) request_.set(CURLOPT_SOCKOPTFUNCTION, queue_little);
   request_.set(CURLOPT_OPENSOCKETFUNCTION, on_open);
   request_.set(CURLOPT_OPENSOCKETDATA, this);
 }

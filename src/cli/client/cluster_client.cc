@@ -45,8 +45,10 @@ std::vector<Address> addresses_of(const ClusterAccess& access) {
 }
 
 HttpClientOptions options_of(const ClusterAccess& access) {
-  HttpClientOptions options{
-      .token = token_of(access), .trust = trust_of(access), .keepalive = kKeepalivePeriod};
+  HttpClientOptions options{.token = token_of(access),
+                            .trust = trust_of(access),
+                            .keepalive = kKeepalivePeriod,
+                            .queues_little = true};
   require_privacy(options, addresses_of(access));
   return options;
 }
@@ -176,19 +178,30 @@ ClusterClient::Attempt ClusterClient::send_while_alive(HttpCall call, Seconds lo
   call.to = nodes_.front();
   call.timeout = kNoTimeout;
   if (!cluster_.empty()) call.headers["harrow-cluster"] = cluster_;
+  constexpr HttpBatch::Tag kCall = 0, kProbe = 1;
+  const Clock::time_point began = Clock::now();
+  Clock::time_point probed_at = began;
   HttpBatch batch(client_);
-  batch.start(0, std::move(call));
+  batch.start(kCall, std::move(call));
   while (true) {
-    if (auto finished = batch.next(kProbePeriod)) return {std::move(finished->result)};
-    if (batch.silence(0) < kProbePeriod / 2) continue;
-    try {
-      if (batch.silence(0) >= longest_silence) {
-        throw Unavailable("it has not answered in {:.0f} s", longest_silence.count());
-      }
-      client_.send({.to = nodes_.front(), .target = "/v1/health", .timeout = kProbePeriod});
-    } catch (const Unavailable&) {
-      return {.result = {.failure = std::current_exception()}, .met_silence = true};
+    auto finished = batch.next(kProbePeriod);
+    if (finished && finished->tag == kCall) return {std::move(finished->result)};
+    const Seconds silence = batch.silence(kCall);
+    if (finished) {
+      // Bytes that have moved meanwhile show life too.
+      if (!finished->result.failure || silence < Clock::now() - probed_at) continue;
+      return {.result = {.failure = finished->result.failure}, .met_silence = true};
     }
+    if (silence < kProbePeriod / 2 || batch.in_flight() > 1) continue;
+    if (silence >= longest_silence) {
+      const Unavailable error("it has not answered in {:.0f} s", longest_silence.count());
+      return {.result = {.failure = std::make_exception_ptr(error)}, .met_silence = true};
+    }
+    // On a slow link a probe queues behind what a tunnel still holds of the transfer.
+    probed_at = Clock::now();
+    const Seconds queueing = std::min<Seconds>(probed_at - began - silence, kLongestQueueing);
+    batch.start(kProbe,
+                {.to = nodes_.front(), .target = "/v1/health", .timeout = kProbePeriod + queueing});
   }
 }
 

@@ -27,7 +27,7 @@ class CommittedSums {
       throw Unavailable("the sum of task {} is not in the ledger: job {} has ended", task, job_);
     }
     const auto sum = decode<Content>(page_[next_++].value);
-    if (sum.blob) return {files_.fetch_sum(task, fetched_), sum.fingerprint};
+    if (sum.blob) return {files_.fetch_sum(task, *sum.blob, fetched_), sum.fingerprint};
     // One file serves all: making 65,536 would take longer than adding them.
     if (!inline_file_) inline_file_ = File::create(scratch_.path());
     inline_file_->write(0, bytes_of(sum.bytes));

@@ -177,16 +177,49 @@ Path JobFiles::fetch_leaves(const Digest& plan) {
   return fetch_all({job_keys::leaves_blob(job_, plan)}).front();
 }
 
-Path JobFiles::fetch_sum(std::uint64_t task, const ScratchFile& scratch) {
-  const BlobRecord record = read_records({job_keys::sum_blob(job_, task)}).front();
-  const Blob blob = stored_blob(job_, record).blob;
-  const std::vector<Peer> holders = reachable_among({record.holders.begin(), record.holders.end()});
-  try {
-    return parts_.blobs.fetch_once(blob, holders, scratch.path(), stop_);
-  } catch (const Unavailable& error) {
-    const ScratchFile own_disk_has_room(parts_.disk, blob.size);
-    throw SumsOutOfReach(error.what(), sums_lost_with(task, record));
+// The ledger is asked where the sum is now only if those that first held it fail.
+Path JobFiles::fetch_sum(std::uint64_t task, const BlobRecord& committed,
+                         const ScratchFile& scratch) {
+  const Blob blob = stored_blob(job_, committed).blob;
+  std::vector<Peer> holders = quickest_first(committed.holders);
+  for (bool is_first_try = true;; is_first_try = false) {
+    try {
+      const auto began = Clock::now();
+      Path path = parts_.blobs.fetch_once(blob, holders, scratch.path(), stop_);
+      if (path == scratch.path()) fetch_times_[holders.front().id] = Clock::now() - began;
+      return path;
+    } catch (const Unavailable& error) {
+      const ScratchFile own_disk_has_room(parts_.disk, blob.size);
+      const BlobRecord record = read_records({job_keys::sum_blob(job_, task)}).front();
+      for (const NodeId& id : record.holders) holders_of_sums_.erase(id);
+      const std::vector<Peer> tried = std::exchange(holders, quickest_first(record.holders));
+      const auto was_tried = [&](const Peer& holder) {
+        const auto one = std::ranges::find(tried, holder.id, &Peer::id);
+        return one != tried.end() && one->address == holder.address;
+      };
+      if (is_first_try && !std::ranges::all_of(holders, was_tried)) continue;
+      throw SumsOutOfReach(error.what(), sums_lost_with(task, record));
+    }
   }
+}
+
+// Of those that can be reached. One that has not been tried counts as quick.
+std::vector<Peer> JobFiles::quickest_first(const std::vector<NodeId>& holders) {
+  const auto is_known = [&](const NodeId& id) { return holders_of_sums_.contains(id); };
+  if (!std::ranges::all_of(holders, is_known)) {
+    const std::vector<Peer> reachable = reachable_among({holders.begin(), holders.end()});
+    for (const NodeId& id : holders) holders_of_sums_[id].reset();
+    for (const Peer& peer : reachable) holders_of_sums_[peer.id] = peer;
+  }
+  std::vector<Peer> peers;
+  for (const NodeId& id : holders) {
+    if (const std::optional<Peer>& peer = holders_of_sums_.at(id)) peers.push_back(*peer);
+  }
+  std::ranges::stable_sort(peers, {}, [&](const Peer& peer) {
+    const auto time = fetch_times_.find(peer.id);
+    return time == fetch_times_.end() ? Seconds{} : time->second;
+  });
+  return peers;
 }
 
 // A partition may take many sums at once, and finding each by three failures would take too long.

@@ -75,7 +75,7 @@ class JobFiles {
   Path fetch_leaves(const Digest& plan);
   // A sum that is kept as a blob. Unless this node holds it, it is put in `scratch`, so that
   // reading all of a job's sums takes the room of one. May throw SumsOutOfReach.
-  Path fetch_sum(std::uint64_t task, const ScratchFile& scratch);
+  Path fetch_sum(std::uint64_t task, const BlobRecord& committed, const ScratchFile& scratch);
 
   // Reads through the local copies of the job's blobs, and removes damaged ones. False if any was.
   bool verify_copies();
@@ -108,6 +108,7 @@ class JobFiles {
                               const std::optional<Borrowed>& relay = {});
   void check_not_missing(const std::string& key);
   std::vector<BlobRecord> read_records(const std::vector<std::string>& keys);
+  std::vector<Peer> quickest_first(const std::vector<NodeId>& holders);
   std::vector<std::uint64_t> sums_lost_with(std::uint64_t task, const BlobRecord& record);
   std::vector<Peer> reachable_among(const std::set<NodeId>& holders);
   std::vector<Peer> live_among(std::set<NodeId> nodes);
@@ -117,6 +118,10 @@ class JobFiles {
   const JobId job_;
   const std::span<const Borrowed> gang_;
   const std::stop_token stop_;
+  // A job may have thousands of sums, so neither the ledger nor a slow holder may cost time at
+  // each.
+  std::map<NodeId, std::optional<Peer>> holders_of_sums_;  // None if it could not be reached.
+  std::map<NodeId, Seconds> fetch_times_;  // When each was last the first to be asked.
 };
 
 }  // namespace harrow::schedule

@@ -17,7 +17,10 @@ class StallingLedger : public MemoryLedger {
  public:
   void stall() { stalls_ = true; }
 
+  unsigned requests = 0;
+
   Outcome commit(const Transaction& transaction) override {
+    ++requests;
     if (stalls_ && ++calls_ % 2 == 1) throw Unavailable("the ledger did not answer");
     return MemoryLedger::commit(transaction);
   }
@@ -164,6 +167,47 @@ TEST_F(Restoring, ASumIsGoneOnlyIfAllItsHoldersSaySo) {
   EXPECT_EQ(files_.ask_for_sums({7}), (Known{{7, false}}));
   nodes_[2].kill();
   EXPECT_EQ(files_.ask_for_sums({7}), Known{});
+}
+
+TEST_F(Restoring, NeitherASilentHolderNorTheLedgerIsAskedForEachSum) {
+  const JobId& job = manifest_.id.job;
+  const std::string content = random_content(4 * KiB);
+  const StoredBlob sum = nodes_[0].blobs.put(job, nodes_[0].write_scratch(content),
+                                             {holders_.begin(), holders_.begin() + 3});
+  constexpr unsigned kSums = 100;
+  for (unsigned task = 0; task < kSums; ++task) {
+    ledger_.commit({.puts = {{job_keys::sum_blob(job, task), encode(record_of(sum))}}});
+  }
+  StoreNode& silent = nodes_[sum.holders.front()];
+  silent.pause();
+  ledger_.requests = 0;
+  const ScratchFile scratch(reader_.disk, 0);
+  for (unsigned task = 0; task < kSums; ++task) {
+    ASSERT_TRUE(read_file(files_.fetch_sum(task, record_of(sum), scratch)) == content);
+  }
+  EXPECT_LT(ledger_.requests, kSums / 10);
+  unsigned calls = 0;
+  while (silent.silent_port.accept()) ++calls;
+  EXPECT_LT(calls, kSums / 10);
+}
+
+TEST_F(Restoring, ASumThatHasMovedSinceItWasCommittedIsFound) {
+  const JobId& job = manifest_.id.job;
+  const auto put = [&](std::size_t first) {
+    const StoredBlob sum =
+        nodes_[first].blobs.put(job, nodes_[first].write_scratch(kContent),
+                                {holders_.begin() + first, holders_.begin() + first + 3});
+    ledger_.commit({.puts = {{job_keys::sum_blob(job, 7), encode(record_of(sum))}}});
+    return record_of(sum);
+  };
+  const ScratchFile scratch(reader_.disk, 0);
+  const BlobRecord committed = put(0);
+  files_.fetch_sum(7, committed, scratch);
+  put(2);
+  for (const int holder : {0, 1, 2}) nodes_[holder].wipe();
+  EXPECT_TRUE(read_file(files_.fetch_sum(7, committed, scratch)) == kContent);
+  for (const int holder : {3, 4}) nodes_[holder].wipe();
+  EXPECT_THROW(files_.fetch_sum(7, committed, scratch), SumsOutOfReach);
 }
 
 TEST_F(Restoring, AnInputIsMissingOnlyIfEachHolderSaysSoOrHasLeftTheCluster) {
