@@ -204,7 +204,8 @@ def test_an_upload_of_the_command_that_moves_outlasts_a_failed_probe(cluster, tm
     """The upload stands until a probe comes, which is never answered. Its reply waits for that."""
     with open(tmp_path / "network.npz", "wb") as file:
         as_network([np.random.default_rng(0).random((1000, 1000))], ["ab"], ()).write(file)
-    probed, probe_failed, uploads = threading.Event(), threading.Event(), []
+    probed, probe_failed, answered = (threading.Event() for _ in range(3))
+    uploads = []
     host, port = cluster.addresses[0].split(":")
 
     def relay(client: socket.socket) -> None:
@@ -222,12 +223,14 @@ def test_an_upload_of_the_command_that_moves_outlasts_a_failed_probe(cluster, tm
                     return probe_failed.set()
                 elif ready is node and client in uploads and b"HTTP/1.1 200" in data:
                     probe_failed.wait(PATIENCE_SECONDS)
+                    answered.set()
                 (node if ready is client else client).sendall(data)
 
     with accepting(relay) as address:
         done = through(address, cluster, "submit", file.name)
     assert done.returncode == 0, done.stderr
     assert probe_failed.is_set() and len(uploads) == 1
+    assert answered.is_set(), "the command went to another node"
 
 
 @pytest.mark.parametrize("method", ["GET", "POST"])
