@@ -412,6 +412,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N705](bug-N705-hung-scrub-stops-the-voter.md) | A hung scrub stopped a retired voter from tending its next member |
 | [N746](bug-N746-a-second-for-each-sum.md) | One silent holder cost a second for each sum that was added up |
 | [N747](bug-N747-command-breaks-off-an-upload.md) | The command broke off an upload that was moving |
+| [N748](bug-N748-doctor-and-a-separate-store.md) | The doctor passed a store on a disk of its own that was full |
 | [N742](bug-N742-clients-of-a-moved-host.md) | Clients talked to another cluster, to which a host had been moved |
 | [N743](bug-N743-not-a-number-printed-as-zero.md) | A result that held a NaN or an infinity was printed as 0 |
 | [N744](bug-N744-rotation-about-the-identity.md) | qiskit's rotation about the identity lost its phase |

@@ -236,6 +236,14 @@ def test_the_doctor_finds_a_full_disk(configure, tmp_path):
     assert "has 0 B free" in fault and "make room" in fault
 
 
+def test_the_doctor_finds_a_store_on_another_disk_that_takes_no_write(configure, tmp_path):
+    config = configure()
+    (tmp_path / "data").mkdir(exist_ok=True)
+    (tmp_path / "data" / "store").symlink_to("/proc/sys/kernel")
+    [fault] = faults(run(find_program(), "doctor", "--config", config, "--json"))
+    assert "data/store" in fault
+
+
 def test_the_doctor_finds_the_certificates_of_another_cluster(configure, tmp_path):
     run_command("certificates", tmp_path / "other")
     assert "the same" in diagnose(configure(certificates=str(tmp_path / "other")))[0]

@@ -1,6 +1,7 @@
 #include "cli/doctor/host_checks.h"
 
 #include <sys/resource.h>
+#include <sys/stat.h>
 
 #include <set>
 
@@ -42,6 +43,34 @@ Seconds time_a_sync(const Path& parent) {
     quickest = std::min<Seconds>(quickest, Clock::now() - began);
   }
   return quickest;
+}
+
+// Of the disk that `folder` is on, where `store` may take `budget`.
+Finding check_room(const Path& folder, const Path& store, std::optional<Bytes> budget,
+                   Bytes memory_cap) {
+  const Path existing = nearest_existing(fs::absolute(folder));
+  const fs::space_info space = fs::space(existing);
+  const Bytes size = std::min<Bytes>(space.capacity, budget.value_or(UINT64_MAX));
+  const Bytes used = budget ? std::min(size, store::size_of(store)) : 0;
+  const Bytes free = std::min<Bytes>(space.available, size - used);
+  const Bytes least = least_free_disk(memory_cap > 0 ? memory_cap : size, size);
+  std::string found =
+      fmt::format("{} has {} free, of {}", folder.string(), format_bytes(free), format_bytes(size));
+  if (free < least) {
+    return {"disk", Health::kFault,
+            fmt::format("{}; under {} it counts as full", found, format_bytes(least)),
+            "make room, delete finished jobs (`harrow delete`), or raise `disk`"};
+  }
+  const Seconds sync = time_a_sync(existing);
+  found += fmt::format(", and syncs in {:.1f} ms", 1e3 * sync.count());
+  if (sync <= kSlowSync) return {"disk", Health::kOk, found};
+  return {"disk", Health::kWarning, found, "put `data` on a local SSD: the ledger waits for syncs"};
+}
+
+dev_t device_of(const Path& folder) {
+  struct stat status {};
+  ::stat(nearest_existing(fs::absolute(folder)).c_str(), &status);
+  return status.st_dev;
 }
 
 }  // namespace
@@ -103,23 +132,11 @@ Finding check_memory(Bytes cap) {
 
 Finding check_disk(const Path& folder, std::optional<Bytes> budget, Bytes memory_cap) try {
   check_folder_format(folder);
-  const Path existing = nearest_existing(fs::absolute(folder));
-  const fs::space_info space = fs::space(existing);
-  const Bytes size = std::min<Bytes>(space.capacity, budget.value_or(UINT64_MAX));
-  const Bytes used = budget ? std::min(size, store::size_of(folder / "store")) : 0;
-  const Bytes free = std::min<Bytes>(space.available, size - used);
-  const Bytes least = least_free_disk(memory_cap > 0 ? memory_cap : size, size);
-  std::string found =
-      fmt::format("{} has {} free, of {}", folder.string(), format_bytes(free), format_bytes(size));
-  if (free < least) {
-    return {"disk", Health::kFault,
-            fmt::format("{}; under {} it counts as full", found, format_bytes(least)),
-            "make room, delete finished jobs (`harrow delete`), or raise `disk`"};
-  }
-  const Seconds sync = time_a_sync(existing);
-  found += fmt::format(", and syncs in {:.1f} ms", 1e3 * sync.count());
-  if (sync <= kSlowSync) return {"disk", Health::kOk, found};
-  return {"disk", Health::kWarning, found, "put `data` on a local SSD: the ledger waits for syncs"};
+  const Path store = folder / "store";
+  const Finding of_folder = check_room(folder, store, budget, memory_cap);
+  if (device_of(store) == device_of(folder)) return of_folder;
+  const Finding of_store = check_room(store, store, budget, memory_cap);
+  return of_store.health > of_folder.health ? of_store : of_folder;
 } catch (const Refused& error) {
   return {"disk", Health::kFault, error.what(), "see the part on upgrades in operations.md"};
 } catch (const std::exception& error) {
