@@ -16,7 +16,7 @@ A page is read whole before its children. A fault counts only if the way from th
 
 ## Test
 
-`DatabaseTree.WritesAreNoDamageButAnyBitOfAPagesHeadIs` now allows no false fault at all, even once. Its database is too small to show this one every time; the tester's script, of 250 MB, does.
+`DatabaseTree.WritesAreNoDamageButAnyBitOfAPagesHeadIs` now allows no false fault at all, even once. Its database is too small to show this one: it passed five times of five without the fix. Only the tester's script, of 250 MB, showed it.
 
 ## Cost
 
