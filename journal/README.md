@@ -416,6 +416,8 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N742](bug-N742-clients-of-a-moved-host.md) | Clients talked to another cluster, to which a host had been moved |
 | [N743](bug-N743-not-a-number-printed-as-zero.md) | A result that held a NaN or an infinity was printed as 0 |
 | [N744](bug-N744-rotation-about-the-identity.md) | qiskit's rotation about the identity lost its phase |
+| [N760](bug-N760-two-recoveries-of-one-era.md) | A second recovery reused the era of an abandoned one, whose ledger later took over |
+| [N761](bug-N761-restored-lone-voter-takes-over.md) | One disk, restored to when it was the only voter, took over the cluster |
 
 ## Older names
 

@@ -128,6 +128,10 @@ LedgerService::LedgerService(LedgerConfig config, HttpServer& open_server)
                   [parts](const CloseLog& order) { return parts->local_member.close_log(order); });
   serve<RenewLog>(server, Lane::kDisk,
                   [parts](const RenewLog& order) { return parts->local_member.renew_log(order); });
+  serve<ClaimEra>(server, Lane::kDisk, [parts](const ClaimEra& order) {
+    parts->local_member.claim_era(order);
+    return Done{};
+  });
   serve<StartMember>(server, Lane::kDisk, [parts](const StartMember& order) {
     parts->local_member.start(order);
     return Done{};

@@ -325,7 +325,8 @@ void Registration::ask_for_roster(const std::string& failure, std::stop_token st
   std::size_t foreign = 0;
   const AskRoster question{context_.relocations.own()};
   try {
-    for (const auto& answer : call_all(context_.peers, asked, question, {kProbeTimeout, stop})) {
+    const auto answers = call_all(context_.peers, asked, question, {kProbeTimeout, stop});
+    for (const auto& answer : answers) {
       if (is_format_complaint(answer.error)) diagnosis = answer.error;
       // A founder's host may have gone on to another cluster, which says nothing about ours.
       if (is_cluster_complaint(answer.error) && stamp_.is_set() && ++foreign > asked.size() / 2) {
@@ -335,6 +336,14 @@ void Registration::ask_for_roster(const std::string& failure, std::stop_token st
       if (answer.reply->roster) context_.rosters.hear(*answer.reply->roster);
       if (!answer.reply->diagnosis.empty()) diagnosis = answer.reply->diagnosis;
     }
+    // A ledger that has been superseded, but serves, asks nobody. It stops once it is told.
+    const auto own = context_.rosters.get();
+    std::vector<Address> behind;
+    for (std::size_t i = 0; i < asked.size(); ++i) {
+      const auto& reply = answers[i].reply;
+      if (reply && reply->roster && own->supersedes(*reply->roster)) behind.push_back(asked[i]);
+    }
+    if (!behind.empty()) call_all(context_.peers, behind, TellRoster{*own}, {kProbeTimeout, stop});
   } catch (const Unavailable&) {
     return;  // Stopped.
   }

@@ -6,9 +6,22 @@
 
 #include "base/checksum.h"
 #include "base/codec.h"
+#include "ledger/durable_ledger.h"
 #include "ledger/tunables.h"
 
 namespace harrow {
+
+bool Roster::has_grown() const {
+  return voters_among(members).size() >= kDurableVoters;
+}
+
+bool Roster::supersedes(const Roster& other) const {
+  return std::pair(era, has_grown()) > std::pair(other.era, other.has_grown());
+}
+
+bool Roster::newer_than(const Roster& other) const {
+  return supersedes(other) || (!other.supersedes(*this) && index > other.index);
+}
 
 // Followers pass every renewal and write on to the leader, so asking it costs least in all. But in
 // a large cluster its host alone could not serve every connection. Each node ranks the followers
@@ -54,7 +67,7 @@ std::optional<Roster> RosterKeeper::refresh(Ledger& ledger) {
   std::lock_guard lock(writing_);
   const auto known = get();
   // A ledger that has just been recovered still holds the roster of the era before.
-  if (known && known->era > roster.era) return std::nullopt;
+  if (known && known->supersedes(roster)) return std::nullopt;
   // One that was heard during the read may well be newer.
   if (known != roster && (known == before || roster.newer_than(*known))) keep(roster);
   return roster;

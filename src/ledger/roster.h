@@ -20,7 +20,8 @@ inline std::string member_key(MemberId id) {
   return "ledger/members/" + std::to_string(id.value);
 }
 
-// Counts an operator's forced recoveries. Logs of different eras cannot be compared.
+// Each of an operator's forced recoveries begins a later era. Logs of different eras cannot be
+// compared.
 using Era = std::uint32_t;
 
 struct Roster {
@@ -31,9 +32,13 @@ struct Roster {
   std::vector<Address> contacts;  // Some other nodes, who would know of a later roster.
   std::uint64_t term = 0;         // The leader's. A log that ends in an earlier one is old too.
 
-  bool newer_than(const Roster& other) const {
-    return std::pair(era, index) > std::pair(other.era, other.index);
-  }
+  // Whether it has the four voters that it takes to confirm a change. No later roster of its era
+  // has fewer.
+  bool has_grown() const;
+  // Whether it is of a later era, or has grown where the other has not. A ledger that still has the
+  // other roster then has been left behind, however far its index has come.
+  bool supersedes(const Roster& other) const;
+  bool newer_than(const Roster& other) const;
   bool operator==(const Roster&) const = default;
 };
 
@@ -52,7 +57,8 @@ class RosterKeeper {
   // Keeps it if it is newer.
   void hear(const Roster& roster);
 
-  // Reads the ledger's, which overrules what was merely heard in its era. Throws Unavailable.
+  // Reads the ledger's, which overrules what was merely heard, unless that supersedes it. Throws
+  // Unavailable.
   std::optional<Roster> refresh(Ledger& ledger);
 
  private:

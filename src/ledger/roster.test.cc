@@ -4,6 +4,9 @@
 
 #include <map>
 
+#include "base/codec.h"
+#include "ledger/memory_ledger.h"
+
 namespace harrow {
 namespace {
 
@@ -14,6 +17,24 @@ Roster five_voters(std::string_view network) {
   }
   roster.leader = roster.members[2].node;
   return roster;
+}
+
+TEST(RosterKeeper, ARosterOfFourVotersNeverGivesWayToOneOfFewerInItsEra) {
+  const TemporaryFolder folder;
+  RosterKeeper rosters(folder.path() / "roster");
+  const Roster grown = five_voters("192.0.2");
+  Roster lone{.index = 900, .members = {grown.members[0]}};
+  rosters.hear(lone);
+  rosters.hear(grown);
+  rosters.hear(lone);
+  EXPECT_EQ(rosters.get(), grown);
+  MemoryLedger ledger;
+  ledger.commit_or_throw({.puts = {{kRosterKey, encode(lone)}}});
+  EXPECT_FALSE(rosters.refresh(ledger));
+  EXPECT_EQ(rosters.get(), grown);
+  ++lone.era;
+  rosters.hear(lone);
+  EXPECT_EQ(rosters.get(), lone);
 }
 
 TEST(OrderOfAsking, TheLeaderIsFirstInASmallClusterAndOnOneHost) {

@@ -56,7 +56,7 @@ TEST(Format, ARecordOrAMessageChangesOnlyTogetherWithTheFormat) {
       layout_of_all<NodeProfile, Roster, Tenure, HostRecord, TokenRecord, Quota>() +
       layout_of_all<VoterReport, Freeze, StartMember, TellRoster, RosterReply, Condemn, Fitness,
                     Removal>() +
-      layout_of_all<ReadLog, ExtendLog, CloseLog, RenewLog, LogEntries, AskRoster>() +
+      layout_of_all<ReadLog, ExtendLog, CloseLog, RenewLog, ClaimEra, LogEntries, AskRoster>() +
       layout_of_all<schedule::TaskSet, schedule::Manifest, schedule::JoinRequest,
                     schedule::Assignment, schedule::Order, schedule::Report>();
   EXPECT_EQ(fmt::format("format {}: {:x}", own_version().format, checksum(bytes_of(layout))),

@@ -39,6 +39,7 @@ struct VoterReport {
   bool failed_recovery = false;       // The last recovery from this disk did not come to serve.
   bool convening = false;             // The node is carrying out a restart.
   std::optional<Address> moved_from;  // Where the node was when it last registered, if elsewhere.
+  Era claimed_era = 0;  // The latest that a recovery has claimed here. It may never have begun.
 };
 
 using VoterReports = std::map<Address, VoterReport>;  // Of the nodes that answered.
@@ -103,6 +104,15 @@ struct RenewLog {
   Era era = 0;
   MemberId owner;
   std::uint64_t cluster = 0;
+};
+
+// To every frozen node, before a recovery begins this era at one of them. That one may be cut off
+// before it tells anybody, and the next recovery must still take a later era.
+struct ClaimEra {
+  static constexpr char kName[] = "ledger-claim-era";
+  using Reply = Done;
+  Ballot ballot;
+  Era era = 0;
 };
 
 // What the frozen voters know together.

@@ -127,6 +127,18 @@ VoterReport LocalMember::renew_log(const RenewLog& order) {
   return make_report();
 }
 
+void LocalMember::claim_era(const ClaimEra& order) {
+  std::lock_guard lock(mutex_);
+  check_ballot(order.ballot);
+  claimed_era_ = std::max(claimed_era_, order.era);
+  try {
+    folder_.claim_era(claimed_era_);
+  } catch (const std::exception& error) {
+    // One full disk must not prevent a recovery from another.
+    spdlog::warn("the recovery's era is kept in memory only: {}", error.what());
+  }
+}
+
 void LocalMember::start(const StartMember& order) {
   std::lock_guard lock(mutex_);
   check_ballot(order.ballot);
@@ -166,6 +178,7 @@ std::optional<Serving> LocalMember::observe() {
   if (!process_) return std::nullopt;
   process_->trim_log();
   const Ballot ballot = ballot_;
+  const Era era = era_;
   const std::shared_ptr<Gateway> trial = trial_gateway_;
   lock.unlock();
   if (trial) {
@@ -174,9 +187,18 @@ std::optional<Serving> LocalMember::observe() {
   }
   const auto status = MemberClient(gateway_, config_.node).probe().status;
   const bool has_leader = status && status->has_leader();
-  const bool confirmed = has_leader && !status->learner && confirm_quorum();
+  // Known before the read, so a ledger that has written it must show it, or a later one.
+  const std::optional<Roster> known = rosters_.get();
+  const auto own = has_leader && !status->learner ? confirm_quorum(era) : std::nullopt;
+  const bool confirmed = own.has_value();
   lock.lock();
   if (ballot != ballot_ || !process_) return std::nullopt;
+  if (known && (own ? known->supersedes(*own) : known->era > era)) {
+    spdlog::warn("this node's member is stopped, since the ledger at {} has superseded its own",
+                 known->leader.text());
+    stop();
+    return std::nullopt;
+  }
   confirmed_at_ = confirmed ? std::optional(Clock::now()) : std::nullopt;
   if (!has_leader) {
     if (!leaderless_since_) leaderless_since_ = Clock::now();
@@ -191,14 +213,16 @@ std::optional<Serving> LocalMember::observe() {
 }
 
 // Reading the roster also keeps it fresh on the disks from which the ledger would restart.
-bool LocalMember::confirm_quorum() {
+std::optional<Roster> LocalMember::confirm_quorum(Era era) {
   try {
     const auto entry = MemberClient(gateway_, config_.node).entry(kRosterKey);
-    if (entry) rosters_.hear(decode<Roster>(entry->value));
-    return true;
+    if (!entry) return Roster{.era = era};
+    const auto roster = decode<Roster>(entry->value);
+    rosters_.hear(roster);
+    return roster.era < era ? Roster{.era = era} : roster;
   } catch (const Error& error) {
     spdlog::debug("no quorum confirms this node's member: {}", error.what());
-    return false;
+    return std::nullopt;
   }
 }
 
@@ -308,6 +332,10 @@ void LocalMember::check_ballot(Ballot ballot) const {
 }
 
 void LocalMember::give_up_data(const Roster& roster, Purpose purpose) {
+  if (const auto newest = rosters_.get(); newest && newest->supersedes(roster)) {
+    throw Unavailable("the node at {} knows that the ledger at {} has superseded the one at {}",
+                      config_.node.text(), newest->leader.text(), roster.leader.text());
+  }
   if (recovering_) stop();
   read_disk();
   const std::optional<LogSummary> log = disk_->log;
@@ -348,6 +376,7 @@ VoterReport LocalMember::make_report() {
   report.era = era_;
   report.roster = rosters_.get();
   report.failed_recovery = failed_recovery_;
+  report.claimed_era = claimed_era_;
   return report;
 }
 

@@ -52,9 +52,11 @@ class LocalMember {
   VoterReport extend_log(const ExtendLog& order);
   VoterReport close_log(const CloseLog& order);
   VoterReport renew_log(const RenewLog& order);
+  void claim_era(const ClaimEra& order);
   void start(const StartMember& order);
 
-  // Asks the member how it is. Call it regularly, from one thread: reports rest on it.
+  // Asks the member how it is, and stops it if its ledger has been superseded. Call it regularly,
+  // from one thread: reports rest on it.
   std::optional<Serving> observe();
 
   // Tells a member without a leader that the last change in its log has committed. A leader may
@@ -80,7 +82,9 @@ class LocalMember {
  private:
   enum class Purpose { kJoining, kRetiring };
 
-  bool confirm_quorum();
+  // The roster of the member's ledger in `era`, if a quorum confirms the read. It is empty until
+  // one has been written.
+  std::optional<Roster> confirm_quorum(Era era);
   // Once a recovery's member has shown itself sound, begins its era. If it is not, undoes it.
   void judge_recovery(Ballot ballot, Gateway& trial);
 
@@ -108,6 +112,7 @@ class LocalMember {
   std::condition_variable_any started_;
   Ballot ballot_{random_word()};
   Era era_ = 0;
+  Era claimed_era_ = folder_.claimed_era();
   bool occupied_ = false;
   bool on_trial_ = false;                   // Resumed from its disk, and not yet seen to serve.
   std::atomic<bool> recovering_ = false;    // Started alone, and not yet shown to be sound.

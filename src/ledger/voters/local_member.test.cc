@@ -35,6 +35,24 @@ TEST(LocalMember, StartsOnlyOnItsLatestBallotAndNeverByItself) {
   EXPECT_TRUE(local_member->report().log);
 }
 
+TEST(LocalMember, RemembersAClaimedEraAndJoinsNoLedgerThatIsSuperseded) {
+  const TemporaryFolder folder;
+  const Address node = random_loopback_addresses(1)[0];
+  Gateway gateway(ledger_credentials("test", node.ip));
+  RosterKeeper rosters(folder.path() / "roster");
+  const LocalMemberConfig config{folder.path() / "member", node};
+  std::optional<LocalMember> member(std::in_place, config, gateway, rosters);
+  EXPECT_THROW(member->claim_era({Ballot{1}, 9}), Unavailable);
+  member->claim_era({member->report().ballot, 7});
+  member.emplace(config, gateway, rosters);
+  EXPECT_EQ(member->report().claimed_era, 7);
+
+  rosters.hear({.members = Members(4)});
+  const Roster growing{.index = 900, .members = {{.node = node}}};
+  EXPECT_THROW(member->start({member->report().ballot, Mode::kJoin, 0, growing.members, growing}),
+               Unavailable);
+}
+
 // Otherwise an etcd that needs longer than that to open its database would be stopped for ever.
 TEST(LocalMember, OneThatWasStoppedAsStuckIsGivenLongerNextTime) {
   const TemporaryFolder folder;

@@ -11,6 +11,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr char kEraFile[] = "era";
+constexpr char kClaimFile[] = "claimed-era";
 
 // etcd syncs its files, but not the names of the folders above them.
 void create_folder_durably(const Path& folder) {
@@ -64,6 +65,20 @@ std::optional<Era> MemberFolder::era() const {
 void MemberFolder::begin_era(Era era) {
   create_folder_durably(data() / "member");
   write_file_durably(folder_ / kEraFile, encode(era));
+}
+
+Era MemberFolder::claimed_era() const {
+  try {
+    return decode<Era>(read_file(folder_ / kClaimFile));
+  } catch (const Error& error) {
+    spdlog::debug("no recovery has claimed an era here: {}", error.what());
+    return 0;
+  }
+}
+
+void MemberFolder::claim_era(Era era) {
+  create_folder_durably(folder_);
+  write_file_durably(folder_ / kClaimFile, encode(era));
 }
 
 void MemberFolder::discard() {

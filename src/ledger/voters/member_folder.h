@@ -23,6 +23,10 @@ class MemberFolder {
   // Creates the folders too.
   void begin_era(Era era);
 
+  // The latest era that a recovery has claimed, or 0 if none can be read. It outlasts the data.
+  Era claimed_era() const;
+  void claim_era(Era era);
+
   void discard();
   // Moves the data to where only an operator will look.
   void set_aside();

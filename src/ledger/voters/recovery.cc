@@ -57,7 +57,11 @@ std::optional<std::string> recover_at(HttpClient& client, const Address& survivo
   if (!own.log || std::pair(own.era, own.log->end) < std::pair(plan.era, plan.end)) {
     return "has an older log";
   }
-  const StartMember order{ballot, EtcdLaunch::Mode::kAlone, newest_era(frozen) + 1};
+  const Era era = next_era(frozen, std::chrono::system_clock::now());
+  for (const auto& answer : call_all(client, nodes, ClaimEra{ballot, era}, {kDiskOrderTimeout})) {
+    if (!answer.reply) throw Unavailable("the recovery was interrupted: {}", answer.error);
+  }
+  const StartMember order{ballot, EtcdLaunch::Mode::kAlone, era};
   try {
     call(client, survivor, order, {kRecoveryTimeout});
   } catch (const Error& error) {

@@ -137,6 +137,19 @@ class RestartTest : public testing::Test {
     return force_recovery(plan_recovery(addresses, {.token = kTestSecret}), {.token = kTestSecret});
   }
 
+  // As the ledger's only voter does by itself, once it has waited for other nodes.
+  void resume_alone(std::size_t node) {
+    ASSERT_TRUE(eventually([&] {
+      const VoterReport report = cluster_->report(node);
+      if (report.state == VoterReport::State::kStopped) {
+        call(client_, cluster_->address(node),
+             StartMember{report.ballot, EtcdLaunch::Mode::kResume, report.era},
+             {kDiskOrderTimeout});
+      }
+      return report.state == VoterReport::State::kServing;
+    }));
+  }
+
   HttpClient client_{{.token = kTestSecret}};
   Gateway gateway_{ledger_credentials(kTestSecret, "127.0.0.1")};
   std::optional<TestCluster> cluster_;
@@ -480,8 +493,58 @@ TEST_F(RestartTest, ARecoveryThatFailsSaysSoAndTheVotersStillRestartByThemselves
   cluster_->start({0});
   EXPECT_THROW(recover({0}), Unavailable);
   EXPECT_EQ(cluster_->report(0).era, 0);
+  EXPECT_GT(cluster_->report(0).claimed_era, 0);
   cluster_->start({1, 2, 3, 4});
   cluster_->settle();
+}
+
+// Nobody hears of the first recovery's ledger: its node is cut off, and then switched off.
+TEST_F(RestartTest, TheLedgerOfAnAbandonedRecoveryGivesWayToTheNextRecoverys) {
+  found(6, 1);
+  EXPECT_THAT(writers_->broken_promises(), IsEmpty());
+  writers_.reset();
+  cluster_->kill(cluster_->all());
+  cluster_->start({0});
+  recover({0});
+  const Era abandoned = cluster_->report(0).era;
+  cluster_->kill({0});
+  cluster_->start({1, 2, 3, 4, 5});
+  recover({1, 2, 3, 4});
+  cluster_->settle();
+  EXPECT_GT(roster().era, abandoned);
+  put("later", "yes");
+
+  cluster_->kill(cluster_->all());
+  cluster_->start({0});
+  resume_alone(0);
+  cluster_->start({1, 2, 3, 4, 5});
+  EXPECT_TRUE(eventually([&] { return member(0).probe().refused; }));
+  cluster_->settle();
+  expect_holds("later", "yes");
+}
+
+TEST_F(RestartTest, ADiskRestoredToWhenItVotedAloneGivesWayThoughItHasRestartedByItself) {
+  found(7, 2);
+  EXPECT_THAT(writers_->broken_promises(), IsEmpty());
+  writers_.reset();
+  const Nodes others = {1, 2, 3, 4, 5, 6};
+  cluster_->kill(cluster_->all());
+  cluster_->start({0});
+  recover({0});
+  cluster_->signal(0, SIGSTOP);
+  cluster_->save_disk(0);
+  cluster_->signal(0, SIGCONT);
+  cluster_->start(others);
+  cluster_->settle();
+  put("later", "yes");
+
+  cluster_->kill(cluster_->all());
+  cluster_->roll_back(0);
+  cluster_->start({0});
+  resume_alone(0);
+  cluster_->start(others);
+  cluster_->settle();
+  expect_holds("later", "yes");
 }
 
 TEST_F(RestartTest, AFormerVoterThatTheRosterOmitsCanRecoverTheLedger) {

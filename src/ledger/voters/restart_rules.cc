@@ -1,8 +1,10 @@
 #include "ledger/voters/restart_rules.h"
 
 #include <algorithm>
+#include <limits>
 #include <ranges>
 
+#include "ledger/durable_ledger.h"
 #include "ledger/tunables.h"
 
 namespace harrow {
@@ -48,6 +50,18 @@ bool is_blank(const LogSummary& log) {
   return log.end.term < 2;
 }
 
+// Whether the log is from before its ledger had four voters, which it is known to have reached.
+// Such a log has no write that was confirmed in its era. And it may not be merely old: restored
+// from a backup, one or two voters can restart by themselves, and write entries of later terms.
+bool is_outgrown(const VoterReport& report, const VoterReports& reports) {
+  if (is_blank(*report.log) || voters_among(report.log->latest).size() >= kDurableVoters) {
+    return false;
+  }
+  return std::ranges::any_of(std::views::values(reports), [&](const VoterReport& other) {
+    return other.roster && other.roster->era == report.era && other.roster->has_grown();
+  });
+}
+
 bool remembers_nothing(const VoterReport& report) {
   return !report.roster && !report.damaged && (!report.log || is_blank(*report.log));
 }
@@ -87,7 +101,7 @@ struct Evidence {
   Addresses voters;  // Of either set.
 };
 
-// Every log that can be read counts, whether or not etcd can start on it.
+// Every log that can be read counts, whether or not etcd can start on it, unless it is outgrown.
 Evidence weigh(const VoterReports& reports, std::size_t founders) {
   Evidence evidence{
       .era = newest_era(reports), .roster = newest_roster(reports), .founders = founders};
@@ -95,7 +109,7 @@ Evidence weigh(const VoterReports& reports, std::size_t founders) {
   LogMarks& marks = evidence.marks;
   if (evidence.roster) marks.committed = evidence.roster->index;
   for (const auto& [node, report] : reports) {
-    if (!report.log || report.era != evidence.era) continue;
+    if (!report.log || report.era != evidence.era || is_outgrown(report, reports)) continue;
     const LogSummary& log = *report.log;
     marks.committed = std::max(marks.committed, log.committed);
     marks.term = std::max(marks.term, log.term);
@@ -126,7 +140,8 @@ bool holds_log_of(const Member& voter, const VoterReports& reports, const Eviden
   const auto found = reports.find(voter.node);
   if (found == reports.end()) return false;
   const VoterReport& report = found->second;
-  return report.log && report.era == evidence.era && report.log->owner == voter.id;
+  return report.log && report.era == evidence.era && report.log->owner == voter.id &&
+         !is_outgrown(report, reports);
 }
 
 // The voters whose own logs are where they belong, the newest first.
@@ -373,7 +388,10 @@ Restart decide_restart(const VoterReports& reports, const std::vector<Address>& 
   }
   Restart restart = choose_members(reports, evidence);
   // Three or four nodes that are late after a plain power cut must not keep the ledger down.
-  if (may_hide) restart.grace = kLateNodeGrace;
+  // A recovered ledger that has not grown may know of no other node, and yet have been left behind.
+  // Those that know tell it as they boot. With so few, only reads have to wait.
+  const bool is_lonely = evidence.era > 0 && reports.size() < kDurableVoters;
+  if (may_hide || is_lonely) restart.grace = kLateNodeGrace;
   return restart;
 }
 
@@ -401,6 +419,15 @@ Era newest_era(const VoterReports& reports) {
     era = std::max({era, report.era, report.roster ? report.roster->era : 0});
   }
   return era;
+}
+
+Era next_era(const VoterReports& reports, std::chrono::system_clock::time_point now) {
+  Era last = newest_era(reports);
+  for (const auto& [node, report] : reports) last = std::max(last, report.claimed_era);
+  // A clock that is far ahead must leave room for later eras.
+  constexpr std::time_t kLatest = std::numeric_limits<Era>::max() / 8 * 7;
+  const std::time_t seconds = std::chrono::system_clock::to_time_t(now);
+  return std::max<Era>(last + 1, std::clamp<std::time_t>(seconds, 0, kLatest));
 }
 
 bool has_quorum(const VoterReports& reports) {
@@ -457,6 +484,13 @@ std::vector<Address> survivors(const VoterReports& reports) {
       nodes.push_back(node);
     }
   }
+  std::set<Era> served;  // By a log that is not outgrown.
+  for (const Address& node : nodes) {
+    if (!is_outgrown(reports.at(node), reports)) served.insert(reports.at(node).era);
+  }
+  std::erase_if(nodes, [&](const Address& node) {
+    return served.contains(reports.at(node).era) && is_outgrown(reports.at(node), reports);
+  });
   std::ranges::stable_sort(nodes, std::greater(), [&](const Address& node) {
     const VoterReport& report = reports.at(node);
     return std::tuple(!report.failed_recovery, report.era, report.log->end, !report.damaged,
@@ -470,7 +504,8 @@ std::optional<Address> source_for(const Address& survivor, const VoterReports& r
   Address best = survivor;
   for (const auto& [node, report] : reports) {
     if (report.log && report.era == own.era && report.log->end > reports.at(best).log->end &&
-        find_member(voters_among(report.log->latest), own.log->owner)) {
+        find_member(voters_among(report.log->latest), own.log->owner) &&
+        is_outgrown(report, reports) == is_outgrown(own, reports)) {
       best = node;
     }
   }

@@ -49,6 +49,10 @@ std::optional<Roster> newest_roster(const VoterReports& reports);
 
 Era newest_era(const VoterReports& reports);
 
+// The era for a recovery: later than any that these nodes have seen or promised. An earlier
+// recovery may have had none of them, so it is also no less than the time, in seconds since 1970.
+Era next_era(const VoterReports& reports, std::chrono::system_clock::time_point now);
+
 // Whether a quorum of the newest era has just confirmed a read.
 bool has_quorum(const VoterReports& reports);
 

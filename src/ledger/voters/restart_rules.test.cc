@@ -309,6 +309,51 @@ TEST_F(RestartRulesTest, LogsFromBeforeAForcedRecoveryDoNotCount) {
   EXPECT_EQ(decide().era, 1);
 }
 
+TEST_F(RestartRulesTest, ARecoveryTakesALaterEraThanAnyThatWasClaimedWhateverTheClockSays) {
+  const auto year = [](int number) {
+    return std::chrono::sys_days(std::chrono::year(number) / 1 / 1);
+  };
+  at(2).claimed_era = next_era(reports_, year(2030));
+  EXPECT_EQ(newest_era(reports_), 0);
+  for (const int number : {1960, 2020, 2030, 2040, 2200}) {
+    EXPECT_GT(next_era(reports_, year(number)), at(2).claimed_era);
+  }
+  // None of these nodes took part in the first recovery.
+  const Era first = std::exchange(at(2).claimed_era, 0);
+  EXPECT_GT(next_era(reports_, year(2030) + std::chrono::seconds(1)), first);
+}
+
+// It was restored from a backup, and has restarted alone and written in a later term.
+TEST_F(RestartRulesTest, ALogFromBeforeTheLedgerGrewIsNeitherStartedNorCopiedNorRecovered) {
+  for (const Members& few : {voters({1}), voters({1, 2}), voters({1, 2, 3})}) {
+    at(1) = {.log = LogSummary{{1}, {7, 500}, 500, few, few},
+             .roster = Roster{.index = 400, .members = few, .term = 7}};
+    at(3).roster = {.index = 50, .members = five_, .term = 2};
+    EXPECT_EQ(decide().source, node(5));
+    EXPECT_EQ(decide().marks.committed, 90);
+    EXPECT_THAT(decide().starting, ElementsAre(node(3), node(4), node(5)));
+    EXPECT_THAT(survivors(reports_), ElementsAre(node(5), node(4), node(3), node(2)));
+    EXPECT_EQ(source_for(node(2), reports_), node(5));
+  }
+  for (std::uint16_t i = 2; i <= 5; ++i) at(i).log.reset();
+  EXPECT_EQ(decide().kind, Kind::kWait);
+  EXPECT_THAT(survivors(reports_), ElementsAre(node(1)));
+}
+
+TEST_F(RestartRulesTest, ARecoveredVoterThatIsAloneGivesOtherNodesTimeToBoot) {
+  at(1) = {.era = 1, .log = LogSummary{{1}, {2, 50}, 50, voters({1}), voters({1})}};
+  EXPECT_EQ(decide().grace, Seconds::zero());
+  reports_ = {{node(1), at(1)}};
+  EXPECT_GT(decide().grace, Seconds::zero());
+}
+
+// A known issue. Its disk is from a backup, and the nodes that it grew to are off. This is also the
+// report of a cluster of one after a plain power cut.
+TEST_F(RestartRulesTest, ButItDoesNotWaitForGoodForNodesThatItNeverHeardOf) {
+  reports_ = {{node(1), {.log = LogSummary{{1}, {2, 50}, 50, voters({1}), voters({1})}}}};
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(decide().kind, Kind::kWait), "Kind::kWait");
+}
+
 TEST_F(RestartRulesTest, WhicheverTwoDisksAreSpoiltEveryAcknowledgedWriteIsKept) {
   std::mt19937 random(1);
   for (int trial = 0; trial < 10000; ++trial) {
