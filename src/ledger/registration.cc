@@ -11,38 +11,12 @@
 #include "base/rest.h"
 #include "base/version.h"
 #include "ledger/etcd/messages.h"
+#include "ledger/format_key.h"
 #include "ledger/nodes/keys.h"
 #include "ledger/tunables.h"
 #include "ledger/voters/calls.h"
 
 namespace harrow {
-namespace {
-
-constexpr char kFormatKey[] = "ledger/format";
-
-void require_own_format(const Entry& entry) {
-  const Version own = own_version(), founder = decode<Version>(entry.value);
-  if (founder.format == own.format) return;
-  throw Incompatible(
-      "this node runs Harrow {}, but its cluster was founded by {}; install a release of format {}",
-      own.text(), founder.text(), founder.format);
-}
-
-// The first node to arrive writes the format of the ledger's records, for good. Every node checks
-// it before it writes anything else. Throws Incompatible, or Unavailable.
-void agree_on_format(Ledger& ledger) {
-  const Version own = own_version();
-  std::optional<Entry> entry = ledger.get(kFormatKey);
-  if (!entry) {
-    const Outcome outcome = ledger.commit_or_throw(
-        {.conditions = {absent(kFormatKey)}, .puts = {{kFormatKey, encode(own)}}});
-    if (outcome.committed()) return;
-    entry = ledger.get(kFormatKey);
-  }
-  require_own_format(entry.value());
-}
-
-}  // namespace
 
 Registration::Registration(const LedgerContext& context, ClusterStamp& stamp, NodeProfile profile,
                            std::vector<Address> contacts, std::function<std::string()> ailment,

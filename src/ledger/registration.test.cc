@@ -3,7 +3,11 @@
 #include "base/version.h"
 #include "ledger/etcd/etcd_ledger.h"
 #include "ledger/etcd/etcd_process.h"
+#include "ledger/format_key.h"
 #include "ledger/ledger_service.h"
+#include "ledger/memory_ledger.h"
+#include "ledger/nodes/keys.h"
+#include "ledger/roster.h"
 #include "ledger/testing/eventually.h"
 #include "ledger/testing/loopback.h"
 #include "wire/call.h"
@@ -37,6 +41,39 @@ TEST(Registration, ANewNodeIsTurnedAwayByAReleaseThatLacksItsFirstCall) {
                               server);
   ASSERT_TRUE(eventually([&] { return turned_away.load(); }));
   EXPECT_THAT(service.trouble(), testing::HasSubstr("install a release of format 4"));
+}
+
+TEST(Registration, ANodeOfAnotherFormatThatReachesANewLedgerFirstIsOverruled) {
+  MemoryLedger ledger;
+  const auto register_stranger = [&](const std::string& name) {
+    const LeaseId lease = ledger.grant_lease(kLeaseLifetime);
+    ledger.commit_or_throw(
+        {.puts = {{kLivePrefix + name, "?", lease}, {kKnownPrefix + name, "?"}}});
+    return lease;
+  };
+  ledger.commit_or_throw({.puts = {{kFormatKey, encode(Version{4, "old"})}}});
+  const LeaseId early = register_stranger("early");
+  EXPECT_THROW(agree_on_format(ledger), Unavailable);
+
+  FormatClaim claim(Seconds::zero());
+  EXPECT_FALSE(claim.settle(ledger));
+  EXPECT_FALSE(claim.settle(ledger));
+  const LeaseId late = register_stranger("late");
+  EXPECT_FALSE(claim.settle(ledger));
+  EXPECT_THROW(agree_on_format(ledger), Unavailable);
+  EXPECT_TRUE(claim.settle(ledger));
+  EXPECT_FALSE(ledger.renew_lease(early) || ledger.renew_lease(late));
+  EXPECT_TRUE(read_all_nodes(ledger).empty());
+
+  ledger.commit_or_throw({.puts = {{kRosterKey, encode(Roster{})}}});
+  EXPECT_NO_THROW(agree_on_format(ledger));
+}
+
+TEST(Registration, TheFormatOfALedgerThatHasARosterIsFinal) {
+  MemoryLedger ledger;
+  ledger.commit_or_throw({.puts = {{kFormatKey, encode(Version{4, "old"})}, {kRosterKey, "?"}}});
+  EXPECT_TRUE(FormatClaim().settle(ledger));
+  EXPECT_THROW(agree_on_format(ledger), Incompatible);
 }
 
 }  // namespace

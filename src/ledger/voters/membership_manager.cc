@@ -95,6 +95,8 @@ Seconds MembershipManager::make_round(std::stop_token stop) {
     space_.end_alarm(*status, members);
     return kVoterInterval;
   }
+  // A roster of any age shows that the format is final.
+  if (!context_.rosters.get() && !format_.settle(context_.ledger)) return kBusyVoterInterval;
   const auto nodes = live_.snapshot();
   if (!nodes) return kBusyVoterInterval;
   const auto publish = [&] {

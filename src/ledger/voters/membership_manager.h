@@ -4,6 +4,7 @@
 #pragma once
 
 #include "ledger/context.h"
+#include "ledger/format_key.h"
 #include "ledger/nodes/live_nodes.h"
 #include "ledger/tunables.h"
 #include "ledger/voters/auditor.h"
@@ -59,6 +60,7 @@ class MembershipManager {
   Auditor auditor_;
   SpaceKeeper space_;
   LiveNodes live_;
+  FormatClaim format_;
   std::optional<Roster> published_;
   std::optional<std::vector<std::string>> listed_as_lost_;  // Unless the ledger must be asked.
   std::map<Incarnation, Clock::time_point> excluded_;       // Since when.
