@@ -79,6 +79,24 @@ def test_a_new_cluster_is_not_founded_without_a_voter_whose_name_is_unknown(clus
     assert "correct --voters, or add --rejoin" in done.stderr
 
 
+def test_two_names_of_one_voter_keep_a_node_only_from_founding(cluster, tmp_path):
+    cut_power(cluster)
+    # A second way to write the same address.
+    voters = [cluster.addresses[1].replace(":", ":0"), *cluster.addresses[1:5]]
+    commands = [command_of(node, voters, False) for node in cluster.layout["nodes"]]
+    founder = list(commands[1])
+    founder[founder.index("--data") + 1] = tmp_path
+    done = run_command(*founder[1:])
+    assert done.returncode == 2 and "listed twice" in done.stderr
+    with running(commands) as nodes:
+
+        def is_served():
+            assert all(node.poll() is None for node in nodes)
+            return run_command("nodes", "--dir", cluster.directory).returncode == 0
+
+        eventually(is_served)
+
+
 def test_no_job_is_taken_while_the_ledger_has_fewer_than_four_voters(
     cluster, tmp_path, monkeypatch
 ):

@@ -39,12 +39,6 @@ void check_reachable(const NodeConfig& config) {
 // The ledger would refuse these too, but only in a node that has taken its folder.
 void check_addresses(const NodeConfig& config) {
   etcd_addresses(config.address);
-  for (const std::vector<Address>* list : {&config.founders, &config.contacts}) {
-    for (const Address& address : *list) {
-      if (std::ranges::count(*list, address) > 1)
-        throw Refused("{} is listed twice", address.text());
-    }
-  }
   for (const Address& founder : config.founders) etcd_addresses(founder);
 }
 
@@ -90,17 +84,29 @@ void set_up_plain(const NodeCommand& command, NodeConfig& config) {
   config.admin_token = read_secret(command.admin_token_file);
 }
 
-// A name may have gone with its host, or be unknown while that is off. A node that has been in a
-// cluster has its roster to go by, and a new one needs only one node to ask. But founding takes
-// them all.
+void check_listed_once(const std::vector<std::string>& texts) {
+  for (const std::string& text : texts) {
+    if (std::ranges::count(texts, text) > 1) throw Refused("{} is listed twice", text);
+  }
+}
+
+// A name may have gone with its host, be unknown while that is off, or have passed to another host
+// of the list. A node that has been in a cluster has its roster to go by, and a new one needs only
+// one node to ask. But founding takes them all.
 void find_founders(const NodeCommand& command, NodeConfig& config) {
+  check_listed_once(command.voters);
+  check_listed_once(command.contacts);
   const bool has_roster = std::filesystem::exists(config.data / "ledger" / "roster");
   config.contacts = resolve_node_addresses(command.contacts, false);
   config.founders = resolve_node_addresses(command.voters, !has_roster && config.contacts.empty());
   if (config.founders.size() == command.voters.size()) return;
   if (config.may_found && !has_roster && std::ranges::count(config.founders, config.address) > 0) {
     try {
-      parse_node_addresses(command.voters);
+      std::vector<std::string> resolved;
+      for (const Address& voter : parse_node_addresses(command.voters)) {
+        resolved.push_back(voter.text());
+      }
+      check_listed_once(resolved);
     } catch (const Refused& error) {
       throw Refused("{}; correct --voters, or add --rejoin if the cluster exists", error.what());
     }

@@ -28,7 +28,8 @@ std::vector<Address> resolve_node_addresses(const std::vector<std::string>& text
   std::vector<std::string> failures;
   for (const std::string& text : texts) {
     try {
-      addresses.push_back(parse_node_address(text));
+      const Address address = parse_node_address(text);
+      if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
     } catch (const Error& error) {
       if (!std::string_view(error.what()).starts_with("cannot resolve")) throw;
       if (required && failures.size() + 1 == texts.size()) throw;
