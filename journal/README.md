@@ -418,6 +418,9 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N744](bug-N744-rotation-about-the-identity.md) | qiskit's rotation about the identity lost its phase |
 | [N760](bug-N760-two-recoveries-of-one-era.md) | A second recovery reused the era of an abandoned one, whose ledger later took over |
 | [N761](bug-N761-restored-lone-voter-takes-over.md) | One disk, restored to when it was the only voter, took over the cluster |
+| [N762](bug-N762-old-node-stamps-a-new-ledger.md) | One node of an earlier release gave a new ledger its format, and all voters exited |
+| [N763](bug-N763-no-allocator-while-all-voters-are-drained.md) | While all five voters were being drained, no job started and nothing was repaired |
+| [N764](bug-N764-two-names-of-one-founder.md) | A retired founder's name that had passed to another founder kept every node from starting |
 
 ## Older names
 

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "ledger/memory_ledger.h"
+#include "ledger/nodes/keys.h"
 #include "ledger/nodes/live_nodes.h"
 #include "ledger/roles/election.h"
 #include "ledger/testing/eventually.h"
@@ -151,6 +152,26 @@ TEST_P(LedgerTest, ARestartedNodeReplacesItsOldIncarnationAndLosesItsRole) {
   EXPECT_FALSE(ledger_.commit({.conditions = {fence(first)}}).committed());
   resign(ledger_, first);
   EXPECT_TRUE(find_tenure(ledger_, "allocator"));
+}
+
+TEST_P(LedgerTest, ADrainedVoterHoldsARoleOnlyWhileNoVoterStays) {
+  const LiveNode first = join("a"), second = join("b"), successor = join("c");
+  put(kVoterPrefix + "a", "");
+  put(kVoterPrefix + "b", "");
+  mark_as_draining(ledger_, {"a"});
+  EXPECT_THROW(campaign(ledger_, "allocator", first), Unavailable);
+  mark_as_draining(ledger_, {"b"});
+  const Tenure stand_in = campaign(ledger_, "allocator", first);
+  EXPECT_EQ(campaign(ledger_, "allocator", second).epoch, stand_in.epoch);
+  EXPECT_EQ(campaign(ledger_, "allocator", first).epoch, stand_in.epoch);
+
+  put(kVoterPrefix + "c", "");
+  const Tenure lasting = campaign(ledger_, "allocator", successor);
+  EXPECT_EQ(lasting.holder, successor.profile.id);
+  EXPECT_FALSE(ledger_.commit({.conditions = {fence(stand_in)}}).committed());
+  for (const LiveNode& rival : {first, join("d")}) {
+    EXPECT_EQ(campaign(ledger_, "allocator", rival).epoch, lasting.epoch);
+  }
 }
 
 TEST_P(LedgerTest, AnEvictedNodeLeavesTheViewButIsRemembered) {

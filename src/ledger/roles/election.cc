@@ -1,5 +1,7 @@
 #include "ledger/roles/election.h"
 
+#include <algorithm>
+
 #include "base/codec.h"
 #include "ledger/entries.h"
 #include "ledger/nodes/keys.h"
@@ -11,6 +13,20 @@ std::string role_key(const std::string& role) {
   return "roles/" + role;
 }
 
+// Is written with the role's key, if the holder is being drained.
+std::string stand_in_key(const std::string& role) {
+  return "stand-ins/" + role;
+}
+
+// Only voters stand for a role, so it would stay vacant until a successor votes.
+bool votes_while_none_stays(Ledger& ledger, const NodeId& node) {
+  std::set<NodeId> voters;
+  ledger.scan(kVoterPrefix,
+              [&](Entry mark) { voters.insert({mark.key.substr(kVoterPrefix.size())}); });
+  const auto is_draining = [](const LiveNode& voter) { return voter.profile.draining; };
+  return voters.contains(node) && std::ranges::all_of(find_live_nodes(ledger, voters), is_draining);
+}
+
 Tenure tenure_of(const Entry& entry) {
   auto tenure = decode<Tenure>(entry.value);
   tenure.epoch = Epoch{entry.created};
@@ -20,20 +36,30 @@ Tenure tenure_of(const Entry& entry) {
 }  // namespace
 
 Tenure campaign(Ledger& ledger, const std::string& role, const LiveNode& candidate) {
-  if (auto tenure = find_tenure(ledger, role)) return *tenure;
   const std::string key = role_key(role), live_key = kLivePrefix + candidate.profile.id.value;
+  const Reads reads = ledger.get_all({key, stand_in_key(role)});
+  const std::optional<Entry>& held = reads[0];
+  if (held && (revision_of(reads[1]) != held->created ||
+               tenure_of(*held).incarnation == candidate.incarnation)) {
+    return tenure_of(*held);
+  }
   const auto listed = ledger.get(live_key);
-  if (listed && live_node_of(*listed).profile.draining) {
+  const bool draining = listed && live_node_of(*listed).profile.draining;
+  if (held && draining) return tenure_of(*held);
+  if (draining && !votes_while_none_stays(ledger, candidate.profile.id)) {
     throw Unavailable("node {} cannot become the {}: it is being drained", candidate.profile.id,
                       role);
   }
+  if (held) resign(ledger, tenure_of(*held));
   const Tenure claim{
       role, {}, candidate.profile.id, candidate.incarnation, candidate.profile.address};
-  const Outcome outcome = ledger.commit_or_throw({
+  Transaction election{
       .conditions = {absent(key), still_live(candidate), unchanged(live_key, listed)},
       .puts = {{key, encode(claim), candidate.lease}},
       .reads = {key},
-  });
+  };
+  if (draining) election.puts.push_back({stand_in_key(role), "", candidate.lease});
+  const Outcome outcome = ledger.commit_or_throw(election);
   if (outcome.reads.empty() || !outcome.reads[0]) {
     throw Unavailable("node {} cannot become the {}: its lease has ended", claim.holder, role);
   }

@@ -21,7 +21,8 @@ struct Tenure {
 
 // Takes the role if it is vacant, and returns whoever holds it now. It is one read when the role is
 // taken, so a few candidates (the voters, say) can call it every second, and again after a failure.
-// A node that is being drained takes none, and gets Unavailable.
+// A node that is being drained gets Unavailable, unless it votes and all voters are being drained.
+// Then it is a *stand-in*, from which the first candidate that stays takes the role.
 Tenure campaign(Ledger& ledger, const std::string& role, const LiveNode& candidate);
 
 std::optional<Tenure> find_tenure(Ledger& ledger, const std::string& role);

@@ -155,8 +155,8 @@ void start_drain(Ledger& ledger, const NodeId& node, const std::string& call) {
   }
   repeat_any_refusal(ledger, call);
   if (!find_known_node(ledger, node).value().draining) return;  // A later request has undone it.
-  // A node that is being drained cannot be elected again. Its successors need nothing from it,
-  // since they read their state from the ledger.
+  // A node that is being drained is elected again only as a stand-in. Its successors need nothing
+  // from it, since they read their state from the ledger.
   for (const Tenure& tenure : read_tenures(ledger)) {
     if (tenure.holder == node) resign(ledger, tenure);
   }
