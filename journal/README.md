@@ -410,6 +410,8 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N703](bug-N703-damaged-last-copy-and-a-drain.md) | A node whose damaged copy was the last was safe to stop |
 | [N704](bug-N704-repair-onto-drained-nodes.md) | A repair could hand a result to nodes that had been drained meanwhile |
 | [N705](bug-N705-hung-scrub-stops-the-voter.md) | A hung scrub stopped a retired voter from tending its next member |
+| [N706](bug-N706-silent-holder-slows-all-repair.md) | One silent holder slowed all repair to a blob in five seconds |
+| [N707](bug-N707-no-start-on-a-full-disk.md) | A node could not start on a full disk |
 | [N746](bug-N746-a-second-for-each-sum.md) | One silent holder cost a second for each sum that was added up |
 | [N747](bug-N747-command-breaks-off-an-upload.md) | The command broke off an upload that was moving |
 | [N748](bug-N748-doctor-and-a-separate-store.md) | The doctor passed a store on a disk of its own that was full |

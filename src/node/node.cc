@@ -80,11 +80,10 @@ HttpClientOptions client_options(const NodeConfig& config) {
           .trust = config.trust};
 }
 
-// The store's folder may be a mount of its own.
+// The store's folder may be a mount of its own. If it cannot be made yet, its parent stands in.
 Path made_store(const NodeConfig& config) {
   const Path folder = config.data / "store";
-  store::make_folder(folder);
-  return folder;
+  return store::make_folder_if_disk_allows(folder) ? folder : config.data;
 }
 
 Bytes disk_size(const NodeConfig& config) {

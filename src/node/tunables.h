@@ -212,6 +212,8 @@ inline constexpr Bytes kScrubWeightOfAFile = 1 * MiB;
 inline constexpr Seconds kScrubRecordInterval{60};
 // The most endangered blobs that are held in memory, at about 400 bytes each.
 inline constexpr std::size_t kBlobsPerRepairRound = 2048;
+// Repairs do without a holder for this long after waiting for it in vain, which takes 5 s.
+inline constexpr Seconds kSilentHolderRest{20};
 // Read from the ledger at once.
 inline constexpr std::size_t kBlobsPerPage = 128;
 

@@ -315,10 +315,19 @@ MissingCopies BlobStore::look_for_copies(const std::vector<StoredBlob>& blobs,
 
 std::vector<NodeId> BlobStore::repair(const StoredBlob& stored, const std::vector<Peer>& live,
                                       std::stop_token stop,
-                                      const std::function<void(const NodeId&)>& on_loss) {
+                                      const std::function<void(const NodeId&)>& on_loss,
+                                      const std::function<void(const NodeId&)>& on_silence) {
   const Blob& blob = stored.blob;
+  const auto began = Clock::now();
   const HoldersWord word = ask_holders(stored, live, stop);
   if (on_loss) std::ranges::for_each(word.lacking, on_loss);
+  if (on_silence && !word.confirmed.empty() && Clock::now() - began >= CallOptions().timeout) {
+    for (const Peer& holder : live_holders(stored, live)) {
+      const bool answered =
+          has_node(word.confirmed, holder.id) || std::ranges::count(word.lacking, holder.id) > 0;
+      if (!answered) on_silence(holder.id);
+    }
+  }
   std::vector<Peer> confirmed = word.confirmed;
   if (confirmed.empty()) {
     // A node that once fetched the blob may still have it. Each attempt asks some others.

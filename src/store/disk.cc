@@ -1,9 +1,11 @@
 #include "store/disk.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstring>
 
 #include "base/error.h"
@@ -50,9 +52,17 @@ void forget_cached(const File& file) {
 
 Disk::Disk(Path folder, Bytes budget)
     : folder_(std::filesystem::absolute(folder)), budget_(budget) {
-  store::discard(folder_ / "scratch");
-  store::make_folder(folder_ / "scratch");
-  sync_folder(folder_ / "..");
+  // The folder itself stays, since a full disk might not give its block back.
+  const Path scratch = folder_ / "scratch";
+  std::error_code ignored;
+  if (!std::filesystem::is_directory(scratch, ignored)) store::discard(scratch);
+  if (!store::make_folder_if_disk_allows(scratch)) return;
+  try {
+    std::ranges::for_each(store::entries_of(scratch), store::discard);
+    sync_folder(folder_ / "..");
+  } catch (const Unavailable& error) {
+    spdlog::warn("the store's disk is failing: {}", error.what());
+  }
 }
 
 Path Disk::scratch_path() {

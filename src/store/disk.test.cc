@@ -17,6 +17,18 @@ TEST(Disk, AScratchFileHoldsItsRoomOnTheFileSystemBeforeItIsWritten) {
   EXPECT_GE(Bytes(status.st_blocks) * 512, 10 * MiB);
 }
 
+// On a full disk, the block that it freed could go to root's reserve, and never come back.
+TEST(Disk, AStartEmptiesTheScratchFolderAndNeedsNoNewOne) {
+  const TemporaryFolder folder;
+  const Path left = Disk(folder.path(), 1 * GiB).create_scratch(1 * KiB).path();
+  const File scratch = File::open(left.parent_path());
+  const Disk restarted(folder.path(), 1 * GiB);
+  EXPECT_FALSE(std::filesystem::exists(left));
+  struct stat status {};
+  ASSERT_EQ(::fstat(scratch.descriptor(), &status), 0);
+  EXPECT_GT(status.st_nlink, 0);
+}
+
 TEST(Disk, RoomIsProvedOnlyWhereItIsInDoubt) {
   const TemporaryFolder folder;
   Disk disk(folder.path(), 128 * MiB);

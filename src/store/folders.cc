@@ -1,6 +1,9 @@
 #include "store/folders.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+#include <array>
 #include <cctype>
 
 #include "base/error.h"
@@ -37,6 +40,17 @@ void make_folder(const Path& folder) {
   std::error_code error;
   fs::create_directories(folder, error);
   if (error) throw Unavailable("cannot make {}: {}", folder.string(), error.message());
+}
+
+bool make_folder_if_disk_allows(const Path& folder) {
+  std::error_code error;
+  fs::create_directories(folder, error);
+  if (!error) return true;
+  if (std::ranges::count(std::array{ENOSPC, EDQUOT, EROFS, EIO}, error.value()) == 0) {
+    throw Unavailable("cannot make {}: {}", folder.string(), error.message());
+  }
+  spdlog::warn("{} is not made yet: {}", folder.string(), error.message());
+  return false;
 }
 
 void move_file(const Path& from, const Path& to) {

@@ -17,6 +17,10 @@ void make_folder(const Path& folder);  // With its parents.
 void move_file(const Path& from, const Path& to);
 void sync_way_to(const Path& file, const Path& root);  // Syncs each folder from `root` down.
 
+// For a node's start, which a full or failing disk must not prevent: the ledger may be waiting for
+// it. Returns false then, and throws Unavailable only for what the operator must put right.
+bool make_folder_if_disk_allows(const Path& folder);
+
 // A missing folder is empty. Throws Unavailable if it cannot be read.
 std::vector<Path> entries_of(const Path& folder);
 

@@ -16,6 +16,8 @@
 #include "schedule/tunables.h"
 #include "store/roll_call.h"
 #include "store/transfer/spread.h"
+#include "store/tunables.h"
+#include "wire/call.h"
 
 namespace harrow {
 namespace {
@@ -324,17 +326,40 @@ bool Repairer::is_current(const BlobEntry& entry) {
   return now && now->modified == entry.modified;
 }
 
+// A holder that was lately silent is replaced unasked, if copying the blob takes less time than
+// waiting for it would. It is still turned to if the others do not suffice.
+std::vector<NodeId> Repairer::make_whole(const BlobEntry& entry, const LiveNodes::Snapshot& live,
+                                         std::stop_token stop) {
+  std::erase_if(silent_, [&](const auto& one) {
+    const auto node = live.find(one.first);
+    return node == live.end() || node->second.incarnation != one.second.of ||
+           Clock::now() >= one.second.until;
+  });
+  const auto on_loss = [&](const NodeId& holder) { note_loss(entry, holder, live); };
+  const auto on_silence = [&](const NodeId& holder) {
+    silent_[holder] = {live.at(holder).incarnation, after_rest({}, kSilentHolderRest)};
+  };
+  const StoredBlob stored = stored_blob(entry.job, entry.blob);
+  if (!silent_.empty() && store::disk_time(entry.blob.size) < CallOptions().timeout) {
+    std::vector<Peer> others = peers_of(live);
+    std::erase_if(others, [&](const Peer& peer) { return silent_.contains(peer.id); });
+    try {
+      return parts_.blobs.repair(stored, others, stop, on_loss, on_silence);
+    } catch (const Unavailable&) {
+      if (stop.stop_requested()) throw;
+    }
+  }
+  return parts_.blobs.repair(stored, peers_of(live), stop, on_loss, on_silence);
+}
+
 Repairer::Repair Repairer::repair(const BlobEntry& entry, const LiveNodes::Snapshot& live,
                                   std::stop_token stop) {
   hang_detection::beat();
   try {
-    const auto on_loss = [&](const NodeId& holder) { note_loss(entry, holder, live); };
-    const std::vector<Peer> peers = peers_of(live);
-    const auto holders =
-        parts_.blobs.repair(stored_blob(entry.job, entry.blob), peers, stop, on_loss);
+    const std::vector<NodeId> holders = make_whole(entry, live, stop);
     const bool moved = !std::ranges::is_permutation(holders, entry.blob.holders);
     if (moved) {
-      const Condition no_drain = no_drain_begins(parts_.ledger, holders, peers);
+      const Condition no_drain = no_drain_begins(parts_.ledger, holders, peers_of(live));
       if (!replace_holders(parts_.ledger, entry, holders, {office_.fence(), no_drain})) {
         return Repair::kUnchanged;
       }

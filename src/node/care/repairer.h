@@ -58,6 +58,11 @@ class Repairer {
     std::set<NodeId> silent;  // They are left to the recheck.
   };
 
+  struct Silence {
+    Incarnation of;
+    Clock::time_point until;
+  };
+
   bool goes_on(const std::stop_token& stop) const { return live_ && !stop.stop_requested(); }
   void keep_census(const std::shared_ptr<const LiveNodes::Snapshot>& live);
   void step_aside_if_cut_off(const LiveNodes::Snapshot& live, const std::vector<NodeId>& holders,
@@ -77,6 +82,8 @@ class Repairer {
   bool is_current(const BlobEntry& entry);
   void move_some(const std::vector<BlobEntry>& misplaced, const LiveNodes::Snapshot& live,
                  std::stop_token stop);
+  std::vector<NodeId> make_whole(const BlobEntry& entry, const LiveNodes::Snapshot& live,
+                                 std::stop_token stop);
   Repair repair(const BlobEntry& entry, const LiveNodes::Snapshot& live, std::stop_token stop);
 
   const NodeParts& parts_;
@@ -87,6 +94,7 @@ class Repairer {
 
   std::shared_ptr<const LiveNodes::Snapshot> counted_;  // In the last census.
   std::set<NodeId> unasked_holders_;
+  std::map<NodeId, Silence> silent_;
   Incarnation trusted_;                    // The copies of nodes up to this one have been checked,
   std::map<std::string, Failure> failed_;  // but for these entries.
   std::optional<Recheck> recheck_;

@@ -28,6 +28,20 @@ TEST_F(Care, TheBlobWithTheFewestCopiesIsRepairedFirst) {
   EXPECT_LT(entry_of(one_left).modified, entry_of(two_left).modified);
 }
 
+// Waiting for it once for each would take over three minutes.
+TEST_F(Care, ASilentHolderIsNotWaitedForOnceForEachBlob) {
+  std::vector<StoredBlob> results;
+  while (results.size() < 40) results.push_back(result_on({1, 2, 3}));
+  kill(1);
+  nodes_[2].pause();
+  const auto is_repaired = [&](const StoredBlob& stored) {
+    return std::ranges::count(entry_of(stored).blob.holders, live_[1].profile.id) == 0;
+  };
+  Repairer repairer(parts_);
+  ASSERT_TRUE(tend_until(repairer, [&] { return std::ranges::all_of(results, is_repaired); }));
+  EXPECT_EQ(copies_of(results.back()), 3);
+}
+
 // A new repairer reads every blob through, in order. Only that finds the damage.
 TEST_F(Care, AWipedDiskDoesNotWaitUntilTheOtherBlobsHaveBeenRead) {
   const StoredBlob damaged = result_on({1, 2, 3});
