@@ -27,3 +27,4 @@ and `LocalMember.RemembersAClaimedEraAndJoinsNoLedgerThatIsSuperseded`.
 
 One call, one field of a voter's report and one small file, within format 6. Eras are large numbers.
 If two recoveries share no node, and the clock of the second is behind the time of the first, the first still wins. No log is deleted then, unless both clocks showed the same second.
+`RestartRulesTest.ButNotIfTwoRecoveriesShareNoNodeAndTheClockHasGoneBack` expects this failure.

@@ -323,6 +323,14 @@ TEST_F(RestartRulesTest, ARecoveryTakesALaterEraThanAnyThatWasClaimedWhateverThe
   EXPECT_GT(next_era(reports_, year(2030) + std::chrono::seconds(1)), first);
 }
 
+// A known issue. No node took part in both, so nothing but the clocks can order them.
+TEST_F(RestartRulesTest, ButNotIfTwoRecoveriesShareNoNodeAndTheClockHasGoneBack) {
+  const auto now = std::chrono::system_clock::from_time_t(1'900'000'000);
+  const Era first = next_era(reports_, now);
+  const Era second = next_era(reports_, now - std::chrono::hours(1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(second, first), "first");
+}
+
 // It was restored from a backup, and has restarted alone and written in a later term.
 TEST_F(RestartRulesTest, ALogFromBeforeTheLedgerGrewIsNeitherStartedNorCopiedNorRecovered) {
   for (const Members& few : {voters({1}), voters({1, 2}), voters({1, 2, 3})}) {
