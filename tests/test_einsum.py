@@ -79,6 +79,24 @@ def test_only_real_operands_may_give_a_real_result():
         harrow.einsum("aa", 1j * a, dtype=float)
 
 
+def test_integers_give_integers_as_in_numpy():
+    a = np.arange(-7, 9).reshape(4, 4)
+    assert harrow.einsum("i,i", [1, 2], [3, 4], out=np.zeros((), int)) == 11
+    for array, dtype in [(a, int), (a.astype(np.int16), np.int32), (a > 0, bool)]:
+        found = harrow.einsum("ab,bc", array, array, dtype=dtype)
+        np.testing.assert_array_equal(found, np.einsum("ab,bc", array, array, dtype=dtype))
+        assert found.dtype == dtype
+    with pytest.raises(TypeError, match="Cannot cast"):
+        harrow.einsum("aa", a / 2, dtype=int)
+
+
+@pytest.mark.parametrize(("entry", "dtype"), [(2**30 + 1, np.int64), (100, np.int8)])
+def test_an_integer_is_never_rounded_or_wrapped_around(entry, dtype):
+    vector = np.array([entry], dtype)
+    with pytest.raises(OverflowError):
+        harrow.einsum("i,i", vector, vector, dtype=dtype, casting="unsafe")
+
+
 def test_a_client_moves_the_work_to_its_cluster(client):
     a, b = arrays((2, 3), (3, 4))
     assert_same(harrow.einsum("ab,bc", a, b, client=client, name="einsum"), a @ b)

@@ -281,3 +281,14 @@ def test_fractions_and_decimals_are_compared_as_numbers(kind):
     assert result(0.5, 0) != kind(0)
     assert kind("1e-400") > result(0.5, -1400)
     assert (result([0.5, 0], 0) == [kind("0.5"), kind("1e-400")]).tolist() == [True, False]
+
+
+MASKED = np.ma.array([1.0, 2.0], mask=[False, True])
+
+
+@pytest.mark.parametrize("operand", [MASKED, [MASKED], ([MASKED],), np.ma.masked])
+def test_what_lies_under_a_mask_is_never_computed_with(operand):
+    for operation in (operator.add, operator.mul, operator.eq, operator.lt, np.multiply):
+        with pytest.raises(ValueError, match="masked"):
+            operation(result([1, 1], 0), operand)
+    assert list((result([1, 1], 0) * np.ma.array([1.0, 2.0])).value) == [1, 2]

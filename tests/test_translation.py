@@ -104,6 +104,14 @@ def test_entries_that_no_double_holds_are_refused(values):
         harrow.contract([values], ["a"], ())
 
 
+def test_masked_entries_are_refused_within_lists_too():
+    row = np.ma.array([1.0, 2.0], mask=[False, True])
+    for values, labels in [([row, row], "ab"), (([row], [row]), "abc")]:
+        with pytest.raises(harrow.Refused, match="masked"):
+            harrow.contract([values], [labels], ())
+    assert harrow.contract([[row[:1], row[:1]]], ["ab"], ()).value == 2
+
+
 def test_wide_types_are_taken_if_doubles_hold_their_entries():
     arrays = [np.array([0.1, 0], WIDE), np.array([2**60, 1]), [Fraction(1, 2), 2**70], [1e300, 1]]
     assert harrow.contract(arrays[:3], "aaa", ()).value == 0.1 * 2**59

@@ -9,6 +9,7 @@ import numpy as np
 from .client import Client
 from .embedded import contract
 from .errors import Refused
+from .result import Result
 
 Term = list[Hashable]  # Labels, and at most one Ellipsis.
 
@@ -31,6 +32,7 @@ def einsum(
     other options are those of `contract`.
 
     Raises OverflowError for a value beyond the range of a float: `contract` can give that.
+    It does so too if integers are to give an integer that doubles, or its type, do not hold.
     """
     if isinstance(operands[0], str):
         arrays, (terms, output) = operands[1:], _parse(operands[0])
@@ -43,19 +45,33 @@ def einsum(
     shapes = [np.shape(array) for array in arrays]
     inputs, output = _expand(terms, output, shapes)
     inputs = _broadcast(inputs, shapes)
-    value = contract(arrays, inputs, output, optimize=optimize, client=client, **options).value
+    result = contract(arrays, inputs, output, optimize=optimize, client=client, **options)
+    value = result.value
     if any(np.iscomplexobj(array) for array in arrays):
         value = value.astype(complex)  # As in numpy, even if no imaginary part is used.
     target = np.dtype(dtype or value.dtype) if out is None else out.dtype
     # numpy judges a cast by the operands' type, which may be narrower than the one we compute in.
-    if target.kind in "fc" and all(
-        np.can_cast(np.asarray(array).dtype, target, casting) for array in arrays
-    ):
-        casting = "unsafe"
+    types = [np.asarray(array).dtype for array in arrays]
+    if all(np.can_cast(one, target, casting) for one in types):
+        if target.kind in "biu" and all(one.kind in "biu" for one in types):
+            value, casting = _whole_numbers(result, target), "unsafe"
+        elif target.kind in "fc":
+            casting = "unsafe"
     if out is not None:
         np.copyto(out, value, casting=casting)
         return out
     return value.astype(target, order=order, casting=casting, copy=False)
+
+
+def _whole_numbers(result: Result, target: np.dtype) -> Any:
+    """Of a contraction of integers. A cast would truncate, and wrap around."""
+    value = np.rint(result.value.real)
+    largest = np.max(np.abs(value), initial=0)
+    if largest >= 2**53 or (largest and largest * result.error_estimate >= 0.5):
+        raise OverflowError(f"doubles do not give {result!r} to the last unit; ask for floats")
+    if target.kind != "b" and np.any(value.astype(np.int64).astype(target) != value):
+        raise OverflowError(f"{target} does not hold {result}")
+    return value
 
 
 def _parse(equation: str) -> tuple[list[Term], Term | None]:

@@ -184,16 +184,16 @@ def _parts_twins(output: Labels, inputs: Sequence[Labels]) -> bool:
 def as_doubles(values: ArrayLike, what: str) -> np.ndarray:
     """In a type that the engine reads. No check would cover a rounding here, so that is refused."""
     try:
+        if has_masked_entries(values):
+            raise ValueError("some entries are masked")
         array = np.asarray(values)
         if isinstance(values, list | tuple) and np.any(abs(array) >= _LARGEST_EXACT_INTEGER):
             array = np.asarray(values, object)  # numpy rounds integers that stand beside floats.
-        if np.ma.is_masked(values):
-            raise ValueError("some entries are masked")
         if array.dtype.type in _TYPES_READ_BY_ENGINE:
             return array
         with np.errstate(all="ignore"):
             doubles = array.astype(complex)
-    except (TypeError, ValueError, OverflowError) as error:
+    except (TypeError, ValueError, OverflowError, RecursionError) as error:
         raise Refused(f"{what} is not an array of numbers that doubles hold: {error}") from None
     if (changed := _changed_entries(array, doubles)).size:
         raise Refused(
@@ -201,6 +201,18 @@ def as_doubles(values: ArrayLike, what: str) -> np.ndarray:
             "harmless, convert the array with `astype`, after dividing out any extreme scale"
         )
     return doubles
+
+
+def has_masked_entries(values: Any) -> bool:
+    """At any depth. `np.asarray` would take whatever lies under the mask."""
+    if isinstance(values, np.ndarray):
+        if np.ma.is_masked(values):
+            return True
+        return values.dtype == object and has_masked_entries(values.ravel().tolist())
+    if isinstance(values, str | bytes | memoryview) or not isinstance(values, Sequence):
+        return False
+    nests = any(issubclass(kind, np.ndarray | Sequence) for kind in set(map(type, values)))
+    return nests and any(map(has_masked_entries, values))
 
 
 def _changed_entries(array: np.ndarray, doubles: np.ndarray) -> np.ndarray:

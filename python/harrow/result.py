@@ -13,6 +13,7 @@ import numpy as np
 
 from . import scaled
 from .errors import Inexact
+from .network import has_masked_entries
 from .scaled import Scaled
 
 _WIDE_DECIMALS = decimal.Context(prec=20, Emax=decimal.MAX_EMAX, Emin=decimal.MIN_EMIN)
@@ -434,6 +435,8 @@ def _as_result(operand: Any) -> Result | None:
     """A plain number or array is exact. None stands for anything else."""
     if isinstance(operand, Result):
         return operand
+    if has_masked_entries(operand):
+        raise ValueError("a result has no mask, so fill the operand's masked entries first")
     if _is_taken_by_item(operand):
         parts = list(map(_as_result, operand))
         if any(part is None for part in parts):
