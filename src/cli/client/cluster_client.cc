@@ -134,11 +134,13 @@ HttpResult ClusterClient::send(const std::function<HttpCall()>& make_call, Secon
   std::vector<HttpResult> untrusted;                  // In this round of the nodes.
   std::array<Seconds, kLongAttempts> longest_work{};  // In the attempts since the first failure.
   Seconds silence_limit = kFirstSilenceLimit;
+  Clock::time_point reachable_is_due = Clock::now();
   may_have_been_served_before_ = false;
   for (std::size_t attempts = 1;; ++attempts) {
     const Clock::time_point began = Clock::now();
     auto [result, met_silence] = send_while_alive(make_call(), work + silence_limit);
     const Seconds duration = Clock::now() - began;
+    if (!result.failure && !is_untrusted(result)) reachable_ = nodes_.front();
     try {
       if (result.ok() && check) check();
     } catch (const Corrupt&) {
@@ -169,7 +171,17 @@ HttpResult ClusterClient::send(const std::function<HttpCall()>& make_call, Secon
       throw Unavailable("no node served the request in {} s; the last one tried, {}: {}",
                         patience_.count(), nodes_.front().text(), result.error_message());
     }
+    // A round of silent nodes may outlast our patience, so that node does not wait for its turn.
+    const bool was_reachable = nodes_.front() == reachable_;
     std::ranges::rotate(nodes_, nodes_.begin() + 1);
+    if (was_reachable) {
+      const Seconds absence = met_silence ? std::max(patience_ / 2, kProbePeriod) : kProbePeriod;
+      reachable_is_due =
+          Clock::now() + std::chrono::duration_cast<Clock::duration>(std::min(absence, kNoTimeout));
+    } else if (reachable_ && Clock::now() >= reachable_is_due) {
+      const auto place = std::ranges::find(nodes_, *reachable_);
+      std::rotate(nodes_.begin(), place, place + 1);
+    }
     if (attempts % nodes_.size() == 0) std::this_thread::sleep_for(kRoundPause);
   }
 }

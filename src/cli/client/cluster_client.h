@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -48,6 +49,8 @@ class ClusterClient {
   const bool uses_tls_;
   std::vector<Address> nodes_;  // The first is in use.
   std::string cluster_;  // That listed them. A host may have gone on to another, which declines.
+  // The last node that replied. Behind a tunnel or a firewall, it may be the only one that can.
+  std::optional<Address> reachable_;
   Seconds patience_;
   Clock::time_point discovered_at_ = Clock::now();
   bool may_have_been_served_before_ = false;
