@@ -20,4 +20,5 @@ With a key of the user's, the Python client writes every array in C order.
 
 ## Cost
 
-One copy of each array that is in another order. Two files of one's own, in two orders, still count as two networks.
+One copy of each array that is in another order. Two files of one's own, in two orders, still counted as two networks, until
+[N785](bug-N785-fortran-order-in-files.md) replaced this fix.

@@ -2,12 +2,16 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
 
 import numpy as np
 import pytest
+
+import harrow
+from harrow.network import as_network
 
 from .support import PATIENCE_SECONDS, eventually, processes_naming, run_command, strip
 
@@ -87,6 +91,49 @@ def test_down_leaves_nothing_behind_not_even_a_paused_node(tmp_path):
     assert run_command("down", "--dir", folder).returncode == 0
     assert not processes_naming(folder)
     assert not list(folder.glob("*"))
+
+
+def test_down_ends_the_processes_of_a_renamed_folder_but_not_those_of_a_copied_one(tmp_path):
+    folder, copy = tmp_path / "cluster", tmp_path / "copy"
+    report("up", "--nodes", 5, "--memory", "64MiB", "--dir", folder, "--parent", os.getpid())
+    copy.mkdir(mode=0o700)
+    shutil.copy(folder / "cluster.json", copy)
+    assert run_command("down", "--dir", copy).returncode == 0
+    assert len(processes_naming(folder / "nodes")) >= 5
+
+    assert run_command("down", "--dir", folder.rename(tmp_path / "renamed")).returncode == 0
+    assert not processes_naming(folder / "nodes")
+
+
+def test_an_infinite_tolerance_is_sent_and_no_number_is_refused(cluster, tmp_path):
+    with open(file := tmp_path / "cancelling.npz", "wb") as opened:
+        as_network([np.array([0.1, 1e-12, -0.1]), np.ones(3)], "aa", "").write(opened)
+    submit = ("submit", file, "--wait", "--dir", cluster.directory)
+    assert run_command(*submit).returncode == 4
+    assert run_command(*submit, "--tolerance", "inf").returncode == 0
+    for flag in ("--tolerance", "--max-width", "--planning-seconds"):
+        assert run_command(*submit, flag, "nan").returncode == 2
+
+
+def test_a_pipe_is_refused_as_such(cluster, tmp_path):
+    os.mkfifo(pipe := tmp_path / "network")
+    both_ends = os.open(pipe, os.O_RDWR)
+    for command, *flags in [("submit", "--dir", cluster.directory), ("run",), ("plan",)]:
+        done = run_command(command, pipe, *flags)
+        assert done.returncode == 2
+        assert "pipe" in done.stderr.replace(str(pipe), "")
+    os.close(both_ends)
+
+
+def test_a_list_of_addresses_may_have_spaces_and_stray_commas(cluster, monkeypatch):
+    monkeypatch.setenv("HARROW_ADDRESS", ", ".join(cluster.addresses[:2]) + ",")
+    monkeypatch.setenv("HARROW_TOKEN_FILE", cluster.layout["token_file"])
+    assert len(report("nodes")["nodes"]) == 13
+    for _ in range(8):  # It asks a node at random.
+        with harrow.connect(pinned=True) as client:
+            assert len(client.nodes()) == 13
+    with pytest.raises(harrow.Refused, match="names no node"):
+        harrow.connect(",")
 
 
 def test_a_local_cluster_ends_with_a_process_that_removed_its_folder(tmp_path):

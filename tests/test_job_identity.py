@@ -98,6 +98,27 @@ def test_a_key_finds_its_job_though_the_arrays_lie_otherwise_in_memory(client):
         submit(array.T)
 
 
+def test_a_key_finds_its_job_though_the_files_have_other_orders(cluster):
+    def submit(array):
+        as_network([array, np.ones(3)], ["abc", "b"], "ac").write(file := io.BytesIO())
+        return post(cluster, b"{}\n" + file.getvalue(), idempotency_key="orders of files")
+
+    array = np.arange(3 * 3 * 700.0).reshape(3, 3, 700)
+    assert submit(np.asfortranarray(array)).json()["id"] == submit(array).json()["id"]
+    assert submit(array.swapaxes(0, 1)).status_code == 400
+    assert submit(array.reshape(700, 3, 3).T).status_code == 400
+
+
+def test_a_name_that_looks_like_an_id_finds_its_job(cluster, client):
+    name = "j1700000000123456"
+    job = client.submit(*number(1), name=name)
+    assert client.job(name).id == job.id
+    assert job.id in run_command("status", name, "--dir", cluster.directory, "--json").stdout
+    # Once that job was deleted, its id would come to mean the other.
+    with pytest.raises(harrow.Refused, match="form of a job's id"):
+        client.submit(*number(1), name=job.id)
+
+
 def test_expectations_give_each_of_their_jobs_a_key_of_its_own(client):
     state = qtn.MPS_rand_state(7, 3, seed=0)
     terms = {(site, site + 1): quimb.ham_heis(2) for site in range(6)}

@@ -1,7 +1,6 @@
 """Submitting to a cluster, and asking about it."""
 
 import contextlib
-import dataclasses
 import hashlib
 import json
 import os
@@ -18,7 +17,6 @@ from typing import IO, Any
 from urllib.parse import quote
 
 import httpx
-import numpy as np
 
 from .connection import Connection
 from .errors import HarrowError, NotFound, Refused
@@ -38,7 +36,8 @@ NODE_LIST_SECONDS = 60
 ACCEPTANCE_SECONDS = 600
 UPLOAD_CHUNK_BYTES = 1 << 20
 
-_JOB_ID = re.compile("j[0-9a-f]{15,}")
+_JOB_ID = re.compile("j2[0-9a-f]{18}")  # No job may have such a name.
+_OLDER_JOB_ID = re.compile("j[0-9a-f]{15,}")  # An earlier release's, unless it is a name.
 
 
 class Client:
@@ -119,9 +118,6 @@ class Client:
         if not isinstance(key, str) or not key.isprintable() or key != key.strip():
             raise Refused(f"a key is printable text with no space at its ends, unlike {key!r:.80}")
         network = as_network(arrays, inputs, output, optimize)
-        if idempotency_key:  # The engine knows a repeat by its entries, in the order of the file.
-            in_rows = [np.asarray(array, order="C") for array in network.arrays]
-            network = dataclasses.replace(network, arrays=in_rows)
         if 0 in network.shape:
             raise Refused(f"a result of shape {network.shape} is empty, so there is no job to run")
         options = engine_options(network.structure, optimize, options, len(network.factors))
@@ -146,13 +142,12 @@ class Client:
 
         A name means your own newest job of that name, or that `owner`'s, if you may see it.
         """
-        if _JOB_ID.fullmatch(id_or_name):
-            found = [self._connection.call("GET", f"/v1/jobs/{id_or_name}")]
-        elif id_or_name:
+        found = []
+        if id_or_name and not _JOB_ID.fullmatch(id_or_name):
             whose: dict[str, Any] = {"owner": owner} if owner else {"mine": "true"}
             found = list(self._list_jobs(name=id_or_name, **whose))
-        else:
-            found = []
+        if not found and _OLDER_JOB_ID.fullmatch(id_or_name):
+            found = [self._connection.call("GET", f"/v1/jobs/{id_or_name}")]
         if not found:
             raise NotFound(f"there is no job named {id_or_name!r} of {owner or 'yours'}")
         return Job(self._connection, found[-1]["id"], found[-1]["name"])
@@ -302,7 +297,10 @@ def connect(
     if token is None:
         token = Path(_required(settings, "HARROW_TOKEN_FILE", "token")).read_text().strip()
     addresses = address.split(",") if isinstance(address, str) else address
+    addresses = filter(None, map(str.strip, addresses))
     addresses = [text if ":" in text else f"{text}:{DEFAULT_PORT}" for text in addresses]
+    if not addresses:
+        raise Refused(f"the address {address!r} names no node")
     client = Client(addresses, token, patience=patience, pinned=pinned, ca_file=ca_file)
     if not pinned:
         client.nodes()

@@ -15,7 +15,8 @@ void complete_from_environment(ClusterAccess& access) {
   access.folder = variable("HARROW_DIR");
   if (const std::string list = variable("HARROW_ADDRESS");
       access.addresses.empty() && !list.empty()) {
-    boost::split(access.addresses, list, boost::is_any_of(","));
+    boost::split(access.addresses, list, boost::is_any_of(", "));
+    std::erase(access.addresses, "");
   }
   if (access.token_file.empty()) access.token_file = variable("HARROW_TOKEN_FILE");
   if (access.ca_file.empty()) access.ca_file = variable("HARROW_CA_FILE");
@@ -36,7 +37,14 @@ void add_output(CLI::App& flags, ResultOutput& output) {
 }
 
 void add_network(CLI::App& flags, Path& network, const char* help) {
-  flags.add_option("network", network, help)->required()->check(CLI::ExistingFile);
+  const auto is_seekable = [](const std::string& path) -> std::string {
+    if (std::filesystem::is_regular_file(path)) return "";
+    return path + " is a pipe or a device, and a network is read more than once; save it in a file";
+  };
+  flags.add_option("network", network, help)
+      ->required()
+      ->check(CLI::ExistingFile)
+      ->check(is_seekable);
 }
 
 void add_plan_request(CLI::App& flags, PlanRequest& request) {

@@ -13,6 +13,7 @@
 #include "cli/result_output.h"
 #include "cli/scratch.h"
 #include "cli/tunables.h"
+#include "node/accept/job_names.h"
 
 namespace harrow {
 namespace {
@@ -96,15 +97,16 @@ json list_jobs(ClusterClient& client, const std::string& filters) {
 std::string find_id(ClusterClient& client, const JobCommand& command) {
   const std::string& name = command.job;
   if (name.empty()) throw Refused("give a job's id or name");
-  if (name.size() >= kShortestJobId && name.front() == 'j' &&
-      name.find_first_not_of("0123456789abcdef", 1) == std::string::npos) {
-    return name;
-  }
+  if (has_form_of_job_id(name)) return name;
   const bool own = command.owner.empty();
   const json jobs =
       list_jobs(client, fmt::format("name={}&{}", url_escape(name),
                                     own ? "mine=true" : "owner=" + url_escape(command.owner)));
   if (jobs.empty()) {
+    if (name.size() >= kShortestJobId && name.front() == 'j' &&
+        name.find_first_not_of("0123456789abcdef", 1) == std::string::npos) {
+      return name;  // The ids of earlier releases have other forms.
+    }
     throw Error("there is no job named '{}' of {}", name, own ? "yours" : command.owner);
   }
   return jobs.back().at("id");

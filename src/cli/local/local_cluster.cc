@@ -17,14 +17,17 @@ bool has_word(const CommandLine& command, std::string_view word) {
   return std::ranges::find(command, word) != command.end();
 }
 
-// A node or an etcd member whose data is in `folder`, and not an editor that has a log open.
-bool works_in(const CommandLine& command, const Path& folder) {
+// A node or an etcd member whose data is in `folder`, and not an editor that has a log open. If
+// the folder has been renamed, only their open files tell.
+bool works_in(pid_t process, const CommandLine& command, const Path& folder) {
   const bool is_node = command.size() > 1 && command[1] == "node" && has_word(command, "--data");
   const bool is_etcd = Path(command[0]).filename() == "etcd";
   const std::string inside = folder.string() + "/";
-  return (is_node || is_etcd) && std::ranges::any_of(command, [&](const std::string& word) {
-           return word.starts_with(inside) || word.starts_with("--data-dir=" + inside);
-         });
+  const auto names_it = [&](const std::string& word) {
+    return word.starts_with(inside) || word.starts_with("--data-dir=" + inside);
+  };
+  return (is_node || is_etcd) &&
+         (std::ranges::any_of(command, names_it) || has_file_open_in(process, folder));
 }
 
 void stop_nodes(const ClusterFolder& folder, const std::vector<LocalNode>& nodes) {
@@ -33,11 +36,11 @@ void stop_nodes(const ClusterFolder& folder, const std::vector<LocalNode>& nodes
   for (const LocalNode& node : nodes) {
     if (node.voter) founders.push_back(node.data);
   }
-  const auto is_ours = [&](const CommandLine& command) {
-    return works_in(command, folder.nodes_folder());
+  const auto is_ours = [&](pid_t process, const CommandLine& command) {
+    return works_in(process, command, folder.nodes_folder());
   };
-  const auto goes_first = [&](const CommandLine& command) {
-    return is_ours(command) && has_word(command, "node") &&
+  const auto goes_first = [&](pid_t process, const CommandLine& command) {
+    return is_ours(process, command) && has_word(command, "node") &&
            std::ranges::find_first_of(command, founders) == command.end();
   };
   end_processes(goes_first, kStopGrace);
@@ -45,7 +48,7 @@ void stop_nodes(const ClusterFolder& folder, const std::vector<LocalNode>& nodes
 }
 
 void stop_parent_watch(const ClusterFolder& folder) {
-  const auto is_watch = [&](const CommandLine& command) {
+  const auto is_watch = [&](pid_t, const CommandLine& command) {
     return has_word(command, "down") && has_word(command, "--after") &&
            has_word(command, folder.path().string());
   };

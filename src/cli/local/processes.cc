@@ -36,13 +36,13 @@ bool is_running(pid_t process) {
   return false;
 }
 
-std::vector<pid_t> find_processes(const std::function<bool(const CommandLine&)>& selects) {
+std::vector<pid_t> find_processes(const ProcessFilter& selects) {
   std::vector<pid_t> found;
   for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
     const pid_t process = std::atoi(entry.path().filename().c_str());
     if (process <= 0 || process == ::getpid()) continue;
     const CommandLine command = command_line_of(process);
-    if (!command.empty() && selects(command)) found.push_back(process);
+    if (!command.empty() && selects(process, command)) found.push_back(process);
   }
   return found;
 }
@@ -100,7 +100,20 @@ pid_t start_detached(const CommandLine& command, const Path& log) {
   return process;
 }
 
-void end_processes(const std::function<bool(const CommandLine&)>& selects, Seconds grace) {
+bool has_file_open_in(pid_t process, const Path& folder) {
+  namespace fs = std::filesystem;
+  std::error_code error;  // The process may end meanwhile, or be another user's.
+  const std::string inside = fs::canonical(folder, error).string() + "/";
+  if (error) return false;
+  for (fs::directory_iterator file(fmt::format("/proc/{}/fd", process), error), end;
+       !error && file != end; file.increment(error)) {
+    std::error_code closed;
+    if (fs::read_symlink(file->path(), closed).string().starts_with(inside)) return true;
+  }
+  return false;
+}
+
+void end_processes(const ProcessFilter& selects, Seconds grace) {
   // Looks again after each round, because a process may have started another meanwhile.
   for (int signal = SIGTERM;; signal = SIGKILL) {
     const std::vector<pid_t> processes = find_processes(selects);

@@ -23,9 +23,13 @@ void continue_in_new_session();
 // appended to `log`. Throws Unavailable.
 pid_t start_detached(const CommandLine& command, const Path& log);
 
-// Ends every other process whose command line `selects`, paused ones too, and returns when none is
-// left. Each gets `grace` to stop cleanly.
-void end_processes(const std::function<bool(const CommandLine&)>& selects, Seconds grace);
+// Whether it has a file within `folder` open, under whatever name it opened that.
+bool has_file_open_in(pid_t process, const Path& folder);
+
+// Ends every other process that `selects` picks, paused ones too, and returns when none is left.
+// Each gets `grace` to stop cleanly.
+using ProcessFilter = std::function<bool(pid_t, const CommandLine&)>;
+void end_processes(const ProcessFilter& selects, Seconds grace);
 
 // Returns once the process has ended. It need not be our child.
 void wait_for_exit(pid_t process);

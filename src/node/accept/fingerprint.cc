@@ -1,9 +1,55 @@
 #include "node/accept/fingerprint.h"
 
+#include <algorithm>
+#include <bit>
+#include <utility>
+
 #include "base/codec.h"
 #include "network/leaf_file.h"
 
 namespace harrow {
+namespace {
+
+struct Axis {
+  std::uint64_t size = 0;
+  std::uint64_t stride = 0;  // That it would have in C order.
+  std::uint64_t position = 0;
+};
+
+// From the one that changes fastest.
+std::vector<Axis> axes_in_file(const Network& network, const Indices& given, bool reversed) {
+  std::vector<Axis> axes;
+  std::uint64_t stride = 1;
+  for (auto index = given.rbegin(); index != given.rend(); ++index) {
+    const std::uint64_t size = network.sizes[*index];
+    if (size > 1) axes.push_back({size, stride});
+    stride *= size;
+  }
+  if (reversed) std::ranges::reverse(axes);
+  return axes;
+}
+
+// A sum over the entries, each with its place in C order, so the file's own order does not matter.
+Checksum checksum_of_values(LeafReader& leaves, std::size_t tensor, std::vector<Axis> axes) {
+  Checksum sum = 0;
+  std::uint64_t place = 0;
+  for (std::uint64_t done = 0; done < leaves.elements(tensor);) {
+    for (const Complex& value : leaves.read(tensor, done)) {
+      const std::array<std::uint64_t, 3> entry{std::bit_cast<std::uint64_t>(value.real()),
+                                               std::bit_cast<std::uint64_t>(value.imag()), place};
+      sum += checksum(std::as_bytes(std::span(entry)));
+      ++done;
+      for (Axis& axis : axes) {
+        place += axis.stride;
+        if (++axis.position < axis.size) break;
+        place -= std::exchange(axis.position, 0) * axis.stride;
+      }
+    }
+  }
+  return sum;
+}
+
+}  // namespace
 
 Checksum fingerprint_of(const Network& network, const LeafFile& leaf_file,
                         const Submission& submission) {
@@ -20,17 +66,16 @@ Checksum fingerprint_of(const Network& network, const LeafFile& leaf_file,
     }
     add(numbered);
   };
-  for (const Indices& axes : network.inputs) add_axes(axes);
-  add_axes(network.output);
-  add(network.reversed);
+  std::vector<bool> reversed(network.inputs.size());
+  for (const std::uint32_t tensor : network.reversed) reversed[tensor] = true;
   LeafReader leaves(leaf_file);
-  for (std::size_t tensor = 0; tensor < leaves.tensors(); ++tensor) {
-    for (std::uint64_t done = 0; done < leaves.elements(tensor);) {
-      const std::span<const Complex> values = leaves.read(tensor, done);
-      stream.add(std::as_bytes(values));
-      done += values.size();
-    }
+  for (std::size_t tensor = 0; tensor < network.inputs.size(); ++tensor) {
+    Indices axes = network.inputs[tensor];
+    if (reversed[tensor]) std::ranges::reverse(axes);
+    add_axes(axes);
+    add(checksum_of_values(leaves, tensor, axes_in_file(network, axes, reversed[tensor])));
   }
+  add_axes(network.output);
   add(submission.name);
   add(submission.accuracy);
   add(submission.plan.environments);

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "node/accept/job_names.h"
 #include "node/tunables.h"
 
 namespace harrow {
@@ -130,6 +131,7 @@ void set_plan_option(PlanRequest& plan, const Option& option) {
 void set_option(Submission& submission, const Option& option) {
   if (option.name == "name") {
     submission.name = option.text();
+    if (has_form_of_job_id(submission.name)) option.refuse("text without the form of a job's id");
   } else if (option.name == "owner") {
     submission.owner = option.text();
   } else if (option.name == "priority") {
@@ -149,6 +151,13 @@ void set_option(Submission& submission, const Option& option) {
   } else {
     set_plan_option(submission.plan, option);
   }
+}
+
+// JSON would have null for what is not finite, and that means the option's default.
+json number(std::string_view name, std::optional<double> value) {
+  if (!value) return {};
+  if (std::isnan(*value)) throw Refused("the option {} must be a number, not nan", name);
+  return std::clamp(*value, -1e308, 1e308);
 }
 
 template <typename T>
@@ -201,19 +210,19 @@ std::string format_submission(const Submission& submission) {
   const json options{{"name", submission.name},
                      {"owner", submission.owner},
                      {"priority", submission.priority},
-                     {"tolerance", submission.accuracy.tolerance},
-                     {"atol", submission.accuracy.atol},
+                     {"tolerance", number("tolerance", submission.accuracy.tolerance)},
+                     {"atol", number("atol", submission.accuracy.atol)},
                      {"atol_exp2", submission.accuracy.atol_exp2},
                      {"verify", or_null(submission.accuracy.verify)},
                      {"reuse_plan", submission.reuse_plan},
                      {"whole_tensors", submission.whole_tensors},
                      {"objective", plan.objective == Objective::kTime ? "time" : "flops"},
-                     {"planning_seconds", or_null(plan.planning_seconds)},
+                     {"planning_seconds", number("planning_seconds", plan.planning_seconds)},
                      {"seed", plan.seed},
                      {"path", or_null(plan.path)},
                      {"sliced_indices", plan.sliced_indices},
                      {"min_slices", plan.min_slices},
-                     {"max_width", or_null(plan.max_width)},
+                     {"max_width", number("max_width", plan.max_width)},
                      {"gang_size", or_null(plan.gang_size)},
                      {"environments", plan.environments}};
   return options.dump();
