@@ -415,6 +415,17 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N746](bug-N746-a-second-for-each-sum.md) | One silent holder cost a second for each sum that was added up |
 | [N747](bug-N747-command-breaks-off-an-upload.md) | The command broke off an upload that was moving |
 | [N748](bug-N748-doctor-and-a-separate-store.md) | The doctor passed a store on a disk of its own that was full |
+| [N780](bug-N780-plans-without-spare-nodes.md) | A job was planned to need every node, or the one large node (open in part) |
+| [N781](bug-N781-gang-of-unequal-nodes.md) | On nodes of two sizes, a gang that the cluster has was refused |
+| [N782](bug-N782-one-reachable-node.md) | The command gave up without asking its one reachable node again |
+| [N783](bug-N783-infinite-tolerance.md) | `harrow submit --tolerance inf` meant 1e-10 |
+| [N784](bug-N784-names-like-ids.md) | A job whose name looked like an id could not be found by it |
+| [N785](bug-N785-fortran-order-in-files.md) | A file with the same values in Fortran order was refused under its key |
+| [N786](bug-N786-einsum-of-integers.md) | `einsum` of integers would not give integers |
+| [N787](bug-N787-down-after-renaming.md) | `harrow down` on a renamed folder deleted the data and left the processes running |
+| [N788](bug-N788-masks-were-ignored.md) | What lay under numpy's masks was computed with |
+| [N789](bug-N789-stray-comma-in-addresses.md) | A stray comma in `HARROW_ADDRESS` broke the clients |
+| [N790](bug-N790-piped-network.md) | A piped network was refused with a false reason |
 | [N742](bug-N742-clients-of-a-moved-host.md) | Clients talked to another cluster, to which a host had been moved |
 | [N743](bug-N743-not-a-number-printed-as-zero.md) | A result that held a NaN or an infinity was printed as 0 |
 | [N744](bug-N744-rotation-about-the-identity.md) | qiskit's rotation about the identity lost its phase |

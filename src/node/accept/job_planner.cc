@@ -36,7 +36,8 @@ Seconds time_for_leaves(Bytes bytes) {
 Digest key_for(const std::string& owner, const Network& network, const ClusterView& cluster,
                const PlanOptions& options) {
   const std::string even = plan_key(network, cluster.even, options).hex() + encode(owner);
-  return digest(bytes_of(cluster.pooled ? even + encode(cluster.caps) : even));
+  const bool caps_differ = cluster.caps.front() != cluster.caps.back();
+  return digest(bytes_of(caps_differ ? even + encode(cluster.caps) : even));
 }
 
 Bytes room_for_leaves(const ClusterCensus& census, Bytes own_room, Rank gang_size) {
@@ -292,11 +293,15 @@ Plan JobPlanner::plan_job(const Network& network, PlanOptions options, const Sub
   const bool some_absent = encode(census.known) != encode(census.live);
   if (some_absent) options.ceiling /= 2;  // It may be planned twice.
   if (census.known.pooled || census.live.pooled) options.ceiling /= 2;
+  const auto make = [&](const ClusterProfile& profile, const PlanOptions& with) {
+    return plan_in_full(network, profile, with, memory.stop());
+  };
   const auto plan_for_profile = [&](const ClusterProfile& profile) {
-    return plan_in_full(network, profile, options, memory.stop());
+    return make(profile, options);
   };
   try {
     Plan plan = plan_for(census.live, options, plan_for_profile);
+    plan = with_nodes_to_spare(std::move(plan), census.live, options, make);
     plans_.keep(key, plan, memory.size());
     return plan;
   } catch (const Refused&) {

@@ -26,6 +26,15 @@ using PlanFor = std::function<Plan(const ClusterProfile&)>;
 Plan plan_for(const ClusterView& cluster, const PlanOptions& options,
               const PlanFor& plan_for_profile);
 
+// A job has one plan for life. If the cluster could not hold `plan` without its two largest nodes,
+// this lays the same order out for the others, and takes that unless it costs far more.
+using PlanWith = std::function<Plan(const ClusterProfile&, const PlanOptions&)>;
+Plan with_nodes_to_spare(Plan plan, const ClusterView& cluster, PlanOptions options,
+                         const PlanWith& make);
+
+// None if nodes with these caps could hold the job after any two failures.
+std::optional<std::string> spare_nodes_warning(const JobShape& shape, std::vector<Bytes> caps);
+
 // The first of their profiles that has so many nodes.
 ClusterProfile profile_with(Rank nodes, const ClusterView& live, const ClusterView& known);
 

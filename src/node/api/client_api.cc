@@ -7,8 +7,10 @@
 #include "base/priority.h"
 #include "ledger/cluster_stamp.h"
 #include "ledger/durable_ledger.h"
+#include "ledger/nodes/census.h"
 #include "ledger/nodes/full_disks.h"
 #include "ledger/nodes/host_rates.h"
+#include "node/accept/pooling.h"
 #include "node/api/json_forms.h"
 #include "node/api/json_list.h"
 #include "node/api/parameters.h"
@@ -31,6 +33,22 @@ HttpError busy() {
 HttpResponse job_response(const JobId& id, const std::optional<JobStatus>& job) {
   if (!job) throw no_such_job(id);
   return json_response(job_json(*job));
+}
+
+// Whether the job has nodes to spare changes with the cluster, so its record does not say.
+HttpResponse acceptance_response(Ledger& ledger, const JobId& id) {
+  const std::optional<JobStatus> job = read_job_status(ledger, id);
+  if (!job) throw no_such_job(id);
+  nlohmann::json reply = job_json(*job);
+  std::vector<Bytes> caps;
+  for (const NodeStatus& node : read_census(ledger)) {
+    if (node.alive) caps.push_back(node.profile.memory_cap);
+  }
+  if (const auto lack = spare_nodes_warning(job->record.shape, caps); lack && !job->ended_at) {
+    nlohmann::json& warning = reply.at("plan").at("warning");
+    warning = warning.is_null() ? *lack : warning.get<std::string>() + "; and " + *lack;
+  }
+  return json_response(reply);
 }
 
 // POST starts a drain and DELETE ends it. Each, and GET, answers with how far it has come.
@@ -191,7 +209,7 @@ void ClientApi::submit(const HttpRequest& request, const HttpReply& reply) {
       const std::stop_callback at_shutdown(stop_.get_token(), request_stop);
       const std::stop_callback when_abandoned(abandoned, request_stop);
       const JobId id = acceptance_.accept(upload, stop.get_token());
-      return job_response(id, read_job_status(parts_.ledger, id));
+      return acceptance_response(parts_.ledger, id);
     };
     HttpResponse response = answer([&] { return may_queue ? accept() : admission_.admit(accept); });
     --submissions_;  // Before the reply, so that the same client's next job finds us free.

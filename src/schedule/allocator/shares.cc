@@ -74,6 +74,7 @@ class Admission {
 
  private:
   std::string shortage(const Applicant& job) const {
+    constexpr std::string_view kOrAnew = ", or you can submit it anew, to try a plan for these";
     const JobShape& shape = job.entry->shape;
     if (capacity_.disks_matter_to(job) && capacity_.usable_by(job) == 0) {
       return fmt::format(
@@ -86,10 +87,10 @@ class Admission {
       return fmt::format(
           "it needs {} with {} of memory each for computing, or more that are smaller, but "
           "only {} of the {} live nodes can serve it, with room for {:.0f}% of it; it will go on "
-          "when there are enough",
+          "when there are enough{}",
           format_count(shape.min_nodes, "node"), format_bytes(shape.member_bytes),
           capacity_.usable_by(job), capacity_.live(),
-          std::floor(100 * capacity_.fraction_held(job)));
+          std::floor(100 * capacity_.fraction_held(job)), kOrAnew);
     }
     const std::size_t large_enough = capacity_.with_memory_for(job);
     const std::size_t failing = large_enough - capacity_.usable_by(job);
@@ -100,9 +101,9 @@ class Admission {
     if (failing > 0) present += fmt::format(", and {} of those have just failed it", failing);
     return fmt::format(
         "it needs {} with {} of memory{} for computing, but only {}; it will go on when there are "
-        "enough",
+        "enough{}",
         format_count(job.need(), "node"), format_bytes(shape.member_bytes),
-        job.need() > 1 ? " each" : "", present);
+        job.need() > 1 ? " each" : "", present, kOrAnew);
   }
 
   // Empty if there is none.

@@ -1,0 +1,35 @@
+"""A job has one plan for life, which should leave two nodes to spare."""
+
+import warnings
+
+import pytest
+
+import harrow
+
+from .support import strip, submit
+
+NODES = 7
+
+
+@pytest.fixture(scope="module")
+def accepted():
+    """The plans and warnings of a small job, and of one that only much slicing fits on five."""
+    found = {}
+    with harrow.LocalCluster(NODES, "64MiB") as cluster:
+        for name, problem in [("small", strip(4, 4)), ("large", strip(11, 20))]:
+            with warnings.catch_warnings(record=True) as caught:
+                warnings.simplefilter("always")
+                job = submit(cluster.client(), problem, planning_seconds=0.3)
+            found[name] = job.status().plan, " ".join(str(one.message) for one in caught)
+    return found
+
+
+def test_the_acceptance_warns_just_if_two_failures_could_pause_the_job(accepted):
+    for plan, warning in accepted.values():
+        assert ("after two failures" in warning) == (plan.min_nodes > NODES - 2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see N780")
+def test_a_job_that_fewer_nodes_could_hold_goes_on_after_two_lasting_failures(accepted):
+    plan, _ = accepted["large"]
+    assert plan.min_nodes <= NODES - 2
