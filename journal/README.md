@@ -426,6 +426,11 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N788](bug-N788-masks-were-ignored.md) | What lay under numpy's masks was computed with |
 | [N789](bug-N789-stray-comma-in-addresses.md) | A stray comma in `HARROW_ADDRESS` broke the clients |
 | [N790](bug-N790-piped-network.md) | A piped network was refused with a false reason |
+| [N800](bug-N800-sums-fitted-to-one-large-disk.md) | With one disk larger than the rest, a job filled the others and never ended |
+| [N801](bug-N801-sums-fitted-to-dead-disks.md) | A job's sums were fitted to the disks of dead nodes |
+| [N802](bug-N802-stranded-job-keeps-the-disks.md) | A job that waited for dead nodes kept room that it did not use |
+| [N803](bug-N803-all-done-while-running.md) | `fraction_done` was 1 in a job that had most of its work before it |
+| [N804](bug-N804-refused-for-a-drained-node.md) | A job that needed a drained node was refused for good |
 | [N742](bug-N742-clients-of-a-moved-host.md) | Clients talked to another cluster, to which a host had been moved |
 | [N743](bug-N743-not-a-number-printed-as-zero.md) | A result that held a NaN or an infinity was printed as 0 |
 | [N744](bug-N744-rotation-about-the-identity.md) | qiskit's rotation about the identity lost its phase |

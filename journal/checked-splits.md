@@ -41,7 +41,7 @@ exact splits only, and begins again with it if the first ends in doubt. Only tha
 - **Both plans are made at acceptance.** Planning when the doubt arises would need a node with memory to spare, and could be refused after the job was accepted. The second is searched for only
   as long as the first deserves, since it seldom runs. Its predicted work also decides whether to split at all.
 - **The change is one transaction,** the coordinator's last. It replaces the job's shape and the plan's hash, which fences all that belongs to the first plan. The same node then claims the job afresh, so
-  the coordinator and the allocator never see two shapes. Steps, slices and ranges are numbered on from the first attempt, so progress does not go back. `fraction_done` stays near 1, as it does in any further run.
+  the coordinator and the allocator never see two shapes. Steps, slices and ranges are numbered on from the first attempt, so progress does not go back. `fraction_done` [keeps its last tenth](bug-N803-all-done-while-running.md) for the second plan.
 - A client that submitted again would have been simpler, but the job would not survive its client, and `curl` would not do it.
 
 If whole tensors fit no cluster, the job is accepted with one plan, where it used to be refused.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <optional>
 
 #include "base/error.h"
 #include "execute/sum_file.h"
@@ -27,52 +28,143 @@ double share_of_largest(double bytes, double file, std::vector<Bytes> room) {
   return files * file;
 }
 
-// Of the disk on which the sums are added up.
-double room_needed(const Plan& plan, std::uint32_t runs, const SumDisks& disks) {
-  double sums = 0, largest_sum = 0;
-  for (std::uint64_t range = 0; range < plan.ranges(); ++range) {
-    const double size = sum_file_size(plan, plan.range(range));
-    sums += runs * size;
-    largest_sum = std::max(largest_sum, size);
-  }
-  // The total, the result, and the result of a later run to compare with it.
-  const double results = (runs > 1 ? 3.0 : 2.0) * sum_file_size(plan, {0, plan.slices});
-  if (disks.room.size() == 1) return results + sums;
-  return results + largest_sum + share_of_largest(disks.copies * sums, largest_sum, disks.room);
+// The smallest of the disks that would hold a file's copies, if it had the largest ones.
+double room_of_last_holder(const SumDisks& disks) {
+  std::vector<Bytes> room = disks.room;
+  std::ranges::sort(room, std::greater());
+  return room[disks.copies - 1];
 }
 
-[[noreturn]] void refuse(const Network& network, double needed, const SumDisks& disks) {
+struct Sums {
+  double total = 0;  // Of one copy of each.
+  double largest = 0;
+  double result = 0;
+  std::uint32_t runs = 0;
+};
+
+Sums sums_of(const Plan& plan, std::uint32_t runs) {
+  Sums sums{.result = 1.0 * sum_file_size(plan, {0, plan.slices}), .runs = runs};
+  for (std::uint64_t range = 0; range < plan.ranges(); ++range) {
+    const double size = sum_file_size(plan, plan.range(range));
+    sums.total += runs * size;
+    sums.largest = std::max(sums.largest, size);
+  }
+  return sums;
+}
+
+double even_share(const Sums& sums, const SumDisks& disks) {
+  return share_of_largest(disks.copies * sums.total, sums.largest, disks.room);
+}
+
+struct Needs {
+  double of_adder = 0;    // The disk on which the sums are added up.
+  double of_holders = 0;  // Each of those that get a copy of the result.
+
+  // Not above zero if they fit.
+  double excess(const SumDisks& disks) const {
+    return std::max(of_adder - std::ranges::max(disks.room),
+                    of_holders - room_of_last_holder(disks));
+  }
+};
+
+// Copies go to any disk with room, so the largest ones may happen to get none. At worst each of the
+// smaller disks gets just so many that it cannot take the result, and the last holder gets the
+// rest.
+double sums_on_last_holder(const Sums& sums, const SumDisks& disks) {
+  std::vector<Bytes> smaller = disks.room;
+  std::ranges::sort(smaller);
+  smaller.resize(smaller.size() - disks.copies);
+  double rest = disks.copies * sums.total;
+  for (const Bytes room : smaller) {
+    if (room < sums.result) continue;
+    rest -= (std::floor((room - sums.result) / sums.largest) + 1) * sums.largest;
+  }
+  return std::clamp(rest, 0.0, sums.total);
+}
+
+Needs needs_of(const Sums& sums, const SumDisks& disks) {
+  // The total, the result, and the result of a later run to compare with it.
+  const double results = (sums.runs > 1 ? 3 : 2) * sums.result;
+  if (disks.room.size() == 1) return {.of_adder = results + sums.total};
+  // A disk takes at most one copy of each sum.
+  return {.of_adder = results + sums.largest + std::min(even_share(sums, disks), sums.total),
+          .of_holders = sums.result + sums_on_last_holder(sums, disks)};
+}
+
+double excess_on(const Sums& sums, const SumDisks& disks) {
+  return needs_of(sums, disks).excess(disks);
+}
+
+SumDisks with_absent_back(SumDisks disks) {
+  disks.room.insert(disks.room.end(), disks.absent.begin(), disks.absent.end());
+  return disks;
+}
+
+// The copies of a file allow for the loss of all but one of its holders, and so does this.
+SumDisks after_failures(SumDisks disks) {
+  std::ranges::sort(disks.room);
+  disks.room.resize(std::max(disks.room.size() - (disks.copies - 1), disks.copies));
+  return disks;
+}
+
+[[noreturn]] void refuse(const Network& network, const Needs& needs, const SumDisks& disks) {
+  if (needs.of_adder > std::ranges::max(disks.room)) {
+    throw Refused(
+        "the result would take {}, and at least {} of one disk while it is added up from its sums, "
+        "but {} has {}; leave fewer indices open, or {}",
+        format_bytes(result_size(network)), format_bytes(needs.of_adder), disks.name,
+        format_bytes(std::ranges::max(disks.room)), disks.remedy);
+  }
   throw Refused(
-      "the result would take {}, and at least {} of one disk while it is added up from its sums, "
-      "but {} has {}; leave fewer indices open, or {}",
-      format_bytes(result_size(network)), format_bytes(needed), disks.name,
-      format_bytes(std::ranges::max(disks.room)), disks.remedy);
+      "the result would take {}, and it is kept in {} copies, which with its sums need at least {} "
+      "of each of {} disks, but the smallest of the {} largest has {}; leave fewer indices open, "
+      "or {}",
+      format_bytes(result_size(network)), disks.copies, format_bytes(needs.of_holders),
+      disks.copies, disks.copies, format_bytes(room_of_last_holder(disks)), disks.remedy);
 }
 
 }  // namespace
 
 void require_room_for_result(const Network& network, const SumDisks& disks) {
-  const double needed = 2 * result_size(network);
-  if (needed > std::ranges::max(disks.room)) refuse(network, needed, disks);
+  const SumDisks all = with_absent_back(disks);
+  const Needs needs{.of_adder = 2 * result_size(network), .of_holders = result_size(network)};
+  if (needs.excess(all) > 0) refuse(network, needs, all);
 }
 
 void fit_sums(Plan& plan, std::uint32_t runs, const SumDisks& disks) {
-  double least = INFINITY;
+  const SumDisks all = with_absent_back(disks), surviving = after_failures(disks);
+  std::optional<Needs> least;
+  // Of the lengths that fit all disks, the one that comes closest to fitting those that survive.
+  std::optional<std::pair<double, std::uint64_t>> best;
   while (true) {
-    least = std::min(least, room_needed(plan, runs, disks));
-    if (least <= std::ranges::max(disks.room)) return;
-    if (plan.ranges() == 1) refuse(plan.network, least, disks);
+    const Sums sums = sums_of(plan, runs);
+    const Needs needs = needs_of(sums, all);
+    if (!least || needs.excess(all) < least->excess(all)) least = needs;
+    if (needs.excess(all) <= 0) {
+      const std::pair choice(excess_on(sums, surviving), plan.slices_per_range);
+      if (choice.first <= 0) return;
+      best = std::min(best.value_or(choice), choice);
+    }
+    if (plan.ranges() == 1) break;
     plan.slices_per_range = std::min(2 * plan.slices_per_range, plan.slices);
   }
+  if (!best) refuse(plan.network, *least, all);
+  plan.slices_per_range = best->second;
 }
 
 double share_of_room(const Plan& plan, const SumDisks& disks) {
-  const double needed = room_needed(plan, std::max<std::size_t>(plan.checks.runs.size(), 1), disks);
-  return needed / std::max<double>(needed, std::ranges::max(disks.room));
+  const auto part = [](double needed, double room) { return needed / std::max(needed, room); };
+  const Sums sums = sums_of(plan, std::max<std::size_t>(plan.checks.runs.size(), 1));
+  return std::max(part(needs_of(sums, disks).of_adder, std::ranges::max(disks.room)),
+                  part(sums.result + even_share(sums, disks), room_of_last_holder(disks)));
 }
 
-std::uint32_t runs_that_fit(const Plan& plan, std::uint32_t most, const SumDisks& disks) {
-  while (most > 0 && room_needed(plan, most, disks) > std::ranges::max(disks.room)) --most;
+std::uint32_t runs_that_fit(const Plan& plan, std::uint32_t least, std::uint32_t most,
+                            const SumDisks& disks) {
+  // A job that must wait for absent disks anyway may as well count on them.
+  const bool waits = excess_on(sums_of(plan, least), disks) > 0;
+  const SumDisks counted = waits ? with_absent_back(disks) : disks;
+  while (most > least && excess_on(sums_of(plan, most), counted) > 0) --most;
   return most;
 }
 

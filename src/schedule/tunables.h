@@ -186,6 +186,10 @@ inline constexpr Seconds kCommitInterval{0.2};
 // A commit costs the five members about 25 ms of processor time.
 inline constexpr double kProgressIntervalPerAge = 0.1;
 inline constexpr Seconds kLongestProgressInterval{1};
+// `fraction_done` never goes back, so it keeps a part for the work that a doubt may add: for a
+// second plan if the job has one, and for further runs.
+inline constexpr double kFractionOfFirstPlan = 0.9;
+inline constexpr double kMostFractionBeforeTheEnd = 0.99;
 inline constexpr std::size_t kSumsPerCommit = 256;
 // Beside the sums, these keep a commit within kMaxOperations and kMaxTransactionBytes.
 inline constexpr std::size_t kPlacesPerCommit = 1024;

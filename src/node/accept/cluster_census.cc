@@ -1,6 +1,7 @@
 #include "node/accept/cluster_census.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/hang_detection/watched_thread.h"
 #include "base/rest.h"
@@ -15,7 +16,8 @@
 namespace harrow {
 namespace {
 
-// Nodes that are being drained are left out of plans, and make none, unless too few others live.
+// Nodes that are being drained make no plans, and count as absent, unless too few others live. One
+// that has also been stopped is taken to be retired.
 std::vector<NodeStatus> nodes_to_plan_for(std::vector<NodeStatus> nodes, const NodeId& self) {
   const auto drains = [](const NodeStatus& node) { return node.profile.draining; };
   const auto stays = [&](const NodeStatus& node) { return node.alive && !drains(node); };
@@ -24,7 +26,8 @@ std::vector<NodeStatus> nodes_to_plan_for(std::vector<NodeStatus> nodes, const N
   if (const auto own = std::ranges::find_if(nodes, is_self); own != nodes.end() && drains(*own)) {
     throw Unavailable("this node is being drained; try another");
   }
-  std::erase_if(nodes, drains);
+  std::erase_if(nodes, [&](const NodeStatus& node) { return drains(node) && !node.alive; });
+  for (NodeStatus& node : nodes) node.alive = stays(node);
   return nodes;
 }
 
@@ -33,7 +36,10 @@ std::vector<NodeStatus> nodes_to_plan_for(std::vector<NodeStatus> nodes, const N
 SumDisks ClusterCensus::disks_for_sums(Bytes leaves) const {
   SumDisks disks{
       .copies = kBlobCopies, .name = "the largest", .remedy = "give the nodes a larger --disk"};
-  for (const Bytes size : disk_sizes) disks.room.push_back(size - std::min(size, leaves));
+  for (const Bytes size : disk_sizes) {
+    (disks.room.size() < live_disks ? disks.room : disks.absent)
+        .push_back(size - std::min(size, leaves));
+  }
   return disks;
 }
 
@@ -41,10 +47,17 @@ ClusterCensus take_census(const NodeParts& parts, const NodeId& self) {
   std::vector<NodeProfile> known, live;
   std::vector<Peer> unlisted;
   std::vector<Bytes> disk_sizes;
-  for (NodeStatus& node : nodes_to_plan_for(read_census(parts.ledger), self)) {
-    if (!node.alive) unlisted.push_back(peer_of(node.profile));
+  std::vector<NodeStatus> nodes = read_census(parts.ledger);
+  std::set<NodeId> only_drained;
+  for (const NodeStatus& node : nodes) {
+    if (node.alive && node.profile.draining) only_drained.insert(node.profile.id);
+  }
+  for (NodeStatus& node : nodes_to_plan_for(std::move(nodes), self)) {
+    if (!node.alive && !only_drained.contains(node.profile.id))
+      unlisted.push_back(peer_of(node.profile));
+    disk_sizes.insert(node.alive ? disk_sizes.begin() + live.size() : disk_sizes.end(),
+                      node.profile.disk_size);
     if (node.alive) live.push_back(node.profile);
-    disk_sizes.push_back(node.profile.disk_size);
     known.push_back(std::move(node.profile));
   }
   require_settled(parts.client, live.size(), unlisted);
@@ -54,8 +67,12 @@ ClusterCensus take_census(const NodeParts& parts, const NodeId& self) {
   }
   require_durable(parts.ledger);
   ClusterRates rates(live, read_host_rates(parts.ledger));
-  return {view_of(live, rates.for_search()), view_of(known, rates.for_search()), std::move(rates),
-          std::move(disk_sizes), ClusterDisks(live)};
+  return {view_of(live, rates.for_search()),
+          view_of(known, rates.for_search()),
+          std::move(rates),
+          std::move(disk_sizes),
+          live.size(),
+          ClusterDisks(live)};
 }
 
 ClusterCensus take_measured_census(const NodeParts& parts, const NodeId& self,

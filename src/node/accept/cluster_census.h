@@ -11,9 +11,10 @@ namespace harrow {
 
 struct ClusterCensus {
   ClusterView live;
-  ClusterView known;  // With the nodes that have gone, and may return.
+  ClusterView known;  // With the nodes that have gone or are being drained, and may return.
   ClusterRates rates;
   std::vector<Bytes> disk_sizes;  // A refusal is final, so it must hold even when they are empty.
+  std::size_t live_disks = 0;     // The first so many of those are of live nodes.
   ClusterDisks disks;
 
   // Each node that works on a job also holds its leaves.

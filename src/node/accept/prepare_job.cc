@@ -52,7 +52,8 @@ Plan finish(Plan plan, const std::function<Checks(const Plan&)>& checks_for,
     if (planning.sum_disks) fit_sums(plan, least_runs(plan.checks), *planning.sum_disks);
   }
   if (planning.sum_disks) {
-    keep_runs(plan.checks, runs_that_fit(plan, plan.checks.runs.size(), *planning.sum_disks));
+    keep_runs(plan.checks, runs_that_fit(plan, least_runs(plan.checks), plan.checks.runs.size(),
+                                         *planning.sum_disks));
   }
 
   const ClusterProfile profile = planning.profile_for(plan.gang_size);
@@ -107,6 +108,7 @@ Plan plan_exact_form(Network network, LeafFile& leaf_file, const Submission& sub
 Planning with_share_of_disks(Planning planning, double share) {
   if (planning.sum_disks) {
     for (Bytes& room : planning.sum_disks->room) room *= share;
+    for (Bytes& room : planning.sum_disks->absent) room *= share;
   }
   return planning;
 }

@@ -168,7 +168,7 @@ Loans allocate(const Queue& queue, const Loans& before, const Nodes& live, const
   do {
     favour(jobs);
     sort_by_precedence(jobs, capacity, now);
-    hold_back_for_disks(jobs);
+    hold_back_for_disks(jobs, nodes);
   } while (preempt(jobs, capacity, now));
   admit(jobs, capacity, now);
   const std::set<NodeId> shunned = capacity.shunned_by_waiting(jobs);

@@ -1,6 +1,7 @@
 #include "schedule/allocator/allocate.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -501,6 +502,38 @@ TEST_F(Allocate, AJobBeginsOnlyIfItsSumsFitBesideThoseOfJobsThatHaveBegun) {
   settle();
   EXPECT_EQ(held("large"), 1u);
   EXPECT_EQ(held("would starve it"), 0u);
+}
+
+TEST_F(Allocate, AJobThatCannotAddUpItsSumsKeepsNoMoreRoomThanTheyTake) {
+  add_nodes(7);
+  for (auto& [id, node] : nodes_) node.profile.disk_size = 100 * MiB;
+  QueueEntry& stuck = submit("stuck", "ann", 1, 1);
+  stuck.shape.share_of_disks = 1;
+  stuck.shape.sum_bytes = stuck.shape.result_bytes = 60 * MiB;
+  wait(Seconds{1});
+  submit("fits", "bob", 1, 1).shape.share_of_disks = 0.3;
+  wait(Seconds{1});
+  submit("does not", "bob", 1, 1).shape.share_of_disks = 0.8;
+  wait(Seconds{1});
+  EXPECT_EQ(held("fits"), 0u);
+
+  stuck.demand.least_disk = 120 * MiB;  // Its sums are made, and its node dies.
+  nodes_.erase(loan("stuck").nodes.front().node.id);
+  wait(Seconds{1});
+  EXPECT_THAT(loan("stuck").reason, HasSubstr("a disk of 120 MiB"));
+  EXPECT_EQ(held("fits"), 1u);
+  EXPECT_THAT(loan("does not").reason, HasSubstr("keeps its room until it ends or is cancelled"));
+}
+
+// A known issue, which is expected to fail: see journal/bug-N802-stranded-job-keeps-the-disks.md.
+TEST_F(Allocate, AJobThatLacksNodesHalfwayKeepsNoRoomForSumsThatItHasNotMade) {
+  add_nodes(6);
+  submit("wide", "ann", 6, 6).shape.share_of_disks = 0.8;
+  wait(Seconds{1});
+  nodes_.erase(std::prev(nodes_.end()));
+  submit("later", "bob", 1, 1).shape.share_of_disks = 0.4;
+  wait(Seconds{600});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(held("later"), 1u), "later");
 }
 
 TEST_F(Allocate, AJobThatIsPausedByADrainSaysSo) {

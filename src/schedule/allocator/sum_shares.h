@@ -8,11 +8,12 @@
 
 #include <vector>
 
+#include "schedule/allocator/allocate.h"
 #include "schedule/allocator/applicant.h"
 
 namespace harrow::schedule {
 
 // Takes jobs in their order of precedence, and says of each that must wait why it must.
-void hold_back_for_disks(std::vector<Applicant>& jobs);
+void hold_back_for_disks(std::vector<Applicant>& jobs, const Nodes& nodes);
 
 }  // namespace harrow::schedule

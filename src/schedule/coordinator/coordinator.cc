@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 
 #include "base/counters.h"
@@ -187,8 +188,11 @@ Snapshot Coordinator::snapshot() {
   progress_.steps_done =
       std::max(progress_.steps_done, progress_.first_attempt.steps + steps_done());
   progress_.work_left = std::max(shape_.work_of_runs() - work_done(), 0.0);
+  const double from = progress_.first_attempt.runs > 0 ? kFractionOfFirstPlan : 0;
+  const double to = fallback_ ? kFractionOfFirstPlan : 1;
+  const double fraction = std::lerp(from, to, 1 - progress_.work_left / shape_.work_of_runs());
   progress_.fraction_done =
-      std::max(progress_.fraction_done, 1 - progress_.work_left / shape_.work_of_runs());
+      std::max(progress_.fraction_done, std::min(fraction, kMostFractionBeforeTheEnd));
   // A job that may at once get a node in place of an excluded one is not held up yet.
   const bool short_of_nodes =
       !demand_.excluded.empty() && (!faults_.expects_replacement(now_) || loan_.paused);

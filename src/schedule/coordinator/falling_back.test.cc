@@ -73,6 +73,17 @@ TEST_F(FallingBack, TheSecondPlanBeginsWithNoSumsAndItsResultIsFinal) {
   EXPECT_EQ(status.progress.steps_done, 3 * 2 * 10 + 2 * 7);
 }
 
+TEST_F(FallingBack, TheFirstPlanLeavesAPartOfTheProgressToTheSecond) {
+  const auto fraction = [&] { return read_job_status(ledger_, kJob)->progress.fraction_done; };
+  ASSERT_TRUE(ledger_.commit(run_to_a_doubt()).committed());
+  const double after_first = fraction();
+  EXPECT_GT(after_first, 0.5);
+
+  run_to_a_doubt();  // All but its end is committed.
+  EXPECT_GT(fraction(), after_first);
+  EXPECT_LT(fraction(), 1);
+}
+
 TEST_F(FallingBack, ADeposedCoordinatorCannotAndItsSuccessorDoes) {
   const Transaction late = run_to_a_doubt();
   const Transaction successors = run_to_a_doubt();
