@@ -431,6 +431,8 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N802](bug-N802-stranded-job-keeps-the-disks.md) | A job that waited for dead nodes kept room that it did not use |
 | [N803](bug-N803-all-done-while-running.md) | `fraction_done` was 1 in a job that had most of its work before it |
 | [N804](bug-N804-refused-for-a-drained-node.md) | A job that needed a drained node was refused for good |
+| [N749](bug-N749-leader-that-loses-large-packets.md) | A ledger's leader that lost large packets stopped the whole cluster |
+| [N750](bug-N750-followers-of-a-crawling-leader.md) | Two sound voters stopped their own members behind a leader whose link crawled |
 | [N742](bug-N742-clients-of-a-moved-host.md) | Clients talked to another cluster, to which a host had been moved |
 | [N743](bug-N743-not-a-number-printed-as-zero.md) | A result that held a NaN or an infinity was printed as 0 |
 | [N744](bug-N744-rotation-about-the-identity.md) | qiskit's rotation about the identity lost its phase |

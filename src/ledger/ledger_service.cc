@@ -94,9 +94,9 @@ LedgerService::LedgerService(LedgerConfig config, HttpServer& open_server)
     parts->voter.want_audit();
     return Done{};
   });
-  serve<AskFitness>(server, Lane::kQuick, [parts](const AskFitness&) {
+  serve<AskFitness>(server, Lane::kQuick, [parts](const AskFitness& question) {
     return Fitness{!parts->registration.ails() && !parts->witnessed.lacks_witness(),
-                   parts->missed_leader, parts->voter.rotten()};
+                   parts->missed_leader, parts->voter.rotten(), question.padding};
   });
   serve<Condemn>(server, Lane::kDisk, [parts](const Condemn& order) {
     const auto status = MemberClient(parts->gateway, parts->node).probe().status;

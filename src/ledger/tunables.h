@@ -175,6 +175,10 @@ inline constexpr Seconds kUnregisteredAllowance{60};
 inline constexpr Seconds kManagerSilence{8};
 inline constexpr Seconds kSuccessorHeadStart{4};
 
+// The question to that node, and its answer, are padded to this size, which is over a jumbo
+// frame's.
+inline constexpr Bytes kFitnessPadding = 10 * KiB;
+
 // A manager that has failed to repair the voters for this long hands over: the fault may be its
 // own. It is well above a lease's lifetime, since every election extends all leases.
 inline constexpr Seconds kManagerPatience{30};
@@ -183,6 +187,8 @@ inline constexpr Seconds kManagerPatience{30};
 inline constexpr Seconds kWatchdogInterval{1};
 // A longer round counts only for this much: the node may have been paused, and its member with it.
 inline constexpr Seconds kLongestWatchdogRound{2};
+// But this much counts against the leader, for which a round may wait three times.
+inline constexpr Seconds kLongestRoundWithLeader{4};
 
 // It stops its member once that has been late, and the others not, for this long.
 inline constexpr Seconds kLatenessAllowance{10};
@@ -202,12 +208,15 @@ inline constexpr double kSlowReadRatio = 4;
 // A witness that is as slow, beside the member that was asked first, is asked last from then on.
 // A node does that at most once in this time.
 inline constexpr Seconds kLeastTimeWithAWitness{10};
-// A spell of reads that are held up ends after this long without one.
-inline constexpr Seconds kQuickReadsToEndASpell{6};
-// The leader has failed a follower once a spell has lasted this long. That doubles whenever the
-// lead moves during a spell, up to a limit, until no read has been held up for a minute.
-inline constexpr Seconds kLeastSpellAllowance{8}, kLongestSpellAllowance{512};
-inline constexpr Seconds kSpellMemory{60};
+// The leader has failed a follower once it has held it up for this long in all. That doubles
+// whenever the lead moves in vain, up to a limit, until a leader has stayed within half the least
+// for a while.
+inline constexpr Seconds kLeastDelayAllowance{6}, kLongestDelayAllowance{384};
+inline constexpr Seconds kDelayMemory{20};
+// Each second without a delay takes this much off that time, so a sixth of the time is tolerated.
+inline constexpr double kDelayForgiveness = 0.2;
+// At most this much beyond the allowance is remembered, which is forgiven in 20 s.
+inline constexpr Seconds kMostExcessDelay{4};
 
 // A voter whose node has been unfit for this long gives up its vote. It outlasts a renewal, and the
 // absence that follows a hang which ends at once.

@@ -18,11 +18,13 @@ from bench.workloads import chain
 from bench.workloads.problem import Problem
 from bench.workloads.standard import Recipe
 
-from ..support import eventually, submit
+from ..support import PATIENCE_SECONDS, eventually, submit
+from .driver.view import View
 from .events import EventLog
 from .host.cluster import MEMORY_CAP, Cluster
 from .host.namespaces import require_isolation
 from .host.network import NODE_PORT
+from .host.processes import busiest_first, writes_made
 
 NODES = 7
 
@@ -88,6 +90,17 @@ def coordinator_drops_large_packets(folder: Path) -> None:
     with started(folder, products(10, 10, 12, count=2500), gang_size=4) as scene:
         scene.spoil_links_of([scene.coordinator], "meta length > 1400 drop")
         scene.await_a_checkpoint_without([scene.coordinator])
+
+
+def leader_drops_large_packets(folder: Path) -> None:
+    """That of the ledger. Its heartbeats, which are small, all get through."""
+    with started(folder, products(12, 8, 7, count=2500), gang_size=1) as scene:
+        members = View(scene.cluster).etcd_members()
+        leader = members[busiest_first(members, writes_made)[0]]
+        scene.spoil_links_of([leader], "meta length > 1400 drop")
+        vector = np.arange(100.0)  # The result is kept in the ledger, and fills over a packet.
+        job = scene.client.submit([vector], ["a"], "a")
+        assert (job.result(PATIENCE_SECONDS).value == vector).all()
 
 
 def member_trickles(folder: Path) -> None:

@@ -13,6 +13,7 @@ from .host.namespaces import isolated, why_unavailable
     "scene",
     [
         "coordinator_drops_large_packets",
+        "leader_drops_large_packets",
         "member_trickles",
         "two_nodes_reach_only_each_other",
         "needed_disk_fills",

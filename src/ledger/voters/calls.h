@@ -158,12 +158,15 @@ struct Fitness {
   bool fit = false;        // The node has not withdrawn as hung, and reaches the ledger.
   MemberId missed_leader;  // The leader whose node has lately failed this one, if any.
   MemberId rotten;         // Its own member, if that one's files have failed: see folder_scrub.h.
+  std::string padding;     // The question's.
 };
 
 // Between voters' nodes: could you manage the members, and do you miss the one who should?
 struct AskFitness {
   static constexpr char kName[] = "ledger-fitness";
   using Reply = Fitness;
+  // A link may lose only large packets. It then passes every heartbeat, but no job's record.
+  std::string padding;
 };
 
 struct RosterReply {

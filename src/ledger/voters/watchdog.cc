@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/rest.h"
 #include "ledger/nodes/keys.h"
@@ -61,6 +62,11 @@ void Watchdog::check(Watch& watch, const Members& members, std::stop_token stop)
     return spdlog::warn("stopped the etcd of this withdrawn node, so that another votes instead");
   }
   if (!watch.lateness.useless()) return;
+  // It may lag by the fault of a leader that it is needed to depose.
+  if (follows && others_that_miss_leader(*status, watch.voters, stop).size() + 1 >=
+                     quorum_of(context_.full_set())) {
+    return;
+  }
   // Without a quorum the ledger must restart, and it would wait for good for a voter that is gone.
   if (!watch.lateness.dispensable() && !all_voters_answer(members, stop)) return;
   local_member_.abandon(watch.pid);
@@ -86,26 +92,36 @@ void Watchdog::watch_manager(Watch& watch, const std::optional<MemberStatus>& ow
   const std::optional<Fitness> fitness = hear_from(leader->node);
   const bool no_fitter = registration_.ails() || context_.witnessed.lacks_witness();
   const bool failed = !fitness || !(fitness->fit || no_fitter);
-  if (!failed && (no_fitter || !watch.slow_reads.are_due_to(leader->id))) return forget();
+  // A node may lack a witness just because of such a leader.
+  const bool held_up = watch.slow_reads.are_due_to(leader->id) && !registration_.ails();
+  if (!failed && !held_up) return forget();
   context_.missed_leader = leader->id;
-  watch.manager_missed += std::min(elapsed, kLongestWatchdogRound);
+  watch.manager_missed += std::min(elapsed, kLongestRoundWithLeader);
   if (watch.manager_missed < kManagerSilence) return;
 
-  std::vector<Address> others;
-  for (const Member& voter : watch.voters) {
-    if (voter.id != own->id && voter.id != leader->id) others.push_back(voter.node);
+  const std::vector<Address> others = others_that_miss_leader(*own, watch.voters, stop);
+  const auto is_earlier = [&](const Address& other) { return other < context_.node; };
+  const Seconds turn =
+      kManagerSilence + kSuccessorHeadStart * std::ranges::count_if(others, is_earlier);
+  if (others.size() + 1 < quorum_of(context_.full_set()) || watch.manager_missed < turn) return;
+  watch.manager_missed = {};
+  take_lead(*own, leader->node, failed ? "whose node has failed" : "which holds up the others");
+}
+
+std::vector<Address> Watchdog::others_that_miss_leader(const MemberStatus& own,
+                                                       const Members& voters,
+                                                       std::stop_token stop) {
+  std::vector<Address> others, missing;
+  for (const Member& voter : voters) {
+    if (voter.id != own.id && voter.id != own.leader) others.push_back(voter.node);
   }
   const auto answers = call_all(context_.peers, others, AskFitness{}, {kProbeTimeout, stop});
-  std::size_t missing = 1;
-  Seconds turn = kManagerSilence;
   for (std::size_t i = 0; i < others.size(); ++i) {
-    if (!answers[i].reply || answers[i].reply->missed_leader != leader->id) continue;
-    ++missing;
-    if (others[i] < context_.node) turn += kSuccessorHeadStart;
+    if (answers[i].reply && answers[i].reply->missed_leader == own.leader) {
+      missing.push_back(others[i]);
+    }
   }
-  if (missing < quorum_of(context_.full_set()) || watch.manager_missed < turn) return;
-  watch.manager_missed = {};
-  take_lead(*own, leader->node, failed ? "whose node has failed" : "which holds up the reads");
+  return missing;
 }
 
 // A late answer counts, in a later round. On a busy host it is the leader's own etcd that keeps its
@@ -114,7 +130,8 @@ std::optional<Fitness> Watchdog::hear_from(const Address& leader) {
   if (std::exchange(asked_, leader) != leader || !answer_.valid()) {
     std::packaged_task ask([this, leader](std::stop_token stop) {
       const CallOptions options{kManagerSilence, stop};
-      return call_all(context_.peers, std::vector{leader}, AskFitness{}, options)[0].reply;
+      const AskFitness question{std::string(kFitnessPadding, ' ')};
+      return call_all(context_.peers, std::vector{leader}, question, options)[0].reply;
     });
     answer_ = ask.get_future();
     asker_ = std::jthread(std::move(ask));
@@ -129,6 +146,8 @@ void Watchdog::take_lead(const MemberStatus& own, const Address& leader, std::st
   try {
     MemberClient(context_.gateway, leader).hand_over(own.id);
   } catch (const Unavailable& error) {
+    const std::optional<MemberStatus> now = observe(context_.node).probe.status;
+    if (now && now->term != own.term) return;  // Another follower has been quicker.
     spdlog::warn("calling an election, since the leader does not hand over: {}", error.what());
     MemberClient(context_.gateway, context_.node).campaign(own);
   }

@@ -45,6 +45,8 @@ class Watchdog {
   void check(Watch& watch, const Members& members, std::stop_token stop);
   void watch_manager(Watch& watch, const std::optional<MemberStatus>& own, Seconds elapsed,
                      std::stop_token stop);
+  std::vector<Address> others_that_miss_leader(const MemberStatus& own, const Members& voters,
+                                               std::stop_token stop);
   std::optional<Fitness> hear_from(const Address& leader);
   void take_lead(const MemberStatus& own, const Address& leader, std::string_view why);
   Observation observe(const Address& node);

@@ -19,14 +19,15 @@ void Lateness::note(const Observation& own, const std::vector<Observation>& othe
   // of the five are in that state.
   const std::size_t ended =
       std::ranges::count_if(others, [](const Observation& other) { return other.probe.refused; });
-  // The link that is down may be the leader's fault, and then this member is one of the sound ones.
+  // The link that is down, or slow, may be the leader's fault, and then this member is one of the
+  // sound ones.
   const auto leads = [](const Observation& other) {
     return other.probe.status && other.probe.status->has_leader() && other.probe.status->leads();
   };
   const auto follows = [](const Observation& other) {
     return other.probe.status && other.probe.status->has_leader();
   };
-  const bool cut_from_leader = own.probe.status && !follows(own) &&
+  const bool cut_from_leader = own.probe.status && !leads(own) &&
                                std::ranges::any_of(others, follows) &&
                                std::ranges::none_of(others, leads);
   to_blame_ = (slow_disk || !keeps_up(own)) && !cut_from_leader && prompt_others_ > 0 &&
@@ -52,9 +53,9 @@ void SlowReads::note(const Observation& own, const std::vector<Observation>& oth
   if (!status || !status->has_leader()) return;
   if (const MemberId last = std::exchange(leader_, status->leader); last != leader_) {
     // A former leader waits longer than the rest, or two bad ones could pass the lead to and fro.
-    const int factor = last == status->id ? 4 : spell_ >= kLeastSpellAllowance ? 2 : 1;
-    allowance_ = std::min(factor * allowance_, kLongestSpellAllowance);
-    spell_ = {};
+    const int factor = last == status->id ? 4 : delay_ >= kLeastDelayAllowance ? 2 : 1;
+    allowance_ = std::min(factor * allowance_, kLongestDelayAllowance);
+    delay_ = {};
     if (factor > 1) quick_for_ = {};
   }
 
@@ -65,11 +66,11 @@ void SlowReads::note(const Observation& own, const std::vector<Observation>& oth
   const std::size_t quick = is_quick(own) ? 1 + std::ranges::count_if(others, is_quick) : 0;
   const bool held_up = read >= kSlowRead && quick >= quorum_;
 
-  const Seconds weight = std::min(elapsed, kLongestWatchdogRound);
-  quick_for_ = held_up ? Seconds::zero() : quick_for_ + weight;
-  if (held_up || spell_ > Seconds::zero()) spell_ += weight;
-  if (quick_for_ >= kQuickReadsToEndASpell) spell_ = {};
-  if (quick_for_ >= kSpellMemory) allowance_ = kLeastSpellAllowance;
+  const Seconds weight = std::min(elapsed, kLongestRoundWithLeader);
+  delay_ = std::clamp(delay_ + (held_up ? weight : -weight * kDelayForgiveness), Seconds::zero(),
+                      allowance_ + kMostExcessDelay);
+  quick_for_ = 2 * delay_ >= kLeastDelayAllowance ? Seconds::zero() : quick_for_ + weight;
+  if (quick_for_ >= kDelayMemory) allowance_ = kLeastDelayAllowance;
 }
 
 }  // namespace harrow

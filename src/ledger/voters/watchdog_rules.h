@@ -55,14 +55,14 @@ class SlowReads {
   void note(const Observation& own, const std::vector<Observation>& others, Seconds read,
             Seconds elapsed);
 
-  bool are_due_to(MemberId leader) const { return leader == leader_ && spell_ >= allowance_; }
+  bool are_due_to(MemberId leader) const { return leader == leader_ && delay_ >= allowance_; }
 
  private:
   std::size_t quorum_;
   MemberId leader_;
-  Seconds spell_{};
+  Seconds delay_{};  // Rises while calls are held up, and falls otherwise.
   Seconds quick_for_{};
-  Seconds allowance_ = kLeastSpellAllowance;
+  Seconds allowance_ = kLeastDelayAllowance;
 };
 
 }  // namespace harrow

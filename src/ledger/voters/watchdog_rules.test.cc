@@ -61,6 +61,15 @@ TEST_F(LatenessTest, AMemberIsNotBlamedForItsLinkToTheLeader) {
   }
 }
 
+TEST_F(LatenessTest, NorIfThatLinkOnlyCrawls) {
+  for (applied_ = 100; applied_ < 200; ++applied_) {
+    const Observation follower{{MemberStatus{.id = {2}, .leader = {1}, .applied = applied_}}};
+    lateness_.note({{MemberStatus{.id = {5}, .leader = {1}, .applied = applied_ / 2}}},
+                   {pulse('s'), follower, follower, follower}, Seconds(1));
+    ASSERT_FALSE(lateness_.useless());
+  }
+}
+
 TEST_F(LatenessTest, ShortStallsAndOneLongPauseAreForgiven) {
   for (int i = 0; i < 20; ++i) {
     EXPECT_FALSE(rounds(4, "spppp"));
@@ -110,31 +119,36 @@ class SlowReadsTest : public testing::Test {
   SlowReads slow_reads_{3};
 };
 
-TEST_F(SlowReadsTest, ALeaderThatHoldsUpEveryFourthReadIsBlamedUntilItMends) {
-  EXPECT_EQ(blamed_after(1, "sqqq", "ppps"), 8);
+TEST_F(SlowReadsTest, ALeaderThatHoldsUpEveryOtherReadIsBlamedUntilItMends) {
+  EXPECT_EQ(blamed_after(1, "sq", "ppps"), 15);
   EXPECT_FALSE(slow_reads_.are_due_to({7}));
-  for (int i = 0; i < 6; ++i) blamed_after(1, "q");
+  for (int i = 0; i < 100; ++i) blamed_after(1, "s");
+  for (int i = 0; i < 21; ++i) blamed_after(1, "q", "pppp", 1);
   EXPECT_FALSE(slow_reads_.are_due_to({1}));
 }
 
+TEST_F(SlowReadsTest, SoIsOneThatStallsInBouts) {
+  EXPECT_EQ(blamed_after(1, "sssssqqqqqqqqqqqq"), 21);
+}
+
 TEST_F(SlowReadsTest, NoLeaderIsBlamedForRareDelaysOrWhenTheFollowersAreSlowToo) {
-  EXPECT_EQ(blamed_after(1, "ssqqqqqqqq"), std::nullopt);
+  EXPECT_EQ(blamed_after(1, "ssqqqqqqqqqqq"), std::nullopt);
   for (const char* followers : {"gggg", "gppp", "ppgg", "ppss"}) {
     EXPECT_EQ(blamed_after(1, "s", followers), std::nullopt) << followers;
   }
 }
 
 TEST_F(SlowReadsTest, EachLeaderThatDoesNoBetterIsGivenTwiceAsLong) {
-  EXPECT_EQ(blamed_after(1, "s"), 8);
-  EXPECT_EQ(blamed_after(7, "s"), 16);
-  EXPECT_EQ(blamed_after(1, "s"), 32);
-  EXPECT_EQ(blamed_after(7, "q", "pppp", 60), std::nullopt);
-  EXPECT_EQ(blamed_after(7, "s"), 8);
+  EXPECT_EQ(blamed_after(1, "s"), 6);
+  EXPECT_EQ(blamed_after(7, "s"), 12);
+  EXPECT_EQ(blamed_after(1, "s"), 24);
+  EXPECT_EQ(blamed_after(7, "q", "pppp", 20), std::nullopt);
+  EXPECT_EQ(blamed_after(7, "s"), 6);
 }
 
 TEST_F(SlowReadsTest, AFormerLeaderIsTheLastToBlameItsSuccessor) {
   EXPECT_EQ(blamed_after(2, "q"), std::nullopt);
-  EXPECT_EQ(blamed_after(1, "s"), 32);
+  EXPECT_EQ(blamed_after(1, "s"), 24);
 }
 
 }  // namespace
