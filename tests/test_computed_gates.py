@@ -1,5 +1,6 @@
 """Gates whose matrices Harrow computes itself: every amplitude is within its error estimate."""
 
+import decimal
 import math
 from fractions import Fraction
 
@@ -160,6 +161,28 @@ def test_a_long_evolution_of_eight_spins_raises_no_false_alarm():
     circuit = circuit_of(PauliEvolutionGate(SparsePauliOp.from_sparse_list(terms, 8), 100))
     for index in range(1, 256, 17):
         harrow.amplitude(circuit, f"{index:08b}"[::-1])
+
+
+def free_spins(spins: int, field: float, time: float, copies: int):
+    """The circuit, and the amplitude to stay in 0...0, which has a closed form."""
+    terms = [(p, [i], weight) for p, weight in (("Z", 1), ("X", field)) for i in range(spins)]
+    gate = PauliEvolutionGate(SparsePauliOp.from_sparse_list(terms, spins), time)
+    circuit = QuantumCircuit(spins)
+    circuit.append(AnnotatedOperation(gate, PowerModifier(copies)), range(spins))
+    with decimal.localcontext(prec=50):
+        rate = (1 + decimal.Decimal(field) ** 2).sqrt()
+        turn = 2 * decimal.Decimal("3.14159265358979323846264338327950288")
+        angle = float(rate * decimal.Decimal(time) * copies % turn)
+    return circuit, complex(math.cos(angle), -math.sin(angle) / float(rate)) ** spins
+
+
+@pytest.mark.parametrize(
+    ("spins", "field", "time", "copies"),
+    [(7, 0.7, 7733248.0, 1), (7, 0.59, 262921.0, 64), (2, 0.7, 7733248.0, 2000)],
+)
+def test_a_very_long_evolution_of_equal_spins_is_within_its_estimate(spins, field, time, copies):
+    circuit, truth = free_spins(spins, field, time, copies)
+    assert_within_estimate(circuit, "0" * spins, truth)
 
 
 @pytest.mark.parametrize(("spins", "field", "time"), [(8, 0.9, 4), (8, 0.01, 4), (9, 0.012, 0.3)])

@@ -347,3 +347,7 @@ def test_a_request_is_sent_though_no_thread_can_start(client, monkeypatch):
         patch.setattr(client_module, "NODE_LIST_SECONDS", 0)
         patch.setattr(threading.Thread, "start", as_python_ends)
         assert not client.jobs(name="none has this name")
+        assert client.submit(NETWORK).result(PATIENCE_SECONDS).value == 3
+        assert harrow.contract(NETWORK).value == 3
+        with pytest.raises(harrow.Refused, match="would fit"):
+            harrow.contract(NETWORK, memory="1KiB")

@@ -152,6 +152,16 @@ def test_a_full_log_of_etcd_is_emptied(five):
     eventually(lambda: log.stat().st_size < LOG_LIMIT)
 
 
+def test_commands_keep_to_the_cluster_of_the_files_data(five, configure):
+    """One of its `voters` may serve another by now, with the same certificates."""
+    own = configure(data=five.layout["nodes"][0]["data"])
+    assert run_command("jobs", "--config", own).returncode == 0
+    with harrow.LocalCluster(nodes=5, memory="64MiB") as other:
+        moved = configure(data=other.layout["nodes"][0]["data"])
+        done = run_command("jobs", "--config", moved, "--patience", 1)
+    assert done.returncode == 3 and "different clusters" in done.stderr
+
+
 def test_commands_find_a_cluster_by_its_contacts_once_its_founders_have_gone(five, configure):
     config = configure(voters=[f"127.0.0.{i}:1" for i in range(2, 7)], contacts=five.addresses)
     assert run_command("nodes", "--config", config).returncode == 0

@@ -220,7 +220,10 @@ class Connection:
 
         with contextlib.closing(transport):
             # Not an executor's thread: one that is still connecting must not delay our exit.
-            threading.Thread(target=run, daemon=True).start()
+            try:
+                threading.Thread(target=run, daemon=True).start()
+            except RuntimeError:  # No thread starts while Python is ending.
+                run()
             while not concurrent.futures.wait([future], PROBE_SECONDS).done:
                 moved_at = transport.moved_at()
                 if time.monotonic() - moved_at < PROBE_SECONDS / 2:

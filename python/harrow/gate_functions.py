@@ -18,7 +18,7 @@ from scipy.sparse.csgraph import connected_components
 
 from .circuit_gates import ROUNDING, Gate
 
-_MOST_ROWS_WITHOUT_BLAS = 128  # Long doubles have none. At this size an exponential takes a second.
+_MOST_ROWS_WITHOUT_BLAS = 128  # Long doubles have none. An exponential of this size takes 2 s.
 _LEADING_BITS = 25  # Two such numbers multiply exactly in a double, and leave room for their sum.
 _VARIANCE_FOR_EACH_TERM = 1 / 32  # Of a long sum, in squared roundings of its terms' total size.
 _DENSEST_SPARSE_MATRIX = 1 / 16  # Beyond this share of its entries, BLAS is the faster.
@@ -35,13 +35,8 @@ class Computed:
     variance: Any
 
     def __matmul__(self, other: "Computed") -> "Computed":
-        is_large = len(other.matrix) > _MOST_ROWS_WITHOUT_BLAS
-        if (
-            is_large
-            and other.matrix.dtype == np.clongdouble
-            and isinstance(self.matrix, np.ndarray)
-        ):
-            return _product_in_doubles(self, other)
+        if other.matrix.dtype == np.clongdouble and isinstance(self.matrix, np.ndarray):
+            return _product_in_parts(self, other)
         product = self.matrix @ other.matrix
         variance = squared(self.matrix) @ other.variance + self.variance @ squared(other.matrix)
         return Computed(product, variance + squared(product))
@@ -59,30 +54,35 @@ def squared(matrix: Any) -> Any:
     return abs(matrix.astype(complex, copy=False)) ** 2
 
 
-def _product_in_doubles(left: Computed, right: Computed) -> Computed:
+def _product_in_parts(left: Computed, right: Computed) -> Computed:
     """Of long doubles. Their leading bits multiply exactly, and only the rest's share is rounded.
 
-    So large entries keep the digits of long doubles, and tiny ones those of doubles.
+    So large entries are rounded once, and tiny ones keep the digits of the rest's type.
     """
-    left_lead, left_rest = _parted(left.matrix, axis=1)
-    right_lead, right_rest = _parted(right.matrix, axis=0)
-    rest = left_lead @ right_rest + left_rest @ right.matrix.astype(complex)
+    kind = complex if len(right.matrix) > _MOST_ROWS_WITHOUT_BLAS else np.clongdouble
+    left_lead, left_rest = _parted(left.matrix, 1, kind)
+    right_lead, right_rest = _parted(right.matrix, 0, kind)
+    rest = left_lead @ right_rest + left_rest @ right.matrix.astype(kind)
     product = (left_lead @ right_lead).astype(np.clongdouble) + rest
     variance = squared(left.matrix) @ right.variance + left.variance @ squared(right.matrix)
     # A symmetry makes terms equal, and their roundings too. So their sizes are added in full.
-    terms = abs(left_lead) @ abs(right_rest) + abs(left_rest) @ abs(right.matrix.astype(complex))
-    terms *= ROUNDING / _rounding_of(product)
+    terms = _sizes(left_lead) @ _sizes(right_rest) + _sizes(left_rest) @ _sizes(right.matrix)
+    terms *= _rounding_of(rest) / _rounding_of(product)
     variance += len(right_rest) * _VARIANCE_FOR_EACH_TERM * terms**2
     return Computed(product, variance + squared(product))
 
 
-def _parted(matrix: np.ndarray, axis: int) -> tuple[np.ndarray, np.ndarray]:
+def _sizes(matrix: np.ndarray) -> np.ndarray:
+    return abs(matrix.astype(complex, copy=False))
+
+
+def _parted(matrix: np.ndarray, axis: int, kind: type) -> tuple[np.ndarray, np.ndarray]:
     """The leading bits, counted from the norm of each row or column, and what is left."""
     doubles = matrix.astype(complex)
     exponents = np.frexp(np.linalg.norm(doubles, axis=axis, keepdims=True))[1]
     unit = np.ldexp(1.0, exponents - _LEADING_BITS)
     lead = np.round(doubles / unit) * unit
-    return lead, (matrix - lead).astype(complex)
+    return lead, (matrix - lead).astype(kind)
 
 
 def evolution(hamiltonian: np.ndarray, time: float) -> Computed:

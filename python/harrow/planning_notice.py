@@ -3,6 +3,7 @@
 import contextlib
 import os
 import sys
+import tempfile
 import threading
 from collections.abc import Iterator
 
@@ -30,7 +31,8 @@ def planning_notice() -> Iterator[threading.Event]:
                 "for an order may take a tenth of the job's time, up to 5 minutes"
             )
 
-    threading.Thread(target=wait_and_tell, daemon=True).start()
+    with contextlib.suppress(RuntimeError):  # No thread starts while Python is ending.
+        threading.Thread(target=wait_and_tell, daemon=True).start()
     try:
         yield began
     finally:
@@ -52,7 +54,16 @@ def standard_error() -> Iterator[tuple[int, list[str]]]:
                 (_tell if line.startswith(FIRST_WORDS) else lines.append)(line)
 
     reader = threading.Thread(target=read, daemon=True)
-    reader.start()
+    try:
+        reader.start()
+    except RuntimeError:  # Python is ending. Nobody would empty a pipe.
+        os.close(reading)
+        os.close(writing)
+        with tempfile.TemporaryFile("w+", encoding="utf-8", errors="replace") as file:
+            yield file.fileno(), lines
+            file.seek(0)
+            lines += file
+        return
     try:
         yield writing, lines
     finally:

@@ -13,7 +13,8 @@ struct ClusterAccess {
   Path folder;
   std::vector<std::string> addresses;
   Path token_file;
-  Path ca_file;  // With it, TLS. A folder needs none.
+  Path ca_file;      // With it, TLS. A folder needs none.
+  Path node_folder;  // Of a node on this host, if there is one. It names the cluster.
   double patience_seconds = 60;
 };
 

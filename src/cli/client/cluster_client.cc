@@ -9,6 +9,7 @@
 #include "base/random.h"
 #include "cli/local/cluster_folder.h"
 #include "cli/tunables.h"
+#include "ledger/cluster_stamp.h"
 #include "node/config.h"
 
 namespace harrow {
@@ -97,6 +98,10 @@ ClusterClient::ClusterClient(const ClusterAccess& access)
       nodes_(addresses_of(access)),
       patience_(access.patience_seconds) {
   std::ranges::shuffle(nodes_, std::random_device());
+  // The file's `voters` stay as they are, though one of those hosts may serve another cluster now.
+  if (access.node_folder.empty()) return;
+  const ClusterStamp stamp(access.node_folder / "cluster");
+  if (stamp.is_set()) cluster_ = stamp.text();
 }
 
 void ClusterClient::discover_nodes() {

@@ -1,0 +1,24 @@
+# N751. A very long evolution on few qubits was off by more than its estimate
+
+Found by a tester.
+
+## How it showed
+
+Seven equal spins at a time of 7.7 million gave an amplitude that was off by 1.2e-10, with an estimate of 8.9e-11 and no `Inexact`. So did 64 copies of a shorter gate.
+
+## Cause
+
+Up to 128 rows, a product of N520 counted one rounding for a whole sum. A symmetry makes the terms' roundings equal, so they add up. N463 had mended that only for larger matrices.
+Besides, copies of a gate have the same errors, while the check draws new ones for each.
+
+## Fix
+
+Products of every size are made as in N463, whose leading bits multiply exactly; small ones keep the rest in long doubles. From the 17th copy of a doubted gate on, the doubt grows with the root of the count.
+
+## Test
+
+`test_a_very_long_evolution_of_equal_spins_is_within_its_estimate`.
+
+## Cost
+
+An exponential of seven qubits takes about twice as long. A thousand copies of a doubted gate get an estimate that is up to six times larger.
