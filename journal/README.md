@@ -436,6 +436,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N751](bug-N751-very-long-evolutions.md) | A very long evolution on few qubits was off by more than its estimate |
 | [N752](bug-N752-config-and-a-moved-founder.md) | With `--config`, a command could act on the cluster to which a founder had moved |
 | [N753](bug-N753-no-thread-at-exit.md) | Under Python 3.12, once the main thread had ended, nothing could be submitted or contracted |
+| [N754](bug-N754-sums-that-have-moved.md) | Sums that had been moved waited for a silent node that once held them |
 | [N742](bug-N742-clients-of-a-moved-host.md) | Clients talked to another cluster, to which a host had been moved |
 | [N743](bug-N743-not-a-number-printed-as-zero.md) | A result that held a NaN or an infinity was printed as 0 |
 | [N744](bug-N744-rotation-about-the-identity.md) | qiskit's rotation about the identity lost its phase |

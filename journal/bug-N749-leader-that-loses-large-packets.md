@@ -1,6 +1,6 @@
 # N749. A ledger's leader that lost large packets stopped the whole cluster
 
-Found by a developer, while checking the fix of N740.
+Found by a developer and by a tester, each while attacking the fix of N740.
 
 ## How it showed
 

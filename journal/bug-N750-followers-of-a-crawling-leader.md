@@ -1,6 +1,6 @@
 # N750. Two sound voters stopped their own members behind a leader whose link crawled
 
-Found by a developer, while checking the fix of N740.
+Found by a developer and by a tester, each while attacking the fix of N740.
 
 ## How it showed
 
@@ -13,10 +13,11 @@ They lagged behind the other followers by the leader's fault. N20 excused only a
 ## Fix
 
 A follower that answers is not blamed while its probe of the leader goes unanswered, and it does not stop while two other followers miss the leader.
+That left one run of four in which a lagging follower stood for election, and the old leader won again, three times. So the most advanced of those that miss the leader now stands.
 
 ## Test
 
-`LatenessTest.NorIfThatLinkOnlyCrawls`; and under load `python -m tests.faults.soak --episodes as_leader:crawl`. The second rule has no test of its own.
+`LatenessTest.NorIfThatLinkOnlyCrawls`; and under load `python -m tests.faults.soak --episodes as_leader:crawl`. The other two rules have no test of their own.
 
 ## Cost
 

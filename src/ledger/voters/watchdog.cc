@@ -105,7 +105,8 @@ void Watchdog::watch_manager(Watch& watch, const std::optional<MemberStatus>& ow
       kManagerSilence + kSuccessorHeadStart * std::ranges::count_if(others, is_earlier);
   if (others.size() + 1 < quorum_of(context_.full_set()) || watch.manager_missed < turn) return;
   watch.manager_missed = {};
-  take_lead(*own, leader->node, failed ? "whose node has failed" : "which holds up the others");
+  take_lead(*own, leader->node, others,
+            failed ? "whose node has failed" : "which holds up the others");
 }
 
 std::vector<Address> Watchdog::others_that_miss_leader(const MemberStatus& own,
@@ -141,7 +142,8 @@ std::optional<Fitness> Watchdog::hear_from(const Address& leader) {
 }
 
 // A leader that hands over first brings its successor's log up to date, so that is tried first.
-void Watchdog::take_lead(const MemberStatus& own, const Address& leader, std::string_view why) {
+void Watchdog::take_lead(const MemberStatus& own, const Address& leader,
+                         const std::vector<Address>& allies, std::string_view why) {
   spdlog::warn("taking the lead from the voter at {}, {}", leader.text(), why);
   try {
     MemberClient(context_.gateway, leader).hand_over(own.id);
@@ -149,7 +151,15 @@ void Watchdog::take_lead(const MemberStatus& own, const Address& leader, std::st
     const std::optional<MemberStatus> now = observe(context_.node).probe.status;
     if (now && now->term != own.term) return;  // Another follower has been quicker.
     spdlog::warn("calling an election, since the leader does not hand over: {}", error.what());
-    MemberClient(context_.gateway, context_.node).campaign(own);
+    // One that is behind would lose, and the leader, whose log is the longest, might win again.
+    std::pair candidate(context_.node, now.value_or(own));
+    for (const Address& ally : allies) {
+      const std::optional<MemberStatus> its = observe(ally).probe.status;
+      if (its && its->term == own.term && its->applied > candidate.second.applied) {
+        candidate = {ally, *its};
+      }
+    }
+    MemberClient(context_.gateway, candidate.first).campaign(candidate.second);
   }
 }
 

@@ -48,7 +48,8 @@ class Watchdog {
   std::vector<Address> others_that_miss_leader(const MemberStatus& own, const Members& voters,
                                                std::stop_token stop);
   std::optional<Fitness> hear_from(const Address& leader);
-  void take_lead(const MemberStatus& own, const Address& leader, std::string_view why);
+  void take_lead(const MemberStatus& own, const Address& leader, const std::vector<Address>& allies,
+                 std::string_view why);
   Observation observe(const Address& node);
   Seconds time_a_read();
   std::vector<Observation> probe_other_voters(const Observation& own, const Members& members,

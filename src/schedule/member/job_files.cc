@@ -177,11 +177,14 @@ Path JobFiles::fetch_leaves(const Digest& plan) {
   return fetch_all({job_keys::leaves_blob(job_, plan)}).front();
 }
 
-// The ledger is asked where the sum is now only if those that first held it fail.
+// The ledger is asked where the sum is now only if there is a sign that it has moved.
 Path JobFiles::fetch_sum(std::uint64_t task, const BlobRecord& committed,
                          const ScratchFile& scratch) {
   const Blob blob = stored_blob(job_, committed).blob;
   std::vector<Peer> holders = quickest_first(committed.holders);
+  if (sums_have_moved_ || holders.size() < committed.holders.size()) {
+    holders = quickest_first(read_records({job_keys::sum_blob(job_, task)}).front().holders);
+  }
   for (bool is_first_try = true;; is_first_try = false) {
     try {
       const auto began = Clock::now();
@@ -191,6 +194,7 @@ Path JobFiles::fetch_sum(std::uint64_t task, const BlobRecord& committed,
     } catch (const Unavailable& error) {
       const ScratchFile own_disk_has_room(parts_.disk, blob.size);
       const BlobRecord record = read_records({job_keys::sum_blob(job_, task)}).front();
+      sums_have_moved_ = true;
       for (const NodeId& id : record.holders) holders_of_sums_.erase(id);
       const std::vector<Peer> tried = std::exchange(holders, quickest_first(record.holders));
       const auto was_tried = [&](const Peer& holder) {

@@ -122,6 +122,7 @@ class JobFiles {
   // each.
   std::map<NodeId, std::optional<Peer>> holders_of_sums_;  // None if it could not be reached.
   std::map<NodeId, Seconds> fetch_times_;  // When each was last the first to be asked.
+  bool sums_have_moved_ = false;           // Or at least one was not found at once.
 };
 
 }  // namespace harrow::schedule

@@ -210,6 +210,18 @@ TEST_F(Restoring, ASumThatHasMovedSinceItWasCommittedIsFound) {
   EXPECT_THROW(files_.fetch_sum(7, committed, scratch), SumsOutOfReach);
 }
 
+TEST_F(Restoring, ASilentNodeThatOnceHeldTheSumsIsNotWaitedForAtEach) {
+  const JobId& job = manifest_.id.job;
+  const StoredBlob sum = nodes_[0].blobs.put(job, nodes_[0].write_scratch(random_content(4 * KiB)),
+                                             {holders_.begin(), holders_.begin() + 3});
+  BlobRecord committed = record_of(sum);
+  committed.holders = {{"gone"}, {"retired"}, holders_[4].id};
+  ledger_.commit({.puts = {{job_keys::sum_blob(job, 7), encode(record_of(sum))}}});
+  nodes_[4].pause();
+  files_.fetch_sum(7, committed, ScratchFile(reader_.disk, 0));
+  EXPECT_FALSE(nodes_[4].silent_port.accept());
+}
+
 TEST_F(Restoring, AnInputIsMissingOnlyIfEachHolderSaysSoOrHasLeftTheCluster) {
   const JobId& job = manifest_.id.job;
   const std::vector<Peer> holders(holders_.begin(), holders_.begin() + 3);
