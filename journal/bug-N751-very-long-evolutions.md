@@ -9,11 +9,12 @@ Seven equal spins at a time of 7.7 million gave an amplitude that was off by 1.2
 ## Cause
 
 Up to 128 rows, a product of N520 counted one rounding for a whole sum. A symmetry makes the terms' roundings equal, so they add up. N463 had mended that only for larger matrices.
-Besides, copies of a gate have the same errors, while the check draws new ones for each.
 
 ## Fix
 
-Products of every size are made as in N463, whose leading bits multiply exactly; small ones keep the rest in long doubles. From the 17th copy of a doubted gate on, the doubt grows with the root of the count.
+Products of every size are made as in N463, whose leading bits multiply exactly; small ones keep the rest in long doubles.
+
+Copies of a gate have the same errors, while the check draws new ones for each. A doubt that grew with the number of copies was tried, and undone: with up to 4,000 copies the estimate covered the error seven times without it.
 
 ## Test
 
@@ -21,4 +22,4 @@ Products of every size are made as in N463, whose leading bits multiply exactly;
 
 ## Cost
 
-An exponential of seven qubits takes about twice as long. A thousand copies of a doubted gate get an estimate that is up to six times larger.
+An exponential of seven qubits takes about twice as long.

@@ -1,7 +1,6 @@
 """What every form of circuit is read into: a list of matrices with their qubits."""
 
 import cmath
-import collections
 import functools
 import math
 from collections.abc import Callable, Hashable, Iterable, Sequence
@@ -16,8 +15,6 @@ from .exact_zeros import Tensor
 from .network import as_doubles
 
 ROUNDING = 2.0**-53  # The relative error of a double.
-# A doubt is eight standard deviations, and n copies then get at least 1.4 n of those.
-_COPIES_WITHIN_THE_MARGIN = 16
 
 
 @dataclass(frozen=True)
@@ -52,7 +49,6 @@ class Circuit:
         self.initial = initial
         self.gates: list[Gate] = []
         self._measured: set[int] = set()
-        self._copies: collections.Counter[int] = collections.Counter()  # By their doubt's hash.
 
     def apply(self, name: str, gate: Gate) -> None:
         used = [*gate.qubits, *gate.controls, *gate.selectors]
@@ -62,14 +58,7 @@ class Circuit:
             raise Refused(f"'{name}' follows a measurement, so the circuit has no amplitudes")
         if not np.isfinite(as_doubles(gate.matrix, f"the matrix of '{name}'")).all():
             raise Refused(f"the matrix of '{name}' is not finite")
-        self.gates.append(gate if gate.doubt is None else self._as_a_further_copy(gate))
-
-    def _as_a_further_copy(self, gate: Gate) -> Gate:
-        """Copies of a gate have the same errors, which add up in full. The check draws each one's
-        anew, which add up only as squares, so later copies are doubted more."""
-        self._copies[key := hash(gate.doubt.tobytes())] += 1
-        factor = math.sqrt(self._copies[key] / _COPIES_WITHIN_THE_MARGIN)
-        return replace(gate, doubt=gate.doubt * factor) if factor > 1 else gate
+        self.gates.append(gate)
 
     def measure(self, qubits: Iterable[int]) -> None:
         self._measured.update(qubits)
