@@ -13,11 +13,12 @@ The command believed whichever address answered first.
 ## Fix
 
 With `--config` it reads the cluster's name from the file's `data` folder, and says it in every request.
+That alone left the tester's case, whose file names no folder. So failing that, a command with TLS and several addresses first asks up to seven of them, and keeps to the cluster that most of the answers name. A tie is refused.
 
 ## Test
 
-`test_commands_keep_to_the_cluster_of_the_files_data`.
+`test_commands_keep_to_the_cluster_of_the_files_data` and `test_or_else_to_that_of_most_of_their_addresses`.
 
 ## Cost
 
-None. On a host that has no such folder the first answer is still believed, as it is for any address that a user gives. The guide says so.
+A field `cluster` in `GET /v1/health`. Such a command makes up to seven small requests first, and waits 2 s if half of those nodes are silent. The Python client, which reads no such file, still believes the first of the addresses that it is given.

@@ -162,6 +162,19 @@ def test_commands_keep_to_the_cluster_of_the_files_data(five, configure):
     assert done.returncode == 3 and "different clusters" in done.stderr
 
 
+def test_or_else_to_that_of_most_of_their_addresses(five, configure, tmp_path):
+    moved = five.addresses[0].rsplit(".", 1)[0] + ".250:" + five.addresses[0].split(":")[1]
+    alone = configure(id="moved", address=moved, voters=[moved], rejoin=False)
+    with subprocess.Popen([find_program(), "node", "--config", alone]) as process:
+        try:
+            eventually(lambda: run_command("nodes", "--config", alone).returncode == 0)
+            config = configure(voters=[moved, *five.addresses[:3]], data=str(tmp_path / "none"))
+            for _ in range(20):
+                assert "moved" not in run_command("nodes", "--config", config).stdout
+        finally:
+            process.terminate()
+
+
 def test_commands_find_a_cluster_by_its_contacts_once_its_founders_have_gone(five, configure):
     config = configure(voters=[f"127.0.0.{i}:1" for i in range(2, 7)], contacts=five.addresses)
     assert run_command("nodes", "--config", config).returncode == 0

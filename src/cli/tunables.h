@@ -27,6 +27,10 @@ inline constexpr Seconds kKillPatience{60};
 inline constexpr Seconds kProcessPollPeriod{0.02};
 inline constexpr Seconds kParentPollPeriod{0.25};
 
+// Given several addresses, a command first asks so many which cluster they are of, for this long.
+inline constexpr std::size_t kNodesAskedForTheirCluster = 7;
+inline constexpr Seconds kClusterQuestionTime{2};
+
 // A request may rightly take hours, so a node that is silent for this long is asked whether it
 // lives, and is left if that takes as long again.
 inline constexpr Seconds kProbePeriod{4};

@@ -1,6 +1,7 @@
 #include "cli/client/cluster_client.h"
 
 #include <algorithm>
+#include <map>
 #include <numeric>
 #include <random>
 #include <thread>
@@ -99,9 +100,35 @@ ClusterClient::ClusterClient(const ClusterAccess& access)
       patience_(access.patience_seconds) {
   std::ranges::shuffle(nodes_, std::random_device());
   // The file's `voters` stay as they are, though one of those hosts may serve another cluster now.
-  if (access.node_folder.empty()) return;
-  const ClusterStamp stamp(access.node_folder / "cluster");
-  if (stamp.is_set()) cluster_ = stamp.text();
+  if (!access.node_folder.empty()) {
+    const ClusterStamp stamp(access.node_folder / "cluster");
+    if (stamp.is_set()) cluster_ = stamp.text();
+  }
+  // Only shared certificates let one token into two clusters.
+  if (cluster_.empty() && uses_tls_ && access.addresses.size() > 1) cluster_ = cluster_of_most();
+}
+
+// Empty if none answers at once.
+std::string ClusterClient::cluster_of_most() {
+  const std::size_t asked = std::min(nodes_.size(), kNodesAskedForTheirCluster);
+  HttpBatch batch(client_);
+  for (std::size_t i = 0; i < asked; ++i) {
+    batch.start(i, {.to = nodes_[i], .target = "/v1/health", .timeout = kClusterQuestionTime});
+  }
+  std::map<std::string, std::size_t> votes;
+  std::size_t answers = 0;
+  while (batch.in_flight() > 0) {
+    const auto finished = batch.next(kClusterQuestionTime);
+    if (!finished || !finished->result.ok()) continue;
+    const std::string cluster = json::parse(finished->result.body).value("cluster", "");
+    ++answers;
+    if (2 * ++votes[cluster] > asked) return cluster;
+  }
+  for (const auto& [cluster, count] : votes) {
+    if (2 * count > answers) return cluster;
+  }
+  if (answers == 0) return "";
+  throw Refused("these addresses belong to different clusters; name one node with --address");
 }
 
 void ClusterClient::discover_nodes() {

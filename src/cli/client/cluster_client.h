@@ -43,6 +43,7 @@ class ClusterClient {
     bool met_silence = false;
   };
 
+  std::string cluster_of_most();
   Attempt send_while_alive(HttpCall call, Seconds longest_silence);
 
   HttpClient client_;
