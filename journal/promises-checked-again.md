@@ -124,6 +124,32 @@ Each cluster had three cores, on a host whose load was 100 to 480. No run had a 
 | 5e9bc3b | 7641, seven nodes | 67 | 300 | None. |
 
 - **(m)** Three holders failed before a repair, which is beyond the model. The job computed that range again.
-- **(n)** The tester took these for the check's own mistakes, and changed it. Its rules for P1 and P19 are looser for that, which nobody else has reviewed, and the two reports of P19 were explained only by inference.
+- **(n)** The tester took these for the check's own mistakes, and changed it. Its rules for P1 and P19 are looser for that, which a second tester later found to be weaker than the promises, and made strict again, and the two reports of P19 were explained only by inference.
 - **(o)** Probably [N456](bug-N456-collector-skips-a-turn.md).
 - **(p)** With 40 users at once, jobs with results of 2 MB waited over 60 s for disk beside idle nodes. They said why, but P28 promises a start within 60 s. It was not repeated, and is in the known issues.
+
+## With a second set of testers
+
+New testers attacked `ada294e` and the fixes after it. Their finds are among N700 to N804. One of them made the check's rules for P1 and P19 strict again, after which it reported all 45 records that were spoilt on purpose.
+Its first seven runs shared their cores with other tests, at a load of up to 514. No run had a wrong number, a lost job, result or checkpoint, progress that went back, a crash, or a node over its cap.
+
+| commit | seeds | faults | reports |
+|---|---|---|---|
+| ada294e | 4001 to 4007 | 2, 54, 44, 76, 51, 66, 50 | Twenty, all about time (q). |
+| ada294e | 4008 to 4010 | 97, 138, 36 | None. |
+
+- **(q)** Ten jobs took over 60 s to add up their sums, and one waited behind such: see [N746](bug-N746-a-second-for-each-sum.md). Five waited 60 to 313 s for a turn in a full cluster, as [scheduling.md](../docs/scheduling.md) allows, though P14 and P24 as written do not.
+  One sum had a single copy for 130 s. One job took 82 s with a throttled member, one 85 s to restore on starved nodes, and one was still advancing when the run ended.
+
+That is 614 faults under 1,612 jobs. Scenes without load held P13 but for its 1,000 processes, P33, P38 to P40 and P44 to P48.
+**P28's equal shares do not hold as written:** after a kill, two owners stayed at 5 and 3 nodes for 60 s, since a running job is given others' nodes only at half its share or less.
+
+The fault trial `bad_links` failed once at `ada294e`, which led to [N740](bug-N740-leader-with-a-bad-link.md). Episodes aimed at the ledger's leader then gave, in the order of the fixes:
+
+| code | faults | stalls of over 60 s |
+|---|---|---|
+| before N740 | 4 | None, but a status took six times as long. |
+| with N740, and later N741 | 4, 3 and 4 | None; three; five. All under `crawl` or `lose_large_packets`. |
+| two failed attempts at N749 | 6 and 16, both stopped early | The first was not judged, and plainly stalled. Twelve reports. |
+| with N749 and N750 | 12 | One of 67 s, under `crawl`. |
+| with the last rule of N750 | 8, all `crawl` | None. |

@@ -51,4 +51,7 @@ its memory cap. Which nodes, and by how much, was not kept. One try to repeat it
 | After `harrow recover`, nothing can be changed until four nodes vote. | Start at least four nodes. |
 | A result that a restored ledger does not know stays on its disks. | Remove it by hand; the nodes' logs name it. |
 | Quotas and drains are safe from late attempts only with `Harrow-Call`. | Clients of your own should send it with those too. |
+| A client keeps to the cluster that first listed its nodes. | Connect again after a cluster is founded anew. Clients of your own should send `Harrow-Cluster`. |
+| A recovery's era is at least the time of day. | Keep the clock right on the machine that runs `harrow recover`. |
+| A job's name may not have the form of an id, and a job whose result fits fewer than three disks is refused. | Follow the refusal's advice. |
 | Inputs that were misread are now read rightly, or refused. | Follow the refusal's advice. |
