@@ -437,6 +437,9 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N752](bug-N752-config-and-a-moved-founder.md) | With `--config`, a command could act on the cluster to which a founder had moved |
 | [N753](bug-N753-no-thread-at-exit.md) | Under Python 3.12, once the main thread had ended, nothing could be submitted or contracted |
 | [N754](bug-N754-sums-that-have-moved.md) | Sums that had been moved waited for a silent node that once held them |
+| [N755](bug-N755-two-bad-leaders.md) | Two voters that lost large packets passed the lead to and fro |
+| [N756](bug-N756-short-patience-and-two-paused-nodes.md) | With a short patience, the command gave up on two paused nodes |
+| [N757](bug-N757-restored-lone-founder.md) | A restored lone founder denied jobs for some seconds while the others ran |
 | [N742](bug-N742-clients-of-a-moved-host.md) | Clients talked to another cluster, to which a host had been moved |
 | [N743](bug-N743-not-a-number-printed-as-zero.md) | A result that held a NaN or an infinity was printed as 0 |
 | [N744](bug-N744-rotation-about-the-identity.md) | qiskit's rotation about the identity lost its phase |

@@ -12,7 +12,7 @@ The command learns of all nodes and tried them strictly in turn. Each silent one
 
 ## Fix
 
-The last node that replied does not wait for its turn. It is asked again once other nodes have taken 4 s, or half the patience if it was itself silent.
+The last node that replied does not wait for its turn. It is asked again once other nodes have taken 4 s, or half the patience if it was itself silent, but then [at least 20 s](bug-N756-short-patience-and-two-paused-nodes.md).
 
 ## Test
 

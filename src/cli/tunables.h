@@ -37,6 +37,9 @@ inline constexpr Seconds kProbePeriod{4};
 // That question may take as much longer as the request's bytes have been moving, up to this.
 inline constexpr Seconds kLongestQueueing{20};
 
+// A node that replied once, and is silent now, is not asked again before two more such have been.
+inline constexpr Seconds kLeastAbsenceOfASilentNode = 5 * kProbePeriod;
+
 // A connection may die while its node lives. It is left when it has been silent for this long
 // beyond the time that the node may take. That doubles each time, in case the node is only busy.
 inline constexpr Seconds kFirstSilenceLimit{12};

@@ -93,11 +93,14 @@ def coordinator_drops_large_packets(folder: Path) -> None:
 
 
 def leader_drops_large_packets(folder: Path) -> None:
-    """That of the ledger. Its heartbeats, which are small, all get through."""
+    """That of the ledger, and the voter that would succeed it. All heartbeats get through."""
     with started(folder, products(12, 8, 7, count=2500), gang_size=1) as scene:
         members = View(scene.cluster).etcd_members()
         leader = members[busiest_first(members, writes_made)[0]]
-        scene.spoil_links_of([leader], "meta length > 1400 drop")
+        successor = min(set(members.values()) - {leader})
+        rule, network = "meta length > 1400 drop", scene.cluster.network
+        network.add([f"{network.between([leader, successor], [leader, successor])} {rule}"])
+        scene.spoil_links_of([leader, successor], rule)
         vector = np.arange(100.0)  # The result is kept in the ledger, and fills over a packet.
         job = scene.client.submit([vector], ["a"], "a")
         assert (job.result(PATIENCE_SECONDS).value == vector).all()

@@ -207,7 +207,8 @@ HttpResult ClusterClient::send(const std::function<HttpCall()>& make_call, Secon
     const bool was_reachable = nodes_.front() == reachable_;
     std::ranges::rotate(nodes_, nodes_.begin() + 1);
     if (was_reachable) {
-      const Seconds absence = met_silence ? std::max(patience_ / 2, kProbePeriod) : kProbePeriod;
+      const Seconds absence =
+          met_silence ? std::max(patience_ / 2, kLeastAbsenceOfASilentNode) : kProbePeriod;
       reachable_is_due =
           Clock::now() + std::chrono::duration_cast<Clock::duration>(std::min(absence, kNoTimeout));
     } else if (reachable_ && Clock::now() >= reachable_is_due) {

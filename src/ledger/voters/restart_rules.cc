@@ -391,6 +391,8 @@ Restart decide_restart(const VoterReports& reports, const std::vector<Address>& 
   // A recovered ledger that has not grown may know of no other node, and yet have been left behind.
   // Those that know tell it as they boot. With so few, only reads have to wait.
   const bool is_lonely = evidence.era > 0 && reports.size() < kDurableVoters;
+  // So may a ledger that was founded by so few. Nodes that are up tell it within seconds.
+  if (reports.size() < kDurableVoters) restart.grace = kRunningNodeGrace;
   if (may_hide || is_lonely) restart.grace = kLateNodeGrace;
   return restart;
 }

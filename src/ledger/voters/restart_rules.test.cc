@@ -348,6 +348,11 @@ TEST_F(RestartRulesTest, ALogFromBeforeTheLedgerGrewIsNeitherStartedNorCopiedNor
   EXPECT_THAT(survivors(reports_), ElementsAre(node(1)));
 }
 
+TEST_F(RestartRulesTest, ALoneFounderGivesRunningNodesTimeToCallIt) {
+  reports_ = {{node(1), {.log = LogSummary{{1}, {2, 50}, 50, voters({1}), voters({1})}}}};
+  EXPECT_GT(decide().grace, Seconds(4));
+}
+
 TEST_F(RestartRulesTest, ARecoveredVoterThatIsAloneGivesOtherNodesTimeToBoot) {
   at(1) = {.era = 1, .log = LogSummary{{1}, {2, 50}, 50, voters({1}), voters({1})}};
   EXPECT_EQ(decide().grace, Seconds::zero());

@@ -10,6 +10,13 @@
 #include "ledger/tunables.h"
 
 namespace harrow {
+namespace {
+
+AskFitness padded_question() {
+  return {std::string(kFitnessPadding, ' ')};
+}
+
+}  // namespace
 
 Watchdog::Watchdog(const LedgerContext& context, LocalMember& local_member,
                    const Registration& registration)
@@ -116,7 +123,8 @@ std::vector<Address> Watchdog::others_that_miss_leader(const MemberStatus& own,
   for (const Member& voter : voters) {
     if (voter.id != own.id && voter.id != own.leader) others.push_back(voter.node);
   }
-  const auto answers = call_all(context_.peers, others, AskFitness{}, {kProbeTimeout, stop});
+  // A follower that loses large packets itself then finds no ally, and is nobody's.
+  const auto answers = call_all(context_.peers, others, padded_question(), {kProbeTimeout, stop});
   for (std::size_t i = 0; i < others.size(); ++i) {
     if (answers[i].reply && answers[i].reply->missed_leader == own.leader) {
       missing.push_back(others[i]);
@@ -131,8 +139,7 @@ std::optional<Fitness> Watchdog::hear_from(const Address& leader) {
   if (std::exchange(asked_, leader) != leader || !answer_.valid()) {
     std::packaged_task ask([this, leader](std::stop_token stop) {
       const CallOptions options{kManagerSilence, stop};
-      const AskFitness question{std::string(kFitnessPadding, ' ')};
-      return call_all(context_.peers, std::vector{leader}, question, options)[0].reply;
+      return call_all(context_.peers, std::vector{leader}, padded_question(), options)[0].reply;
     });
     answer_ = ask.get_future();
     asker_ = std::jthread(std::move(ask));

@@ -1,0 +1,23 @@
+# N757. A restored lone founder denied jobs for some seconds while the others ran
+
+Found by a tester.
+
+## How it showed
+
+While attacking the fix of N761. A cluster was founded by one node, which was backed up then, and grew to seven. When that backup was restored, the node answered 404 for a job and 401 for a valid token for 2 to 4 s, in 6 of 9 tries.
+
+## Cause
+
+Only a recovered ledger waited before it restarted alone. A founder raced the manager's call to absent nodes.
+
+## Fix
+
+Any ledger for which fewer than four nodes answer waits 7 s. That is a wait and no proof: what is left is the known issue of N761, and also shows if the manager is kept from calling for that long.
+
+## Test
+
+`RestartRulesTest.ALoneFounderGivesRunningNodesTimeToCallIt`.
+
+## Cost
+
+A cluster of under four nodes restarts 7 s later.
