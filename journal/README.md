@@ -440,6 +440,8 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N755](bug-N755-two-bad-leaders.md) | Two voters that lost large packets passed the lead to and fro |
 | [N756](bug-N756-short-patience-and-two-paused-nodes.md) | With a short patience, the command gave up on two paused nodes |
 | [N757](bug-N757-restored-lone-founder.md) | A restored lone founder denied jobs for some seconds while the others ran |
+| [N758](bug-N758-large-packets-lost-at-etcds-ports.md) | A leader that lost large packets only at etcd's ports still stopped the cluster |
+| [N759](bug-N759-result-on-drained-nodes.md) | A result was stored on nodes that had been called safe to stop |
 | [N742](bug-N742-clients-of-a-moved-host.md) | Clients talked to another cluster, to which a host had been moved |
 | [N743](bug-N743-not-a-number-printed-as-zero.md) | A result that held a NaN or an infinity was printed as 0 |
 | [N744](bug-N744-rotation-about-the-identity.md) | qiskit's rotation about the identity lost its phase |

@@ -14,7 +14,7 @@ It answered most probes and had applied everything, so its watchdog found nothin
 
 ## Fix
 
-Each follower times one read a second. A leader counts as missed once slow reads have cost 6 s, of which a sixth of the time is forgiven, while a quorum of followers answer quickly by themselves. The rule of V4 then moves the lead.
+Each follower times one read a second. A leader counts as missed once slow reads have cost 6 s, of which a fifth of the time is forgiven, while a quorum of followers answer quickly by themselves. The rule of V4 then moves the lead.
 That covers any fault that slows the reads through the leader alone. Since the cause may be common to all, each move that does not help doubles the wait, and a former leader waits longest.
 
 A first version timed the read after the round's probes. The probe of the leader waited for one of its good moments, and so the read was always quick.
@@ -27,4 +27,4 @@ A second asked for an unbroken spell of slow reads, and missed a leader that sta
 
 ## Cost
 
-Four small reads a second. The ledger is still slow for 15 to 25 s. If all the voters' disks are slow, the lead may move in vain a few times, ever more rarely, and each move extends all leases.
+Four small reads a second. The ledger is still slow for 15 to 25 s. The present rule is slower than the second version for a mild fault: every fourth read takes 81 s to count, not 8, and a mended leader is cleared after 17 s, not 6. Its unit tests changed accordingly. If all the voters' disks are slow, the lead may move in vain a few times, ever more rarely, and each move extends all leases.

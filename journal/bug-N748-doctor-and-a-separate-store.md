@@ -13,6 +13,7 @@ It measured and probed only `DATA`.
 ## Fix
 
 If the store is on another device, the doctor checks both, and reports the worse.
+A second tester found that the first version counted the store against the other disk too, and passed a link to a disk that was not mounted. Both are mended; only the second has a test.
 
 ## Test
 

@@ -259,10 +259,11 @@ def test_the_doctor_finds_a_full_disk(configure, tmp_path):
     assert "has 0 B free" in fault and "make room" in fault
 
 
-def test_the_doctor_finds_a_store_on_another_disk_that_takes_no_write(configure, tmp_path):
+@pytest.mark.parametrize("disk", ["/proc/sys/kernel", "/not/mounted"])
+def test_the_doctor_finds_a_store_on_another_disk_that_takes_no_write(configure, tmp_path, disk):
     config = configure()
     (tmp_path / "data").mkdir(exist_ok=True)
-    (tmp_path / "data" / "store").symlink_to("/proc/sys/kernel")
+    (tmp_path / "data" / "store").symlink_to(disk)
     [fault] = faults(run(find_program(), "doctor", "--config", config, "--json"))
     assert "data/store" in fault
 

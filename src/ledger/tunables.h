@@ -216,9 +216,9 @@ inline constexpr Seconds kLeastTimeWithAWitness{10};
 // for a while.
 inline constexpr Seconds kLeastDelayAllowance{6}, kLongestDelayAllowance{384};
 inline constexpr Seconds kDelayMemory{20};
-// Each second without a delay takes this much off that time, so a sixth of the time is tolerated.
-inline constexpr double kDelayForgiveness = 0.2;
-// At most this much beyond the allowance is remembered, which is forgiven in 20 s.
+// Each second without a delay takes this much off that time, so a fifth of the time is tolerated.
+inline constexpr double kDelayForgiveness = 0.25;
+// At most this much beyond the allowance is remembered, which is forgiven in 16 s.
 inline constexpr Seconds kMostExcessDelay{4};
 
 // A voter whose node has been unfit for this long gives up its vote. It outlasts a renewal, and the

@@ -133,8 +133,12 @@ Finding check_memory(Bytes cap) {
 Finding check_disk(const Path& folder, std::optional<Bytes> budget, Bytes memory_cap) try {
   check_folder_format(folder);
   const Path store = folder / "store";
-  const Finding of_folder = check_room(folder, store, budget, memory_cap);
-  if (device_of(store) == device_of(folder)) return of_folder;
+  if (fs::is_symlink(store) && !fs::exists(store)) {
+    return {"disk", Health::kFault, fmt::format("{} leads nowhere", store.string()),
+            "mount its disk"};
+  }
+  if (device_of(store) == device_of(folder)) return check_room(folder, store, budget, memory_cap);
+  const Finding of_folder = check_room(folder, store, std::nullopt, memory_cap);
   const Finding of_store = check_room(store, store, budget, memory_cap);
   return of_store.health > of_folder.health ? of_store : of_folder;
 } catch (const Refused& error) {

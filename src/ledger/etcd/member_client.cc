@@ -8,9 +8,9 @@
 
 namespace harrow {
 
-Probe MemberClient::probe() {
+Probe MemberClient::probe(Bytes padding) {
   const GatewayReply reply = gateway_.send({.url = client_url(node_) + "/v3/maintenance/status",
-                                            .body = "{}",
+                                            .body = "{" + std::string(padding, ' ') + "}",
                                             .timeout = kProbeTimeout,
                                             .needs = Needs::kOnlyThisMember});
   if (!reply.ok()) return {.refused = reply.fate == GatewayReply::Fate::kRefused};

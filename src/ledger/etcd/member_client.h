@@ -25,7 +25,7 @@ class MemberClient {
  public:
   MemberClient(Gateway& gateway, Address node) : gateway_(gateway), node_(std::move(node)) {}
 
-  Probe probe();
+  Probe probe(Bytes padding = 0);
   // Whether a call to the port for peers is answered or refused, and not just lost.
   bool peer_port_responds();
   std::optional<LogSyncs> log_syncs();

@@ -170,9 +170,10 @@ void Watchdog::take_lead(const MemberStatus& own, const Address& leader,
   }
 }
 
-Observation Watchdog::observe(const Address& node) {
+Observation Watchdog::observe(const Address& node, Bytes padding) {
   const auto began = Clock::now();
-  return {.probe = MemberClient(context_.gateway, node).probe(), .took = Clock::now() - began};
+  return {.probe = MemberClient(context_.gateway, node).probe(padding),
+          .took = Clock::now() - began};
 }
 
 Seconds Watchdog::time_a_read() {
@@ -192,7 +193,9 @@ std::vector<Observation> Watchdog::probe_other_voters(const Observation& own,
   std::vector<Observation> observations;
   for (const Member& member : members) {
     if (member.node == context_.node || stop.stop_requested()) continue;
-    const Observation other = observe(member.node);
+    const bool should_lead = own.probe.status && member.id == own.probe.status->leader;
+    Observation other = observe(member.node, should_lead ? kFitnessPadding : 0);
+    other.should_lead = should_lead;
     const Probe& probe = other.probe;
     // The roster may be older than a promotion.
     if (probe.status ? probe.status->learner : member.learner) continue;

@@ -50,7 +50,7 @@ class Watchdog {
   std::optional<Fitness> hear_from(const Address& leader);
   void take_lead(const MemberStatus& own, const Address& leader, const std::vector<Address>& allies,
                  std::string_view why);
-  Observation observe(const Address& node);
+  Observation observe(const Address& node, Bytes padding = 0);
   Seconds time_a_read();
   std::vector<Observation> probe_other_voters(const Observation& own, const Members& members,
                                               std::stop_token stop);

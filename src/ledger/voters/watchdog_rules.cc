@@ -59,6 +59,9 @@ void SlowReads::note(const Observation& own, const std::vector<Observation>& oth
     if (factor > 1) quick_for_ = {};
   }
 
+  for (const Observation& other : others) {
+    if (other.should_lead && !other.probe.status) read = std::max(read, other.took);
+  }
   const auto is_quick = [&](const Observation& member) {
     return member.probe.status && member.probe.status->id != leader_ &&
            member.took * kSlowReadRatio <= read;

@@ -17,6 +17,7 @@ struct Observation {
   Probe probe;
   std::optional<Seconds> sync;  // How long a sync of its log has lately taken, if that is known.
   Seconds took{};               // The probe.
+  bool should_lead = false;     // As this node's member has it. Its probe is a large one.
 };
 
 class Lateness {

@@ -123,16 +123,29 @@ TEST_F(SlowReadsTest, ALeaderThatHoldsUpEveryOtherReadIsBlamedUntilItMends) {
   EXPECT_EQ(blamed_after(1, "sq", "ppps"), 15);
   EXPECT_FALSE(slow_reads_.are_due_to({7}));
   for (int i = 0; i < 100; ++i) blamed_after(1, "s");
-  for (int i = 0; i < 21; ++i) blamed_after(1, "q", "pppp", 1);
+  for (int i = 0; i < 17; ++i) blamed_after(1, "q", "pppp", 1);
   EXPECT_FALSE(slow_reads_.are_due_to({1}));
+}
+
+TEST_F(SlowReadsTest, SoInTheEndIsOneThatHoldsUpEveryFourth) {
+  EXPECT_EQ(blamed_after(1, "sqqq", "ppps"), 81);
 }
 
 TEST_F(SlowReadsTest, SoIsOneThatStallsInBouts) {
   EXPECT_EQ(blamed_after(1, "sssssqqqqqqqqqqqq"), 21);
 }
 
+TEST_F(SlowReadsTest, AndOneThatNoLargeProbeReachesThoughReadsAreQuick) {
+  const Observation lost{.took = Seconds(1), .should_lead = true};
+  for (int round = 0; round < 6; ++round) {
+    slow_reads_.note(pulse(2, 1, 'p'), {lost, pulse(3, 1, 'p'), pulse(4, 1, 'p')}, Seconds(0.02),
+                     Seconds(1));
+  }
+  EXPECT_TRUE(slow_reads_.are_due_to({1}));
+}
+
 TEST_F(SlowReadsTest, NoLeaderIsBlamedForRareDelaysOrWhenTheFollowersAreSlowToo) {
-  EXPECT_EQ(blamed_after(1, "ssqqqqqqqqqqq"), std::nullopt);
+  EXPECT_EQ(blamed_after(1, "ssqqqqqqqq"), std::nullopt);
   for (const char* followers : {"gggg", "gppp", "ppgg", "ppss"}) {
     EXPECT_EQ(blamed_after(1, "s", followers), std::nullopt) << followers;
   }

@@ -19,6 +19,7 @@
 #include "node/accept/quarantine.h"
 #include "node/tunables.h"
 #include "plan/memory_bound.h"
+#include "schedule/member/job_files.h"
 #include "schedule/peers.h"
 
 namespace harrow {
@@ -174,7 +175,7 @@ JobId Acceptance::store_and_commit(PlannedJob planned, const Caller& caller, con
                                    std::stop_token stop) {
   NewJob& job = planned.job;
   const JobId id = job.record.id;
-  const std::vector<Peer> live = sample_peers(parts_.ledger);
+  const std::vector<Peer> live = schedule::JobFiles(parts_, id, {}, stop).sample_staying_peers();
 
   const AcceptanceMark mark(marks_, id, parts_.self());
   const auto store = [&](const LeafFile& leaf_file, BlobRecord& leaves, const Path& plan_file,

@@ -318,7 +318,8 @@ Content JobFiles::keep(const ScratchFile& file, const WritersCheck& check, BlobK
     check_bytes(content.bytes, check);
     return content;
   }
-  const std::vector<Peer> live = with_retries(stop_, [&] { return sample_peers(parts_.ledger); });
+  // Its operator may have been told already that a drained node is safe to stop.
+  const std::vector<Peer> live = with_retries(stop_, [&] { return sample_staying_peers(); });
   return {.blob = record_of(parts_.blobs.put(job_, file.path(), live, stop_, check, kind))};
 }
 

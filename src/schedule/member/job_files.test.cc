@@ -252,6 +252,14 @@ TEST_F(Restoring, AnInputIsMissingOnlyIfEachHolderSaysSoOrHasLeftTheCluster) {
   EXPECT_TRUE(is_missing());
 }
 
+TEST_F(Restoring, AResultIsNotGivenToDrainedNodesThoughNoOthersTakeIt) {
+  for (const int drained : {0, 1}) mark_as_draining(ledger_, nodes_[drained].peer.id);
+  for (const int dead : {2, 3}) nodes_[dead].kill();
+  const ScratchFile file(reader_.disk, kContent.size());
+  File::create(file.path()).write(0, bytes_of(kContent));
+  EXPECT_THROW(files_.keep(file, {}), Unavailable);
+}
+
 TEST_F(Restoring, TheBytesOfASmallResultThatAreKeptAreThoseThatWereChecked) {
   const ScratchFile file(reader_.disk, 4);
   File::create(file.path()).write(0, bytes_of("evil"));
