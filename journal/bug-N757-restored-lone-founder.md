@@ -12,7 +12,7 @@ Only a recovered ledger waited before it restarted alone. A founder raced the ma
 
 ## Fix
 
-Any ledger for which fewer than four nodes answer waits 7 s. That is a wait and no proof: what is left is the known issue of N761, and also shows if the manager is kept from calling for that long.
+Any ledger for which fewer than four nodes answer waits 20 s, as a recovered one does. With 7 s the bug still showed once in three tries, since the manager calls nobody while it replaces a voter. That is a wait and no proof: what is left is the known issue of N761, and also shows if the manager is kept from calling for that long.
 
 ## Test
 
@@ -20,4 +20,4 @@ Any ledger for which fewer than four nodes answer waits 7 s. That is a wait and 
 
 ## Cost
 
-A cluster of under four nodes restarts 7 s later.
+A cluster of under four nodes restarts 20 s later.

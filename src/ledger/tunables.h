@@ -113,9 +113,6 @@ inline constexpr std::size_t kWitnesses = 3;
 // A restart waits this long for nodes that would know if its voters had been replaced, where it
 // need not wait for good. Machines that get their power back together boot about this far apart.
 inline constexpr Seconds kLateNodeGrace{20};
-// And this long for such nodes that are up already, which is a few of the manager's rounds of
-// calls.
-inline constexpr Seconds kRunningNodeGrace{7};
 
 // A disk whose reads fail counts as bad only once they have failed for this long on end.
 inline constexpr Seconds kUnreadableAllowance{10};

@@ -388,11 +388,9 @@ Restart decide_restart(const VoterReports& reports, const std::vector<Address>& 
   }
   Restart restart = choose_members(reports, evidence);
   // Three or four nodes that are late after a plain power cut must not keep the ledger down.
-  // A recovered ledger that has not grown may know of no other node, and yet have been left behind.
+  // A ledger that has not grown may know of no other node, and yet have been left behind.
   // Those that know tell it as they boot. With so few, only reads have to wait.
-  const bool is_lonely = evidence.era > 0 && reports.size() < kDurableVoters;
-  // So may a ledger that was founded by so few. Nodes that are up tell it within seconds.
-  if (reports.size() < kDurableVoters) restart.grace = kRunningNodeGrace;
+  const bool is_lonely = reports.size() < kDurableVoters;
   if (may_hide || is_lonely) restart.grace = kLateNodeGrace;
   return restart;
 }

@@ -350,7 +350,7 @@ TEST_F(RestartRulesTest, ALogFromBeforeTheLedgerGrewIsNeitherStartedNorCopiedNor
 
 TEST_F(RestartRulesTest, ALoneFounderGivesRunningNodesTimeToCallIt) {
   reports_ = {{node(1), {.log = LogSummary{{1}, {2, 50}, 50, voters({1}), voters({1})}}}};
-  EXPECT_GT(decide().grace, Seconds(4));
+  EXPECT_GT(decide().grace, Seconds(15));
 }
 
 TEST_F(RestartRulesTest, ARecoveredVoterThatIsAloneGivesOtherNodesTimeToBoot) {
