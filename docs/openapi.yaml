@@ -295,10 +295,9 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [node, cluster, time, user, administrator]
+                required: [node, time, user, administrator]
                 properties:
                   node: {type: string}
-                  cluster: {type: string, description: As in the list of nodes.}
                   time: {type: number, description: By its clock.}
                   user: {type: string}
                   administrator: {type: boolean}

@@ -14,6 +14,7 @@ The command believed whichever address answered first.
 
 With `--config` it reads the cluster's name from the file's `data` folder, and says it in every request.
 That alone left the tester's case, whose file names no folder. So failing that, a command with TLS and several addresses first asks up to seven of them, and keeps to the cluster that most of the answers name. A tie is refused.
+At first a node told its cluster only if the ledger served, so a second tester still reached the other cluster during a restart. The name now comes from a refusal, which needs no ledger. That case has only the tester's script.
 
 ## Test
 
@@ -21,4 +22,8 @@ That alone left the tester's case, whose file names no folder. So failing that, 
 
 ## Cost
 
-A field `cluster` in `GET /v1/health`. Such a command makes up to seven small requests first, and waits 2 s if half of those nodes are silent. The Python client, which reads no such file, still believes the first of the addresses that it is given.
+Such a command makes up to seven small requests first, and waits 2 s if half of those nodes are silent. The Python client, which reads no such file, still believes the first of the addresses that it is given.
+
+## What is left
+
+If all the other addresses are off, the moved host is still believed. That looks just like a cluster whose founders have retired, and of whose `contacts` one is left, which must be served. `test_even_if_those_are_all_off` expects this failure.

@@ -4,10 +4,13 @@ import os
 import signal
 
 import numpy as np
+import pytest
 
 import harrow
 
 from .support import PATIENCE_SECONDS, eventually, run_command
+from .test_care import restart
+from .test_identity import newcomer
 
 RATES = {"core_flops": 3e10, "network_rate": 1e9, "disk_rate": 5e8, "cores": 32}
 
@@ -21,6 +24,17 @@ def test_a_job_that_needs_a_drained_node_waits_until_the_drain_is_undone():
         eventually(lambda: job.status().ended or "being drained" in job.status().reason)
         assert run_command(*drain, "--undo").returncode == 0
         assert job.result(PATIENCE_SECONDS).value == 256**3
+
+
+def test_a_result_that_needs_a_drained_disk_is_refused():
+    with harrow.LocalCluster(5, "256MiB", disk="64MiB", **RATES) as cluster:
+        for number in (1, 2, 3):
+            restart(newcomer(cluster, f"large{number}", number, id=f"large{number}", disk="1GiB"))
+        client = cluster.client()
+        eventually(lambda: sum(node.alive for node in client.nodes()) == 8)
+        assert run_command("drain", "--dir", cluster.directory, "large3").returncode == 0
+        with pytest.raises(harrow.Refused, match="disk"):
+            client.submit(list(np.ones((2, 3030, 8))), ["ak", "bk"], "ab", verify=False)
 
 
 def test_a_jobs_sums_are_not_fitted_to_the_disks_of_dead_nodes():

@@ -162,17 +162,30 @@ def test_commands_keep_to_the_cluster_of_the_files_data(five, configure):
     assert done.returncode == 3 and "different clusters" in done.stderr
 
 
-def test_or_else_to_that_of_most_of_their_addresses(five, configure, tmp_path):
-    moved = five.addresses[0].rsplit(".", 1)[0] + ".250:" + five.addresses[0].split(":")[1]
-    alone = configure(id="moved", address=moved, voters=[moved], rejoin=False)
+@pytest.fixture
+def moved(five, configure):
+    """The address of a node that has the five's certificates, and a cluster of its own."""
+    address = five.addresses[0].rsplit(".", 1)[0] + ".250:" + five.addresses[0].split(":")[1]
+    alone = configure(id="moved", address=address, voters=[address], rejoin=False)
     with subprocess.Popen([find_program(), "node", "--config", alone]) as process:
         try:
             eventually(lambda: run_command("nodes", "--config", alone).returncode == 0)
-            config = configure(voters=[moved, *five.addresses[:3]], data=str(tmp_path / "none"))
-            for _ in range(20):
-                assert "moved" not in run_command("nodes", "--config", config).stdout
+            yield address
         finally:
             process.terminate()
+
+
+def test_or_else_to_that_of_most_of_their_addresses(five, moved, configure, tmp_path):
+    config = configure(voters=[moved, *five.addresses[:3]], data=str(tmp_path / "none"))
+    for _ in range(20):
+        assert "moved" not in run_command("nodes", "--config", config).stdout
+
+
+@pytest.mark.xfail(strict=True, reason="a known issue: see N752")
+def test_even_if_those_are_all_off(moved, configure, tmp_path):
+    off = [f"127.0.0.{i}:1" for i in range(2, 6)]
+    config = configure(voters=[moved, *off], data=str(tmp_path / "none"))
+    assert "moved" not in run_command("nodes", "--config", config, "--patience", 1).stdout
 
 
 def test_commands_find_a_cluster_by_its_contacts_once_its_founders_have_gone(five, configure):

@@ -9,6 +9,7 @@ namespace {
 
 constexpr char kClusterHeader[] = "harrow-cluster";
 constexpr char kClusterComplaint[] = "different clusters";
+constexpr std::string_view kBeforeOwnCluster = "the node that was called belongs to cluster ";
 
 std::string text_of(ClusterId cluster) {
   return cluster.value == 0 ? "none" : fmt::format("{:016x}", cluster.value);
@@ -47,12 +48,23 @@ HttpHeaders ClusterStamp::headers() const {
 void ClusterStamp::check_caller(const HttpRequest& request) const {
   const auto caller = request.headers.find(kClusterHeader);
   if (!is_set() || caller == request.headers.end() || caller->second == text_of(get())) return;
-  throw Unavailable("{}: the node that was called belongs to cluster {}, and its caller to {:.16}",
-                    kClusterComplaint, text_of(get()), caller->second);
+  throw Unavailable("{}: {}{}, and its caller to {:.16}", kClusterComplaint, kBeforeOwnCluster,
+                    text_of(get()), caller->second);
 }
 
 bool is_cluster_complaint(std::string_view error) {
   return error.starts_with(kClusterComplaint);
+}
+
+HttpHeaders headers_of_no_cluster() {
+  return {{kClusterHeader, text_of({})}};
+}
+
+std::string cluster_that_complains(std::string_view error) {
+  const std::size_t at = error.find(kBeforeOwnCluster);
+  if (!is_cluster_complaint(error) || at == error.npos) return "";
+  error.remove_prefix(at + kBeforeOwnCluster.size());
+  return std::string(error.substr(0, error.find(',')));
 }
 
 std::optional<ClusterId> choose_cluster(const std::map<Address, ClusterReply>& replies,

@@ -49,6 +49,11 @@ class ClusterStamp {
 // Whether a call failed for that reason.
 bool is_cluster_complaint(std::string_view error);
 
+// A node turns down a request with these headers at once, even without the ledger, and names its
+// cluster. The second gives that name from its error, or nothing.
+HttpHeaders headers_of_no_cluster();
+std::string cluster_that_complains(std::string_view error);
+
 // Routes that serve no other cluster's nodes.
 struct OwnClusterRoutes {
   HttpServer& server;

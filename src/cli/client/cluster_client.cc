@@ -113,14 +113,18 @@ std::string ClusterClient::cluster_of_most() {
   const std::size_t asked = std::min(nodes_.size(), kNodesAskedForTheirCluster);
   HttpBatch batch(client_);
   for (std::size_t i = 0; i < asked; ++i) {
-    batch.start(i, {.to = nodes_[i], .target = "/v1/health", .timeout = kClusterQuestionTime});
+    batch.start(i, {.to = nodes_[i],
+                    .target = "/v1/health",
+                    .headers = headers_of_no_cluster(),
+                    .timeout = kClusterQuestionTime});
   }
   std::map<std::string, std::size_t> votes;
   std::size_t answers = 0;
   while (batch.in_flight() > 0) {
     const auto finished = batch.next(kClusterQuestionTime);
-    if (!finished || !finished->result.ok()) continue;
-    const std::string cluster = json::parse(finished->result.body).value("cluster", "");
+    if (!finished) continue;
+    const std::string cluster = cluster_that_complains(finished->result.error_message());
+    if (cluster.empty()) continue;
     ++answers;
     if (2 * ++votes[cluster] > asked) return cluster;
   }

@@ -53,10 +53,13 @@ ClusterCensus take_census(const NodeParts& parts, const NodeId& self) {
     if (node.alive && node.profile.draining) only_drained.insert(node.profile.id);
   }
   for (NodeStatus& node : nodes_to_plan_for(std::move(nodes), self)) {
-    if (!node.alive && !only_drained.contains(node.profile.id))
+    // A drained disk takes no file, and nothing would hold back a job that needs it.
+    if (node.alive) {
+      disk_sizes.insert(disk_sizes.begin() + live.size(), node.profile.disk_size);
+    } else if (!only_drained.contains(node.profile.id)) {
       unlisted.push_back(peer_of(node.profile));
-    disk_sizes.insert(node.alive ? disk_sizes.begin() + live.size() : disk_sizes.end(),
-                      node.profile.disk_size);
+      disk_sizes.push_back(node.profile.disk_size);
+    }
     if (node.alive) live.push_back(node.profile);
     known.push_back(std::move(node.profile));
   }

@@ -351,7 +351,6 @@ void ClientApi::list_routes(const HttpRequest&, const HttpReply& reply) {
 
 void ClientApi::health(const HttpRequest& request, const HttpReply& reply) {
   const nlohmann::json health{{"node", ledger_service_.profile().id.value},
-                              {"cluster", ledger_service_.stamp().text()},
                               {"time", wall_now().count()},
                               {"user", request.caller.owner},
                               {"administrator", request.caller.administrator}};
