@@ -22,4 +22,4 @@ Copies of a gate have the same errors, while the check draws new ones for each. 
 
 ## Cost
 
-An exponential of seven qubits takes about twice as long.
+An exponential on one to three qubits takes about four times as long. Larger ones, up to seven, were not timed.

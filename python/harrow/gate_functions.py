@@ -18,7 +18,7 @@ from scipy.sparse.csgraph import connected_components
 
 from .circuit_gates import ROUNDING, Gate
 
-_MOST_ROWS_WITHOUT_BLAS = 128  # Long doubles have none. An exponential of this size takes 2 s.
+_MOST_ROWS_WITHOUT_BLAS = 128  # Long doubles have none, so their products are slow.
 _LEADING_BITS = 25  # Two such numbers multiply exactly in a double, and leave room for their sum.
 _VARIANCE_FOR_EACH_TERM = 1 / 32  # Of a long sum, in squared roundings of its terms' total size.
 _DENSEST_SPARSE_MATRIX = 1 / 16  # Beyond this share of its entries, BLAS is the faster.

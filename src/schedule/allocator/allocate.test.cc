@@ -536,6 +536,21 @@ TEST_F(Allocate, AJobThatLacksNodesHalfwayKeepsNoRoomForSumsThatItHasNotMade) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(held("later"), 1u), "later");
 }
 
+// A known issue, which is expected to fail: see journal/bug-N820-each-job-tries-a-bad-node.md.
+TEST_F(Allocate, ANewJobIsNotGivenTheCoordinatorThatFailedTheLast) {
+  add_nodes(7);
+  submit("first", "ann", 1, 1);
+  settle();
+  const NodeId bad = loan("first").coordinator->id;
+  loans_ = allocate(queue_, loans_, nodes_, full_, NodeId{"n0000"}, now_, {JobId{"first"}});
+  ASSERT_NE(loan("first").coordinator->id, bad);
+  queue_.clear();
+  settle();
+  submit("second", "bob", 1, 1);
+  settle();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(loan("second").coordinator->id, bad), "second");
+}
+
 TEST_F(Allocate, AJobThatIsPausedByADrainSaysSo) {
   add_nodes(6);
   submit("wide", "ann", 6, 6);
