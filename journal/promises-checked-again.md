@@ -153,3 +153,23 @@ The fault trial `bad_links` failed once at `ada294e`, which led to [N740](bug-N7
 | two failed attempts at N749 | 6 and 16, both stopped early | The first was not judged, and plainly stalled. Twelve reports. |
 | with N749 and N750 | 12 | One of 67 s, under `crawl`. |
 | with the last rule of N750 | 8, all `crawl` | None. |
+
+### After their fixes
+
+Another tester ran the same check on `1df9c20`, in six clusters of three cores, at a load of 43 to 332. It again reported all 45 spoilt records.
+No run had a wrong number, a lost job or result, or a node over its cap. The largest error without an alarm was 5.1e-14, and the slowest repair took 109 s.
+
+| seed | faults | jobs | reports |
+|---|---|---|---|
+| 5001 | 119 | 365 | None. |
+| 5002, power cuts, skewed clocks, mixed nodes | 143 | 430 | Four of 40 users who submitted at once were turned away for 60 to 65 s (r). |
+| 5003, light, power cuts, restarts | 225 | 436 | A node exited as it started (s). |
+| 5004, seven nodes | 66 | 283 | A job that had made way waited 106 s (t). |
+| 5005, light, skewed clocks, restarts | 163 | 471 | None. |
+| 5006, links and disks, mixed nodes | 56 | 327 | Two ranges began again (m). |
+
+- **(r)** Probably because a node plans one job at a time, and nine nodes shared three cores. It was not repeated.
+- **(s)** The fault killed the `etcd --version` that it runs first. It said so, exited with 3, and served once it was started again, as systemd does.
+- **(t)** A struck job needed all seven nodes. That is as scheduling.md says, but not as P24 does.
+
+That is 772 faults under 2,312 jobs. Seeds 5004 and 5006 were ended early, to save memory. The last parts of N752 and N759 came afterwards.
