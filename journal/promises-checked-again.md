@@ -173,3 +173,5 @@ No run had a wrong number, a lost job or result, or a node over its cap. The lar
 - **(t)** A struck job needed all seven nodes. That is as scheduling.md says, but not as P24 does.
 
 That is 772 faults under 2,312 jobs. Seeds 5004 and 5006 were ended early, to save memory. The last parts of N752 and N759 came afterwards.
+
+With those, at `76cd7bd`, the night under faults on 512 nodes (seed 8007) had 27 faults under 101 jobs and no violation. A struck job resumed within 24 s. `make demo` passed from a fresh clone.
