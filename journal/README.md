@@ -433,7 +433,9 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N804](bug-N804-refused-for-a-drained-node.md) | A job that needed a drained node was refused for good |
 | [N820](bug-N820-each-job-tries-a-bad-node.md) | Each new job tries a half-dead node again (open) |
 | [N821](bug-N821-throttled-node-loses-its-lease.md) | A test of a throttled gang fails on crowded cores (open) |
-| [N822](bug-N822-product-ends-before-any-save.md) | Under load, a product of a few seconds can end before any checkpoint is tried (open) |
+| [N822](bug-N822-product-ends-before-any-save.md) | A long product could run with no checkpoint tried |
+| [N830](bug-N830-an-unsure-integer-zero.md) | einsum gave the integer 0 for -1 |
+| [N831](bug-N831-an-infinity-unequal-to-itself.md) | An infinite result did not equal infinity |
 | [N749](bug-N749-leader-that-loses-large-packets.md) | A ledger's leader that lost large packets stopped the whole cluster |
 | [N750](bug-N750-followers-of-a-crawling-leader.md) | Two sound voters stopped their own members behind a leader whose link crawled |
 | [N751](bug-N751-very-long-evolutions.md) | A very long evolution on few qubits was off by more than its estimate |

@@ -97,6 +97,13 @@ def test_an_integer_is_never_rounded_or_wrapped_around(entry, dtype):
         harrow.einsum("i,i", vector, vector, dtype=dtype, casting="unsafe")
 
 
+def test_an_integer_zero_is_given_only_if_it_is_sure():
+    left, right = np.array([2**30 + 1, 2**30]), np.array([2**30 - 1, -(2**30)])
+    with pytest.raises(OverflowError):  # It is -1.
+        harrow.einsum("i,i,", left, right, 1, dtype=int, atol=1e6)
+    assert harrow.einsum("i,i", np.array([1, 2, -3]), np.ones(3, int), dtype=int, atol=1e6) == 0
+
+
 def test_a_client_moves_the_work_to_its_cluster(client):
     a, b = arrays((2, 3), (3, 4))
     assert_same(harrow.einsum("ab,bc", a, b, client=client, name="einsum"), a @ b)

@@ -254,6 +254,14 @@ def test_a_zero_beside_a_huge_entry_compares_as_zero(exp2):
     assert (result([0.5, 0.5], -exp2) > [1, 0]).tolist() == [False, True]
 
 
+@pytest.mark.filterwarnings("error")
+def test_an_infinity_equals_itself():
+    endless = result(np.inf, 0)
+    assert endless == np.inf
+    assert endless >= np.inf
+    assert endless != -np.inf
+
+
 def test_a_small_item_beside_a_huge_one_is_compared_by_itself():
     pair, huge, three = result([1, 2], 0), result(0.5, 2000), result(3, 0)
     assert (pair < [huge, three]).all() and (pair * 0 != [huge, three]).all()

@@ -6,6 +6,7 @@ from typing import Any, Literal
 
 import numpy as np
 
+from . import scaled
 from .client import Client
 from .embedded import contract
 from .errors import Refused
@@ -66,8 +67,8 @@ def einsum(
 def _whole_numbers(result: Result, target: np.dtype) -> Any:
     """Of a contraction of integers. A cast would truncate, and wrap around."""
     value = np.rint(result.value.real)
-    largest = np.max(np.abs(value), initial=0)
-    if largest >= 2**53 or (largest and largest * result.error_estimate >= 0.5):
+    own = result._scaled()
+    if scaled.largest(value) >= 2**53 or not scaled.shifted(own.error, own.exp2) < 0.5:
         raise OverflowError(f"doubles do not give {result!r} to the last unit; ask for floats")
     if target.kind != "b" and np.any(value.astype(np.int64).astype(target) != value):
         raise OverflowError(f"{target} does not hold {result}")

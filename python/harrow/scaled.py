@@ -117,7 +117,9 @@ def signs_of_difference(a: Scaled, b: Scaled) -> Scaled:
 
     def signs(left: np.ndarray, right: np.ndarray) -> np.ndarray:
         (left, left_exp2), (right, right_exp2) = np.frexp(left), np.frexp(right)
-        return np.sign(np.ldexp(left, np.clip(shift + left_exp2 - right_exp2, -2, 2)) - right)
+        left = np.ldexp(left, np.clip(shift + left_exp2 - right_exp2, -2, 2))
+        with np.errstate(invalid="ignore"):  # Equal infinities have no difference.
+            return np.where(left == right, 0, np.sign(left - right))
 
     real, imag = (signs(part(a.mantissa), part(b.mantissa)) for part in (np.real, np.imag))
     return Scaled(np.asarray(real + 1j * imag), 0, 0)

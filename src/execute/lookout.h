@@ -4,11 +4,12 @@
 // them ten times too seldom. But asking makes the members wait for each other, which would be too
 // dear after every operation. So whenever they do ask, rank 0 also tells the others how much more
 // of the predicted time to let pass before the next look, going by the pace that it has measured.
-// A gang that keeps to its plan meets a mark first, and never looks in between, unless one
-// operation takes longer than that. It is then cut into stages (execute/stages.h), with a look
-// after each.
+// Once it has a pace, a gang that keeps to its plan meets a mark first, and never looks in between,
+// unless one operation takes longer than that. It is then cut into stages (execute/stages.h), with
+// a look after each.
 #pragma once
 
+#include <algorithm>
 #include <cmath>
 #include <cstdint>
 #include <utility>
@@ -30,7 +31,8 @@ class Lookout {
 
   // For rank 0, which has been `busy` for so long in all: the stride that takes at most `wanted`.
   std::uint8_t stride_for(Seconds wanted, Seconds busy) const {
-    double speed = (before_look_ + since_look_) / busy;
+    const Seconds done = before_look_ + since_look_;
+    double speed = std::fmin(done / busy, std::max(done, kFirstLookAfter) / kLeastTimeForAPace);
     if (since_look_ > Seconds{0}) speed = std::fmin(speed, since_look_ / (busy - busy_at_look_));
     const double exponent = std::log2(wanted.count() * speed) + kOneSecond;
     return std::fmin(std::fmax(exponent, 0), 2 * kOneSecond - 1);

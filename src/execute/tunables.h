@@ -36,6 +36,9 @@ inline constexpr std::uint64_t kPinsWithoutSpilling = 2048;
 // A gang first looks whether a checkpoint is overdue after this much predicted time, which gives it
 // a pace. One that is twenty times slower than predicted has then run for two seconds.
 inline constexpr Seconds kFirstLookAfter{0.1};
+// Work that took less counts as having taken this long: a few quick operations say nothing of how
+// long the next will take.
+inline constexpr Seconds kLeastTimeForAPace{1};
 
 // An operation that is predicted to be shorter is never cut into stages. A gang that is fifty times
 // slower than predicted then takes ten seconds over it.
