@@ -54,9 +54,13 @@ Disk::Disk(Path folder, Bytes budget)
     : folder_(std::filesystem::absolute(folder)), budget_(budget) {
   // The folder itself stays, since a full disk might not give its block back.
   const Path scratch = folder_ / "scratch";
-  std::error_code ignored;
-  if (!std::filesystem::is_directory(scratch, ignored)) store::discard(scratch);
-  if (!store::make_folder_if_disk_allows(scratch)) return;
+  // What lies behind a link is not ours.
+  const auto is_own_folder = [&] {
+    std::error_code ignored;
+    return is_directory(std::filesystem::symlink_status(scratch, ignored));
+  };
+  if (!is_own_folder()) store::discard(scratch);
+  if (!store::make_folder_if_disk_allows(scratch) || !is_own_folder()) return;
   try {
     std::ranges::for_each(store::entries_of(scratch), store::discard);
     sync_folder(folder_ / "..");

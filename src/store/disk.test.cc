@@ -29,6 +29,15 @@ TEST(Disk, AStartEmptiesTheScratchFolderAndNeedsNoNewOne) {
   EXPECT_GT(status.st_nlink, 0);
 }
 
+TEST(Disk, AStartRemovesALinkInPlaceOfTheScratchFolderAndNothingBehindIt) {
+  const TemporaryFolder folder, elsewhere;
+  write_file_durably(elsewhere.path() / "thesis", "not ours");
+  std::filesystem::create_directory_symlink(elsewhere.path(), folder.path() / "scratch");
+  const Disk disk(folder.path(), 1 * GiB);
+  EXPECT_TRUE(std::filesystem::exists(elsewhere.path() / "thesis"));
+  EXPECT_FALSE(std::filesystem::is_symlink(folder.path() / "scratch"));
+}
+
 TEST(Disk, RoomIsProvedOnlyWhereItIsInDoubt) {
   const TemporaryFolder folder;
   Disk disk(folder.path(), 128 * MiB);
