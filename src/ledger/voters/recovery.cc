@@ -9,6 +9,13 @@
 namespace harrow {
 namespace {
 
+// Before any member was started.
+class Interrupted : public Unavailable {
+ public:
+  explicit Interrupted(std::string_view why)
+      : Unavailable("the recovery was interrupted: {}", why) {}
+};
+
 VoterReports survey_without_quorum(HttpClient& client, const std::vector<std::string>& addresses) {
   std::set<Address> nodes;
   for (const std::string& address : addresses) nodes.insert(Address::parse(address));
@@ -32,6 +39,9 @@ std::optional<Roster> wait_until_it_serves(HttpClient& client, const Address& no
   const auto deadline = Clock::now() + kRecoveryTimeout;
   for (; Clock::now() < deadline; rest(kRetryInterval, {})) {
     const VoterReport report = call(client, node, AskReport{}, {kDiskOrderTimeout});
+    if (std::max(report.era, report.claimed_era) > era) {
+      throw Unavailable("another recovery has taken over at {}; wait for that one", node.text());
+    }
     if (report.state == VoterReport::State::kStopped) return std::nullopt;
     const bool written = report.roster && report.roster->era == era && report.roster->index > 0;
     if (written && report.state == VoterReport::State::kServing) return report.roster;
@@ -42,13 +52,18 @@ std::optional<Roster> wait_until_it_serves(HttpClient& client, const Address& no
 }
 
 // Returns why not, or nothing if the ledger now serves.
-std::optional<std::string> recover_at(HttpClient& client, const Address& survivor,
-                                      const RecoveryPlan& plan) {
-  const VoterReports reports = survey_without_quorum(client, plan.nodes);
+std::optional<std::string> recover_among(HttpClient& client, const VoterReports& reports,
+                                         const Address& survivor, const RecoveryPlan& plan) {
+  if (!reports.contains(survivor)) return "no longer answers";
   const auto answering = std::views::keys(reports);
   const std::vector<Address> nodes(answering.begin(), answering.end());
   const Ballot ballot{random_word()};
-  VoterReports frozen = freeze_all(client, {nodes.begin(), nodes.end()}, ballot);
+  VoterReports frozen;
+  try {
+    frozen = freeze_all(client, {nodes.begin(), nodes.end()}, ballot);
+  } catch (const Unavailable& error) {
+    throw Interrupted(error.what());
+  }
   if (std::ranges::count(survivors(frozen), survivor) == 0) return "no longer has its log";
   if (const auto source = source_for(survivor, frozen)) {
     copy_log(client, *source, survivor, ballot, frozen);
@@ -59,7 +74,7 @@ std::optional<std::string> recover_at(HttpClient& client, const Address& survivo
   }
   const Era era = next_era(frozen, std::chrono::system_clock::now());
   for (const auto& answer : call_all(client, nodes, ClaimEra{ballot, era}, {kDiskOrderTimeout})) {
-    if (!answer.reply) throw Unavailable("the recovery was interrupted: {}", answer.error);
+    if (!answer.reply) throw Interrupted(answer.error);
   }
   const StartMember order{ballot, EtcdLaunch::Mode::kAlone, era};
   try {
@@ -72,6 +87,21 @@ std::optional<std::string> recover_at(HttpClient& client, const Address& survivo
   // They may know neither the survivor, nor any node that does.
   call_all(client, nodes, TellRoster{*roster}, {kOrderTimeout});
   return std::nullopt;
+}
+
+// A node that falls silent meanwhile is left out, as it would have been a moment earlier.
+std::optional<std::string> recover_at(HttpClient& client, const Address& survivor,
+                                      const RecoveryPlan& plan) {
+  VoterReports reports = survey_without_quorum(client, plan.nodes);
+  while (true) {
+    try {
+      return recover_among(client, reports, survivor, plan);
+    } catch (const Interrupted&) {
+      const std::size_t before = reports.size();
+      reports = survey_without_quorum(client, plan.nodes);
+      if (reports.size() >= before) throw;
+    }
+  }
 }
 
 }  // namespace
@@ -113,7 +143,7 @@ std::string force_recovery(const RecoveryPlan& plan, const HttpClientOptions& ac
   throw Unavailable(
       "the ledger was not recovered, and no log was deleted: {}start more voters, or run `harrow "
       "recover` again to see the next best choice",
-      failures);
+      failures.empty() ? "no node that still answers has a usable one; " : failures);
 }
 
 }  // namespace harrow
