@@ -53,16 +53,22 @@ bool checkpoint_is_on_its_way(Ledger& ledger, const CheckpointId& checkpoint) {
   const auto entries = ledger.get_all(
       {job_keys::epoch(job), job_keys::loan(job), job_keys::progress(job), job_keys::gangs(job)});
   const auto &epoch = entries[0], &loan = entries[1], &progress = entries[2], &listed = entries[3];
-  if (!epoch || schedule::coordinator_epoch_of(checkpoint.epoch).value != epoch->modified ||
-      !decode_entry<Loan>(loan).value_or(Loan{}).coordinator) {
+  if (!epoch || schedule::coordinator_epoch_of(checkpoint.epoch).value != epoch->modified) {
     return false;
   }
-  if (checkpoint.epoch > decode_entry<Progress>(progress).value_or(Progress{}).newest_gang) {
-    return true;
-  }
-  return std::ranges::any_of(gangs_in(listed), [&](const GangStatus& gang) {
+  const auto is_saving_it = [&](const GangStatus& gang) {
     return gang.epoch == checkpoint.epoch && gang.checkpoints < checkpoint.number;
-  });
+  };
+  if (checkpoint.epoch <= decode_entry<Progress>(progress).value_or(Progress{}).newest_gang &&
+      std::ranges::none_of(gangs_in(listed), is_saving_it)) {
+    return false;
+  }
+  if (decode_entry<Loan>(loan).value_or(Loan{}).coordinator) return true;
+  // It may only be paused. So its epoch is ended, as a successor would end it.
+  const Transaction fence{
+      .conditions = {unchanged(epoch->key, epoch), unchanged(job_keys::loan(job), loan)},
+      .puts = {{epoch->key, ""}}};
+  return !ledger.commit(fence).committed();
 }
 
 }  // namespace harrow

@@ -26,7 +26,8 @@ class Scheduler {
 bool checkpoint_is_needed(Ledger& ledger, const CheckpointId& checkpoint);
 
 // Whether it is still being saved, or its coordinator has yet to commit it or give it up. If not,
-// the ledger has its manifest already, or never will.
+// the ledger has its manifest already, or never will: a coordinator that has been relieved, but
+// has no successor, is fenced off here.
 bool checkpoint_is_on_its_way(Ledger& ledger, const CheckpointId& checkpoint);
 
 }  // namespace harrow

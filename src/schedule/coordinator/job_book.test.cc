@@ -197,10 +197,20 @@ TEST_F(CoordinatorInALedger, NoCheckpointIsOnItsWayOnceItsCoordinatorHasGone) {
   lend({"a", "b"});
   write();
   const CheckpointId id{job_, gang(1), 1};
-  const Entry loan = ledger_.get(job_keys::loan(job_)).value();
-  ledger_.commit({.puts = {{loan.key, encode(Loan{.paused = true})}}});
+  EXPECT_TRUE(checkpoint_is_on_its_way(ledger_, id));
+  ledger_.commit({.puts = {{job_keys::loan(job_), encode(Loan{.paused = true})}}});
   EXPECT_FALSE(checkpoint_is_on_its_way(ledger_, id));
-  ledger_.commit({.puts = {{loan.key, loan.value}}});
+
+  // It was only paused, and has not heard of that.
+  save(1, stage(1, 3));
+  write();
+  EXPECT_EQ(manifests(), 0);
+}
+
+TEST_F(CoordinatorInALedger, NorOnceItHasASuccessor) {
+  lend({"a", "b"});
+  write();
+  const CheckpointId id{job_, gang(1), 1};
   EXPECT_TRUE(checkpoint_is_on_its_way(ledger_, id));
   claim();
   EXPECT_FALSE(checkpoint_is_on_its_way(ledger_, id));
