@@ -436,6 +436,12 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N822](bug-N822-product-ends-before-any-save.md) | A long product could run with no checkpoint tried |
 | [N830](bug-N830-an-unsure-integer-zero.md) | einsum gave the integer 0 for -1 |
 | [N831](bug-N831-an-infinity-unequal-to-itself.md) | An infinite result did not equal infinity |
+| [N822](bug-N822-product-ends-before-any-save.md) | Under load, a product of a few seconds can end before any checkpoint is tried (open) |
+| [N850](bug-N850-linked-scratch-folder.md) | A start emptied the target of a link at `store/scratch` |
+| [N851](bug-N851-disturbed-recoveries.md) | `recover` failed if a disk hung meanwhile, and waited five minutes behind another `recover` |
+| [N852](bug-N852-killed-version-check.md) | A node exited if its `etcd --version` was killed |
+| [N853](bug-N853-full-disk-without-a-ledger-folder.md) | A node could not start on a full disk that lacked `ledger/` |
+| [N854](bug-N854-relieved-coordinator-commits.md) | A relieved coordinator could commit a checkpoint on nodes that were safe to stop |
 | [N749](bug-N749-leader-that-loses-large-packets.md) | A ledger's leader that lost large packets stopped the whole cluster |
 | [N750](bug-N750-followers-of-a-crawling-leader.md) | Two sound voters stopped their own members behind a leader whose link crawled |
 | [N751](bug-N751-very-long-evolutions.md) | A very long evolution on few qubits was off by more than its estimate |

@@ -30,3 +30,16 @@ Three older tests there had deleted a job by removing its keys, which is now jus
 ## Cost
 
 Two small files for each copy of a result, one of them synced before the job ends. One empty key, for good, for each deleted job whose result was, or would have been, too large for the ledger itself.
+
+## What is left, and why no rule can cure it
+
+A job's record, a token, a revocation and a result of up to 2 KiB are on the five voters alone. If all five disks go back, no byte of them is left anywhere, so no rule can bring them back. More copies would only raise the number five.
+
+Nor can the ledger be sure to notice, and so to wait instead of denying them. Take two histories that are the same up to a moment *t*.
+
+1. The power fails at *t*. Later, all nodes boot.
+2. The voters' disks are backed up at *t*. A change is confirmed, which no other node takes part in. The power fails, those disks are restored, and all nodes boot.
+
+Every node has the same disk in both, and a power cut can last any time. The first must restart, so the second does too.
+Where another node has stored a later roster, a restart does notice, and waits for the operator. Storing one more often would widen that, but would bring no record back: the only way on is `harrow recover`, from the same old logs.
+`RestartTest.ButAWriteIsLostIfAllFiveDisksGoBackTogether` expects this failure.

@@ -12,11 +12,12 @@ Only a recovered ledger waited before it restarted alone. A founder raced the ma
 
 ## Fix
 
-Any ledger for which fewer than four nodes answer waits 20 s, as a recovered one does. With 7 s the bug still showed once in three tries, since the manager calls nobody while it replaces a voter. That is a wait and no proof: what is left is the known issue of N761, and also shows if the manager is kept from calling for that long.
+Any ledger for which fewer than four nodes answer waits 20 s, as a recovered one does. With 7 s the bug still showed once in three tries, since the manager calls nobody while it replaces a voter. That is a wait and no proof, so such a node now also
+[says nothing of jobs or users](bug-N761-restored-lone-voter-takes-over.md) until its ledger has grown, however late the others call.
 
 ## Test
 
-`RestartRulesTest.ALoneFounderGivesRunningNodesTimeToCallIt`.
+`RestartRulesTest.ALoneFounderGivesRunningNodesTimeToCallIt`, and `test_a_lone_voter_that_is_restored_from_a_backup_denies_nothing`.
 
 ## Cost
 

@@ -5,7 +5,9 @@ import shutil
 import signal
 import subprocess
 from contextlib import contextmanager
+from pathlib import Path
 
+import httpx
 import pytest
 
 import harrow
@@ -120,6 +122,42 @@ def test_no_job_is_taken_while_the_ledger_has_fewer_than_four_voters(
 
         eventually(is_turned_away)
         assert not list(client.jobs())
+
+
+def test_a_lone_voter_that_is_restored_from_a_backup_denies_nothing(cluster, tmp_path):
+    cut_power(cluster)
+    nodes = cluster.layout["nodes"]
+    for node in nodes:
+        shutil.rmtree(node["data"])
+    commands = [command_of(node, cluster.addresses[:1], False) for node in nodes[:5]]
+    ledger, client = Path(nodes[0]["data"], "ledger"), cluster.client(nodes[0]["id"])
+
+    def status_of(path: str, token: str = cluster.token) -> int:
+        headers = {"Authorization": f"Bearer {token}"}
+        url = f"http://{cluster.addresses[0]}{path}"
+        return httpx.get(
+            url, headers=headers, timeout=PATIENCE_SECONDS, trust_env=False
+        ).status_code
+
+    with running(commands[:1]) as [founder]:
+        eventually(lambda: client.nodes() and (ledger / "roster").exists())
+        os.killpg(founder.pid, signal.SIGSTOP)
+        os.waitpid(founder.pid, os.WUNTRACED)
+        shutil.copytree(ledger, tmp_path / "backup", ignore=shutil.ignore_patterns("*.tmp"))
+        os.killpg(founder.pid, signal.SIGCONT)
+        with running(commands[1:]):
+            eventually(lambda: sum(node.voter for node in client.nodes()) == 5)
+            token = client.issue_token("alice").token
+    eventually(lambda: not processes_naming(str(ledger.parent).encode()))
+    shutil.rmtree(ledger)
+    shutil.move(tmp_path / "backup", ledger)
+    with running(commands[:1]):
+        client.nodes()
+        for path in ("/v1/jobs", "/v1/jobs/j2" + 18 * "0", "/v1/tokens"):
+            assert status_of(path) == status_of(path, token) == 503
+        assert status_of("/v1/nodes", token) == 503
+        with running(commands[1:]):
+            eventually(lambda: status_of("/v1/jobs", token) == 200)
 
 
 def test_a_ledger_of_two_founders_grows_to_five_and_survives_them(cluster):

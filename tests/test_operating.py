@@ -181,11 +181,32 @@ def test_or_else_to_that_of_most_of_their_addresses(five, moved, configure, tmp_
         assert "moved" not in run_command("nodes", "--config", config).stdout
 
 
-@pytest.mark.xfail(strict=True, reason="a known issue: see N752")
+@pytest.mark.parametrize("pinned", [False, True])
+def test_and_so_does_the_python_client(five, moved, pinned):
+    access = {"token": five.token, "ca_file": Path(five.directory, "ca.pem"), "pinned": pinned}
+    for _ in range(20):
+        with harrow.connect([moved, *five.addresses[:2]], **access) as client:
+            assert "moved" not in [node.id for node in client.nodes()]
+
+
+OFF = [f"127.0.0.{i}:1" for i in range(2, 6)]
+
+
 def test_even_if_those_are_all_off(moved, configure, tmp_path):
-    off = [f"127.0.0.{i}:1" for i in range(2, 6)]
-    config = configure(voters=[moved, *off], data=str(tmp_path / "none"))
+    config = configure(voters=[moved, *OFF], data=str(tmp_path / "none"))
     assert "moved" not in run_command("nodes", "--config", config, "--patience", 1).stdout
+
+
+@pytest.mark.xfail(strict=True, reason="a known issue: see N752")
+def test_and_if_addresses_are_all_that_is_known_of_the_cluster(moved, configure, tmp_path):
+    config = configure(data=str(tmp_path / "none"))
+    where = ("--config", config, "--address", ",".join([moved, *OFF]), "--patience", 1)
+    assert "moved" not in run_command("nodes", *where).stdout
+
+
+def test_a_command_believes_the_one_contact_that_is_on(five, configure, tmp_path):
+    config = configure(voters=OFF, contacts=five.addresses[:1], data=str(tmp_path / "none"))
+    assert run_command("nodes", "--config", config).returncode == 0
 
 
 def test_commands_find_a_cluster_by_its_contacts_once_its_founders_have_gone(five, configure):
@@ -244,6 +265,33 @@ def test_a_node_refuses_a_version_of_etcd_that_was_not_tested(configure, tmp_pat
         run(find_program(), "doctor", "--config", configure(), "--json", env=environment)
     )
     assert "is etcd 3.6.4" in fault
+
+
+def test_etcd_is_asked_for_its_version_again_if_it_is_killed(configure, tmp_path):
+    etcd = tmp_path / "etcd"
+    killed_once = f"/bin/mkdir {tmp_path}/once 2>&- && kill -9 $$"
+    etcd.write_text(f"#!/bin/sh\n{killed_once}\nexec {shutil.which('etcd')} --version\n")
+    etcd.chmod(0o755)
+    assert not diagnose(configure(), env=os.environ | {"PATH": f"{tmp_path}:{os.environ['PATH']}"})
+
+
+def test_a_node_starts_on_a_disk_that_has_no_room_for_its_folders(configure, tmp_path):
+    in_private = ("unshare", "--map-root-user", "--mount", "sh", "-c")
+    data, log = tmp_path / "data", tmp_path / "log"
+    data.mkdir()
+    mount = f"mount -t tmpfs -o nr_inodes=1,mode=700 tmpfs {data}"
+    if run(*in_private, mount).returncode != 0:
+        pytest.skip("this user may not mount a small disk")
+    log.touch()
+    config = configure(id="full", log=str(log))
+    node = f"{find_program()} node --config {config}"
+    with subprocess.Popen([*in_private, f"{mount} && exec {node}"]) as process:
+        try:
+            eventually(lambda: process.poll() or "started at" in log.read_text())
+            assert process.poll() is None, log.read_text()
+            eventually(lambda: run_command("drain", "full", "--config", config).returncode == 0)
+        finally:
+            process.terminate()
 
 
 def test_the_doctor_finds_no_fault_in_a_sound_cluster_and_leaves_nothing(five, configure, tmp_path):

@@ -3,12 +3,15 @@
 Every request is safe to repeat, so any doubt about a node is settled by asking another.
 """
 
+import collections
 import concurrent.futures
 import contextlib
 import dataclasses
 import heapq
 import math
+import queue
 import random
+import re
 import threading
 import time
 import uuid
@@ -40,6 +43,12 @@ PROBE_SECONDS = 2
 # The time for which nodes worked on a request is no part of our patience, in so many attempts. A
 # request that every node fails after long work must still end.
 LONG_ATTEMPTS = 3
+# Of several addresses that we are given, so many are first asked which cluster they are of.
+NODES_ASKED_FOR_THEIR_CLUSTER = 7
+
+# Every node declines a request for this cluster, even without the ledger, and names its own.
+_UNDECIDED = "none"
+_OWN_CLUSTER = re.compile("the node that was called belongs to cluster ([0-9a-f]+)")
 
 # Our own, so that a user's seeded sequence is neither disturbed nor followed.
 _RANDOM = random.SystemRandom()
@@ -101,7 +110,8 @@ class Connection:
         self._lock = PerProcess(threading.Lock)
         self._backoff_until = dict.fromkeys(addresses, 0.0)  # By address.
         self._avoided_until: dict[str, float] = {}  # By host.
-        self._cluster: str | None = None
+        # Only shared certificates let one token into two clusters.
+        self._cluster = _UNDECIDED if ca_file and len(self._backoff_until) > 1 else None
         # Called with each request, since nodes are replaced in time. It must not block.
         self.rediscover: Callable[[], None] = lambda: None
         require_privacy(map(self._url_of, self._backoff_until))
@@ -111,7 +121,8 @@ class Connection:
 
     def keep_to(self, cluster: str | None) -> None:
         """A host that is listed may have gone on to another cluster. It then declines with 503."""
-        self._cluster = self._cluster or cluster
+        if self._cluster in (None, _UNDECIDED):
+            self._cluster = cluster
 
     def learn(self, alive_by_address: dict[str, bool]) -> None:
         """Leaves out nodes to which the token would go in the clear, as from a tunnel's end."""
@@ -169,6 +180,8 @@ class Connection:
         worked: list[float] = []  # The longest times, in the attempts since the first failure.
         while True:
             attempts += 1
+            if self._cluster == _UNDECIDED:
+                self._keep_to_cluster_of_most(timeout)
             address = habit.address = self._choose(habit.address if attempts == 1 else None)
             began = time.monotonic()
             try:
@@ -236,6 +249,37 @@ class Connection:
                     if not future.done() and transport.moved_at() == moved_at:
                         raise
             return future.result()
+
+    def _keep_to_cluster_of_most(self, timeout: float) -> None:
+        """One of the given hosts may have gone on to another. Undecided if none answers."""
+        with self._lock.get():
+            given = list(self._backoff_until)
+        asked = _RANDOM.sample(given, min(len(given), NODES_ASKED_FOR_THEIR_CLUSTER))
+        names: queue.SimpleQueue[str | None] = queue.SimpleQueue()
+
+        def ask(address: str) -> None:
+            name = None
+            try:
+                self.send("GET", address, "/v1/health", timeout=timeout)
+            except Exception as error:  # Also that we were closed meanwhile.
+                name = found[1] if (found := _OWN_CLUSTER.search(str(error))) else None
+            names.put(name)
+
+        for address in asked:
+            try:
+                threading.Thread(target=ask, args=(address,), daemon=True).start()
+            except RuntimeError:  # No thread starts while Python is ending.
+                ask(address)
+        votes: collections.Counter[str] = collections.Counter()
+        for _ in asked:
+            if name := names.get():
+                votes[name] += 1
+                if 2 * votes[name] > len(asked):
+                    break
+        for name, count in votes.most_common(1):
+            if 2 * count <= votes.total():
+                raise Refused("these addresses belong to different clusters; give only one's")
+            self.keep_to(name)
 
     def _send_on(
         self, http: httpx.Client, method: str, address: str, path: str, **arguments: Any

@@ -11,11 +11,11 @@ constexpr char kClusterHeader[] = "harrow-cluster";
 constexpr char kClusterComplaint[] = "different clusters";
 constexpr std::string_view kBeforeOwnCluster = "the node that was called belongs to cluster ";
 
+}  // namespace
+
 std::string text_of(ClusterId cluster) {
   return cluster.value == 0 ? "none" : fmt::format("{:016x}", cluster.value);
 }
-
-}  // namespace
 
 ClusterStamp::ClusterStamp(Path file) : file_(std::move(file)) {
   try {

@@ -21,6 +21,8 @@ namespace harrow {
 // Zero stands for none.
 using ClusterId = Id<struct ClusterTag, std::uint64_t>;
 
+std::string text_of(ClusterId cluster);
+
 // For any number of threads.
 class ClusterStamp {
  public:

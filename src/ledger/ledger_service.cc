@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <future>
 #include <set>
 
@@ -38,12 +40,26 @@ std::string disk_identity(const Path& folder) {
   return identity;
 }
 
+// The ledger may be waiting for this node's word, so a full or failing disk must not stop it.
+void make_folder_if_disk_allows(const Path& folder) {
+  std::error_code error;
+  std::filesystem::create_directories(folder, error);
+  if (error && std::ranges::count(std::array{ENOSPC, EDQUOT, EROFS, EIO}, error.value()) == 0) {
+    throw Unavailable("cannot make {}: {}", folder.string(), error.message());
+  }
+  try {
+    sync_folder(folder / "..");
+  } catch (const Unavailable& failure) {
+    spdlog::warn("{} is not on the disk yet: {}", folder.string(),
+                 error ? error.message() : failure.what());
+  }
+}
+
 LedgerConfig completed(LedgerConfig config) {
   if (config.founders.empty()) throw Refused("a node needs the addresses of the first voters");
   const Address address = Address::parse(config.self.address);
   peer_url(address);  // Refuses now a port that could never be a voter's.
-  std::filesystem::create_directories(config.folder);
-  sync_folder(config.folder / "..");
+  make_folder_if_disk_allows(config.folder);
   config.self.address = address.text();
   config.self.disk = disk_identity(config.folder);
   config.self.pid = getpid();
@@ -67,6 +83,8 @@ struct LedgerService::Parts {
   WitnessedLedger witnessed{ledger};
   DurableLedger durable{witnessed, founders.size()};
   RosterKeeper rosters{config.folder / "roster"};
+  const std::optional<Roster> roster_at_start = rosters.get();
+  std::atomic<bool> may_be_restored = roster_at_start && !roster_at_start->has_grown();
   Relocations relocations{config.folder / "address", node};
   std::atomic<MemberId> missed_leader{};
   const LedgerContext context{node,      founders, peers,       gateway,      ledger,
@@ -171,6 +189,17 @@ const ClusterStamp& LedgerService::stamp() const {
 Era LedgerService::era() const {
   const auto roster = parts_->rosters.get();
   return roster ? roster->era : 0;
+}
+
+void LedgerService::require_present() const {
+  if (!parts_->may_be_restored || era() != parts_->roster_at_start->era) return;
+  if (parts_->witnessed.get(kGrowingKey)) {
+    throw Unavailable(
+        "the ledger had fewer than {0} voters when this node started, so it may be from a backup; "
+        "start the cluster's other nodes, or if there are none, new ones until {0} vote",
+        kDurableVoters);
+  }
+  parts_->may_be_restored = false;
 }
 
 bool LedgerService::is_voter() const {

@@ -76,6 +76,11 @@ class LedgerService {
   // Of the newest roster that this node has heard of: see roster.h.
   std::uint32_t era() const;
 
+  // Throws Unavailable if what the ledger says of jobs and users may be long past. One restored
+  // disk is enough to restart a ledger of under four voters. So a node that starts in such a ledger
+  // believes it only once it has grown, or an operator has recovered it. May read the ledger.
+  void require_present() const;
+
   // Empty while the ledger answers and this node is fit. Otherwise a sentence for clients.
   std::string trouble() const;
 

@@ -75,6 +75,9 @@ std::optional<Roster> RosterKeeper::refresh(Ledger& ledger) {
 
 void RosterKeeper::keep(const Roster& roster) {
   try {
+    // The disk may have been full when the node started.
+    const Path folder = file_.parent_path();
+    if (std::error_code ignored; create_directory(folder, ignored)) sync_folder(folder / "..");
     write_file_durably(file_, encode(roster));
   } catch (const Unavailable& error) {
     spdlog::warn("the roster is kept in memory only: {}", error.what());

@@ -43,6 +43,10 @@ inline constexpr Seconds kLongestUnheard{8};
 // The pause before work that failed is tried again.
 inline constexpr Seconds kRetryInterval{0.25};
 
+// An etcd that is killed while it is asked for its version is asked again, but one that always
+// crashes must be reported.
+inline constexpr int kVersionTries = 5;
+
 // A watch on a quiet prefix gets an empty message this often; etcd leaves one out after a change.
 inline constexpr Seconds kWatchHeartbeat{12};
 // A watch ends after this much silence, or as soon as another call leaves its member.

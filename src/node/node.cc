@@ -159,7 +159,11 @@ struct Node::Parts {
   Callers callers{ledger_service.ledger(),
                   {.admin_token = config.admin_token,
                    .cluster_secret = config.secret,
-                   .ledger_trouble = [this] { return ledger_service.trouble(); }}};
+                   .ledger_trouble = [this] {
+                     const std::string trouble = ledger_service.trouble();
+                     if (trouble.empty()) ledger_service.require_present();
+                     return trouble;
+                   }}};
   GangPort gang_port{server};
   GangMemory gang_memory{gang_allowance(config.memory_cap)};
   Disk disk{config.data / "store", config.disk_budget};

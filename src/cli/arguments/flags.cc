@@ -98,6 +98,9 @@ void add_access(CLI::App& flags, ClusterAccess& access) {
   add_config_file(flags, {{"voters", "--address"},
                           {"contacts", "--address"},
                           {"data", "--node-folder"},
+                          {"voters", "--node-voters"},
+                          {"contacts", "--node-contacts"},
+                          {"certificates", "--node-secret", "/cluster.secret"},
                           {"admin-token-file", "--token-file"},
                           {"certificates", "--token-file", "/admin.token"},
                           {"certificates", "--ca-file", "/ca.pem"}});
@@ -111,7 +114,11 @@ void add_access(CLI::App& flags, ClusterAccess& access) {
                    "The file that holds your token [$HARROW_TOKEN_FILE]");
   flags.add_option("--ca-file", access.ca_file,
                    "The cluster's ca.pem, if it speaks TLS [$HARROW_CA_FILE]");
-  flags.add_option("--node-folder", access.node_folder)->group("");  // Only for that file.
+  // Only for that file.
+  flags.add_option("--node-folder", access.node_folder)->group("");
+  flags.add_option("--node-voters", access.founders)->delimiter(',')->group("");
+  flags.add_option("--node-contacts", access.contacts)->delimiter(',')->group("");
+  flags.add_option("--node-secret", access.secret_file)->group("");
   flags.add_option("--patience", access.patience_seconds, "Seconds to look for a node that serves");
 }
 

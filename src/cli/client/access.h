@@ -15,6 +15,9 @@ struct ClusterAccess {
   Path token_file;
   Path ca_file;      // With it, TLS. A folder needs none.
   Path node_folder;  // Of a node on this host, if there is one. It names the cluster.
+  // From a node's configuration, which tells its cluster as it does to a new node.
+  std::vector<std::string> founders, contacts;
+  Path secret_file;
   double patience_seconds = 60;
 };
 

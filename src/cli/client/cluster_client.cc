@@ -1,5 +1,7 @@
 #include "cli/client/cluster_client.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <map>
 #include <numeric>
@@ -19,6 +21,11 @@ namespace {
 using nlohmann::json;
 
 constexpr Seconds kNoTimeout = std::chrono::days(7);
+
+// Every node declines a request for this cluster, so the first to wake is not simply believed.
+std::string undecided() {
+  return text_of(ClusterId{});
+}
 
 std::string token_of(const ClusterAccess& access) {
   if (!access.token_file.empty()) return read_secret(access.token_file);
@@ -94,7 +101,8 @@ Seconds node_list_period(Seconds patience) {
 }
 
 ClusterClient::ClusterClient(const ClusterAccess& access)
-    : client_(options_of(access)),
+    : access_(access),
+      client_(options_of(access)),
       uses_tls_(trust_of(access) != nullptr),
       nodes_(addresses_of(access)),
       patience_(access.patience_seconds) {
@@ -108,7 +116,7 @@ ClusterClient::ClusterClient(const ClusterAccess& access)
   if (cluster_.empty() && uses_tls_ && access.addresses.size() > 1) cluster_ = cluster_of_most();
 }
 
-// Empty if none answers at once.
+// Undecided if none answers at once.
 std::string ClusterClient::cluster_of_most() {
   const std::size_t asked = std::min(nodes_.size(), kNodesAskedForTheirCluster);
   HttpBatch batch(client_);
@@ -128,11 +136,46 @@ std::string ClusterClient::cluster_of_most() {
     ++answers;
     if (2 * ++votes[cluster] > asked) return cluster;
   }
+  if (answers == 0) return undecided();
+  if (const std::string cluster = cluster_of_a_new_node(); !cluster.empty()) return cluster;
   for (const auto& [cluster, count] : votes) {
     if (2 * count > answers) return cluster;
   }
-  if (answers == 0) return "";
   throw Refused("these addresses belong to different clusters; name one node with --address");
+}
+
+// The one that an empty node with this configuration would join. Empty if that cannot be asked.
+std::string ClusterClient::cluster_of_a_new_node() const {
+  const auto is_given = [&](const std::string& founder) {
+    return std::ranges::count(access_.addresses, founder) > 0;
+  };
+  if (access_.founders.empty() || !std::ranges::all_of(access_.founders, is_given) ||
+      ::access(access_.secret_file.c_str(), R_OK) != 0) {
+    return "";
+  }
+  const std::vector<Address> founders = resolve_node_addresses(access_.founders, false);
+  const std::vector<Address> contacts = resolve_node_addresses(access_.contacts, false);
+  HttpClient peer({.token = read_secret(access_.secret_file), .trust = trust_of(access_)});
+  std::string stranger;
+  for (const auto began = Clock::now();; std::this_thread::sleep_for(kRoundPause)) {
+    const auto answers = call_all(peer, nodes_, AskCluster{}, {kClusterQuestionTime});
+    std::map<Address, ClusterReply> replies;
+    for (std::size_t i = 0; i < nodes_.size(); ++i) {
+      const auto& reply = answers[i].reply;
+      if (reply && reply->cluster.value != 0) replies[nodes_[i]] = *reply;
+    }
+    if (const auto cluster =
+            choose_cluster(replies, founders, {contacts.begin(), contacts.end()})) {
+      return text_of(*cluster);
+    }
+    if (replies.empty() && stranger.empty()) return "";
+    if (!replies.empty()) stranger = replies.begin()->first.text();
+    if (Clock::now() - began < patience_) continue;
+    throw Unavailable(
+        "no node served the request in {} s; the one at {} was given other `voters`, so it may "
+        "belong to another cluster; if it does not, name it with --address",
+        patience_.count(), stranger);
+  }
 }
 
 void ClusterClient::discover_nodes() {
@@ -176,6 +219,14 @@ HttpResult ClusterClient::send(const std::function<HttpCall()>& make_call, Secon
     const Clock::time_point began = Clock::now();
     auto [result, met_silence] = send_while_alive(make_call(), work + silence_limit);
     const Seconds duration = Clock::now() - began;
+    if (cluster_ == undecided() && !result.ok()) {
+      if (const std::string own = cluster_that_complains(result.error_message()); !own.empty()) {
+        cluster_ = cluster_of_most();
+        if (cluster_ == undecided()) cluster_ = own;  // The link is too slow for that question.
+        --attempts;
+        continue;
+      }
+    }
     if (!result.failure && !is_untrusted(result)) reachable_ = nodes_.front();
     try {
       if (result.ok() && check) check();

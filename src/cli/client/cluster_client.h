@@ -44,8 +44,10 @@ class ClusterClient {
   };
 
   std::string cluster_of_most();
+  std::string cluster_of_a_new_node() const;
   Attempt send_while_alive(HttpCall call, Seconds longest_silence);
 
+  const ClusterAccess access_;
   HttpClient client_;
   const bool uses_tls_;
   std::vector<Address> nodes_;  // The first is in use.

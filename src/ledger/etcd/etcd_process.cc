@@ -145,7 +145,7 @@ Path locate_etcd() {
 }
 
 // The first line that `etcd --version` prints is "etcd Version: 3.4.23".
-std::string version_of(const Path& etcd) {
+std::string version_of(const Path& etcd, int tries = kVersionTries) {
   int ends[2];
   if (pipe2(ends, O_CLOEXEC) != 0) throw Unavailable("cannot open a pipe: {}", strerror(errno));
   const pid_t child = spawn({etcd, "--version"}, ends[1]);
@@ -157,7 +157,9 @@ std::string version_of(const Path& etcd) {
   }
   close(ends[0]);
   if (child < 0) throw Unavailable("the system has no room to start etcd as another process");
-  TEMP_FAILURE_RETRY(waitpid(child, nullptr, 0));
+  int status = 0;
+  TEMP_FAILURE_RETRY(waitpid(child, &status, 0));
+  if (WIFSIGNALED(status) && tries > 1) return version_of(etcd, tries - 1);
 
   constexpr std::string_view kPrefix = "etcd Version: ";
   const std::string line = printed.substr(0, printed.find('\n'));

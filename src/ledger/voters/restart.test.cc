@@ -2,6 +2,7 @@
 #include "ledger/voters/restart.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <csignal>
 #include <fstream>
@@ -545,6 +546,27 @@ TEST_F(RestartTest, ADiskRestoredToWhenItVotedAloneGivesWayThoughItHasRestartedB
   cluster_->start(others);
   cluster_->settle();
   expect_holds("later", "yes");
+}
+
+// A known issue. The disks are those of a power cut at the time of the backups.
+TEST_F(RestartTest, ButAWriteIsLostIfAllFiveDisksGoBackTogether) {
+  found(5);
+  EXPECT_THAT(writers_->broken_promises(), IsEmpty());
+  writers_.reset();
+  for (const std::size_t node : voters_) cluster_->signal(node, SIGSTOP);
+  for (const std::size_t node : voters_) cluster_->save_disk(node);
+  for (const std::size_t node : voters_) cluster_->signal(node, SIGCONT);
+  put("later", "yes");
+
+  cluster_->kill(cluster_->all());
+  for (const std::size_t node : voters_) cluster_->roll_back(node);
+  cluster_->start(cluster_->all());
+  std::optional<Entry> later;
+  ASSERT_TRUE(eventually([&] {
+    later = cluster_->ledger().get("later");
+    return true;
+  }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(later), "later");
 }
 
 TEST_F(RestartTest, AFormerVoterThatTheRosterOmitsCanRecoverTheLedger) {

@@ -26,7 +26,8 @@ class Callers {
   struct Options {
     std::string admin_token;
     std::string cluster_secret;
-    std::function<std::string()> ledger_trouble;  // Empty while the ledger is thought to answer.
+    // Empty while the ledger is thought to answer. May throw Unavailable.
+    std::function<std::string()> ledger_trouble;
     std::function<Clock::time_point()> now = Clock::now;
   };
 

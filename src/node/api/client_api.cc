@@ -70,6 +70,11 @@ HttpResponse answer_drain_request(const NodeParts& parts, const HttpRequest& req
                         {"duties", drain.duties}});
 }
 
+bool tells_of_jobs_or_users(const Route& route) {
+  const std::string_view path = route.path;
+  return path != "/v1" && path != "/v1/health" && !path.starts_with("/v1/nodes");
+}
+
 // An empty list for a mistyped state would read as "none failed".
 void check_state_filter(const std::string& given) {
   using enum JobState;
@@ -111,6 +116,8 @@ void ClientApi::add_routes(Bytes largest_upload) {
         // A request that is repeated may find its work done, and write nothing. A submission is
         // checked later, so that one to a cluster that is too small is told so at once.
         if (route.method != "GET" && !route.open_upload) require_durable(parts_.ledger);
+        if (route.method == "GET" && tells_of_jobs_or_users(route))
+          ledger_service_.require_present();
         (this->*handler)(request, reply);
       } catch (const std::exception& error) {
         reply(failure(error));
