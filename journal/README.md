@@ -442,6 +442,8 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N852](bug-N852-killed-version-check.md) | A node exited if its `etcd --version` was killed |
 | [N853](bug-N853-full-disk-without-a-ledger-folder.md) | A node could not start on a full disk that lacked `ledger/` |
 | [N854](bug-N854-relieved-coordinator-commits.md) | A relieved coordinator could commit a checkpoint on nodes that were safe to stop |
+| [N832](bug-N832-repair-onto-a-drained-node.md) | A drain moved copies onto nodes that had been called safe to stop |
+| [N833](bug-N833-one-user-holds-all-permits.md) | One user could hold all the permits of a large cluster |
 | [N749](bug-N749-leader-that-loses-large-packets.md) | A ledger's leader that lost large packets stopped the whole cluster |
 | [N750](bug-N750-followers-of-a-crawling-leader.md) | Two sound voters stopped their own members behind a leader whose link crawled |
 | [N751](bug-N751-very-long-evolutions.md) | A very long evolution on few qubits was off by more than its estimate |

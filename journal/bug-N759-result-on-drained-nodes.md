@@ -12,7 +12,7 @@ Drained nodes were a last resort for any new file.
 
 ## Fix
 
-Inputs, sums and results go only to nodes that are not being drained, as checkpoints do since N625. A repair may still use one, since that only adds a copy.
+Inputs, sums and results go only to nodes that are not being drained, as checkpoints do since N625. A repair still used one, which was [N832](bug-N832-repair-onto-a-drained-node.md).
 A second tester showed that such a job was then still accepted, began, and kept later ones waiting for disk. So a drained node's disk no longer counts at acceptance.
 
 ## Test

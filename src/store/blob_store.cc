@@ -355,9 +355,15 @@ std::vector<NodeId> BlobStore::repair(const StoredBlob& stored, const std::vecto
     order.node = peer.id;
     return make_call(peer.address, order, store::kLongestTransfer);
   };
+  const auto may_be_safe_to_stop = [&](const Peer& peer) {
+    return peer.draining && !has_node(word.confirmed, peer.id);
+  };
+  std::vector<Peer> places = live;
+  std::erase_if(places, may_be_safe_to_stop);
+  std::erase_if(confirmed, may_be_safe_to_stop);
   const Seconds at_disk_rate = store::disk_time(blob.size);
   return make_copies(client_, blob, order_copy, 2 * at_disk_rate,
-                     2 * at_disk_rate + Seconds(blob.size / store::kTrickleRate), confirmed, live,
+                     2 * at_disk_rate + Seconds(blob.size / store::kTrickleRate), confirmed, places,
                      stop);
 }
 

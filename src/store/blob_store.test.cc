@@ -288,6 +288,19 @@ TEST(Blobs, RepairNeedsNoRoomOnTheRepairersDisk) {
   expect_three_good_copies(nodes, stored);
 }
 
+// The drained node may have been called safe to stop.
+TEST(Blobs, RepairGivesNoCopyToADrainedNode) {
+  LocalStores nodes(3);
+  const StoredBlob stored = put(nodes);
+  nodes.add("another host");
+  std::vector<Peer> live = nodes.peers();
+  for (const int node : {1, 2, 3}) live[node].draining = true;
+  EXPECT_THAT(nodes[0].blobs.repair(stored, live),
+              testing::UnorderedElementsAreArray(stored.holders));
+  nodes[0].kill();
+  EXPECT_THROW(nodes[1].blobs.repair(stored, live), Unavailable);
+}
+
 TEST(Blobs, RepairFindsACopyThatWasOnlyFetched) {
   LocalStores nodes(3);
   StoredBlob stored = put(nodes);

@@ -289,16 +289,16 @@ CapturePlacement CaptureStore::protect(const CheckpointId& checkpoint, Rank rank
 CapturePlacement CaptureStore::protect(const CheckpointId& checkpoint, Rank rank,
                                        const BodySource& capture, const std::vector<Peer>& live,
                                        std::stop_token stop) {
-  return spread_capture(checkpoint, rank, capture, live, SIZE_MAX, std::move(stop));
+  std::vector<Peer> preferred{self_};
+  preferred.insert(preferred.end(), live.begin(), live.end());
+  return spread_capture(checkpoint, rank, capture, store::in_random_order({}, preferred), SIZE_MAX,
+                        std::move(stop));
 }
 
 CapturePlacement CaptureStore::spread_capture(const CheckpointId& checkpoint, Rank rank,
                                               const BodySource& capture,
-                                              const std::vector<Peer>& live,
-                                              std::size_t most_shards, std::stop_token stop) {
-  std::vector<Peer> preferred{self_};
-  preferred.insert(preferred.end(), live.begin(), live.end());
-  std::vector<Peer> candidates = store::in_random_order({}, preferred);
+                                              std::vector<Peer> candidates, std::size_t most_shards,
+                                              std::stop_token stop) {
   leave_out_silent(client_, capture.size, candidates, stop);
   // When too few of the nodes take a shard, those that do may still hold a narrower code.
   constexpr int kRounds = 3;
@@ -385,16 +385,17 @@ CapturePlacement CaptureStore::protect_again(const CheckpointId& checkpoint, Ran
                                              const CapturePlacement& placement,
                                              const std::vector<Peer>& live, std::stop_token stop) {
   const BodySource capture = rebuild(checkpoint, rank, placement, live, stop);
-  return spread_capture(checkpoint, rank, capture, store::in_random_order(live),
+  return spread_capture(checkpoint, rank, capture, store::in_random_order(live, {self_}),
                         placement.holders.size(), stop);
 }
 
 CapturePlacement CaptureStore::mend(const CheckpointId& checkpoint, Rank rank,
                                     const CapturePlacement& placement, const ShardStates& states,
                                     const std::vector<Peer>& live, std::stop_token stop) {
-  std::set<NodeId> kept;
+  std::set<NodeId> kept, holding;
   std::vector<std::size_t> wanted;
   for (std::size_t shard = 0; shard < states.size(); ++shard) {
+    if (states[shard] == ShardState::kThere) holding.insert(placement.holders[shard]);
     const auto holder = std::ranges::find(live, placement.holders[shard], &Peer::id);
     if (states[shard] == ShardState::kThere && holder != live.end() && !holder->draining) {
       kept.insert(holder->id);
@@ -412,8 +413,13 @@ CapturePlacement CaptureStore::mend(const CheckpointId& checkpoint, Rank rank,
     for (std::size_t i = 0; i < holders.size(); ++i) mended.holders[wanted[i]] = holders[i];
     if (!holders.empty()) return mended;
   }
-  return spread_capture(checkpoint, rank, capture, store::in_random_order(live),
-                        placement.holders.size(), stop);
+  const auto listed = std::ranges::find(live, self_.id, &Peer::id);
+  std::vector<Peer> candidates =
+      store::in_random_order(live, {listed == live.end() ? self_ : *listed});
+  std::erase_if(candidates,
+                [&](const Peer& peer) { return peer.draining && !holding.contains(peer.id); });
+  return spread_capture(checkpoint, rank, capture, std::move(candidates), placement.holders.size(),
+                        stop);
 }
 
 BodySource CaptureStore::rebuild(const CheckpointId& checkpoint, Rank rank,

@@ -99,7 +99,8 @@ class CaptureStore {
                                  std::stop_token stop = {});
 
   // The same, but if there are other nodes for them, it makes only the shards that are not there or
-  // whose holders are being drained. So it takes no more room than the capture had.
+  // whose holders are being drained. So it takes no more room than the capture had. A drained node
+  // that has no shard gets none, since it may have been called safe to stop.
   CapturePlacement mend(const CheckpointId& checkpoint, Rank rank,
                         const CapturePlacement& placement, const ShardStates& states,
                         const std::vector<Peer>& live, std::stop_token stop = {});
@@ -127,7 +128,7 @@ class CaptureStore {
   Path folder_of(const CheckpointId& checkpoint) const;
   void add_routes(HttpServer& server);
   CapturePlacement spread_capture(const CheckpointId& checkpoint, Rank rank,
-                                  const BodySource& capture, const std::vector<Peer>& live,
+                                  const BodySource& capture, std::vector<Peer> candidates,
                                   std::size_t most_shards, std::stop_token stop);
   BodySource rebuild(const CheckpointId& checkpoint, Rank rank, const CapturePlacement& placement,
                      const std::vector<Peer>& live, std::stop_token stop);

@@ -109,6 +109,18 @@ TEST(Captures, ANodeWithNoRoomMendsOneWithoutCrowdingAHost) {
   EXPECT_TRUE(read_all(nodes, second) == kContent);
 }
 
+TEST(Captures, MendingGivesNoShardToADrainedNodeThatHasNone) {
+  LocalStores nodes(3);
+  const CapturePlacement first = protect(nodes);
+  CaptureStore& carer = nodes.add("another host").captures;
+  nodes.add("a third");
+  std::vector<Peer> live = nodes.peers();
+  for (const int node : {1, 2, 3, 4}) live[node].draining = true;
+  const ShardStates states = carer.check_shards(kCheckpoint, 0, first, live);
+  EXPECT_THAT(carer.mend(kCheckpoint, 0, first, states, live).holders,
+              testing::UnorderedElementsAreArray(first.holders));
+}
+
 // The repairer calls the roll just before it sends, and its disk goes wrong at that moment.
 TEST(Captures, ARepairersBadDiskSpoilsNoGoodShard) {
   LocalStores nodes(5);

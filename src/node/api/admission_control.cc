@@ -1,5 +1,8 @@
 #include "node/api/admission_control.h"
 
+#include <algorithm>
+
+#include "base/checksum.h"
 #include "base/random.h"
 #include "ledger/nodes/census.h"
 #include "node/tunables.h"
@@ -7,6 +10,8 @@
 
 namespace harrow {
 namespace {
+
+constexpr int kUserShift = 32;
 
 struct TakePermit {
   static constexpr char kName[] = "take-permit";
@@ -23,20 +28,36 @@ struct ReturnPermit {
 }  // namespace
 
 AdmissionControl::AdmissionControl(const NodeParts& parts) : parts_(parts) {
-  serve<TakePermit>(parts.server, Lane::kQuick,
-                    [this](const TakePermit& request) { return grant(request.permit); });
+  serve<TakePermit>(parts.server, Lane::kQuick, [this](const TakePermit& request) {
+    const std::lock_guard lock(mutex_);
+    return permits_.take(request.permit, Clock::now());
+  });
   serve<ReturnPermit>(parts.server, Lane::kQuick, [this](const ReturnPermit& request) {
     const std::lock_guard lock(mutex_);
-    permits_.erase(request.permit);
+    permits_.give_back(request.permit);
     return Done{};
   });
 }
 
+bool Permits::take(std::uint64_t permit, Clock::time_point now) {
+  std::erase_if(granted_, [&](const auto& each) { return now - each.second > kPermitLifetime; });
+  const std::size_t own = std::ranges::count_if(
+      granted_, [&](const auto& each) { return (each.first ^ permit) >> kUserShift == 0; });
+  if (own < kPermits - granted_.size()) granted_[permit] = now;
+  return granted_.contains(permit);
+}
+
+std::uint64_t Permits::draw(const Caller& caller) {
+  return checksum(bytes_of(caller.owner), caller.administrator) << kUserShift |
+         random_word() >> (64 - kUserShift);
+}
+
 // A permit whose work throws is left to lapse.
-HttpResponse AdmissionControl::admit(const std::function<HttpResponse()>& work) {
+HttpResponse AdmissionControl::admit(const Caller& caller,
+                                     const std::function<HttpResponse()>& work) {
   const std::optional<Address> keeper = find_keeper();
   if (!keeper) return work();
-  const std::uint64_t permit = random_word();
+  const std::uint64_t permit = Permits::draw(caller);
   const auto granted =
       call_all(parts_.client, {*keeper}, TakePermit{permit}, {kPermitTimeout})[0].reply;
   keeper_failed_ = !granted;
@@ -64,14 +85,6 @@ std::optional<Address> AdmissionControl::find_keeper() {
   if (found) found_at_ = now;
   if (found || now - found_at_ > kKeeperMemory) keeper_ = found;
   return keeper_;
-}
-
-bool AdmissionControl::grant(std::uint64_t permit) {
-  const std::lock_guard lock(mutex_);
-  const auto now = Clock::now();
-  std::erase_if(permits_, [&](const auto& each) { return now - each.second > kPermitLifetime; });
-  if (permits_.size() < kPermits) permits_[permit] = now;
-  return permits_.contains(permit);
 }
 
 }  // namespace harrow

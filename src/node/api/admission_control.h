@@ -15,6 +15,20 @@
 
 namespace harrow {
 
+// The permits that one node has granted. A user gets another only while more are free than that
+// user holds, so one takes at most half of them.
+class Permits {
+ public:
+  // Its upper half stands for the user, and the rest is random.
+  static std::uint64_t draw(const Caller& caller);
+
+  bool take(std::uint64_t permit, Clock::time_point now);
+  void give_back(std::uint64_t permit) { granted_.erase(permit); }
+
+ private:
+  std::map<std::uint64_t, Clock::time_point> granted_;
+};
+
 // For any number of threads.
 class AdmissionControl {
  public:
@@ -22,11 +36,10 @@ class AdmissionControl {
   explicit AdmissionControl(const NodeParts& parts);
 
   // Returns what `work` does, or 429 if too many requests are being served.
-  HttpResponse admit(const std::function<HttpResponse()>& work);
+  HttpResponse admit(const Caller& caller, const std::function<HttpResponse()>& work);
 
  private:
   std::optional<Address> find_keeper();
-  bool grant(std::uint64_t permit);
 
   const NodeParts& parts_;
   std::atomic<bool> keeper_failed_ = false;
@@ -34,7 +47,7 @@ class AdmissionControl {
   std::optional<Address> keeper_;
   Clock::time_point looked_at_;
   Clock::time_point found_at_;
-  std::map<std::uint64_t, Clock::time_point> permits_;  // Those that this node has granted.
+  Permits permits_;
 };
 
 }  // namespace harrow

@@ -218,7 +218,8 @@ void ClientApi::submit(const HttpRequest& request, const HttpReply& reply) {
       const JobId id = acceptance_.accept(upload, stop.get_token());
       return acceptance_response(parts_.ledger, id);
     };
-    HttpResponse response = answer([&] { return may_queue ? accept() : admission_.admit(accept); });
+    HttpResponse response =
+        answer([&] { return may_queue ? accept() : admission_.admit(upload.caller, accept); });
     --submissions_;  // Before the reply, so that the same client's next job finds us free.
     reply(std::move(response));
   });
@@ -328,7 +329,7 @@ void ClientApi::list_jobs(const HttpRequest& request, const HttpReply& reply) {
 }
 
 void ClientApi::list_nodes(const HttpRequest& request, const HttpReply& reply) {
-  reply(admission_.admit([&] { return node_list(request); }));
+  reply(admission_.admit(request.caller, [&] { return node_list(request); }));
 }
 
 HttpResponse ClientApi::node_list(const HttpRequest& request) const {

@@ -29,7 +29,7 @@ class DrainedMeanwhile : public Unavailable {
 };
 
 // For the transaction that records a repair's holders: a drain knows nothing of them until then.
-// Throws DrainedMeanwhile if one is being drained, unless `chosen_from` shows that it was taken as
+// Throws DrainedMeanwhile if one is being drained, unless `chosen_from` shows that it was kept as
 // a last resort.
 Condition no_drain_begins(Ledger& ledger, const std::vector<NodeId>& holders,
                           const std::vector<Peer>& chosen_from);

@@ -63,13 +63,13 @@ TEST_F(Care, ARepairDoesNotHandAResultToNodesThatWereDrainedMeanwhile) {
   kill(1);
   for (const std::size_t node : {2, 3}) mark_as_draining(ledger_, live_[node].profile.id);
   ledger_.interrupt(job_keys::kBlobs, [&] {
-    for (const std::size_t node : {0, 4, 5, 6, 7})
-      mark_as_draining(ledger_, live_[node].profile.id);
+    for (const std::size_t node : {0, 4, 5, 6}) mark_as_draining(ledger_, live_[node].profile.id);
   });
   Repairer repairer(parts_);
   ASSERT_TRUE(tend_until(repairer, [&] { return entry_of(stored).modified > before; }));
   EXPECT_THAT(entry_of(stored).blob.holders,
-              testing::IsSupersetOf({live_[2].profile.id, live_[3].profile.id}));
+              testing::UnorderedElementsAre(live_[2].profile.id, live_[3].profile.id,
+                                            live_[7].profile.id));
 }
 
 }  // namespace
