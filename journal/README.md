@@ -444,6 +444,8 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N854](bug-N854-relieved-coordinator-commits.md) | A relieved coordinator could commit a checkpoint on nodes that were safe to stop |
 | [N832](bug-N832-repair-onto-a-drained-node.md) | A drain moved copies onto nodes that had been called safe to stop |
 | [N833](bug-N833-one-user-holds-all-permits.md) | One user could hold all the permits of a large cluster |
+| [N834](bug-N834-a-silent-node-and-a-large-file.md) | A node that fell silent was waited for by the size of the file |
+| [N835](bug-N835-copies-on-a-half-dead-node.md) | Copies on a node that passed no large packets counted as good |
 | [N749](bug-N749-leader-that-loses-large-packets.md) | A ledger's leader that lost large packets stopped the whole cluster |
 | [N750](bug-N750-followers-of-a-crawling-leader.md) | Two sound voters stopped their own members behind a leader whose link crawled |
 | [N751](bug-N751-very-long-evolutions.md) | A very long evolution on few qubits was off by more than its estimate |

@@ -214,6 +214,11 @@ inline constexpr Seconds kScrubRecordInterval{60};
 inline constexpr std::size_t kBlobsPerRepairRound = 2048;
 // Repairs do without a holder for this long after waiting for it in vain, which takes 5 s.
 inline constexpr Seconds kSilentHolderRest{20};
+// The repairer sends a large echo to so many nodes this often, but to none that answers more than
+// once in a scrub's period. One that misses so many in a row counts as gone.
+inline constexpr std::size_t kHolderEchoes = 24;
+inline constexpr Seconds kHolderEchoPeriod{2};
+inline constexpr unsigned kMissedEchoes = 4;
 // Read from the ledger at once.
 inline constexpr std::size_t kBlobsPerPage = 128;
 

@@ -5,12 +5,11 @@
 #include <algorithm>
 
 #include "schedule/tunables.h"
+#include "store/roll_call.h"
 #include "store/transfer/spread.h"
 
 namespace harrow::schedule {
 namespace {
-
-constexpr char kEchoRoute[] = "/cluster/echo";
 
 struct TimeYourLinks {
   static constexpr char kName[] = "time-your-links";

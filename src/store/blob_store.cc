@@ -269,17 +269,14 @@ void BlobStore::make_room_for(const Blob& blob, const std::vector<Peer>& sources
 HoldersWord BlobStore::ask_holders(const StoredBlob& stored, const std::vector<Peer>& live,
                                    std::stop_token stop) {
   const std::vector<Peer> holders = live_holders(stored, live);
-  std::vector<Address> addresses;
-  for (const Peer& holder : holders) addresses.push_back(holder.address);
-  const auto question = [&](std::size_t i) {
-    return store::ConfirmBlob{holders[i].id, stored.blob};
-  };
+  std::vector<store::ConfirmBlob> questions;
+  for (const Peer& holder : holders) questions.push_back({holder.id, stored.blob});
   const Seconds timeout = CallOptions().timeout + store::disk_time(stored.blob.size);
-  const auto answers = call_each(client_, addresses, question, {timeout, stop});
+  const auto answers = ask_while_present(client_, holders, questions, {timeout, stop});
   HoldersWord word;
   for (std::size_t i = 0; i < holders.size(); ++i) {
-    if (answers[i].reply == true) word.confirmed.push_back(holders[i]);
-    if (answers[i].reply == false) word.lacking.push_back(holders[i].id);
+    if (answers[i] == true) word.confirmed.push_back(holders[i]);
+    if (answers[i] == false) word.lacking.push_back(holders[i].id);
   }
   return word;
 }
@@ -362,9 +359,16 @@ std::vector<NodeId> BlobStore::repair(const StoredBlob& stored, const std::vecto
   std::erase_if(places, may_be_safe_to_stop);
   std::erase_if(confirmed, may_be_safe_to_stop);
   const Seconds at_disk_rate = store::disk_time(blob.size);
-  return make_copies(client_, blob, order_copy, 2 * at_disk_rate,
-                     2 * at_disk_rate + Seconds(blob.size / store::kTrickleRate), confirmed, places,
-                     stop);
+  const StoredBlob repaired{
+      blob, make_copies(client_, blob, order_copy, 2 * at_disk_rate,
+                        2 * at_disk_rate + Seconds(blob.size / store::kTrickleRate), confirmed,
+                        places, stop)};
+  // A copy that has waited long for the others may have been collected, since no record names it.
+  if (Clock::now() - began >= store::kLongRepair &&
+      !look_for_copies({repaired}, places, stop).blobs.empty()) {
+    throw Unavailable("a new copy was gone before the others were made");
+  }
+  return repaired.holders;
 }
 
 void BlobStore::take_copy(const Blob& blob, const std::vector<Peer>& sources,

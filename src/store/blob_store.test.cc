@@ -8,6 +8,7 @@
 #include "store/testing/local_stores.h"
 #include "store/testing/trickle.h"
 #include "store/transfer/blob_download.h"
+#include "store/transfer/spread.h"
 #include "store/tunables.h"
 #include "wire/call.h"
 
@@ -299,6 +300,42 @@ TEST(Blobs, RepairGivesNoCopyToADrainedNode) {
               testing::UnorderedElementsAreArray(stored.holders));
   nodes[0].kill();
   EXPECT_THROW(nodes[1].blobs.repair(stored, live), Unavailable);
+}
+
+// A node that works on a file of this size is waited for for 14 hours.
+TEST(Blobs, AnAbsentHolderOfAHugeOneIsNotWaitedFor) {
+  LocalStores nodes(3);
+  StoredBlob stored = put(nodes);
+  stored.blob.size = 1000 * GiB;
+  nodes[2].pause();
+  const HoldersWord word = nodes[0].blobs.ask_holders(stored, nodes.peers());
+  EXPECT_EQ(word.confirmed.size() + word.lacking.size(), 2);
+}
+
+TEST(Spreading, OnlyANodeThatAnswersRollCallsGetsTheTimeOfAHugeFile) {
+  LocalStores nodes(2);
+  nodes[0].pause();
+  HttpServer slow({{"127.0.0.1", 0}, "secret"});
+  slow.route({.method = "PUT", .path = "/cluster/part", .lane = Lane::kDisk},
+             [](const HttpRequest&) {
+               std::this_thread::sleep_for(2 * store::kAbsencePatience);
+               return HttpResponse{};
+             });
+  slow.start();
+  std::vector<NodeId> tried;
+  const auto request = [&](std::size_t, const Peer& peer) {
+    tried.push_back(peer.id);
+    return HttpCall{.to = peer.address, .method = "PUT", .target = "/cluster/part"};
+  };
+  const std::vector<Peer> candidates{
+      nodes[0].peer, {NodeId{"slow"}, "host", slow.address()}, nodes[1].peer};
+  const store::SpreadTask task{1, candidates, request, Seconds{3600}, Seconds{3600}};
+  EXPECT_THAT(store::spread(nodes[1].client, task, {}).holders,
+              UnorderedElementsAre(NodeId{"slow"}));
+  EXPECT_EQ(tried.size(), 2);
+  EXPECT_TRUE(store::spread(nodes[1].client,
+                            {1, {nodes[0].peer}, request, Seconds{3600}, Seconds{3600}}, {})
+                  .holders.empty());
 }
 
 TEST(Blobs, RepairFindsACopyThatWasOnlyFetched) {

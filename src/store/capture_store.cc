@@ -323,20 +323,19 @@ ShardStates CaptureStore::check_shards(const CheckpointId& checkpoint, Rank rank
                                        const CapturePlacement& placement,
                                        const std::vector<Peer>& live, std::stop_token stop) {
   const store::ShardCode code(checkpoint, rank, placement.size, placement.holders.size());
-  std::vector<Address> addresses;
+  std::vector<Peer> holders;
   std::vector<ConfirmShard> questions;
   for (std::size_t shard = 0; shard < code.shards(); ++shard) {
     const auto holder = std::ranges::find(live, placement.holders[shard], &Peer::id);
     if (holder == live.end()) continue;
-    addresses.push_back(holder->address);
+    holders.push_back(*holder);
     questions.push_back({holder->id, code.name(shard), placement.size});
   }
   const Seconds timeout = store::kShardPatience + store::disk_time(code.shard_size());
-  const auto question = [&](std::size_t i) { return questions[i]; };
-  const auto answers = call_each(client_, addresses, question, {timeout, std::move(stop)});
+  const auto answers = ask_while_present(client_, holders, questions, {timeout, std::move(stop)});
   ShardStates states(code.shards(), ShardState::kNotLive);
   for (std::size_t i = 0; i < answers.size(); ++i) {
-    states[questions[i].shard.shard] = state_of(answers[i].reply);
+    states[questions[i].shard.shard] = state_of(answers[i]);
   }
   return states;
 }

@@ -51,11 +51,21 @@ inline Seconds disk_time(Bytes size) {
   return Seconds(size / kSlowDiskRate);
 }
 
+// After a repair that took this long, its copies are looked for again.
+inline constexpr Seconds kLongRepair{60};
+
 // Transfers are judged by their lag, not their length.
 inline constexpr Seconds kLongestTransfer{24 * 3600};
 inline constexpr Seconds kSilenceCheckInterval{0.1};
 
 inline constexpr Seconds kRollCallTimeout{1};
+// More than a packet of any link.
+inline constexpr Bytes kLargeEchoBytes = 10 * KiB;
+// The extra time of a large file is only for a node that answers roll calls meanwhile. They begin
+// after this much silence, and are repeated as often. A second node is tried beside one that has
+// answered none for its patience.
+inline constexpr Seconds kRollCallInterval{1};
+inline constexpr Seconds kAbsencePatience{4};
 // For requests whose answer is not needed.
 inline constexpr Seconds kCourtesyTimeout{1};
 

@@ -39,7 +39,8 @@ void Repairer::tend(std::stop_token stop) {
     scrub_is_recorded_ = scrubbed.has_value();
     scrub_recorded_at_ = Clock::now();
     spdlog::info("taking care of repairs");
-    checkpoints_.emplace(parts_, live_.emplace(parts_.ledger));
+    half_dead_.emplace(parts_, live_.emplace(parts_.ledger));
+    checkpoints_.emplace(parts_, *live_, &*half_dead_);
     surveyor_.emplace(parts_, *live_);
   }
   const auto live = live_->snapshot();
@@ -94,6 +95,7 @@ void Repairer::step_aside_if_cut_off(const LiveNodes::Snapshot& live,
 void Repairer::leave_office() {
   surveyor_.reset();
   checkpoints_.reset();
+  half_dead_.reset();
   live_.reset();
   counted_.reset();
 }
@@ -105,6 +107,7 @@ LiveNodes::Snapshot Repairer::without_dead_holders(LiveNodes::Snapshot live, std
     if (node != live.end()) asked.push_back(peer_of(node->second.profile));
   }
   for (const Peer& dead : call_roll(parts_.client, asked, stop).dead) live.erase(dead.id);
+  std::erase_if(live, [&](const auto& node) { return half_dead_->includes(node.first); });
   return live;
 }
 
@@ -327,7 +330,8 @@ bool Repairer::is_current(const BlobEntry& entry) {
 }
 
 // A holder that was lately silent is replaced unasked, if copying the blob takes less time than
-// waiting for it would. It is still turned to if the others do not suffice.
+// waiting for it would, and so is a half-dead one. It is still turned to if the others do not
+// suffice.
 std::vector<NodeId> Repairer::make_whole(const BlobEntry& entry, const LiveNodes::Snapshot& live,
                                          std::stop_token stop) {
   std::erase_if(silent_, [&](const auto& one) {
@@ -340,9 +344,12 @@ std::vector<NodeId> Repairer::make_whole(const BlobEntry& entry, const LiveNodes
     silent_[holder] = {live.at(holder).incarnation, after_rest({}, kSilentHolderRest)};
   };
   const StoredBlob stored = stored_blob(entry.job, entry.blob);
-  if (!silent_.empty() && store::disk_time(entry.blob.size) < CallOptions().timeout) {
-    std::vector<Peer> others = peers_of(live);
-    std::erase_if(others, [&](const Peer& peer) { return silent_.contains(peer.id); });
+  const bool is_small = store::disk_time(entry.blob.size) < CallOptions().timeout;
+  std::vector<Peer> others = peers_of(live);
+  std::erase_if(others, [&](const Peer& peer) {
+    return (is_small && silent_.contains(peer.id)) || half_dead_->includes(peer.id);
+  });
+  if (others.size() < live.size()) {
     try {
       return parts_.blobs.repair(stored, others, stop, on_loss, on_silence);
     } catch (const Unavailable&) {

@@ -88,7 +88,8 @@ class Repairer {
 
   const NodeParts& parts_;
   Office office_;
-  std::optional<LiveNodes> live_;  // These three exist while in office.
+  std::optional<LiveNodes> live_;  // These four exist while in office.
+  std::optional<HalfDead> half_dead_;
   std::optional<CheckpointCare> checkpoints_;
   std::optional<survey::Surveyor> surveyor_;
 

@@ -28,6 +28,29 @@ TEST_F(Care, TheBlobWithTheFewestCopiesIsRepairedFirst) {
   EXPECT_LT(entry_of(one_left).modified, entry_of(two_left).modified);
 }
 
+TEST_F(Care, CopiesOnANodeThatPassesOnlySmallMessagesAreMadeAnew) {
+  HttpServer server{{{"127.0.0.1", 0}, "secret"}};
+  const Peer peer{NodeId{"deaf"}, "host", server.address()};
+  const TemporaryFolder folder;
+  Disk disk(folder.path() / "store", GiB);
+  BlobStore blobs(peer, disk, server, nodes_[0].client);
+  std::vector<HttpReply> never_sent;
+  server.route_deferred({"POST", "/cluster/echo"}, [&](const HttpRequest&, HttpReply reply) {
+    never_sent.push_back(std::move(reply));
+  });
+  server.start();
+  register_node(ledger_, {.id = peer.id, .host = peer.host, .address = peer.address.text()},
+                ledger_.grant_lease(std::chrono::hours{1}));
+  const StoredBlob stored = nodes_[1].blobs.put(JobId{"job"}, nodes_[1].write_scratch("result"),
+                                                {nodes_[1].peer, nodes_[2].peer, peer});
+  ledger_.commit({.puts = {{job_keys::result_blob(stored.blob.job), encode(record_of(stored))}}});
+  Repairer repairer(parts_);
+  EXPECT_TRUE(tend_until(
+      repairer, [&] { return std::ranges::count(entry_of(stored).blob.holders, peer.id) == 0; }));
+  EXPECT_EQ(copies_of(stored), 3);
+  server.stop();
+}
+
 // Waiting for it once for each would take over three minutes.
 TEST_F(Care, ASilentHolderIsNotWaitedForOnceForEachBlob) {
   std::vector<StoredBlob> results;

@@ -4,6 +4,7 @@
 #include <random>
 #include <ranges>
 
+#include "store/roll_call.h"
 #include "store/transfer/lag.h"
 #include "store/tunables.h"
 
@@ -16,7 +17,7 @@ constexpr int kSilencesOfALostHost = 2;
 class Spreader {
  public:
   Spreader(HttpClient& client, const SpreadTask& task, std::stop_token stop)
-      : task_(task), batch_(client, std::move(stop)), parts_(task.parts) {
+      : task_(task), batch_(client, std::move(stop)), absences_(client), parts_(task.parts) {
     for (Candidate each = 0; each < task.candidates.size(); ++each) unused_.push_back(each);
   }
 
@@ -43,12 +44,27 @@ class Spreader {
 
   const Peer& peer(Candidate candidate) const { return task_.candidates[candidate]; }
 
+  // Only a large file's patience is long enough to need this.
+  Seconds absence(Candidate candidate) {
+    if (task_.patience <= 2 * kAbsencePatience) return {};
+    return absences_.of(peer(candidate), batch_.silence(candidate));
+  }
+
+  // Whether each that is trying has lagged, or been absent, for so many times its patience.
+  bool all_lag(const Part& part, int times) {
+    const auto lags = [&](Candidate candidate) {
+      return absence(candidate) >= times * kAbsencePatience ||
+             lag(batch_, candidate) >= times * task_.patience;
+    };
+    return std::ranges::count_if(part.trying, lags) == std::ssize(part.trying);
+  }
+
   // Starts a node on the part if none is trying, or a rival if those that are have lagged.
   void attend(Part& part) {
     if (part.holder || unused_.empty()) return;
     // None, then once, twice and four times the task's, as more are trying.
-    const Seconds patience = task_.patience * ((1 << part.trying.size()) / 2);
-    if (least_lag(batch_, part.trying) < patience) return;
+    const int times = (1 << part.trying.size()) / 2;
+    if (!all_lag(part, times)) return;
 
     auto crowding = crowding_apart_from(part);
     const auto crowd = [&](Candidate candidate) {
@@ -57,7 +73,7 @@ class Spreader {
     const Candidate chosen = std::ranges::min(unused_, {}, crowd);
     if (!part.trying.empty()) {
       const bool worse_host = crowd(chosen) > crowd(part.trying.back());
-      if (worse_host && least_lag(batch_, part.trying) < patience * kPatienceForAHost) return;
+      if (worse_host && !all_lag(part, times * kPatienceForAHost)) return;
       ++silences_[peer(part.trying.back()).host];
     }
     std::erase(unused_, chosen);
@@ -109,10 +125,14 @@ class Spreader {
   bool give_up_on_silence() {
     bool hopeless = false;
     for (const Part& part : parts_) {
-      if (part.trying.empty() || least_silence(batch_, part.trying) < task_.give_up_after) continue;
+      const auto is_heard = [&](Candidate candidate) {
+        return absence(candidate) < kGiveUpAfter && batch_.silence(candidate) < task_.give_up_after;
+      };
+      if (part.trying.empty() || std::ranges::count_if(part.trying, is_heard) > 0) continue;
       hopeless = true;
       for (const Candidate candidate : part.trying) {
-        note_failure(candidate, fmt::format("silent for {:.3g} s", task_.give_up_after.count()));
+        note_failure(candidate,
+                     fmt::format("silent for {:.0f} s", batch_.silence(candidate).count()));
       }
     }
     return hopeless;
@@ -137,6 +157,7 @@ class Spreader {
 
   const SpreadTask& task_;
   HttpBatch batch_;
+  Absences absences_;
   std::vector<Part> parts_;
   std::vector<Candidate> unused_;
   std::map<std::string_view, int> silences_;  // By host.
