@@ -43,6 +43,13 @@ def test_each_command_has_help(command):
     assert "--" in done.stdout
 
 
+def test_any_byte_but_zero_is_true(tmp_path):
+    structure = {"inputs": [["a"]], "output": [], "size_dict": {"a": 4}}
+    truths = np.array([255, 2, 0, 1], np.uint8).view(bool)
+    np.savez(tmp_path / "truths.npz", network=json.dumps(structure), t0=truths)
+    assert float(run_command("run", tmp_path / "truths.npz").stdout.split()[0]) == 3
+
+
 def test_run_and_plan_need_no_cluster(problem, tmp_path):
     assert_right(problem, report("run", tmp_path / "strip.npz", "--memory", "64MiB"))
     for file in ("strip.json", "strip.npz"):

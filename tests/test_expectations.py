@@ -1,5 +1,9 @@
 """Many local terms from a few sweeps, against dense state vectors."""
 
+import functools
+import re
+from unittest import mock
+
 import numpy as np
 import pytest
 import quimb
@@ -91,6 +95,30 @@ def test_all_bonds_of_a_square_lattice_take_four_jobs_and_its_sites_no_more(clie
     terms = dict.fromkeys(state.gen_bond_coos(), quimb.ham_heis(2))
     harrow.expectations(state, terms | dict.fromkeys(state.sites, PAULI_Z), client, name="bonds")
     assert len(client.jobs(name="bonds")) == 4
+
+
+@pytest.mark.parametrize("call", ["expectations", "amplitudes"])
+def test_an_interrupted_call_is_picked_up_by_repeating_it_and_never_as_a_job(
+    call, client, monkeypatch, capsys
+):
+    circuit = "OPENQASM 2.0; qreg q[3]; ry(0.4) q[0]; ry(1.1) q[1]; ry(2.0) q[2];"
+    arguments = {
+        "expectations": (qtn.MPS_rand_state(6, 3, seed=1), {2: PAULI_Z}),
+        "amplitudes": (circuit, ["111", "000", "101", "010"]),
+    }[call]
+    compute, name = functools.partial(getattr(harrow, call), *arguments), f"interrupted {call}"
+    client.submit([np.ones(2)], ["i"], "", name=name)  # An older job must not stand in.
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(harrow.Job, "_poll", mock.Mock(side_effect=KeyboardInterrupt))
+        compute(client=client, name=name)
+    advice = capsys.readouterr().err
+    assert "client.job" not in advice
+    with pytest.raises(harrow.Refused, match="only parts"):
+        client.job(name)
+    key = re.search(r"idempotency_key='(\w+)'", advice)[1]
+    found = compute(client=client, name=name, idempotency_key=key)
+    assert found.value == pytest.approx(compute().value)
+    assert len(client.jobs(name=name)) == 2
 
 
 def test_terms_that_vanish_by_symmetry_raise_no_alarm():

@@ -1,5 +1,6 @@
 """Amplitudes of quantum circuits."""
 
+import contextlib
 import dataclasses
 from collections.abc import Container, Iterable, Mapping, Sequence, Set
 from typing import Any
@@ -11,6 +12,7 @@ from .circuit_gates import Circuit
 from .embedded import contract
 from .errors import Inexact, Refused
 from .network import Network, as_network
+from .parts import as_parts
 from .result import Result
 
 Bits = str | Sequence[int | str]
@@ -54,8 +56,10 @@ def amplitudes(circuit: Any, bitstrings: Iterable[Bits], **options: Any) -> Resu
             result._with_entries(entries, (_BITSTRING, *output)), stats=result.stats
         )
 
+    is_part = keys and options.get("client") is not None
     try:
-        return in_order(contract(network, **options))
+        with as_parts(options) if is_part else contextlib.nullcontext(options) as own:
+            return in_order(contract(network, **own))
     except Inexact as alarm:
         raise Inexact(in_order(alarm.result), alarm.cause, alarm.reason) from None
 

@@ -23,6 +23,7 @@ from .errors import HarrowError, NotFound, Refused
 from .job import Job
 from .network import Labels, as_network
 from .options import SUBMIT_OPTIONS, check_keywords, engine_options
+from .parts import name_of_part
 from .planning_notice import planning_notice
 from .records import IssuedToken, JobStatus, Node, Quota, State, Token, from_json
 from .transport import PerProcess
@@ -145,7 +146,12 @@ class Client:
         found = []
         if id_or_name and not _JOB_ID.fullmatch(id_or_name):
             whose: dict[str, Any] = {"owner": owner} if owner else {"mine": "true"}
-            found = list(self._list_jobs(name=id_or_name, **whose))
+            found = self._jobs_and_parts(name=id_or_name, **whose)
+            if found and found[-1]["name"] != id_or_name:
+                raise Refused(
+                    f"the jobs of {id_or_name!r} give only parts of its answer: repeat the call "
+                    "of `amplitudes` or `expectations`, with its idempotency_key if it had one"
+                )
         if not found and _OLDER_JOB_ID.fullmatch(id_or_name):
             found = [self._connection.call("GET", f"/v1/jobs/{id_or_name}")]
         if not found:
@@ -158,7 +164,7 @@ class Client:
         """The jobs that this token may see, oldest first."""
         given = {"owner": owner, "name": name, "state": state}
         filters: dict[str, Any] = {key: value for key, value in given.items() if value is not None}
-        return [JobStatus.from_json(job) for job in self._list_jobs(**filters)]
+        return [JobStatus.from_json(job) for job in self._jobs_and_parts(**filters)]
 
     def nodes(self) -> list[Node]:
         """Every node that the cluster knows of, alive or not."""
@@ -210,6 +216,13 @@ class Client:
     def _learn_from(self, listing: dict[str, Any]) -> None:
         self._connection.keep_to(listing.get("cluster"))
         self._connection.learn({node["address"]: node["alive"] for node in listing["nodes"]})
+
+    def _jobs_and_parts(self, **filters: Any) -> list[Any]:
+        jobs = list(self._list_jobs(**filters))
+        if "name" not in filters:
+            return jobs
+        parts = list(self._list_jobs(**filters | {"name": name_of_part(filters["name"])}))
+        return sorted(jobs + parts, key=lambda job: job["id"]) if parts else jobs
 
     def _list_jobs(self, **filters: Any) -> Iterator[dict[str, Any]]:
         after: str | None = ""

@@ -22,6 +22,7 @@ from .client import Client
 from .embedded import contract
 from .errors import Inexact, JobFailed, Refused
 from .network import as_doubles
+from .parts import as_parts
 from .result import Result, Stats, weakest_assurance
 from .scaled import largest
 
@@ -209,15 +210,16 @@ def _contract_all(networks: list, client: Client | None, options: dict[str, Any]
     progress = options.pop("progress", None)
     if client is None:
         return [_even_if_inexact(contract, *network, (), **options) for network in networks]
-    key = options.pop("idempotency_key", None)
     jobs = []
     try:
-        for number, network in enumerate(networks):
-            own_key = f"{key}/{number}" if key else None
-            jobs.append(client.submit(*network, (), idempotency_key=own_key, **options))
-        return [_even_if_inexact(job.result, progress=progress) for job in jobs]
+        with as_parts(options) as own:
+            key = own.pop("idempotency_key")
+            for number, network in enumerate(networks):
+                jobs.append(client.submit(*network, (), idempotency_key=f"{key}/{number}", **own))
+            return [_even_if_inexact(job.result, progress=progress) for job in jobs]
     except (Refused, JobFailed):
-        for job in [] if key else jobs:  # Without a key, nobody could collect them.
+        # Without a key, nobody could collect them.
+        for job in [] if options.get("idempotency_key") else jobs:
             job.cancel()
         raise
 

@@ -15,6 +15,7 @@ from .connection import PROBE_SECONDS, Connection, Habit
 from .environments import element_type, read_environments
 from .errors import JobFailed, NotFound, Unavailable, printable
 from .network import Structure
+from .parts import PART
 from .progress import ProgressBar, describe
 from .records import JobStatus
 from .result import Result, checked_result
@@ -99,6 +100,8 @@ class Job:
             return self._poll(timeout, bar)
         except KeyboardInterrupt:
             bar.erase()
+            if self.name.endswith(PART):
+                raise
             by_name = f" or client.job({self.name!r})" if self.name else ""
             print(
                 f"\nThe job goes on in the cluster. Pick it up with client.job({self.id!r})"

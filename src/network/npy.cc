@@ -80,6 +80,12 @@ void convert(const NpyHeader& header, const ByteSource& source, std::span<Comple
   });
 }
 
+// numpy takes any byte but 0 for True.
+void convert_booleans(const NpyHeader& header, const ByteSource& source, std::span<Complex> into) {
+  convert<std::uint8_t, 1>(header, source, into);
+  for (Complex& number : into) number = number == 0.0 ? 0 : 1;
+}
+
 void append_utf8(std::string& text, std::uint32_t code) {
   if (code < 0x80) return text.push_back(static_cast<char>(code));
   const int tail = code < 0x800 ? 1 : code < 0x10000 ? 2 : 3;
@@ -124,7 +130,7 @@ void read_npy_numbers(const NpyHeader& header, const ByteSource& source, std::sp
       {'i', 2, convert<std::int16_t, 1>},  {'i', 1, convert<std::int8_t, 1>},
       {'u', 8, convert<std::uint64_t, 1>}, {'u', 4, convert<std::uint32_t, 1>},
       {'u', 2, convert<std::uint16_t, 1>}, {'u', 1, convert<std::uint8_t, 1>},
-      {'b', 1, convert<std::uint8_t, 1>}};
+      {'b', 1, convert_booleans}};
   for (const Type& type : kTypes) {
     if (type.kind == header.kind && type.width == header.width) {
       return type.read(header, source, into);

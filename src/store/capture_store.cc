@@ -417,6 +417,15 @@ CapturePlacement CaptureStore::mend(const CheckpointId& checkpoint, Rank rank,
       store::in_random_order(live, {listed == live.end() ? self_ : *listed});
   std::erase_if(candidates,
                 [&](const Peer& peer) { return peer.draining && !holding.contains(peer.id); });
+  std::vector<Peer> staying = candidates;
+  if (std::erase_if(staying, std::mem_fn(&Peer::draining)) > 0) {
+    try {
+      if (staying.size() <= kParityShards) throw Unavailable("too few nodes stay");
+      return spread_capture(checkpoint, rank, capture, staying, placement.holders.size(), stop);
+    } catch (const Unavailable&) {
+      if (health_of(states) == CaptureHealth::kWhole || stop.stop_requested()) throw;
+    }
+  }
   return spread_capture(checkpoint, rank, capture, std::move(candidates), placement.holders.size(),
                         stop);
 }

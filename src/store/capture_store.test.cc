@@ -116,9 +116,26 @@ TEST(Captures, MendingGivesNoShardToADrainedNodeThatHasNone) {
   nodes.add("a third");
   std::vector<Peer> live = nodes.peers();
   for (const int node : {1, 2, 3, 4}) live[node].draining = true;
-  const ShardStates states = carer.check_shards(kCheckpoint, 0, first, live);
-  EXPECT_THAT(carer.mend(kCheckpoint, 0, first, states, live).holders,
-              testing::UnorderedElementsAreArray(first.holders));
+  const auto mend = [&] {
+    return carer.mend(kCheckpoint, 0, first, carer.check_shards(kCheckpoint, 0, first, live), live);
+  };
+  EXPECT_THROW(mend(), Unavailable) << "it is whole, and has nowhere to go";
+  nodes[0].wipe();
+  EXPECT_THAT(mend().holders, testing::UnorderedElementsAreArray(first.holders));
+}
+
+TEST(Captures, ANarrowerCodeGoesBeforeDrainedHoldersIfAStayingNodeIsFull) {
+  LocalStores nodes(7);
+  const CapturePlacement first = protect(nodes);
+  nodes.add("host", 10 * KiB);
+  std::vector<Peer> live = nodes.peers();
+  for (const int node : {4, 5, 6}) live[node].draining = true;
+  CaptureStore& carer = nodes[0].captures;
+  const CapturePlacement second =
+      carer.mend(kCheckpoint, 0, first, carer.check_shards(kCheckpoint, 0, first, live), live);
+  EXPECT_THAT(second.holders, testing::UnorderedElementsAre(NodeId{"n0"}, NodeId{"n1"},
+                                                            NodeId{"n2"}, NodeId{"n3"}));
+  EXPECT_TRUE(read_all(nodes, second) == kContent);
 }
 
 // The repairer calls the roll just before it sends, and its disk goes wrong at that moment.

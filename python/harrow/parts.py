@@ -1,0 +1,30 @@
+"""Jobs whose values are not the answer, since the call that submitted them finishes it."""
+
+import contextlib
+import sys
+import uuid
+from collections.abc import Iterator
+from typing import Any
+
+# Ends the name of such a job, so that nobody who asks for the call's name is given its value.
+PART = "(part)"
+
+
+def name_of_part(name: str) -> str:
+    return f"{name} {PART}" if name else PART
+
+
+@contextlib.contextmanager
+def as_parts(options: dict[str, Any]) -> Iterator[dict[str, Any]]:
+    """The options to submit them with. On Ctrl-C it says how to get the answer."""
+    name, key = options.get("name") or "", options.get("idempotency_key") or uuid.uuid4().hex
+    try:
+        own_name = name_of_part(name) if isinstance(name, str) else name
+        yield options | {"name": own_name, "idempotency_key": key}
+    except KeyboardInterrupt:
+        print(
+            "\nThe work goes on in the cluster. To get its answer, repeat this call with "
+            f"idempotency_key={key!r}.",
+            file=sys.stderr,
+        )
+        raise
