@@ -67,9 +67,9 @@ TEST_F(Care, ARepairDoesNotHandAResultToNodesThatWereDrainedMeanwhile) {
   });
   Repairer repairer(parts_);
   ASSERT_TRUE(tend_until(repairer, [&] { return entry_of(stored).modified > before; }));
-  EXPECT_THAT(entry_of(stored).blob.holders,
-              testing::UnorderedElementsAre(live_[2].profile.id, live_[3].profile.id,
-                                            live_[7].profile.id));
+  EXPECT_THAT(
+      entry_of(stored).blob.holders,
+      testing::UnorderedElementsAre(live_[2].profile.id, live_[3].profile.id, live_[7].profile.id));
 }
 
 }  // namespace
