@@ -30,6 +30,11 @@ With three or four missing it starts 20 s later. The ledger grows by one small k
 
 The first fix stopped waiting once three other nodes had answered, but those may have been off while the voters changed. It also let one lost disk and three silent nodes pass, and did not wait at all for three or four.
 
+## An attempt that was not kept
+
+Waiting for good for three or four silent nodes cures the second case below, and was tried. On real processes, a cluster of eight whose five voters came back from a power cut with sound disks then stayed down, and asked for `harrow recover`; without the change it serves after 22 s.
+Three tests of the rules that ask for that restart failed. So every such power cut would need the one command that is unsafe by nature, and in the bad history that command goes on from the same old logs. The first case would remain in any event.
+
 ## What is left, and why no rule can cure it
 
 Take a cluster whose voters are A to E, and two histories that are the same up to a moment *t*.

@@ -17,8 +17,8 @@ It still takes no older log than the one that the operator agreed to. A recovery
 
 ## Test
 
-`DisturbedRecovery`, at nodes that only act the part.
+`DisturbedRecovery`, at nodes that only act the part. Pairs of real commands were also run by hand, but did not meet the moment of the hang.
 
 ## Cost
 
-None. Each such disk still delays the command by up to 30 s. Two recoveries at once can still interrupt each other, and both then say so.
+None. Each such disk still delays the command by up to 30 s. Two recoveries at once can still interrupt each other, and then one or both fail at once.
