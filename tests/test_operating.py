@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from pathlib import Path
 
+import httpx
 import pytest
 
 import harrow
@@ -216,6 +217,43 @@ def test_commands_find_a_cluster_by_its_contacts_once_its_founders_have_gone(fiv
     elsewhere = ("--address", "127.0.0.2:1", "--patience", "1")
     assert run_command("nodes", "--config", config, *elsewhere).returncode == 3
     assert run_command("nodes", "--config", configure(contacts=[])).returncode == 0
+
+
+def test_recover_and_the_doctor_do_not_take_another_clusters_ledger_for_theirs(
+    five, moved, configure, tmp_path
+):
+    def recover(config, *more):
+        done = run_command("recover", "--config", config, *more)
+        assert done.returncode == 2
+        return done.stderr
+
+    first, no_data = five.layout["nodes"][0], {"data": str(tmp_path / "none")}
+    others_off = [moved, *(f"127.0.0.{i}:1" for i in range(2, 6))]
+    config = configure(voters=others_off, id=first["id"], data=first["data"])
+    assert "none of the 0 nodes" in recover(config)
+    eventually(lambda: f"{moved}: different clusters" in "".join(diagnose(config)))
+
+    config = configure(voters=others_off, **no_data)
+    eventually(lambda: "may belong to another cluster" in recover(config))
+    eventually(lambda: f"{moved}: different clusters" in "".join(diagnose(config)))
+
+    config = configure(voters=[moved, *five.addresses[:4]], **no_data)
+    eventually(lambda: "has a quorum" in recover(config))
+    both = ("--address", f"{moved},{five.addresses[0]}")
+    eventually(lambda: "different clusters" in recover(config, *both))
+    eventually(lambda: moved not in "".join(diagnose(config)))
+
+
+def test_a_nodes_store_serves_no_node_of_another_cluster():
+    with harrow.LocalCluster(nodes=5, memory="64MiB") as cluster:
+        secret = Path(cluster.directory, "cluster.secret").read_text().strip()
+        reply = httpx.get(
+            f"http://{cluster.addresses[0]}/cluster/nodes/n0/blobs/j1/{32 * '0'}",
+            headers={"Authorization": f"Bearer {secret}", "Harrow-Cluster": 16 * "1"},
+            timeout=PATIENCE_SECONDS,
+            trust_env=False,
+        )
+    assert reply.status_code == 503 and "different clusters" in reply.text
 
 
 def test_a_stopped_cluster_is_started_by_the_program_that_is_asked_to(tmp_path):

@@ -28,7 +28,10 @@ ExitCode RecoverCommand::run() const {
 
   access.token = read_secret(secret_path);
   require_privacy(access, parse_node_addresses(nodes));
-  const RecoveryPlan plan = plan_recovery(nodes, access);
+  MeantCluster meant{.founders = resolve_node_addresses(founders, false),
+                     .contacts = resolve_node_addresses(contacts, false)};
+  if (!node_folder.empty()) meant.stamp = ClusterStamp(node_folder / "cluster").get();
+  const RecoveryPlan plan = plan_recovery(nodes, access, meant);
   fmt::print("{}\n{}\n", plan.findings, plan.risk);
   if (!accept_the_risk) throw Refused("nothing was changed; to go on, add --accept-the-risk");
   fmt::print("The ledger continues from the log of {}. It takes changes once four nodes vote.\n",

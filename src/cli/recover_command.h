@@ -13,6 +13,9 @@ struct RecoverCommand {
   std::vector<std::string> addresses;
   Path secret_file;
   Path certificates;  // In place of `secret_file`, for a cluster that speaks TLS.
+  // From a node's configuration. They tell which cluster is meant.
+  Path node_folder;
+  std::vector<std::string> founders, contacts;
   // Restarts the ledger, where otherwise the command only reports; there is no gain to measure. It
   // is off because what only the lost voters knew is lost, and voters that are merely cut off would
   // be a second cluster. Turn it on once they are gone for good (journal/ledger-and-voters.md).

@@ -52,6 +52,11 @@ void ClusterStamp::check_caller(const HttpRequest& request) const {
                     text_of(get()), caller->second);
 }
 
+void ClusterStamp::check_peer(const HttpRequest& request) const {
+  const auto caller = request.headers.find(kClusterHeader);
+  if (caller != request.headers.end() && caller->second != text_of({})) check_caller(request);
+}
+
 bool is_cluster_complaint(std::string_view error) {
   return error.starts_with(kClusterComplaint);
 }
@@ -65,6 +70,24 @@ std::string cluster_that_complains(std::string_view error) {
   if (!is_cluster_complaint(error) || at == error.npos) return "";
   error.remove_prefix(at + kBeforeOwnCluster.size());
   return std::string(error.substr(0, error.find(',')));
+}
+
+HttpClientOptions keeping_to(ClusterId cluster, HttpClientOptions access) {
+  access.headers = [cluster] { return HttpHeaders{{kClusterHeader, text_of(cluster)}}; };
+  return access;
+}
+
+std::map<Address, ClusterReply> ask_for_clusters(const HttpClientOptions& access,
+                                                 const std::vector<Address>& nodes,
+                                                 Seconds timeout) {
+  HttpClient client(access);
+  const auto answers = call_all(client, nodes, AskCluster{}, {timeout});
+  std::map<Address, ClusterReply> replies;
+  for (std::size_t i = 0; i < nodes.size(); ++i) {
+    const auto& reply = answers[i].reply;
+    if (reply && reply->cluster != ClusterId{}) replies[nodes[i]] = *reply;
+  }
+  return replies;
 }
 
 std::optional<ClusterId> choose_cluster(const std::map<Address, ClusterReply>& replies,

@@ -36,11 +36,13 @@ class ClusterStamp {
 
   // As clients are told it, and then say it in the header `harrow-cluster`.
   std::string text() const;
-  // What this node's calls about the ledger carry.
+  // What this node's calls carry.
   HttpHeaders headers() const;
   // Throws Unavailable if this node has a stamp, and the node that calls has another or none. A
-  // caller that names no cluster, such as `harrow recover`, passes.
+  // caller that names no cluster, such as a new client, passes.
   void check_caller(const HttpRequest& request) const;
+  // For every request between nodes. One without a stamp passes too, since it must be able to ask.
+  void check_peer(const HttpRequest& request) const;
 
  private:
   const Path file_;
@@ -55,6 +57,9 @@ bool is_cluster_complaint(std::string_view error);
 // cluster. The second gives that name from its error, or nothing.
 HttpHeaders headers_of_no_cluster();
 std::string cluster_that_complains(std::string_view error);
+
+// With these options, no node of another cluster serves a client.
+HttpClientOptions keeping_to(ClusterId cluster, HttpClientOptions access);
 
 // Routes that serve no other cluster's nodes.
 struct OwnClusterRoutes {
@@ -83,6 +88,11 @@ struct AskCluster {
   static constexpr char kName[] = "ledger-cluster";
   using Reply = ClusterReply;
 };
+
+// Of those that answer and have a stamp. `access` holds the cluster's secret, and names no cluster.
+std::map<Address, ClusterReply> ask_for_clusters(const HttpClientOptions& access,
+                                                 const std::vector<Address>& nodes,
+                                                 Seconds timeout);
 
 // The cluster that a node without a stamp belongs to, if the replies leave no doubt. One founder's
 // word is not enough, since its host may have gone on to another cluster. So it must have been told

@@ -58,26 +58,29 @@ bool has_node_at_localhost(const NodeConfig& config) {
 
 HttpServerOptions server_options(const NodeConfig& config, Callers& callers,
                                  const LedgerService& ledger_service) {
-  return {.address = config.listen,
-          .cluster_secret = config.secret,
-          .authenticate = std::bind_front(&Callers::identify, &callers),
-          .credentials = config.credentials,
-          .peer_sessions = tls_memory(config) / kTlsMemoryPerPeer,
-          .connections = (config.memory_cap - kCapWithoutConnections) / kCapPerConnection,
-          .more_disk_threads = count_large_streams(config.memory_cap, config.threads),
-          .recognise = std::bind_front(recognise, std::cref(config)),
-          .check_client =
-              [&](const HttpRequest& request) { ledger_service.stamp().check_caller(request); },
-          .tokens_named = std::bind_front(tokens_named, std::cref(config)),
-          .advertised = config.address,
-          .admits_tunnels = !has_node_at_localhost(config)};
+  return {
+      .address = config.listen,
+      .cluster_secret = config.secret,
+      .authenticate = std::bind_front(&Callers::identify, &callers),
+      .credentials = config.credentials,
+      .peer_sessions = tls_memory(config) / kTlsMemoryPerPeer,
+      .connections = (config.memory_cap - kCapWithoutConnections) / kCapPerConnection,
+      .more_disk_threads = count_large_streams(config.memory_cap, config.threads),
+      .recognise = std::bind_front(recognise, std::cref(config)),
+      .check_client =
+          [&](const HttpRequest& request) { ledger_service.stamp().check_caller(request); },
+      .check_peer = [&](const HttpRequest& request) { ledger_service.stamp().check_peer(request); },
+      .tokens_named = std::bind_front(tokens_named, std::cref(config)),
+      .advertised = config.address,
+      .admits_tunnels = !has_node_at_localhost(config)};
 }
 
 // Traffic leaves from the node's own address, so that a firewall can tell a host's nodes apart.
-HttpClientOptions client_options(const NodeConfig& config) {
+HttpClientOptions client_options(const NodeConfig& config, const LedgerService& ledger_service) {
   return {.source_ip = config.listen.ip == config.address.ip ? config.address.ip : "",
           .token = config.secret,
-          .trust = config.trust};
+          .trust = config.trust,
+          .headers = [&] { return ledger_service.stamp().headers(); }};
 }
 
 // The store's folder may be a mount of its own. If it cannot be made yet, its parent stands in.
@@ -150,9 +153,9 @@ struct StepBack {
 struct Node::Parts {
   const NodeConfig config;
   const Peer self{config.id, config.host, config.address};
-  // Asks the other two only once started.
+  // These two ask later parts only once started.
   HttpServer server{server_options(config, callers, ledger_service)};
-  HttpClient client{client_options(config)};
+  HttpClient client{client_options(config, ledger_service)};
   HangWatch hang_watch;
   LedgerService ledger_service{ledger_config(config, hang_watch), server};
   StepBack step_back{};

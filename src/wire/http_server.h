@@ -131,6 +131,8 @@ struct HttpServerOptions {
   // Sees the head of a client's request before its token is looked at, and may throw to turn it
   // away. Must not block.
   std::function<void(const HttpRequest&)> check_client;
+  // The same for a request that has shown the cluster's secret.
+  std::function<void(const HttpRequest&)> check_peer;
 
   // The rest is for proving itself to clients without TLS: see wire/hello.h.
 

@@ -131,6 +131,9 @@ void add_recover(CLI::App& app, ExitCode& exit_code) {
       "voters knew are lost. If those voters are merely cut off, you get two clusters.");
   add_config_file(flags, {{"voters", "--address"},
                           {"contacts", "--address"},
+                          {"data", "--node-folder"},
+                          {"voters", "--node-voters"},
+                          {"contacts", "--node-contacts"},
                           {"secret-file", "--secret-file"},
                           {"certificates", "--certificates"}});
   flags.add_option("--dir", recover.folder, "A local cluster's folder");
@@ -138,6 +141,10 @@ void add_recover(CLI::App& app, ExitCode& exit_code) {
   flags.add_option("--secret-file", recover.secret_file, "Without TLS: holds the cluster's secret");
   flags.add_option("--certificates", recover.certificates, "The folder with ca.pem and the secret");
   flags.add_flag("--accept-the-risk", recover.accept_the_risk, "Go on; otherwise only report");
+  // Only for that file.
+  flags.add_option("--node-folder", recover.node_folder)->group("");
+  flags.add_option("--node-voters", recover.founders)->delimiter(',')->group("");
+  flags.add_option("--node-contacts", recover.contacts)->delimiter(',')->group("");
 }
 
 }  // namespace

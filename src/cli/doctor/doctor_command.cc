@@ -28,8 +28,9 @@ Findings examine_local_cluster(const ClusterFolder& cluster) {
     if (node.voter) founders.push_back(Address::parse(node.address));
   }
   Findings findings{check_disk(cluster.nodes_folder(), std::nullopt, 0)};
-  HttpClient client({.token = read_secret(cluster.secret_file()), .trust = cluster.trust()});
-  append(findings, check_peers(client, founders));
+  const HttpClientOptions access{.token = read_secret(cluster.secret_file()),
+                                 .trust = cluster.trust()};
+  append(findings, check_peers(access, founders, {}, {}));
   return findings;
 }
 
@@ -41,13 +42,15 @@ HttpClientOptions access_of(const NodeCommand& node) {
 
 Findings examine_settings_and_peers(const NodeCommand& node) try {
   node.check();
-  std::vector<Address> known = resolve_node_addresses(node.voters, false);
-  std::ranges::copy(resolve_node_addresses(node.contacts, false), std::back_inserter(known));
+  const std::vector<Address> founders = resolve_node_addresses(node.voters, false);
+  const std::vector<Address> contacts = resolve_node_addresses(node.contacts, false);
   const HttpClientOptions access = access_of(node);
-  require_privacy(access, known);
-  HttpClient client(access);
+  require_privacy(access, founders);
+  require_privacy(access, contacts);
+  const ClusterId stamp =
+      node.data.empty() ? ClusterId{} : ClusterStamp(node.data / "cluster").get();
   Findings findings{{"settings", Health::kOk, "a node would start with them"}};
-  append(findings, check_peers(client, known));
+  append(findings, check_peers(access, founders, contacts, stamp));
   return findings;
 } catch (const std::exception& error) {
   return {{"settings", Health::kFault, error.what(), "a node cannot start until this is mended"}};

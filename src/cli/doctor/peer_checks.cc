@@ -23,7 +23,9 @@ Listing list_nodes(HttpClient& client, const std::vector<Address>& known) {
     return HttpCall{.to = known[i], .target = "/v1/nodes", .timeout = kPeerProbeTimeout};
   };
   for (const HttpResult& result : client.send_all(known.size(), ask)) {
-    if (result.status == 503) trouble = result.error_message();
+    if (result.status == 503 && !is_cluster_complaint(result.error_message())) {
+      trouble = result.error_message();
+    }
     if (!result.ok()) continue;
     Listing listing;
     const auto reply = nlohmann::json::parse(result.body);
@@ -42,6 +44,9 @@ std::string remedy_for(const HttpResult& result, const Address& node) {
     return "give every host the same certificates and secret";
   }
   if (is_format_complaint(result.error_message())) return "install releases of one format";
+  if (is_cluster_complaint(result.error_message())) {
+    return "unless that host has been moved on purpose, correct `voters`, `contacts` or `data`";
+  }
   return fmt::format(
       "start that node or see its log; open TCP port {} to it; if it is gone for "
       "good, `harrow drain` it",
@@ -92,7 +97,16 @@ Finding check_voters(const std::vector<Address>& voters) {
 
 }  // namespace
 
-Findings check_peers(HttpClient& client, const std::vector<Address>& known) {
+Findings check_peers(const HttpClientOptions& access, const std::vector<Address>& founders,
+                     const std::vector<Address>& contacts, ClusterId stamp) {
+  std::vector<Address> known = founders;
+  std::ranges::copy(contacts, std::back_inserter(known));
+  if (stamp == ClusterId{}) {
+    stamp = choose_cluster(ask_for_clusters(access, known, kPeerProbeTimeout), founders,
+                           {contacts.begin(), contacts.end()})
+                .value_or(ClusterId{});
+  }
+  HttpClient client(keeping_to(stamp, access));
   std::vector<Address> nodes = known;
   Finding ledger;
   try {

@@ -3,11 +3,14 @@
 #pragma once
 
 #include "cli/doctor/finding.h"
-#include "wire/http_client.h"
+#include "ledger/cluster_stamp.h"
 
 namespace harrow::doctor {
 
-// Asks the `known` nodes, and then all others that they list. `client` holds the cluster's secret.
-Findings check_peers(HttpClient& client, const std::vector<Address>& known);
+// Asks the founders and contacts, and then all others that they list. `access` holds the cluster's
+// secret. Keeps to the cluster of `stamp`, or if that is zero, to the one that a new node would
+// join.
+Findings check_peers(const HttpClientOptions& access, const std::vector<Address>& founders,
+                     const std::vector<Address>& contacts, ClusterId stamp);
 
 }  // namespace harrow::doctor

@@ -104,19 +104,77 @@ std::optional<std::string> recover_at(HttpClient& client, const Address& survivo
   }
 }
 
+// Throws Refused if there are several. Zero if there is none.
+ClusterId only_cluster(const std::map<Address, ClusterId>& named) {
+  if (named.empty()) return {};
+  const auto& [first, cluster] = *named.begin();
+  for (const auto& [node, other] : named) {
+    if (other == cluster) continue;
+    throw Refused(
+        "the nodes at {} and {} belong to different clusters; name only nodes of the one to be "
+        "recovered, with --address",
+        first.text(), node.text());
+  }
+  return cluster;
+}
+
+// A host that the operator names may have gone on to another cluster with the same secret.
+ClusterId cluster_to_recover(const std::vector<Address>& nodes, const HttpClientOptions& access,
+                             const MeantCluster& meant) {
+  if (meant.stamp != ClusterId{}) return meant.stamp;
+  const auto replies = ask_for_clusters(access, nodes, kProbeTimeout);
+  std::map<Address, ClusterId> named;
+  if (replies.empty()) {
+    // Nodes that have lost their stamps learn them only from a ledger that serves.
+    HttpClient client(keeping_to({}, access));
+    for (const auto& [node, report] : survey(client, {nodes.begin(), nodes.end()})) {
+      if (report.log) named[node] = {report.log->cluster};
+    }
+    return only_cluster(named);
+  }
+  for (const auto& [node, reply] : replies) named[node] = reply.cluster;
+  // The operator's own addresses overrule those of the file.
+  const auto is_asked = [&](const Address& node) { return std::ranges::count(nodes, node) > 0; };
+  if (meant.founders.empty() || !std::ranges::all_of(meant.founders, is_asked)) {
+    return only_cluster(named);
+  }
+  const auto chosen =
+      choose_cluster(replies, meant.founders, {meant.contacts.begin(), meant.contacts.end()});
+  if (!chosen) {
+    throw Refused(
+        "the node at {} was given other `voters`, so it may belong to another cluster; start this "
+        "one's nodes, or name one of them with --address",
+        replies.begin()->first.text());
+  }
+  // Two clusters may have been given the same founders.
+  auto others = replies;
+  std::erase_if(others, [&](const auto& one) { return one.second.cluster == *chosen; });
+  return choose_cluster(others, meant.founders, {}) ? only_cluster(named) : *chosen;
+}
+
 }  // namespace
 
 RecoveryPlan plan_recovery(const std::vector<std::string>& addresses,
-                           const HttpClientOptions& access) {
-  HttpClient client(access);
+                           const HttpClientOptions& access, const MeantCluster& meant) {
+  std::vector<Address> nodes;
+  for (const std::string& address : addresses) nodes.push_back(Address::parse(address));
+  const ClusterId cluster = cluster_to_recover(nodes, access, meant);
+  HttpClient client(keeping_to(cluster, access));
   const VoterReports reports = survey_without_quorum(client, addresses);
   const std::vector<Address> choices = survivors(reports);
   if (choices.empty()) {
-    throw Refused("none of the {} nodes that answered has a usable copy of the ledger",
-                  reports.size());
+    throw Refused(
+        "none of the {} nodes of this cluster that answered has a usable copy of the ledger",
+        reports.size());
+  }
+  // A node without a stamp answers anybody.
+  for (const Address& node : choices) {
+    if (reports.at(node).log->cluster == cluster.value) continue;
+    throw Refused("the log at {} is of another cluster; stop that node first", node.text());
   }
   const VoterReport& best = reports.at(choices[0]);
   RecoveryPlan plan{.survivor = choices[0].text(), .era = best.era, .end = best.log->end};
+  plan.cluster = cluster;
   for (const auto& [node, report] : reports) plan.nodes.push_back(node.text());
   std::set<Address> concerned = members_mentioned(reports);
   concerned.insert(choices.begin(), choices.end());
@@ -133,7 +191,7 @@ RecoveryPlan plan_recovery(const std::vector<std::string>& addresses,
 }
 
 std::string force_recovery(const RecoveryPlan& plan, const HttpClientOptions& access) {
-  HttpClient client(access);
+  HttpClient client(keeping_to(plan.cluster, access));
   std::string failures;
   for (const Address& survivor : survivors(survey_without_quorum(client, plan.nodes))) {
     const auto failure = recover_at(client, survivor, plan);

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "ledger/cluster_stamp.h"
 #include "ledger/etcd/log_summary.h"
 #include "wire/http_client.h"
 
@@ -16,12 +17,20 @@ struct RecoveryPlan {
   std::vector<std::string> nodes;  // Those that answered.
   std::uint32_t era = 0;           // Of the survivor's log,
   LogPosition end;                 // and where that ends.
+  ClusterId cluster;               // No other cluster's node is asked or told anything.
+};
+
+// What a node's configuration file says of the cluster, if the operator has given one.
+struct MeantCluster {
+  ClusterId stamp;                // Of its folder. Failing that,
+  std::vector<Address> founders;  // these tell it as they do to a new node.
+  std::vector<Address> contacts;
 };
 
 // Asks the nodes at `addresses`, and the voters that they know of. Changes nothing. Throws Refused
-// if the ledger has a quorum, or if no log is found.
+// if the ledger has a quorum, if no log is found, or if it is in doubt which cluster is meant.
 RecoveryPlan plan_recovery(const std::vector<std::string>& addresses,
-                           const HttpClientOptions& access);
+                           const HttpClientOptions& access, const MeantCluster& meant = {});
 
 // Makes the survivor's log the ledger, and five voters are appointed anew. If its disk does not
 // serve, it is left as it was, and any other that can be given the same log is tried. Returns the

@@ -524,6 +524,16 @@ TEST_F(RestartTest, TheLedgerOfAnAbandonedRecoveryGivesWayToTheNextRecoverys) {
   expect_holds("later", "yes");
 }
 
+TEST_F(RestartTest, FoldersThatDoNotNameTheirClusterCanBeRecovered) {
+  found(5);
+  cluster_->kill(cluster_->all());
+  for (const std::size_t node : cluster_->all()) fs::remove(cluster_->folder(node) / "cluster");
+  cluster_->start({0, 1, 2});
+  recover({0, 1, 2});
+  cluster_->start({3, 4});
+  cluster_->settle();
+}
+
 TEST_F(RestartTest, ADiskRestoredToWhenItVotedAloneGivesWayThoughItHasRestartedByItself) {
   found(7, 2);
   EXPECT_THAT(writers_->broken_promises(), IsEmpty());

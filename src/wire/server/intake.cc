@@ -62,6 +62,9 @@ Intake::Intake(ServerCore& core, HttpRequest head)
     core.options.check_client(request_);
   }
   party_ = identify();
+  if (route().access == Access::kCluster && core.options.check_peer) {
+    core.options.check_peer(request_);
+  }
   share_.emplace(core.budget, *party_);
   const Bytes size = kRequestOverhead + head_size(request_) + (core_.tls ? kTlsSession : 0);
   charge(std::max(size, core.least_charge(*party_)));
