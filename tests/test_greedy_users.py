@@ -8,6 +8,7 @@ import socket
 from collections.abc import Iterator
 from pathlib import Path
 
+import httpx
 import numpy as np
 import pytest
 
@@ -115,6 +116,21 @@ def test_a_user_who_stays_connected_cannot_take_every_planner(cluster, client, h
                 status_of(held.enter_context(upload(cluster, node, token, hour_of_planning))) == 429
             )
         assert_serves(cluster, cluster.addresses)
+
+
+def test_nor_can_one_who_has_a_key_compared_with_other_networks(cluster, client, hour_of_planning):
+    token = client.issue_token("repeater").token
+    with harrow.connect(cluster.addresses, token) as own:
+        own.submit([np.ones(2)], ["a"], "", idempotency_key="k").result(PATIENCE_SECONDS)
+    eventually(lambda: not any(is_planning(cluster, node) for node in range(NODES)))
+    headers = {"Authorization": f"Bearer {token}", "Idempotency-Key": "k"}
+    with contextlib.ExitStack() as held:
+        for node in range(3):
+            occupy(held, cluster, node, token, hour_of_planning)
+        url = f"http://{cluster.addresses[-1]}/v1/jobs"
+        answer = httpx.post(url, content=hostile.ring(), headers=headers, timeout=PATIENCE_SECONDS)
+        assert answer.status_code == 429
+        assert "kept for other users" in answer.text
 
 
 def test_patience_runs_out_while_every_node_is_busy(cluster, hour_of_planning, tmp_path):

@@ -152,6 +152,14 @@ void mark_as_staying(Ledger& ledger, const NodeId& id, const std::string& call) 
       ledger, id, [](NodeProfile& profile) { profile.draining = false; }, call);
 }
 
+std::optional<Condition> while_none_is_drained(Ledger& ledger, const std::set<NodeId>& holders) {
+  const Condition no_drain_begins = unchanged(kDrainsKey, ledger.get(kDrainsKey));
+  if (std::ranges::any_of(find_known_nodes(ledger, holders), &NodeProfile::draining)) {
+    return std::nullopt;
+  }
+  return no_drain_begins;
+}
+
 void set_disk_room(Ledger& ledger, const NodeId& id, const DiskRoom& room) {
   amend(ledger, id, [&](NodeProfile& profile) { profile.disk_room = room; });
 }

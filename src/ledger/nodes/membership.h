@@ -84,6 +84,10 @@ void mark_as_draining(Ledger& ledger, const NodeId& id, const std::string& call 
                       const Transaction& with = {});
 void mark_as_staying(Ledger& ledger, const NodeId& id, const std::string& call = {});
 
+// For the transaction that first names the holders of a file, of which a drain knows nothing until
+// then. Nothing if one of them is being drained, and so may have been called safe to stop.
+std::optional<Condition> while_none_is_drained(Ledger& ledger, const std::set<NodeId>& holders);
+
 // Nor does this change the incarnation.
 void set_disk_room(Ledger& ledger, const NodeId& id, const DiskRoom& room);
 

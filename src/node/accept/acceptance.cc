@@ -89,6 +89,11 @@ Acceptance::Acceptance(const NodeConfig& config, const NodeParts& parts)
 JobId Acceptance::accept(const Upload& upload, std::stop_token stop) {
   // A large upload takes minutes to check.
   Confinement until_stopped([](Bytes needed) { return needed; }, stop);
+  std::optional<PlanningMark> checking;
+  if (upload.body->size() >= kQueuedUploadBytes) {
+    const std::size_t live_nodes = take_census(parts_, config_.id).live.caps.size();
+    checking.emplace(marks_, parts_.self(), upload.caller).require_fair_share(live_nodes);
+  }
   {
     const Confined confined(&until_stopped);
     check_as_it_was_sent(upload);
@@ -110,6 +115,7 @@ JobId Acceptance::accept(const Upload& upload, std::stop_token stop) {
     const Submission submission = read_submission(upload, options);
     Upload rest = upload;
     if (upload.body->size() < whole) rest.options = options;
+    checking.reset();
     return find_or_create(rest, submission, stop);
   } catch (const TooLarge& refusal) {
     rule_out_damage();
@@ -175,7 +181,8 @@ JobId Acceptance::store_and_commit(PlannedJob planned, const Caller& caller, con
                                    std::stop_token stop) {
   NewJob& job = planned.job;
   const JobId id = job.record.id;
-  const std::vector<Peer> live = schedule::JobFiles(parts_, id, {}, stop).sample_staying_peers();
+  schedule::JobFiles files(parts_, id, {}, stop);
+  const std::vector<Peer> live = files.sample_staying_peers();
 
   const AcceptanceMark mark(marks_, id, parts_.self());
   const auto store = [&](const LeafFile& leaf_file, BlobRecord& leaves, const Path& plan_file,
@@ -194,10 +201,23 @@ JobId Acceptance::store_and_commit(PlannedJob planned, const Caller& caller, con
     store({fallback_leaves(folder / kLeafFile), planned.fallback_leaf_identity},
           job.fallback->leaves, folder / kFallbackPlanFile, job.fallback->plan);
   }
+  std::vector<BlobRecord*> blobs{&job.leaves, &job.plan};
+  if (job.fallback) blobs.insert(blobs.end(), {&job.fallback->leaves, &job.fallback->plan});
+  const auto all_holders = [&] {
+    std::set<NodeId> holders;
+    for (const BlobRecord* blob : blobs) holders.insert(blob->holders.begin(), blob->holders.end());
+    return holders;
+  };
+  std::optional<Condition> holders_stay = while_none_is_drained(parts_.ledger, all_holders());
+  if (!holders_stay) {
+    for (BlobRecord* blob : blobs) *blob = record_of(files.leave_drained(stored_blob(id, *blob)));
+    holders_stay = while_none_is_drained(parts_.ledger, all_holders());
+  }
+  if (!holders_stay) throw Unavailable("a node was drained while it took the job's files");
   job.record.accepted_at = wall_now();
   if (job.fallback) job.fallback->record.accepted_at = job.record.accepted_at;
   const JobId accepted =
-      create_for(caller, parts_.ledger, planned, {.conditions = {mark.stands()}});
+      create_for(caller, parts_.ledger, planned, {.conditions = {mark.stands(), *holders_stay}});
   if (accepted == id) {
     counters.jobs_accepted += 1;
     spdlog::info("job {}: accepted from {}, planned in {:.2f} s: {} slices, gangs of {} to {}", id,

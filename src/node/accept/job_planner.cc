@@ -216,6 +216,8 @@ PlannedJob JobPlanner::prepare_in(PlanningMemory& memory, const Task& task) {
 Checksum JobPlanner::fingerprint(const Upload& upload, const Submission& submission,
                                  const Path& folder, std::stop_token stop) const {
   const ClusterCensus census = take_census(parts_, config_.id);
+  const PlanningMark mark(marks_, parts_.self(), upload.caller);
+  mark.require_fair_share(census.live.caps.size());
   const LeafFile leaf_file = LeafFile::fresh(folder / kLeafFile);
   Checksum found = 0;
   with_memory(upload, stop, [&](PlanningMemory& memory, bool) {

@@ -1,5 +1,7 @@
 #include "schedule/member/job_files.h"
 
+#include <spdlog/spdlog.h>
+
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -320,7 +322,21 @@ Content JobFiles::keep(const ScratchFile& file, const WritersCheck& check, BlobK
   }
   // Its operator may have been told already that a drained node is safe to stop.
   const std::vector<Peer> live = with_retries(stop_, [&] { return sample_staying_peers(); });
-  return {.blob = record_of(parts_.blobs.put(job_, file.path(), live, stop_, check, kind))};
+  const StoredBlob stored = parts_.blobs.put(job_, file.path(), live, stop_, check, kind);
+  return {.blob = record_of(leave_drained(stored))};
+}
+
+StoredBlob JobFiles::leave_drained(const StoredBlob& stored) try {
+  const std::vector<NodeProfile> holders =
+      find_known_nodes(parts_.ledger, {stored.holders.begin(), stored.holders.end()});
+  if (std::ranges::none_of(holders, &NodeProfile::draining)) return stored;
+  std::vector<Peer> peers = sample_staying_peers();
+  for (const NodeProfile& holder : holders) peers.push_back(peer_of(holder));
+  return {stored.blob, parts_.blobs.repair(stored, peers, stop_)};
+} catch (const Unavailable& error) {
+  if (stop_.stop_requested()) throw;
+  spdlog::debug("job {}: a file stays where it is: {}", job_, error.what());
+  return stored;
 }
 
 std::vector<Peer> JobFiles::sample_staying_peers() {

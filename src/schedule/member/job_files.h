@@ -84,6 +84,9 @@ class JobFiles {
   Content keep(const ScratchFile& file, const WritersCheck& check,
                BlobKind kind = BlobKind::kOther);
 
+  // Has other nodes replace the holders that have been drained since they were chosen, if they can.
+  StoredBlob leave_drained(const StoredBlob& stored);
+
   // Enough live nodes that are not being drained to choose a checkpoint's holders from.
   std::vector<Peer> sample_staying_peers();
   // As CaptureStore::protect. No holder outside the gang is being drained by the time that all have

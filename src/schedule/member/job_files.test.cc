@@ -1,9 +1,10 @@
 #include "schedule/member/job_files.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "ledger/jobs/keys.h"
 #include "ledger/memory_ledger.h"
+#include "schedule/coordinator/shell/coordinator_shell.h"
 #include "schedule/peers.h"
 #include "store/testing/local_stores.h"
 
@@ -258,6 +259,26 @@ TEST_F(Restoring, AResultIsNotGivenToDrainedNodesThoughNoOthersTakeIt) {
   const ScratchFile file(reader_.disk, kContent.size());
   File::create(file.path()).write(0, bytes_of(kContent));
   EXPECT_THROW(files_.keep(file, {}), Unavailable);
+}
+
+TEST_F(Restoring, AResultLeavesTheNodesThatWereDrainedWhileItWasOnItsWay) {
+  const ScratchFile file(reader_.disk, kContent.size());
+  File::create(file.path()).write(0, bytes_of(kContent));
+  const auto meanwhile = [&](const File&) {
+    for (const int drained : {0, 1, 5}) mark_as_draining(ledger_, nodes_[drained].peer.id);
+  };
+  EXPECT_THAT(files_.keep(file, meanwhile).blob->holders,
+              testing::UnorderedElementsAre(NodeId{"n2"}, NodeId{"n3"}, NodeId{"n4"}));
+}
+
+TEST_F(Restoring, AResultOnANodeThatWasDrainedSinceIsNotCommitted) {
+  const JobId job = manifest_.id.job;
+  const BlobRecord result{.holders = {NodeId{"n0"}, NodeId{"n1"}, NodeId{"n2"}}};
+  const Transaction end{.puts = {{job_keys::result_blob(job), encode(result)}}};
+  mark_as_draining(ledger_, NodeId{"n1"});
+  EXPECT_THROW(commit_unless_drained(ledger_, job, end), Error);
+  mark_as_staying(ledger_, NodeId{"n1"});
+  EXPECT_TRUE(commit_unless_drained(ledger_, job, end).committed());
 }
 
 TEST_F(Restoring, TheBytesOfASmallResultThatAreKeptAreThoseThatWereChecked) {

@@ -18,6 +18,22 @@ Seconds steady_now() {
 
 }  // namespace
 
+Outcome commit_unless_drained(Ledger& ledger, const JobId& job, Transaction transaction) {
+  for (const auto& put : transaction.puts) {
+    if (put.key != job_keys::result_blob(job)) continue;
+    const std::vector<NodeId> holders = decode<BlobRecord>(put.value).holders;
+    std::optional<Condition> holders_stay;
+    try {
+      holders_stay = while_none_is_drained(ledger, {holders.begin(), holders.end()});
+    } catch (const Unavailable& error) {
+      return {.reason = error.what()};
+    }
+    if (!holders_stay) throw Error("a node was drained while it took the result");
+    transaction.conditions.push_back(*holders_stay);
+  }
+  return ledger.commit(transaction);
+}
+
 CoordinatorShell::CoordinatorShell(const NodeParts& parts, MessageSender& sender, JobId job,
                                    const Versioned<Loan>& duty)
     : parts_(parts),
@@ -104,10 +120,10 @@ void CoordinatorShell::write_until_over(std::stop_token stop) {
       changed_.wait(lock, stop, [&] { return write_ || !coordinator_; });
     }
     if (stop.stop_requested() || !coordinator_) return;
-    const Transaction transaction = *std::exchange(write_, std::nullopt);
+    Transaction transaction = *std::exchange(write_, std::nullopt);
     lock.unlock();
     hang_detection::beat();
-    const Outcome outcome = parts_.ledger.commit(transaction);
+    const Outcome outcome = commit_unless_drained(parts_.ledger, job_, std::move(transaction));
     handle([&](Coordinator& it, Seconds now) { it.on_written(outcome, now); });
   }
 }

@@ -16,6 +16,10 @@
 
 namespace harrow::schedule {
 
+// Commits a coordinator's write, but no result that lies on a drained node. Throws for that, and
+// the result is then put together and stored anew.
+Outcome commit_unless_drained(Ledger& ledger, const JobId& job, Transaction transaction);
+
 class CoordinatorShell {
  public:
   CoordinatorShell(const NodeParts& parts, MessageSender& sender, JobId job,
