@@ -452,6 +452,8 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N890](bug-N890-recover-crossed-into-another-cluster.md) | `harrow recover` could take down another cluster's ledger, and `harrow doctor` passed a dead one |
 | [N839](bug-N839-a-reused-key-holds-every-planner.md) | One user with a reused key could hold every planner |
 | [N840](bug-N840-a-file-on-its-way-to-drained-nodes.md) | A file on its way was committed on nodes that were safe to stop |
+| [N841](bug-N841-a-dead-disk-under-a-running-node.md) | A disk that died under a running node was repaired only at the scrub's pace |
+| [N842](bug-N842-two-edges-of-the-connectors.md) | A QASM input named tau, and einsum's narrow floats |
 | [N749](bug-N749-leader-that-loses-large-packets.md) | A ledger's leader that lost large packets stopped the whole cluster |
 | [N750](bug-N750-followers-of-a-crawling-leader.md) | Two sound voters stopped their own members behind a leader whose link crawled |
 | [N751](bug-N751-very-long-evolutions.md) | A very long evolution on few qubits was off by more than its estimate |

@@ -126,6 +126,7 @@ def test_a_range_of_a_register_includes_its_end(part, bits):
         (THREE + "qubit q;\nint a = 1.5;\nry(a) q;", "not a whole number"),
         (THREE + "qubit q;\nfloat a = 1;\na += 1;\nry(a) q;", "expected '='"),
         (THREE + "qubit q;\ninput float a;\nry(a) q;", "'a' is not a number with a value"),
+        (THREE + "qubit q;\ninput float tau;\ngate g a { rx(tau) a; } g q;", "'tau'"),
         (THREE + "qubit q;\ngate g a { gphase(1); }\ng q;", "global phase"),
         (THREE + "qubit q;\nfloat pi = 3;", "constant of the language"),
         (THREE + "qubit q;\npow(0.5) @ s q;", "not a whole number"),

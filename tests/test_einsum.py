@@ -104,6 +104,13 @@ def test_an_integer_zero_is_given_only_if_it_is_sure():
     assert harrow.einsum("i,i", np.array([1, 2, -3]), np.ones(3, int), dtype=int, atol=1e6) == 0
 
 
+@pytest.mark.parametrize("entry", [1e30, 1e-30])
+def test_a_narrow_float_is_never_infinite_or_a_false_zero(entry):
+    vector = np.float32([entry])
+    with pytest.raises(OverflowError):
+        harrow.einsum("i,i", vector, vector, dtype=np.float32)
+
+
 def test_a_client_moves_the_work_to_its_cluster(client):
     a, b = arrays((2, 3), (3, 4))
     assert_same(harrow.einsum("ab,bc", a, b, client=client, name="einsum"), a @ b)

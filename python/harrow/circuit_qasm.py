@@ -97,7 +97,9 @@ class _Reader:
             self._set_bits()
         elif word == "input":
             self._reader_of(tokens.name())
-            self._values[self._new_name()] = None
+            name = self._new_name()
+            self._constants.pop(name, None)
+            self._values[name] = None
         elif word in ("const", "array", *NUMBER_TYPES):
             self._declare_number(word)
         elif word in self._readers:

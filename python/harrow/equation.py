@@ -58,6 +58,10 @@ def einsum(
             value, casting = _whole_numbers(result, target), "unsafe"
         elif target.kind in "fc":
             casting = "unsafe"
+    if target.kind in "fc" and (largest := scaled.largest(value)):
+        limits = np.finfo(target)
+        if not float(limits.tiny) <= largest <= float(limits.max):
+            raise OverflowError(f"{target} does not hold {result}")
     if out is not None:
         np.copyto(out, value, casting=casting)
         return out

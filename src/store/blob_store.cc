@@ -275,8 +275,9 @@ HoldersWord BlobStore::ask_holders(const StoredBlob& stored, const std::vector<P
   const auto answers = ask_while_present(client_, holders, questions, {timeout, stop});
   HoldersWord word;
   for (std::size_t i = 0; i < holders.size(); ++i) {
-    if (answers[i] == true) word.confirmed.push_back(holders[i]);
-    if (answers[i] == false) word.lacking.push_back(holders[i].id);
+    if (answers[i].reply == true) word.confirmed.push_back(holders[i]);
+    if (answers[i].reply == false) word.lacking.push_back(holders[i].id);
+    if (answers[i].is_error) word.failing.push_back(holders[i].id);
   }
   return word;
 }
@@ -317,7 +318,10 @@ std::vector<NodeId> BlobStore::repair(const StoredBlob& stored, const std::vecto
   const Blob& blob = stored.blob;
   const auto began = Clock::now();
   const HoldersWord word = ask_holders(stored, live, stop);
-  if (on_loss) std::ranges::for_each(word.lacking, on_loss);
+  if (on_loss) {
+    std::ranges::for_each(word.lacking, on_loss);
+    std::ranges::for_each(word.failing, on_loss);
+  }
   if (on_silence && !word.confirmed.empty() && Clock::now() - began >= CallOptions().timeout) {
     for (const Peer& holder : live_holders(stored, live)) {
       const bool answered =

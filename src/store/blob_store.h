@@ -53,6 +53,7 @@ struct LocalBlob {
 struct HoldersWord {
   std::vector<Peer> confirmed;  // Each has just checked and synced its copy.
   std::vector<NodeId> lacking;
+  std::vector<NodeId> failing;  // Each has answered with an error. Its copy may yet be good.
 };
 
 struct MissingCopies {
@@ -108,8 +109,8 @@ class BlobStore {
   // Has the live holders check their copies, makes up any that are missing, and returns the three
   // that hold it now. Runs on any node, and no byte passes through that one. Throws Unavailable if
   // it cannot. Either way, `on_loss` is first told of each holder that answers that it has no good
-  // copy, and `on_silence` of each that was waited for in vain while another had one. A node that
-  // is being drained may remain a holder, but never becomes one.
+  // copy or with an error, and `on_silence` of each that was waited for in vain while another had
+  // one. A node that is being drained may remain a holder, but never becomes one.
   std::vector<NodeId> repair(const StoredBlob& stored, const std::vector<Peer>& live,
                              std::stop_token stop = {},
                              const std::function<void(const NodeId&)>& on_loss = {},

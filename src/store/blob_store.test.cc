@@ -366,6 +366,21 @@ TEST(Blobs, OneThatIsDatedInTheFutureAgesFromNow) {
   EXPECT_GT(nodes[0].blobs.list(kJob).at(0).age, Seconds{0});
 }
 
+TEST(Blobs, RepairNamesAHolderWhoseDiskGivesOnlyErrors) {
+  LocalStores nodes(4);
+  const StoredBlob stored = put(nodes);
+  HttpServer broken({{"127.0.0.1", 0}, "secret"});
+  serve<store::ConfirmBlob>(broken, Lane::kDisk, [](const store::ConfirmBlob&) -> bool {
+    throw Unavailable("Input/output error");
+  });
+  broken.start();
+  std::vector<Peer> live = nodes.peers();
+  std::ranges::find(live, stored.holders[1], &Peer::id)->address = broken.address();
+  std::vector<NodeId> named;
+  nodes[0].blobs.repair(stored, live, {}, [&](const NodeId& holder) { named.push_back(holder); });
+  EXPECT_THAT(named, UnorderedElementsAre(stored.holders[1]));
+}
+
 TEST(Blobs, RepairNamesAHolderWhoseCopyIsDamagedButNotOneThatIsDead) {
   LocalStores nodes(4);
   const StoredBlob stored = put(nodes);

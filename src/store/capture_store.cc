@@ -335,7 +335,7 @@ ShardStates CaptureStore::check_shards(const CheckpointId& checkpoint, Rank rank
   const auto answers = ask_while_present(client_, holders, questions, {timeout, std::move(stop)});
   ShardStates states(code.shards(), ShardState::kNotLive);
   for (std::size_t i = 0; i < answers.size(); ++i) {
-    states[questions[i].shard.shard] = state_of(answers[i]);
+    states[questions[i].shard.shard] = state_of(answers[i].reply);
   }
   return states;
 }

@@ -51,7 +51,13 @@ class Absences {
 std::vector<HttpResult> send_while_present(HttpClient& client, const std::vector<Peer>& peers,
                                            std::vector<HttpCall> calls, std::stop_token stop);
 
-// For a call that has a node read a file through. There is no reply from one that fails.
+template <typename Reply>
+struct Answer {
+  std::optional<Reply> reply;
+  bool is_error = false;  // The node is there, and says that it cannot tell.
+};
+
+// For a call that has a node read a file through.
 template <typename Request>
 auto ask_while_present(HttpClient& client, const std::vector<Peer>& peers,
                        const std::vector<Request>& questions, const CallOptions& options) {
@@ -59,12 +65,12 @@ auto ask_while_present(HttpClient& client, const std::vector<Peer>& peers,
   for (std::size_t i = 0; i < peers.size(); ++i) {
     calls.push_back(make_call(peers[i].address, questions[i], options.timeout));
   }
-  std::vector<std::optional<typename Request::Reply>> replies;
+  std::vector<Answer<typename Request::Reply>> replies;
   for (const auto& result : send_while_present(client, peers, std::move(calls), options.stop)) {
     try {
-      replies.push_back(read_reply<Request>(result));
+      replies.push_back({.reply = read_reply<Request>(result)});
     } catch (const Error&) {
-      replies.emplace_back();
+      replies.push_back({.is_error = !result.failure && !result.unverified});
     }
   }
   return replies;

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "base/hang_detection/watched_thread.h"
+#include "base/random.h"
 #include "ledger/nodes/census.h"
 #include "node/care/drain.h"
 #include "node/care/placement.h"
@@ -98,6 +99,8 @@ void Repairer::leave_office() {
   half_dead_.reset();
   live_.reset();
   counted_.reset();
+  samples_.clear();
+  samples_at_random_ = false;
 }
 
 LiveNodes::Snapshot Repairer::without_dead_holders(LiveNodes::Snapshot live, std::stop_token stop) {
@@ -114,7 +117,8 @@ LiveNodes::Snapshot Repairer::without_dead_holders(LiveNodes::Snapshot live, std
 void Repairer::repair_endangered(const LiveNodes::Snapshot& live, std::stop_token stop) {
   const auto began = Clock::now();
   std::map<std::string, Failure> forgotten = failed_;
-  std::map<NodeId, BlobEntry> oldest;                // By holder.
+  std::map<NodeId, BlobEntry> samples;  // By holder.
+  std::map<NodeId, std::uint64_t> held;
   std::multimap<std::size_t, BlobEntry> endangered;  // By the holders that are left.
   bool has_more = false;
   const Placement placement(live);
@@ -126,7 +130,12 @@ void Repairer::repair_endangered(const LiveNodes::Snapshot& live, std::stop_toke
     for (const BlobEntry& entry : page) {
       forgotten.erase(entry.key);
       weight += scrub_weight(entry.blob);
-      for (const NodeId& holder : entry.blob.holders) oldest.try_emplace(holder, entry);
+      for (const NodeId& holder : entry.blob.holders) {
+        const std::uint64_t count = ++held[holder];
+        if (count == 1 || (samples_at_random_ && random_word() % count == 0)) {
+          samples.insert_or_assign(holder, entry);
+        }
+      }
       const std::size_t left = count_live(entry.blob.holders, live);
       const auto failure = failed_.find(entry.key);
       if (failure != failed_.end() && failure->second.live_holders == left) continue;
@@ -145,9 +154,12 @@ void Repairer::repair_endangered(const LiveNodes::Snapshot& live, std::stop_toke
     after = page.back().key;
   }
   for (const auto& [key, failure] : forgotten) failed_.erase(key);
-  const auto holders = std::views::keys(oldest);
+  const auto holders = std::views::keys(samples);
   if (unasked_holders_.empty()) unasked_holders_.insert(holders.begin(), holders.end());
-  if (samples_.empty()) samples_ = std::move(oldest);
+  if (samples_.empty() && !samples.empty()) {
+    samples_ = std::move(samples);
+    samples_at_random_ = !samples_at_random_;
+  }
   scrub_weight_ = weight;
 
   const Seconds reading = Clock::now() - began;

@@ -106,7 +106,9 @@ class Repairer {
   Clock::time_point scrub_recorded_at_;  // Or when this round began.
   bool scrub_is_recorded_ = false;
   Seconds time_for_samples_{};
-  std::map<NodeId, BlobEntry> samples_;     // The oldest blob of each holder yet to be sampled.
+  // Else each holder's oldest. They take turns, since a repair may have just made that copy.
+  bool samples_at_random_ = false;
+  std::map<NodeId, BlobEntry> samples_;     // A blob of each holder yet to be sampled.
   std::map<NodeId, std::string> suspects_;  // With the key up to which each has been checked.
   Clock::time_point next_scan_;
   Clock::time_point next_retry_;
