@@ -182,6 +182,15 @@ def test_or_else_to_that_of_most_of_their_addresses(five, moved, configure, tmp_
         assert "moved" not in run_command("nodes", "--config", config).stdout
 
 
+@pytest.mark.parametrize("command", ["jobs", "recover", "doctor"])
+def test_nor_do_they_go_by_the_data_of_a_host_that_has_moved(five, moved, configure, command):
+    """It has its new cluster's `data` at the place that the old cluster's file names."""
+    config = configure(id="moved", address=moved, voters=[moved, *five.addresses[:4]])
+    done = run_command(command, "--config", config)
+    assert done.returncode != 0
+    assert "`data` and `voters` belong to different clusters" in done.stdout + done.stderr
+
+
 @pytest.mark.parametrize("pinned", [False, True])
 def test_and_so_does_the_python_client(five, moved, pinned):
     access = {"token": five.token, "ca_file": Path(five.directory, "ca.pem"), "pinned": pinned}

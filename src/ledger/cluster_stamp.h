@@ -101,4 +101,11 @@ std::optional<ClusterId> choose_cluster(const std::map<Address, ClusterReply>& r
                                         const std::vector<Address>& founders,
                                         const std::set<Address>& contacts);
 
+// For a command that has read `stamp` from the folder that a node's configuration names. On a host
+// of another cluster the same path holds that cluster's. Throws Unavailable if the founders show
+// so.
+void check_stamp_with_founders(const HttpClientOptions& access,
+                               const std::vector<Address>& founders, ClusterId stamp,
+                               Seconds timeout);
+
 }  // namespace harrow

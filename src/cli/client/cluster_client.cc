@@ -111,6 +111,11 @@ ClusterClient::ClusterClient(const ClusterAccess& access)
   if (!access.node_folder.empty()) {
     const ClusterStamp stamp(access.node_folder / "cluster");
     if (stamp.is_set()) cluster_ = stamp.text();
+    if (stamp.is_set() && uses_tls_ && ::access(access.secret_file.c_str(), R_OK) == 0) {
+      check_stamp_with_founders(
+          {.token = read_secret(access.secret_file), .trust = trust_of(access)},
+          resolve_node_addresses(access.founders, false), stamp.get(), kClusterQuestionTime);
+    }
   }
   // Only shared certificates let one token into two clusters.
   if (cluster_.empty() && uses_tls_ && access.addresses.size() > 1) cluster_ = cluster_of_most();

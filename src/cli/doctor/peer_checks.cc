@@ -105,6 +105,8 @@ Findings check_peers(const HttpClientOptions& access, const std::vector<Address>
     stamp = choose_cluster(ask_for_clusters(access, known, kPeerProbeTimeout), founders,
                            {contacts.begin(), contacts.end()})
                 .value_or(ClusterId{});
+  } else {
+    check_stamp_with_founders(access, founders, stamp, kPeerProbeTimeout);
   }
   HttpClient client(keeping_to(stamp, access));
   std::vector<Address> nodes = known;

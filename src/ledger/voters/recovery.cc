@@ -121,7 +121,10 @@ ClusterId only_cluster(const std::map<Address, ClusterId>& named) {
 // A host that the operator names may have gone on to another cluster with the same secret.
 ClusterId cluster_to_recover(const std::vector<Address>& nodes, const HttpClientOptions& access,
                              const MeantCluster& meant) {
-  if (meant.stamp != ClusterId{}) return meant.stamp;
+  if (meant.stamp != ClusterId{}) {
+    check_stamp_with_founders(access, meant.founders, meant.stamp, kProbeTimeout);
+    return meant.stamp;
+  }
   const auto replies = ask_for_clusters(access, nodes, kProbeTimeout);
   std::map<Address, ClusterId> named;
   if (replies.empty()) {

@@ -1,0 +1,23 @@
+# N843. On a host of another cluster, `--config` acted on that one
+
+Found by a tester.
+
+## How it showed
+
+While attacking the fix of [N752](bug-N752-config-and-a-moved-founder.md). Two clusters shared their certificates and the path of `data`, and a founder of the first had moved to the second. On that host, `result` with the first's file printed the second's number, and `delete` removed its job.
+
+## Cause
+
+The command believed the stamp in `data` alone.
+
+## Fix
+
+It also asks the file's `voters`. If they show another cluster, as they would to a new node, it stops and says so. So do `recover` and `doctor`. While the first cluster's founders are all off nothing shows it, which is N752's remainder.
+
+## Test
+
+`test_nor_do_they_go_by_the_data_of_a_host_that_has_moved`
+
+## Cost
+
+One round of small requests for each such command, which takes 2 s if a founder is silent.
