@@ -450,6 +450,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N837](bug-N837-an-interrupted-call-picked-up-as-a-job.md) | An interrupted call, picked up as advised, gave other numbers |
 | [N838](bug-N838-shards-go-round-among-drained-nodes.md) | With one full disk, shards went round among drained nodes for ever |
 | [N890](bug-N890-recover-crossed-into-another-cluster.md) | `harrow recover` could take down another cluster's ledger, and `harrow doctor` passed a dead one |
+| [N901](bug-N901-drained-disks-counted-among-few-nodes.md) | Drained disks counted again while fewer than five nodes stayed, and no message named the drain |
 | [N839](bug-N839-a-reused-key-holds-every-planner.md) | One user with a reused key could hold every planner |
 | [N840](bug-N840-a-file-on-its-way-to-drained-nodes.md) | A file on its way was committed on nodes that were safe to stop |
 | [N841](bug-N841-a-dead-disk-under-a-running-node.md) | A disk that died under a running node was repaired only at the scrub's pace |

@@ -33,7 +33,7 @@ def test_a_result_that_needs_a_drained_disk_is_refused():
         client = cluster.client()
         eventually(lambda: sum(node.alive for node in client.nodes()) == 8)
         assert run_command("drain", "--dir", cluster.directory, "large3").returncode == 0
-        with pytest.raises(harrow.Refused, match="disk"):
+        with pytest.raises(harrow.Refused, match="--disk, or undo a drain"):
             client.submit(list(np.ones((2, 3030, 8))), ["ak", "bk"], "ab", verify=False)
 
 

@@ -33,11 +33,30 @@ std::vector<NodeStatus> nodes_to_plan_for(std::vector<NodeStatus> nodes, const N
 
 }  // namespace
 
-SumDisks ClusterCensus::disks_for_sums(Bytes leaves) const {
+DiskSizes::DiskSizes(const std::vector<NodeStatus>& nodes) {
+  std::vector<Bytes> absent, left_out;
+  for (const NodeStatus& node : nodes) {
+    (node.profile.draining ? left_out
+     : node.alive          ? all
+                           : absent)
+        .push_back(node.profile.disk_size);
+  }
+  present = std::max<std::size_t>(all.size(), kBlobCopies);
+  all.insert(all.end(), absent.begin(), absent.end());
+  // With so few, no file can be stored at all, and the job's input will show that.
+  for (; all.size() < present; left_out.pop_back()) all.push_back(left_out.back());
+  drained = left_out.size();
+}
+
+SumDisks DiskSizes::for_sums(Bytes leaves) const {
   SumDisks disks{
       .copies = kBlobCopies, .name = "the largest", .remedy = "give the nodes a larger --disk"};
-  for (const Bytes size : disk_sizes) {
-    (disks.room.size() < live_disks ? disks.room : disks.absent)
+  if (drained > 0) {
+    disks.remedy += fmt::format(", or undo a drain, since this leaves out {}",
+                                format_count(drained, "drained node"));
+  }
+  for (const Bytes size : all) {
+    (disks.room.size() < present ? disks.room : disks.absent)
         .push_back(size - std::min(size, leaves));
   }
   return disks;
@@ -46,19 +65,14 @@ SumDisks ClusterCensus::disks_for_sums(Bytes leaves) const {
 ClusterCensus take_census(const NodeParts& parts, const NodeId& self) {
   std::vector<NodeProfile> known, live;
   std::vector<Peer> unlisted;
-  std::vector<Bytes> disk_sizes;
-  std::vector<NodeStatus> nodes = read_census(parts.ledger);
+  const std::vector<NodeStatus> nodes = read_census(parts.ledger);
   std::set<NodeId> only_drained;
   for (const NodeStatus& node : nodes) {
     if (node.alive && node.profile.draining) only_drained.insert(node.profile.id);
   }
-  for (NodeStatus& node : nodes_to_plan_for(std::move(nodes), self)) {
-    // A drained disk takes no file, and nothing would hold back a job that needs it.
-    if (node.alive) {
-      disk_sizes.insert(disk_sizes.begin() + live.size(), node.profile.disk_size);
-    } else if (!only_drained.contains(node.profile.id)) {
+  for (NodeStatus& node : nodes_to_plan_for(nodes, self)) {
+    if (!node.alive && !only_drained.contains(node.profile.id)) {
       unlisted.push_back(peer_of(node.profile));
-      disk_sizes.push_back(node.profile.disk_size);
     }
     if (node.alive) live.push_back(node.profile);
     known.push_back(std::move(node.profile));
@@ -70,12 +84,8 @@ ClusterCensus take_census(const NodeParts& parts, const NodeId& self) {
   }
   require_durable(parts.ledger);
   ClusterRates rates(live, read_host_rates(parts.ledger));
-  return {view_of(live, rates.for_search()),
-          view_of(known, rates.for_search()),
-          std::move(rates),
-          std::move(disk_sizes),
-          live.size(),
-          ClusterDisks(live)};
+  return {view_of(live, rates.for_search()), view_of(known, rates.for_search()), std::move(rates),
+          DiskSizes(nodes), ClusterDisks(live)};
 }
 
 ClusterCensus take_measured_census(const NodeParts& parts, const NodeId& self,

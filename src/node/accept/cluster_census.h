@@ -9,16 +9,26 @@
 
 namespace harrow {
 
+// The disks that a job's files may count on. A drained disk takes no file, and nothing would hold
+// back a job that needs it, so it is left out however few nodes stay.
+struct DiskSizes {
+  // At least kBlobCopies of the nodes live.
+  explicit DiskSizes(const std::vector<NodeStatus>& nodes);
+
+  // Each node that works on a job also holds its leaves.
+  SumDisks for_sums(Bytes leaves) const;
+
+  std::vector<Bytes> all;   // A refusal is final, so it must hold even when they are empty.
+  std::size_t present = 0;  // The first so many are of live nodes, but never under kBlobCopies.
+  std::size_t drained = 0;  // So many are left out.
+};
+
 struct ClusterCensus {
   ClusterView live;
   ClusterView known;  // With the nodes that have gone or are being drained, and may return.
   ClusterRates rates;
-  std::vector<Bytes> disk_sizes;  // A refusal is final, so it must hold even when they are empty.
-  std::size_t live_disks = 0;     // The first so many of those are of live nodes.
+  DiskSizes disk_sizes;
   ClusterDisks disks;
-
-  // Each node that works on a job also holds its leaves.
-  SumDisks disks_for_sums(Bytes leaves) const;
 };
 
 // Throws Refused if too few nodes live, and Unavailable if that may be about to change, or if

@@ -47,7 +47,7 @@ Bytes room_for_leaves(const ClusterCensus& census, Bytes own_room, Rank gang_siz
 // What the disks take of blobs, whose copies must be on different ones. Nodes may share a file
 // system, and that may hold other things.
 Bytes blob_capacity(const ClusterCensus& census) {
-  std::vector<Bytes> sizes = census.disk_sizes;
+  std::vector<Bytes> sizes = census.disk_sizes.all;
   std::ranges::sort(sizes, std::greater());
   double capacity = 1.0 * sizes.size() * census.disks.room_of_member(sizes.size()) / kBlobCopies;
   for (std::size_t largest = 0; largest < kBlobCopies; ++largest) {
@@ -60,7 +60,7 @@ Bytes blob_capacity(const ClusterCensus& census) {
 // Every node that has worked for a job keeps its leaves until the job ends.
 Bytes storage_of_leaves(Bytes size, const JobShape& shape, const ClusterCensus& census) {
   const double members =
-      std::min<double>(1.0 * shape.tasks() * shape.gang_size, census.disk_sizes.size());
+      std::min<double>(1.0 * shape.tasks() * shape.gang_size, census.disk_sizes.all.size());
   return size * std::max(members / kBlobCopies, 1.0);
 }
 
@@ -84,7 +84,7 @@ void require_sound(const Plan& plan) try { check_plan(plan); } catch (const Corr
 // Files are spread evenly, so what this node's disk holds is taken to be on each of the others too.
 double share_of_disks(const Plan& plan, const ClusterCensus& census, Bytes used) {
   if (sum_file_size(plan, {0, plan.slices}) <= schedule::kInlineBytes) return 0;
-  return share_of_room(plan, census.disks_for_sums(used));
+  return share_of_room(plan, census.disk_sizes.for_sums(used));
 }
 
 StoredPlan write_plan(const Plan& plan, const Path& file, JobRecord record,
@@ -174,7 +174,7 @@ PlannedJob JobPlanner::prepare_in(PlanningMemory& memory, const Task& task) {
           },
       .profile_for = [&](Rank gang_size) { return gang_profile(census, gang_size); },
       .rates_measured = census.rates.known(),
-      .sum_disks = census.disks_for_sums(leaves),
+      .sum_disks = census.disk_sizes.for_sums(leaves),
       .memory = memory.size(),
       .room_for_leaves =
           [&](Rank gang_size) { return room_for_leaves(census, free_disk(), gang_size); },
@@ -229,7 +229,7 @@ Checksum JobPlanner::fingerprint(const Upload& upload, const Submission& submiss
 Network JobPlanner::unpack(const Upload& upload, const LeafFile& leaf_file,
                            const ClusterCensus& census, PlanningMemory& memory) const {
   std::filesystem::remove(leaf_file.path);  // That of an attempt which ran out of memory.
-  NetworkLimits limits{.value_bytes = std::ranges::max(census.disk_sizes),
+  NetworkLimits limits{.value_bytes = std::ranges::max(census.disk_sizes.all),
                        .free_bytes = room_to_unpack(upload, free_disk()),
                        .quota_bytes = upload.caller.upload_quota};
   memory.allow(time_for_leaves(limits.free_bytes));  // Its work is in proportion to its files.

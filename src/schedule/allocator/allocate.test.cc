@@ -561,6 +561,14 @@ TEST_F(Allocate, AJobThatIsPausedByADrainSaysSo) {
               HasSubstr("1 node is being drained, and apart from that it needs 6"));
 }
 
+TEST_F(Allocate, AJobThatTheRemainingNodesHaveFailedNamesTheDrain) {
+  add_nodes(7);
+  submit("large result", "ann", 1, 1).demand.resting = true;
+  nodes_.rbegin()->second.profile.draining = true;
+  settle();
+  EXPECT_THAT(loan("large result").reason, HasSubstr("1 node is being drained"));
+}
+
 TEST_F(Allocate, AStruckJobGetsALargeNodeBackFromOneThatCouldUseASmallOne) {
   add_nodes(2, 160 * MiB);
   submit("struck", "ann", 2, 2).shape.rooms = {

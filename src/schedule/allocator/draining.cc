@@ -31,7 +31,8 @@ void recall_draining(Applicant& job, const Nodes& nodes) {
 }
 
 void mention_drains(Applicant& job, std::size_t draining) {
-  if (!job.loan.paused || draining == 0) return;
+  const bool held_up = job.loan.paused || job.demand().resting;
+  if (!held_up || job.loan.reason.empty() || draining == 0) return;
   job.loan.reason =
       fmt::format("{} {} being drained, and apart from {} {}", format_count(draining, "node"),
                   draining == 1 ? "is" : "are", draining == 1 ? "that" : "those", job.loan.reason);

@@ -17,8 +17,8 @@ void recall_draining(Applicant& job, const Nodes& nodes);
 // After the shares are made: such a job gets none meanwhile.
 void hold_back_if_moving(Applicant& job, const Nodes& nodes);
 
-// A paused job's reason counts only the nodes that stay. Ending a drain is what the operator can
-// do.
+// The reason of a job that is paused, or that node after node has failed, speaks only of the nodes
+// that stay. Ending a drain is what the operator can do.
 void mention_drains(Applicant& job, std::size_t draining);
 
 }  // namespace harrow::schedule
