@@ -431,7 +431,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N802](bug-N802-stranded-job-keeps-the-disks.md) | A job that waited for dead nodes kept room that it did not use |
 | [N803](bug-N803-all-done-while-running.md) | `fraction_done` was 1 in a job that had most of its work before it |
 | [N804](bug-N804-refused-for-a-drained-node.md) | A job that needed a drained node was refused for good |
-| [N820](bug-N820-each-job-tries-a-bad-node.md) | Each new job tries a half-dead node again (open) |
+| [N820](bug-N820-each-job-tries-a-bad-node.md) | Each new job tried a half-dead node again |
 | [N821](bug-N821-throttled-node-loses-its-lease.md) | A test of a throttled gang fails on crowded cores (open) |
 | [N822](bug-N822-product-ends-before-any-save.md) | A long product could run with no checkpoint tried |
 | [N830](bug-N830-an-unsure-integer-zero.md) | einsum gave the integer 0 for -1 |

@@ -14,7 +14,7 @@ A follower with the fault misses any leader, and the lowest address goes first. 
 
 Followers ask each other with the same 10 KiB. One that has the fault then finds no ally, and takes nobody's turn.
 
-The lead then settles in about 12 s, but jobs are still slow beside such nodes: see [N820](bug-N820-each-job-tries-a-bad-node.md).
+The lead then settles in about 12 s, but jobs were still slow beside such nodes: see [N820](bug-N820-each-job-tries-a-bad-node.md).
 
 ## Test
 

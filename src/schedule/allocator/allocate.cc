@@ -140,7 +140,8 @@ void prune(Applicant& job, const Nodes& nodes) {
 }
 
 Loans allocate(const Queue& queue, const Loans& before, const Nodes& live, const FullDisks& full,
-               const NodeId& allocator, WallTime now, const std::set<JobId>& silent) {
+               const NodeId& allocator, WallTime now, const std::set<JobId>& silent,
+               const std::set<NodeRef>& past_suspects) {
   const auto loan_before = [&](const JobId& job) {
     return before.contains(job) ? before.at(job) : Loan{};
   };
@@ -153,7 +154,7 @@ Loans allocate(const Queue& queue, const Loans& before, const Nodes& live, const
     prune(jobs.back(), live);
     recall_draining(jobs.back(), live);
   }
-  share_suspects(jobs, live);
+  share_suspects(jobs, live, past_suspects);
 
   const std::optional<Nodes> staying = without_draining(live);
   const Nodes& nodes = staying ? *staying : live;

@@ -32,7 +32,9 @@ void prune(Applicant& job, const Nodes& nodes);
 // Returns a loan for each job in the queue. One that differs from before has the next number.
 // The `allocator` keeps work off its own node where it can: losing both roles at once takes a whole
 // lease to repair. The coordinators of the `silent` jobs are replaced: see commit_watch.h.
+// For `past_suspects`, see past_suspects.h.
 Loans allocate(const Queue& queue, const Loans& before, const Nodes& nodes, const FullDisks& full,
-               const NodeId& allocator, WallTime now, const std::set<JobId>& silent = {});
+               const NodeId& allocator, WallTime now, const std::set<JobId>& silent = {},
+               const std::set<NodeRef>& past_suspects = {});
 
 }  // namespace harrow::schedule

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "plan/memory_bound.h"
+#include "schedule/allocator/past_suspects.h"
 #include "schedule/allocator/wanted_nodes.h"
 #include "schedule/tunables.h"
 
@@ -51,8 +52,9 @@ class Allocate : public testing::Test {
   }
 
   void decide() {
+    const std::set<NodeRef> past = past_suspects_.look(queue_, loans_, nodes_, now_);
     loans_ = spare_wanted_nodes(wanted_, queue_, nodes_, loans_, now_, [&](const Nodes& nodes) {
-      return allocate(queue_, loans_, nodes, full_, NodeId{"n0000"}, now_);
+      return allocate(queue_, loans_, nodes, full_, NodeId{"n0000"}, now_, {}, past);
     });
   }
 
@@ -74,6 +76,7 @@ class Allocate : public testing::Test {
   std::set<NodeId> wanted_;
   Queue queue_;
   Loans loans_;
+  PastSuspects past_suspects_;
   WallTime now_{};
   std::size_t named_ = 0;
 };
@@ -536,7 +539,6 @@ TEST_F(Allocate, AJobThatLacksNodesHalfwayKeepsNoRoomForSumsThatItHasNotMade) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(held("later"), 1u), "later");
 }
 
-// A known issue, which is expected to fail: see journal/bug-N820-each-job-tries-a-bad-node.md.
 TEST_F(Allocate, ANewJobIsNotGivenTheCoordinatorThatFailedTheLast) {
   add_nodes(7);
   submit("first", "ann", 1, 1);
@@ -548,7 +550,48 @@ TEST_F(Allocate, ANewJobIsNotGivenTheCoordinatorThatFailedTheLast) {
   settle();
   submit("second", "bob", 1, 1);
   settle();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(loan("second").coordinator->id, bad), "second");
+  EXPECT_NE(loan("second").coordinator->id, bad);
+}
+
+TEST_F(Allocate, ANodeThatFailedTwoJobsIsLentOnlyAtNeedUntilItMayBeMended) {
+  add_nodes(7);
+  const NodeRef bad = ref_of(nodes_.at(NodeId{"n0001"}));
+  for (const char* job : {"first", "second"}) {
+    Demand& demand = submit(job, "ann", 1, 7).demand;
+    settle();
+    EXPECT_EQ(held(job), 7u);
+    demand.excluded = demand.suspects = {bad};
+    settle();
+    queue_.clear();
+  }
+  submit("needs all", "ann", 7, 7);
+  settle();
+  EXPECT_EQ(held("needs all"), 7u);
+  EXPECT_NE(loan("needs all").coordinator, bad);
+  queue_.clear();
+
+  submit("could use all", "ann", 1, 7);
+  wait(kFailureMemory - Seconds{1});
+  EXPECT_EQ(held("could use all"), 6u);
+  EXPECT_FALSE(loan("could use all").nodes_out().contains(bad.id));
+  wait(Seconds{2});
+  EXPECT_EQ(held("could use all"), 7u);
+}
+
+TEST_F(Allocate, JobsThatBlamedEveryNodeLeaveNoMoreSuspectsThanCanBeFaulty) {
+  add_nodes(7);
+  for (const char* job : {"first", "second"}) {
+    Demand& demand = submit(job, "ann", 1, 7).demand;
+    for (const auto& [id, node] : nodes_) demand.suspects.push_back(ref_of(node));
+    settle();
+    queue_.clear();
+  }
+  submit("third", "bob", 1, 7);
+  settle();
+  EXPECT_EQ(held("third"), 7 - kFaultyNodes);
+  for (auto& [id, node] : nodes_) ++node.incarnation.value;
+  settle();
+  EXPECT_EQ(held("third"), 7u);
 }
 
 TEST_F(Allocate, AJobThatIsPausedByADrainSaysSo) {

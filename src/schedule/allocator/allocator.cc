@@ -8,6 +8,7 @@
 #include "ledger/nodes/live_nodes.h"
 #include "schedule/allocator/commit_watch.h"
 #include "schedule/allocator/loan_book.h"
+#include "schedule/allocator/past_suspects.h"
 #include "schedule/allocator/voters_hosts.h"
 #include "schedule/allocator/wanted_nodes.h"
 #include "schedule/follower.h"
@@ -118,6 +119,7 @@ void Allocator::serve(std::stop_token stop) {
   LoanBook book(ledger_, tenure);
   Inputs inputs(ledger_);
   CommitWatch commits;
+  PastSuspects past_suspects;
   const auto read_by = Clock::now() + kLedgerPatience;
   spdlog::info("allocating, in epoch {}", tenure.epoch);
   while (!stop.stop_requested() && office_.held()) {
@@ -128,10 +130,12 @@ void Allocator::serve(std::stop_token stop) {
       continue;
     }
     const auto silent = commits.look(ledger_, book.loans(), Clock::now().time_since_epoch());
+    const auto past =
+        past_suspects.look(*queue, book.loans(), *nodes, Clock::now().time_since_epoch());
     const auto fewer = without_voters_hosts(*nodes, inputs.voters(), *queue, book.loans());
     const auto allocate_among = [&](const Nodes& some) {
       return allocate(*queue, book.loans(), some, inputs.full_disks(), tenure.holder, wall_now(),
-                      silent);
+                      silent, past);
     };
     const Loans loans =
         spare_wanted_nodes(inputs.wanted_for_planning(), *queue, fewer ? *fewer : *nodes,

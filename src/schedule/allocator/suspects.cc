@@ -36,12 +36,24 @@ void acquit_those_at_work(std::set<NodeRef>& suspects, const std::vector<Applica
   }
 }
 
+// One that is lent is left to the judgment of the job that has it.
+void add_idle(std::set<NodeRef>& suspects, std::set<NodeRef> past,
+              const std::vector<Applicant>& jobs) {
+  for (const Applicant& job : jobs) {
+    for (const Borrowed& one : job.loan.nodes) past.erase(one.node);
+  }
+  past.insert(suspects.begin(), suspects.end());
+  if (past.size() <= kMostSharedSuspects) suspects = std::move(past);
+}
+
 }  // namespace
 
-void share_suspects(std::vector<Applicant>& jobs, const Nodes& nodes) {
+void share_suspects(std::vector<Applicant>& jobs, const Nodes& nodes,
+                    const std::set<NodeRef>& past) {
   std::set<NodeRef> shared = latest_suspects(jobs, nodes);
   acquit_those_at_work(shared, jobs);
   if (shared.size() > kMostSharedSuspects) shared.clear();
+  add_idle(shared, past, jobs);
   for (Applicant& job : jobs) {
     // Or the node would seem sound once its accuser has forgotten it, and all would begin again.
     job.loan.heeded = job.loan.yield == Yield::kNone ? std::set<NodeRef>{} : shared;

@@ -12,8 +12,9 @@
 
 namespace harrow::schedule {
 
-// Fills in each job's Applicant::suspects_of_others.
-void share_suspects(std::vector<Applicant>& jobs, const Nodes& nodes);
+// Fills in each job's Applicant::suspects_of_others. The `past` ones are of jobs that have ended.
+void share_suspects(std::vector<Applicant>& jobs, const Nodes& nodes,
+                    const std::set<NodeRef>& past);
 
 // For a job that runs. Begins its trial, goes on with it, or ends it.
 void follow_trial(Applicant& job);

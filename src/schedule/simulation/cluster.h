@@ -8,6 +8,7 @@
 #include "ledger/nodes/full_disks.h"
 #include "schedule/allocator/commit_watch.h"
 #include "schedule/allocator/loan_book.h"
+#include "schedule/allocator/past_suspects.h"
 #include "schedule/simulation/members.h"
 
 namespace harrow::simulation {
@@ -69,6 +70,7 @@ class Cluster {
     hang_detection::Diagnosis diagnosis;
     std::optional<schedule::LoanBook> book;
     schedule::CommitWatch commits;
+    schedule::PastSuspects past_suspects;
     bool allocating = false;
     bool claims_again = false;
     std::map<JobId, Duty> duties;

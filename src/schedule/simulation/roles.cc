@@ -36,6 +36,7 @@ void Cluster::campaign(MachineNumber machine) {
       if (ref_of(self) != NodeRef{tenure.holder, tenure.incarnation}) return;
       process.book.emplace(link, tenure);
       process.commits = {};
+      process.past_suspects = {};
     }
     allocate(machine);
   } catch (const Unavailable&) {
@@ -55,9 +56,11 @@ void Cluster::allocate(MachineNumber machine) {
   ledger_.scan(kFullDiskPrefix,
                [&](Entry entry) { full.insert({entry.key.substr(kFullDiskPrefix.size())}); });
   const std::set<JobId> silent = process.commits.look(ledger_, process.book->loans(), world_.now());
+  const std::set<NodeRef> past =
+      process.past_suspects.look(queue, process.book->loans(), nodes, world_.now());
   const auto change = process.book->change_to(
       schedule::allocate(queue, process.book->loans(), nodes, full,
-                         world_.machines[machine].self.profile.id, world_.now(), silent),
+                         world_.machines[machine].self.profile.id, world_.now(), silent, past),
       world_.now());
   if (!change) return;
   process.allocating = true;

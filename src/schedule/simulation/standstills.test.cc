@@ -91,6 +91,40 @@ TEST_F(Standstill, ACoordinatorThatCannotEvenClaimItsJobIsReplaced) {
       cluster_->run_until([&] { return status(job).progress.steps_done > 0; }, Seconds{55}));
 }
 
+TEST_F(Standstill, ShortJobsDoNotEachFindOutTheSameHalfDeadNodes) {
+  for (const Rank width : {1, 7}) {
+    for (const std::vector<MachineNumber>& bad : {std::vector<MachineNumber>{1}, {4}, {1, 2}}) {
+      start(7);
+      pass(Seconds{5});
+      for (const MachineNumber one : bad) strike(*cluster_, Fault::kDropLarge, one, 0, kForEver);
+      const JobShape shape{.slice_steps = 20 * width,
+                           .min_nodes = 1,
+                           .gang_size = width,
+                           .work = Seconds{2 * width}};
+      int delayed = 0;
+      for (int job = 0; job < 10; ++job) {
+        const Seconds began = cluster_->world().now();
+        cluster_->submit("ann", shape, {kPace});
+        ASSERT_TRUE(cluster_->run_until([&] { return cluster_->all_ended(); }, Seconds{100}));
+        delayed += cluster_->world().now() - began > Seconds{8};
+      }
+      EXPECT_LE(delayed, 2) << width << " wide, with node " << bad.back();
+    }
+  }
+}
+
+// A known issue, which is expected to fail: see journal/bug-N820-each-job-tries-a-bad-node.md.
+TEST_F(Standstill, TwoHalfDeadNodesLeaveAJobTheTimeForTheLedgersLeadToMove) {
+  constexpr Seconds kMovingTheLead{25};  // The simulated ledger has no leader.
+  start(7);
+  for (const MachineNumber machine : {1, 2})
+    strike(*cluster_, Fault::kLoseCommits, machine, 0, kForEver);
+  const JobId job = cluster_->submit("ann", long_job(1, 1), {kPace});
+  const bool in_time = cluster_->run_until([&] { return status(job).progress.steps_done > 0; },
+                                           Seconds{60} - kMovingTheLead);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(in_time), "in_time");
+}
+
 TEST_F(Standstill, AJobLeavesALinkThatIsBadButNotCut) {
   for (const Fault fault :
        {Fault::kDropLarge, Fault::kDropLargeOnALink, Fault::kTrickle, Fault::kTrickleOnALink}) {
