@@ -456,6 +456,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N841](bug-N841-a-dead-disk-under-a-running-node.md) | A disk that died under a running node was repaired only at the scrub's pace |
 | [N842](bug-N842-two-edges-of-the-connectors.md) | A QASM input named tau, and einsum's narrow floats |
 | [N843](bug-N843-config-on-a-host-of-another-cluster.md) | On a host of another cluster, `--config` acted on that one |
+| [N870](bug-N870-large-packets-lost-between-members.md) | A leader that lost large packets one way, or only at its port for peers, still stopped the cluster |
 | [N749](bug-N749-leader-that-loses-large-packets.md) | A ledger's leader that lost large packets stopped the whole cluster |
 | [N750](bug-N750-followers-of-a-crawling-leader.md) | Two sound voters stopped their own members behind a leader whose link crawled |
 | [N751](bug-N751-very-long-evolutions.md) | A very long evolution on few qubits was off by more than its estimate |

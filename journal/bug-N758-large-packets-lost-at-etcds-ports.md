@@ -20,4 +20,4 @@ A follower's probe of the leader's member is as large. If it goes unanswered, th
 
 ## Cost
 
-Another 40 KiB a second to the leader. A fault that drops only large packets which leave etcd, or only at its port for peers, is still not looked for.
+Another 40 KiB a second to the leader. A fault that drops only large packets which leave etcd, or only at its port for peers, was still not looked for: see [N870](bug-N870-large-packets-lost-between-members.md).

@@ -23,7 +23,7 @@ from .driver.view import View
 from .events import EventLog
 from .host.cluster import MEMORY_CAP, Cluster
 from .host.namespaces import require_isolation
-from .host.network import NODE_PORT
+from .host.network import ETCD_PORTS, NODE_PORT
 from .host.processes import busiest_first, writes_made
 
 NODES = 7
@@ -102,6 +102,20 @@ def leader_drops_large_packets(folder: Path) -> None:
         network.add([f"{network.between([leader, successor], [leader, successor])} {rule}"])
         scene.spoil_links_of([leader, successor], rule)
         vector = np.arange(100.0)  # The result is kept in the ledger, and fills over a packet.
+        job = scene.client.submit([vector], ["a"], "a")
+        assert (job.result(PATIENCE_SECONDS).value == vector).all()
+
+
+def leader_sends_its_peers_no_large_packets(folder: Path) -> None:
+    """Only one way, and only at etcd's ports, as a firewall might have it."""
+    with started(folder, products(12, 8, 7, count=2500), gang_size=1) as scene:
+        members = View(scene.cluster).etcd_members()
+        leader = members[busiest_first(members, writes_made)[0]]
+        network = scene.cluster.network
+        way = network.between([leader], set(scene.cluster.nodes) - {leader})
+        ports = f"tcp sport {ETCD_PORTS}", f"tcp dport {ETCD_PORTS}"
+        network.add([f"{way} {port} meta length > 1400 drop" for port in ports])
+        vector = np.arange(100.0)
         job = scene.client.submit([vector], ["a"], "a")
         assert (job.result(PATIENCE_SECONDS).value == vector).all()
 

@@ -14,6 +14,7 @@ from .host.namespaces import isolated, why_unavailable
     [
         "coordinator_drops_large_packets",
         "leader_drops_large_packets",
+        "leader_sends_its_peers_no_large_packets",
         "member_trickles",
         "two_nodes_reach_only_each_other",
         "needed_disk_fills",

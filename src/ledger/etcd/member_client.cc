@@ -25,6 +25,15 @@ bool MemberClient::peer_port_responds() {
   return reply.fate == GatewayReply::Fate::kAnswered || reply.fate == GatewayReply::Fate::kRefused;
 }
 
+// Nothing there has a large answer, but the redirection from a doubled slash repeats the query.
+bool MemberClient::peer_port_loses(Bytes size) {
+  return gateway_
+      .send({.url = peer_url(node_) + "//version?" + std::string(size, 'x'),
+             .timeout = kProbeTimeout,
+             .needs = Needs::kOnlyThisMember})
+      .timed_out;
+}
+
 std::optional<LogSyncs> MemberClient::log_syncs() {
   auto syncs = metrics("etcd_disk_wal_fsync_duration_seconds_");
   if (syncs.empty()) return std::nullopt;

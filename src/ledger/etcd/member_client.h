@@ -28,6 +28,8 @@ class MemberClient {
   Probe probe(Bytes padding = 0);
   // Whether a call to the port for peers is answered or refused, and not just lost.
   bool peer_port_responds();
+  // Whether a call to that port, of this size each way, is neither answered nor refused in time.
+  bool peer_port_loses(Bytes size);
   std::optional<LogSyncs> log_syncs();
   // The size at which it raises its alarm for lack of space, if it ever does.
   std::optional<Bytes> quota();

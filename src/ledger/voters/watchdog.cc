@@ -197,6 +197,8 @@ std::vector<Observation> Watchdog::probe_other_voters(const Observation& own,
     Observation other = observe(member.node, should_lead ? kFitnessPadding : 0);
     other.should_lead = should_lead;
     const Probe& probe = other.probe;
+    other.lost_echo = should_lead && probe.status &&
+                      MemberClient(to_peer_ports_, member.node).peer_port_loses(kFitnessPadding);
     // The roster may be older than a promotion.
     if (probe.status ? probe.status->learner : member.learner) continue;
     observations.push_back(other);

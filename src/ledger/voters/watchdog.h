@@ -60,7 +60,8 @@ class Watchdog {
 
   const LedgerContext& context_;
   LocalMember& local_member_;
-  std::map<Address, LogSyncs> syncs_;  // As last read.
+  Gateway to_peer_ports_{context_.gateway.credentials()};  // So as to displace no connection.
+  std::map<Address, LogSyncs> syncs_;                      // As last read.
   const Registration& registration_;
   Clock::time_point fit_at_ = Clock::now();  // When the node was last seen without an ailment.
   Address asked_;

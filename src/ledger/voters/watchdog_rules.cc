@@ -61,6 +61,7 @@ void SlowReads::note(const Observation& own, const std::vector<Observation>& oth
 
   for (const Observation& other : others) {
     if (other.should_lead && !other.probe.status) read = std::max(read, other.took);
+    if (other.lost_echo) read = std::max(read, kProbeTimeout);
   }
   const auto is_quick = [&](const Observation& member) {
     return member.probe.status && member.probe.status->id != leader_ &&

@@ -18,6 +18,7 @@ struct Observation {
   std::optional<Seconds> sync;  // How long a sync of its log has lately taken, if that is known.
   Seconds took{};               // The probe.
   bool should_lead = false;     // As this node's member has it. Its probe is a large one.
+  bool lost_echo = false;       // It answered that, but not a large call to its port for peers.
 };
 
 class Lateness {

@@ -144,6 +144,16 @@ TEST_F(SlowReadsTest, AndOneThatNoLargeProbeReachesThoughReadsAreQuick) {
   EXPECT_TRUE(slow_reads_.are_due_to({1}));
 }
 
+TEST_F(SlowReadsTest, AndOneThatLosesLargePacketsOnlyAtItsPortForPeers) {
+  Observation leader = pulse(1, 1, 'p');
+  leader.should_lead = leader.lost_echo = true;
+  for (int round = 0; round < 6; ++round) {
+    slow_reads_.note(pulse(2, 1, 'p'), {leader, pulse(3, 1, 'p'), pulse(4, 1, 'p')}, Seconds(0.02),
+                     Seconds(1));
+  }
+  EXPECT_TRUE(slow_reads_.are_due_to({1}));
+}
+
 TEST_F(SlowReadsTest, NoLeaderIsBlamedForRareDelaysOrWhenTheFollowersAreSlowToo) {
   EXPECT_EQ(blamed_after(1, "ssqqqqqqqq"), std::nullopt);
   for (const char* followers : {"gggg", "gppp", "ppgg", "ppss"}) {
