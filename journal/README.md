@@ -457,6 +457,10 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N842](bug-N842-two-edges-of-the-connectors.md) | A QASM input named tau, and einsum's narrow floats |
 | [N843](bug-N843-config-on-a-host-of-another-cluster.md) | On a host of another cluster, `--config` acted on that one |
 | [N870](bug-N870-large-packets-lost-between-members.md) | A leader that lost large packets one way, or only at its port for peers, still stopped the cluster |
+| [N871](bug-N871-made-way-waits-to-the-end.md) | A job that has made way waits until the struck one ends (open) |
+| [N872](bug-N872-submissions-do-not-queue.md) | Submissions do not queue while every node is planning (open) |
+| [N873](bug-N873-waits-for-disk.md) | Jobs wait for disk beside idle nodes (open) |
+| [N874](bug-N874-unequal-shares-stay.md) | Users' shares stay unequal after a failure (open) |
 | [N749](bug-N749-leader-that-loses-large-packets.md) | A ledger's leader that lost large packets stopped the whole cluster |
 | [N750](bug-N750-followers-of-a-crawling-leader.md) | Two sound voters stopped their own members behind a leader whose link crawled |
 | [N751](bug-N751-very-long-evolutions.md) | A very long evolution on few qubits was off by more than its estimate |

@@ -133,6 +133,16 @@ def test_nor_can_one_who_has_a_key_compared_with_other_networks(cluster, client,
         assert "kept for other users" in answer.text
 
 
+@pytest.mark.xfail(strict=True, raises=harrow.Unavailable, reason="a known issue: see N872")
+def test_a_submission_is_taken_while_every_node_plans_for_others(cluster, client, hour_of_planning):
+    eventually(lambda: not any(is_planning(cluster, node) for node in range(NODES)))
+    with contextlib.ExitStack() as held:
+        for node in range(NODES):
+            occupy(held, cluster, node, client.issue_token(f"early{node}").token, hour_of_planning)
+        with harrow.connect(cluster.addresses, cluster.token, patience=1) as late:
+            late.submit([np.ones(2)], ["a"], "")
+
+
 def test_patience_runs_out_while_every_node_is_busy(cluster, hour_of_planning, tmp_path):
     (network := tmp_path / "ring.npz").write_bytes(hostile.ring())
     with contextlib.ExitStack() as held:

@@ -539,6 +539,53 @@ TEST_F(Allocate, AJobThatLacksNodesHalfwayKeepsNoRoomForSumsThatItHasNotMade) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(held("later"), 1u), "later");
 }
 
+// A known issue, which is expected to fail: see journal/bug-N871-made-way-waits-to-the-end.md.
+TEST_F(Allocate, AJobThatMadeWayForAStruckOneGoesOnWithinAMinute) {
+  add_nodes(7);
+  submit("wide", "ann", 7, 7, 1e5);
+  wait(Seconds{5});
+  nodes_.erase(std::prev(nodes_.end()));
+  wait(Seconds{1});
+  submit("small", "bob", 1, 1, 5);
+  wait(Seconds{2});
+  ASSERT_EQ(held("small"), 1u);
+  add_nodes(1);
+  settle();
+  ASSERT_THAT(loan("small").reason, HasSubstr("it has made way"));
+  submit("tiny", "cat", 1, 1, 1);
+  settle();
+  std::size_t small_ran = 0, tiny_ran = 0;
+  for (int second = 0; second < 60; ++second, wait(Seconds{1})) {
+    small_ran += held("small");
+    tiny_ran += held("tiny");
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(small_ran, 0u), "small_ran");
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(tiny_ran, 0u), "tiny_ran");
+}
+
+// A known issue, which is expected to fail: see journal/bug-N873-waits-for-disk.md.
+TEST_F(Allocate, NoJobWaitsForDiskBesideIdleNodesWhileAllSumsWouldFit) {
+  add_nodes(16);
+  for (int i = 10; i < 22; ++i) {
+    submit(fmt::format("job{}", i), fmt::format("owner{}", i), 1, 1).shape.share_of_disks = 0.065;
+  }
+  wait(Seconds{60});
+  EXPECT_EQ(held("job17"), 1u);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(loan("job18").reason, ""), "waiting for disk");
+}
+
+// A known issue, which is expected to fail: see journal/bug-N874-unequal-shares-stay.md.
+TEST_F(Allocate, OwnersSharesAreEqualAgainAfterADeath) {
+  add_nodes(9);
+  submit("a", "ann", 1, 9, 1e6);
+  submit("b", "bob", 1, 9, 1e6);
+  wait(Seconds{5});
+  ASSERT_EQ(held("b"), 4u);
+  nodes_.erase(loan("b").nodes.back().node.id);
+  wait(Seconds{600});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(held("a"), held("b")), "held");
+}
+
 TEST_F(Allocate, ANewJobIsNotGivenTheCoordinatorThatFailedTheLast) {
   add_nodes(7);
   submit("first", "ann", 1, 1);
