@@ -190,6 +190,18 @@ TEST_F(CareOfCheckpoints, ShardsAreNotHandedToNodesThatWereDrainedMeanwhile) {
   EXPECT_EQ(committed().captures, manifest.captures);
 }
 
+TEST_F(CareOfCheckpoints, AResultsRepairThatADrainOvertookIsNotCalledAFailure) {
+  result_on({1, 2, 3});
+  kill(1);
+  ledger_.interrupt(job_keys::kBlobs, [&] {
+    for (const std::size_t node : {0, 4, 5, 6, 7})
+      mark_as_draining(ledger_, live_[node].profile.id);
+  });
+  Repairer repairer(parts_);
+  ASSERT_TRUE(tend_until(repairer, [&] { return logged("was drained while the repair"); }));
+  EXPECT_TRUE(logged("is repaired anew"));
+}
+
 // The job has a coordinator, on node 0, and one gang.
 class CareOfARunningJob : public CareOfCheckpoints {
  protected:

@@ -331,7 +331,7 @@ void Repairer::note_loss(const BlobEntry& entry, const NodeId& holder,
 bool Repairer::note_failure(const BlobEntry& entry, const LiveNodes::Snapshot& live,
                             std::string_view cause) {
   const Failure failure{count_live(entry.blob.holders, live), Clock::now()};
-  const bool is_new = failed_.insert_or_assign(entry.key, failure).second;
+  const bool is_new = !std::exchange(failed_[entry.key], failure).live_holders;
   if (is_new) spdlog::warn("job {}: cannot yet repair {}: {}", entry.job, entry.key, cause);
   return is_new;
 }
@@ -386,6 +386,11 @@ Repairer::Repair Repairer::repair(const BlobEntry& entry, const LiveNodes::Snaps
     }
     failed_.erase(entry.key);
     return moved ? Repair::kMoved : Repair::kUnchanged;
+  } catch (const DrainedMeanwhile& error) {
+    // It is still listed, since only a scrub may have shown that it needs repair.
+    failed_[entry.key] = {.at = Clock::now()};
+    spdlog::info("job {}: {} is repaired anew: {}", entry.job, entry.key, error.what());
+    return Repair::kUnchanged;
   } catch (const Unavailable& error) {
     if (stop.stop_requested()) throw;
     // A few silent nodes are reason enough to let another voter try, but only once.

@@ -40,8 +40,9 @@ class Repairer {
   enum class Repair { kUnchanged, kMoved, kFailed };
 
   struct Failure {
-    std::size_t live_holders =
-        0;  // With any other number, the blob is tried as if for the first time.
+    // With any other number, the blob is tried as if for the first time. Empty if its repair was
+    // only overtaken by a drain.
+    std::optional<std::size_t> live_holders;
     Clock::time_point at;
   };
 
