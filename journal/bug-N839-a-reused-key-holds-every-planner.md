@@ -12,11 +12,11 @@ Comparing a repeat with its first job unpacks it on the node's one planner. Only
 
 ## Fix
 
-That comparison does so too, and so does the check of an upload of 64 MiB or more.
+That comparison does so too, and so does the check of an upload of 256 KiB or more. At first that was 64 MiB, and a second tester held the planners with 60 MB of options that were then refused.
 
 ## Test
 
-`test_nor_can_one_who_has_a_key_compared_with_other_networks`. No test shows the part for large uploads.
+`test_nor_can_one_who_has_a_key_compared_with_other_networks`.
 
 ## Cost
 

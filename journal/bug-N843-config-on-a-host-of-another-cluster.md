@@ -12,7 +12,7 @@ The command believed the stamp in `data` alone.
 
 ## Fix
 
-It also asks the file's `voters`. If they show another cluster, as they would to a new node, it stops and says so. So do `recover` and `doctor`. While the first cluster's founders are all off nothing shows it, which is N752's remainder.
+It also asks the file's `voters`. If they show another cluster, as they would to a new node, it stops and says so. So do `recover` and `doctor`, with which a second tester had recovered the wrong ledger in the same way, and on a host restored from before its cluster was founded anew. While the first cluster's founders are all off nothing shows it, which is N752's remainder.
 
 ## Test
 

@@ -106,3 +106,12 @@ def test_bitstrings_reach_only_the_last_gates_even_if_a_qubit_is_only_ever_a_con
     assert sum("bitstring" in labels for labels in network.structure.inputs) < 2 * 14
     many = harrow.contract(network)
     assert np.abs(many.value - state_of(circuit)[tuple(bitstrings.T)]).max() < 1e-13
+
+
+def test_the_jobs_of_amplitudes_take_any_name_and_are_listed_once(client):
+    circuit, name = "OPENQASM 2.0; qreg q[2]; ry(0.4) q[0];", "é" * 100
+    for given in (name, ""):
+        harrow.amplitudes(circuit, ["11", "00", "10", "01"], client=client, name=given)
+    assert len(client.jobs(name=name)) == 1
+    listed = [job.id for job in client.jobs(name="")]
+    assert len(listed) == len(set(listed))

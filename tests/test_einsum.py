@@ -1,5 +1,8 @@
 """`harrow.einsum` against `numpy.einsum`."""
 
+import math
+import numbers
+
 import numpy as np
 import pytest
 
@@ -109,6 +112,25 @@ def test_a_narrow_float_is_never_infinite_or_a_false_zero(entry):
     vector = np.float32([entry])
     with pytest.raises(OverflowError):
         harrow.einsum("i,i", vector, vector, dtype=np.float32)
+
+
+@pytest.mark.parametrize(("kind", "dtype"), [(object, int), (object, object), (int, object)])
+def test_nor_is_one_of_pythons_integers_rounded(kind, dtype):
+    def product(a, b):
+        left, right = np.array([a], kind), np.array([b], kind)
+        return harrow.einsum("i,i->i", left, right, dtype=dtype, casting="unsafe")[0]
+
+    with pytest.raises(OverflowError):
+        product(2**30 + 1, 2**30 - 1)
+    assert isinstance(product(6, 7), numbers.Integral)
+    assert product(6, 7) == 42
+
+
+def test_an_infinite_tolerance_raises_no_alarm_and_bounds_nothing():
+    ones, options = np.ones(2), {"tolerance": math.inf}
+    assert harrow.contract([np.zeros(2), ones], ["i", "i"], "", **options).value == 0
+    signed = harrow.contract([np.array([2.0, -1.0]), ones], ["i", "i"], "", **options)
+    assert signed.assurance == "measured"
 
 
 def test_a_client_moves_the_work_to_its_cluster(client):

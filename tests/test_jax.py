@@ -57,3 +57,14 @@ def test_a_quimb_network_may_hold_the_arrays():
 def test_gradients_go_through_open_indices():
     a, b, c = np.random.default_rng(0).standard_normal((3, 4, 4))
     assert_same_gradients([a, b + 1j * c], [(0, 1), (1, 2)], (2, 0))
+
+
+def test_the_gradients_job_takes_neither_the_name_nor_the_key_of_the_values(client):
+    matrix = np.array([[1.0, 2.0], [3.0, 4.0]])
+    options = {"client": client, "name": "a square", "idempotency_key": "a square"}
+
+    def loss(a):
+        return jax.numpy.sum(harrow.jax.contract([a, a], ["ij", "jk"], "ik", **options) ** 2)
+
+    jax.grad(loss)(jax.numpy.asarray(matrix))
+    assert client.job("a square").result().value == pytest.approx(matrix @ matrix)

@@ -219,7 +219,7 @@ class Client:
 
     def _jobs_and_parts(self, **filters: Any) -> list[Any]:
         jobs = list(self._list_jobs(**filters))
-        if "name" not in filters:
+        if not filters.get("name"):
             return jobs
         parts = list(self._list_jobs(**filters | {"name": name_of_part(filters["name"])}))
         return sorted(jobs + parts, key=lambda job: job["id"]) if parts else jobs

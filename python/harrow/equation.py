@@ -1,5 +1,6 @@
 """numpy's einsum, in all its forms."""
 
+import numbers
 from collections import Counter
 from collections.abc import Hashable
 from typing import Any, Literal
@@ -54,7 +55,7 @@ def einsum(
     # numpy judges a cast by the operands' type, which may be narrower than the one we compute in.
     types = [np.asarray(array).dtype for array in arrays]
     if all(np.can_cast(one, target, casting) for one in types):
-        if target.kind in "biu" and all(one.kind in "biu" for one in types):
+        if target.kind in "biuO" and all(map(_holds_integers, arrays)):
             value, casting = _whole_numbers(result, target), "unsafe"
         elif target.kind in "fc":
             casting = "unsafe"
@@ -68,6 +69,13 @@ def einsum(
     return value.astype(target, order=order, casting=casting, copy=False)
 
 
+def _holds_integers(array: Any) -> bool:
+    array = np.asarray(array)
+    if array.dtype == object:
+        return all(isinstance(entry, numbers.Integral) for entry in array.flat)
+    return array.dtype.kind in "biu"
+
+
 def _whole_numbers(result: Result, target: np.dtype) -> Any:
     """Of a contraction of integers. A cast would truncate, and wrap around."""
     value = np.rint(result.value.real)
@@ -76,7 +84,7 @@ def _whole_numbers(result: Result, target: np.dtype) -> Any:
         raise OverflowError(f"doubles do not give {result!r} to the last unit; ask for floats")
     if target.kind != "b" and np.any(value.astype(np.int64).astype(target) != value):
         raise OverflowError(f"{target} does not hold {result}")
-    return value
+    return value.astype(np.int64)
 
 
 def _parse(equation: str) -> tuple[list[Term], Term | None]:

@@ -110,6 +110,8 @@ def _contract(
         """One more tensor closes the open indices."""
         order = _with_one_more_tensor(Structure(inputs, output, sizes), options)
         closed = values | {len(inputs): cotangent}
+        if options.get("client") is not None:  # The user's name and key are for the value.
+            order = order | {"name": None, "idempotency_key": None}
         return environments_of(
             run(closed, power, [*inputs, output], (), environments=True, **order)
         )

@@ -8,10 +8,12 @@ from typing import Any
 
 # Ends the name of such a job, so that nobody who asks for the call's name is given its value.
 PART = "(part)"
+_LONGEST_NAME = 200  # In bytes.
 
 
 def name_of_part(name: str) -> str:
-    return f"{name} {PART}" if name else PART
+    fitting = name.encode(errors="replace")[: _LONGEST_NAME - len(PART) - 1].decode(errors="ignore")
+    return f"{fitting} {PART}" if name else PART
 
 
 @contextlib.contextmanager

@@ -121,10 +121,8 @@ std::optional<ClusterId> choose_cluster(const std::map<Address, ClusterReply>& r
 void check_stamp_with_founders(const HttpClientOptions& access,
                                const std::vector<Address>& founders, ClusterId stamp,
                                Seconds timeout) {
-  auto replies = ask_for_clusters(access, founders, timeout);
+  const auto replies = ask_for_clusters(access, founders, timeout);
   if (choose_cluster(replies, founders, {}).value_or(stamp) == stamp) return;
-  std::erase_if(replies, [&](const auto& one) { return one.second.cluster != stamp; });
-  if (choose_cluster(replies, founders, {})) return;
   throw Unavailable(
       "the file's `data` and `voters` belong to different clusters; run this on a host of the "
       "cluster that you mean, or name one of its nodes with --address and no --config");

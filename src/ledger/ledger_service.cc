@@ -10,6 +10,7 @@
 
 #include "base/random.h"
 #include "ledger/durable_ledger.h"
+#include "ledger/entries.h"
 #include "ledger/tunables.h"
 #include "ledger/voters/voter.h"
 
@@ -192,8 +193,10 @@ Era LedgerService::era() const {
 }
 
 void LedgerService::require_present() const {
-  if (!parts_->may_be_restored || era() != parts_->roster_at_start->era) return;
-  if (parts_->witnessed.get(kGrowingKey)) {
+  if (!parts_->may_be_restored) return;
+  const auto entries = parts_->witnessed.get_all({kGrowingKey, kRosterKey});
+  const Era read = decode_entry<Roster>(entries[1]).value_or(Roster{}).era;
+  if (!is_present(parts_->roster_at_start->era, era(), read, entries[0].has_value())) {
     throw Unavailable(
         "the ledger had fewer than {0} voters when this node started, so it may be from a backup; "
         "start the cluster's other nodes, or if there are none, new ones until {0} vote",

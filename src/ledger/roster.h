@@ -24,6 +24,12 @@ inline std::string member_key(MemberId id) {
 // compared.
 using Era = std::uint32_t;
 
+// For a node that started in a ledger of under four voters: whether the ledger that it reads can be
+// believed. It may hear of a later era while it still reads the old one.
+inline bool is_present(Era at_start, Era heard, Era read, bool is_growing) {
+  return heard <= read && (read != at_start || !is_growing);
+}
+
 struct Roster {
   Era era = 0;
   LogIndex index = 0;  // The log is committed this far, so a roster also exposes logs that are old.

@@ -60,5 +60,13 @@ TEST(OrderOfAsking, TheFollowersShareALargeClusterAndOneThatGoesMovesOnlyItsOwn)
   for (const auto& [voter, nodes] : served) EXPECT_NEAR(nodes, 250, 60);
 }
 
+TEST(Roster, NewsOfALaterEraDoesNotVouchForTheOldLedger) {
+  EXPECT_FALSE(is_present(0, 0, 0, true));
+  EXPECT_FALSE(is_present(0, 1, 0, true));
+  EXPECT_FALSE(is_present(0, 1, 0, false));
+  EXPECT_TRUE(is_present(0, 1, 1, true));
+  EXPECT_TRUE(is_present(0, 0, 0, false));
+}
+
 }  // namespace
 }  // namespace harrow

@@ -156,6 +156,8 @@ inline constexpr std::size_t kKnownTokens = 512;
 // A smaller upload that finds the node planning is sent elsewhere; a larger one waits its turn,
 // since sending it again would cost more.
 inline constexpr Bytes kQueuedUploadBytes = 64 * MiB;
+// From this size on, checking an upload and reading its options count as planning for its user.
+inline constexpr Bytes kMarkedUploadBytes = 256 * KiB;
 
 // Submissions and lists of nodes that a large cluster begins at once. A permit lapses, since a
 // submission that takes longer is being planned, and does not load the ledger meanwhile.

@@ -5,6 +5,7 @@
 #include <future>
 #include <set>
 
+#include "store/roll_call.h"
 #include "store/testing/local_stores.h"
 #include "store/testing/trickle.h"
 #include "store/transfer/blob_download.h"
@@ -336,6 +337,23 @@ TEST(Spreading, OnlyANodeThatAnswersRollCallsGetsTheTimeOfAHugeFile) {
   EXPECT_TRUE(store::spread(nodes[1].client,
                             {1, {nodes[0].peer}, request, Seconds{3600}, Seconds{3600}}, {})
                   .holders.empty());
+}
+
+TEST(Spreading, ANodeThatHasWithdrawnIsAbsentThoughItAnswers) {
+  LocalStores nodes(1);
+  HttpServer hung({{"127.0.0.1", 0}, "secret"});
+  std::vector<HttpReply> never_sent;
+  hung.route_deferred({"PUT", "/cluster/part"}, [&](const HttpRequest&, HttpReply reply) {
+    never_sent.push_back(std::move(reply));
+  });
+  hung.route({"POST", kEchoRoute}, [](const HttpRequest&) { return HttpResponse::error(503, ""); });
+  hung.start();
+  const HttpCall upload{
+      .to = hung.address(), .method = "PUT", .target = "/cluster/part", .timeout = Seconds{100}};
+  const auto began = Clock::now();
+  send_while_present(nodes[0].client, {{NodeId{"hung"}, "host", hung.address()}}, {upload}, {});
+  EXPECT_LT(Clock::now() - began, upload.timeout / 2);
+  hung.stop();
 }
 
 TEST(Blobs, RepairFindsACopyThatWasOnlyFetched) {

@@ -53,7 +53,9 @@ Seconds Absences::of(const Peer& peer, Seconds silence) {
     const auto finished = batch_->next(Seconds{});
     if (!finished) break;
     called_[finished->tag].in_flight = false;
-    if (!finished->result.failure) called_[finished->tag].heard_at = now;
+    // A node that has found itself hung answers everything with 503.
+    if (!finished->result.failure && finished->result.status != 503)
+      called_[finished->tag].heard_at = now;
   }
   const std::size_t tag = std::ranges::find(called_, peer.id, &Called::id) - called_.begin();
   if (tag == called_.size()) called_.push_back({peer.id, now});

@@ -22,7 +22,7 @@ RollCall call_roll(HttpClient& client, const std::vector<Peer>& peers, std::stop
 // Its reply is as long as the request. See schedule/link_test.h.
 inline constexpr char kEchoRoute[] = "/cluster/echo";
 
-// A roll call that also fails if the link passes no full packets. Any reply will do.
+// A roll call that also fails if the link passes no full packets.
 HttpCall large_echo(const Peer& peer, Seconds timeout);
 
 // Tells a node that is silent because it works on a large file from one that is gone.

@@ -107,7 +107,7 @@ Checks choose_checks(const Plan& plan, const std::optional<LeafFile>& leaf_file,
   const bool monotonic =
       leaf_file && plan.complex_result == ComplexResult::kNone && all_non_negative(*leaf_file);
   const double bound = monotonic ? rounding_bound(plan) : INFINITY;
-  if (goal.verify != true && bound <= goal.tolerance) {
+  if (goal.verify != true && std::isfinite(bound) && bound <= goal.tolerance) {
     checks.assurance = Assurance::kBounded;
     checks.rounding_bound = bound;
   } else {

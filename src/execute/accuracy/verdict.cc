@@ -75,7 +75,7 @@ class Judge {
     const double shift = static_cast<double>(goal.atol_exp2) - evidence_.running.exp2;
     const double absolute = goal.atol == 0 ? 0 : std::exp2(std::log2(goal.atol) + shift);
     // In these units either may overflow. An error that does so too need not be the smaller.
-    return std::max(goal.tolerance * evidence_.largest,
+    return std::max(evidence_.largest == 0 ? 0 : goal.tolerance * evidence_.largest,
                     std::min(absolute, std::numeric_limits<double>::max()));
   }
 

@@ -90,7 +90,7 @@ JobId Acceptance::accept(const Upload& upload, std::stop_token stop) {
   // A large upload takes minutes to check.
   Confinement until_stopped([](Bytes needed) { return needed; }, stop);
   std::optional<PlanningMark> checking;
-  if (upload.body->size() >= kQueuedUploadBytes) {
+  if (upload.body->size() >= kMarkedUploadBytes) {
     const std::size_t live_nodes = take_census(parts_, config_.id).live.caps.size();
     checking.emplace(marks_, parts_.self(), upload.caller).require_fair_share(live_nodes);
   }
