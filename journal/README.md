@@ -460,7 +460,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N871](bug-N871-made-way-waits-to-the-end.md) | A job that has made way waits until the struck one ends (open) |
 | [N872](bug-N872-submissions-do-not-queue.md) | Submissions do not queue while every node is planning (open) |
 | [N873](bug-N873-waits-for-disk.md) | Jobs wait for disk beside idle nodes (open) |
-| [N874](bug-N874-unequal-shares-stay.md) | Users' shares stay unequal after a failure (open) |
+| [N874](bug-N874-unequal-shares-stay.md) | Users' shares stayed unequal after a failure |
 | [N875](bug-N875-drain-counted-as-failed-repair.md) | A repair that a drain had overtaken counted as one that had failed |
 | [N844](bug-N844-news-of-an-era-lifted-the-guard.md) | A restored lone voter denied jobs as it heard of a later era |
 | [N845](bug-N845-the-gradients-job-took-the-users-name.md) | The job of a gradient took the user's name and key |

@@ -142,7 +142,7 @@ Its first seven runs shared their cores with other tests, at a load of up to 514
   One sum had a single copy for 130 s. One job took 82 s with a throttled member, one 85 s to restore on starved nodes, and one was still advancing when the run ended.
 
 That is 614 faults under 1,612 jobs. Scenes without load held P13 but for its 1,000 processes, P33, P38 to P40 and P44 to P48.
-**P28's equal shares do not hold as written:** after a kill, two owners stayed at 5 and 3 nodes for 60 s, since a running job is given others' nodes only at half its share or less.
+**P28's equal shares do not hold as written:** after a kill, two owners stayed at 5 and 3 nodes for 60 s, since a running job is given others' nodes only at half its share or less. That is mended since: [N874](bug-N874-unequal-shares-stay.md).
 
 The fault trial `bad_links` failed once at `ada294e`, which led to [N740](bug-N740-leader-with-a-bad-link.md). Episodes aimed at the ledger's leader then gave, in the order of the fixes:
 

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "schedule/allocator/draining.h"
+#include "schedule/allocator/evening_out.h"
 #include "schedule/allocator/expected_starts.h"
 #include "schedule/allocator/idle_nodes.h"
 #include "schedule/allocator/preemption.h"
@@ -185,6 +186,7 @@ Loans allocate(const Queue& queue, const Loans& before, const Nodes& live, const
   idle.withhold(shunned);
   nodes_are_scarce = nodes_are_scarce || grow(jobs, idle, capacity.kept_idle(jobs));
   for (Applicant& job : jobs) job.recall_down_to(nodes_are_scarce ? job.target : job.most());
+  if (!nodes_are_scarce) even_out(jobs, capacity, full, now);
   set_haste(jobs, capacity);
   place_coordinators(jobs, nodes, allocator);
   note_stints(jobs, now);

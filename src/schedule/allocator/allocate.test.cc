@@ -197,6 +197,60 @@ TEST_F(Allocate, OwnersShareEquallyHoweverManyJobsEachHas) {
   EXPECT_EQ(held("a1"), 5u);
 }
 
+TEST_F(Allocate, SharesThatDeathsHaveMadeUnequalAreEvenedOut) {
+  for (const std::size_t nodes : {9, 512}) {
+    queue_.clear();
+    nodes_.clear();
+    add_nodes(nodes);
+    for (const char* job : {"a1", "a2", "a3"}) submit(job, "ann", 1, nodes, 1e6);
+    submit("b", "bob", 1, nodes, 1e6);
+    wait(Seconds{15});
+    const std::vector<Borrowed> bobs = loan("b").nodes;
+    for (std::size_t i = 0; i < bobs.size() / 3; ++i) nodes_.erase(bobs[i].node.id);
+    wait(Seconds{1});
+    EXPECT_NEAR(held("a1") + held("a2") + held("a3"), held("b"), 1) << nodes;
+  }
+}
+
+TEST_F(Allocate, TheOddNodeIsNotHandedToAndFro) {
+  add_nodes(5);
+  submit("a", "ann", 1, 9, 1e6);
+  submit("b", "bob", 1, 9, 1e6);
+  wait(Seconds{15});
+  const Loans before = loans_;
+  for (const char* job : {"a", "b", "b", "a", "a", "b"}) {
+    queue_[JobId{job}].demand.remaining_work *= 0.8;
+    wait(Seconds{15});
+    EXPECT_EQ(loans_, before);
+  }
+}
+
+TEST_F(Allocate, SharesAreNotEvenedOutWhereThatWouldNotHelp) {
+  add_nodes(8);
+  submit("a", "ann", 1, 8, 1e6);
+  Demand& demand = submit("b", "bob", 1, 8, 1e6).demand;
+  wait(Seconds{15});
+  const auto anns_stay = [&](const Demand& changed) {
+    const Demand usual = std::exchange(demand, changed);
+    wait(Seconds{15});
+    demand = usual;
+    return held("a") == 5;
+  };
+  Demand recovering = demand, nearly_done = demand, excluding = demand;
+  recovering.held_up_since = now_;
+  nearly_done.remaining_work = Seconds{60};
+  add_nodes(1);
+  queue_[JobId{"a"}].demand.remaining_work *= 2;
+  settle();
+  ASSERT_EQ(held("a"), 5u);
+  for (const Borrowed& one : loan("a").nodes) excluding.excluded.push_back(one.node);
+  nodes_.erase(loan("b").nodes.back().node.id);
+  EXPECT_TRUE(anns_stay(recovering));
+  EXPECT_TRUE(anns_stay(nearly_done));
+  EXPECT_TRUE(anns_stay(excluding));
+  EXPECT_FALSE(anns_stay(demand));
+}
+
 TEST_F(Allocate, ARecalledNodeIsNotLentUntilItsGangHasLetGo) {
   add_nodes(8);
   Demand& large = submit("large", "ann", 4, 8).demand;
@@ -574,7 +628,6 @@ TEST_F(Allocate, NoJobWaitsForDiskBesideIdleNodesWhileAllSumsWouldFit) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(loan("job18").reason, ""), "waiting for disk");
 }
 
-// A known issue, which is expected to fail: see journal/bug-N874-unequal-shares-stay.md.
 TEST_F(Allocate, OwnersSharesAreEqualAgainAfterADeath) {
   add_nodes(9);
   submit("a", "ann", 1, 9, 1e6);
@@ -583,7 +636,7 @@ TEST_F(Allocate, OwnersSharesAreEqualAgainAfterADeath) {
   ASSERT_EQ(held("b"), 4u);
   nodes_.erase(loan("b").nodes.back().node.id);
   wait(Seconds{600});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(held("a"), held("b")), "held");
+  EXPECT_EQ(held("a"), held("b"));
 }
 
 TEST_F(Allocate, ANewJobIsNotGivenTheCoordinatorThatFailedTheLast) {

@@ -113,6 +113,25 @@ TEST_F(Sharing, AnOwnerGetsHalfTheClusterThoughAnotherHasFloodedIt) {
   EXPECT_EQ(count(anns, JobState::kPaused), 2u);
 }
 
+TEST_F(Sharing, SharesAreEqualAgainAfterKillsAndThereItRests) {
+  const JobShape elastic{
+      .slice_steps = 100'000, .min_nodes = 2, .gang_size = 16, .work = Seconds{50'000}};
+  const JobId anns = cluster_->submit("ann", elastic, {.steps_per_node_second = 2});
+  const JobId bobs = cluster_->submit("bob", elastic, {.steps_per_node_second = 2});
+  const auto gang = [&](const JobId& job) { return status(job).gangs.at(0); };
+  for (int kills = 0; kills < 4; ++kills) {
+    run_for(60);
+    kill_a_member(bobs);
+  }
+  run_for(60);
+  EXPECT_EQ(gang(anns).members.size(), 6u);
+  EXPECT_EQ(gang(bobs).members.size(), 6u);
+
+  const std::pair epochs(gang(anns).epoch, gang(bobs).epoch);
+  run_for(2000);
+  EXPECT_EQ(std::pair(gang(anns).epoch, gang(bobs).epoch), epochs);
+}
+
 TEST_F(Sharing, APriorityStopsTheOwnersOwnJobButNotAnothers) {
   const JobId anns = submit("ann", 8, 600), bobs = submit("bob", 8, 900);
   run_for(20);
