@@ -34,7 +34,7 @@ If a recovered ledger restarts before it has four voters, its results cannot be 
 
 ## What is left, and why no rule can cure it
 
-Nodes on empty disks may join the restored one while all that know better are off. They serve its records, and with three of them it grows, and confirms changes. Take two histories that are the same up to the backup.
+Nodes on empty disks may join the restored one while all that know better are off. So may voters that were given up before the backup, as a tester showed; the others then join that ledger too, and keep their logs. They serve its records, and with three of them it grows, and confirms changes. Take two histories that are the same up to the backup.
 
 1. The power fails. The lone voter boots, and new nodes are started, so that it can grow.
 2. The ledger grows on other nodes, and takes jobs. The power fails, the lone voter's disk is restored, and it boots. The same new nodes are started.

@@ -8,6 +8,7 @@ import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import httpx
@@ -197,6 +198,14 @@ def test_and_so_does_the_python_client(five, moved, pinned):
     for _ in range(20):
         with harrow.connect([moved, *five.addresses[:2]], **access) as client:
             assert "moved" not in [node.id for node in client.nodes()]
+
+
+def test_also_from_many_threads_at_once(five, moved):
+    access = {"token": five.token, "ca_file": Path(five.directory, "ca.pem"), "pinned": True}
+    with ThreadPoolExecutor(8) as pool:
+        for _ in range(30):
+            with harrow.connect([moved, *five.addresses[:2]], **access) as client:
+                list(pool.map(lambda _, client=client: client.nodes(), range(8)))
 
 
 OFF = [f"127.0.0.{i}:1" for i in range(2, 6)]

@@ -276,6 +276,8 @@ class Connection:
                 votes[name] += 1
                 if 2 * votes[name] > len(asked):
                     break
+        if self._cluster != _UNDECIDED:  # By another thread, and so some of these went unanswered.
+            return
         for name, count in votes.most_common(1):
             if 2 * count <= votes.total():
                 raise Refused("these addresses belong to different clusters; give only one's")
