@@ -466,6 +466,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N845](bug-N845-the-gradients-job-took-the-users-name.md) | The job of a gradient took the user's name and key |
 | [N846](bug-N846-pythons-integers-and-an-infinite-tolerance.md) | einsum rounded Python's integers, and an infinite tolerance raised an alarm |
 | [N847](bug-N847-threads-and-a-moved-host.md) | A client that was used from many threads refused its own addresses |
+| [N848](bug-N848-a-half-dead-repairer.md) | A repairer that passed no large packets kept its office, and nothing was repaired |
 | [N749](bug-N749-leader-that-loses-large-packets.md) | A ledger's leader that lost large packets stopped the whole cluster |
 | [N750](bug-N750-followers-of-a-crawling-leader.md) | Two sound voters stopped their own members behind a leader whose link crawled |
 | [N751](bug-N751-very-long-evolutions.md) | A very long evolution on few qubits was off by more than its estimate |

@@ -12,12 +12,12 @@ A sound node is silent while it checks and syncs a file, so it got time at 20 MB
 
 ## Fix
 
-That time is only for a node that answers a large echo meanwhile (`Absences`, in `store/roll_call.h`). Beside one that has not for 4 s another is tried, and a question about a copy or a shard is given up after 5 s. A 503 is no answer: a second tester showed that a node whose disk hangs gives those, and was still waited for.
+That time is only for a node that answers a large echo meanwhile (`Absences`, in `store/roll_call.h`). Beside one that has not for 4 s another is tried, and a question about a copy or a shard is given up after 5 s. A second tester showed that a node whose disk hangs still echoed, and was waited for. Once it has withdrawn it now gives 503, which counts as no answer.
 The tester also read that a copy may be collected as surplus while a repair waits for the others. So a repair that took over a minute looks for its copies again before it records them. No test shows that part.
 
 ## Test
 
-`Spreading.OnlyANodeThatAnswersRollCallsGetsTheTimeOfAHugeFile` and `Blobs.AnAbsentHolderOfAHugeOneIsNotWaitedFor`, which without the fix wait for hours; and `Spreading.ANodeThatHasWithdrawnIsAbsentThoughItAnswers`.
+`Spreading.OnlyANodeThatAnswersRollCallsGetsTheTimeOfAHugeFile` and `Blobs.AnAbsentHolderOfAHugeOneIsNotWaitedFor`, which without the fix wait for hours; and `Spreading.ANodeThatHasWithdrawnIsAbsentThoughItAnswers` with `Restoring.ANodeThatHangsSaysSoInItsEcho`.
 
 ## Cost
 

@@ -12,7 +12,7 @@ A holder was judged by small messages. They show that its disk has the bytes, an
 
 ## Fix
 
-The repairer sends the nodes large echoes in turn (`care/half_dead.h`). One that misses four in a row, while most others answer, counts as gone for the repair of copies and of shards. It is still turned to if it has the last copy.
+The repairer sends the nodes large echoes in turn (`care/half_dead.h`). One that misses four in a row, while most others answer, counts as gone for the repair of copies and of shards. It is still turned to if it has the last copy of a file, though not for a shard.
 
 ## Test
 

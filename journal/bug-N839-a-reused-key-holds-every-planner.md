@@ -12,7 +12,8 @@ Comparing a repeat with its first job unpacks it on the node's one planner. Only
 
 ## Fix
 
-That comparison does so too, and so does the check of an upload of 256 KiB or more. At first that was 64 MiB, and a second tester held the planners with 60 MB of options that were then refused.
+One mark covers all that a node does with a submission, and the share is asked for first.
+Two narrower tries failed. With marks for that comparison and for large uploads, a second tester held the planners with 60 MB of options that were then refused, and with small valid jobs, whose storing took longer than their planning.
 
 ## Test
 
@@ -20,4 +21,4 @@ That comparison does so too, and so does the check of an upload of 256 KiB or mo
 
 ## Cost
 
-Two more writes to the ledger for each of those. A repeat can get 429, like a first submission.
+Two writes to the ledger for each repeated or refused submission, which can now get 429 too. One user's sweep has three quarters of the nodes while its jobs are stored, too.

@@ -13,7 +13,7 @@ Drained nodes were left out only before a file was sent, and a drain knows only 
 ## Fix
 
 The writer reads its holders' marks afterwards, and has the copies of drained ones made elsewhere. A job is accepted, or ended with its result, only on condition that no holder is drained. If one is, the client gets 503 and repeats, or the result is put together anew.
-A sum has only the first half: its loss costs time, and the drain would have to begin and end within the second before its commit.
+A sum has only the first half: its loss costs time, and the drain would have to begin and end between its storing and its commit, which is a second unless the coordinator is held up.
 
 ## Test
 

@@ -185,7 +185,8 @@ struct Node::Parts {
                          .checkpoint_interval = config.checkpoint_interval,
                          .symptoms = [this] { return hang_watch.symptoms(); },
                          .bound_cores = config.bound_cores,
-                         .cluster_size = [this] { return ledger_service.cluster_size(); }};
+                         .cluster_size = [this] { return ledger_service.cluster_size(); },
+                         .ailment = [this] { return hang_watch.ailment(); }};
   Scheduler scheduler{shared};
   survey::Probes probes{config, shared};
   ClientApi api{config, shared, ledger_service, callers};

@@ -156,8 +156,6 @@ inline constexpr std::size_t kKnownTokens = 512;
 // A smaller upload that finds the node planning is sent elsewhere; a larger one waits its turn,
 // since sending it again would cost more.
 inline constexpr Bytes kQueuedUploadBytes = 64 * MiB;
-// From this size on, checking an upload and reading its options count as planning for its user.
-inline constexpr Bytes kMarkedUploadBytes = 256 * KiB;
 
 // Submissions and lists of nodes that a large cluster begins at once. A permit lapses, since a
 // submission that takes longer is being planned, and does not load the ledger meanwhile.
@@ -253,6 +251,8 @@ inline constexpr std::size_t kManifestsPerPage = 8;
 // A voter that has left repairs to another, since it could not mend a checkpoint while a node or
 // two were silent, does not do so again for this long.
 inline constexpr Seconds kKeepOfficeTime{120};
+// One whose every turn has failed for this long leaves repairs to another.
+inline constexpr Seconds kLongestVainRepairing{20};
 
 // A node asks whether a file is still needed when it is this old, and again at each doubling of
 // its age, but at least once in the longer time. So 1,000 idle nodes hardly load the ledger.

@@ -150,7 +150,10 @@ void answer_link_tests(const NodeParts& parts) {
   // All members of a gang may test their links to the one that they wait for.
   parts.server.route(
       {.method = "POST", .path = kEchoRoute, .body_limit = kEchoBytes, .drops_body = true},
-      [](const HttpRequest& request) {
+      [&parts](const HttpRequest& request) {
+        // Or it would be waited for as if it worked: see Absences.
+        if (std::string ailment = parts.ailment(); !ailment.empty())
+          return HttpResponse::error(503, ailment);
         return HttpResponse{.content_type = kBinaryType,
                             .padding = request.content_length.value_or(0)};
       });

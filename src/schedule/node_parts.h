@@ -32,6 +32,7 @@ struct NodeParts {
   std::function<hang_detection::Symptoms()> symptoms;  // HangWatch::symptoms
   std::vector<unsigned> bound_cores;                   // For its work in gangs. Empty for any.
   std::function<std::size_t()> cluster_size = [] { return 0; };  // LedgerService::cluster_size
+  std::function<std::string()> ailment = [] { return ""; };      // HangWatch::ailment
 };
 
 }  // namespace harrow

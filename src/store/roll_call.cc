@@ -53,7 +53,7 @@ Seconds Absences::of(const Peer& peer, Seconds silence) {
     const auto finished = batch_->next(Seconds{});
     if (!finished) break;
     called_[finished->tag].in_flight = false;
-    // A node that has found itself hung answers everything with 503.
+    // A node that has found itself hung answers with 503.
     if (!finished->result.failure && finished->result.status != 503)
       called_[finished->tag].heard_at = now;
   }

@@ -36,6 +36,12 @@ void refer_to_larger_node(Ledger& ledger, Bytes own_cap, const Refused& refusal)
                     largest->profile.address, format_bytes(largest->profile.memory_cap));
 }
 
+std::size_t count_staying_nodes(Ledger& ledger) {
+  return std::ranges::count_if(read_census(ledger), [](const NodeStatus& node) {
+    return node.alive && !node.profile.draining;
+  });
+}
+
 // The allocator holds every unfinished job in its memory. Nodes that plan at the same moment may
 // each add one beyond the limit.
 void require_room_in_queue(Ledger& ledger, std::size_t limit) {
@@ -87,13 +93,12 @@ Acceptance::Acceptance(const NodeConfig& config, const NodeParts& parts)
     : config_(config), parts_(parts), marks_(parts.ledger), planner_(config, parts, marks_) {}
 
 JobId Acceptance::accept(const Upload& upload, std::stop_token stop) {
+  // It outlasts the mark, so that the node is free as soon as its files are gone.
+  std::optional<TemporaryFolder> folder;
+  const PlanningMark mark(marks_, parts_.self(), upload.caller);
+  if (!upload.caller.administrator) mark.require_fair_share(count_staying_nodes(parts_.ledger));
   // A large upload takes minutes to check.
   Confinement until_stopped([](Bytes needed) { return needed; }, stop);
-  std::optional<PlanningMark> checking;
-  if (upload.body->size() >= kMarkedUploadBytes) {
-    const std::size_t live_nodes = take_census(parts_, config_.id).live.caps.size();
-    checking.emplace(marks_, parts_.self(), upload.caller).require_fair_share(live_nodes);
-  }
   {
     const Confined confined(&until_stopped);
     check_as_it_was_sent(upload);
@@ -115,8 +120,7 @@ JobId Acceptance::accept(const Upload& upload, std::stop_token stop) {
     const Submission submission = read_submission(upload, options);
     Upload rest = upload;
     if (upload.body->size() < whole) rest.options = options;
-    checking.reset();
-    return find_or_create(rest, submission, stop);
+    return find_or_create(rest, submission, folder, stop);
   } catch (const TooLarge& refusal) {
     rule_out_damage();
     refer_to_larger_node(parts_.ledger, cap, refusal);
@@ -128,7 +132,7 @@ JobId Acceptance::accept(const Upload& upload, std::stop_token stop) {
 }
 
 JobId Acceptance::find_or_create(const Upload& upload, const Submission& submission,
-                                 std::stop_token stop) {
+                                 std::optional<TemporaryFolder>& scratch, std::stop_token stop) {
   if (!upload.call.empty()) {
     const auto earlier = find_job_by_call(parts_.ledger, submission.owner, upload.call);
     if (earlier) return repeat(*earlier, upload, submission, stop);
@@ -145,7 +149,7 @@ JobId Acceptance::find_or_create(const Upload& upload, const Submission& submiss
   require_room_in_queue(parts_.ledger, config_.queue_limit);
   require_room_in_ledger(parts_.ledger);
   if (!upload.caller.administrator) require_share_for_job(parts_.ledger, submission.owner);
-  const TemporaryFolder folder(parts_.disk.scratch_path().parent_path());
+  const TemporaryFolder& folder = scratch.emplace(parts_.disk.scratch_path().parent_path());
   PlannedJob planned = planner_.prepare(upload, submission, folder.path(), stop);
   if (!upload.caller.administrator) {  // To spare the disks. Again the commit decides.
     const auto earlier = require_storage_for_job(parts_.ledger, planned.job, planned.capacity);

@@ -22,7 +22,8 @@ class Acceptance {
   JobId accept(const Upload& upload, std::stop_token stop);
 
  private:
-  JobId find_or_create(const Upload& upload, const Submission& submission, std::stop_token stop);
+  JobId find_or_create(const Upload& upload, const Submission& submission,
+                       std::optional<TemporaryFolder>& scratch, std::stop_token stop);
   JobId repeat(const JobId& earlier, const Upload& upload, const Submission& submission,
                std::stop_token stop) const;
   JobId store_and_commit(PlannedJob planned, const Caller& caller, const Path& folder,

@@ -113,8 +113,6 @@ PlannedJob JobPlanner::prepare(const Upload& upload, const Submission& submissio
   const ClusterCensus census = std::exchange(awaited_rates_, true)
                                    ? take_census(parts_, config_.id)
                                    : take_measured_census(parts_, config_.id, stop);
-  const PlanningMark mark(marks_, parts_.self(), upload.caller);
-  mark.require_fair_share(census.live.caps.size());
   const double share = expected_share(count_rivals(parts_.ledger));
   PlannedJob job;
   with_memory(upload, stop, [&](PlanningMemory& memory, bool recalled) {
@@ -216,8 +214,6 @@ PlannedJob JobPlanner::prepare_in(PlanningMemory& memory, const Task& task) {
 Checksum JobPlanner::fingerprint(const Upload& upload, const Submission& submission,
                                  const Path& folder, std::stop_token stop) const {
   const ClusterCensus census = take_census(parts_, config_.id);
-  const PlanningMark mark(marks_, parts_.self(), upload.caller);
-  mark.require_fair_share(census.live.caps.size());
   const LeafFile leaf_file = LeafFile::fresh(folder / kLeafFile);
   Checksum found = 0;
   with_memory(upload, stop, [&](PlanningMemory& memory, bool) {

@@ -1,4 +1,5 @@
-// Which nodes are planning, and for whom. Each leaves a mark in the ledger meanwhile.
+// Which nodes are planning, and for whom. Each leaves a mark in the ledger for as long as it is
+// busy with a submission, since it takes no other meanwhile.
 //
 // The marks serve two purposes. A night's jobs may all arrive before the first has been planned, so
 // those that are being planned count among the jobs that a new one will share the cluster with. And

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/rest.h"
-#include "node/tunables.h"
 #include "schedule/peers.h"
 #include "schedule/tunables.h"
 #include "store/roll_call.h"
@@ -38,6 +37,7 @@ void HalfDead::test_some(const LiveNodes::Snapshot& live, std::stop_token stop) 
       stop);
   const auto is_missed = [](const HttpResult& answer) { return answer.failure != nullptr; };
   const bool telling = 2 * std::ranges::count_if(answers, is_missed) < std::ssize(answers);
+  vain_tests_ = telling ? 0 : vain_tests_ + 1;
   const std::lock_guard lock(mutex_);
   for (std::size_t i = 0; i < peers.size(); ++i) {
     if (!is_missed(answers[i])) {
@@ -54,7 +54,7 @@ std::vector<Peer> HalfDead::choose(const LiveNodes::Snapshot& live) {
   std::erase_if(misses_, [&](const auto& one) { return !live.contains(one.first); });
   std::vector<Peer> peers;
   for (const auto& [id, misses] : misses_) peers.push_back(peer_of(live.at(id).profile));
-  if (untested_.empty() && (!misses_.empty() || Clock::now() >= next_round_)) {
+  if (untested_.empty() && (!misses_.empty() || vain_tests_ > 0 || Clock::now() >= next_round_)) {
     for (const Peer& peer : store::in_random_order(peers_of(live))) untested_.push_back(peer.id);
     next_round_ = Clock::now() + std::chrono::duration_cast<Clock::duration>(kScrubPeriod);
   }

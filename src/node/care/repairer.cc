@@ -31,8 +31,21 @@ constexpr char kScrubKey[] = "care/scrubbed-up-to";
 Repairer::Repairer(const NodeParts& parts)
     : parts_(parts), office_(parts.ledger, kRepairerRole, parts.self, parts.may_allocate) {}
 
+// The office is held with small messages, but the work takes large ones.
 void Repairer::tend(std::stop_token stop) {
   if (!office_.hold()) return leave_office();
+  if (!failing_since_) failing_since_ = Clock::now();
+  const bool is_unable = Clock::now() - *failing_since_ >= kLongestVainRepairing ||
+                         (half_dead_ && half_dead_->may_include_self());
+  if (is_unable && office_.step_aside()) {
+    spdlog::warn("leaving repairs to another voter, since large messages may not reach this node");
+    return leave_office();
+  }
+  if (do_what_is_due(stop)) failing_since_.reset();
+}
+
+// False if the nodes are not known yet.
+bool Repairer::do_what_is_due(std::stop_token stop) {
   const hang_detection::WatchedThread watched;
   if (!live_) {
     const std::optional<Entry> scrubbed = parts_.ledger.get(kScrubKey);
@@ -45,7 +58,7 @@ void Repairer::tend(std::stop_token stop) {
     surveyor_.emplace(parts_, *live_);
   }
   const auto live = live_->snapshot();
-  if (!live) return;
+  if (!live) return false;
   keep_census(live);
   if (checkpoints_->take_failure()) {
     // The successor begins anew, so a few silent nodes must not send the office round and round.
@@ -64,6 +77,7 @@ void Repairer::tend(std::stop_token stop) {
     scrub_some(*live_->snapshot(), stop);
   }
   if (goes_on(stop)) check_suspects(*live_->snapshot(), stop);
+  return true;
 }
 
 // Once there is a census it is kept up to date, even if the cluster shrinks.
@@ -99,6 +113,7 @@ void Repairer::leave_office() {
   half_dead_.reset();
   live_.reset();
   counted_.reset();
+  failing_since_.reset();
   samples_.clear();
   samples_at_random_ = false;
 }

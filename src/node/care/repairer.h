@@ -65,6 +65,7 @@ class Repairer {
   };
 
   bool goes_on(const std::stop_token& stop) const { return live_ && !stop.stop_requested(); }
+  bool do_what_is_due(std::stop_token stop);
   void keep_census(const std::shared_ptr<const LiveNodes::Snapshot>& live);
   void step_aside_if_cut_off(const LiveNodes::Snapshot& live, const std::vector<NodeId>& holders,
                              std::size_t may_be_silent, std::stop_token stop);
@@ -116,6 +117,7 @@ class Repairer {
   Clock::time_point next_scrub_;
   Clock::time_point next_move_;
   Clock::time_point keep_office_until_;
+  std::optional<Clock::time_point> failing_since_;  // Since then no turn has come to its end.
 };
 
 }  // namespace harrow

@@ -51,6 +51,25 @@ TEST_F(Care, CopiesOnANodeThatPassesOnlySmallMessagesAreMadeAnew) {
   server.stop();
 }
 
+TEST_F(Care, ARepairerThatCannotReadTheLedgersPagesLeavesItsOffice) {
+  Repairer repairer(parts_);
+  const auto fail_a_turn = [&] {
+    ledger_.interrupt(job_keys::kBlobs, [] { throw Unavailable("the page is too large"); });
+    try {
+      repairer.tend({});
+    } catch (const Unavailable&) {
+    }
+    return read_tenures(ledger_).empty();
+  };
+  EXPECT_TRUE(eventually(fail_a_turn));
+}
+
+TEST_F(Care, AndSoDoesOneWhoseEchoesReachNobody) {
+  for (std::size_t node = 1; node < live_.size(); ++node) nodes_[node].pause();
+  Repairer repairer(parts_);
+  EXPECT_TRUE(tend_until(repairer, [&] { return read_tenures(ledger_).empty(); }));
+}
+
 // Waiting for it once for each would take over three minutes.
 TEST_F(Care, ASilentHolderIsNotWaitedForOnceForEachBlob) {
   std::vector<StoredBlob> results;

@@ -5,7 +5,9 @@
 #include "ledger/jobs/keys.h"
 #include "ledger/memory_ledger.h"
 #include "schedule/coordinator/shell/coordinator_shell.h"
+#include "schedule/link_test.h"
 #include "schedule/peers.h"
+#include "store/roll_call.h"
 #include "store/testing/local_stores.h"
 
 namespace harrow::schedule {
@@ -279,6 +281,20 @@ TEST_F(Restoring, AResultOnANodeThatWasDrainedSinceIsNotCommitted) {
   EXPECT_THROW(commit_unless_drained(ledger_, job, end), Error);
   mark_as_staying(ledger_, NodeId{"n1"});
   EXPECT_TRUE(commit_unless_drained(ledger_, job, end).committed());
+}
+
+TEST_F(Restoring, ANodeThatHangsSaysSoInItsEcho) {
+  std::atomic<bool> hangs = false;
+  NodeParts parts{ledger_, unstarted_,   reader_.client, port_,
+                  memory_, reader_.disk, reader_.blobs,  reader_.captures};
+  parts.ailment = [&] { return hangs ? "it has withdrawn" : ""; };
+  answer_link_tests(parts);
+  unstarted_.start();
+  const HttpCall echo = large_echo({.address = unstarted_.address()}, Seconds{60});
+  EXPECT_EQ(reader_.client.send(echo).status, 200);
+  hangs = true;
+  EXPECT_EQ(reader_.client.send(echo).status, 503);
+  unstarted_.stop();
 }
 
 TEST_F(Restoring, TheBytesOfASmallResultThatAreKeptAreThoseThatWereChecked) {
