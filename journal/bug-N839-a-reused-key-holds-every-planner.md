@@ -12,12 +12,12 @@ Comparing a repeat with its first job unpacks it on the node's one planner. Only
 
 ## Fix
 
-One mark covers all that a node does with a submission, and the share is asked for first.
+One mark covers all that a node does with a submission, and the share is asked for first. That refusal holds the planner too, so a node repeats it from memory for a second.
 Two narrower tries failed. With marks for that comparison and for large uploads, a second tester held the planners with 60 MB of options that were then refused, and with small valid jobs, whose storing took longer than their planning.
 
 ## Test
 
-`test_nor_can_one_who_has_a_key_compared_with_other_networks`.
+`test_nor_can_one_who_has_a_key_compared_with_other_networks`, and `TurnedAway`.
 
 ## Cost
 

@@ -156,6 +156,8 @@ inline constexpr std::size_t kKnownTokens = 512;
 // A smaller upload that finds the node planning is sent elsewhere; a larger one waits its turn,
 // since sending it again would cost more.
 inline constexpr Bytes kQueuedUploadBytes = 64 * MiB;
+// See api/turned_away.h.
+inline constexpr Seconds kRefusalLife{1};
 
 // Submissions and lists of nodes that a large cluster begins at once. A permit lapses, since a
 // submission that takes longer is being planned, and does not load the ledger meanwhile.

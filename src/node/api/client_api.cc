@@ -195,6 +195,8 @@ File ClientApi::open_upload(const HttpRequest& request) const {
 }
 
 void ClientApi::submit(const HttpRequest& request, const HttpReply& reply) {
+  if (auto refusal = turned_away_.again(request.caller, Clock::now()))
+    return reply(std::move(*refusal));
   const Upload upload{.body = request.upload,
                       .checksum = request.upload_checksum,
                       .caller = request.caller,
@@ -220,6 +222,7 @@ void ClientApi::submit(const HttpRequest& request, const HttpReply& reply) {
     };
     HttpResponse response =
         answer([&] { return may_queue ? accept() : admission_.admit(upload.caller, accept); });
+    turned_away_.note(upload.caller, response, Clock::now());
     --submissions_;  // Before the reply, so that the same client's next job finds us free.
     reply(std::move(response));
   });

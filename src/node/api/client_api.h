@@ -12,6 +12,7 @@
 #include "node/api/callers.h"
 #include "node/api/job_waiters.h"
 #include "node/api/result_copies.h"
+#include "node/api/turned_away.h"
 
 namespace harrow {
 
@@ -54,6 +55,7 @@ class ClientApi {
   AdmissionControl admission_;
   Acceptance acceptance_;
   std::atomic<unsigned> submissions_ = 0;  // Being planned, or waiting for that.
+  TurnedAway turned_away_;
   std::stop_source stop_;
   JobWaiters waiters_;
   ResultCopies copies_;
