@@ -12,7 +12,7 @@ An input did not hide the constant of its name. The range was checked only for d
 
 ## Fix
 
-It hides it. A result whose largest entry lies beyond the range of its type raises `OverflowError`.
+It hides it. A result that its type would change by more than rounding raises `OverflowError`. At first that went by the type's normal range, and a second tester showed that it refused subnormal numbers that the type holds.
 
 ## Test
 

@@ -4,7 +4,7 @@ Found by a tester.
 
 ## How it showed
 
-With operands or a `dtype` of `object`, `einsum` gave 2⁶⁰ for 2⁶⁰ − 1. With `tolerance=inf`, an exact zero raised `Inexact`, and a signed network was called bounded, with an infinite error.
+Asked for integers, with operands or a `dtype` of `object`, `einsum` gave 2⁶⁰ for 2⁶⁰ − 1. With `tolerance=inf`, an exact zero raised `Inexact`, and a signed network was called bounded, with an infinite error.
 
 ## Cause
 

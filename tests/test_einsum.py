@@ -133,6 +133,11 @@ def test_an_infinite_tolerance_raises_no_alarm_and_bounds_nothing():
     assert signed.assurance == "measured"
 
 
+@pytest.mark.parametrize("entry", [np.float16(3e-5), np.float32(1e-38), np.complex64(3e38 + 3e38j)])
+def test_but_whatever_it_holds_is_given(entry):
+    assert harrow.einsum("i->i", np.array([entry]), dtype=entry.dtype)[0] == entry
+
+
 def test_a_client_moves_the_work_to_its_cluster(client):
     a, b = arrays((2, 3), (3, 4))
     assert_same(harrow.einsum("ab,bc", a, b, client=client, name="einsum"), a @ b)

@@ -142,3 +142,8 @@ def test_a_term_that_does_not_fit_the_state_is_refused():
     for terms in ({7: PAULI_Z}, {(0, 1): PAULI_Z}, {(0, 0): np.eye(4)}, {}):
         with pytest.raises(harrow.Refused):
             harrow.expectations(state, terms)
+
+
+def test_a_client_that_names_the_jobs_itself_is_given_no_name(client):
+    naming = mock.Mock(submit=lambda *network, **more: client.submit(*network, name="own", **more))
+    harrow.expectations(qtn.MPS_rand_state(4, 2, seed=1), {2: PAULI_Z}, naming)

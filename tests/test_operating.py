@@ -191,6 +191,15 @@ def test_nor_do_they_go_by_the_data_of_a_host_that_has_moved(five, moved, config
     assert "`data` and `voters` belong to different clusters" in done.stdout + done.stderr
 
 
+def test_if_the_file_fits_both_they_go_by_the_data_but_recover_stops(five, moved, configure):
+    config = configure(
+        voters=[moved], contacts=five.addresses, data=five.layout["nodes"][0]["data"]
+    )
+    done = run_command("nodes", "--config", config)
+    assert done.returncode == 0 and "moved" not in done.stdout
+    assert "fits different clusters" in run_command("recover", "--config", config).stderr
+
+
 @pytest.mark.parametrize("pinned", [False, True])
 def test_and_so_does_the_python_client(five, moved, pinned):
     access = {"token": five.token, "ca_file": Path(five.directory, "ca.pem"), "pinned": pinned}

@@ -2,7 +2,7 @@
 
 import numbers
 from collections import Counter
-from collections.abc import Hashable
+from collections.abc import Callable, Hashable
 from typing import Any, Literal
 
 import numpy as np
@@ -59,14 +59,21 @@ def einsum(
             value, casting = _whole_numbers(result, target), "unsafe"
         elif target.kind in "fc":
             casting = "unsafe"
-    if target.kind in "fc" and (largest := scaled.largest(value)):
-        limits = np.finfo(target)
-        if not float(limits.tiny) <= largest <= float(limits.max):
-            raise OverflowError(f"{target} does not hold {result}")
+    if target.kind in "fc" and not all(_fits(value, part, target) for part in (np.real, np.imag)):
+        raise OverflowError(f"{target} does not hold {result}")
     if out is not None:
         np.copyto(out, value, casting=casting)
         return out
     return value.astype(target, order=order, casting=casting, copy=False)
+
+
+def _fits(value: Any, part: Callable[[Any], Any], target: np.dtype) -> bool:
+    """Whether the cast only rounds that part, judged by the largest entry."""
+    limits = np.finfo(target)
+    largest = max(scaled.largest(np.real(value)), scaled.largest(np.imag(value)))
+    with np.errstate(over="ignore", under="ignore"):
+        change = np.asarray(part(value)).astype(limits.dtype).astype(float) - part(value)
+    return scaled.largest(change) <= float(limits.eps) * largest
 
 
 def _holds_integers(array: Any) -> bool:

@@ -15,7 +15,7 @@ from .connection import PROBE_SECONDS, Connection, Habit
 from .environments import element_type, read_environments
 from .errors import JobFailed, NotFound, Unavailable, printable
 from .network import Structure
-from .parts import PART
+from .parts import awaiting_parts
 from .progress import ProgressBar, describe
 from .records import JobStatus
 from .result import Result, checked_result
@@ -100,7 +100,7 @@ class Job:
             return self._poll(timeout, bar)
         except KeyboardInterrupt:
             bar.erase()
-            if self.name.endswith(PART):
+            if awaiting_parts.get():
                 raise
             by_name = f" or client.job({self.name!r})" if self.name else ""
             print(

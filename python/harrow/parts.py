@@ -1,6 +1,7 @@
 """Jobs whose values are not the answer, since the call that submitted them finishes it."""
 
 import contextlib
+import contextvars
 import sys
 import uuid
 from collections.abc import Iterator
@@ -10,19 +11,22 @@ from typing import Any
 PART = "(part)"
 _LONGEST_NAME = 200  # In bytes.
 
+awaiting_parts = contextvars.ContextVar("awaiting_parts", default=False)
+
 
 def name_of_part(name: str) -> str:
     fitting = name.encode(errors="replace")[: _LONGEST_NAME - len(PART) - 1].decode(errors="ignore")
-    return f"{fitting} {PART}" if name else PART
+    return f"{fitting} {PART}"
 
 
 @contextlib.contextmanager
 def as_parts(options: dict[str, Any]) -> Iterator[dict[str, Any]]:
     """The options to submit them with. On Ctrl-C it says how to get the answer."""
-    name, key = options.get("name") or "", options.get("idempotency_key") or uuid.uuid4().hex
+    name, key = options.get("name"), options.get("idempotency_key") or uuid.uuid4().hex
+    naming = {"name": name_of_part(name)} if name and isinstance(name, str) else {}
+    before = awaiting_parts.set(True)
     try:
-        own_name = name_of_part(name) if isinstance(name, str) else name
-        yield options | {"name": own_name, "idempotency_key": key}
+        yield options | naming | {"idempotency_key": key}
     except KeyboardInterrupt:
         print(
             "\nThe work goes on in the cluster. To get its answer, repeat this call with "
@@ -30,3 +34,5 @@ def as_parts(options: dict[str, Any]) -> Iterator[dict[str, Any]]:
             file=sys.stderr,
         )
         raise
+    finally:
+        awaiting_parts.reset(before)

@@ -119,10 +119,23 @@ std::optional<ClusterId> choose_cluster(const std::map<Address, ClusterReply>& r
 }
 
 void check_stamp_with_founders(const HttpClientOptions& access,
-                               const std::vector<Address>& founders, ClusterId stamp,
-                               Seconds timeout) {
-  const auto replies = ask_for_clusters(access, founders, timeout);
-  if (choose_cluster(replies, founders, {}).value_or(stamp) == stamp) return;
+                               const std::vector<Address>& founders,
+                               const std::vector<Address>& contacts, ClusterId stamp,
+                               IfBothFit if_both_fit, Seconds timeout) {
+  std::vector<Address> known = founders;
+  known.insert(known.end(), contacts.begin(), contacts.end());
+  std::map<Address, ClusterReply> own, others;
+  for (const auto& [node, reply] : ask_for_clusters(access, known, timeout)) {
+    (reply.cluster == stamp ? own : others)[node] = reply;
+  }
+  if (!choose_cluster(others, founders, {})) return;
+  if (choose_cluster(own, founders, {contacts.begin(), contacts.end()})) {
+    if (if_both_fit == IfBothFit::kGoByTheStamp) return;
+    throw Unavailable(
+        "the file fits different clusters, one at {} and one at {}; name only nodes of the one "
+        "that you mean, with --address and no --config",
+        own.begin()->first.text(), others.begin()->first.text());
+  }
   throw Unavailable(
       "the file's `data` and `voters` belong to different clusters; run this on a host of the "
       "cluster that you mean, or name one of its nodes with --address and no --config");

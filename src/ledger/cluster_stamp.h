@@ -101,11 +101,15 @@ std::optional<ClusterId> choose_cluster(const std::map<Address, ClusterReply>& r
                                         const std::vector<Address>& founders,
                                         const std::set<Address>& contacts);
 
+// Whether a command may go by its stamp if the file fits both that cluster and another.
+enum class IfBothFit { kGoByTheStamp, kStop };
+
 // For a command that has read `stamp` from the folder that a node's configuration names. On a host
 // of another cluster the same path holds that cluster's. Throws Unavailable if the founders show
 // so.
 void check_stamp_with_founders(const HttpClientOptions& access,
-                               const std::vector<Address>& founders, ClusterId stamp,
-                               Seconds timeout);
+                               const std::vector<Address>& founders,
+                               const std::vector<Address>& contacts, ClusterId stamp,
+                               IfBothFit if_both_fit, Seconds timeout);
 
 }  // namespace harrow

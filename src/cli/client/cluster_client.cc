@@ -114,7 +114,9 @@ ClusterClient::ClusterClient(const ClusterAccess& access)
     if (stamp.is_set() && uses_tls_ && ::access(access.secret_file.c_str(), R_OK) == 0) {
       check_stamp_with_founders(
           {.token = read_secret(access.secret_file), .trust = trust_of(access)},
-          resolve_node_addresses(access.founders, false), stamp.get(), kClusterQuestionTime);
+          resolve_node_addresses(access.founders, false),
+          resolve_node_addresses(access.contacts, false), stamp.get(), IfBothFit::kGoByTheStamp,
+          kClusterQuestionTime);
     }
   }
   // Only shared certificates let one token into two clusters.

@@ -106,7 +106,8 @@ Findings check_peers(const HttpClientOptions& access, const std::vector<Address>
                            {contacts.begin(), contacts.end()})
                 .value_or(ClusterId{});
   } else {
-    check_stamp_with_founders(access, founders, stamp, kPeerProbeTimeout);
+    check_stamp_with_founders(access, founders, contacts, stamp, IfBothFit::kGoByTheStamp,
+                              kPeerProbeTimeout);
   }
   HttpClient client(keeping_to(stamp, access));
   std::vector<Address> nodes = known;

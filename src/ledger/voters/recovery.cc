@@ -122,7 +122,8 @@ ClusterId only_cluster(const std::map<Address, ClusterId>& named) {
 ClusterId cluster_to_recover(const std::vector<Address>& nodes, const HttpClientOptions& access,
                              const MeantCluster& meant) {
   if (meant.stamp != ClusterId{}) {
-    check_stamp_with_founders(access, meant.founders, meant.stamp, kProbeTimeout);
+    check_stamp_with_founders(access, meant.founders, meant.contacts, meant.stamp, IfBothFit::kStop,
+                              kProbeTimeout);
     return meant.stamp;
   }
   const auto replies = ask_for_clusters(access, nodes, kProbeTimeout);
