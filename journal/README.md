@@ -451,6 +451,9 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N838](bug-N838-shards-go-round-among-drained-nodes.md) | With one full disk, shards went round among drained nodes for ever |
 | [N890](bug-N890-recover-crossed-into-another-cluster.md) | `harrow recover` could take down another cluster's ledger, and `harrow doctor` passed a dead one |
 | [N901](bug-N901-drained-disks-counted-among-few-nodes.md) | Drained disks counted again while fewer than five nodes stayed, and no message named the drain |
+| [N910](bug-N910-repair-is-slow-on-saturated-cores.md) | On saturated processors, repair can take over 120 s (open) |
+| [N911](bug-N911-a-voter-whose-node-port-is-cut.md) | A voter that reaches only the ledger keeps its vote (open) |
+| [N912](bug-N912-a-slow-night-on-one-machine.md) | On one machine the small night took several times as long (open) |
 | [N839](bug-N839-a-reused-key-holds-every-planner.md) | One user with a reused key could hold every planner |
 | [N840](bug-N840-a-file-on-its-way-to-drained-nodes.md) | A file on its way was committed on nodes that were safe to stop |
 | [N841](bug-N841-a-dead-disk-under-a-running-node.md) | A disk that died under a running node was repaired only at the scrub's pace |

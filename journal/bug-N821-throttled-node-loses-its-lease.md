@@ -12,4 +12,4 @@ The test lets a node run for 3 ms in every 300. On a crowded core the node gets 
 
 ## Why it is open
 
-The test is unchanged. It cannot be an expected failure, since it nearly always passes.
+A throttle that counts processor time was tried. Beside busy loops one run of each took minutes, and both passed, so nothing showed that it helps. The test is unchanged. It cannot be an expected failure, since it nearly always passes.

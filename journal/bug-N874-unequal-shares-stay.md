@@ -23,4 +23,4 @@ The job that gets them must be able to use them, must grow by the 15% for which 
 ## Cost
 
 A failure can cost another user's job a checkpoint and a restore, and again if the node returns. In 200 simulated clusters of 7 to 24 nodes, with two faults each, the rule recalled nodes 37 times, and only once later than a minute after the last fault.
-A job can still stay about an eighth short of its share.
+A job can still stay about an eighth short of its share. One that has just spared a node for planning gives up no more for 120 s.

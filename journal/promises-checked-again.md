@@ -175,3 +175,29 @@ No run had a wrong number, a lost job or result, or a node over its cap. The lar
 That is 772 faults under 2,312 jobs. Seeds 5004 and 5006 were ended early, to save memory. The last parts of N752 and N759 came afterwards.
 
 With those, at `76cd7bd`, the night under faults on 512 nodes (seed 8007) had 27 faults under 101 jobs and no violation. A struck job resumed within 24 s. `make demo` passed from a fresh clone.
+
+## The last fixes
+
+Three testers of the core, the clients and the operator's tools, and one of the promises, worked on `2451ec1`. Five more attacked the fixes. They found [N832](bug-N832-repair-onto-a-drained-node.md) to N848, N874, N890 and N901.
+The check had 626 faults under 2,139 jobs then, 68 of them on some of the fixes. It had no wrong number, and no lost job or result. Its 25 reports were N841, N871 and N872, slow repairs, one false alarm, and one case of three failed holders.
+One find was no bug of any release: `ada294e` and `2451ec1` both say format 6 and cannot read each other's jobs, but `ada294e` was never released. Rolling upgrades from `0c7caeb` passed.
+
+Another tester repeated the check on `39707e5`, at a load of 87 to 289. Again no number was wrong, no job or result lost, and no node over its cap. The largest error without an alarm was 2.9e-14.
+
+| seed | faults | jobs | reports |
+|---|---|---|---|
+| 7000 | 111 | 304 | 13 submissions waited over 60 s (N872). One job waited 145 s after making way (N871), and one stood for 68 s beside a lossy link. Five false alarms, and one case of three failed holders. |
+| 7001, on two cores | 80 | 148 | Slow answers after a storm, and a job that stood for 61 s. Probably starvation. |
+| 7001, on four | 214 | 281 | None. |
+| 7002 | 37 | 217 | [N911](bug-N911-a-voter-whose-node-port-is-cut.md) |
+| 7003 | 40 | 202 | [N910](bug-N910-repair-is-slow-on-saturated-cores.md), twice, and 8 of N872. |
+| 7004, 7005 | 18, 18 | 41, 44 | None. |
+
+The soak ran beside it, with seeds 40000 to 40005, and **failed**: 333 faults, 323 jobs, 20 violations.
+
+- In the three odd seeds the recorder ended as it began, which made 15 of those. The fix of [N837](bug-N837-an-interrupted-call-picked-up-as-a-job.md) had broken it, and is mended.
+- Four jobs waited 74 to 113 s after making way (N871). One that needed all seven nodes stood for 73 s beside a crawling link.
+
+The scripts of the bugs that were listed at the start were run on `7def414`, and 110 of 112 passed. S12's asks for more than can be had. S10c's, with five nodes on one core of a busy host, went 22 s unsaved against its limit of 16; again it went 15 s, and `0c7caeb` 18 s.
+
+The last parts of N837, N842 and N843 came after all this, and have only their own tests and their finders' scripts. The sanitizers, the fuzzers' long runs, the mutants, the accuracy trials, the 5,000 circuits and the 50 restarts and drains were not repeated on this code.

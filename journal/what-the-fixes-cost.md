@@ -4,6 +4,18 @@
 
 ## Time
 
+`6b9627d` and `39707e5` ran in alternation, with seed 70731, on a virtual machine of 32 cores that ran nothing else. Its host was busy in the first run of each.
+
+| seconds | `6b9627d` | `39707e5` |
+|---|---|---|
+| `night --small` | not ended after 280; 74.1; 78.1 | not ended after 280, twice; 207.1 |
+| its median turnaround | 11.2; 10.6 | 14.2 |
+| `strip --small` | 5.50; 5.15; 5.10 | 6.98; 7.16; 7.37 |
+
+The strip takes 1.39 times as long. Every answer that came was right. **The slow nights are not explained** ([N912](bug-N912-a-slow-night-on-one-machine.md)): on another machine, four nights of that commit and the next took 75.4, 89.0, 91.3 and 70.3 s.
+
+### At `fd5b193`
+
 `6b9627d` and `fd5b193` ran in alternation, with seed 70731, on a virtual machine of 32 cores that ran nothing else. In the first run of `6b9627d` its host was busy.
 
 | | `6b9627d` | `fd5b193` | ratio of medians |
@@ -54,4 +66,7 @@ its memory cap. Which nodes, and by how much, was not kept. One try to repeat it
 | A client keeps to the cluster that first listed its nodes. | Connect again after a cluster is founded anew. Clients of your own should send `Harrow-Cluster`. |
 | A recovery's era is at least the time of day. | Keep the clock right on the machine that runs `harrow recover`. |
 | A job's name may not have the form of an id, and a job whose result fits fewer than three disks is refused. | Follow the refusal's advice. |
+| Named jobs of `amplitudes` and `expectations` end in `(part)`. | To pick such a call up, repeat it with its `idempotency_key`. |
+| A repair gives nothing to a drained node. | If only drained nodes have room, undo the drain. |
+| Every request between nodes names its cluster. The format stays 6. | Nothing; but use the new `harrow recover`. |
 | Inputs that were misread are now read rightly, or refused. | Follow the refusal's advice. |
