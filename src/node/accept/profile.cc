@@ -54,11 +54,18 @@ void require_settled(HttpClient& client, std::size_t live, const std::vector<Pee
   };
   if (!matter(unlisted.size())) return;
   const std::size_t asked = std::min(unlisted.size(), kRollCallSize);
-  const auto present = call_roll(client, {unlisted.begin(), unlisted.begin() + asked}).present;
-  const std::size_t returning = unlisted.size() * present.size() / asked;
+  const RollCall roll = call_roll(client, {unlisted.begin(), unlisted.begin() + asked});
+  const std::size_t returning = unlisted.size() * roll.present.size() / asked;
   if (matter(returning)) {
     throw Unavailable("{} nodes are live, and {} are joining again; try again shortly", live,
                       returning);
+  }
+  // Whatever cost them their leases may also keep them from answering within a second.
+  if (live < kLeastNodes && matter(unlisted.size() * (asked - roll.dead.size()) / asked)) {
+    throw Unavailable(
+        "a job must survive two failures, which takes {} live nodes, but there are {}, and others "
+        "are silent; try again shortly",
+        kLeastNodes, live);
   }
 }
 

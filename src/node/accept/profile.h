@@ -19,7 +19,8 @@ double expected_share(std::size_t jobs);
 
 // Healthy nodes can lose their leases all at once, and take seconds to register again. A refusal,
 // or a plan for the few that are listed meanwhile, would last much longer. So this throws
-// Unavailable if enough of the `unlisted` answer to make that difference.
+// Unavailable if enough of the `unlisted` answer to make that difference. A refusal needs
+// more: that they are known to be dead.
 void require_settled(HttpClient& client, std::size_t live, const std::vector<Peer>& unlisted);
 
 }  // namespace harrow

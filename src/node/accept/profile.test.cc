@@ -45,5 +45,12 @@ TEST(Profile, NodesThatHaveOnlyLostTheirLeasesAreAwaitedButDeadOnesAreNot) {
   EXPECT_NO_THROW(require_settled(client, 5, unlisted.peers()));
 }
 
+TEST(Profile, SilentNodesAreNoReasonToRefuseAJobForGood) {
+  LocalStores unlisted(5);
+  for (const int silent : {0, 1, 2, 3, 4}) unlisted[silent].pause();
+  EXPECT_THROW(require_settled(unlisted[0].client, 1, unlisted.peers()), Unavailable);
+  EXPECT_NO_THROW(require_settled(unlisted[0].client, 5, unlisted.peers()));
+}
+
 }  // namespace
 }  // namespace harrow
