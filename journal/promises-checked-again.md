@@ -201,3 +201,6 @@ The soak ran beside it, with seeds 40000 to 40005, and **failed**: 333 faults, 3
 The scripts of the bugs that were listed at the start were run on `7def414`, and 110 of 112 passed. S12's asks for more than can be had. S10c's, with five nodes on one core of a busy host, went 22 s unsaved against its limit of 16; again it went 15 s, and `0c7caeb` 18 s.
 
 The last parts of N837, N842 and N843 came after all this, and have only their own tests and their finders' scripts. The sanitizers, the fuzzers' long runs, the mutants, the accuracy trials, the 5,000 circuits and the 50 restarts and drains were not repeated on this code.
+
+At `b014aac`, with [N913](bug-N913-refused-while-nodes-were-silent.md), the night under faults on 512 nodes (seed 8008) had 33 faults under 131 jobs. No answer was wrong, and a struck job resumed within 23 s.
+But it **failed** one of its own checks, `broken_gangs_are_not_listed`: one job still listed a gang with a lost node after 20 s. The cause is not known. The demo passed.
