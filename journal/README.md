@@ -455,6 +455,10 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N911](bug-N911-a-voter-whose-node-port-is-cut.md) | A voter that reaches only the ledger keeps its vote (open) |
 | [N912](bug-N912-a-slow-night-on-one-machine.md) | On one machine the small night took several times as long (open) |
 | [N913](bug-N913-refused-while-nodes-were-silent.md) | A valid job was refused for good while nodes were silent for a moment |
+| [N921](bug-N921-a-contact-that-moved.md) | One contact that had moved outweighed five voters |
+| [N922](bug-N922-gradient-of-a-normalised-quantity.md) | jax could not differentiate a normalised quantity |
+| [N923](bug-N923-retired-nodes-hid-silent-ones.md) | Retired nodes hid the silent ones, and a job was refused for good |
+| [N924](bug-N924-capacity-by-the-median-disk.md) | One paused node shrank the disks sixtyfold, and a user's job was refused |
 | [N839](bug-N839-a-reused-key-holds-every-planner.md) | One user with a reused key could hold every planner |
 | [N840](bug-N840-a-file-on-its-way-to-drained-nodes.md) | A file on its way was committed on nodes that were safe to stop |
 | [N841](bug-N841-a-dead-disk-under-a-running-node.md) | A disk that died under a running node was repaired only at the scrub's pace |

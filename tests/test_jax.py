@@ -59,6 +59,26 @@ def test_gradients_go_through_open_indices():
     assert_same_gradients([a, b + 1j * c], [(0, 1), (1, 2)], (2, 0))
 
 
+def test_a_loss_may_be_blind_to_the_results_scale():
+    a, b = map(jax.numpy.asarray, np.random.default_rng(0).standard_normal((2, 3, 3)))
+
+    def gradient(product):
+        return jax.grad(lambda a: (rho := product(a))[0, 1] / jax.numpy.trace(rho))(a)
+
+    found = gradient(lambda a: harrow.jax.contract([a, b], ["ij", "jk"], "ik"))
+    assert np.allclose(found, gradient(lambda a: a @ b), rtol=1e-10, atol=1e-12)
+
+
+def test_but_a_gradient_that_cancels_still_raises_the_alarm():
+    a, b = jax.numpy.ones((1, 1)), np.array([[0.1, 0.2, -0.3]])
+
+    def loss(a):
+        return jax.numpy.sum(harrow.jax.contract([a, b], ["ij", "jk"], "ik"))
+
+    with pytest.raises(Exception, match="Inexact"):
+        jax.block_until_ready(jax.grad(loss)(a))
+
+
 def test_the_gradients_job_takes_neither_the_name_nor_the_key_of_the_values(client):
     matrix = np.array([[1.0, 2.0], [3.0, 4.0]])
     options = {"client": client, "name": "a square", "idempotency_key": "a square"}

@@ -200,6 +200,12 @@ def test_if_the_file_fits_both_they_go_by_the_data_but_recover_stops(five, moved
     assert "fits different clusters" in run_command("recover", "--config", config).stderr
 
 
+def test_but_one_contact_that_has_moved_does_not_outweigh_the_voters(five, moved, configure):
+    config = configure(id="moved", address=moved, voters=five.addresses, contacts=[moved])
+    done = run_command("nodes", "--config", config)
+    assert done.returncode == 3 and "different clusters" in done.stderr
+
+
 @pytest.mark.parametrize("pinned", [False, True])
 def test_and_so_does_the_python_client(five, moved, pinned):
     access = {"token": five.token, "ca_file": Path(five.directory, "ca.pem"), "pinned": pinned}

@@ -22,13 +22,13 @@ from .client import Client
 from .embedded import contract
 from .errors import Inexact, JobFailed, Refused
 from .network import as_doubles
+from .options import DEFAULT_TOLERANCE
 from .parts import as_parts
 from .result import Result, Stats, weakest_assurance
 from .scaled import largest
 
 Sites = tuple[Hashable, ...]
 
-_DEFAULT_TOLERANCE = 1e-10
 _ROUNDING = 2.0**-50  # Of the small sums that are taken here.
 
 
@@ -76,7 +76,7 @@ def expectations(
 
     Raises Inexact, which carries the result, if a value may be off by more than that.
     """
-    tolerance = options.pop("tolerance", _DEFAULT_TOLERANCE)
+    tolerance = options.pop("tolerance", DEFAULT_TOLERANCE)
     wanted = [_read_term(state, where, operator) for where, operator in terms.items()]
     if not wanted:
         raise Refused("there are no terms")

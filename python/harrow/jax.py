@@ -13,6 +13,7 @@ import jax.numpy as jnp
 import numpy as np
 
 from . import embedded
+from .errors import Inexact
 from .network import (
     Labels,
     Structure,
@@ -24,7 +25,7 @@ from .network import (
     output_from_tree,
     real_exponent,
 )
-from .options import check_job_keywords, given_order, ssa_pairs
+from .options import DEFAULT_TOLERANCE, check_job_keywords, given_order, ssa_pairs
 from .result import Result
 from .scaled import largest, shifted
 
@@ -112,9 +113,15 @@ def _contract(
         closed = values | {len(inputs): cotangent}
         if options.get("client") is not None:  # The user's name and key are for the value.
             order = order | {"name": None, "idempotency_key": None}
-        return environments_of(
-            run(closed, power, [*inputs, output], (), environments=True, **order)
-        )
+        try:
+            result = run(closed, power, [*inputs, output], (), environments=True, **order)
+        except Inexact as alarm:
+            # Its value is not used, and is 0 if the loss does not depend on the result's scale.
+            result, tolerance = alarm.result, options.get("tolerance")
+            allowed = DEFAULT_TOLERANCE if tolerance is None else tolerance
+            if not all(result.environments[n].error_estimate <= allowed for n in variables):
+                raise
+        return environments_of(result)
 
     @jax.custom_vjp
     def contracted(values: dict[int, Any], power: Any) -> jax.Array:

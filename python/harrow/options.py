@@ -10,6 +10,8 @@ from .errors import Refused
 from .network import Labels, Structure, is_tree, labels_from_tree
 from .result import Result
 
+DEFAULT_TOLERANCE = 1e-10
+
 # The keywords that each function passes on. Tests compare them with what the engine takes.
 _PLANNER_OPTIONS = {
     "environments",

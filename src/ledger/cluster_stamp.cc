@@ -92,9 +92,10 @@ std::map<Address, ClusterReply> ask_for_clusters(const HttpClientOptions& access
 
 std::optional<ClusterId> choose_cluster(const std::map<Address, ClusterReply>& replies,
                                         const std::vector<Address>& founders,
-                                        const std::set<Address>& contacts) {
+                                        const std::set<Address>& contacts, ClusterId if_tied) {
   struct Evidence {
     std::size_t same_founders = 0, contacts = 0, founders = 0;
+    bool wins_a_tie = false;
     auto operator<=>(const Evidence&) const = default;
   };
   const auto is_founder = [&](const Address& node) {
@@ -108,6 +109,7 @@ std::optional<ClusterId> choose_cluster(const std::map<Address, ClusterReply>& r
     evidence.same_founders += 2 * shared > std::max(founders.size(), reply.founders.size());
     evidence.contacts += contacts.contains(node);
     evidence.founders += is_founder(node);
+    evidence.wins_a_tie = reply.cluster == if_tied;
   }
   const auto best = std::ranges::max_element(clusters, {}, [](auto& one) { return one.second; });
   if (best == clusters.end()) return std::nullopt;
@@ -124,13 +126,15 @@ void check_stamp_with_founders(const HttpClientOptions& access,
                                IfBothFit if_both_fit, Seconds timeout) {
   std::vector<Address> known = founders;
   known.insert(known.end(), contacts.begin(), contacts.end());
+  const std::map<Address, ClusterReply> replies = ask_for_clusters(access, known, timeout);
   std::map<Address, ClusterReply> own, others;
-  for (const auto& [node, reply] : ask_for_clusters(access, known, timeout)) {
-    (reply.cluster == stamp ? own : others)[node] = reply;
-  }
+  for (const auto& [node, reply] : replies) (reply.cluster == stamp ? own : others)[node] = reply;
   if (!choose_cluster(others, founders, {})) return;
-  if (choose_cluster(own, founders, {contacts.begin(), contacts.end()})) {
-    if (if_both_fit == IfBothFit::kGoByTheStamp) return;
+  const std::set<Address> named(contacts.begin(), contacts.end());
+  if (choose_cluster(own, founders, named)) {
+    const bool fits_best =
+        own.size() > others.size() || choose_cluster(replies, founders, named, stamp) == stamp;
+    if (fits_best && if_both_fit == IfBothFit::kGoByTheStamp) return;
     throw Unavailable(
         "the file fits different clusters, one at {} and one at {}; name only nodes of the one "
         "that you mean, with --address and no --config",

@@ -99,9 +99,9 @@ std::map<Address, ClusterReply> ask_for_clusters(const HttpClientOptions& access
 // of much the same founders, or be one of the `contacts`, or most of the founders must agree.
 std::optional<ClusterId> choose_cluster(const std::map<Address, ClusterReply>& replies,
                                         const std::vector<Address>& founders,
-                                        const std::set<Address>& contacts);
+                                        const std::set<Address>& contacts, ClusterId if_tied = {});
 
-// Whether a command may go by its stamp if the file fits both that cluster and another.
+// Whether a command may go by its stamp if the file fits another cluster too, but no better.
 enum class IfBothFit { kGoByTheStamp, kStop };
 
 // For a command that has read `stamp` from the folder that a node's configuration names. On a host

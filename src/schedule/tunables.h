@@ -210,6 +210,12 @@ inline constexpr Seconds kAssumedFailureInterval{3600};
 // What a member protects in a second, until that is measured.
 inline constexpr double kAssumedCheckpointRate = 200e6;
 inline constexpr Seconds kLeastDefaultCheckpointInterval{10};
+// After a save that took this long, a gang only computes for so many times as long. But that rest
+// is at most this share of its time at the task, and delays the next save to no later than this.
+inline constexpr Seconds kSlowSave{0.5};
+inline constexpr double kRestsPerSave = 3;
+inline constexpr double kMostShareOfRest = 0.125;
+inline constexpr Seconds kMostTimeWithARest{7};
 // A checkpoint that takes this long is logged.
 inline constexpr Seconds kLoggedCheckpointTime{2};
 // The pause after a checkpoint that failed, so that a full disk is not tried at every phase.

@@ -1,6 +1,8 @@
 #include "node/accept/cluster_census.h"
 
 #include <algorithm>
+#include <cmath>
+#include <numeric>
 #include <set>
 
 #include "base/hang_detection/watched_thread.h"
@@ -62,6 +64,22 @@ SumDisks DiskSizes::for_sums(Bytes leaves) const {
   return disks;
 }
 
+Bytes blob_capacity_of(const std::vector<NodeStatus>& nodes) {
+  std::vector<NodeProfile> staying, all;
+  for (const NodeStatus& node : nodes) {
+    if (!node.profile.draining) staying.push_back(node.profile);
+    all.push_back(node.profile);
+  }
+  std::vector<Bytes> rooms = ClusterDisks(staying.size() < kBlobCopies ? all : staying).rooms();
+  std::ranges::sort(rooms, std::greater());
+  double capacity = INFINITY;
+  for (std::size_t largest = 0; largest < kBlobCopies; ++largest) {
+    const double others = std::accumulate(rooms.begin() + largest, rooms.end(), 0.0);
+    capacity = std::min(capacity, others / (kBlobCopies - largest));
+  }
+  return capacity;
+}
+
 ClusterCensus take_census(const NodeParts& parts, const NodeId& self) {
   std::vector<NodeProfile> known, live;
   std::vector<Peer> unlisted;
@@ -84,8 +102,12 @@ ClusterCensus take_census(const NodeParts& parts, const NodeId& self) {
   }
   require_durable(parts.ledger);
   ClusterRates rates(live, read_host_rates(parts.ledger));
-  return {view_of(live, rates.for_search()), view_of(known, rates.for_search()), std::move(rates),
-          DiskSizes(nodes), ClusterDisks(live)};
+  return {view_of(live, rates.for_search()),
+          view_of(known, rates.for_search()),
+          std::move(rates),
+          DiskSizes(nodes),
+          ClusterDisks(live),
+          blob_capacity_of(nodes)};
 }
 
 ClusterCensus take_measured_census(const NodeParts& parts, const NodeId& self,

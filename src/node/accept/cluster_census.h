@@ -23,12 +23,17 @@ struct DiskSizes {
   std::size_t drained = 0;  // So many are left out.
 };
 
+// What the disks take of blobs, whose copies must be on different ones. Nodes may share a file
+// system, and that may hold other things. An absent node counts, since a refusal is final.
+Bytes blob_capacity_of(const std::vector<NodeStatus>& nodes);
+
 struct ClusterCensus {
   ClusterView live;
   ClusterView known;  // With the nodes that have gone or are being drained, and may return.
   ClusterRates rates;
   DiskSizes disk_sizes;
   ClusterDisks disks;
+  Bytes blob_capacity = 0;
 };
 
 // Throws Refused if too few nodes live, and Unavailable if that may be about to change, or if

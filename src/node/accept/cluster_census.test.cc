@@ -37,5 +37,17 @@ TEST(DiskSizes, ThereAreAlwaysEnoughForTheCopiesOfAFile) {
   EXPECT_EQ(disks_of("ddddl").room.size(), 3u);
 }
 
+TEST(BlobCapacity, CountsEachDiskAsItIsWhicheverNodesAreAway) {
+  std::vector<NodeStatus> nodes;
+  for (const Bytes room : {3000, 3000, 3000, 3000, 100, 100, 100}) {
+    NodeStatus& node = nodes.emplace_back();
+    node.profile.disk_room = {.own = room, .file_system = room, .device = nodes.size()};
+    node.alive = nodes.size() > 1;
+  }
+  EXPECT_EQ(blob_capacity_of(nodes), 4100u);
+  nodes[1].profile.draining = nodes[2].profile.draining = true;
+  EXPECT_EQ(blob_capacity_of(nodes), 300u) << "each blob has a copy on a small disk";
+}
+
 }  // namespace
 }  // namespace harrow

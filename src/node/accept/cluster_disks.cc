@@ -33,13 +33,18 @@ ClusterDisks::ClusterDisks(const std::vector<NodeProfile>& nodes) {
 
 ClusterDisks::ClusterDisks(Bytes room) : disks_{{{.own = room, .file_system = room}}} {}
 
-Bytes ClusterDisks::room_of_member(Rank gang_size) const {
-  std::vector<Bytes> rooms;
+std::vector<Bytes> ClusterDisks::rooms(Rank filling) const {
+  std::vector<Bytes> each;
   for (const auto& [room, sharers] : disks_) {
-    rooms.push_back(std::min(room.own, room.file_system / std::min(gang_size, sharers)));
+    each.push_back(std::min(room.own, room.file_system / std::min(filling, sharers)));
   }
-  const auto median = rooms.begin() + (rooms.size() - 1) / 2;
-  std::ranges::nth_element(rooms, median);
+  return each;
+}
+
+Bytes ClusterDisks::room_of_member(Rank gang_size) const {
+  std::vector<Bytes> each = rooms(gang_size);
+  const auto median = each.begin() + (each.size() - 1) / 2;
+  std::ranges::nth_element(each, median);
   return *median;
 }
 

@@ -2,6 +2,7 @@
 // when it started. A gang looks again before each checkpoint, and skips one that does not fit.
 #pragma once
 
+#include <limits>
 #include <vector>
 
 #include "ledger/nodes/membership.h"
@@ -16,6 +17,9 @@ class ClusterDisks {
   explicit ClusterDisks(const std::vector<NodeProfile>& nodes);
   // Each node has a disk of its own, with this much free.
   explicit ClusterDisks(Bytes room);
+
+  // What each node may fill, if it is one of at most so many that do.
+  std::vector<Bytes> rooms(Rank filling = std::numeric_limits<Rank>::max()) const;
 
   // What each member of such a gang may fill.
   Bytes room_of_member(Rank gang_size) const;

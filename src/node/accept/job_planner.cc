@@ -1,7 +1,5 @@
 #include "node/accept/job_planner.h"
 
-#include <numeric>
-
 #include "base/codec.h"
 #include "base/hang_detection/watched_thread.h"
 #include "execute/sum_file.h"
@@ -42,19 +40,6 @@ Digest key_for(const std::string& owner, const Network& network, const ClusterVi
 
 Bytes room_for_leaves(const ClusterCensus& census, Bytes own_room, Rank gang_size) {
   return kLeafShareOfDisk * std::min(own_room, census.disks.room_of_member(gang_size));
-}
-
-// What the disks take of blobs, whose copies must be on different ones. Nodes may share a file
-// system, and that may hold other things.
-Bytes blob_capacity(const ClusterCensus& census) {
-  std::vector<Bytes> sizes = census.disk_sizes.all;
-  std::ranges::sort(sizes, std::greater());
-  double capacity = 1.0 * sizes.size() * census.disks.room_of_member(sizes.size()) / kBlobCopies;
-  for (std::size_t largest = 0; largest < kBlobCopies; ++largest) {
-    const double others = std::accumulate(sizes.begin() + largest, sizes.end(), 0.0);
-    capacity = std::min(capacity, others / (kBlobCopies - largest));
-  }
-  return capacity;
 }
 
 // Every node that has worked for a job keeps its leaves until the job ends.
@@ -205,7 +190,7 @@ PlannedJob JobPlanner::prepare_in(PlanningMemory& memory, const Task& task) {
                    size(folder / kFallbackPlanFile);
   }
   return {.job = std::move(job),
-          .capacity = blob_capacity(census),
+          .capacity = census.blob_capacity,
           .leaf_identity = prepared.plan.leaf_identity,
           .fallback_leaf_identity =
               prepared.fallback ? prepared.fallback->leaf_identity : std::nullopt};

@@ -53,15 +53,22 @@ void require_settled(HttpClient& client, std::size_t live, const std::vector<Pee
     return live < kLeastNodes ? live + more >= kLeastNodes : more > live;
   };
   if (!matter(unlisted.size())) return;
-  const std::size_t asked = std::min(unlisted.size(), kRollCallSize);
-  const RollCall roll = call_roll(client, {unlisted.begin(), unlisted.begin() + asked});
-  const std::size_t returning = unlisted.size() * roll.present.size() / asked;
+  // A sample will do, unless it would have the job refused for good.
+  std::size_t asked = 0, present = 0, dead = 0;
+  do {
+    const auto first = unlisted.begin() + asked;
+    asked = std::min(unlisted.size(), asked + kRollCallSize);
+    const RollCall roll = call_roll(client, {first, unlisted.begin() + asked});
+    present += roll.present.size();
+    dead += roll.dead.size();
+  } while (live < kLeastNodes && asked < unlisted.size() && !matter(asked - dead));
+  const std::size_t returning = unlisted.size() * present / asked;
   if (matter(returning)) {
     throw Unavailable("{} nodes are live, and {} are joining again; try again shortly", live,
                       returning);
   }
   // Whatever cost them their leases may also keep them from answering within a second.
-  if (live < kLeastNodes && matter(unlisted.size() * (asked - roll.dead.size()) / asked)) {
+  if (live < kLeastNodes && matter(asked - dead)) {
     throw Unavailable(
         "a job must survive two failures, which takes {} live nodes, but there are {}, and others "
         "are silent; try again shortly",

@@ -52,5 +52,14 @@ TEST(Profile, SilentNodesAreNoReasonToRefuseAJobForGood) {
   EXPECT_NO_THROW(require_settled(unlisted[0].client, 5, unlisted.peers()));
 }
 
+TEST(Profile, NorIfManyRetiredOnesComeBeforeThem) {
+  LocalStores nodes(2);
+  nodes[0].kill();
+  std::vector<Peer> unlisted(100, nodes.peers()[0]);
+  EXPECT_NO_THROW(require_settled(nodes[1].client, 4, unlisted));
+  unlisted.push_back(nodes.peers()[1]);
+  EXPECT_THROW(require_settled(nodes[1].client, 4, unlisted), Unavailable);
+}
+
 }  // namespace
 }  // namespace harrow

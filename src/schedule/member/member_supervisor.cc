@@ -10,6 +10,7 @@
 #include "plan/geometry.h"
 #include "plan/liveness.h"
 #include "plan/memory_bound.h"
+#include "schedule/member/saving_pace.h"
 #include "schedule/tunables.h"
 #include "store/shards/shard_code.h"
 #include "store/transfer/spread.h"
@@ -48,7 +49,7 @@ void MemberSupervisor::begin(const Assignment& assignment) {
   task_ = assignment.task;
   saves_invariants_ = assignment.saves_invariants;
   awaited_step_ = assignment.resumed_at;
-  saved_at_ = Clock::now();
+  began_at_ = saved_at_ = Clock::now();
   has_captured_ = false;
   if (assignment.resume_from) {
     Bytes shards = 0;
@@ -201,7 +202,8 @@ Supervisor::Wish MemberSupervisor::wish_by_the_clock(const Position& position) {
     return !has_captured_ || since >= kCheckpointRetryInterval ? Wish::kDue : Wish::kNone;
   }
   // After a place that was too wide for the disks, the next narrow one must not be missed.
-  const Seconds wait = skipped_ ? std::min(interval, kCheckpointRetryInterval) : interval;
+  const Seconds wait = skipped_ ? std::min(interval, kCheckpointRetryInterval)
+                                : time_between_saves(interval, last_cost_, saved_at_ - began_at_);
   const bool ours_to_save = !position.invariant() || saves_invariants_;
   return ours_to_save && since >= wait ? Wish::kDue : Wish::kNone;
 }
@@ -336,6 +338,7 @@ void MemberSupervisor::protect(Capture capture, std::unique_ptr<CaptureImage> im
   }
   image.reset();
   capture.cost = Clock::now() - began;
+  last_cost_ = capture.saved() ? capture.cost : Seconds{};
   mailbox_.update(Mailbox::Urgency::kUrgent, [&](Report& report) { report.capture = capture; });
 }
 

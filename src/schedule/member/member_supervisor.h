@@ -2,6 +2,7 @@
 // is due, and has each capture protected on other threads while computing goes on.
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <thread>
 
@@ -76,9 +77,11 @@ class MemberSupervisor : public Supervisor {
   Clock::time_point sampled_at_;
   Clock::time_point headway_sampled_at_;
   Headway headway_;
-  double work_run_ = 0;         // By the gang, since it began.
-  Clock::time_point saved_at_;  // When the assignment, or the last capture, began.
-  bool has_captured_ = false;   // In this assignment.
+  double work_run_ = 0;               // By the gang, since it began.
+  Clock::time_point saved_at_;        // When the assignment, or the last capture, began.
+  Clock::time_point began_at_;        // This assignment.
+  bool has_captured_ = false;         // In this assignment.
+  std::atomic<Seconds> last_cost_{};  // Of saving this member's part, if that succeeded.
   std::uint64_t captures_ = 0;
   bool skipped_ = false;  // The last checkpoint that was due.
   // For checkpoints at places that the plan has not marked.

@@ -1,0 +1,23 @@
+# N924. One paused node shrank the disks sixtyfold, and a user's job was refused
+
+Found by a tester.
+
+## How it showed
+
+Four nodes had 4 GiB of disk, and three 100 MiB. While a large one was paused, a user with 122 MiB of results had a tiny job refused for good, and was told to delete jobs.
+
+## Cause
+
+The capacity of which a user may take half was the median room of the live nodes, times the number of nodes.
+
+## Fix
+
+It is summed from each node's own room, whether it is live or not. Copies must still be on different disks.
+
+## Test
+
+`BlobCapacity.CountsEachDiskAsItIsWhicheverNodesAreAway`
+
+## Cost
+
+None.

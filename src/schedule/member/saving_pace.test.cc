@@ -1,0 +1,29 @@
+#include "schedule/member/saving_pace.h"
+
+#include <gtest/gtest.h>
+
+namespace harrow::schedule {
+namespace {
+
+double between(double interval, double cost, double worked) {
+  return time_between_saves(Seconds{interval}, Seconds{cost}, Seconds{worked}).count();
+}
+
+TEST(SavingPace, SavesThatOutlastTheIntervalLeaveMostOfTheTimeToComputing) {
+  EXPECT_EQ(between(0.7, 1.5, 100), 6);
+  EXPECT_EQ(between(0.7, 3, 100), 7);
+}
+
+TEST(SavingPace, OtherwiseTheIntervalHolds) {
+  EXPECT_EQ(between(0.05, 0.2, 100), 0.05);
+  EXPECT_EQ(between(10, 9, 100), 10);
+  EXPECT_EQ(between(600, 60, 1e4), 600);
+}
+
+TEST(SavingPace, AShortTaskRisksLittleOfItsWork) {
+  EXPECT_EQ(between(0.7, 2, 0), 2);
+  EXPECT_EQ(between(0.7, 2, 8), 3);
+}
+
+}  // namespace
+}  // namespace harrow::schedule
