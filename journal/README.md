@@ -459,6 +459,10 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N922](bug-N922-gradient-of-a-normalised-quantity.md) | jax could not differentiate a normalised quantity |
 | [N923](bug-N923-retired-nodes-hid-silent-ones.md) | Retired nodes hid the silent ones, and a job was refused for good |
 | [N924](bug-N924-capacity-by-the-median-disk.md) | One paused node shrank the disks sixtyfold, and a user's job was refused |
+| [N930](bug-N930-expectations-leave-too-little-room.md) | `expectations` raised Inexact for values that a tighter tolerance let pass |
+| [N931](bug-N931-more-parts-offered-as-answers.md) | Three more ways in which another job's value was offered as a call's answer |
+| [N932](bug-N932-einsum-unsafe-casts.md) | einsum's unsafe casts gave wrong numbers |
+| [N933](bug-N933-valid-arguments-refused.md) | Valid arguments of `expectations`, and signed Paulis, raised errors |
 | [N839](bug-N839-a-reused-key-holds-every-planner.md) | One user with a reused key could hold every planner |
 | [N840](bug-N840-a-file-on-its-way-to-drained-nodes.md) | A file on its way was committed on nodes that were safe to stop |
 | [N841](bug-N841-a-dead-disk-under-a-running-node.md) | A disk that died under a running node was repaired only at the scrub's pace |

@@ -13,7 +13,7 @@ Both calls finish their answers in the caller's process, but their jobs had the 
 ## Fix
 
 Such a job's name, if it has one, ends in `(part)`, and it always has a key. Ctrl-C says to repeat the call with that key, which picks the jobs up. `client.job(name)` refuses, and says so too. `client.jobs(name=...)` still lists them.
-`harrow result NAME` finds no such job, or an older one of that very name. By its id, a part still gives its own value.
+At first `harrow result NAME` still found an older job of that very name ([N931](bug-N931-more-parts-offered-as-answers.md)). By its id, a part still gives its own value.
 A second tester found that the suffix made the longest names too long, and that `jobs(name="")` listed parts twice. Such a name is now cut, and that is mended.
 At first jobs without a name were named too, which broke a client that names its jobs itself. The soak's recorder is one, and showed that.
 

@@ -19,6 +19,7 @@ from qiskit.circuit import (
 )
 from qiskit.quantum_info import (
     Operator,
+    PauliList,
     SparseObservable,
     SparsePauliOp,
     random_clifford,
@@ -156,6 +157,17 @@ def test_a_controlled_evolution_gets_its_time_later_if_its_terms_commute():
     assert_acts_as(gate(commuting, Parameter("t")), exact, [0.4])
     with pytest.raises(harrow.Refused, match="assign them before"):  # Only Trotter's step is bound.
         assert_acts_as(gate(ising(3), Parameter("t")), exact, [0.4])
+
+
+def test_an_evolution_keeps_the_signs_that_are_left_in_its_paulis():
+    def gate(*labels):
+        terms = SparsePauliOp(PauliList(labels), [1.0, 0.5], ignore_pauli_phase=True)
+        return library.PauliEvolutionGate(terms, 0.3)
+
+    for one in (gate("-XY", "ZI"), gate("-XY", "YX")):
+        assert_acts_as(one, expm(-0.3j * one.operator.to_matrix()))
+    with pytest.raises(harrow.Refused, match="not Hermitian"):
+        assert_acts_as(gate("iXY", "YX"), np.eye(4))
 
 
 def test_a_tiny_angle_of_a_multiplexer_is_kept():

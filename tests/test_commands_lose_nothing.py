@@ -13,6 +13,7 @@ import harrow
 from harrow import progress
 from harrow.command import find_program
 from harrow.network import as_network
+from harrow.parts import name_of_part
 
 from .support import PATIENCE_SECONDS, processes_naming, run_command
 
@@ -119,3 +120,15 @@ def test_a_copied_cluster_runs_in_its_own_folder(tmp_path, monkeypatch):
         run_command("down", "--dir", original)
         run_command("down", "--dir", copy)
     assert not processes_naming(tmp_path) and not list(tmp_path.iterdir())
+
+
+def test_an_older_job_does_not_stand_in_for_a_call_whose_job_is_a_part(cluster, client):
+    name = "é" * 100  # Its part's name is cut within a character.
+    older = client.submit(NETWORK, name=name)
+    part = client.submit(NETWORK, name=name_of_part(name))
+    for command in ("result", "delete"):
+        done = run_command(command, name, "--dir", cluster.directory)
+        assert done.returncode != 0 and part.id in done.stderr and not done.stdout
+    assert client.job(older.id).name == name
+    newer = client.submit(NETWORK, name=name)
+    assert newer.id in run_command("status", name, "--dir", cluster.directory).stdout

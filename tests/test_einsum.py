@@ -3,6 +3,7 @@
 import math
 import numbers
 
+import ml_dtypes
 import numpy as np
 import pytest
 
@@ -178,3 +179,20 @@ def test_the_environment_of_an_empty_tensor_is_empty(client):
 def test_an_empty_result_makes_no_job(client):
     with pytest.raises(harrow.Refused, match=r"shape \(0, 3\) is empty"):
         client.submit([np.ones((0, 3))], ["ab"], "ab")
+
+
+def test_floats_give_no_integer_that_is_rounded_or_wrapped_around():
+    def square(entry, dtype):
+        return harrow.einsum("i,i", [entry], [entry], dtype=dtype, casting="unsafe")
+
+    for entry, dtype in [(2.0**30 + 1, np.int64), (1e15 + 0.5, np.int64), (100.5, np.int8)]:
+        with pytest.raises(OverflowError):
+            square(entry, dtype)
+    assert (square(7.0, int), square(1.5, int), square(11.3, np.int8)) == (49, 2, 127)
+
+
+def test_a_type_or_an_out_that_numpy_refuses_is_refused():
+    with pytest.raises(TypeError, match="bfloat16"):
+        harrow.einsum("i,i", [1e30], [1e30], dtype=ml_dtypes.bfloat16, casting="unsafe")
+    with pytest.raises(ValueError, match="2 axes"):
+        harrow.einsum("i->i", [1.0, 2.0], out=np.zeros((3, 2)))

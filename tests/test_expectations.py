@@ -2,6 +2,7 @@
 
 import functools
 import re
+import sys
 from unittest import mock
 
 import numpy as np
@@ -147,3 +148,34 @@ def test_a_term_that_does_not_fit_the_state_is_refused():
 def test_a_client_that_names_the_jobs_itself_is_given_no_name(client):
     naming = mock.Mock(submit=lambda *network, **more: client.submit(*network, name="own", **more))
     harrow.expectations(qtn.MPS_rand_state(4, 2, seed=1), {2: PAULI_Z}, naming)
+
+
+@pytest.mark.parametrize(
+    "terms",
+    [
+        {(0, 3): np.kron(PAULI_Z, PAULI_Z)},
+        {(0, 1): np.kron(quimb.hadamard(), quimb.hadamard())},
+        {(0, 1): np.zeros((4, 4)), 1: quimb.hadamard()},
+    ],
+    ids=["distant", "dense", "read from a pair"],
+)
+def test_jobs_that_barely_meet_their_tolerance_raise_no_alarm(terms, monkeypatch):
+    def barely(*network, tolerance, **options):
+        result = harrow.contract(*network, **options)
+        environments = [
+            harrow.Result(one.mantissa, one.exp2, 0.99 * tolerance, one.stats, one.assurance)
+            for one in result.environments
+        ]
+        return mock.Mock(environments=environments, stats=result.stats)
+
+    monkeypatch.setattr(sys.modules["harrow.expectations"], "contract", barely)
+    state = qtn.MPS_computational_state("0000")
+    assert harrow.expectations(state, terms).value == pytest.approx(dense_values(state, terms))
+
+
+def test_the_longest_keys_no_tolerance_and_a_name_from_a_file_are_taken(client):
+    state, name = qtn.MPS_rand_state(4, 2, seed=1), "read from an npz"
+    for key in ("k" * 200, "k" * 199 + "l"):
+        options = {"name": np.array(name), "idempotency_key": key, "tolerance": None}
+        harrow.expectations(state, {2: PAULI_Z}, client, **options)
+    assert [job.name for job in client.jobs(name=name)] == [f"{name} (part)"] * 2

@@ -1,6 +1,7 @@
 """jax differentiates through a contraction."""
 
 import math
+from unittest import mock
 
 import jax
 import numpy as np
@@ -88,3 +89,17 @@ def test_the_gradients_job_takes_neither_the_name_nor_the_key_of_the_values(clie
 
     jax.grad(loss)(jax.numpy.asarray(matrix))
     assert client.job("a square").result().value == pytest.approx(matrix @ matrix)
+
+
+def test_an_interrupted_gradient_advises_no_jobs_value(client, monkeypatch, capsys):
+    def square(a):
+        return harrow.jax.contract([a, a], ["ij", "jk"], "ik", client=client)
+
+    value, pull_back = jax.vjp(square, jax.numpy.eye(2))
+    value.block_until_ready()
+    monkeypatch.setattr(harrow.Job, "_poll", mock.Mock(side_effect=KeyboardInterrupt))
+    monkeypatch.setattr(jax, "pure_callback", lambda function, _, *values, **__: function(*values))
+    with pytest.raises(KeyboardInterrupt):
+        pull_back(value)
+    advice = capsys.readouterr().err
+    assert "goes on in the cluster" in advice and "client.job(" not in advice

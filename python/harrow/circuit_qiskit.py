@@ -405,12 +405,17 @@ def _permutation(pattern: Sequence[int], qubits: list[int]) -> list[Gate]:
 
 def _terms(gate: Any) -> SparsePauliOp:
     operators = gate.operator if isinstance(gate.operator, list) else [gate.operator]
-    return SparsePauliOp.sum(
+    terms = SparsePauliOp.sum(
         [
             one if isinstance(one, SparsePauliOp) else SparsePauliOp.from_sparse_observable(one)
             for one in operators
         ]
     )
+    if terms.paulis.phase.any():  # `ignore_pauli_phase` has left them out of the coefficients.
+        if (terms.paulis.phase % 2)[terms.coeffs != 0].any():
+            raise Refused(f"the Hamiltonian of '{gate.name}' is not Hermitian")
+        return SparsePauliOp(terms.paulis, terms.coeffs)
+    return terms
 
 
 def _commute(terms: SparsePauliOp) -> bool:

@@ -15,6 +15,8 @@ from .result import Result
 
 Term = list[Hashable]  # Labels, and at most one Ellipsis.
 
+_FROM_ANOTHER_PACKAGE = 2  # The `isbuiltin` of a type such as bfloat16.
+
 
 def einsum(
     *operands: Any,
@@ -34,7 +36,8 @@ def einsum(
     other options are those of `contract`.
 
     Raises OverflowError for a value beyond the range of a float: `contract` can give that.
-    It does so too if integers are to give an integer that doubles, or its type, do not hold.
+    It does so too if whole numbers are to give an integer that doubles do not hold, or if the
+    result is beyond the range of the type that was asked for.
     """
     if isinstance(operands[0], str):
         arrays, (terms, output) = operands[1:], _parse(operands[0])
@@ -47,6 +50,11 @@ def einsum(
     shapes = [np.shape(array) for array in arrays]
     inputs, output = _expand(terms, output, shapes)
     inputs = _broadcast(inputs, shapes)
+    if out is not None and out.ndim != len(output):
+        raise ValueError(f"`out` has {out.ndim} axes, but the result has {len(output)}")
+    asked = np.dtype(dtype) if out is None else out.dtype
+    if asked.isbuiltin == _FROM_ANOTHER_PACKAGE:  # We could not tell what it holds.
+        raise TypeError(f"as in numpy, einsum gives no {asked}; convert its result with `astype`")
     result = contract(arrays, inputs, output, optimize=optimize, client=client, **options)
     value = result.value
     if any(np.iscomplexobj(array) for array in arrays):
@@ -57,6 +65,10 @@ def einsum(
     if all(np.can_cast(one, target, casting) for one in types):
         if target.kind in "biuO" and all(map(_holds_integers, arrays)):
             value, casting = _whole_numbers(result, target), "unsafe"
+        elif target.kind in "iu" and all(map(_has_whole_entries, arrays)):
+            value = _whole_numbers(result, target)
+        elif target.kind in "iu":
+            _require_held(np.trunc(value.real), result, target)
         elif target.kind in "fc":
             casting = "unsafe"
     if target.kind in "fc" and not all(_fits(value, part, target) for part in (np.real, np.imag)):
@@ -81,6 +93,17 @@ def _holds_integers(array: Any) -> bool:
     if array.dtype == object:
         return all(isinstance(entry, numbers.Integral) for entry in array.flat)
     return array.dtype.kind in "biu"
+
+
+def _has_whole_entries(array: Any) -> bool:
+    entries = np.asarray(array).astype(complex)
+    return np.array_equal(entries, np.rint(entries))
+
+
+def _require_held(whole: Any, result: Result, target: np.dtype) -> None:
+    limits = np.iinfo(target)
+    if np.any(whole < float(limits.min)) or np.any(whole >= float(limits.max + 1)):
+        raise OverflowError(f"{target} does not hold {result}")
 
 
 def _whole_numbers(result: Result, target: np.dtype) -> Any:

@@ -23,7 +23,7 @@ from .embedded import contract
 from .errors import Inexact, JobFailed, Refused
 from .network import as_doubles
 from .options import DEFAULT_TOLERANCE
-from .parts import as_parts
+from .parts import as_parts, key_of_part
 from .result import Result, Stats, weakest_assurance
 from .scaled import largest
 
@@ -57,8 +57,12 @@ class _Density:
         reduced = np.einsum(self.entries, kets + bras, own + [bras[ket] for ket in own])
         value = np.sum(operator.T * reduced.reshape(operator.shape))
         dimension = math.isqrt(self.entries.size)
-        terms = np.abs(operator).sum() * dimension / len(operator) + abs(value) * dimension
-        return value, terms * (self.error + _ROUNDING)
+        return value, _sensitivity(operator, value, dimension) * (self.error + _ROUNDING)
+
+
+def _sensitivity(operator: np.ndarray, value: Any, dimension: int) -> float:
+    """Of a value to errors in the entries of a density matrix of that dimension, and its trace."""
+    return np.abs(operator).sum() * dimension / len(operator) + abs(value) * dimension
 
 
 def expectations(
@@ -76,13 +80,13 @@ def expectations(
 
     Raises Inexact, which carries the result, if a value may be off by more than that.
     """
-    tolerance = options.pop("tolerance", DEFAULT_TOLERANCE)
+    if (tolerance := options.pop("tolerance", None)) is None:
+        tolerance = DEFAULT_TOLERANCE
     wanted = [_read_term(state, where, operator) for where, operator in terms.items()]
     if not wanted:
         raise Refused("there are no terms")
-    # An error in a density matrix grows by up to about twice its dimension.
-    options["tolerance"] = tolerance / (2 * max(len(operator) for _, operator in wanted))
     sweeps = _plan_sweeps(state, [sites for sites, _ in wanted])
+    options["tolerance"] = tolerance / _error_growth(state, sweeps, wanted)
     networks = [_norm_with_identities(state, sweep) for sweep in sweeps]
     densities, results = {}, _contract_all(networks, client, options)
     for sweep, result in zip(sweeps, results, strict=True):
@@ -153,6 +157,31 @@ def _plan_sweeps(state: Any, wanted: list[Sites]) -> list[_Sweep]:
     return [sweep for sweep, *_ in near] + list(far.values())
 
 
+def _error_growth(state: Any, sweeps: list[_Sweep], wanted: list[tuple[Sites, np.ndarray]]) -> int:
+    """The most by which a job's relative error grows in a term, relative to its operator's norm.
+
+    A job stops checking once it meets its tolerance, so that must leave room for all of this.
+    It is a whole number, so that a call that is repeated elsewhere asks for the same accuracy.
+    """
+    holders: dict[Hashable, list[tuple[Sites, Sites]]] = {}
+    for sweep in sweeps:
+        for group in sweep.groups:
+            for site in sweep.anchor + group:
+                holders.setdefault(site, []).append((sweep.anchor, sweep.anchor + group))
+    most = 2 * max(len(operator) for _, operator in wanted)
+    for sites, operator in wanted:
+        if not np.isfinite(operator).all() or not operator.any():
+            continue
+        anchor, held = next(one for one in holders[sites[0]] if set(sites) <= set(one[1]))
+        norm = np.linalg.norm(operator, 2)
+        growth = _sensitivity(operator, norm, math.prod(_dimensions(state, held))) / norm
+        if anchor:
+            growth /= _anchor_weights(*_dimensions(state, anchor)).min()
+        if math.isfinite(growth):
+            most = max(most, math.ceil(round(growth, 3)))
+    return most
+
+
 def _packing_order(sites: Sites) -> tuple:
     """Large groups first. On a lattice, parallel bonds follow each other, and so pack regularly."""
     places = np.array(sites, dtype=object)
@@ -213,9 +242,10 @@ def _contract_all(networks: list, client: Client | None, options: dict[str, Any]
     jobs = []
     try:
         with as_parts(options) as own:
-            key = own.pop("idempotency_key")
+            key = own["idempotency_key"]
             for number, network in enumerate(networks):
-                jobs.append(client.submit(*network, (), idempotency_key=f"{key}/{number}", **own))
+                own["idempotency_key"] = key_of_part(key, number)
+                jobs.append(client.submit(*network, (), **own))
             return [_even_if_inexact(job.result, progress=progress) for job in jobs]
     except (Refused, JobFailed):
         # Without a key, nobody could collect them.

@@ -3,6 +3,7 @@
 >>> jax.grad(lambda arrays: harrow.jax.contract(arrays, inputs).real)(arrays)
 """
 
+import contextlib
 import math
 from collections.abc import Iterable
 from dataclasses import replace
@@ -26,6 +27,7 @@ from .network import (
     real_exponent,
 )
 from .options import DEFAULT_TOLERANCE, check_job_keywords, given_order, ssa_pairs
+from .parts import advising
 from .result import Result
 from .scaled import largest, shifted
 
@@ -111,10 +113,13 @@ def _contract(
         """One more tensor closes the open indices."""
         order = _with_one_more_tensor(Structure(inputs, output, sizes), options)
         closed = values | {len(inputs): cotangent}
+        waiting: Any = contextlib.nullcontext()
         if options.get("client") is not None:  # The user's name and key are for the value.
             order = order | {"name": None, "idempotency_key": None}
+            waiting = advising("A gradient cannot be picked up; client.jobs() lists its job.")
         try:
-            result = run(closed, power, [*inputs, output], (), environments=True, **order)
+            with waiting:
+                result = run(closed, power, [*inputs, output], (), environments=True, **order)
         except Inexact as alarm:
             # Its value is not used, and is 0 if the loss does not depend on the result's scale.
             result, tolerance = alarm.result, options.get("tolerance")

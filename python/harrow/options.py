@@ -65,7 +65,7 @@ def engine_options(
     structure: Structure, optimize: Any, options: dict[str, Any], extra_scalars: int = 0
 ) -> dict[str, Any]:
     """`extra_scalars` tensors follow the user's, who knows nothing of them."""
-    options = {name: _plain(value) for name, value in options.items() if value is not None}
+    options = {name: plain_scalar(value) for name, value in options.items() if value is not None}
     if isinstance(options.get("atol"), Result):
         atol = options["atol"]
         options |= {"atol": float(abs(atol.mantissa).max()), "atol_exp2": atol.exp2}
@@ -97,7 +97,7 @@ def given_order(structure: Structure, optimize: Any) -> tuple[list[list[int]] | 
     ), sliced
 
 
-def _plain(value: Any) -> Any:
+def plain_scalar(value: Any) -> Any:
     """numpy's scalars are not JSON."""
     is_scalar = getattr(value, "ndim", None) == 0 and not isinstance(value, Result)
     return value.item() if is_scalar else value

@@ -14,6 +14,7 @@
 #include "cli/scratch.h"
 #include "cli/tunables.h"
 #include "node/accept/job_names.h"
+#include "node/tunables.h"
 
 namespace harrow {
 namespace {
@@ -93,15 +94,33 @@ json list_jobs(ClusterClient& client, const std::string& filters) {
   }
 }
 
+// As python/harrow/parts.py names a job whose value is not the answer of the call that made it.
+std::string name_of_part(const std::string& name) {
+  const std::string suffix = " (part)";
+  std::size_t kept = std::min(name.size(), kMaxNameLength - suffix.size());
+  while (kept > 0 && (name[kept] & 0xc0) == 0x80) --kept;  // Not within a character.
+  return name.substr(0, kept) + suffix;
+}
+
 // A name is looked up once, so that a request that is repeated cannot reach another job of it.
 std::string find_id(ClusterClient& client, const JobCommand& command) {
   const std::string& name = command.job;
   if (name.empty()) throw Refused("give a job's id or name");
   if (has_form_of_job_id(name)) return name;
   const bool own = command.owner.empty();
-  const json jobs =
-      list_jobs(client, fmt::format("name={}&{}", url_escape(name),
-                                    own ? "mine=true" : "owner=" + url_escape(command.owner)));
+  const auto named = [&](const std::string& exactly) {
+    return list_jobs(client, fmt::format("name={}&{}", url_escape(exactly),
+                                         own ? "mine=true" : "owner=" + url_escape(command.owner)));
+  };
+  const json jobs = named(name);
+  const json parts = named(name_of_part(name));
+  if (!parts.empty() && (jobs.empty() || text(jobs.back(), "id") < text(parts.back(), "id"))) {
+    throw Error(
+        "the newest job of '{}', {}, gives only a part of its answer: repeat the call of "
+        "`amplitudes` or `expectations`, with its idempotency_key if it had one, or give a job's "
+        "id",
+        name, text(parts.back(), "id"));
+  }
   if (jobs.empty()) {
     if (name.size() >= kShortestJobId && name.front() == 'j' &&
         name.find_first_not_of("0123456789abcdef", 1) == std::string::npos) {

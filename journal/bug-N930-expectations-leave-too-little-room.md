@@ -1,0 +1,25 @@
+# N930. `expectations` raised Inexact for values that a tighter tolerance let pass
+
+Found by a tester.
+
+## How it showed
+
+For distant ZZ in ordered chains of 400 and 800 sites, 10 of 16 calls raised `Inexact`, with estimates just over 1e-10 and true errors below 3e-16. With `tolerance=1e-11` all passed.
+
+## Cause
+
+A job stops checking once it meets its tolerance, which was the user's over twice the largest operator's dimension: 8 here. The client then enlarged the job's error by up to 16.
+Dense operators, and one-site terms that are read from a pair's matrix, had such a gap too.
+
+## Fix
+
+The jobs' tolerance comes from the formula that judges the terms, at the largest value that each can have. It is never looser than before. All 16 calls now pass.
+
+## Test
+
+`test_jobs_that_barely_meet_their_tolerance_raise_no_alarm`
+
+## Cost
+
+Such a call may take one more run. Its jobs' accuracy has changed, so a key that an earlier release used for it is refused, and so may be a key that is used again with other operators.
+Heisenberg terms, and products of Paulis on neighbours, ask for what they did before.
