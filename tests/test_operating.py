@@ -321,6 +321,26 @@ def test_a_misspelt_setting_is_refused_by_name(configure):
     assert "unknown setting 'memroy'" in done.stderr
 
 
+def test_a_setting_that_is_given_twice_is_refused(configure):
+    config = configure(rejoin=False)
+    config.write_text(config.read_text() + "rejoin = true\n")
+    done = run_command("doctor", "--config", config)
+    assert done.returncode == 2
+    assert "line 8: 'rejoin' is set a second time" in done.stderr
+
+
+def test_a_quoted_value_may_hold_a_hash(configure, tmp_path):
+    (tmp_path / "log#1").mkdir()
+    done = run_command("doctor", "--config", configure(log=str(tmp_path / "log#1")))
+    assert f"{tmp_path}/log#1 is a folder" in done.stdout
+
+
+def test_the_doctor_finds_a_missing_setting_and_an_address_that_the_host_lacks(configure):
+    assert "'voters' is not set" in run_command("doctor", "--config", configure(voters=[])).stdout
+    done = run_command("doctor", "--config", configure(listen="192.0.2.77"))
+    assert "does not have the address 192.0.2.77" in done.stdout
+
+
 def test_a_node_refuses_a_version_of_etcd_that_was_not_tested(configure, tmp_path):
     etcd = tmp_path / "etcd"
     etcd.write_text("#!/bin/sh\necho 'etcd Version: 3.6.4'\n")

@@ -108,6 +108,7 @@ void add_doctor(CLI::App& app, ExitCode& exit_code) {
   auto [flags, doctor] = add_command<DoctorCommand>(
       app, "doctor", "Look for what would harm a node with these settings on this host", exit_code);
   add_node_settings(flags, doctor.node);
+  flags.get_option("--config")->each([&has_file = doctor.has_file](auto) { has_file = true; });
   flags.add_option("--dir", doctor.folder, "A local cluster's folder")->excludes("--config");
   add_format(flags, doctor.format);
 }

@@ -1,5 +1,9 @@
 #include "cli/doctor/doctor_command.h"
 
+#include <arpa/inet.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
 #include <algorithm>
 
 #include "base/error.h"
@@ -40,8 +44,23 @@ HttpClientOptions access_of(const NodeCommand& node) {
   return {.token = read_secret(folder.secret_file()), .trust = read_trust(folder.authority_file())};
 }
 
-Findings examine_settings_and_peers(const NodeCommand& node) try {
+// On any free port, since the node may be running.
+void check_own_address(const Address& address) {
+  sockaddr_in local{.sin_family = AF_INET};
+  if (::inet_pton(AF_INET, address.ip.c_str(), &local.sin_addr) != 1) return;
+  const int probe = ::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  const bool is_lacking = ::bind(probe, reinterpret_cast<sockaddr*>(&local), sizeof local) != 0 &&
+                          errno == EADDRNOTAVAIL;
+  ::close(probe);
+  if (is_lacking) throw Refused("this host does not have the address {} to listen on", address.ip);
+}
+
+Findings examine_settings_and_peers(const DoctorCommand& command) try {
+  const NodeCommand& node = command.node;
+  if (node.voters.empty()) throw Refused("'voters' is not set");
+  if (command.has_file && node.data.empty()) throw Refused("'data' is not set");
   node.check();
+  check_own_address(parse_node_address(node.listen.empty() ? node.address : node.listen));
   const std::vector<Address> founders = resolve_node_addresses(node.voters, false);
   const std::vector<Address> contacts = resolve_node_addresses(node.contacts, false);
   const HttpClientOptions access = access_of(node);
@@ -64,7 +83,9 @@ Findings examine(const DoctorCommand& command) {
   if (!node.data.empty()) {
     findings.push_back(check_disk(node.data, resources.disk, resources.memory));
   }
-  if (!node.voters.empty()) append(findings, examine_settings_and_peers(node));
+  if (command.has_file || !node.voters.empty()) {
+    append(findings, examine_settings_and_peers(command));
+  }
   if (!command.folder.empty()) {
     append(findings, examine_local_cluster(ClusterFolder(command.folder)));
   }

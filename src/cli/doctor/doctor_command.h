@@ -7,8 +7,9 @@
 namespace harrow {
 
 struct DoctorCommand {
-  NodeCommand node;  // The checks that need a setting which is not given are left out.
-  Path folder;       // A local cluster's, in place of that.
+  bool has_file = false;  // Then the settings must be complete.
+  NodeCommand node;       // The checks that need a setting which is not given are left out.
+  Path folder;            // A local cluster's, in place of that.
   Format format = Format::kText;
 
   // Fails if it finds a fault.

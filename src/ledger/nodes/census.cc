@@ -3,6 +3,7 @@
 #include <map>
 
 #include "ledger/nodes/keys.h"
+#include "ledger/tunables.h"
 
 namespace harrow {
 namespace {
@@ -27,15 +28,30 @@ NodeStatus without_identity(NodeProfile profile) {
   return {.profile = std::move(profile), .alive = true};
 }
 
+// The drain of an absent node, or its undo, changes no live node, and so brings no new census. But
+// the absent and the draining are named, so their own records can be read.
+void refresh_named_nodes(Ledger& ledger, std::vector<Group>& groups) {
+  std::map<NodeId, NodeProfile*> named;
+  for (Group& group : groups) {
+    if (!group.node.profile.id.value.empty()) named[group.node.profile.id] = &group.node.profile;
+  }
+  for (auto next = named.begin(); next != named.end();) {
+    std::set<NodeId> ids;
+    for (; next != named.end() && ids.size() < kMaxOperations; ++next) ids.insert(next->first);
+    for (const NodeProfile& known : find_known_nodes(ledger, ids)) *named.at(known.id) = known;
+  }
+}
+
 }  // namespace
 
 std::vector<NodeStatus> read_census(Ledger& ledger) {
   const auto entry = ledger.get(kCensusKey);
   if (!entry) return read_all_nodes(ledger);
-  const auto census = decode<Census>(entry->value);
+  auto census = decode<Census>(entry->value);
   if (census.live != ledger.read_page({.prefix = kLivePrefix, .limit = 1}).total) {
     return read_all_nodes(ledger);
   }
+  refresh_named_nodes(ledger, census.groups);
   std::vector<NodeStatus> nodes;
   for (const Group& group : census.groups) nodes.insert(nodes.end(), group.count, group.node);
   return nodes;

@@ -35,6 +35,20 @@ TEST_F(ManyNodes, TheCensusNamesOnlyTheAbsentAndTheDrainingAndIsNotUsedOnceANode
   EXPECT_EQ(std::ranges::count(read_census(ledger_), true, &NodeStatus::alive), 298);
 }
 
+TEST_F(ManyNodes, TheCensusFollowsTheDrainsOfAbsentNodesAndEveryUndoAtOnce) {
+  for (unsigned i = 1; i <= 200; ++i) mark_as_draining(ledger_, nodes_[i].profile.id);
+  for (unsigned i = 2; i <= 201; ++i) evict(ledger_, nodes_[i]);
+  publish_census(ledger_, nodes_[0]);
+  const auto drained = [&] {
+    return std::ranges::count_if(read_census(ledger_),
+                                 [](const NodeStatus& node) { return node.profile.draining; });
+  };
+  mark_as_draining(ledger_, nodes_[201].profile.id);
+  EXPECT_EQ(drained(), 201);
+  for (unsigned i = 1; i <= 201; ++i) mark_as_staying(ledger_, nodes_[i].profile.id);
+  EXPECT_EQ(drained(), 0);
+}
+
 TEST_F(ManyNodes, ASampleIsFullHasNoNodeTwiceAndSpansTheHosts) {
   for (int draw = 0; draw < 50; ++draw) {
     std::set<std::string> ids, hosts;
