@@ -74,17 +74,19 @@ std::vector<NodeId> make_copies(HttpClient& client, const Blob& blob,
                                 const std::function<HttpCall(const Peer&)>& copy_to,
                                 Seconds usually, Seconds at_most,
                                 const std::vector<Peer>& confirmed, const std::vector<Peer>& live,
-                                std::stop_token stop) {
+                                std::stop_token stop,
+                                const std::function<std::vector<Peer>()>& all_live = {}) {
   const auto request = [&](std::size_t, const Peer& peer) -> std::optional<HttpCall> {
     if (has_node(confirmed, peer.id)) return std::nullopt;
     return copy_to(peer);
   };
-  const store::SpreadTask task{kBlobCopies, store::in_random_order(live, confirmed), request,
-                               store::kBlobPatience + usually, store::kGiveUpAfter + at_most};
+  store::SpreadTask task{kBlobCopies, store::in_random_order(live, confirmed), request,
+                         store::kBlobPatience + usually, store::kGiveUpAfter + at_most};
+  task.all_candidates = all_live;
   store::SpreadResult result = store::spread(client, task, std::move(stop));
   if (result.holders.empty()) {
     throw Unavailable("cannot store {} on {} nodes: {} of {} failed ({})", format_bytes(blob.size),
-                      kBlobCopies, result.failed.size(), task.candidates.size(), result.last_error);
+                      kBlobCopies, result.failed.size(), result.candidates, result.last_error);
   }
   return std::move(result.holders);
 }
@@ -170,7 +172,8 @@ void BlobStore::add_routes(HttpServer& server) {
 }
 
 StoredBlob BlobStore::put(const JobId& job, const Path& path, const std::vector<Peer>& live,
-                          std::stop_token stop, const WritersCheck& check, BlobKind kind) {
+                          std::stop_token stop, const WritersCheck& check, BlobKind kind,
+                          const std::function<std::vector<Peer>()>& all_live) {
   const store::Discarder discarder(path);
   const BodySource content = BodySource::from_file(path);
   File file = File::open(path);
@@ -193,8 +196,8 @@ StoredBlob BlobStore::put(const JobId& job, const Path& path, const std::vector<
                     .source = content};
   };
   const Seconds syncing = store::disk_time(blob.size);
-  return {blob,
-          make_copies(client_, blob, upload, syncing, syncing, confirmed, live, std::move(stop))};
+  return {blob, make_copies(client_, blob, upload, syncing, syncing, confirmed, live,
+                            std::move(stop), all_live)};
 }
 
 std::optional<Path> BlobStore::find(const Blob& blob) {

@@ -68,10 +68,12 @@ class BlobStore {
   BlobStore(Peer self, Disk& disk, HttpServer& server, HttpClient& client);
 
   // Takes over `file`, which is on the store's disk (Disk::scratch_path). Returns once three nodes
-  // have synced it, on three hosts if so many answer. Otherwise throws Unavailable.
+  // have synced it, on three hosts if so many answer. Otherwise throws Unavailable. If `live` is
+  // only a sample, `all_live` lists the nodes to go on to when too few of those take it.
   StoredBlob put(const JobId& job, const Path& file, const std::vector<Peer>& live,
                  std::stop_token stop = {}, const WritersCheck& check = {},
-                 BlobKind kind = BlobKind::kOther);
+                 BlobKind kind = BlobKind::kOther,
+                 const std::function<std::vector<Peer>()>& all_live = {});
 
   // The path of a checked local copy, if there is one.
   std::optional<Path> find(const Blob& blob);

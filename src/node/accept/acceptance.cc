@@ -197,8 +197,8 @@ JobId Acceptance::store_and_commit(PlannedJob planned, const Caller& caller, con
     const auto check_plan = [&](const File& file) {
       if (digest_of(file) != plan.digest) throw Corrupt("this node's disk has damaged the plan");
     };
-    leaves = record_of(parts_.blobs.put(id, leaf_file.path, live, stop, check_leaves));
-    plan = record_of(parts_.blobs.put(id, plan_file, live, stop, check_plan));
+    leaves = record_of(files.put(leaf_file.path, live, check_leaves));
+    plan = record_of(files.put(plan_file, live, check_plan));
   };
   store({folder / kLeafFile, planned.leaf_identity}, job.leaves, folder / kPlanFile, job.plan);
   if (job.fallback) {

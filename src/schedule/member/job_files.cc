@@ -18,6 +18,9 @@
 namespace harrow::schedule {
 namespace {
 
+// If sample_staying_peers() gives fewer, they are all that there are.
+constexpr std::size_t kSmallestSample = store::kMostDataShards + store::kParityShards;
+
 // A checkpoint's manifest as repair has left it, and those of its holders that may answer.
 struct Located {
   Manifest manifest;
@@ -322,15 +325,30 @@ Content JobFiles::keep(const ScratchFile& file, const WritersCheck& check, BlobK
   }
   // Its operator may have been told already that a drained node is safe to stop.
   const std::vector<Peer> live = with_retries(stop_, [&] { return sample_staying_peers(); });
-  const StoredBlob stored = parts_.blobs.put(job_, file.path(), live, stop_, check, kind);
-  return {.blob = record_of(leave_drained(stored))};
+  return {.blob = record_of(leave_drained(put(file.path(), live, check, kind)))};
+}
+
+StoredBlob JobFiles::put(const Path& file, const std::vector<Peer>& sample,
+                         const WritersCheck& check, BlobKind kind) {
+  if (sample.size() < kSmallestSample)
+    return parts_.blobs.put(job_, file, sample, stop_, check, kind);
+  // A slow holder's copy may yet arrive, so a ledger that does not answer must not end the wait.
+  const auto all_staying = [this]() -> std::vector<Peer> {
+    try {
+      return all_staying_peers();
+    } catch (const Unavailable& error) {
+      spdlog::debug("job {}: a file is offered only to a sample: {}", job_, error.what());
+      return {};
+    }
+  };
+  return parts_.blobs.put(job_, file, sample, stop_, check, kind, all_staying);
 }
 
 StoredBlob JobFiles::leave_drained(const StoredBlob& stored) try {
   const std::vector<NodeProfile> holders =
       find_known_nodes(parts_.ledger, {stored.holders.begin(), stored.holders.end()});
   if (std::ranges::none_of(holders, &NodeProfile::draining)) return stored;
-  std::vector<Peer> peers = sample_staying_peers();
+  std::vector<Peer> peers = all_staying_peers();
   for (const NodeProfile& holder : holders) peers.push_back(peer_of(holder));
   return {stored.blob, parts_.blobs.repair(stored, peers, stop_)};
 } catch (const Unavailable& error) {
@@ -343,10 +361,12 @@ std::vector<Peer> JobFiles::sample_staying_peers() {
   std::vector<Peer> peers = sample_peers(parts_.ledger);
   const bool may_be_more = peers.size() == kSampledNodes;
   std::erase_if(peers, std::mem_fn(&Peer::draining));
-  if (may_be_more && peers.size() < store::kMostDataShards + store::kParityShards) {
-    peers = peers_of(read_live_nodes(parts_.ledger));
-    std::erase_if(peers, std::mem_fn(&Peer::draining));
-  }
+  return may_be_more && peers.size() < kSmallestSample ? all_staying_peers() : peers;
+}
+
+std::vector<Peer> JobFiles::all_staying_peers() {
+  std::vector<Peer> peers = peers_of(read_live_nodes(parts_.ledger));
+  std::erase_if(peers, std::mem_fn(&Peer::draining));
   return peers;
 }
 

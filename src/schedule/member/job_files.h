@@ -84,6 +84,10 @@ class JobFiles {
   Content keep(const ScratchFile& file, const WritersCheck& check,
                BlobKind kind = BlobKind::kOther);
 
+  // As BlobStore::put. If too few of `sample` take the file, it is offered to all that are staying.
+  StoredBlob put(const Path& file, const std::vector<Peer>& sample, const WritersCheck& check,
+                 BlobKind kind = BlobKind::kOther);
+
   // Has other nodes replace the holders that have been drained since they were chosen, if they can.
   StoredBlob leave_drained(const StoredBlob& stored);
 
@@ -109,6 +113,7 @@ class JobFiles {
  private:
   std::vector<Path> fetch_all(const std::vector<std::string>& keys,
                               const std::optional<Borrowed>& relay = {});
+  std::vector<Peer> all_staying_peers();
   void check_not_missing(const std::string& key);
   std::vector<BlobRecord> read_records(const std::vector<std::string>& keys);
   std::vector<Peer> quickest_first(const std::vector<NodeId>& holders);

@@ -4,6 +4,8 @@
 
 #include "ledger/jobs/keys.h"
 #include "ledger/memory_ledger.h"
+#include "ledger/nodes/keys.h"
+#include "ledger/tunables.h"
 #include "schedule/coordinator/shell/coordinator_shell.h"
 #include "schedule/link_test.h"
 #include "schedule/peers.h"
@@ -105,6 +107,31 @@ TEST_F(Restoring, TheFewNodesThatStayAreFoundAmongManyThatAreDrained) {
     mark_as_draining(ledger_, profile.id);
   }
   EXPECT_EQ(files_.sample_staying_peers().size(), 6);
+}
+
+// The writer and two others can take a copy, and no sample has both of those.
+TEST_F(Restoring, AFileFindsTheFewNodesThatTakeItAmongManyThatDoNot) {
+  ledger_.commit({.prefix_deletes = {"nodes/", kShuffledPrefix}});
+  std::vector<NodeId> ring;
+  for (std::size_t i = 0; i < 3 * kSampledNodes; ++i) ring.push_back({fmt::format("other{}", i)});
+  std::ranges::sort(ring, {}, [](const NodeId& id) { return checksum(bytes_of(id.value)); });
+  StoreNode first(ring[0].value, "host", GiB), second(ring[kSampledNodes].value, "host", GiB);
+  for (std::size_t i = 0; i < ring.size(); ++i) {
+    NodeProfile profile{.id = ring[i], .address = fmt::format("127.0.0.{}:1", i + 1)};
+    for (const StoreNode* roomy : {&first, &second}) {
+      if (roomy->peer.id == profile.id) profile.address = roomy->peer.address.text();
+    }
+    register_node(ledger_, profile, ledger_.grant_lease(std::chrono::seconds{10}));
+  }
+  const auto keep = [&] {
+    const ScratchFile file(reader_.disk, kContent.size());
+    File::create(file.path()).write(0, bytes_of(kContent));
+    return files_.keep(file, {}).blob.value().holders;
+  };
+  EXPECT_THAT(keep(),
+              testing::UnorderedElementsAre(reader_.peer.id, first.peer.id, second.peer.id));
+  mark_as_draining(ledger_, second.peer.id);
+  EXPECT_THROW(keep(), Unavailable);
 }
 
 TEST_F(Restoring, HoldersThatHaveAllLostTheirLeasesStillServe) {

@@ -1,6 +1,7 @@
 #include "store/transfer/spread.h"
 
 #include <algorithm>
+#include <deque>
 #include <random>
 #include <ranges>
 
@@ -18,7 +19,7 @@ class Spreader {
  public:
   Spreader(HttpClient& client, const SpreadTask& task, std::stop_token stop)
       : task_(task), batch_(client, std::move(stop)), absences_(client), parts_(task.parts) {
-    for (Candidate each = 0; each < task.candidates.size(); ++each) unused_.push_back(each);
+    for (const Peer& each : task.candidates) add(each);
   }
 
   SpreadResult run() {
@@ -42,7 +43,19 @@ class Spreader {
     std::vector<Candidate> trying;
   };
 
-  const Peer& peer(Candidate candidate) const { return task_.candidates[candidate]; }
+  const Peer& peer(Candidate candidate) const { return candidates_[candidate]; }
+
+  void add(const Peer& each) {
+    unused_.push_back(candidates_.size());
+    candidates_.push_back(each);
+    result_.candidates = candidates_.size();
+  }
+
+  void go_beyond_sample() {
+    is_sample_ = false;
+    const std::vector<Peer> all = in_random_order(task_.all_candidates(), task_.candidates);
+    for (const Peer& each : all | std::views::drop(task_.candidates.size())) add(each);
+  }
 
   // Only a large file's patience is long enough to need this.
   Seconds absence(Candidate candidate) {
@@ -61,10 +74,12 @@ class Spreader {
 
   // Starts a node on the part if none is trying, or a rival if those that are have lagged.
   void attend(Part& part) {
-    if (part.holder || unused_.empty()) return;
+    if (part.holder || (unused_.empty() && !is_sample_)) return;
     // None, then once, twice and four times the task's, as more are trying.
     const int times = (1 << part.trying.size()) / 2;
     if (!all_lag(part, times)) return;
+    if (unused_.empty()) go_beyond_sample();
+    if (unused_.empty()) return;
 
     auto crowding = crowding_apart_from(part);
     const auto crowd = [&](Candidate candidate) {
@@ -156,6 +171,8 @@ class Spreader {
   }
 
   const SpreadTask& task_;
+  std::deque<Peer> candidates_;  // They stay in place, since `silences_` refers to their hosts.
+  bool is_sample_ = task_.all_candidates != nullptr;
   HttpBatch batch_;
   Absences absences_;
   std::vector<Part> parts_;

@@ -20,11 +20,15 @@ struct SpreadTask {
   // The caller can make do with this many nodes. Once they hold their parts, others that take far
   // longer, and for which no rival is left, are given up.
   std::size_t enough = SIZE_MAX;
+  // If `candidates` are only a sample: all the nodes. Called at most once, when none is left to
+  // try.
+  std::function<std::vector<Peer>()> all_candidates = {};
 };
 
 struct SpreadResult {
   std::vector<NodeId> holders;  // By part. Empty if some part found no node.
   std::set<NodeId> failed;
+  std::size_t candidates = 0;  // In the end.
   std::string last_error = "too few nodes are live";
 };
 
