@@ -81,9 +81,17 @@ void TestCluster::wipe(std::size_t node) {
   fs::remove_all(folder(node));
 }
 
+// A process that was sent SIGSTOP still ends the system calls that it is in, which may rename
+// files.
 void TestCluster::save_disk(std::size_t node) {
-  fs::remove_all(folder(node) += ".saved");
-  fs::copy(folder(node), folder(node) += ".saved", fs::copy_options::recursive);
+  for (int tries_left = 5;; --tries_left) {
+    fs::remove_all(folder(node) += ".saved");
+    try {
+      return fs::copy(folder(node), folder(node) += ".saved", fs::copy_options::recursive);
+    } catch (const fs::filesystem_error& error) {
+      if (error.code() != std::errc::no_such_file_or_directory || tries_left == 0) throw;
+    }
+  }
 }
 
 void TestCluster::roll_back(std::size_t node) {
