@@ -452,7 +452,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N890](bug-N890-recover-crossed-into-another-cluster.md) | `harrow recover` could take down another cluster's ledger, and `harrow doctor` passed a dead one |
 | [N901](bug-N901-drained-disks-counted-among-few-nodes.md) | Drained disks counted again while fewer than five nodes stayed, and no message named the drain |
 | [N910](bug-N910-repair-is-slow-on-saturated-cores.md) | On saturated processors, repair can take over 120 s (open) |
-| [N911](bug-N911-a-voter-whose-node-port-is-cut.md) | A voter that reaches only the ledger keeps its vote (open) |
+| [N911](bug-N911-a-voter-whose-node-port-is-cut.md) | A voter that reached only the ledger kept its vote |
 | [N912](bug-N912-a-slow-night-on-one-machine.md) | On one machine the small night took several times as long (open) |
 | [N913](bug-N913-refused-while-nodes-were-silent.md) | A valid job was refused for good while nodes were silent for a moment |
 | [N921](bug-N921-a-contact-that-moved.md) | One contact that had moved outweighed five voters |

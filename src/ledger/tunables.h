@@ -170,7 +170,8 @@ inline constexpr Seconds kFounderHeadStart{0.2};
 inline constexpr Seconds kVoterSilence{8};
 
 // So is one whose node has no lease and does not answer. If the node does answer, it is given this
-// long to register: it may be letting a crowd pass.
+// long to register: it may be letting a crowd pass. One that has a lease is given as long to
+// answer.
 inline constexpr Seconds kUnregisteredAllowance{60};
 
 // A voter takes the lead once the leader's node has failed it, and a quorum, for this long. An

@@ -118,7 +118,7 @@ Seconds MembershipManager::make_round(std::stop_token stop) {
   const bool giving_up = gives_up(views);
   const bool audits = !giving_up && is_due(last_audit_, audit_interval_);
   if (audits) {
-    ask_for_rot(views, stop);
+    ask_nodes(views, stop);
     audit(views, stop);
   }
   if (own->health == Health::kDiverged || giving_up) {
@@ -156,6 +156,7 @@ MembershipManager::Views MembershipManager::examine(const Members& members, cons
     if (const LiveNode* node = node_at(member.node, nodes)) {
       view.host = node->profile.host;
       view.draining = node->profile.draining;
+      view.absent = silent_nodes_.includes(member.id);
     } else if (view.health == Health::kSound) {
       const auto since = unregistered[member.id] =
           unregistered_since_.try_emplace(member.id, Clock::now()).first->second;
@@ -182,14 +183,24 @@ std::set<MemberId> MembershipManager::audit(Views& views, std::stop_token stop) 
   return sound;
 }
 
-void MembershipManager::ask_for_rot(Views& views, std::stop_token stop) {
+// Finds the members whose disks have rotted, and those whose nodes cannot be called.
+void MembershipManager::ask_nodes(Views& views, std::stop_token stop) {
   std::vector<Address> nodes;
+  std::vector<MemberId> ids;
   for (const MemberView& view : views) {
-    if (view.health == Health::kSound && !view.absent) nodes.push_back(view.member.node);
+    if (view.health != Health::kSound || (view.absent && view.host.empty())) continue;
+    nodes.push_back(view.member.node);
+    ids.push_back(view.member.id);
   }
-  for (const auto& answer : call_all(context_.peers, nodes, AskFitness{}, {kProbeTimeout, stop})) {
-    if (answer.reply) rotten_.insert(answer.reply->rotten);
+  // One that has missed a call may only be slow.
+  const Seconds timeout = silent_nodes_.has_suspects() ? kOrderTimeout : kProbeTimeout;
+  const auto answers = call_all(context_.peers, nodes, AskFitness{}, {timeout, stop});
+  std::map<MemberId, bool> answered;
+  for (std::size_t i = 0; i < answers.size(); ++i) {
+    if (answers[i].reply) rotten_.insert(answers[i].reply->rotten);
+    answered[ids[i]] = answers[i].reply || nodes[i] == context_.node;
   }
+  silent_nodes_.note(answered, Clock::now());
   for (MemberView& view : views) view.rotten = rotten_.contains(view.member.id);
 }
 
@@ -283,6 +294,10 @@ void MembershipManager::change_members(Move move, Views views, const Members& me
     if (leaving.draining) tell_live_nodes(nodes, stop);
     spdlog::info("removing the ledger's member at {}", node.text());
     own_.remove(*move.remove);
+    // A node that is cut off from the others cannot learn why its member has ended.
+    if (const LiveNode* live = leaving.absent ? node_at(node, nodes) : nullptr) {
+      context_.ledger.commit({.deletes = {kVoterPrefix + live->profile.id.value}});
+    }
   }
   if (move.add) add_learner(*move.add, *ballot, nodes, stop);
   if (move.promote) {

@@ -10,6 +10,7 @@
 #include "ledger/voters/auditor.h"
 #include "ledger/voters/health_check.h"
 #include "ledger/voters/local_member.h"
+#include "ledger/voters/silent_nodes.h"
 #include "ledger/voters/space_keeper.h"
 
 namespace harrow {
@@ -30,7 +31,7 @@ class MembershipManager {
   Seconds make_round(std::stop_token stop);
   Views examine(const Members& members, const Nodes& nodes, std::stop_token stop);
   std::set<MemberId> audit(Views& views, std::stop_token stop);
-  void ask_for_rot(Views& views, std::stop_token stop);
+  void ask_nodes(Views& views, std::stop_token stop);
   bool gives_up(const Views& views);
   bool list_lost_voters(const Views& views, const Nodes& nodes);
   std::vector<Candidate> candidates(const Nodes& nodes);
@@ -66,6 +67,7 @@ class MembershipManager {
   std::map<Incarnation, Clock::time_point> excluded_;       // Since when.
   std::optional<std::vector<Address>> failed_candidates_;   // As in the ledger, once read.
   std::map<MemberId, Clock::time_point> unregistered_since_;
+  SilentNodes silent_nodes_;
   std::set<MemberId> rotten_;
   std::optional<Clock::time_point> failing_since_;  // To make a repair that is needed.
   Clock::time_point last_audit_;
