@@ -455,6 +455,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N911](bug-N911-a-voter-whose-node-port-is-cut.md) | A voter that reached only the ledger kept its vote |
 | [N912](bug-N912-a-slow-night-on-one-machine.md) | On one machine the small night took several times as long (open) |
 | [N913](bug-N913-refused-while-nodes-were-silent.md) | A valid job was refused for good while nodes were silent for a moment |
+| [N920](bug-N920-slow-saves-starved-the-job.md) | Slow saves starved the job that they saved |
 | [N921](bug-N921-a-contact-that-moved.md) | One contact that had moved outweighed five voters |
 | [N922](bug-N922-gradient-of-a-normalised-quantity.md) | jax could not differentiate a normalised quantity |
 | [N923](bug-N923-retired-nodes-hid-silent-ones.md) | Retired nodes hid the silent ones, and a job was refused for good |

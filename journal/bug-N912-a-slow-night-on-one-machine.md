@@ -10,8 +10,11 @@ The timing was repeated with `417d3d6`. None of its three nights had ended after
 
 ## Cause
 
-Not found. The slow runs left no logs. The one that ended had all its answers right, and an ordinary median turnaround, so a few jobs were slow. One guess, untried: that machine had more free disk, and the quick runs saved no checkpoint.
+The logs of a third timing, at `c831784`, show it. The night's largest job has a gang of up to 456 nodes, whose run takes about as long as the checkpoint interval of 30 s. If it ends sooner, nothing is saved. Otherwise hundreds of nodes write their shards to the host's one disk, at up to 1.4 GB/s.
+That disk is also etcd's. The ledger then times out, nodes find themselves hung on the disk, and the gang breaks before its checkpoint counts.
+
+`6b9627d` did the same in one of three runs, and the new code in two of three. It probably passes the 30 s more often because its check is in doubles ([N51](bug-N51-hidden-bias-of-short-sums.md)). More free disk alone did not bring it on.
 
 ## Why it is open
 
-It did not repeat where it could be examined, so no test shows it. One of the fixes since `fd5b193` is the likely cause.
+It takes hundreds of nodes and all the voters on one disk. No fix was tried: giving up those checkpoints would break a promise, and the nodes are right to report a disk that does not answer. No test shows it, since it takes a whole machine, and then shows only in some runs.

@@ -1,8 +1,12 @@
 # What the fixes cost
 
-**The small night takes about a sixth longer, and the small strip a third.** Each bug's own file has its own costs; this page has the total, and what an operator must do.
+**The small night and the small strip take about a third longer, and the night stalls more often.** Each bug's own file has its own costs; this page has the total, and what an operator must do.
 
 ## Time
+
+`6b9627d` and `c831784` ran in alternation, with seed 70731, on a virtual machine of 32 cores that ran nothing else. The night took 76.7 and 73.9 s with the old code, and 97.1 s with the new. One run of the old and two of the new had not ended after 150 s, since a large checkpoint stalled the one disk ([N912](bug-N912-a-slow-night-on-one-machine.md)).
+
+### At `39707e5`
 
 `6b9627d` and `39707e5` ran in alternation, with seed 70731, on a virtual machine of 32 cores that ran nothing else. Its host was busy in the first run of each.
 
@@ -12,7 +16,7 @@
 | its median turnaround | 11.2; 10.6 | 14.2 |
 | `strip --small` | 5.50; 5.15; 5.10 | 6.98; 7.16; 7.37 |
 
-The strip takes 1.39 times as long. Every answer that came was right. **The slow nights are not explained** ([N912](bug-N912-a-slow-night-on-one-machine.md)): on another machine, four nights of that commit and the next took 75.4, 89.0, 91.3 and 70.3 s.
+The strip takes 1.39 times as long. Every answer that came was right. The slow nights were explained later ([N912](bug-N912-a-slow-night-on-one-machine.md)): on another machine, four nights of that commit and the next took 75.4, 89.0, 91.3 and 70.3 s.
 
 ### At `fd5b193`
 
@@ -69,4 +73,6 @@ its memory cap. Which nodes, and by how much, was not kept. One try to repeat it
 | Named jobs of `amplitudes` and `expectations` end in `(part)`. | To pick such a call up, repeat it with its `idempotency_key`. |
 | A repair gives nothing to a drained node. | If only drained nodes have room, undo the drain. |
 | Every request between nodes names its cluster. The format stays 6. | Nothing; but use the new `harrow recover`. |
+| The configuration file is read as TOML. A `#` within quotes no longer cuts a value, and a setting that is given twice is refused. | Run `harrow doctor` first. If a node's `data` had a `#`, move its folder to the whole path. |
+| `expectations` may ask its jobs for more accuracy. | Give a call of an earlier release a new key. |
 | Inputs that were misread are now read rightly, or refused. | Follow the refusal's advice. |

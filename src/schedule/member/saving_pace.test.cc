@@ -21,8 +21,11 @@ TEST(SavingPace, OtherwiseTheIntervalHolds) {
 }
 
 TEST(SavingPace, AShortTaskRisksLittleOfItsWork) {
-  EXPECT_EQ(between(0.7, 2, 0), 2);
   EXPECT_EQ(between(0.7, 2, 8), 3);
+}
+
+TEST(SavingPace, ASlowSaveOfTheLastTaskDelaysNoneOfThisOne) {
+  EXPECT_EQ(between(0.1, 4, 0), 0.1);
 }
 
 }  // namespace
