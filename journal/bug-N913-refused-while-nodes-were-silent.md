@@ -8,7 +8,7 @@ Found by a whole run of the tests, at `417d3d6`.
 
 ## Cause
 
-Five nodes were missing from the list of live ones; why is not known, since their logs were not kept. A refusal is final, and was held back only if enough of those answered a roll call within a second.
+Five nodes were missing from the list of live ones. Their logs were not kept, but they had probably withdrawn, and rightly: the test holds their computing threads, and when it was made to do so for 70 s, two nodes found themselves hung. A refusal is final, and was held back only if enough of those answered a roll call within a second.
 
 ## Fix
 
