@@ -12,12 +12,12 @@ That fix caused it. A command went by `data` if anything in the file fitted that
 
 ## Fix
 
-It goes by `data` only if that cluster has most of the file's addresses that answer, or if no other fits the file better by the rule that a new node uses. That rule alone was tried first, and failed N843's test: it refused a file whose five `contacts` were all right.
+It goes by `data` only if no other cluster fits the file better, by the rule that a new node uses; or if just one of the file's addresses answers for another cluster, and several for this. That rule alone was tried first, and failed N843's test: it refused a file whose five `contacts` were all right. Letting any majority of the addresses decide was tried next, and a second tester broke that with six moved contacts.
 
 ## Test
 
-`test_but_one_contact_that_has_moved_does_not_outweigh_the_voters`
+`test_but_one_contact_that_has_moved_does_not_outweigh_the_voters`, `test_nor_do_more_of_them_than_there_are_voters`
 
 ## Cost
 
-None.
+If several of a file's voters have founded another cluster together, commands with that file may be refused on the first one's hosts too. Bring the file up to date.

@@ -15,11 +15,13 @@ Dense operators, and one-site terms that are read from a pair's matrix, had such
 
 The jobs' tolerance comes from the formula that judges the terms, at the largest value that each can have. It is never looser than before. All 16 calls now pass.
 
+That brought new false alarms for badly conditioned states, as a second tester found: a job whose tolerance is out of reach stops checking, and gives a far higher estimate. If a doubt is left, the call is now tried once more with the old tolerance.
+
 ## Test
 
-`test_jobs_that_barely_meet_their_tolerance_raise_no_alarm`
+`test_jobs_that_barely_meet_their_tolerance_raise_no_alarm`, `test_nor_do_jobs_that_give_up_on_the_tolerance_of_the_worst_case`
 
 ## Cost
 
-Such a call may take one more run. Its jobs' accuracy has changed, so a key that an earlier release used for it is refused, and so may be a key that is used again with other operators.
+Such a call may take more runs (7 for 3 has been seen), and one that is in doubt is computed twice. Its jobs' accuracy has changed, so a key that an earlier release used for it is refused, and so may be a key that is used again with other operators.
 Heisenberg terms, and products of Paulis on neighbours, ask for what they did before.

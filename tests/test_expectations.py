@@ -173,6 +173,22 @@ def test_jobs_that_barely_meet_their_tolerance_raise_no_alarm(terms, monkeypatch
     assert harrow.expectations(state, terms).value == pytest.approx(dense_values(state, terms))
 
 
+def test_nor_do_jobs_that_give_up_on_the_tolerance_of_the_worst_case(client):
+    def submit(*network, tolerance, **options):
+        result = client.submit(*network, tolerance=tolerance, **options).result()
+        estimate = 1e-5 if tolerance < 1e-11 else 1e-15
+        environments = [
+            harrow.Result(one.mantissa, one.exp2, estimate, one.stats, one.assurance)
+            for one in result.environments
+        ]
+        done = mock.Mock(environments=environments, stats=result.stats)
+        return mock.Mock(result=lambda progress: done)
+
+    state, terms = qtn.MPS_rand_state(4, 2, seed=1), {(0, 3): np.kron(PAULI_Z, PAULI_Z)}
+    found = harrow.expectations(state, terms, mock.Mock(submit=submit), idempotency_key="two tries")
+    assert found.value == pytest.approx(dense_values(state, terms))
+
+
 def test_the_longest_keys_no_tolerance_and_a_name_from_a_file_are_taken(client):
     state, name = qtn.MPS_rand_state(4, 2, seed=1), "read from an npz"
     for key in ("k" * 200, "k" * 199 + "l"):

@@ -1,5 +1,6 @@
 """What an operator does: install, configure, read the log, ask the doctor, mix versions."""
 
+import contextlib
 import json
 import os
 import resource
@@ -206,6 +207,28 @@ def test_but_one_contact_that_has_moved_does_not_outweigh_the_voters(five, moved
     assert done.returncode == 3 and "different clusters" in done.stderr
 
 
+def test_nor_do_more_of_them_than_there_are_voters(five, configure):
+    """Here the five are the cluster that the contacts have moved to."""
+    ip, port = five.addresses[0].split(":")
+    founders = [f"{ip.rsplit('.', 1)[0]}.{number}:{port}" for number in (251, 252, 253)]
+    with contextlib.ExitStack() as nodes:
+        for number, address in enumerate(founders):
+            config = configure(
+                id=f"founder{number}", address=address, voters=founders, rejoin=False
+            )
+            config = config.rename(config.with_suffix(f".{number}"))
+            data = ("--data", f"{config}.data")
+            node = subprocess.Popen([find_program(), "node", "--config", config, *data])
+            nodes.enter_context(node)
+            nodes.callback(node.terminate)
+        where = ("--config", config, "--patience", 1)
+        eventually(lambda: run_command("nodes", *where).stdout.count("founder") == 3)
+        data = five.layout["nodes"][0]["data"]
+        config = configure(voters=founders, contacts=five.addresses, data=data)
+        done = run_command("nodes", "--config", config)
+    assert done.returncode == 3 and "different clusters" in done.stderr
+
+
 @pytest.mark.parametrize("pinned", [False, True])
 def test_and_so_does_the_python_client(five, moved, pinned):
     access = {"token": five.token, "ca_file": Path(five.directory, "ca.pem"), "pinned": pinned}
@@ -327,6 +350,14 @@ def test_a_setting_that_is_given_twice_is_refused(configure):
     done = run_command("doctor", "--config", config)
     assert done.returncode == 2
     assert "line 8: 'rejoin' is set a second time" in done.stderr
+
+
+def test_a_word_is_a_number_only_where_one_is_meant(configure, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    Path("2027_01").mkdir()
+    config = configure()
+    config.write_text(config.read_text() + "log = 2027_01\nqueue-limit = +1_000\n")
+    assert "2027_01 is a folder" in run_command("doctor", "--config", config).stdout
 
 
 def test_a_quoted_value_may_hold_a_hash(configure, tmp_path):

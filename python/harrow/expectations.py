@@ -86,10 +86,30 @@ def expectations(
     if not wanted:
         raise Refused("there are no terms")
     sweeps = _plan_sweeps(state, [sites for sites, _ in wanted])
-    options["tolerance"] = tolerance / _error_growth(state, sweeps, wanted)
     networks = [_norm_with_identities(state, sweep) for sweep in sweeps]
-    densities, results = {}, _contract_all(networks, client, options)
-    for sweep, result in zip(sweeps, results, strict=True):
+    # A job stops checking if its tolerance is out of reach, and then gives a far higher estimate.
+    # So if that of the worst case leaves a doubt, that of the usual case is tried too.
+    growths = sorted({_usual_growth(wanted), _error_growth(state, sweeps, wanted)}, reverse=True)
+    results, alarms = [], []
+    for growth in growths:
+        asked = options | {"tolerance": tolerance / growth}
+        results += _contract_all(networks, client, asked, first_part=len(results))
+        try:
+            return _judged(wanted, sweeps, results, tolerance)
+        except Inexact as alarm:
+            alarms.append(alarm)
+    raise min(alarms, key=lambda alarm: alarm.result.error_estimate)
+
+
+def _judged(
+    wanted: list[tuple[Sites, np.ndarray]],
+    sweeps: list[_Sweep],
+    results: list[Result],
+    tolerance: float,
+) -> Result:
+    """By the last of `results` for each sweep. Raises Inexact."""
+    densities = {}
+    for sweep, result in zip(sweeps, results[-len(sweeps) :], strict=True):
         for group, environment in zip(sweep.groups, result.environments or (), strict=False):
             density = _density(sweep.anchor, group, environment)
             for site in density.sites:
@@ -157,6 +177,10 @@ def _plan_sweeps(state: Any, wanted: list[Sites]) -> list[_Sweep]:
     return [sweep for sweep, *_ in near] + list(far.values())
 
 
+def _usual_growth(wanted: list[tuple[Sites, np.ndarray]]) -> int:
+    return 2 * max(len(operator) for _, operator in wanted)
+
+
 def _error_growth(state: Any, sweeps: list[_Sweep], wanted: list[tuple[Sites, np.ndarray]]) -> int:
     """The most by which a job's relative error grows in a term, relative to its operator's norm.
 
@@ -168,7 +192,7 @@ def _error_growth(state: Any, sweeps: list[_Sweep], wanted: list[tuple[Sites, np
         for group in sweep.groups:
             for site in sweep.anchor + group:
                 holders.setdefault(site, []).append((sweep.anchor, sweep.anchor + group))
-    most = 2 * max(len(operator) for _, operator in wanted)
+    most = _usual_growth(wanted)
     for sites, operator in wanted:
         if not np.isfinite(operator).all() or not operator.any():
             continue
@@ -234,7 +258,9 @@ def _norm_with_identities(state: Any, sweep: _Sweep) -> tuple[list[np.ndarray], 
     return arrays, inputs
 
 
-def _contract_all(networks: list, client: Client | None, options: dict[str, Any]) -> list[Result]:
+def _contract_all(
+    networks: list, client: Client | None, options: dict[str, Any], first_part: int
+) -> list[Result]:
     options = options | {"environments": True}
     progress = options.pop("progress", None)
     if client is None:
@@ -243,7 +269,7 @@ def _contract_all(networks: list, client: Client | None, options: dict[str, Any]
     try:
         with as_parts(options) as own:
             key = own["idempotency_key"]
-            for number, network in enumerate(networks):
+            for number, network in enumerate(networks, first_part):
                 own["idempotency_key"] = key_of_part(key, number)
                 jobs.append(client.submit(*network, (), **own))
             return [_even_if_inexact(job.result, progress=progress) for job in jobs]

@@ -132,8 +132,9 @@ void check_stamp_with_founders(const HttpClientOptions& access,
   if (!choose_cluster(others, founders, {})) return;
   const std::set<Address> named(contacts.begin(), contacts.end());
   if (choose_cluster(own, founders, named)) {
+    const bool one_has_moved = others.size() == 1 && own.size() > 1;
     const bool fits_best =
-        own.size() > others.size() || choose_cluster(replies, founders, named, stamp) == stamp;
+        one_has_moved || choose_cluster(replies, founders, named, stamp) == stamp;
     if (fits_best && if_both_fit == IfBothFit::kGoByTheStamp) return;
     throw Unavailable(
         "the file fits different clusters, one at {} and one at {}; name only nodes of the one "

@@ -61,7 +61,8 @@ class Parser {
         if (std::ranges::count(settings, name, &Setting::name) > 0) {
           refuse(fmt::format("'{}' is set a second time; keep one of the two lines", name));
         }
-        settings.push_back({name, values()});
+        settings.push_back({name});
+        read_values(settings.back());
         if (!at_line_end()) refuse("expected NAME = VALUE, and then the end of the line");
       }
     }
@@ -69,28 +70,39 @@ class Parser {
   }
 
  private:
-  std::vector<std::string> values() {
-    if (at_line_end() || !take("=")) return {"true"};
-    if (at_line_end()) return {""};
-    std::vector<std::string> values;
+  void read_values(Setting& setting) {
+    if (at_line_end() || !take("=")) return add(setting, "true");
+    if (at_line_end()) return add(setting, "");
     if (take("[")) {
       for (skip_to_content(); !take("]"); skip_to_content()) {
         if (rest_.empty()) refuse("a list lacks its closing ]");
-        values.push_back(value(", \t\r\n#]"));
+        read_value(setting, ", \t\r\n#]");
         skip_to_content();
         if (!take(",") && !rest_.starts_with(']')) refuse("a list lacks a comma, or its closing ]");
       }
-      return values;
+      return;
     }
     while (!at_line_end()) {
-      values.push_back(value(", \t\r\n#"));
+      read_value(setting, ", \t\r\n#");
       if (!at_line_end()) take(",");
     }
-    return values;
   }
 
-  std::string value(std::string_view ends) {
-    return at_quote() ? quoted() : plain_form(word(ends));
+  static void add(Setting& setting, const std::string& text) {
+    setting.values.push_back(text);
+    setting.texts.push_back(text);
+  }
+
+  void read_value(Setting& setting, std::string_view ends) {
+    if (at_quote()) return add(setting, quoted());
+    const std::string text = word(ends);
+    add(setting, text);
+    const std::string& plain = setting.values.back() = plain_form(text);
+    double number = 0;
+    if (rest_.starts_with('#') && text != "true" && text != "false" &&
+        !read_number(plain, number)) {
+      refuse("a # touches a word; quote the value, or put a space before the comment");
+    }
   }
 
   std::string word(std::string_view ends) {

@@ -11,10 +11,13 @@
 namespace harrow {
 
 struct Setting {
-  std::string name;                 // Within a section, "section.name".
-  std::vector<std::string> values;  // As they would be given on the command line.
+  std::string name;                     // Within a section, "section.name".
+  std::vector<std::string> values;      // As they would be given on the command line.
+  std::vector<std::string> texts = {};  // The same for a setting of text, where 1_12 is not 112.
 
-  bool operator==(const Setting&) const = default;
+  bool operator==(const Setting& other) const {
+    return name == other.name && values == other.values;
+  }
 };
 
 // Throws Refused, naming `file` and the line, for broken syntax and for a setting given twice.

@@ -42,6 +42,11 @@ TEST(Toml, WordsNeedNoQuotesListsNoBracketsAndFlagsNoValue) {
   EXPECT_EQ(parse_settings("; old\n[node]\nid = a", "f").at(0).name, "node.id");
 }
 
+TEST(Toml, AHashThatTouchesAWordIsRefusedUnlessTomlAllowsIt) {
+  EXPECT_THROW(parse_settings("host = rack#1", "f"), Refused);
+  EXPECT_EQ(values_of(" = [1_0#a\n, true#b\n, 'c'#d\n]"), (Values{"10", "true", "c"}));
+}
+
 TEST(Toml, WhatCouldBeMisreadIsRefused) {
   for (const char* text : {"a = 1\nb = 2\n\"a\" = 1", "a = \"b\nc = \"d\"", "a = b\"", "a = [1",
                            "a = [1\nb = 2", "a = [1] 2", "a b", "= 1", "a = \"\\q\"", "a = \"\\"}) {
