@@ -12,7 +12,9 @@ The capacity of which a user may take half was the median room of the live nodes
 
 ## Fix
 
-It is summed from each node's own room, whether it is live or not. Copies must still be on different disks.
+It is summed from each node's own room, whether it is live or not. No disk counts for more than the third largest, since copies are placed at random, and on different disks.
+
+The first form of this assumed the best placement. A second tester showed that with two large disks and seven small ones, one user could then fill all the small ones and keep others out.
 
 ## Test
 
@@ -20,4 +22,4 @@ It is summed from each node's own room, whether it is live or not. Copies must s
 
 ## Cost
 
-None.
+With only three or four large disks, one user can fill the small ones. If fewer than three large ones are then live, large results wait for them.

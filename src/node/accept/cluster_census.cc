@@ -1,8 +1,6 @@
 #include "node/accept/cluster_census.h"
 
 #include <algorithm>
-#include <cmath>
-#include <numeric>
 #include <set>
 
 #include "base/hang_detection/watched_thread.h"
@@ -72,12 +70,10 @@ Bytes blob_capacity_of(const std::vector<NodeStatus>& nodes) {
   }
   std::vector<Bytes> rooms = ClusterDisks(staying.size() < kBlobCopies ? all : staying).rooms();
   std::ranges::sort(rooms, std::greater());
-  double capacity = INFINITY;
-  for (std::size_t largest = 0; largest < kBlobCopies; ++largest) {
-    const double others = std::accumulate(rooms.begin() + largest, rooms.end(), 0.0);
-    capacity = std::min(capacity, others / (kBlobCopies - largest));
-  }
-  return capacity;
+  // The disks fill evenly, and two that still have room are of no use.
+  double copies = 0;
+  for (const Bytes room : rooms) copies += std::min(room, rooms[kBlobCopies - 1]);
+  return copies / kBlobCopies;
 }
 
 ClusterCensus take_census(const NodeParts& parts, const NodeId& self) {

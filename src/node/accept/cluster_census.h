@@ -25,6 +25,7 @@ struct DiskSizes {
 
 // What the disks take of blobs, whose copies must be on different ones. Nodes may share a file
 // system, and that may hold other things. An absent node counts, since a refusal is final.
+// There are at least kBlobCopies nodes.
 Bytes blob_capacity_of(const std::vector<NodeStatus>& nodes);
 
 struct ClusterCensus {

@@ -46,7 +46,8 @@ TEST(BlobCapacity, CountsEachDiskAsItIsWhicheverNodesAreAway) {
   }
   EXPECT_EQ(blob_capacity_of(nodes), 4100u);
   nodes[1].profile.draining = nodes[2].profile.draining = true;
-  EXPECT_EQ(blob_capacity_of(nodes), 300u) << "each blob has a copy on a small disk";
+  EXPECT_EQ(blob_capacity_of(nodes), 166u)
+      << "copies go to the small disks as often as to the two large";
 }
 
 }  // namespace
