@@ -204,3 +204,19 @@ The last parts of N837, N842 and N843 came after all this, and have only their o
 
 At `b014aac`, with [N913](bug-N913-refused-while-nodes-were-silent.md), the night under faults on 512 nodes (seed 8008) had 33 faults under 131 jobs. No answer was wrong, and a struck job resumed within 23 s.
 But it **failed** one of its own checks, `broken_gangs_are_not_listed`: one job still listed a gang with a lost node after 20 s. The cause is not known. The demo passed.
+
+## After those
+
+At `1414345` the whole run of the tests failed in one trial ([N920](bug-N920-slow-saves-starved-the-job.md)). Three testers of the core, the clients and the operator's tools then found N921 to N950.
+Two more attacked those fixes, and found harm or gaps in N921, N924, N930 and N940; the check found one in N920. All five are mended. N941 and N950 were only read. One fixture was changed, to copy a paused node's disk again if a file was renamed meanwhile; that was checked independently of the code, and is as strict.
+
+The independent check ran twice, at a load of 65 to 311. No number was wrong, and no job or result lost. The largest error without an alarm was 2.9e-14.
+
+| commit | seeds | faults | jobs | reports |
+|---|---|---|---|---|
+| `c831784` | 7100 to 7103 | 156 | 493 | A job with long steps finished none for 73 and 69 s. Two submissions took 60 and 77 s. One job went 55 s unsaved, and one showed no gang and no reason for 74 s at its end. A repair took 277 s, with a restart of all nodes (N910). |
+| `fbb7084` | 7200 to 7205 | 273 | 1,024 | Five submissions waited 60 to 75 s (N872). A voter whose calls to other nodes were reset was not replaced in 121 s, also in a second run; its etcd went on confirming writes. |
+
+Three more repairs were timed at 140 to 156 s, though no look at the copies had failed. None of this was tried again on quiet cores.
+
+A short soak ran beside the second, with seeds 40001 and 40002, and **failed**: 14 faults, 70 jobs, 2 violations, both in the first seed. One job finished no step for 84 s: it was regrouped three times, and its saves took 9 to 20 s. A small job waited for its turn for over 180 s. Neither is mended.
