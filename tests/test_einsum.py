@@ -191,6 +191,18 @@ def test_floats_give_no_integer_that_is_rounded_or_wrapped_around():
     assert (square(7.0, int), square(1.5, int), square(11.3, np.int8)) == (49, 2, 127)
 
 
+def test_floats_with_fractions_give_no_integer_that_doubles_cannot_tell():
+    entries = [2.0**30 + 1, 0.5], [2.0**30 + 1, 2.0]
+    with pytest.raises(OverflowError, match="last unit"):
+        harrow.einsum("i,i", *entries, dtype=int, casting="unsafe")
+
+
+@pytest.mark.parametrize("dtype", ["m8[s]", "M8[s]", "U5", "S5", "V8"])
+def test_a_type_that_is_no_number_is_refused(dtype):
+    with pytest.raises(TypeError, match="einsum gives no"):
+        harrow.einsum("i,i", [1e30], [1.5], dtype=dtype, casting="unsafe")
+
+
 def test_a_type_or_an_out_that_numpy_refuses_is_refused():
     with pytest.raises(TypeError, match="bfloat16"):
         harrow.einsum("i,i", [1e30], [1e30], dtype=ml_dtypes.bfloat16, casting="unsafe")

@@ -53,7 +53,8 @@ def einsum(
     if out is not None and out.ndim != len(output):
         raise ValueError(f"`out` has {out.ndim} axes, but the result has {len(output)}")
     asked = np.dtype(dtype) if out is None else out.dtype
-    if asked.isbuiltin == _FROM_ANOTHER_PACKAGE:  # We could not tell what it holds.
+    # We could not tell what such a type holds.
+    if asked.isbuiltin == _FROM_ANOTHER_PACKAGE or asked.kind not in "biufcO":
         raise TypeError(f"as in numpy, einsum gives no {asked}; convert its result with `astype`")
     result = contract(arrays, inputs, output, optimize=optimize, client=client, **options)
     value = result.value
@@ -104,6 +105,8 @@ def _require_held(whole: Any, result: Result, target: np.dtype) -> None:
     limits = np.iinfo(target)
     if np.any(whole < float(limits.min)) or np.any(whole >= float(limits.max + 1)):
         raise OverflowError(f"{target} does not hold {result}")
+    if scaled.largest(whole) >= 2**53:
+        raise OverflowError(f"doubles do not give {result!r} to the last unit; ask for floats")
 
 
 def _whole_numbers(result: Result, target: np.dtype) -> Any:
