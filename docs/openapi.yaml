@@ -468,7 +468,7 @@ components:
         priority: {type: integer}
         tolerance: {type: number}
         state: {$ref: "#/components/schemas/State"}
-        reason: {type: string, description: "Why it waits, is paused or has failed; or, while it runs, that it is about to be paused, that it hardly gets on and why, that its gangs keep breaking, or that its checkpoints are not saved."}
+        reason: {type: string, description: "Why it waits, is paused or has failed; or, while it runs, that it is about to be paused, that it hardly gets on and why, that its sums are being added up, that its gangs keep breaking, or that its checkpoints are not saved."}
         starts_in_seconds: {type: [number, "null"], description: "An estimate, while it waits for its turn; not while it is paused for want of nodes or disk."}
         seconds_left: {type: [number, "null"], description: "An estimate, while nodes compute for it, if it keeps as many."}
         fraction_done: {type: number, description: "From 0 to 1, by predicted time, and finer than steps. It never goes back."}

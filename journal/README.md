@@ -467,6 +467,9 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N940](bug-N940-the-configuration-file-was-misread.md) | The configuration file was misread without a word |
 | [N941](bug-N941-the-census-missed-the-drains-of-absent-nodes.md) | With 64 nodes or more, a node that was drained, stopped and put back in service counted as retired |
 | [N950](bug-N950-files-went-only-to-a-sample.md) | In a large cluster with few roomy disks, an accepted job never ended |
+| [N960](bug-N960-a-voter-that-cannot-call.md) | A voter whose node could not call the others kept its vote |
+| [N961](bug-N961-adding-up-without-a-word.md) | A job that was adding up its sums showed no gang and no reason |
+| [N962](bug-N962-a-dead-gang-stays-listed.md) | A gang that died with its coordinator can stay listed for over 20 s (open) |
 | [N980](bug-N980-einsum-casts-to-other-types.md) | Two more of einsum's unsafe casts gave wrong values |
 | [N839](bug-N839-a-reused-key-holds-every-planner.md) | One user with a reused key could hold every planner |
 | [N840](bug-N840-a-file-on-its-way-to-drained-nodes.md) | A file on its way was committed on nodes that were safe to stop |

@@ -12,4 +12,9 @@ Probably that one node repairs the files one at a time, each in several steps th
 
 ## Why it is open
 
-No fix has been tried. It showed only under that load, and not in three attempts to repeat it, so no test shows it.
+No fix has been tried. Repairs would have to run side by side, but each reads and changes what the repairer knows of failed files, silent holders and suspects, and may end its office. That is no small change, and where processors are what is lacking it may gain little.
+After a restart, the lost copies also share the repairer's time with its search for wiped disks and its check of the restarted nodes' files, in turns of 10 s.
+
+## Test
+
+`Care.ARepairThatHasToWaitHoldsUpNoOther` is expected to fail. It shows that the waits add up. The 120 s were passed only under that load, and not in three attempts to repeat it.

@@ -27,10 +27,13 @@ So a host that is busy enough will still fail the trial. Other settings of Go's 
 
 A tester then found that a slow save delayed the first one of the next range too, so that a gang with short ranges saved no more. A range's first save now has no rest before it.
 
+At first saves of 7 s or more got no rest at all, and in a soak a job whose saves took 9 to 20 s finished no step for 84 s. Now two slow saves in a row are followed by a quarter of the quicker one's time, within the same eighth.
+One save that a failure has held up so delays the next by next to nothing. That soak was not repeated, and the job was also regrouped three times, so this may not be the whole cure.
+
 ## Test
 
 `SavingPace` has the rule, and the trial is the test on real processes. The trial fails without the fix only on a busy host.
 
 ## Cost
 
-With a short `--checkpoint-seconds` and slow saves, a failure can cost up to 5 s more work. Saves of 7 s or more still get no rest, and the first member's own time decides. The default interval is at least 10 s, and is not affected.
+With a short `--checkpoint-seconds` and slow saves, a failure can cost up to 5 s more work, or a quarter of a save's time. The first member's own time decides. The default interval is at least 10 s, and is not affected.

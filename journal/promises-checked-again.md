@@ -203,7 +203,7 @@ The scripts of the bugs that were listed at the start were run on `7def414`, and
 The last parts of N837, N842 and N843 came after all this, and have only their own tests and their finders' scripts. The sanitizers, the fuzzers' long runs, the mutants, the accuracy trials, the 5,000 circuits and the 50 restarts and drains were not repeated on this code.
 
 At `b014aac`, with [N913](bug-N913-refused-while-nodes-were-silent.md), the night under faults on 512 nodes (seed 8008) had 33 faults under 131 jobs. No answer was wrong, and a struck job resumed within 23 s.
-But it **failed** one of its own checks, `broken_gangs_are_not_listed`: one job still listed a gang with a lost node after 20 s. The cause is not known. The demo passed.
+But it **failed** one of its own checks, `broken_gangs_are_not_listed`: one job still listed a gang with a lost node after 20 s. [N962](bug-N962-a-dead-gang-stays-listed.md) has a likely cause. The demo passed.
 
 ## After those
 
@@ -214,8 +214,8 @@ The independent check ran twice, at a load of 65 to 311. No number was wrong, an
 
 | commit | seeds | faults | jobs | reports |
 |---|---|---|---|---|
-| `c831784` | 7100 to 7103 | 156 | 493 | A job with long steps finished none for 73 and 69 s. Two submissions took 60 and 77 s. One job went 55 s unsaved, and one showed no gang and no reason for 74 s at its end. A repair took 277 s, with a restart of all nodes (N910). |
-| `fbb7084` | 7200 to 7205 | 273 | 1,024 | Five submissions waited 60 to 75 s (N872). A voter whose calls to other nodes were reset was not replaced in 121 s, also in a second run; its etcd went on confirming writes. |
+| `c831784` | 7100 to 7103 | 156 | 493 | A job with long steps finished none for 73 and 69 s. Two submissions took 60 and 77 s. One job went 55 s unsaved, and one showed no gang and no reason for 74 s at its end (N961). A repair took 277 s, with a restart of all nodes (N910). |
+| `fbb7084` | 7200 to 7205 | 273 | 1,024 | Five submissions waited 60 to 75 s (N872). A voter whose calls to other nodes were reset was not replaced in 121 s, also in a second run; its etcd went on confirming writes (N960). |
 
 Three more repairs were timed at 140 to 156 s, though no look at the copies had failed. None of this was tried again on quiet cores.
 

@@ -114,8 +114,9 @@ LedgerService::LedgerService(LedgerConfig config, HttpServer& open_server)
     return Done{};
   });
   serve<AskFitness>(server, Lane::kQuick, [parts](const AskFitness& question) {
-    return Fitness{!parts->registration.ails() && !parts->witnessed.lacks_witness(),
-                   parts->missed_leader, parts->voter.rotten(), question.padding};
+    const bool fit = !parts->registration.ails() && !parts->witnessed.lacks_witness() &&
+                     !parts->voter.manages_in_vain();
+    return Fitness{fit, parts->missed_leader, parts->voter.rotten(), question.padding};
   });
   serve<Condemn>(server, Lane::kDisk, [parts](const Condemn& order) {
     const auto status = MemberClient(parts->gateway, parts->node).probe().status;

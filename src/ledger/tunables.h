@@ -173,6 +173,10 @@ inline constexpr Seconds kVoterSilence{8};
 // long to register: it may be letting a crowd pass. One that has a lease is given as long to
 // answer.
 inline constexpr Seconds kUnregisteredAllowance{60};
+// The manager calls the voters' nodes this often; and this often while one of them is in doubt.
+inline constexpr Seconds kNodeCallInterval{5}, kSuspectCallInterval{30};
+// It says that it is unfit once it has reached none of them this many times in a row.
+inline constexpr unsigned kMostVainNodeCalls = 3;
 
 // A voter takes the lead once the leader's node has failed it, and a quorum, for this long. An
 // answer may take all that time. Each voter with a lower address among those gets this much of a

@@ -177,6 +177,8 @@ inline constexpr Seconds kFastLink{0.1};
 inline constexpr Seconds kLongestWaitForOne{45};
 // A job's status mentions a gang that has shown no progress for this long.
 inline constexpr Seconds kStandstillWorthMentioning{45};
+// And one that has been adding up its sums for this long.
+inline constexpr Seconds kAssemblyWorthMentioning{5};
 
 // --- Commits
 
@@ -216,6 +218,8 @@ inline constexpr Seconds kSlowSave{0.5};
 inline constexpr double kRestsPerSave = 3;
 inline constexpr double kMostShareOfRest = 0.125;
 inline constexpr Seconds kMostTimeWithARest{7};
+// Except that two slow saves in a row are followed by this share of the quicker one's time.
+inline constexpr double kLeastRestPerSave = 0.25;
 // A checkpoint that takes this long is logged.
 inline constexpr Seconds kLoggedCheckpointTime{2};
 // The pause after a checkpoint that failed, so that a full disk is not tried at every phase.

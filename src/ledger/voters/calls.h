@@ -155,7 +155,7 @@ struct Condemn {
 };
 
 struct Fitness {
-  bool fit = false;        // The node has not withdrawn as hung, and reaches the ledger.
+  bool fit = false;  // It has not withdrawn, and reaches the ledger and those that it manages.
   MemberId missed_leader;  // The leader whose node has lately failed this one, if any.
   MemberId rotten;         // Its own member, if that one's files have failed: see folder_scrub.h.
   std::string padding;     // The question's.

@@ -117,10 +117,10 @@ Seconds MembershipManager::make_round(std::stop_token stop) {
   if (own == views.end()) return kBusyVoterInterval;
   const bool giving_up = gives_up(views);
   const bool audits = !giving_up && is_due(last_audit_, audit_interval_);
-  if (audits) {
-    ask_nodes(views, stop);
-    audit(views, stop);
+  if (!giving_up && silent_nodes_.are_to_be_asked(Clock::now())) {
+    ask_nodes(views, own->member.id, stop);
   }
+  if (audits) audit(views, stop);
   if (own->health == Health::kDiverged || giving_up) {
     // At random, so that two bad managers cannot take turns.
     const std::vector<MemberId> fit = successors(views);
@@ -183,8 +183,10 @@ std::set<MemberId> MembershipManager::audit(Views& views, std::stop_token stop) 
   return sound;
 }
 
-// Finds the members whose disks have rotted, and those whose nodes cannot be called.
-void MembershipManager::ask_nodes(Views& views, std::stop_token stop) {
+// Finds the members whose disks have rotted, and those whose nodes cannot call or be called.
+// Every follower's node calls this one each second, and says in its answer if that fails.
+void MembershipManager::ask_nodes(Views& views, MemberId own, std::stop_token stop) {
+  using enum SilentNodes::Answer;
   std::vector<Address> nodes;
   std::vector<MemberId> ids;
   for (const MemberView& view : views) {
@@ -193,14 +195,17 @@ void MembershipManager::ask_nodes(Views& views, std::stop_token stop) {
     ids.push_back(view.member.id);
   }
   // One that has missed a call may only be slow.
-  const Seconds timeout = silent_nodes_.has_suspects() ? kOrderTimeout : kProbeTimeout;
+  const Seconds timeout = silent_nodes_.missed_any() ? kOrderTimeout : kProbeTimeout;
+  const auto asked = Clock::now();
   const auto answers = call_all(context_.peers, nodes, AskFitness{}, {timeout, stop});
-  std::map<MemberId, bool> answered;
+  std::map<MemberId, SilentNodes::Answer> found;
   for (std::size_t i = 0; i < answers.size(); ++i) {
-    if (answers[i].reply) rotten_.insert(answers[i].reply->rotten);
-    answered[ids[i]] = answers[i].reply || nodes[i] == context_.node;
+    const std::optional<Fitness>& reply = answers[i].reply;
+    if (reply) rotten_.insert(reply->rotten);
+    found[ids[i]] = !reply ? kNone : reply->missed_leader == own ? kMissesAsker : kSound;
   }
-  silent_nodes_.note(answered, Clock::now());
+  found[own] = kOwn;
+  silent_nodes_.note(found, asked);
   for (MemberView& view : views) view.rotten = rotten_.contains(view.member.id);
 }
 
@@ -290,7 +295,9 @@ void MembershipManager::change_members(Move move, Views views, const Members& me
     const MemberView& leaving = view_of(*move.remove, views);
     const Address& node = leaving.member.node;
     if (leaving.member.learner) exclude(node, nodes);
-    if (leaving.member.learner ? must_go(leaving) : leaving.silent) pass_over(node, nodes);
+    // Or two nodes with bad links would take each other's place in turn.
+    const bool is_unfit = leaving.silent || is_cut_off(leaving);
+    if (leaving.member.learner ? must_go(leaving) : is_unfit) pass_over(node, nodes);
     if (leaving.draining) tell_live_nodes(nodes, stop);
     spdlog::info("removing the ledger's member at {}", node.text());
     own_.remove(*move.remove);

@@ -24,6 +24,9 @@ class MembershipManager {
 
   void audit_soon() { audit_interval_ = kLeastAuditInterval; }
 
+  // Whether its calls to all the other voters' nodes keep failing.
+  bool reaches_nobody() const { return silent_nodes_.may_include_asker(); }
+
  private:
   using Nodes = LiveNodes::Snapshot;
   using Views = std::vector<MemberView>;
@@ -31,7 +34,7 @@ class MembershipManager {
   Seconds make_round(std::stop_token stop);
   Views examine(const Members& members, const Nodes& nodes, std::stop_token stop);
   std::set<MemberId> audit(Views& views, std::stop_token stop);
-  void ask_nodes(Views& views, std::stop_token stop);
+  void ask_nodes(Views& views, MemberId own, std::stop_token stop);
   bool gives_up(const Views& views);
   bool list_lost_voters(const Views& views, const Nodes& nodes);
   std::vector<Candidate> candidates(const Nodes& nodes);

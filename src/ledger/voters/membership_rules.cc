@@ -76,7 +76,7 @@ const Candidate* best_candidate(const std::vector<Candidate>& candidates, const 
   // A node that is being drained is better than no voter, but not than one that works.
   const bool lacks_voter =
       voters.size() < wanted || std::ranges::any_of(voters, [](const MemberView& view) {
-        return !view.leads && (must_go(view) || view.absent);
+        return !view.leads && (must_go(view) || (view.absent && !is_cut_off(view)));
       });
   const auto cost = [&](const Candidate& each) {
     const MemberView* own = view_at(each.node, voters);

@@ -39,6 +39,11 @@ inline bool must_go(const MemberView& view) {
   return view.health == Health::kLost || view.health == Health::kDiverged;
 }
 
+// Its member works and its node has a lease, but that cannot call or be called.
+inline bool is_cut_off(const MemberView& view) {
+  return view.absent && !view.host.empty();
+}
+
 // A live node that might become a voter. It may be running a member now.
 struct Candidate {
   Address node;

@@ -210,6 +210,14 @@ TEST_F(MembershipRulesTest, ANodeThatIsBeingDrainedTakesNoTurnButToReplaceAFaile
   expect_moves({{.add = node(5)}, {.promote = MemberId{100}}, {.remove = MemberId{2}}, {}});
 }
 
+TEST_F(MembershipRulesTest, NorDoesItTakeTheVoteOfAMemberThatWorksOnANodeThatIsCutOff) {
+  candidates_ = {{.node = node(5), .host = "5", .draining = true}};
+  views_[1].absent = true;
+  EXPECT_EQ(next(), Move{});
+  candidates_.push_back({node(6), "6"});
+  expect_moves({{.add = node(6)}, {.promote = MemberId{100}}, {.remove = MemberId{1}}, {}});
+}
+
 TEST_F(MembershipRulesTest, AManagerThatCannotFinishAJoinHandsOverInTheEnd) {
   end(views_[1]);
   EXPECT_FALSE(has_failed_too_long(views_, Seconds(10)));

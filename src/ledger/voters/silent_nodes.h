@@ -1,5 +1,6 @@
 // Finds the voters whose members work and whose nodes keep their leases, though those nodes cannot
-// be called. Such a voter can neither manage the others nor help to restart them. Pure.
+// be called, or cannot call. Such a voter can neither manage the others nor help to restart them.
+// Pure.
 #pragma once
 
 #include <algorithm>
@@ -12,28 +13,53 @@ namespace harrow {
 
 class SilentNodes {
  public:
-  // By member: whether its node has just answered. Any that was not asked starts afresh, and so do
-  // all unless most have answered, since the fault may then be the asker's.
-  void note(const std::map<MemberId, bool>& answered, Clock::time_point now) {
-    const std::size_t heard = std::ranges::count_if(answered, [](auto& one) { return one.second; });
+  enum class Answer {
+    kNone,
+    kMissesAsker,  // It has answered, but its own calls to the asker's node fail.
+    kSound,
+    kOwn,  // The asker's node.
+  };
+
+  // A call to a silent node holds the manager up, so that is seldom repeated. But a manager that
+  // reaches nobody has nothing better to do.
+  bool are_to_be_asked(Clock::time_point now) const {
+    const bool seldom = !since_.empty() || (missed_any_ && vain_rounds_ == 0);
+    return !last_asked_ ||
+           now >= *last_asked_ + (seldom ? kSuspectCallInterval : kNodeCallInterval);
+  }
+
+  // By member, to calls that began at `asked`. Any that was not asked starts afresh, and so do all
+  // unless most are sound, since the fault may then be the asker's.
+  void note(const std::map<MemberId, Answer>& answers, Clock::time_point asked) {
+    const auto count = [&](Answer answer) -> std::size_t {
+      return std::ranges::count(answers, answer, [](auto& one) { return one.second; });
+    };
+    const bool telling = 2 * (count(Answer::kSound) + count(Answer::kOwn)) > answers.size();
     std::map<MemberId, Clock::time_point> since;
-    for (const auto& [id, has_answered] : answered) {
-      if (has_answered || 2 * heard <= answered.size()) continue;
-      since[id] = since_.contains(id) ? since_.at(id) : now;
+    for (const auto& [id, answer] : answers) {
+      if (!telling || answer == Answer::kSound || answer == Answer::kOwn) continue;
+      since[id] = since_.contains(id) ? since_.at(id) : asked;
     }
     since_ = std::move(since);
-    last_asked_ = now;
+    last_asked_ = asked;
+    missed_any_ = count(Answer::kNone) > 0;
+    const bool vain = missed_any_ && count(Answer::kSound) + count(Answer::kMissesAsker) == 0;
+    vain_rounds_ = vain ? vain_rounds_ + 1 : 0;
   }
 
-  bool has_suspects() const { return !since_.empty(); }
+  bool missed_any() const { return missed_any_; }
 
   bool includes(MemberId id) const {
-    return since_.contains(id) && last_asked_ >= since_.at(id) + kUnregisteredAllowance;
+    return since_.contains(id) && *last_asked_ >= since_.at(id) + kUnregisteredAllowance;
   }
+
+  bool may_include_asker() const { return vain_rounds_ >= kMostVainNodeCalls; }
 
  private:
   std::map<MemberId, Clock::time_point> since_;
-  Clock::time_point last_asked_;
+  std::optional<Clock::time_point> last_asked_;
+  bool missed_any_ = false;   // In the last round.
+  unsigned vain_rounds_ = 0;  // In a row: no other node answered.
 };
 
 }  // namespace harrow

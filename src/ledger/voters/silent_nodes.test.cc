@@ -7,14 +7,19 @@
 namespace harrow {
 namespace {
 
+using testing::ElementsAre;
+using testing::IsEmpty;
+using enum SilentNodes::Answer;
+
+// Member 0 asks.
 class SilentNodesTest : public testing::Test {
  protected:
-  // Returns the voters that are to be replaced afterwards.
-  std::set<unsigned> audit(const std::set<unsigned>& silent) {
-    now_ += std::chrono::duration_cast<Clock::duration>(kAuditInterval);
-    std::map<MemberId, bool> answered;
-    for (unsigned i = 0; i < 5; ++i) answered[{i}] = !silent.contains(i);
-    nodes_.note(answered, now_);
+  // Waits for the next round. Returns the voters that are to be replaced afterwards.
+  std::set<unsigned> ask(const std::set<unsigned>& faulty, SilentNodes::Answer answer = kNone) {
+    while (!nodes_.are_to_be_asked(now_)) now_ += std::chrono::seconds(1);
+    std::map<MemberId, SilentNodes::Answer> answers{{{0}, kOwn}};
+    for (unsigned i = 1; i < 5; ++i) answers[{i}] = faulty.contains(i) ? answer : kSound;
+    nodes_.note(answers, now_);
     std::set<unsigned> found;
     for (unsigned i = 0; i < 5; ++i) {
       if (nodes_.includes({i})) found.insert(i);
@@ -22,19 +27,44 @@ class SilentNodesTest : public testing::Test {
     return found;
   }
 
+  double seconds() const { return Seconds(now_.time_since_epoch()).count(); }
+
   SilentNodes nodes_;
   Clock::time_point now_;
 };
 
-TEST_F(SilentNodesTest, ANodeIsFoundAtTheThirdAuditInARowThatItMisses) {
-  EXPECT_THAT(audit({1, 2}), testing::IsEmpty());
-  EXPECT_THAT(audit({1}), testing::IsEmpty());
-  EXPECT_THAT(audit({1, 2}), testing::ElementsAre(1));
-  EXPECT_THAT(audit({}), testing::IsEmpty());
+TEST_F(SilentNodesTest, ANodeIsFoundAtTheThirdCallInARowThatItMisses) {
+  EXPECT_THAT(ask({1, 2}), IsEmpty());
+  EXPECT_THAT(ask({1}), IsEmpty());
+  EXPECT_THAT(ask({1, 2}), ElementsAre(1));
+  EXPECT_THAT(ask({}), IsEmpty());
 }
 
-TEST_F(SilentNodesTest, AManagerThatReachesFewBlamesNone) {
-  for (int i = 0; i < 5; ++i) EXPECT_THAT(audit({1, 2, 3}), testing::IsEmpty());
+TEST_F(SilentNodesTest, AndSoIsOneThatAnswersButCannotCall) {
+  ask({});
+  EXPECT_THAT(ask({1}, kMissesAsker), IsEmpty());
+  EXPECT_THAT(ask({1}, kMissesAsker), IsEmpty());
+  EXPECT_THAT(ask({1}, kMissesAsker), ElementsAre(1));
+  EXPECT_EQ(seconds(), 65);
+}
+
+TEST_F(SilentNodesTest, AManagerThatReachesFewOrThatManyMissBlamesNone) {
+  for (const auto answer : {kNone, kMissesAsker}) {
+    for (int i = 0; i < 20; ++i) EXPECT_THAT(ask({1, 2, 3}, answer), IsEmpty());
+    EXPECT_FALSE(nodes_.may_include_asker());
+  }
+}
+
+TEST_F(SilentNodesTest, AManagerThatReachesNobodySoonDoubtsItself) {
+  ask({});
+  ask({1, 2, 3, 4});
+  ask({1, 2, 3, 4});
+  EXPECT_FALSE(nodes_.may_include_asker());
+  EXPECT_THAT(ask({1, 2, 3, 4}), IsEmpty());
+  EXPECT_TRUE(nodes_.may_include_asker());
+  EXPECT_EQ(seconds(), 15);
+  ask({1, 2, 3});
+  EXPECT_FALSE(nodes_.may_include_asker());
 }
 
 }  // namespace

@@ -57,6 +57,7 @@ Seconds Voter::attend(std::stop_token stop) {
   const bool deposed = serving ? !serving->status.leads() || serving->status.term != managed_term_
                                : !local_member_.running();
   if (deposed) membership_manager_.reset();
+  manages_in_vain_ = membership_manager_ && membership_manager_->reaches_nobody();
   if (serving && !serving->confirmed && !serving->status.learner) {
     seek_quorum(stop);
   } else if (serving) {

@@ -20,6 +20,7 @@ class Voter {
 
   bool votes() const { return votes_; }
   bool convenes() const { return convenes_; }
+  bool manages_in_vain() const { return manages_in_vain_; }
   MemberId rotten() const { return rotten_; }
 
   void want_audit() { audit_wanted_ = true; }
@@ -64,6 +65,7 @@ class Voter {
   std::optional<RestartDue> restart_due_;
   std::atomic<bool> votes_ = false;
   std::atomic<bool> convenes_ = false;
+  std::atomic<bool> manages_in_vain_ = false;
   std::atomic<bool> audit_wanted_ = false;
   mutable std::mutex mutex_;
   std::string diagnosis_;

@@ -1,6 +1,8 @@
 // The repairer and the collector, on real stores and a ledger in memory.
 #include "node/care/repairer.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "ledger/jobs/lifecycle.h"
 #include "node/care/collector.h"
 #include "node/care/testing/care.h"
@@ -26,6 +28,21 @@ TEST_F(Care, TheBlobWithTheFewestCopiesIsRepairedFirst) {
   Repairer repairer(parts_);
   ASSERT_TRUE(tend_until(repairer, [&] { return copies_of(two_left) + copies_of(one_left) == 6; }));
   EXPECT_LT(entry_of(one_left).modified, entry_of(two_left).modified);
+}
+
+// A known issue, which is expected to fail: see
+// journal/bug-N910-repair-is-slow-on-saturated-cores.md.
+TEST_F(Care, ARepairThatHasToWaitHoldsUpNoOther) {
+  const StoredBlob first = result_on({1, 2, 3}), second = result_on({1, 4, 5});
+  kill(1);
+  std::optional<bool> overlapped;
+  ledger_.before_writing(job_keys::result_blob(first.blob.job), [&] {
+    std::this_thread::sleep_for(Seconds{0.5});
+    overlapped = copies_of(second) == 3;
+  });
+  Repairer repairer(parts_);
+  ASSERT_TRUE(tend_until(repairer, [&] { return copies_of(first) + copies_of(second) == 6; }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(overlapped.value()), "overlapped");
 }
 
 TEST_F(Care, CopiesOnANodeThatPassesOnlySmallMessagesAreMadeAnew) {

@@ -4,6 +4,9 @@
 #include <gtest/gtest.h>
 
 #include "ledger/jobs/keys.h"
+#include "ledger/jobs/lifecycle.h"
+#include "ledger/jobs/status.h"
+#include "ledger/memory_ledger.h"
 
 namespace harrow::schedule {
 namespace {
@@ -69,6 +72,39 @@ TEST(Coordinator, ASupersededCheckpointKeepsItsShardsUntilNoGangIsReadingIt) {
   coordinator.on_report(reader, {});
   act();
   EXPECT_EQ(discarded, (std::vector<std::uint64_t>{2, 1}));
+}
+
+TEST(Coordinator, AJobThatIsLongAtAddingUpItsSumsSaysSo) {
+  MemoryLedger ledger;
+  const JobId job{"job"};
+  const NodeRef node{{"n0"}};
+  create_job(ledger, {.record = {.id = job, .shape = {.slice_steps = 10, .work = Seconds{1}}}});
+  Coordinator coordinator(claim_job(ledger, job, absent("duty")).value(), {node}, {});
+  coordinator.on_loan({.nodes = {{node}}}, 1, {});
+  Report report;
+  Seconds now{};
+  // The node finishes its task at once, and then goes on reporting.
+  const auto status_at = [&](Seconds time) {
+    for (; now < time; coordinator.on_tick(now += Seconds{0.1})) {
+      const Actions actions = coordinator.take_actions();
+      for (const Message& message : actions.messages) {
+        if (message.join_request.gang > report.gang) report = {.gang = message.join_request.gang};
+      }
+      if (actions.write) coordinator.on_written(ledger.commit(*actions.write), now);
+      const std::optional<Assignment> work = coordinator.on_report(report, now).assignment;
+      if (!work) continue;
+      report.serial = work->serial;
+      if (work->kind == Assignment::Kind::kTask) report.finished = Finished{.serial = work->serial};
+    }
+    return read_job_status(ledger, job).value();
+  };
+  EXPECT_EQ(status_at(Seconds{3}).reason, "");
+  for (const Seconds time : {Seconds{10}, Seconds{74}}) {
+    const JobStatus status = status_at(time);
+    EXPECT_EQ(status.state, JobState::kRunning);
+    EXPECT_TRUE(status.gangs.empty());
+    EXPECT_EQ(status.reason, "its sums are being added up and stored, by node n0");
+  }
 }
 
 // A gang of one node, in an operation of one step that is far longer than all the others.

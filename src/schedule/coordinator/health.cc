@@ -216,6 +216,12 @@ std::string Coordinator::hindrance() const {
                          member.borrowed.node.id,
                          member.disk_crawls ? "its disk is too slow" : member.bad_link);
     }
+    // Such a gang has no steps to show, and is not listed.
+    if (gang.assignment.kind == Assignment::Kind::kAssembly &&
+        now_ - gang.formed_at >= kAssemblyWorthMentioning) {
+      return fmt::format("its sums are being added up and stored, by node {}",
+                         gang.members.front().borrowed.node.id);
+    }
     if (gang.health.still_for < kStandstillWorthMentioning) continue;
     return fmt::format("a gang has shown no progress for over {:.0f} s, {}",
                        kStandstillWorthMentioning.count(),

@@ -202,8 +202,9 @@ Supervisor::Wish MemberSupervisor::wish_by_the_clock(const Position& position) {
     return !has_captured_ || since >= kCheckpointRetryInterval ? Wish::kDue : Wish::kNone;
   }
   // After a place that was too wide for the disks, the next narrow one must not be missed.
-  const Seconds wait = skipped_ ? std::min(interval, kCheckpointRetryInterval)
-                                : time_between_saves(interval, last_cost_, saved_at_ - began_at_);
+  const Seconds wait =
+      skipped_ ? std::min(interval, kCheckpointRetryInterval)
+               : time_between_saves(interval, last_cost_, earlier_cost_, saved_at_ - began_at_);
   const bool ours_to_save = !position.invariant() || saves_invariants_;
   return ours_to_save && since >= wait ? Wish::kDue : Wish::kNone;
 }
@@ -338,7 +339,7 @@ void MemberSupervisor::protect(Capture capture, std::unique_ptr<CaptureImage> im
   }
   image.reset();
   capture.cost = Clock::now() - began;
-  last_cost_ = capture.saved() ? capture.cost : Seconds{};
+  earlier_cost_ = last_cost_.exchange(capture.saved() ? capture.cost : Seconds{});
   mailbox_.update(Mailbox::Urgency::kUrgent, [&](Report& report) { report.capture = capture; });
 }
 

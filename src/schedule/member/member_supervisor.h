@@ -82,6 +82,7 @@ class MemberSupervisor : public Supervisor {
   Clock::time_point began_at_;        // This assignment.
   bool has_captured_ = false;         // In this assignment.
   std::atomic<Seconds> last_cost_{};  // Of saving this member's part, if that succeeded.
+  std::atomic<Seconds> earlier_cost_{};
   std::uint64_t captures_ = 0;
   bool skipped_ = false;  // The last checkpoint that was due.
   // For checkpoints at places that the plan has not marked.

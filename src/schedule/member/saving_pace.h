@@ -10,10 +10,14 @@ namespace harrow::schedule {
 // From the start of one save to that of the next, if the last took `cost`, and the gang had by then
 // worked on its assignment for `worked`. Slow saves get a rest between them, which is short beside
 // that. An assignment's first save gets none, or short ones might never be saved again.
-inline Seconds time_between_saves(Seconds interval, Seconds cost, Seconds worked) {
+// One save that a failure has held up starves nothing, and leaves much unsaved. So a very slow one
+// gets a rest only by the time that the save before it took, `earlier`.
+inline Seconds time_between_saves(Seconds interval, Seconds cost, Seconds earlier, Seconds worked) {
   if (cost < kSlowSave || worked == Seconds{}) return interval;
   const Seconds rest = std::min(kRestsPerSave * cost, kMostShareOfRest * worked);
-  return std::max(interval, std::min(cost + rest, kMostTimeWithARest));
+  const Seconds latest =
+      std::max(kMostTimeWithARest, cost + kLeastRestPerSave * std::min(cost, earlier));
+  return std::max(interval, std::min(cost + rest, latest));
 }
 
 }  // namespace harrow::schedule

@@ -5,13 +5,24 @@
 namespace harrow::schedule {
 namespace {
 
-double between(double interval, double cost, double worked) {
-  return time_between_saves(Seconds{interval}, Seconds{cost}, Seconds{worked}).count();
+double between(double interval, double cost, double worked, double earlier = 0) {
+  return time_between_saves(Seconds{interval}, Seconds{cost}, Seconds{earlier}, Seconds{worked})
+      .count();
 }
 
 TEST(SavingPace, SavesThatOutlastTheIntervalLeaveMostOfTheTimeToComputing) {
   EXPECT_EQ(between(0.7, 1.5, 100), 6);
   EXPECT_EQ(between(0.7, 3, 100), 7);
+}
+
+TEST(SavingPace, VerySlowSavesDoNotFollowEachOtherWithoutABreak) {
+  EXPECT_EQ(between(0.7, 8, 100, 8), 10);
+  EXPECT_EQ(between(0.7, 20, 100, 12), 23);
+  EXPECT_EQ(between(0.7, 8, 8, 8), 9);
+}
+
+TEST(SavingPace, ButOneThatWasHeldUpHardlyDelaysTheNext) {
+  EXPECT_EQ(between(0.7, 12, 100, 0.5), 12.125);
 }
 
 TEST(SavingPace, OtherwiseTheIntervalHolds) {

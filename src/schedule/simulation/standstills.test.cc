@@ -5,7 +5,9 @@
 #include <spdlog/spdlog.h>
 
 #include "ledger/jobs/status.h"
+#include "ledger/tunables.h"
 #include "plan/tunables.h"
+#include "schedule/allocator/allocator.h"
 #include "schedule/simulation/schedules.h"
 
 namespace harrow::simulation {
@@ -123,6 +125,36 @@ TEST_F(Standstill, TwoHalfDeadNodesLeaveAJobTheTimeForTheLedgersLeadToMove) {
   const bool in_time = cluster_->run_until([&] { return status(job).progress.steps_done > 0; },
                                            Seconds{60} - kMovingTheLead);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(in_time), "in_time");
+}
+
+// A known issue, which is expected to fail: see journal/bug-N962-a-dead-gang-stays-listed.md.
+TEST_F(Standstill, AGangThatDiedWithItsCoordinatorIsSoonUnlistedThoughTheAllocatorDiesNext) {
+  for (const bool allocator_dies : {false, true}) {
+    start(7);
+    const JobId job = run(long_job(2, 2));
+    const GangStatus gang = status(job).gangs.at(0);
+    World& world = cluster_->world();
+    // Each falls silent just after it has renewed its lease. A closed port would be noticed sooner.
+    const auto silence = [&](const NodeId& node) {
+      strike(*cluster_, Fault::kPause, number(node), 0, kForEver);
+    };
+    const Seconds first{1.1 - std::fmod(world.now().count(), 1)};
+    world.after(first, [&] { silence(*status(job).coordinator); });
+    world.after(first + kLeaseLifetime, [&] {
+      const Tenure allocator = find_tenure(cluster_->ledger(), schedule::kAllocatorRole).value();
+      if (allocator_dies) silence(allocator.holder);
+    });
+    bool listed = false;
+    world.after(first + Seconds{20}, [&] {
+      listed = std::ranges::count(status(job).gangs, gang.epoch, &GangStatus::epoch) > 0;
+    });
+    pass(Seconds{25});
+    if (allocator_dies) {
+      EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(listed), "listed");
+    } else {
+      EXPECT_FALSE(listed);
+    }
+  }
 }
 
 TEST_F(Standstill, AJobLeavesALinkThatIsBadButNotCut) {

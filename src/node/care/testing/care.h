@@ -25,9 +25,22 @@ class InterruptedLedger : public MemoryLedger {
     return page;
   }
 
+  // Once. Set it before any other thread uses the ledger.
+  void before_writing(std::string key, std::function<void()> event) {
+    key_ = std::move(key);
+    write_event_ = std::move(event);
+  }
+
+  Outcome commit(const Transaction& transaction) override {
+    if (std::ranges::count(transaction.puts, key_, &Put::key) > 0 && write_event_) {
+      std::exchange(write_event_, {})();
+    }
+    return MemoryLedger::commit(transaction);
+  }
+
  private:
-  std::string prefix_;
-  std::function<void()> event_;
+  std::string prefix_, key_;
+  std::function<void()> event_, write_event_;
 };
 
 // While it lasts, listing the folder fails, as on a bad disk or for want of descriptors.
