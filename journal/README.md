@@ -471,6 +471,12 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N961](bug-N961-adding-up-without-a-word.md) | A job that was adding up its sums showed no gang and no reason |
 | [N962](bug-N962-a-dead-gang-stays-listed.md) | A gang that died with its coordinator can stay listed for over 20 s (open) |
 | [N980](bug-N980-einsum-casts-to-other-types.md) | Two more of einsum's unsafe casts gave wrong values |
+| [N981](bug-N981-a-retired-node-got-a-vote.md) | A node that was safe to stop got a vote again, and the ledger then waited for it |
+| [N982](bug-N982-three-faults-of-the-doctor.md) | The doctor missed a taken port and an infinite rate, and found a sound cluster dead |
+| [N983](bug-N983-a-gate-split-by-its-own-option.md) | A weak gate that its own option had split gave 0 for an amplitude of 5e-12 |
+| [N984](bug-N984-a-moment-without-threads.md) | A moment in which no thread could be started hung nodes for good, or aborted them |
+| [N985](bug-N985-pythons-exit-removed-kept-data.md) | Python's exit removed a cluster that `down --keep-data` had kept |
+| [N986](bug-N986-the-bound-leaves-out-tls-and-planning.md) | A node's measured peak can pass a plan's bound, with TLS or while it plans (open) |
 | [N839](bug-N839-a-reused-key-holds-every-planner.md) | One user with a reused key could hold every planner |
 | [N840](bug-N840-a-file-on-its-way-to-drained-nodes.md) | A file on its way was committed on nodes that were safe to stop |
 | [N841](bug-N841-a-dead-disk-under-a-running-node.md) | A disk that died under a running node was repaired only at the scrub's pace |

@@ -16,7 +16,7 @@ A node that is being drained is no candidate at all, unless a voter is missing o
 
 ## Test
 
-`MembershipRulesTest.ANodeThatIsBeingDrainedTakesNoTurnButToReplaceAFailedVoter`.
+`MembershipRulesTest.ANodeThatIsBeingDrainedTakesNoTurn`. Since [N981](bug-N981-a-retired-node-got-a-vote.md) it does not replace a failed voter either.
 
 ## Cost
 

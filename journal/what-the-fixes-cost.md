@@ -55,7 +55,7 @@ its memory cap. Which nodes, and by how much, was not kept. One try to repeat it
 | change | what to do |
 |---|---|
 | The format is 6. Records, messages and the ledger's keys have changed, and a folder names its node and its cluster. | [Upgrade](../docs/operations.md#upgrade) as for any other format. A folder of format 4 or 5 is refused untouched. |
-| On a cluster without TLS, the library and the command verify a node before they send a token. | Upgrade clients with the cluster. curl works as before. |
+| On a cluster without TLS, the library and the command verify a node before they send a token. | Upgrade clients with the cluster: a new client takes the token for invalid at a node of `6b9627d`. curl works as before. |
 | Users' tokens are longer. | Issue them again, as after any change of format. |
 | A folder is refused under another `--id`, or if another user owns it or its path. | Start the node with its old id, in a folder of its own. |
 | After a power cut in a cluster of ten or more, the five voters alone no longer restart the ledger. | Start the other nodes too. |
@@ -72,6 +72,7 @@ its memory cap. Which nodes, and by how much, was not kept. One try to repeat it
 | A job's name may not have the form of an id, and a job whose result fits fewer than three disks is refused. | Follow the refusal's advice. |
 | Named jobs of `amplitudes` and `expectations` end in `(part)`. | To pick such a call up, repeat it with its `idempotency_key`. |
 | A repair gives nothing to a drained node. | If only drained nodes have room, undo the drain. |
+| A drained node gets no vote, unless there are under four voters. | If a voter fails and only drained nodes are spare, undo a drain. |
 | Every request between nodes names its cluster. The format stays 6. | Nothing; but use the new `harrow recover`. |
 | The configuration file is read as TOML. A `#` within quotes no longer cuts a value, and a setting that is given twice is refused. | Run `harrow doctor` first. If a node's `data` had a `#`, move its folder to the whole path. |
 | `expectations` may ask its jobs for more accuracy. | Give a call of an earlier release a new key. |

@@ -1,5 +1,9 @@
 """After a power cut the ledger waits for no node that was retired, or that is back elsewhere."""
 
+import os
+import signal
+import time
+
 import pytest
 
 import harrow
@@ -38,6 +42,25 @@ def test_five_nodes_that_were_safe_to_stop_need_not_return(cluster):
         return []
 
     assert_survives_power_cut(cluster, retire)
+
+
+def test_nor_need_one_beside_which_a_voter_has_died():
+    with harrow.LocalCluster(nodes=6, memory="64MiB") as cluster:
+        problem = random_network(0)
+        job = submit(cluster.client(), problem)
+        job.result(PATIENCE_SECONDS)
+        nodes = sorted(cluster.client().nodes(), key=lambda node: node.voter)
+        retired, voter = nodes[:2]
+        assert run_command("drain", retired.id, "--dir", cluster.directory).returncode == 0
+        os.killpg(voter.pid, signal.SIGKILL)
+        time.sleep(15)  # Time enough to give its vote away.
+        cut_power(cluster, already_off=voter.id)
+        with running(
+            [one["command"] for one in cluster.layout["nodes"] if one["id"] != retired.id]
+        ):
+            status = ("status", job.id, "--dir", cluster.directory)
+            eventually(lambda: run_command(*status).returncode == 0)
+            assert_right(problem, job.result(PATIENCE_SECONDS))
 
 
 def test_five_nodes_that_do_not_vote_may_return_at_other_addresses(cluster):

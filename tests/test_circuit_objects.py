@@ -312,6 +312,20 @@ def test_a_truncated_gate_that_cannot_be_made_whole_is_refused():
         harrow.amplitude(circuit, "000")
 
 
+def test_and_so_is_one_that_was_split_by_an_option_of_its_own():
+    def amplitude(*contracts):
+        circuit = qtn.Circuit(3, gate_contract=False)
+        for contract in contracts:
+            circuit.apply_gate("RXX", 1e-11, 0, 1, contract=contract)
+        circuit.apply_gate("Z", 2, contract=True)
+        return harrow.amplitude(circuit, "110").value / 5e-12
+
+    assert amplitude(False, False) == pytest.approx(-2j)
+    for contracts in [("split-gate",), (False, "split-gate")]:
+        with pytest.raises(harrow.Refused, match="`contract` of its own"):
+            amplitude(*contracts)
+
+
 def test_a_further_open_index_of_the_initial_state_is_not_summed():
     state = chain()
     state[1].new_ind("ancilla", 2, mode="repeat")

@@ -89,6 +89,19 @@ with harrow.LocalCluster(5, "64MiB") as cluster:
     subprocess.run([sys.executable, "-c", script], check=True, timeout=PATIENCE_SECONDS)
 
 
+@pytest.mark.parametrize("kept", [False, True])
+def test_pythons_exit_removes_its_cluster_unless_the_data_was_to_be_kept(tmp_path, kept):
+    script = f"""
+import harrow
+cluster = harrow.LocalCluster(5, "64MiB", directory={str(tmp_path / "own")!r})
+if {kept}:
+    harrow.command.run("down", "--dir", cluster.directory, "--keep-data")
+"""
+    subprocess.run([sys.executable, "-c", script], check=True, timeout=PATIENCE_SECONDS)
+    assert (tmp_path / "own" / "cluster.json").exists() == kept
+    assert not processes_naming(tmp_path / "own")
+
+
 def test_up_refuses_flags_that_a_kept_cluster_would_not_get(tmp_path):
     folder = tmp_path / "kept"
     own = ("--dir", folder, "--memory", "64MiB", "--threads", 2, "--no-bind")

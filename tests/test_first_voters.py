@@ -32,9 +32,10 @@ def cluster():
         yield cluster
 
 
-def cut_power(cluster: harrow.LocalCluster) -> None:
+def cut_power(cluster: harrow.LocalCluster, already_off: str | None = None) -> None:
     for node in cluster.client().nodes():
-        os.killpg(node.pid, signal.SIGKILL)
+        if node.id != already_off:
+            os.killpg(node.pid, signal.SIGKILL)
     for node in cluster.layout["nodes"]:
         eventually(lambda node=node: not processes_naming(node["data"].encode()))
 

@@ -372,6 +372,28 @@ def test_the_doctor_finds_a_missing_setting_and_an_address_that_the_host_lacks(c
     assert "does not have the address 192.0.2.77" in done.stdout
 
 
+def test_the_doctor_finds_a_port_that_is_taken_but_not_by_the_node_itself(five, configure):
+    first = five.layout["nodes"][0]
+    assert "listens at" in "".join(diagnose(configure(address=first["address"])))
+    assert not diagnose(configure(address=first["address"], id=first["id"], data=first["data"]))
+
+
+def test_an_infinite_rate_is_refused(configure):
+    done = run_command("doctor", "--config", configure(), "--core-flops", "inf")
+    assert done.returncode == 2 and "finite" in done.stderr
+
+
+def test_the_doctor_finds_a_local_cluster_whose_founders_are_retired():
+    with harrow.LocalCluster(nodes=10, memory="64MiB") as cluster:
+        names = [node["id"] for node in cluster.layout["nodes"] if node["voter"]]
+        founders = [node for node in cluster.client().nodes() if node.id in names]
+        assert run_command("drain", *names, "--dir", cluster.directory).returncode == 0
+        for node in founders:
+            os.kill(node.pid, signal.SIGTERM)
+        eventually(lambda: sum(node.alive for node in cluster.client().nodes()) == 5)
+        eventually(lambda: run_command("doctor", "--dir", cluster.directory).returncode == 0)
+
+
 def test_a_node_refuses_a_version_of_etcd_that_was_not_tested(configure, tmp_path):
     etcd = tmp_path / "etcd"
     etcd.write_text("#!/bin/sh\necho 'etcd Version: 3.6.4'\n")

@@ -22,7 +22,8 @@ from .errors import Refused
 from .exact_zeros import Tensor
 from .network import as_doubles, real_exponent
 
-_SPLITTING = ("auto-split-gate", "split-gate", "swap-split-gate")
+# With any of these a gate may have been split, since it keeps no record of its own options.
+_LAZY = (False, "auto-split-gate", "split-gate", "swap-split-gate")
 _DEFAULT_CUTOFF = 1e-10  # quimb's, relative to a gate's largest singular value.
 _SPLIT_ROUNDINGS = 32  # In units of the last place, what splitting a 4 x 4 matrix may change.
 _CONTROL = np.array([np.eye(2), np.diag([0, 1])])
@@ -64,8 +65,9 @@ def _read(circuit: Any, psi: Any) -> Circuit:
     while unread and (found := rest.take_off(unread[-1])) is not None:
         gates += found
         unread.pop()
-    if circuit.gate_opts.get("contract") in _SPLITTING:
-        _require_none_truncated(unread, circuit.gate_opts.get("cutoff", _DEFAULT_CUTOFF))
+    if circuit.gate_opts.get("contract") in _LAZY:
+        cutoff = circuit.gate_opts.get("cutoff", _DEFAULT_CUTOFF)
+        _require_none_truncated(unread, rest.tensors, cutoff)
 
     read = Circuit(circuit.N, InitialState(rest.tensors, rest.wires, real_exponent(psi.exponent)))
     for gate in reversed(gates):
@@ -214,20 +216,25 @@ def _by_half(matrix: np.ndarray, crossed: int) -> np.ndarray:
     return matrix.reshape([size] * 4).transpose(axes).reshape(matrix.shape)
 
 
-def _require_none_truncated(gates: Sequence[Any], cutoff: float) -> None:
+def _require_none_truncated(gates: Sequence[Any], held: Sequence[Tensor], cutoff: float) -> None:
     """These are left as quimb holds them, which may round them, but must not drop a part."""
+    whole = Counter(array.astype(complex).tobytes() for array, _ in held if array.size == 16)
     for number, gate in enumerate(gates):
         if len(gate.qubits) != 2 or gate.controls or gate.special or gate.parametrize:
             continue
         array = as_doubles(_array(gate), f"the matrix of {gate.label}")
+        if whole[entries := array.astype(complex).tobytes()] > 0:
+            whole[entries] -= 1
+            continue
         for crossed in (0, 1):
             by_half = _by_half(array.reshape(math.isqrt(array.size), -1), crossed)
             values = np.linalg.svd(by_half, compute_uv=False)
             rounding = _SPLIT_ROUNDINGS * np.finfo(values.dtype).eps
             if np.any((values > rounding * values[0]) & (values < 2 * cutoff * values[0])):
                 raise Refused(
-                    f"quimb has truncated gate {number}, and has contracted or changed gate "
-                    f"{len(gates) - 1}; make the circuit with gate_contract=False"
+                    f"quimb may have truncated gate {number}, and has contracted or changed gate "
+                    f"{len(gates) - 1}; make the circuit with gate_contract=False, and give no "
+                    "gate a `contract` of its own"
                 )
 
 

@@ -16,7 +16,8 @@ from .client import Client, connect
 class LocalCluster:
     """Starts `nodes` processes that may each use `memory`, and returns when all are ready.
 
-    The cluster stops when it is closed, or when this process ends in any way.
+    The cluster stops when it is closed, or when this process ends in any way. Its data is then
+    removed, unless it is never closed and `harrow down --keep-data` has stopped it before.
 
     Args:
         nodes: At least five.
@@ -103,15 +104,32 @@ class LocalCluster:
 
     def close(self) -> None:
         """Ends every process of the cluster, and removes its jobs and results."""
-        self._stop()
+        if pending := self._stop.detach():
+            _, take_down, arguments, _ = pending
+            take_down(*arguments, closing=True)
 
 
-def _take_down(owner: int, directory: Path, first_address: str, temporary: str | None) -> None:
+def _is_watched(directory: Path) -> bool:
+    """Whether the process that `up --parent` left is still there. Any `down` ends it."""
+    ending = os.fsencode(f"\0{directory.resolve()}\0--after\0{os.getpid()}\0")
+    for file in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if (file / "cmdline").read_bytes().endswith(ending):
+                return True
+    return False
+
+
+def _take_down(
+    owner: int, directory: Path, first_address: str, temporary: str | None, closing: bool = False
+) -> None:
     if os.getpid() != owner:  # A forked child inherits the object, but not the cluster.
         return
     with contextlib.suppress(OSError, ValueError):  # `down` says what is wrong with the folder.
         if json.loads((directory / "cluster.json").read_text())["addresses"][0] != first_address:
             return  # Ours was taken down by other means, and this is a later one.
+        if not closing and not _is_watched(directory):  # Its user has asked to keep the data.
+            command.run("down", "--dir", directory, "--keep-data")
+            return
     command.run("down", "--dir", directory)
     if temporary:
         shutil.rmtree(temporary, ignore_errors=True)

@@ -13,6 +13,13 @@
 namespace harrow {
 
 struct Workers::State {
+  // Here, since it must also run if only some of the helpers could be started.
+  ~State() {
+    const std::lock_guard lock(mutex);
+    stopping = true;
+    posted.notify_all();
+  }
+
   // Takes tasks until none is left. The lock is held except while one runs.
   void drain(std::unique_lock<std::mutex>& lock) {
     while (next_task < tasks) {
@@ -65,11 +72,7 @@ Workers::Workers(unsigned threads) : state_(std::make_unique<State>()) {
   }
 }
 
-Workers::~Workers() {
-  const std::lock_guard lock(state_->mutex);
-  state_->stopping = true;
-  state_->posted.notify_all();
-}
+Workers::~Workers() = default;
 
 unsigned Workers::threads() const {
   return state_->helpers.size() + 1;

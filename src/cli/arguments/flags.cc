@@ -1,6 +1,7 @@
 #include "cli/arguments/flags.h"
 
 #include <boost/algorithm/string.hpp>
+#include <cmath>
 
 #include "cli/arguments/config_file.h"
 
@@ -123,9 +124,14 @@ void add_access(CLI::App& flags, ClusterAccess& access) {
 }
 
 void add_rates(CLI::App& flags, PinnedRates& pinned) {
-  add_positive(flags, "--core-flops", pinned.core_flops, "Pin a core's zgemm, in flops a second");
-  add_positive(flags, "--network-rate", pinned.network, "Pin a node's link, in bytes a second");
-  add_positive(flags, "--disk-rate", pinned.disk, "Pin a node's disk, in bytes a second");
+  const auto add_rate = [&](const char* name, auto& rate, const char* help) {
+    add_positive(flags, name, rate, help)->check([](const std::string& text) {
+      return std::isinf(std::atof(text.c_str())) ? "must be finite" : "";
+    });
+  };
+  add_rate("--core-flops", pinned.core_flops, "Pin a core's zgemm, in flops a second");
+  add_rate("--network-rate", pinned.network, "Pin a node's link, in bytes a second");
+  add_rate("--disk-rate", pinned.disk, "Pin a node's disk, in bytes a second");
 }
 
 }  // namespace harrow

@@ -1,6 +1,8 @@
 #include "cli/doctor/doctor_command.h"
 
 #include <arpa/inet.h>
+#include <fcntl.h>
+#include <sys/file.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -27,14 +29,14 @@ void append(Findings& findings, const Findings& more) {
 }
 
 Findings examine_local_cluster(const ClusterFolder& cluster) {
-  std::vector<Address> founders;
+  std::vector<Address> founders, others;
   for (const LocalNode& node : cluster.read_nodes()) {
-    if (node.voter) founders.push_back(Address::parse(node.address));
+    (node.voter ? founders : others).push_back(Address::parse(node.address));
   }
   Findings findings{check_disk(cluster.nodes_folder(), std::nullopt, 0)};
   const HttpClientOptions access{.token = read_secret(cluster.secret_file()),
                                  .trust = cluster.trust()};
-  append(findings, check_peers(access, founders, {}, {}));
+  append(findings, check_peers(access, founders, others, {}));
   return findings;
 }
 
@@ -44,15 +46,31 @@ HttpClientOptions access_of(const NodeCommand& node) {
   return {.token = read_secret(folder.secret_file()), .trust = read_trust(folder.authority_file())};
 }
 
-// On any free port, since the node may be running.
-void check_own_address(const Address& address) {
-  sockaddr_in local{.sin_family = AF_INET};
+// A running node holds its folder's lock.
+bool may_be_running(const Path& data) {
+  if (data.empty()) return true;
+  const int folder = ::open(data.c_str(), O_RDONLY | O_CLOEXEC);
+  if (folder < 0) return errno != ENOENT;
+  const bool is_locked = ::flock(folder, LOCK_SH | LOCK_NB) != 0;
+  ::close(folder);
+  return is_locked;
+}
+
+// The probe shares its port and does not listen, so it keeps no node from starting.
+void check_own_address(const Address& address, const Path& data) {
+  sockaddr_in local{.sin_family = AF_INET, .sin_port = htons(address.port)};
   if (::inet_pton(AF_INET, address.ip.c_str(), &local.sin_addr) != 1) return;
   const int probe = ::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
-  const bool is_lacking = ::bind(probe, reinterpret_cast<sockaddr*>(&local), sizeof local) != 0 &&
-                          errno == EADDRNOTAVAIL;
+  const int yes = 1;
+  ::setsockopt(probe, SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes);
+  const int error = ::bind(probe, reinterpret_cast<sockaddr*>(&local), sizeof local) ? errno : 0;
   ::close(probe);
-  if (is_lacking) throw Refused("this host does not have the address {} to listen on", address.ip);
+  if (error == EADDRNOTAVAIL) {
+    throw Refused("this host does not have the address {} to listen on", address.ip);
+  }
+  if (error == EADDRINUSE && !may_be_running(data)) {
+    throw Refused("another program listens at {}; end it, or choose another port", address.text());
+  }
 }
 
 Findings examine_settings_and_peers(const DoctorCommand& command) try {
@@ -60,7 +78,9 @@ Findings examine_settings_and_peers(const DoctorCommand& command) try {
   if (node.voters.empty()) throw Refused("'voters' is not set");
   if (command.has_file && node.data.empty()) throw Refused("'data' is not set");
   node.check();
-  check_own_address(parse_node_address(node.listen.empty() ? node.address : node.listen));
+  const Address own = parse_node_address(node.address);
+  check_own_address(node.listen.empty() ? own : parse_node_address(node.listen, own.port),
+                    node.data);
   const std::vector<Address> founders = resolve_node_addresses(node.voters, false);
   const std::vector<Address> contacts = resolve_node_addresses(node.contacts, false);
   const HttpClientOptions access = access_of(node);

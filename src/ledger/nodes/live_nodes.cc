@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/rest.h"
+#include "base/start_thread.h"
 #include "ledger/nodes/keys.h"
 #include "ledger/tunables.h"
 
@@ -46,7 +47,7 @@ void LiveNodes::follow(std::stop_token stop) {
       // No witness confirms a watch, and a damaged member's may miss changes for good.
       std::stop_source end;
       const std::stop_callback if_stopped(stop, [&] { end.request_stop(); });
-      const std::jthread timer([&](std::stop_token over) {
+      const auto timer = start_thread([&](std::stop_token over) {
         if (rest(kLongestSilence, over)) end.request_stop();
       });
       ledger_.watch(kLivePrefix, revision, on_changes, end.get_token());

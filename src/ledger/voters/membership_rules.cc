@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "ledger/durable_ledger.h"
 #include "ledger/tunables.h"
 
 namespace harrow {
@@ -73,11 +74,9 @@ const Candidate* best_candidate(const std::vector<Candidate>& candidates, const 
     return must_go(own) && (own.ended || own.health == Health::kDiverged) &&
            voters.size() >= wanted && can_spare(own, voters);
   };
-  // A node that is being drained is better than no voter, but not than one that works.
-  const bool lacks_voter =
-      voters.size() < wanted || std::ranges::any_of(voters, [](const MemberView& view) {
-        return !view.leads && (must_go(view) || (view.absent && !is_cut_off(view)));
-      });
+  // A node that is being drained and has no vote may have been called safe to stop, so a restart
+  // must not come to wait for it. But too few voters could not even undo its drain.
+  const bool needs_any = voters.size() < std::min(wanted, kDurableVoters);
   const auto cost = [&](const Candidate& each) {
     const MemberView* own = view_at(each.node, voters);
     // A member that has diverged casts doubt on its node's disk.
@@ -87,7 +86,7 @@ const Candidate* best_candidate(const std::vector<Candidate>& candidates, const 
   const Candidate* best = nullptr;
   for (const Candidate& candidate : candidates) {
     const MemberView* own = view_at(candidate.node, voters);
-    if ((own && !can_give_way(*own)) || (candidate.draining && !lacks_voter)) continue;
+    if (own ? !can_give_way(*own) : candidate.draining && !needs_any) continue;
     if (!best || cost(candidate) < cost(*best)) best = &candidate;
   }
   return best;

@@ -193,7 +193,7 @@ TEST_F(MembershipRulesTest, NodesThatHaveFailedToJoinComeLastAndThenInTurn) {
   EXPECT_EQ(next(), Move{.add = node(6)});
 }
 
-TEST_F(MembershipRulesTest, ANodeThatIsBeingDrainedTakesNoTurnButToReplaceAFailedVoter) {
+TEST_F(MembershipRulesTest, ANodeThatIsBeingDrainedTakesNoTurn) {
   candidates_ = {{.node = node(5), .host = "5", .draining = true},
                  {.node = node(6), .host = "6", .failure = 1}};
   views_[1].draining = true;
@@ -207,7 +207,25 @@ TEST_F(MembershipRulesTest, ANodeThatIsBeingDrainedTakesNoTurnButToReplaceAFaile
   EXPECT_EQ(next(), Move{});
   views_[2].host.clear();
   views_[2].absent = true;
-  expect_moves({{.add = node(5)}, {.promote = MemberId{100}}, {.remove = MemberId{2}}, {}});
+  EXPECT_EQ(next(), Move{});
+  end(views_[2]);
+  EXPECT_EQ(next(), Move{});
+  candidates_.push_back({.node = node(6), .host = "6", .failure = 1});
+  expect_moves({{.add = node(6)}, {.promote = MemberId{100}}, {.remove = MemberId{2}}, {}});
+}
+
+TEST_F(MembershipRulesTest, ButOneThatStillVotesSucceedsItsOwnMember) {
+  candidates_ = {{.node = node(1), .host = "1", .draining = true}};
+  views_[1].draining = true;
+  end(views_[1]);
+  expect_moves({{.remove = MemberId{1}, .add = node(1)}, {.promote = MemberId{100}}, {}});
+}
+
+TEST_F(MembershipRulesTest, AndAnyJoinsALedgerThatIsTooSmallToUndoADrain) {
+  views_.resize(3);
+  candidates_ = {{.node = node(5), .host = "5", .draining = true},
+                 {.node = node(6), .host = "6", .draining = true}};
+  expect_moves({{.add = node(5)}, {.promote = MemberId{100}}, {}});
 }
 
 TEST_F(MembershipRulesTest, NorDoesItTakeTheVoteOfAMemberThatWorksOnANodeThatIsCutOff) {

@@ -1,6 +1,7 @@
 #include "node/accept/marks.h"
 
 #include "base/rest.h"
+#include "base/start_thread.h"
 #include "ledger/jobs/keys.h"
 #include "ledger/tunables.h"
 
@@ -31,7 +32,7 @@ void Marks::remove(const NodeId& self, const std::string& key) {
   unconfirmed_.push_back(std::move(removal));
   more_.notify_one();
   if (!repeater_.joinable()) {
-    repeater_ = std::jthread(std::bind_front(&Marks::repeat_removals, this));
+    repeater_ = start_thread(std::bind_front(&Marks::repeat_removals, this));
   }
 }
 

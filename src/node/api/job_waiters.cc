@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "base/rest.h"
+#include "base/start_thread.h"
 #include "ledger/jobs/keys.h"
 #include "ledger/tunables.h"
 #include "node/tunables.h"
@@ -45,7 +46,7 @@ void JobWaiters::wait(const JobId& job, Revision seen, Seconds patience, Answer 
 }
 
 void JobWaiters::serve() {
-  const std::jthread watcher([this](std::stop_token stop) { follow_ends(stop); });
+  const auto watcher = start_thread([this](std::stop_token stop) { follow_ends(stop); });
   while (const std::optional<JobId> job = next_due()) look_at(*job);
 }
 

@@ -8,6 +8,7 @@
 
 #include "base/priority.h"
 #include "base/rest.h"
+#include "base/start_thread.h"
 #include "node/machine.h"
 #include "node/survey/kernel_probe.h"
 #include "node/survey/link_probe.h"
@@ -109,7 +110,7 @@ Probes::Probes(const NodeConfig& config, const NodeParts& parts) : config_(confi
   serve_deferred<Survey>(parts.server, Lane::kQuick, [this](Survey survey, Responder<Rates> reply) {
     const std::lock_guard lock(mutex_);
     if (busy_.exchange(true)) throw Unavailable("it is in another survey");
-    thread_ = std::jthread([this, survey = std::move(survey), reply](std::stop_token stop) {
+    thread_ = start_thread([this, survey = std::move(survey), reply](std::stop_token stop) {
       try {
         Rates rates = take_part(survey, stop);
         if (survey.times_disk) rates.disk_bytes_per_node = time_disk(parts_.disk);

@@ -5,6 +5,7 @@
 #include <future>
 
 #include "base/hang_detection/watched_thread.h"
+#include "base/start_thread.h"
 #include "schedule/link_test.h"
 #include "schedule/member/job_files.h"
 #include "schedule/tunables.h"
@@ -42,7 +43,7 @@ CoordinatorShell::CoordinatorShell(const NodeParts& parts, MessageSender& sender
       duty_created_(duty.created),
       placement_(duty.record.placement),
       duty_(duty),
-      writer_([this](std::stop_token stop) { work(stop); }) {}
+      writer_(start_thread([this](std::stop_token stop) { work(stop); })) {}
 
 bool CoordinatorShell::serves(const Versioned<Loan>& duty) const {
   return duty.created == duty_created_ && duty.record.placement == placement_;
@@ -80,8 +81,9 @@ void CoordinatorShell::work(std::stop_token stop) {
     hang_detection::beat();
     try {
       if (!take_office(stop)) continue;
-      const std::jthread clock([this](std::stop_token stop_clock) { keep_time(stop_clock); });
-      const std::jthread looking([this](std::stop_token done) { look_for_holders(done); });
+      const auto clock =
+          start_thread([this](std::stop_token stop_clock) { keep_time(stop_clock); });
+      const auto looking = start_thread([this](std::stop_token done) { look_for_holders(done); });
       write_until_over(stop);
     } catch (const Error& error) {
       spdlog::warn("job {}: its coordinator starts afresh: {}", job_, error.what());
@@ -136,7 +138,11 @@ void CoordinatorShell::keep_time(std::stop_token stop) {
     const bool testing =
         link_test.valid() && link_test.wait_for(Seconds{}) != std::future_status::ready;
     if (!testing && link_test_wanted_.exchange(false)) {
-      link_test = std::async(std::launch::async, [this, stop] { test_own_links(stop); });
+      try {
+        link_test = std::async(std::launch::async, [this, stop] { test_own_links(stop); });
+      } catch (const std::system_error&) {  // No thread is to be had just now.
+        link_test_wanted_ = true;
+      }
     }
     hang_detection::beat();
   }

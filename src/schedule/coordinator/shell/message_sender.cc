@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/start_thread.h"
 #include "schedule/eviction.h"
 #include "schedule/tunables.h"
 
@@ -17,7 +18,7 @@ void MessageSender::send(std::vector<Message> messages) {
   std::lock_guard lock(mutex_);
   for (Message& message : messages) outbox_.add(std::move(message));
   batch_.wake();
-  if (!deliverer_.joinable()) deliverer_ = std::jthread([this](auto stop) { deliver(stop); });
+  if (!deliverer_.joinable()) deliverer_ = start_thread([this](auto stop) { deliver(stop); });
 }
 
 void MessageSender::discard(std::vector<Discard> discards) {
@@ -77,7 +78,7 @@ void MessageSender::add_chore(std::function<void()> chore) {
   chores_.push_back(std::move(chore));
   chore_added_.notify_one();
   if (!chore_thread_.joinable()) {
-    chore_thread_ = std::jthread([this](auto stop) { do_chores(stop); });
+    chore_thread_ = start_thread([this](auto stop) { do_chores(stop); });
   }
 }
 

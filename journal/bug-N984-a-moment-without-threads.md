@@ -1,0 +1,24 @@
+# N984. A moment in which no thread could be started hung nodes for good, or aborted them
+
+Found by a tester.
+
+## How it showed
+
+A limit on threads was met for 5 s while a job started. Three of seven nodes hung and withdrew, and were still out 100 s later. With a tighter limit, the coordinator aborted, and so did its successor. The answers were right.
+
+## Cause
+
+If a later helper of `Workers` could not start, the earlier ones were joined without being told to stop. Elsewhere the error was not of the kind that is caught.
+
+## Fix
+
+The helpers are told whenever their state ends. Every place that starts a thread in a running node was read. Those that have nobody to tell of a failure now wait for the thread, through `start_thread`: the coordinator and its sender,
+the follower of live nodes, waits for jobs, surveys and the removal of marks. A coordinator's test of its links is put off.
+
+## Test
+
+`Workers.ThoseThatHaveStartedEndIfTheRestCannot` and `StartThread.WaitsUntilTheSystemHasOneToGive`. The second tests the waiting alone, and not its callers. The finder's two scripts, on real processes, failed before and pass now.
+
+## Cost
+
+A node that gets no thread for long stands still or withdraws, where it used to crash.
