@@ -161,3 +161,17 @@ def test_the_smallest_node_holds_its_cap_while_it_computes_and_plans_for_a_crowd
                     assert len(os.listdir(f"/proc/{member.pid}/fd")) < 400
                 planned.result().cancel()
         assert SANITIZED or not nodes_above(watch, 32 << 20)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see N986")
+def test_a_member_that_plans_another_job_stays_within_its_own_jobs_bound():
+    with harrow.LocalCluster(5, "256MiB") as cluster:
+        client = cluster.client()
+        nodes = client.nodes()
+        job = submit(client, strip(8, 200), gang_size=5, planning_seconds=0.5)
+        with held_job(nodes) as hold, PeakWatch(nodes) as watch, ThreadPoolExecutor() as pool:
+            hold.advance_until(lambda: job.status().gangs)
+            planned = pool.submit(submit, client, strip(8, 1000), planning_seconds=1)
+            hold.wait_until(planned.done)
+            planned.result()
+        assert not nodes_above(watch, job.status().plan.min_nodes_peak_bytes)
