@@ -12,7 +12,19 @@ Since [S1](bug-S1-deadlock-on-sums.md), a job begins only if its sums fit beside
 
 ## Why it is open
 
-No fix has been tried. Some jobs must wait once their sums do not fit. To let more in, the allocator would have to know what results and checkpoints will take, and an error there brings back S1's deadlock, which is worse than a wait.
+Keeping less room free was tried, and undone. With `kRoomBesideSums` at 0.8 or 1 in place of 0.5, the test below is met, and the allocator's other tests pass.
+Eight real nodes with disks of 64 MiB were then given 90 jobs, all accepted before the first began. Each had a result of 1 MiB, which nobody deleted, and a share of 16%.
+
+| `kRoomBesideSums` | most jobs begun at once | outcome |
+|---|---|---|
+| 0.5, as it is | 4 | All 90 were done in 216 s. |
+| 1 | 7 | 54 were done in 61 s, and then none for 140 s, when the run was ended. Seven stayed paused on full disks, and 29 queued behind them. |
+
+So S1's deadlock came back. A share is of the room that was free at acceptance, and the results that come afterwards use that room up. Even at 0.5, up to three jobs were paused for a while, so there is little to spare.
+A run with 0.8 was ended before the disks had filled, since the host was overloaded, and showed nothing.
+
+No setting would have let all of the check's twenty jobs in, since their shares add up to about 130%. To let more in safely, the allocator would have to know what is free now, and what results and checkpoints will take.
+That needs new records, and an error there brings back S1's deadlock, which is worse than a wait.
 
 ## Test
 
