@@ -16,7 +16,14 @@ Each follower's node already calls the leader's every second, and tells anyone w
 A manager that has reached no other voter's node three times in a row answers that it is unfit. Three followers that reach each other then take the lead, as from any failed manager, and its successor replaces it.
 So that both fit in 120 s, the manager calls every 5 s while no node is in doubt. No message has changed.
 
-Two more things were mended. A node that is being drained, and may have been called safe to stop, is not given the vote of such a voter, whose member works. And a node that was replaced for this comes last among the candidates until the voters are in order.
+Two more things were mended. A node that is being drained, and may have been called safe to stop, is not given the vote of such a voter, whose member works. And a node that was replaced for this comes last among the candidates until the voters have been in order for three minutes.
+At first it did so only until they were in order. A second tester found that two such nodes then passed a vote to and fro for good, though sound ones were spare.
+
+## What is left (open)
+
+That tester also found that a leader which can still call one or two of the other voters keeps its vote, and with one the lead too. It blames nobody, since most seem faulty, and does not doubt itself, since some answer.
+A follower is judged only by its calls to the leader. To judge each pair would take a new message, and to depose a leader for three late answers would move the lead on busy hosts. Neither was tried.
+`SilentNodesTest.AManagerThatReachesJustOneDoubtsItself` is expected to fail.
 
 ## Test
 

@@ -12,7 +12,7 @@ With `dtype=int, casting="unsafe"`, floats of which one had a fraction gave a pr
 
 ## Fix
 
-No integer of 2^53 or more is given. Times, strings and raw bytes raise TypeError, as in numpy.
+As for whole operands, no integer is given if it is 2^53 or more, or may be off by half a unit. The first fix lacked the second condition, and a tester got one near 2^51 that was off by 121. Times, strings and raw bytes raise TypeError, as in numpy.
 
 ## Test
 

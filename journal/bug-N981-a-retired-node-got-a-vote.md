@@ -18,7 +18,7 @@ A drained node that has no vote gets none, just as it gets no copy or shard. The
 ## Test
 
 `test_nor_need_one_beside_which_a_voter_has_died`, and `MembershipRulesTest.ANodeThatIsBeingDrainedTakesNoTurn` with the two after it.
-That test used to demand the wrong move at its end. It now demands that the drained node is passed over, and that an undrained one makes the same three moves.
+That test used to demand the wrong move at its end. It now demands that the drained node is passed over, and that an undrained one makes the same three moves. That change was checked independently of the code, and is stricter.
 
 ## Cost
 

@@ -15,9 +15,12 @@ If a later helper of `Workers` could not start, the earlier ones were joined wit
 The helpers are told whenever their state ends. Every place that starts a thread in a running node was read. Those that have nobody to tell of a failure now wait for the thread, through `start_thread`: the coordinator and its sender,
 the follower of live nodes, waits for jobs, surveys and the removal of marks. A coordinator's test of its links is put off.
 
+That reading missed three places, which a second tester found. The lanes that plan and that answer `?wait=` left their task for a next one to start the thread, and none ever came, so **the node accepted no job again.** Their callers now wait for the thread.
+And a node that was stopped at such a moment aborted. It now leaves without its farewell.
+
 ## Test
 
-`Workers.ThoseThatHaveStartedEndIfTheRestCannot` and `StartThread.WaitsUntilTheSystemHasOneToGive`. The second tests the waiting alone, and not its callers. The finder's two scripts, on real processes, failed before and pass now.
+`Workers.ThoseThatHaveStartedEndIfTheRestCannot` and `StartThread.WaitsUntilTheSystemHasOneToGive`. The second tests the waiting alone, and not its callers. `ThreadLane.ALoneTaskRunsThoughThereWasNoThreadForItAtFirst` has the lanes; the farewell has no test. The finders' five scripts, on real processes, failed before and pass now.
 
 ## Cost
 

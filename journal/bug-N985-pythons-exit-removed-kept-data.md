@@ -13,10 +13,11 @@ That command ends the process that watches the parent, but the hook at exit ran 
 ## Fix
 
 If the watching process has gone, the hook keeps the data. `close()`, and the end of a `with`, remove it as before.
+A second tester found that the data still went if Python ended while its nodes were being stopped. `down --keep-data` now ends the watching process first.
 
 ## Test
 
-`test_pythons_exit_removes_its_cluster_unless_the_data_was_to_be_kept`
+`test_pythons_exit_removes_its_cluster_unless_the_data_was_to_be_kept` and `test_the_data_is_also_kept_if_python_ends_as_soon_as_a_node_has_stopped`
 
 ## Cost
 

@@ -326,6 +326,57 @@ def test_and_so_is_one_that_was_split_by_an_option_of_its_own():
             amplitude(*contracts)
 
 
+def behind_a_contracted_gate(angle, own, of_circuit, qubit=2, twin=False) -> complex:
+    """The amplitude that an RXX gives, over the exact one."""
+    circuit = qtn.Circuit(3, **of_circuit)
+    circuit.apply_gate("RXX", angle, 0, 1, **own)
+    if twin:
+        circuit.apply_gate("RXX", angle, 0, 1, parametrize=True)
+    circuit.apply_gate("Z", qubit, contract=True)
+    return harrow.amplitude(circuit, "110").value / np.sin(angle / 2 * (1 + twin))
+
+
+WHOLE, SPLIT = {"gate_contract": False}, {"contract": "split-gate"}
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        (1e-7, {"cutoff": 1e-6}, {}),
+        (0.3, SPLIT | {"max_bond": 1}, WHOLE),
+        (0.3, {}, {"gate_contract": "split-gate", "gate_opts": {"max_bond": 1}}),
+        (0.3, {}, {"gate_contract": "split-gate", "gate_opts": {"max_bond": 1}}, 0),
+        (1e-11, SPLIT, WHOLE, 2, True),
+    ],
+)
+def test_and_one_that_was_truncated_on_request(case):
+    with pytest.raises(harrow.Refused, match="truncated"):
+        behind_a_contracted_gate(*case)
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        (1e-11, {"dagger": True}, WHOLE),
+        (1e-11, {}, WHOLE | {"dtype": "complex64"}),
+        (1e-7, {}, {}),
+        (0.3, {}, {}, 0),
+        (0.3, {}, {"gate_opts": {"max_bond": 2}}, 0),
+    ],
+)
+def test_but_not_one_that_has_lost_nothing(case):
+    assert abs(behind_a_contracted_gate(*case)) == pytest.approx(1)
+
+
+@pytest.mark.xfail(strict=True, reason="a known issue: see N983")
+def test_a_gate_that_its_own_option_truncated_is_refused_though_another_was_merged_into_it():
+    circuit = qtn.Circuit(3, **WHOLE)
+    circuit.apply_gate("RXX", 0.3, 0, 1, **SPLIT, max_bond=1)
+    circuit.apply_gate("CZ", 0, 2, contract=True)
+    with pytest.raises(harrow.Refused):
+        harrow.amplitude(circuit, "110")
+
+
 def test_a_further_open_index_of_the_initial_state_is_not_summed():
     state = chain()
     state[1].new_ind("ancilla", 2, mode="repeat")

@@ -15,7 +15,7 @@ from harrow.command import find_program
 from harrow.network import as_network
 from harrow.parts import name_of_part
 
-from .support import PATIENCE_SECONDS, processes_naming, run_command
+from .support import PATIENCE_SECONDS, eventually, processes_naming, run_command
 
 NETWORK = as_network([np.ones(2), np.ones(2)], ["a", "a"], "")
 
@@ -100,6 +100,22 @@ if {kept}:
     subprocess.run([sys.executable, "-c", script], check=True, timeout=PATIENCE_SECONDS)
     assert (tmp_path / "own" / "cluster.json").exists() == kept
     assert not processes_naming(tmp_path / "own")
+
+
+def test_the_data_is_also_kept_if_python_ends_as_soon_as_a_node_has_stopped(tmp_path):
+    folder = tmp_path / "own"
+    script = f"""
+import os, select, harrow
+nodes = harrow.LocalCluster(7, "64MiB", directory={str(folder)!r}).layout["nodes"]
+last = os.pidfd_open(int(open(nodes[-1]["pid_file"]).read()))
+print(flush=True)
+select.select([last], [], [])
+"""
+    with subprocess.Popen([sys.executable, "-c", script], stdout=subprocess.PIPE) as python:
+        python.stdout.readline()
+        run_command("down", "--dir", folder, "--keep-data")
+    eventually(lambda: not processes_naming(folder))
+    assert (folder / "cluster.json").exists()
 
 
 def test_up_refuses_flags_that_a_kept_cluster_would_not_get(tmp_path):

@@ -192,9 +192,11 @@ def test_floats_give_no_integer_that_is_rounded_or_wrapped_around():
 
 
 def test_floats_with_fractions_give_no_integer_that_doubles_cannot_tell():
-    entries = [2.0**30 + 1, 0.5], [2.0**30 + 1, 2.0]
-    with pytest.raises(OverflowError, match="last unit"):
-        harrow.einsum("i,i", *entries, dtype=int, casting="unsafe")
+    large = [2.0**30 + 1, 0.5], [2.0**30 + 1, 2.0]
+    cancelling = [2.0**30 + 11, -(2.0**30), 0.5], [2.0**30 + 11, 2.0**30 - 2.0**21, 2.0]
+    for entries in large, cancelling:
+        with pytest.raises(OverflowError, match="last unit"):
+            harrow.einsum("i,i", *entries, dtype=int, casting="unsafe")
 
 
 @pytest.mark.parametrize("dtype", ["m8[s]", "M8[s]", "U5", "S5", "V8"])

@@ -9,6 +9,7 @@ than quimb's split did.
 """
 
 import hashlib
+import itertools
 import math
 import weakref
 from collections import Counter
@@ -26,6 +27,7 @@ from .network import as_doubles, real_exponent
 _LAZY = (False, "auto-split-gate", "split-gate", "swap-split-gate")
 _DEFAULT_CUTOFF = 1e-10  # quimb's, relative to a gate's largest singular value.
 _SPLIT_ROUNDINGS = 32  # In units of the last place, what splitting a 4 x 4 matrix may change.
+_ROUNDING = {"float32": 1e-6, "float64": 1e-11}  # Ample, for telling a gate in a state.
 _CONTROL = np.array([np.eye(2), np.diag([0, 1])])
 
 # Reading takes longer than many an amplitude. By circuit: its digest then, and what was read.
@@ -66,8 +68,7 @@ def _read(circuit: Any, psi: Any) -> Circuit:
         gates += found
         unread.pop()
     if circuit.gate_opts.get("contract") in _LAZY:
-        cutoff = circuit.gate_opts.get("cutoff", _DEFAULT_CUTOFF)
-        _require_none_truncated(unread, rest.tensors, cutoff)
+        _require_none_truncated(unread, rest.tensors, circuit.gate_opts)
 
     read = Circuit(circuit.N, InitialState(rest.tensors, rest.wires, real_exponent(psi.exponent)))
     for gate in reversed(gates):
@@ -216,26 +217,71 @@ def _by_half(matrix: np.ndarray, crossed: int) -> np.ndarray:
     return matrix.reshape([size] * 4).transpose(axes).reshape(matrix.shape)
 
 
-def _require_none_truncated(gates: Sequence[Any], held: Sequence[Tensor], cutoff: float) -> None:
+def _require_none_truncated(
+    gates: Sequence[Any], held: Sequence[Tensor], options: dict[str, Any]
+) -> None:
     """These are left as quimb holds them, which may round them, but must not drop a part."""
-    whole = Counter(array.astype(complex).tobytes() for array, _ in held if array.size == 16)
-    for number, gate in enumerate(gates):
-        if len(gate.qubits) != 2 or gate.controls or gate.special or gate.parametrize:
-            continue
-        array = as_doubles(_array(gate), f"the matrix of {gate.label}")
-        if whole[entries := array.astype(complex).tobytes()] > 0:
-            whole[entries] -= 1
-            continue
-        for crossed in (0, 1):
-            by_half = _by_half(array.reshape(math.isqrt(array.size), -1), crossed)
-            values = np.linalg.svd(by_half, compute_uv=False)
-            rounding = _SPLIT_ROUNDINGS * np.finfo(values.dtype).eps
-            if np.any((values > rounding * values[0]) & (values < 2 * cutoff * values[0])):
-                raise Refused(
-                    f"quimb may have truncated gate {number}, and has contracted or changed gate "
-                    f"{len(gates) - 1}; make the circuit with gate_contract=False, and give no "
-                    "gate a `contract` of its own"
-                )
+    pieces, missing = _Pieces(held) if gates else None, []
+    # A parametrized gate is never split, so it has the first claim to a whole one.
+    for number, gate in sorted(enumerate(gates), key=lambda one: not one[1].parametrize):
+        if len(gate.qubits) == 2 and not gate.controls and not gate.special:
+            array = as_doubles(_array(gate), f"the matrix of {gate.label}")
+            matrix = array.reshape(math.isqrt(array.size), -1)
+            spectra = [_spectrum(_by_half(matrix, crossed)) for crossed in (0, 1)]
+            if not pieces.take(matrix, spectra) and not gate.parametrize:
+                missing.append((number, spectra))
+    cutoff, most = options.get("cutoff", _DEFAULT_CUTOFF), options.get("max_bond") or math.inf
+    for number, spectra in missing:
+        # Unless it is told which way to split a gate, quimb takes that of the lower rank.
+        ways = {"split-gate": spectra[:1], "swap-split-gate": spectra[1:]}
+        if min(map(len, ways.get(options["contract"], spectra))) > most or any(
+            np.any(values < 2 * cutoff * values[:1]) or pieces.has_part_of(values)
+            for values in spectra
+        ):
+            raise Refused(
+                f"quimb may have truncated gate {number}, and has contracted or changed gate "
+                f"{len(gates) - 1}; make the circuit with gate_contract=False, and give no "
+                "gate a `contract` of its own"
+            )
+
+
+class _Pieces:
+    """What may be gates of two qubits in a state, by numbers that no turn of a gate changes."""
+
+    def __init__(self, held: Sequence[Tensor]):
+        self._whole = [np.sort(abs(array).ravel()) for array, _ in held if array.ndim == 4]
+        self._split = []
+        for (left, first), (right, second) in itertools.pairwise(held):
+            bond = list(set(first) & set(second))  # One of size 1 has been squeezed out.
+            if len(bond) <= 1 and left.ndim == right.ndim == 2 + len(bond):
+                axes = [[labels.index(label) for label in bond] for labels in (first, second)]
+                if left.size * right.size == 16 * math.prod(left.shape[n] for n in axes[0]) ** 2:
+                    self._split.append(_spectrum(np.tensordot(left, right, axes).reshape(4, 4)))
+
+    def take(self, matrix: np.ndarray, spectra: list[np.ndarray]) -> bool:
+        """Whether the gate is there, whole or in halves that have lost nothing."""
+        for known, forms in (self._whole, [np.sort(abs(matrix).ravel())]), (self._split, spectra):
+            for place, piece in enumerate(known):
+                if any(_are_alike(piece, form, _ROUNDING["float32"]) for form in forms):
+                    del known[place]
+                    return True
+        return False
+
+    def has_part_of(self, spectrum: np.ndarray) -> bool:
+        return any(
+            _are_alike(piece, spectrum[: len(piece)], _ROUNDING[piece.dtype.name])
+            for piece in self._split
+        )
+
+
+def _spectrum(matrix: np.ndarray) -> np.ndarray:
+    """The singular values that are more than rounding."""
+    values = np.linalg.svd(matrix, compute_uv=False)
+    return values[values > _SPLIT_ROUNDINGS * np.finfo(values.dtype).eps * values[0]]
+
+
+def _are_alike(first: np.ndarray, second: np.ndarray, tolerance: float) -> bool:
+    return first.shape == second.shape and bool(np.all(abs(first - second) <= tolerance * second))
 
 
 def _array(gate: Any) -> Any:

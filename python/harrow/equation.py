@@ -105,16 +105,19 @@ def _require_held(whole: Any, result: Result, target: np.dtype) -> None:
     limits = np.iinfo(target)
     if np.any(whole < float(limits.min)) or np.any(whole >= float(limits.max + 1)):
         raise OverflowError(f"{target} does not hold {result}")
-    if scaled.largest(whole) >= 2**53:
+    _require_last_unit(whole, result)
+
+
+def _require_last_unit(whole: Any, result: Result) -> None:
+    own = result._scaled()
+    if scaled.largest(whole) >= 2**53 or not scaled.shifted(own.error, own.exp2) < 0.5:
         raise OverflowError(f"doubles do not give {result!r} to the last unit; ask for floats")
 
 
 def _whole_numbers(result: Result, target: np.dtype) -> Any:
     """Of a contraction of integers. A cast would truncate, and wrap around."""
     value = np.rint(result.value.real)
-    own = result._scaled()
-    if scaled.largest(value) >= 2**53 or not scaled.shifted(own.error, own.exp2) < 0.5:
-        raise OverflowError(f"doubles do not give {result!r} to the last unit; ask for floats")
+    _require_last_unit(value, result)
     if target.kind != "b" and np.any(value.astype(np.int64).astype(target) != value):
         raise OverflowError(f"{target} does not hold {result}")
     return value.astype(np.int64)

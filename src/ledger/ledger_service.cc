@@ -163,7 +163,9 @@ LedgerService::~LedgerService() {
 }
 
 void LedgerService::leave() {
-  const auto farewell = std::async(std::launch::async, [this] { parts_->registration.leave(); });
+  // With no thread to be had it is left undone, and the lease runs out.
+  const auto farewell = std::async(std::launch::async | std::launch::deferred,
+                                   [this] { parts_->registration.leave(); });
   farewell.wait_for(kFarewellTimeout);
   parts_->ledger.shut_down();
 }

@@ -175,7 +175,9 @@ inline constexpr Seconds kVoterSilence{8};
 inline constexpr Seconds kUnregisteredAllowance{60};
 // The manager calls the voters' nodes this often; and this often while one of them is in doubt.
 inline constexpr Seconds kNodeCallInterval{5}, kSuspectCallInterval{30};
-// It says that it is unfit once it has reached none of them this many times in a row.
+// One that was replaced for that stays last among the candidates: long enough to find the next.
+inline constexpr Seconds kSilentNodeMemory = 3 * kUnregisteredAllowance;
+// The manager says that it is unfit once it has reached none of them this many times in a row.
 inline constexpr unsigned kMostVainNodeCalls = 3;
 
 // A voter takes the lead once the leader's node has failed it, and a quorum, for this long. An

@@ -15,6 +15,8 @@ inline constexpr unsigned kSlowThreads = 6;
 inline constexpr unsigned kReservedSlowThreads = 1;  // A user's task there may take seconds.
 inline constexpr unsigned kTransferThreads = 2;      // Move bodies between sockets and files.
 inline constexpr Seconds kThreadIdleTime{20};
+// How soon a lane that the system has refused its only thread asks again.
+inline constexpr Seconds kThreadRetryTime{0.5};
 
 // Every node of a large cluster may call one node at once. Each costs about 1.1 KiB while it waits.
 inline constexpr std::size_t kMaxConnections = 2048;

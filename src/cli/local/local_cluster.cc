@@ -129,6 +129,8 @@ ExitCode DownCommand::run() const {
   const bool replaced =
       cluster.holds_cluster() && cluster.read_nodes().at(0).address != nodes.at(0).address;
   if (replaced) return ExitCode::kSuccess;
+  // Or a parent that ends with its nodes would have the data removed.
+  if (keep_data) stop_parent_watch(cluster);
   stop_nodes(cluster, nodes);
   stop_parent_watch(cluster);  // Last, so that it finishes the work if this is interrupted.
   if (!keep_data) cluster.remove();

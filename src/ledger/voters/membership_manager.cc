@@ -141,7 +141,9 @@ Seconds MembershipManager::make_round(std::stop_token stop) {
   }
   adjust_members(move, members);
   if (move != Move{} || members != voters_among(members)) return kBusyVoterInterval;
-  if (!needs_repair(views, context_.full_set())) keep_failed_candidates({});
+  if (!needs_repair(views, context_.full_set()) && !silent_nodes_.found_any_lately()) {
+    keep_failed_candidates({});
+  }
   if (status) space_.note_fullness(*status);
   if (is_due(last_absent_call_, kAbsentCallInterval)) call_absent_nodes(*nodes, stop);
   return kVoterInterval;

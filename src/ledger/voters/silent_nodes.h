@@ -42,6 +42,9 @@ class SilentNodes {
     }
     since_ = std::move(since);
     last_asked_ = asked;
+    for (const auto& [id, _] : since_) {
+      if (includes(id)) last_found_ = asked;
+    }
     missed_any_ = count(Answer::kNone) > 0;
     const bool vain = missed_any_ && count(Answer::kSound) + count(Answer::kMissesAsker) == 0;
     vain_rounds_ = vain ? vain_rounds_ + 1 : 0;
@@ -53,11 +56,16 @@ class SilentNodes {
     return since_.contains(id) && *last_asked_ >= since_.at(id) + kUnregisteredAllowance;
   }
 
+  // If so, its successor or another voter may yet turn out to have the same fault.
+  bool found_any_lately() const {
+    return last_found_ && *last_asked_ < *last_found_ + kSilentNodeMemory;
+  }
+
   bool may_include_asker() const { return vain_rounds_ >= kMostVainNodeCalls; }
 
  private:
   std::map<MemberId, Clock::time_point> since_;
-  std::optional<Clock::time_point> last_asked_;
+  std::optional<Clock::time_point> last_asked_, last_found_;
   bool missed_any_ = false;   // In the last round.
   unsigned vain_rounds_ = 0;  // In a row: no other node answered.
 };

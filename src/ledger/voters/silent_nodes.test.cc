@@ -1,6 +1,7 @@
 #include "ledger/voters/silent_nodes.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -51,8 +52,23 @@ TEST_F(SilentNodesTest, AndSoIsOneThatAnswersButCannotCall) {
 TEST_F(SilentNodesTest, AManagerThatReachesFewOrThatManyMissBlamesNone) {
   for (const auto answer : {kNone, kMissesAsker}) {
     for (int i = 0; i < 20; ++i) EXPECT_THAT(ask({1, 2, 3}, answer), IsEmpty());
-    EXPECT_FALSE(nodes_.may_include_asker());
   }
+  EXPECT_FALSE(nodes_.may_include_asker());
+}
+
+// A known issue, which is expected to fail: see journal/bug-N960-a-voter-that-cannot-call.md.
+TEST_F(SilentNodesTest, AManagerThatReachesJustOneDoubtsItself) {
+  for (int i = 0; i < 20; ++i) ask({1, 2, 3});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(nodes_.may_include_asker()), "may_include_asker");
+}
+
+TEST_F(SilentNodesTest, ThoseThatWereFoundAreKeptInMindUntilTheirSuccessorsCouldHaveBeen) {
+  ask({1});
+  EXPECT_FALSE(nodes_.found_any_lately());
+  while (ask({1}).empty()) continue;
+  const double found_at = seconds();
+  while (nodes_.found_any_lately()) ask({});
+  EXPECT_NEAR(seconds() - found_at, 180, 5);
 }
 
 TEST_F(SilentNodesTest, AManagerThatReachesNobodySoonDoubtsItself) {

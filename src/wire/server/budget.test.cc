@@ -7,6 +7,7 @@
 #include <latch>
 #include <list>
 
+#include "base/testing/thread_shortage.h"
 #include "wire/http_client.h"
 #include "wire/http_server.h"
 #include "wire/server/expendables.h"
@@ -128,6 +129,16 @@ TEST(ThreadLane, PartiesTakeTurns) {
   lane.post(kBob, [&] { served_before_bob.set_value(served); });
   queued.count_down();
   EXPECT_EQ(served_before_bob.get_future().get(), 0);
+}
+
+TEST(ThreadLane, ALoneTaskRunsThoughThereWasNoThreadForItAtFirst) {
+  std::promise<void> has_run;
+  ThreadLane lane("test", 1);
+  {
+    const ThreadShortage shortage;
+    lane.post([&] { has_run.set_value(); });
+  }
+  EXPECT_EQ(has_run.get_future().wait_for(Seconds{20}), std::future_status::ready);
 }
 
 TEST(ThreadLane, LongTasksOfUsersLeaveAThreadToTheOthers) {

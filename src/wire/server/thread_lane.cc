@@ -39,6 +39,17 @@ void ThreadLane::post(const Party& party, std::function<void()> task) {
   wake_.notify_one();
 }
 
+void ThreadLane::post(std::function<void()> task) {
+  post({}, std::move(task));
+  std::unique_lock lock(mutex_);
+  while (!stopped_ && queued_ > 0 && std::ranges::none_of(slots_, &Slot::running)) {
+    lock.unlock();
+    std::this_thread::sleep_for(kThreadRetryTime);
+    lock.lock();
+    if (!stopped_) start_thread();
+  }
+}
+
 bool ThreadLane::has_backlog() {
   const std::lock_guard lock(mutex_);
   return !tasks_.empty();

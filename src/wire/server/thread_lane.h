@@ -23,7 +23,8 @@ class ThreadLane {
 
   // Tasks must not throw. Once stopped, drops the task.
   void post(const Party& party, std::function<void()> task);
-  void post(std::function<void()> task) { post({}, std::move(task)); }
+  // For a task after which no other may come: waits until the lane has a thread.
+  void post(std::function<void()> task);
   bool has_backlog();
 
   // Waits for running tasks and drops the rest.
