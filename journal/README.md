@@ -477,6 +477,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N984](bug-N984-a-moment-without-threads.md) | A moment in which no thread could be started hung nodes for good, or aborted them |
 | [N985](bug-N985-pythons-exit-removed-kept-data.md) | Python's exit removed a cluster that `down --keep-data` had kept |
 | [N986](bug-N986-the-bound-leaves-out-tls-and-planning.md) | A node's measured peak can pass a plan's bound, with TLS or while it plans (open) |
+| [N987](bug-N987-a-test-missed-a-resumption-at-step-0.md) | A test of a hung disk missed a gang that rightly resumed at step 0 |
 | [N839](bug-N839-a-reused-key-holds-every-planner.md) | One user with a reused key could hold every planner |
 | [N840](bug-N840-a-file-on-its-way-to-drained-nodes.md) | A file on its way was committed on nodes that were safe to stop |
 | [N841](bug-N841-a-dead-disk-under-a-running-node.md) | A disk that died under a running node was repaired only at the scrub's pace |

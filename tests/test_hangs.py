@@ -139,12 +139,19 @@ def assert_resumes_without(job: harrow.Job, *hung: harrow.Node, clock=time.monot
     spared = [gang for gang in gangs if not names & set(gang.nodes)]
     # A gang beside the one that was struck must not pass for its successor.
     others = {gang.range for gang in spared} if spared != gangs else set()
+    # A disk that hangs within a save may let the gang finish its range. Only in the next one, and
+    # only if it has saved nothing there, may its successor begin at step 0.
+    struck = {gang.epoch: gang.range for gang in gangs if gang not in spared}
+    unsaved = {}
 
     def resumed() -> bool:
         status = job.status()
         assert not status.ended, "the job is too short for this test"
+        for gang in status.gangs:
+            if gang.range != struck.get(gang.epoch, gang.range):
+                unsaved[gang.range] = unsaved.get(gang.range, True) and not gang.checkpoint_step
         return any(
-            gang.resumed_at
+            (gang.resumed_at or (gang.resumed_at == 0 and unsaved.get(gang.range)))
             and gang.current_step > gang.resumed_at
             and not names & set(gang.nodes)
             and gang.range not in others
