@@ -23,7 +23,8 @@ At first it did so only until they were in order. A second tester found that two
 
 That tester also found that a leader which can still call one or two of the other voters keeps its vote, and with one the lead too. It blames nobody, since most seem faulty, and does not doubt itself, since some answer.
 A follower is judged only by its calls to the leader. To judge each pair would take a new message, and to depose a leader for three late answers would move the lead on busy hosts. Neither was tried.
-`SilentNodesTest.AManagerThatReachesJustOneDoubtsItself` is expected to fail.
+A third tester found that the next manager forgets who was replaced, and may give that node a vote again, so that five sound voters took 200 s. Never to forget would keep voters off a host for one old fault.
+`SilentNodesTest.AManagerThatReachesJustOneDoubtsItself` and `AndAlsoByTheNextManager` are expected to fail.
 
 ## Test
 

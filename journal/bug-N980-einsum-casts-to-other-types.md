@@ -20,4 +20,4 @@ As for whole operands, no integer is given if it is 2^53 or more, or may be off 
 
 ## Cost
 
-None.
+Such a result is refused even if it happens to be exact, as for `"i->i"` of `[0.5, 2**50]`. Ask for floats.

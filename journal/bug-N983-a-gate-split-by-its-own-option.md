@@ -12,19 +12,23 @@ The check for truncated gates ran only if the circuit's own option splits them. 
 
 ## Fix
 
-It runs for `gate_contract=False` too. A gate passes if it is still in the state, whole or in halves that have lost nothing. Any other is refused if it is weak, if its rank is above the circuit's `max_bond`, or if the state has halves with only its first singular values.
-The first form of this compared bytes, and knew only the circuit's `cutoff`. A second tester found that it refused whole gates with `dagger`, or in singles, and still gave 0 for 0.149 with `max_bond=1`.
+It runs for `gate_contract=False` too. A gate passes if a tensor of the state has its very entries. Any other is refused if the circuit's `cutoff`, `cutoff_mode` or `max_bond` would truncate it, or if two neighbouring tensors multiply to its best approximation of a lower rank.
+That also goes for a gate in whose place a tensor with other entries was found, as happens when merged tensors are as many as the gates.
+
+It took three attempts, and testers broke the first two. The first compared bytes, and knew only the circuit's `cutoff`: it refused whole gates with `dagger`, or in singles, and still gave 0 for 0.149 with `max_bond=1`.
+The second went by singular values and sorted magnitudes, which many gates share: an ISWAP vouched for a truncated RXX, and two Bell pairs were taken for a truncated CX. That tester also found that the circuit's own `max_bond=2` gave 0 for 0.5j, as it had before.
+Its fuzzer then found the merged tensors.
 A circuit that contracts every gate, such as `CircuitDense`, is as before: its state is the `psi` that quimb has made.
 
 ## What is left (open)
 
-A gate that its own `max_bond` or larger `cutoff` has truncated, and that a later gate's `contract=True` has merged with others, is taken as quimb holds it. Nothing in the circuit records either option, and only a simulation could tell the merged tensor from the true one.
+A gate that its own `max_bond` or larger `cutoff` has truncated, and that a later gate's `contract=True` has merged with others, is taken as quimb holds it. So is one in singles, or whose halves have the norm 1 and look like states, behind any contracted gate. Nothing in the circuit records either option, and only a simulation could tell the merged tensor from the true one.
 The one other way is to refuse every circuit in which a gate of two qubits was contracted, and those are ordinary.
 
 ## Test
 
-`test_and_so_is_one_that_was_split_by_an_option_of_its_own` and the three after it, of which the last is expected to fail.
+`test_and_so_is_one_that_was_split_by_an_option_of_its_own` and the six after it, of which the last is expected to fail.
 
 ## Cost
 
-With `gate_contract=False`, a gate weaker than 2e-10 is refused if a `contract` of its own, or of a later gate, has merged it into the state, though it may be intact. So, beside some other gates, is one weaker than about 1e-5, or 3e-3 in singles.
+A gate that has been merged into the state is refused if the circuit's options could have truncated it, though it may be intact. With `gate_contract=False` that is new, and takes a part below 2e-10 of the gate.

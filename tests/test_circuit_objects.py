@@ -368,6 +368,50 @@ def test_but_not_one_that_has_lost_nothing(case):
     assert abs(behind_a_contracted_gate(*case)) == pytest.approx(1)
 
 
+MERGE = {"contract": True}
+
+
+def made_of(options: dict, *gates: tuple) -> qtn.Circuit:
+    circuit = qtn.Circuit(5, **options)
+    for *gate, own in gates:
+        circuit.apply_gate(*gate, **own)
+    return circuit
+
+
+@pytest.mark.parametrize(
+    "options, gates",
+    [
+        ({"gate_contract": "split-gate"}, [("RXX", 1e-11, 0, 1, {}), ("ISWAP", 2, 3, {})]),
+        (WHOLE, [("RZZ", 0.3, 0, 1, SPLIT | {"max_bond": 1}), ("CZ", 2, 3, {})]),
+        ({"gate_opts": {"max_bond": 2}}, [("ISWAP", 3, 4, {}), ("CZ", 3, 4, MERGE)]),
+        ({"gate_opts": {"cutoff_mode": "rsum2"}}, [("RXX", 1e-5, 3, 4, {}), ("CZ", 3, 4, MERGE)]),
+    ],
+)
+def test_no_other_gate_and_no_option_of_the_circuit_hides_a_truncation(options, gates):
+    with pytest.raises(harrow.Refused, match="truncated"):
+        harrow.amplitude(made_of(options, *gates, ("Z", 4, MERGE)), "00000")
+
+
+def test_nor_do_merged_tensors_that_are_as_many_as_the_gates():
+    circuit = made_of(
+        {},
+        ("FSIM", 0.7, 0.3, 0, 1, {}),
+        ("RZZ", 0.7, 1, 0, MERGE),
+        ("RXX", 1e-11, 1, 0, {}),
+        ("RY", 0.7, 1, {}),
+        ("CU3", 0.3, 3.0, 0.7, 1, 0, MERGE),
+    )
+    with pytest.raises(harrow.Refused, match="truncated gate 2"):
+        harrow.amplitude(circuit, "00000")
+
+
+@pytest.mark.parametrize("options", [{}, WHOLE, {"gate_opts": {"max_bond": -1}}])
+def test_other_tensors_are_not_taken_for_the_halves_of_a_truncated_gate(options):
+    pairs = [("H", 1, MERGE), ("CX", 1, 2, MERGE), ("H", 3, MERGE), ("CX", 3, 4, MERGE)]
+    circuit = made_of(options, ("H", 0, {}), *pairs)
+    assert harrow.amplitude(circuit, "11111").value == pytest.approx(8**-0.5)
+
+
 @pytest.mark.xfail(strict=True, reason="a known issue: see N983")
 def test_a_gate_that_its_own_option_truncated_is_refused_though_another_was_merged_into_it():
     circuit = qtn.Circuit(3, **WHOLE)

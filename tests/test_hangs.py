@@ -150,6 +150,13 @@ def assert_resumes_without(job: harrow.Job, *hung: harrow.Node, clock=time.monot
         for gang in status.gangs:
             if gang.range != struck.get(gang.epoch, gang.range):
                 unsaved[gang.range] = unsaved.get(gang.range, True) and not gang.checkpoint_step
+            elif (
+                gang.epoch not in struck
+                and not gang.resumed_at
+                and (gang.range in struck.values() or gang.checkpoint_step > gang.current_step)
+            ):
+                # Its successor must neither repeat the finished range nor pass over a checkpoint.
+                unsaved.update(dict.fromkeys(unsaved, False))
         return any(
             (gang.resumed_at or (gang.resumed_at == 0 and unsaved.get(gang.range)))
             and gang.current_step > gang.resumed_at

@@ -12,7 +12,7 @@ import hashlib
 import itertools
 import math
 import weakref
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Hashable, Sequence
 from typing import Any
 
@@ -27,7 +27,7 @@ from .network import as_doubles, real_exponent
 _LAZY = (False, "auto-split-gate", "split-gate", "swap-split-gate")
 _DEFAULT_CUTOFF = 1e-10  # quimb's, relative to a gate's largest singular value.
 _SPLIT_ROUNDINGS = 32  # In units of the last place, what splitting a 4 x 4 matrix may change.
-_ROUNDING = {"float32": 1e-6, "float64": 1e-11}  # Ample, for telling a gate in a state.
+_SQUARE_ROUNDING = 1e-14  # Likewise, as a share of its squared norm.
 _CONTROL = np.array([np.eye(2), np.diag([0, 1])])
 
 # Reading takes longer than many an amplitude. By circuit: its digest then, and what was read.
@@ -64,11 +64,14 @@ def _read(circuit: Any, psi: Any) -> Circuit:
 
     rest = _Rest(psi, wires, circuit.gate_opts)
     unread, gates = list(circuit.gates if isinstance(circuit, LazyCircuit) else []), []
+    changed = {}  # A tensor of the right shape was taken for these, but has other entries.
     while unread and (found := rest.take_off(unread[-1])) is not None:
         gates += found
-        unread.pop()
+        gate = unread.pop()
+        if rest.last_differed:
+            changed[len(unread)] = gate
     if circuit.gate_opts.get("contract") in _LAZY:
-        _require_none_truncated(unread, rest.tensors, circuit.gate_opts)
+        _require_none_truncated(dict(enumerate(unread)) | changed, rest.tensors, circuit.gate_opts)
 
     read = Circuit(circuit.N, InitialState(rest.tensors, rest.wires, real_exponent(psi.exponent)))
     for gate in reversed(gates):
@@ -86,6 +89,7 @@ class _Rest:
         if not all(np.isfinite(array).all() for array, _ in self.tensors):
             raise Refused("a tensor of the circuit's state is not finite")
         self.wires = list(wires)
+        self.last_differed = False  # What was taken off last, from its gate.
         self._site_ind = psi.site_ind
         self._qubits = {wire: qubit for qubit, wire in enumerate(wires)}
         self._uses = Counter(label for _, labels in self.tensors for label in labels)
@@ -93,6 +97,7 @@ class _Rest:
 
     def take_off(self, gate: Any) -> list[Gate] | None:
         """None, with nothing changed, unless the last tensors are this gate."""
+        self.last_differed = False
         qubits, controls = (
             [self._qubits[self._site_ind(site)] for site in sites]
             for sites in (gate.qubits, gate.controls or ())
@@ -120,6 +125,7 @@ class _Rest:
         for _, turned in self._turns(matrix):
             if np.array_equal(turned.astype(np.result_type(held, 1j)), held[0]):
                 return [Gate(turned, qubits)]
+        self.last_differed = True
         return [Gate(held[0], qubits)]
 
     def _split(self, matrix: np.ndarray, qubits: list[int]) -> list[Gate] | None:
@@ -218,70 +224,98 @@ def _by_half(matrix: np.ndarray, crossed: int) -> np.ndarray:
 
 
 def _require_none_truncated(
-    gates: Sequence[Any], held: Sequence[Tensor], options: dict[str, Any]
+    gates: dict[int, Any], held: Sequence[Tensor], options: dict[str, Any]
 ) -> None:
     """These are left as quimb holds them, which may round them, but must not drop a part."""
-    pieces, missing = _Pieces(held) if gates else None, []
+    if not gates:
+        return
+    whole = [array.reshape(4, 4) for array, _ in held if array.shape == (2, 2, 2, 2)]
+    products = _products_of_halves(held)
     # A parametrized gate is never split, so it has the first claim to a whole one.
-    for number, gate in sorted(enumerate(gates), key=lambda one: not one[1].parametrize):
-        if len(gate.qubits) == 2 and not gate.controls and not gate.special:
-            array = as_doubles(_array(gate), f"the matrix of {gate.label}")
-            matrix = array.reshape(math.isqrt(array.size), -1)
-            spectra = [_spectrum(_by_half(matrix, crossed)) for crossed in (0, 1)]
-            if not pieces.take(matrix, spectra) and not gate.parametrize:
-                missing.append((number, spectra))
-    cutoff, most = options.get("cutoff", _DEFAULT_CUTOFF), options.get("max_bond") or math.inf
-    for number, spectra in missing:
-        # Unless it is told which way to split a gate, quimb takes that of the lower rank.
-        ways = {"split-gate": spectra[:1], "swap-split-gate": spectra[1:]}
-        if min(map(len, ways.get(options["contract"], spectra))) > most or any(
-            np.any(values < 2 * cutoff * values[:1]) or pieces.has_part_of(values)
-            for values in spectra
-        ):
+    for number, gate in sorted(gates.items(), key=lambda one: not one[1].parametrize):
+        if len(gate.qubits) != 2 or gate.controls or gate.special:
+            continue
+        array = as_doubles(_array(gate), f"the matrix of {gate.label}")
+        matrix = array.reshape(math.isqrt(array.size), -1)
+        if _take_whole(matrix, whole) or gate.parametrize:
+            continue
+        if _would_truncate(options, matrix) or _is_seen_truncated(matrix, products):
             raise Refused(
                 f"quimb may have truncated gate {number}, and has contracted or changed gate "
-                f"{len(gates) - 1}; make the circuit with gate_contract=False, and give no "
+                f"{max(gates)}; make the circuit with gate_contract=False, and give no "
                 "gate a `contract` of its own"
             )
 
 
-class _Pieces:
-    """What may be gates of two qubits in a state, by numbers that no turn of a gate changes."""
-
-    def __init__(self, held: Sequence[Tensor]):
-        self._whole = [np.sort(abs(array).ravel()) for array, _ in held if array.ndim == 4]
-        self._split = []
-        for (left, first), (right, second) in itertools.pairwise(held):
-            bond = list(set(first) & set(second))  # One of size 1 has been squeezed out.
-            if len(bond) <= 1 and left.ndim == right.ndim == 2 + len(bond):
-                axes = [[labels.index(label) for label in bond] for labels in (first, second)]
-                if left.size * right.size == 16 * math.prod(left.shape[n] for n in axes[0]) ** 2:
-                    self._split.append(_spectrum(np.tensordot(left, right, axes).reshape(4, 4)))
-
-    def take(self, matrix: np.ndarray, spectra: list[np.ndarray]) -> bool:
-        """Whether the gate is there, whole or in halves that have lost nothing."""
-        for known, forms in (self._whole, [np.sort(abs(matrix).ravel())]), (self._split, spectra):
-            for place, piece in enumerate(known):
-                if any(_are_alike(piece, form, _ROUNDING["float32"]) for form in forms):
-                    del known[place]
-                    return True
-        return False
-
-    def has_part_of(self, spectrum: np.ndarray) -> bool:
-        return any(
-            _are_alike(piece, spectrum[: len(piece)], _ROUNDING[piece.dtype.name])
-            for piece in self._split
-        )
+def _take_whole(matrix: np.ndarray, whole: list[np.ndarray]) -> bool:
+    """Removes one with its very entries. `dagger` conjugates them, and turns only the labels."""
+    for place, held in enumerate(whole):
+        own = matrix.astype(np.result_type(held, 1j))
+        if np.array_equal(own, held) or np.array_equal(own.conj(), held):
+            del whole[place]
+            return True
+    return False
 
 
-def _spectrum(matrix: np.ndarray) -> np.ndarray:
+def _spectrum(by_half: np.ndarray) -> np.ndarray:
     """The singular values that are more than rounding."""
-    values = np.linalg.svd(matrix, compute_uv=False)
+    values = np.linalg.svd(by_half, compute_uv=False)
     return values[values > _SPLIT_ROUNDINGS * np.finfo(values.dtype).eps * values[0]]
 
 
-def _are_alike(first: np.ndarray, second: np.ndarray, tolerance: float) -> bool:
-    return first.shape == second.shape and bool(np.all(abs(first - second) <= tolerance * second))
+def _would_truncate(options: dict[str, Any], matrix: np.ndarray) -> bool:
+    """Whether a split with the circuit's options may drop a part."""
+    spectra = [_spectrum(_by_half(matrix, crossed)) for crossed in (0, 1)]
+    cutoff, mode = options.get("cutoff", _DEFAULT_CUTOFF) or 0, options.get("cutoff_mode", "rel")
+    if str(mode).endswith("2") and cutoff > 0:  # It limits a sum of squares.
+        cutoff = math.sqrt(cutoff)
+    for values in spectra:
+        scale = values[:1] if mode == "rel" else max(1, values.sum())
+        if np.any(values < 2 * cutoff * scale):
+            return True
+    most, (plain, crossed) = options.get("max_bond") or -1, map(len, spectra)
+    if most < 0 or not options["contract"]:
+        return False
+    # Left to itself, quimb compares the two ways after it has truncated both.
+    chosen = crossed if crossed < min(plain, most) else plain
+    return {"split-gate": plain, "swap-split-gate": crossed}.get(options["contract"], chosen) > most
+
+
+def _products_of_halves(held: Sequence[Tensor]) -> dict[int, np.ndarray]:
+    """Of neighbours in doubles that may be a gate's halves: by rank, in each order of axes."""
+    rows = defaultdict(list)
+    for (left, first), (right, second) in itertools.pairwise(held):
+        bond = list(set(first) & set(second))  # One of size 1 has been squeezed out.
+        if len(bond) > 1 or not left.ndim == right.ndim == 2 + len(bond):
+            continue
+        axes = [[labels.index(label) for label in bond] for labels in (first, second)]
+        # A split evens their norms out. Those of norm 1 are more likely two states.
+        norm = np.linalg.norm(left)
+        if not math.isclose(norm, np.linalg.norm(right)) or math.isclose(norm, 1):
+            continue
+        product = np.tensordot(left, right, axes)
+        if product.shape == (2, 2, 2, 2) and np.finfo(product.dtype).bits == 64:
+            orders = (0, 1, 2, 3), (1, 0, 2, 3), (0, 1, 3, 2), (1, 0, 3, 2)
+            rows[left.size // 4] += [product.transpose(order).ravel() for order in orders]
+    return {rank: np.unique(np.array(own, complex), axis=0) for rank, own in rows.items()}
+
+
+def _is_seen_truncated(matrix: np.ndarray, products: dict[int, np.ndarray]) -> bool:
+    """Whether a product is the best approximation of the gate that has a lower rank.
+
+    Such a one is a projection, so its square is its overlap with the gate.
+    """
+    if matrix.size != 16:
+        return False
+    for crossed in (0, 1):
+        by_half = _by_half(matrix, crossed)
+        for rank, kept in enumerate(np.cumsum(_spectrum(by_half)[:-1] ** 2), start=1):
+            rows = products.get(rank, np.empty((0, 16)))
+            near = rows[abs(np.sum(abs(rows) ** 2, axis=1) - kept) <= _SQUARE_ROUNDING * kept]
+            overlaps = near @ np.transpose([by_half.ravel().conj(), by_half.ravel()])
+            if np.any(abs(overlaps - kept) <= _SQUARE_ROUNDING * kept):
+                return True
+    return False
 
 
 def _array(gate: Any) -> Any:

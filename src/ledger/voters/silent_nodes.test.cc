@@ -71,6 +71,14 @@ TEST_F(SilentNodesTest, ThoseThatWereFoundAreKeptInMindUntilTheirSuccessorsCould
   EXPECT_NEAR(seconds() - found_at, 180, 5);
 }
 
+// A known issue, which is expected to fail: see journal/bug-N960-a-voter-that-cannot-call.md.
+TEST_F(SilentNodesTest, AndAlsoByTheNextManager) {
+  while (ask({1}).empty()) continue;
+  nodes_ = {};
+  ask({});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(nodes_.found_any_lately()), "found_any_lately");
+}
+
 TEST_F(SilentNodesTest, AManagerThatReachesNobodySoonDoubtsItself) {
   ask({});
   ask({1, 2, 3, 4});

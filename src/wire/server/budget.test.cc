@@ -1,6 +1,7 @@
 // Nobody can take what another needs: memory, a place for a connection, or a turn in a lane.
 #include "wire/server/budget.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <future>
@@ -139,6 +140,18 @@ TEST(ThreadLane, ALoneTaskRunsThoughThereWasNoThreadForItAtFirst) {
     lane.post([&] { has_run.set_value(); });
   }
   EXPECT_EQ(has_run.get_future().wait_for(Seconds{20}), std::future_status::ready);
+}
+
+// A known issue, which is expected to fail: see journal/bug-N984-a-moment-without-threads.md.
+TEST(ThreadLane, AndSoDoesAPartys) {
+  std::promise<void> has_run;
+  ThreadLane lane("test", 1);
+  {
+    const ThreadShortage shortage(/*until_destroyed=*/true);
+    lane.post(kAda, [&] { has_run.set_value(); });
+  }
+  const bool runs = has_run.get_future().wait_for(Seconds{2}) == std::future_status::ready;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(runs), "runs");
 }
 
 TEST(ThreadLane, LongTasksOfUsersLeaveAThreadToTheOthers) {
