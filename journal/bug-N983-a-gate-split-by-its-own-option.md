@@ -18,6 +18,9 @@ That also goes for a gate in whose place a tensor with other entries was found, 
 It took three attempts, and testers broke the first two. The first compared bytes, and knew only the circuit's `cutoff`: it refused whole gates with `dagger`, or in singles, and still gave 0 for 0.149 with `max_bond=1`.
 The second went by singular values and sorted magnitudes, which many gates share: an ISWAP vouched for a truncated RXX, and two Bell pairs were taken for a truncated CX. That tester also found that the circuit's own `max_bond=2` gave 0 for 0.5j, as it had before.
 Its fuzzer then found the merged tensors.
+
+A third tester found that a whole gate in the initial state vouched for a truncated one, that `cutoff_mode` was missed as a number, that a split with another `method` gave 5.85e-9 for 5e-9, and that reading had become quadratic.
+A whole gate now vouches only with `gate_contract=False`, and is looked up by its bytes. A gate that another method split, and that cannot be made whole, is refused. Only its tests and that tester's scripts have tried this last part.
 A circuit that contracts every gate, such as `CircuitDense`, is as before: its state is the `psi` that quimb has made.
 
 ## What is left (open)
@@ -27,7 +30,7 @@ The one other way is to refuse every circuit in which a gate of two qubits was c
 
 ## Test
 
-`test_and_so_is_one_that_was_split_by_an_option_of_its_own` and the six after it, of which the last is expected to fail.
+`test_and_so_is_one_that_was_split_by_an_option_of_its_own` and the seven after it, of which the last is expected to fail.
 
 ## Cost
 

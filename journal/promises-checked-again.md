@@ -220,3 +220,29 @@ The independent check ran twice, at a load of 65 to 311. No number was wrong, an
 Three more repairs were timed at 140 to 156 s, though no look at the copies had failed. None of this was tried again on quiet cores.
 
 A short soak ran beside the second, with seeds 40001 and 40002, and **failed**: 14 faults, 70 jobs, 2 violations, both in the first seed. One job finished no step for 84 s: it was regrouped three times, and its saves took 9 to 20 s. A small job waited for its turn for over 180 s. Neither is mended.
+
+## The end of the round
+
+Testers of the core, the clients and the operator's tools worked on `74cfd29`, and found N981, N982 and N984. The tester of the clients found nothing, but two leads became N983 and N985. Four more attacked the fixes, and each found gaps or harm; see those files, N960 and N980.
+
+The independent check ran twice, at a load of 85 to 340. No number was wrong, no job or result was lost, and no node passed its cap. The largest error without an alarm was 4.2e-14. Nearly every run with TLS reported [N986](bug-N986-the-bound-leaves-out-tls-and-planning.md).
+
+| commit | seeds | faults | jobs | other reports |
+|---|---|---|---|---|
+| `74cfd29` | 9000 to 9004, 9010 to 9013, 9020 to 9023 | 774 | 2,929 | N960, four times, and N961. Four submissions waited 63 to 81 s (N872), and two jobs 73 and 88 s for their turn. Three checkpoints were lost to three or more failed holders. One repair could not be verified. |
+| `1a0c27a` | 9100 to 9103 | 433 | 2,056 | Two submissions took 72 and 64 s, the second since the recorder chose a paused node twice. One repair was seen to be whole only after 128 s, which is not explained. |
+
+Seed 9100 is incomplete: its fault driver crashed after 257 s, since it could seize no thread. That left 16 jobs and calls unjudged. It also counted too few copies for three jobs, but after they had ended.
+
+The soak at `1a0c27a`, with seeds 41000 to 41004, **failed**: 236 faults, 964 jobs, 3 violations, all in 41002. One job stood for 62 s while other tests overloaded its cores, and two waited 75 and 79 s after making way (N871).
+Those other tests were ten runs of the hung disk's. They got so little of the same cores that none ended within its 180 s, though the two whose logs were read kept advancing.
+
+| also | at | outcome |
+|---|---|---|
+| the scripts of the bugs that were listed at the start | `0cec6e6` | 111 of 112 passed, all but S12's. In a second run of part S, on crowded cores, S10c's failed too, with 25 s unsaved. |
+| 5,000 random circuits | `0cec6e6` | None of 50,000 calls was wrong or raised. |
+| the accuracy trials | `0cec6e6` | They passed: 4,092 trials, no miss in 786, and 12 false alarms in 2,384. |
+| 50 rolling restarts, and 50 drains with two kills | `359009d` | All 980 and 1,204 jobs had their right results. |
+| the whole run of the tests | `359009d` | One failed: [N987](bug-N987-a-test-missed-a-resumption-at-step-0.md). |
+
+After `1a0c27a` only tests and the reading of quimb circuits changed. The sanitizers, the fuzzers' long runs, the mutants and the timing were not repeated.

@@ -383,6 +383,8 @@ def made_of(options: dict, *gates: tuple) -> qtn.Circuit:
     [
         ({"gate_contract": "split-gate"}, [("RXX", 1e-11, 0, 1, {}), ("ISWAP", 2, 3, {})]),
         (WHOLE, [("RZZ", 0.3, 0, 1, SPLIT | {"max_bond": 1}), ("CZ", 2, 3, {})]),
+        ({"gate_opts": {"cutoff_mode": 4}}, [("RXX", 1e-5, 3, 4, {}), ("CZ", 3, 4, MERGE)]),
+        ({"gate_opts": {"method": "svd:eig"}}, [("RXX", 1e-8, 3, 4, {})]),
         ({"gate_opts": {"max_bond": 2}}, [("ISWAP", 3, 4, {}), ("CZ", 3, 4, MERGE)]),
         ({"gate_opts": {"cutoff_mode": "rsum2"}}, [("RXX", 1e-5, 3, 4, {}), ("CZ", 3, 4, MERGE)]),
     ],
@@ -390,6 +392,13 @@ def made_of(options: dict, *gates: tuple) -> qtn.Circuit:
 def test_no_other_gate_and_no_option_of_the_circuit_hides_a_truncation(options, gates):
     with pytest.raises(harrow.Refused, match="truncated"):
         harrow.amplitude(made_of(options, *gates, ("Z", 4, MERGE)), "00000")
+
+
+def test_nor_does_a_whole_gate_in_the_initial_state():
+    weak = ("RXX", 1e-11, 0, 1, {})
+    circuit = made_of({"psi0": made_of(WHOLE, weak).psi}, weak, ("Z", 4, MERGE))
+    with pytest.raises(harrow.Refused, match="truncated"):
+        harrow.amplitude(circuit, "11000")
 
 
 def test_nor_do_merged_tensors_that_are_as_many_as_the_gates():

@@ -229,7 +229,9 @@ def _require_none_truncated(
     """These are left as quimb holds them, which may round them, but must not drop a part."""
     if not gates:
         return
-    whole = [array.reshape(4, 4) for array, _ in held if array.shape == (2, 2, 2, 2)]
+    # Where gates are split by default, a whole one may be the initial state's.
+    fours = [] if options["contract"] else [one for one, _ in held if one.shape == (2, 2, 2, 2)]
+    whole = Counter(_entries(array, np.result_type(array, 1j)) for array in fours)
     products = _products_of_halves(held)
     # A parametrized gate is never split, so it has the first claim to a whole one.
     for number, gate in sorted(gates.items(), key=lambda one: not one[1].parametrize):
@@ -247,12 +249,15 @@ def _require_none_truncated(
             )
 
 
-def _take_whole(matrix: np.ndarray, whole: list[np.ndarray]) -> bool:
+def _entries(array: np.ndarray, dtype: Any) -> bytes:
+    return (array.astype(dtype) + 0).tobytes()  # The sum has no negative zero.
+
+
+def _take_whole(matrix: np.ndarray, whole: Counter[bytes]) -> bool:
     """Removes one with its very entries. `dagger` conjugates them, and turns only the labels."""
-    for place, held in enumerate(whole):
-        own = matrix.astype(np.result_type(held, 1j))
-        if np.array_equal(own, held) or np.array_equal(own.conj(), held):
-            del whole[place]
+    for turned, dtype in itertools.product((matrix, matrix.conj()), (np.complex128, np.complex64)):
+        if whole[entries := _entries(turned, dtype)] > 0:
+            whole[entries] -= 1
             return True
     return False
 
@@ -267,10 +272,12 @@ def _would_truncate(options: dict[str, Any], matrix: np.ndarray) -> bool:
     """Whether a split with the circuit's options may drop a part."""
     spectra = [_spectrum(_by_half(matrix, crossed)) for crossed in (0, 1)]
     cutoff, mode = options.get("cutoff", _DEFAULT_CUTOFF) or 0, options.get("cutoff_mode", "rel")
-    if str(mode).endswith("2") and cutoff > 0:  # It limits a sum of squares.
+    if options["contract"] and options.get("method", "svd") not in ("svd", "auto"):
+        return True  # Such a split may keep only half the digits.
+    if mode in ("sum2", "rsum2", 3, 4) and cutoff > 0:  # It limits a sum of squares.
         cutoff = math.sqrt(cutoff)
     for values in spectra:
-        scale = values[:1] if mode == "rel" else max(1, values.sum())
+        scale = values[:1] if mode in ("rel", 2) else max(1, values.sum())
         if np.any(values < 2 * cutoff * scale):
             return True
     most, (plain, crossed) = options.get("max_bond") or -1, map(len, spectra)
@@ -286,7 +293,7 @@ def _products_of_halves(held: Sequence[Tensor]) -> dict[int, np.ndarray]:
     rows = defaultdict(list)
     for (left, first), (right, second) in itertools.pairwise(held):
         bond = list(set(first) & set(second))  # One of size 1 has been squeezed out.
-        if len(bond) > 1 or not left.ndim == right.ndim == 2 + len(bond):
+        if len(bond) > 1 or left.size > 16 or not left.ndim == right.ndim == 2 + len(bond):
             continue
         axes = [[labels.index(label) for label in bond] for labels in (first, second)]
         # A split evens their norms out. Those of norm 1 are more likely two states.
