@@ -306,7 +306,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N205](bug-N205-room-made-at-the-furthest-checkpoint.md) | On tight disks a job gave up its furthest checkpoint before it had saved a later one |
 | [N206](bug-N206-narrowed-capture-kept-old-shards.md) | A checkpoint that was repaired in a narrower code kept its old shards, and a restore did not follow a repair |
 | [N207](bug-N207-held-thread-froze-its-node.md) | Tests that hold a job still sometimes froze a whole node, and gangs broke before the test's own fault |
-| [N240](bug-N240-slow-node-computes-snapshots-again.md) | A job of environments took 68 s to resume, on a node that was ten times too slow (open) |
+| [N240](bug-N240-slow-node-computes-snapshots-again.md) | A job of environments took 68 s to resume, on a node that was ten times too slow |
 | [N260](bug-N260-holes-in-the-heap.md) | A node that planned, coordinated and computed went over its memory cap |
 | [N261](bug-N261-tests-of-links-crowd-out-calls.md) | A large gang's tests of its links kept other nodes' calls from the member that it waited for |
 | [N262](bug-N262-fuzzers-did-not-compile.md) | `make fuzz` did not compile, and `make mutants` let one mutant pass |
@@ -436,7 +436,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N822](bug-N822-product-ends-before-any-save.md) | A long product could run with no checkpoint tried |
 | [N830](bug-N830-an-unsure-integer-zero.md) | einsum gave the integer 0 for -1 |
 | [N831](bug-N831-an-infinity-unequal-to-itself.md) | An infinite result did not equal infinity |
-| [N822](bug-N822-product-ends-before-any-save.md) | Under load, a product of a few seconds can end before any checkpoint is tried (open) |
+| [N822](bug-N822-product-ends-before-any-save.md) | A long product could run with no checkpoint tried |
 | [N850](bug-N850-linked-scratch-folder.md) | A start emptied the target of a link at `store/scratch` |
 | [N851](bug-N851-disturbed-recoveries.md) | `recover` failed if a disk hung meanwhile, and waited five minutes behind another `recover` |
 | [N852](bug-N852-killed-version-check.md) | A node exited if its `etcd --version` was killed |
