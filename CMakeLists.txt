@@ -13,7 +13,7 @@ endif()
 # No NDEBUG and no -march=native: checks stay on, and one binary serves Intel and AMD nodes.
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 
-# Sanitizers find faults of memory and threads (journal/sanitizers-and-fuzzing.md). They are off
+# Sanitizers find faults of memory and threads (journal/decisions/sanitizers-and-fuzzing.md). They are off
 # because they slow the kernels too much for most tests; by how much was not measured. `make sanitize`
 # and `make fuzz` turn them on, for after a change to threads or to a parser.
 set(HARROW_SANITIZE "" CACHE STRING "Sanitizers to build with: address,undefined or thread")

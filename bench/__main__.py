@@ -34,18 +34,21 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("name", choices=NAMES)
     parser.add_argument("--seed", type=int, default=0)
     # These switches are off because published figures are for the frozen workloads
-    # (journal/baseline.md). `--small` does a tenth of the work, for a quick comparison. The others
-    # gain nothing as such: turn them on to time another form of the work. journal/checked-night.md
-    # has `--plain` and `--verify`, and journal/night-timed-again.md has `--real`.
+    # (journal/measurements/baseline.md). `--small` does a tenth of the work, for a quick
+    # comparison. The others gain nothing as such: turn them on to time another form of the work.
+    # journal/measurements/checked-night.md has `--plain` and `--verify`, and
+    # journal/measurements/night-timed-again.md has `--real`.
     parser.add_argument("--small", action="store_true", help="the same widths, a tenth of the work")
     parser.add_argument("--plain", action="store_true", help="as a physicist would write it")
     parser.add_argument("--real", action="store_true", help="plain, and with every lattice real")
     parser.add_argument("--verify", choices=["yes", "no"], help="submit with verify=True or False")
-    # For a full queue in place of a steady one. It was not timed (journal/night-timed-again.md).
+    # For a full queue in place of a steady one. It was not timed
+    # (journal/measurements/night-timed-again.md).
     parser.add_argument("--at-once", action="store_true", help="submit all jobs at the start")
     parser.add_argument("--times", type=float, default=1, help="a multiple or fraction of its jobs")
     parser.add_argument("--kills", type=int, help="kill this many busy nodes, evenly spaced")
-    # To see what splitting and merging save (journal/checked-splits.md, journal/real-norms.md).
+    # To see what splitting and merging save (journal/decisions/checked-splits.md,
+    # journal/decisions/real-norms.md).
     parser.add_argument(
         "--whole-tensors", action="store_true", help="split no gate, and merge no norm"
     )

@@ -90,7 +90,7 @@ def main() -> None:
     )
     parser.add_argument("--seed", type=int, default=0)
     # A tenth of the work, for a quick trial. Off because published figures are for the whole
-    # workload (journal/environments.md).
+    # workload (journal/decisions/environments.md).
     parser.add_argument("--small", action="store_true")
     arguments = parser.parse_args()
     with (

@@ -11,128 +11,128 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 
 | | what was decided |
 |---|---|
-| **[Order search](order-search.md)** | Make trees by sweeps, by bisection and greedily; anneal and slice each; keep the one predicted to be fastest. |
-| **[Layouts](layouts.md)** | Reorder steps that commute, and place the exchanges by a shortest path. Cheap exchanges beat few. |
-| [No cliffs](planner-cliffs.md) | Sweeps are repaired where they are dearest, and meet at the open indices. A refusal comes only after the whole budget. |
-| [Cheaper plans](cheaper-plans.md) | Sweeps turn at the end of a row. Light cones were built, and removed. |
-| [Planning for less time](planning-time.md) | Each optional stage is weighed against what it is likely to save. Deep circuits' stretches were already as long as we could make them. |
-| [The ends of a sweep](sweep-ends.md) | The first and last rows are two halves and a matrix product, which no longer costs nodes. A tensor that lives inside a phase is not charged for traffic. |
-| [Diagonal gates](diagonals.md) | Join the indices on which a tensor is diagonal, so that such gates merge, commute and need no exchange. |
-| [Splitting gates](splitting.md) | Split small tensors of low rank, where that is no more than a rounding and saves flops. |
-| [Checking a rounded split](checked-splits.md) | Pairs of runs with shifted halves have the whole network's value as their mean, so it need not be contracted. A doubt falls back to it. |
-| [Real norms](real-norms.md) | Rewrite a ket and its conjugate as a real network: with merged sites for small bonds, and two real halves as one complex tensor for large ones. |
-| [The memory bound](memory-bound.md) | Report two bounds: for the plan's own gang, and for the smallest. |
-| [Measured rates](rates.md) | Time each idle host with the engine's own kernels and transport, and predict from that. |
-| [Resuming at production scale](resume-time.md) | Give a job enough nodes to resume within 60 s, or warn that it cannot. |
+| **[Order search](decisions/order-search.md)** | Make trees by sweeps, by bisection and greedily; anneal and slice each; keep the one predicted to be fastest. |
+| **[Layouts](decisions/layouts.md)** | Reorder steps that commute, and place the exchanges by a shortest path. Cheap exchanges beat few. |
+| [No cliffs](decisions/planner-cliffs.md) | Sweeps are repaired where they are dearest, and meet at the open indices. A refusal comes only after the whole budget. |
+| [Cheaper plans](decisions/cheaper-plans.md) | Sweeps turn at the end of a row. Light cones were built, and removed. |
+| [Planning for less time](decisions/planning-time.md) | Each optional stage is weighed against what it is likely to save. Deep circuits' stretches were already as long as we could make them. |
+| [The ends of a sweep](decisions/sweep-ends.md) | The first and last rows are two halves and a matrix product, which no longer costs nodes. A tensor that lives inside a phase is not charged for traffic. |
+| [Diagonal gates](decisions/diagonals.md) | Join the indices on which a tensor is diagonal, so that such gates merge, commute and need no exchange. |
+| [Splitting gates](decisions/splitting.md) | Split small tensors of low rank, where that is no more than a rounding and saves flops. |
+| [Checking a rounded split](decisions/checked-splits.md) | Pairs of runs with shifted halves have the whole network's value as their mean, so it need not be contracted. A doubt falls back to it. |
+| [Real norms](decisions/real-norms.md) | Rewrite a ket and its conjugate as a real network: with merged sites for small bonds, and two real halves as one complex tensor for large ones. |
+| [The memory bound](decisions/memory-bound.md) | Report two bounds: for the plan's own gang, and for the smallest. |
+| [Measured rates](decisions/rates.md) | Time each idle host with the engine's own kernels and transport, and predict from that. |
+| [Resuming at production scale](decisions/resume-time.md) | Give a job enough nodes to resume within 60 s, or warn that it cannot. |
 
 ## Computing
 
 | | what was decided |
 |---|---|
-| **[Kernels](kernels.md)** | Fuse several steps on a tile that stays in cache. |
-| [Complex products](complex-products.md) | Four real multiplications, since three lost up to 55 times more on a quench. Large well-mixed matrices keep three. |
-| [Tiles](tiles.md) | Copy tiles a chunk at a time, and write pieces where their input was. |
-| [Many threads in a node](threads.md) | Each thread takes whole slices or whole blocks where the memory allows, and shares a pass only where it does not. |
-| [Reuse between slices](reuse.md) | Work that a sliced index does not touch is done once for all its values. |
-| [Exchanges in place](exchanges.md) | Computing never waits, and a member receives whenever it has room. |
-| [Moving less](moving-less.md) | The longest-lived indices choose a block's owner, and small pieces share a message. |
-| [What a byte costs](bytes.md) | On loopback the computing thread reads small messages itself. No larger saving was found. |
-| [Cheaper exchanges](cheaper-exchanges.md) | Links keep sending across a place for a checkpoint, and gangs get sizes at which they send less. No cheaper byte was found. |
-| **[The distributed multiply](distributed-multiply.md)** | SUMMA with one panel streamed and the inner extent split, which sends 1.09 times COSMA's bytes. |
-| [Idle cores](idle-cores.md) | On a crowded host, computing threads move themselves to shorter queues. Binding them lost. |
-| [One kernel for four element types](one-kernel.md) | Rows of one cache line, and lanes changed by transposing. Real and single runs are 2 to 5 times as fast; complex doubles are no faster. |
-| [Three multiplications in the passes](three-in-passes.md) | For well-mixed operands, rounded so that their sums are exact. With tighter loops, complex passes are 7 to 13% faster. |
-| [Element types outside the kernels](element-types.md) | The executor moves bytes. A plan is for real or complex doubles, and any run of it can be in single precision. |
-| [Environments](environments.md) | Differentiate the finished program, keep snapshots at narrow places, and read expectation values off identities. |
-| [Snapshots on disk](snapshots-on-disk.md) | A plain file that is lost with its gang; the next gang computes again whatever a checkpoint left out. |
+| **[Kernels](decisions/kernels.md)** | Fuse several steps on a tile that stays in cache. |
+| [Complex products](decisions/complex-products.md) | Four real multiplications, since three lost up to 55 times more on a quench. Large well-mixed matrices keep three. |
+| [Tiles](decisions/tiles.md) | Copy tiles a chunk at a time, and write pieces where their input was. |
+| [Many threads in a node](decisions/threads.md) | Each thread takes whole slices or whole blocks where the memory allows, and shares a pass only where it does not. |
+| [Reuse between slices](decisions/reuse.md) | Work that a sliced index does not touch is done once for all its values. |
+| [Exchanges in place](decisions/exchanges.md) | Computing never waits, and a member receives whenever it has room. |
+| [Moving less](decisions/moving-less.md) | The longest-lived indices choose a block's owner, and small pieces share a message. |
+| [What a byte costs](decisions/bytes.md) | On loopback the computing thread reads small messages itself. No larger saving was found. |
+| [Cheaper exchanges](decisions/cheaper-exchanges.md) | Links keep sending across a place for a checkpoint, and gangs get sizes at which they send less. No cheaper byte was found. |
+| **[The distributed multiply](decisions/distributed-multiply.md)** | SUMMA with one panel streamed and the inner extent split, which sends 1.09 times COSMA's bytes. |
+| [Idle cores](decisions/idle-cores.md) | On a crowded host, computing threads move themselves to shorter queues. Binding them lost. |
+| [One kernel for four element types](decisions/one-kernel.md) | Rows of one cache line, and lanes changed by transposing. Real and single runs are 2 to 5 times as fast; complex doubles are no faster. |
+| [Three multiplications in the passes](decisions/three-in-passes.md) | For well-mixed operands, rounded so that their sums are exact. With tighter loops, complex passes are 7 to 13% faster. |
+| [Element types outside the kernels](decisions/element-types.md) | The executor moves bytes. A plan is for real or complex doubles, and any run of it can be in single precision. |
+| [Environments](decisions/environments.md) | Differentiate the finished program, keep snapshots at narrow places, and read expectation values off identities. |
+| [Snapshots on disk](decisions/snapshots-on-disk.md) | A plain file that is lost with its gang; the next gang computes again whatever a checkpoint left out. |
 
 ## Accuracy
 
 | | what was decided |
 |---|---|
-| **[Checked by default](checked-by-default.md)** | Bound every error by a proof, or measure it by further runs, with a margin that narrows as they agree. |
-| [Trials against integers](blind-spots.md) | Try the checks on underflow, small cancellations and absorbed terms, against exact values. |
-| [Error estimates](error-estimates.md) | Always follow the cancellation in each step. That running estimate is all that an unchecked job has. |
-| [Thinly spread loss](thinly-spread-loss.md) | Since replaced: real networks carried a perturbation in their imaginary parts, and complex ones were probed. |
-| [Hidden symmetry](hidden-symmetry.md) | Since replaced: a complex job ran twice if it had a symmetry that no exact zeros enforced. |
+| **[Checked by default](decisions/checked-by-default.md)** | Bound every error by a proof, or measure it by further runs, with a margin that narrows as they agree. |
+| [Trials against integers](decisions/blind-spots.md) | Try the checks on underflow, small cancellations and absorbed terms, against exact values. |
+| [Error estimates](decisions/error-estimates.md) | Always follow the cancellation in each step. That running estimate is all that an unchecked job has. |
+| [Thinly spread loss](decisions/thinly-spread-loss.md) | Since replaced: real networks carried a perturbation in their imaginary parts, and complex ones were probed. |
+| [Hidden symmetry](decisions/hidden-symmetry.md) | Since replaced: a complex job ran twice if it had a symmetry that no exact zeros enforced. |
 
 ## Moving and keeping bytes
 
 | | what was decided |
 |---|---|
-| **[Transport](transport.md)** | Our own, on the node's one port. With Gloo, one unexpected message aborted every receiver. |
-| [Several streams](streams.md) | A large node's messages are cut into stripes, for as many streams and threads as it computes with. |
-| [Bulk data and control](bulk-and-control.md) | A sender keeps 50 ms of its measured rate in flight, so that reports and votes never wait behind tensors. |
-| **[Checkpoint redundancy](checkpoint-redundancy.md)** | Reed-Solomon, up to 6+2: it stores 1.34 times the bytes, where copies store 3 times. |
-| [Checkpoints at the speed of the hardware](checkpoint-speed.md) | Send them from pinned memory while the gang computes, in sections, and spill only if the pool needs the room. |
-| [Checkpoints that fit](checkpoints-that-fit.md) | Keep the narrow places, then add nodes, then warn. A gang writes nothing unless all have room. |
-| [Stretches without a checkpoint](unsaved-stretches.md) | Saving goes before computing, and an overdue checkpoint does not wait for a marked place. |
-| [HTTP in 64 MiB](http-server.md) | Handlers run in three lanes of threads, and a waiting connection has no buffer. |
-| [TLS](security.md) | Nodes sign their own certificates from the cluster's secret. Gang messages get a MAC. |
-| [Acceptance and collection](acceptance-and-collection.md) | Each file belongs to one job, so a node can delete its own with no clock. |
-| [A node's memory](node-memory.md) | Keep glibc's malloc, with two arenas, and trim it every second. |
-| [Large results](large-results.md) | Sums are counted against the disks, and fetched one at a time. There is a range for each gang while that pays. |
+| **[Transport](decisions/transport.md)** | Our own, on the node's one port. With Gloo, one unexpected message aborted every receiver. |
+| [Several streams](decisions/streams.md) | A large node's messages are cut into stripes, for as many streams and threads as it computes with. |
+| [Bulk data and control](decisions/bulk-and-control.md) | A sender keeps 50 ms of its measured rate in flight, so that reports and votes never wait behind tensors. |
+| **[Checkpoint redundancy](decisions/checkpoint-redundancy.md)** | Reed-Solomon, up to 6+2: it stores 1.34 times the bytes, where copies store 3 times. |
+| [Checkpoints at the speed of the hardware](decisions/checkpoint-speed.md) | Send them from pinned memory while the gang computes, in sections, and spill only if the pool needs the room. |
+| [Checkpoints that fit](decisions/checkpoints-that-fit.md) | Keep the narrow places, then add nodes, then warn. A gang writes nothing unless all have room. |
+| [Stretches without a checkpoint](decisions/unsaved-stretches.md) | Saving goes before computing, and an overdue checkpoint does not wait for a marked place. |
+| [HTTP in 64 MiB](decisions/http-server.md) | Handlers run in three lanes of threads, and a waiting connection has no buffer. |
+| [TLS](decisions/security.md) | Nodes sign their own certificates from the cluster's secret. Gang messages get a MAC. |
+| [Acceptance and collection](decisions/acceptance-and-collection.md) | Each file belongs to one job, so a node can delete its own with no clock. |
+| [A node's memory](decisions/node-memory.md) | Keep glibc's malloc, with two arenas, and trim it every second. |
+| [Large results](decisions/large-results.md) | Sums are counted against the disks, and fetched one at a time. There is a range for each gang while that pays. |
 
 ## The cluster
 
 | | what was decided |
 |---|---|
-| **[Ledger and voters](ledger-and-voters.md)** | Five etcd members that never trust their own disks. After a power loss, only the three newest logs start. |
-| **[Exactly-once commits](exactly-once.md)** | Each range's sum has a key of its own, which one coordinator writes under four conditions. |
-| **[Scheduling](scheduling.md)** | One allocator lends nodes through the ledger, least work first, and each job has a coordinator. |
-| [Sharing a full cluster](sharing.md) | Plan for a share of the cores, let long jobs yield at a checkpoint, and keep two nodes spare. |
-| [A wide job that was passed](passing.md) | A start out of turn is taken back after two minutes, so no prediction can starve a job. |
-| [Uneven shares](uneven-shares.md) | Give each member blocks in proportion to its memory and speed, and run the last ranges twice. |
-| [Control on 1,000 nodes](control-at-scale.md) | Members relay a job's inputs, and a large cluster begins only so many submissions at once. |
-| [The ledger under load](ledger-under-load.md) | In a large cluster, followers serve the nodes, and the voters' hosts do not compute. |
-| [Gangs that broke on sound machines](busy-members.md) | A coordinator forms a new gang before it dismisses the old, and is more patient in a large cluster. |
-| [Leases on busy processors](leases-on-busy-processors.md) | All threads give way to etcd, and a late renewal is left to finish. |
-| [Hung threads and disks](hangs.md) | A node asks the kernel about its own threads, and gives up its lease if one hangs. |
+| **[Ledger and voters](decisions/ledger-and-voters.md)** | Five etcd members that never trust their own disks. After a power loss, only the three newest logs start. |
+| **[Exactly-once commits](decisions/exactly-once.md)** | Each range's sum has a key of its own, which one coordinator writes under four conditions. |
+| **[Scheduling](decisions/scheduling.md)** | One allocator lends nodes through the ledger, least work first, and each job has a coordinator. |
+| [Sharing a full cluster](decisions/sharing.md) | Plan for a share of the cores, let long jobs yield at a checkpoint, and keep two nodes spare. |
+| [A wide job that was passed](decisions/passing.md) | A start out of turn is taken back after two minutes, so no prediction can starve a job. |
+| [Uneven shares](decisions/uneven-shares.md) | Give each member blocks in proportion to its memory and speed, and run the last ranges twice. |
+| [Control on 1,000 nodes](decisions/control-at-scale.md) | Members relay a job's inputs, and a large cluster begins only so many submissions at once. |
+| [The ledger under load](decisions/ledger-under-load.md) | In a large cluster, followers serve the nodes, and the voters' hosts do not compute. |
+| [Gangs that broke on sound machines](decisions/busy-members.md) | A coordinator forms a new gang before it dismisses the old, and is more patient in a large cluster. |
+| [Leases on busy processors](decisions/leases-on-busy-processors.md) | All threads give way to etcd, and a late renewal is left to finish. |
+| [Hung threads and disks](decisions/hangs.md) | A node asks the kernel about its own threads, and gives up its lease if one hangs. |
 
 ## Using and operating
 
 | | what was decided |
 |---|---|
-| [The Python client](python-client.md) | Simplify a circuit before fixing its bits, so that all its amplitudes share one plan. |
-| [Results and many amplitudes](results-and-amplitudes.md) | Arithmetic on results carries an absolute error. Many bitstrings are one more index, kept out of the circuit's depth. |
-| [Progress and time left](progress.md) | Weigh operations by predicted time, and report from inside them. |
-| [The client's failover](client-failover.md) | While a node plans a submission, ask it every 2 s whether it is still there. |
-| [Tokens and quotas](tokens-and-quotas.md) | Trust a token for 3 s. A job's quota is checked by the transaction that creates it. |
-| [Greedy users](greedy-users.md) | Planning stops when its client has gone, and a quarter of the planners is kept for others. Uploads take disk only as they arrive. |
-| [The status page](status-page.md) | It is a client of the API, and asks at most 16 nodes for their memory at a time. |
-| [Operating](operating.md) | One node serves the cluster's metrics, and one number covers all formats. Tried on real Slurm and systemd. |
-| [The wheel](wheel.md) | One file with the engine and etcd, built from Debian's packages. One C++ symbol stood between it and RHEL 9. |
-| [Scratch files without a cluster](embedded-scratch-files.md) | Refuse what cannot fit the disk. Files have no names, or a second process removes them. |
+| [The Python client](decisions/python-client.md) | Simplify a circuit before fixing its bits, so that all its amplitudes share one plan. |
+| [Results and many amplitudes](decisions/results-and-amplitudes.md) | Arithmetic on results carries an absolute error. Many bitstrings are one more index, kept out of the circuit's depth. |
+| [Progress and time left](decisions/progress.md) | Weigh operations by predicted time, and report from inside them. |
+| [The client's failover](decisions/client-failover.md) | While a node plans a submission, ask it every 2 s whether it is still there. |
+| [Tokens and quotas](decisions/tokens-and-quotas.md) | Trust a token for 3 s. A job's quota is checked by the transaction that creates it. |
+| [Greedy users](decisions/greedy-users.md) | Planning stops when its client has gone, and a quarter of the planners is kept for others. Uploads take disk only as they arrive. |
+| [The status page](decisions/status-page.md) | It is a client of the API, and asks at most 16 nodes for their memory at a time. |
+| [Operating](decisions/operating.md) | One node serves the cluster's metrics, and one number covers all formats. Tried on real Slurm and systemd. |
+| [The wheel](decisions/wheel.md) | One file with the engine and etcd, built from Debian's packages. One C++ symbol stood between it and RHEL 9. |
+| [Scratch files without a cluster](decisions/embedded-scratch-files.md) | Refuse what cannot fit the disk. Files have no names, or a second process removes them. |
 
 ## Checking
 
 | | what was decided, or found |
 |---|---|
-| [The history checker](history-checker.md) | The recorder, the fault driver and the checker meet only in two files. |
-| [Checking the checker](checking-the-checker.md) | Builds that lack a safeguard must be caught, and each change to a fault test is reviewed. |
-| [Every soak](soaks.md) | All the runs, failed ones too, and the recovery times for each kind of fault. |
-| [The promises, checked again](promises-checked-again.md) | Every run of the independent check and of the soak on the fixed code, and what each violation was. |
-| [Faults on separate machines](faults-on-machines.md) | All the runs with real power losses, skewed clocks and destroyed machines. |
-| [Faults found](faults-found.md) | Each bug that those runs or a review found, and its fix. |
-| [Sanitizers and fuzzing](sanitizers-and-fuzzing.md) | A parser pays for memory before it takes it; a hostile upload had taken 306 MiB. |
-| [References for workloads](workload-references.md) | Answers are known by construction: isometries, Clifford gates and Kronecker products. |
+| [The history checker](decisions/history-checker.md) | The recorder, the fault driver and the checker meet only in two files. |
+| [Checking the checker](decisions/checking-the-checker.md) | Builds that lack a safeguard must be caught, and each change to a fault test is reviewed. |
+| [Every soak](measurements/soaks.md) | All the runs, failed ones too, and the recovery times for each kind of fault. |
+| [The promises, checked again](measurements/promises-checked-again.md) | Every run of the independent check and of the soak on the fixed code, and what each violation was. |
+| [Faults on separate machines](measurements/faults-on-machines.md) | All the runs with real power losses, skewed clocks and destroyed machines. |
+| [Faults found](bugs/faults-found.md) | Each bug that those runs or a review found, and its fix. |
+| [Sanitizers and fuzzing](decisions/sanitizers-and-fuzzing.md) | A parser pays for memory before it takes it; a hostile upload had taken 306 MiB. |
+| [References for workloads](decisions/workload-references.md) | Answers are known by construction: isometries, Clifford gates and Kronecker products. |
 
 ## Measuring
 
 | | what was decided, or found |
 |---|---|
-| [The baseline](baseline.md) | Speed is measured against `fbad079`, where the workloads were frozen. |
-| [The night with every answer checked](checked-night.md) | Faster than before where the networks have structure, and slower where they hide it. Every run, a profile, and what holds it back. |
-| [The night, timed again](night-timed-again.md) | The latest figures beside their targets, with every run. The checked night is 1.3 times as fast as the baseline's unchecked one. |
-| [What the fixes cost](what-the-fixes-cost.md) | The small night takes about a sixth longer. Each change of format, and what an operator must do about it. |
-| [The night](night.md) | Every run against the baseline, a profile, and why two threads share a core. |
-| [One job](one-job.md) | Every run of the single workloads against their targets. |
-| [The peers at their best](peers.md) | How cotengra, Cyclops, Qulacs and Aer were tuned, and three comparisons with them. |
-| [One job on separate machines](separate-machines.md) | `strip` and `fat` scale, and the network sets their pace. |
-| [The night on separate machines](night-on-machines.md) | Each of 64 machines gave 94% of what each of 16 did. 1,000 nodes overwhelmed the ledger at first. |
-| [A norm of 2.47 TB](large-run.md) | Right on 104 machines, through the loss of one. It resumed in 28 s, and showed that sound members were dropped for a few shards too many. |
-| [Where links stand idle](overlap.md) | Send windows shrank for no reason, and the survey was unlike an exchange. On capped links a job takes 1.2 times its sending. |
-| [The forecast](forecast.md) | Predict production with the real scheduler and model gangs. That showed five bad decisions. |
+| [The baseline](measurements/baseline.md) | Speed is measured against `fbad079`, where the workloads were frozen. |
+| [The night with every answer checked](measurements/checked-night.md) | Faster than before where the networks have structure, and slower where they hide it. Every run, a profile, and what holds it back. |
+| [The night, timed again](measurements/night-timed-again.md) | The latest figures beside their targets, with every run. The checked night is 1.3 times as fast as the baseline's unchecked one. |
+| [What the fixes cost](measurements/what-the-fixes-cost.md) | The small night takes about a sixth longer. Each change of format, and what an operator must do about it. |
+| [The night](measurements/night.md) | Every run against the baseline, a profile, and why two threads share a core. |
+| [One job](measurements/one-job.md) | Every run of the single workloads against their targets. |
+| [The peers at their best](measurements/peers.md) | How cotengra, Cyclops, Qulacs and Aer were tuned, and three comparisons with them. |
+| [One job on separate machines](measurements/separate-machines.md) | `strip` and `fat` scale, and the network sets their pace. |
+| [The night on separate machines](measurements/night-on-machines.md) | Each of 64 machines gave 94% of what each of 16 did. 1,000 nodes overwhelmed the ledger at first. |
+| [A norm of 2.47 TB](measurements/large-run.md) | Right on 104 machines, through the loss of one. It resumed in 28 s, and showed that sound members were dropped for a few shards too many. |
+| [Where links stand idle](measurements/overlap.md) | Send windows shrank for no reason, and the survey was unlike an exchange. On capped links a job takes 1.2 times its sending. |
+| [The forecast](measurements/forecast.md) | Predict production with the real scheduler and model gangs. That showed five bad decisions. |
 
 ## Bugs
 
@@ -142,377 +142,377 @@ N marks one that was found while the others were being fixed. Those that are sti
 
 | bug | what happened |
 |---|---|
-| [L1](bug-L1-two-damaged-disks.md) | Two damaged disks and a power cut destroyed a result on all five voters |
-| [L2](bug-L2-etcd-crash-during-restart.md) | One crash of etcd during a restart lost an accepted job |
-| [L3](bug-L3-checkpoint-of-absent-holders.md) | A confirmed checkpoint was thrown away while its holders were merely away |
-| [L4](bug-L4-repair-through-own-disk.md) | A result too large for the voters' disks was never repaired |
-| [L5](bug-L5-hopeless-blob.md) | One blob that could not be repaired stopped the repair of all later jobs |
-| [L6](bug-L6-scrub-reads-cache.md) | The scrub read the page cache, and not the disk |
-| [L7](bug-L7-folders-without-identity.md) | Folders had no identity, so the collector erased sound results |
-| [L8](bug-L8-retired-voters-revive-an-old-ledger.md) | Retired voters revived an old ledger, and the true one was deleted |
-| [L9](bug-L9-too-few-voters.md) | `--voters` with two addresses gave a ledger that two failures destroyed |
-| [L10](bug-L10-output-not-written.md) | Commands exited with 0 though their output had not been written |
-| [L11](bug-L11-cleaning-up-too-much.md) | Cleaning up deleted what was not its own |
-| [L12](bug-L12-recover-after-addresses-moved.md) | After addresses had moved, `harrow recover` deleted every copy of the ledger |
-| [L13](bug-L13-copied-folder.md) | A copy of a local cluster ran on the original's folders |
-| [V1](bug-V1-learner-remembers-its-leader.md) | A learner kept the ledger down for good |
-| [V2](bug-V2-removed-before-successor.md) | Two failures stopped the ledger for good, because a healthy voter was removed before its successor voted |
-| [V2b](bug-V2b-trial-under-load.md) | The trial of rolling restarts, and of drains with two kills, on real processes under load |
-| [V3](bug-V3-member-skips-writes.md) | A member that skipped every write was never found out |
-| [V4](bug-V4-paused-manager.md) | Pausing the leader's node, but not its etcd, stopped all replacement of voters |
-| [V5](bug-V5-deposed-manager.md) | A deposed manager woke and removed a second voter, so the quorum was two |
-| [V6](bug-V6-restart-chooses-an-unreachable-voter.md) | Every restart chose the same voter, whose etcd nobody could reach |
-| [V6b](bug-V6b-bad-candidates.md) | Two bad candidates were invited in turn for ever, while healthy nodes stood by |
-| [V7](bug-V7-recover-reports-success.md) | `harrow recover` reported success from a disk that never served |
-| [V8](bug-V8-space-alarm.md) | etcd's alarm for lack of space stopped the ledger for good |
-| [V9](bug-V9-founders-name-is-gone.md) | A retired founder's name that no longer resolved kept every node from starting |
-| [W1](bug-W1-plain-circuits.md) | Ordinary circuits got wrong amplitudes, or crashed `amplitudes` |
-| [W2](bug-W2-underflow-grows-back.md) | A sector that underflowed and then grew back was dropped, with no alarm |
-| [W3](bug-W3-forked-workers.md) | Workers forked from a client got each other's results |
-| [W4](bug-W4-check-cancels-to-zero.md) | The check passed one wrong result in five, when its own sum cancelled to exactly zero |
-| [W5](bug-W5-qasm-and-qsim.md) | Valid OpenQASM and qsim were misread, with no alarm |
-| [W6](bug-W6-qiskit-synthesis.md) | qiskit's gates were replaced by its approximations of them |
-| [W7](bug-W7-quimb-circuits.md) | A quimb circuit was rebuilt as another one, or taken with truncated gates |
-| [W8](bug-W8-site-on-several-tensors.md) | `expectations` was wrong if a site's index lay on several tensors |
-| [W9](bug-W9-reused-key.md) | A key that was used again for another network gave the first network's number |
-| [W10](bug-W10-name-means-another-job.md) | A job's name meant an older job, or a deleted one that had come back |
-| [W11](bug-W11-enclosure-loses-underflow.md) | The enclosure and the proof lost underflows, and gave 0 with an error of 0 |
-| [W12](bug-W12-absorbed-terms.md) | Small terms that a long sum absorbed were lost alike in every run |
-| [W13](bug-W13-wide-types.md) | Long doubles and large integers were rounded before any check |
-| [W14](bug-W14-jax-range.md) | `harrow.jax` gave 0, infinity or NaN for values in range, and its gradient refused a given order |
-| [W15](bug-W15-atol-accepts-infinity.md) | `atol` accepted an infinite error |
-| [W16](bug-W16-pull-back-unchecked.md) | Turning a real form's environments back rounded outside the check |
-| [W17](bug-W17-unchecked-read.md) | A small result or sum was kept from one read, and checked on another |
-| [W18](bug-W18-replaced-entry.md) | With a name twice in an .npz file, Harrow read the first entry and numpy the last |
-| [W19](bug-W19-tree-of-another-layout.md) | A tree made for another order of axes chose which indices were open |
-| [W20](bug-W20-transpose-undone.md) | `.T` of a result was undone in arithmetic |
-| [C1](bug-C1-submission-crashes-nodes.md) | One submission crashed node after node, until the ledger had no quorum |
-| [C2](bug-C2-planning-ignores-its-stop.md) | Unpacking and layout went on after their client had gone, and held the memory that gangs needed |
-| [C3](bug-C3-unread-replies.md) | A stranger or a user who did not read their replies broke every running job |
-| [C4](bug-C4-lock-out.md) | Idle connections with no token, or one user's waiting requests, locked everyone out |
-| [C5](bug-C5-planted-folder.md) | Another user of the host got etcd's key by making the data folder first |
-| [C6](bug-C6-impostor.md) | A plain cluster sent its secret to whoever listened at a dead node's address |
-| [C7](bug-C7-token-in-the-clear.md) | The Python client sent its token to other hosts in the clear |
-| [C8](bug-C8-planning-overruns-the-cap.md) | Planning took a node of 64 MiB to 260 MiB |
-| [C9](bug-C9-running-job-keeps-submissions-out.md) | One running job kept others from being accepted |
-| [C10](bug-C10-valid-jobs-refused.md) | Valid jobs were refused, or got 500 |
-| [C11](bug-C11-results-fill-every-disk.md) | One user's results filled every disk, and nobody could submit |
-| [C12](bug-C12-many-jobs.md) | Jobs could not be listed once some ten thousand were kept |
-| [C13a](bug-C13a-name-controls-terminal.md) | A job's name could control the administrator's terminal |
-| [C13b](bug-C13b-numpy-transpose.md) | `np.transpose`, `np.moveaxis` and `np.sum(keepdims=True)` raised on a result |
-| [C13c](bug-C13c-bits-depend-on-threads.md) | The bits of a large product depended on a node's threads |
-| [C13d](bug-C13d-files-from-the-future.md) | Files dated in the future were never collected |
-| [S1](bug-S1-deadlock-on-sums.md) | Jobs deadlocked on each other's partial sums, with no fault |
-| [S2](bug-S2-small-disks.md) | A job circled among small disks for ever, beside idle nodes that had room |
-| [S3](bug-S3-coordinator-cannot-commit.md) | A coordinator that could not commit held its job for ever |
-| [S4](bug-S4-bad-link.md) | One link that was bad, but not cut, held a job |
-| [S5](bug-S5-half-dead-node-as-room.md) | A half-dead node counted as room |
-| [S6](bug-S6-struck-job-waits.md) | In a full cluster, a struck job waited for another job's end |
-| [S7](bug-S7-recall-without-deadline.md) | A recall had no deadline |
-| [S8](bug-S8-two-cut-off-nodes.md) | Two cut-off nodes that reached each other held a job |
-| [S9](bug-S9-relays-in-a-circle.md) | Nodes that relayed a job's inputs waited for each other |
-| [S10a](bug-S10a-cut-off-member-saves-nothing.md) | A member that was cut off was not blamed for its failed saves |
-| [S10b](bug-S10b-one-full-disk.md) | One full disk stopped all checkpoints |
-| [S10c](bug-S10c-long-operation.md) | No checkpoint was taken within one long operation |
-| [S10d](bug-S10d-silent-holder.md) | A save waited 15 s for a silent holder, and without limit for one that trickled |
-| [S11](bug-S11-passed-without-limit.md) | A wide job was passed without limit |
-| [S12](bug-S12-made-way-and-waits.md) | A job that made way "briefly" waited for the whole life of others |
-| [S13a](bug-S13a-stale-mark.md) | A pause of etcd's leader left a mark in the ledger, and that node's drain never ended |
-| [S13b](bug-S13b-drain-gives-false-reason.md) | A job that a drain had paused said that the node was dead |
-| [S14a](bug-S14a-sum-of-absent-holders.md) | A committed sum was withdrawn while its holders were merely away |
-| [S14b](bug-S14b-two-nodes-of-one-id.md) | Two live nodes with one id evicted each other without end |
-| [S14c](bug-S14c-slow-disk.md) | A slow disk could slow a job without limit, and without a word |
-| [S14d](bug-S14d-spinning-thread.md) | A looping thread could hold a job for hours on a large node |
-| [S14e](bug-S14e-slow-resume.md) | A job whose checkpoint is too large for its hardware cannot resume in 60 s (open) |
-| [S14f](bug-S14f-wide-gang-does-not-form.md) | A wide gang could fail to form on sound machines |
-| [T1](bug-T1-member-dropped-under-load.md) | A test of checkpoints' room failed on a busy machine, with 8 of its 10 members left |
-| [T2](bug-T2-eased-trials.md) | Three things in the fault trials had been eased after they failed |
-| [T3](bug-T3-never-run.md) | The sanitizers, the fuzzers and the mutants had not been run on this code |
-| [T4](bug-T4-what-the-soak-lacked.md) | The soak reported none of the bugs that lost data or stopped the ledger |
-| [N10](bug-N10-unregistered-after-a-recovery.md) | After a recovery, a node could stay out of the cluster for good |
-| [N11](bug-N11-only-the-removed-voter-knows.md) | Two failures just after a sixth voter's removal could stop the ledger for good |
-| [N12](bug-N12-four-voters-lose-two-disks.md) | Four voters that lost two disks waited for the operator |
-| [N13](bug-N13-voters-interrupt-a-long-copy.md) | A restart that had to copy a log for over 3 s never ended |
-| [N14](bug-N14-torn-snapshot.md) | A snapshot that a power cut had torn made a sound disk count as damaged |
-| [N15](bug-N15-etcd-that-is-slow-to-start.md) | An etcd that needed over 30 s to start would be stopped for ever |
-| [N20](bug-N20-cut-from-leader.md) | A sound voter stopped its own member when the leader had lost its link to it |
-| [N21](bug-N21-unread-entries.md) | One read that timed out let copies of a damaged member outvote the sound ones |
-| [N22](bug-N22-damage-that-all-share.md) | Once all voters shared a damaged entry, one more flipped bit stopped their repair for good |
-| [N23](bug-N23-recovered-ledger-stays-alone.md) | A young ledger that was recovered from a damaged disk got no more voters, and so took no job |
-| [N24](bug-N24-join-that-never-ends.md) | A manager that could not pass its audit kept the lead for as long as there was a learner |
-| [N25](bug-N25-silent-voters-in-turn.md) | Two tests of the voters ran out of time on an overloaded host, and each silent voter slowed every step of a repair |
-| [N30](bug-N30-repair-spoils-shards.md) | The repair of a checkpoint could replace good shards with wrong ones |
-| [N31](bug-N31-checkpoint-from-an-unchecked-read.md) | A checkpoint was sent from one read of the disk, and checked on another |
-| [N32](bug-N32-readers-blamed-for-holders.md) | A job stood still while its members were blamed for a checkpoint that none could read |
-| [N33](bug-N33-own-disk-costs-a-checkpoint.md) | A sound checkpoint was thrown away for what a member's own disk misread |
-| [N34](bug-N34-no-room-to-supersede.md) | On tight disks, a checkpoint that was set aside kept its job from ever saving again |
-| [N35](bug-N35-unreadable-copy-removed.md) | A copy that could not be read for a while was removed, even the last |
-| [N36](bug-N36-result-through-a-small-disk.md) | A result cannot be downloaded through a node whose disk has no room for it |
-| [N37](bug-N37-restart-beside-a-dying-node.md) | A node that was restarted at once after a kill was refused its own folder |
-| [N40](bug-N40-extra-index-of-initial-state.md) | A further open index of a circuit's initial state was summed without a word |
-| [N41](bug-N41-shared-arrays.md) | Changing the arrays of an `amplitude_network` changed the circuit's later amplitudes |
-| [N42](bug-N42-two-archives-in-one-file.md) | Of two archives in one file, Harrow read the first and numpy the last |
-| [N43](bug-N43-transpose-by-numbers.md) | `rho.transpose(1, 0)` was undone in arithmetic if the labels were 0 and 1 |
-| [N44](bug-N44-controlled-evolution-refused.md) | A controlled time evolution whose time was assigned later was refused, even if its terms commute |
-| [N45](bug-N45-name-in-the-progress-bar.md) | A job's name could still control a terminal, through Python's progress bar |
-| [N46](bug-N46-local-cluster-ends-a-later-one.md) | A `LocalCluster` took down a later cluster in its folder |
-| [N47](bug-N47-keys-that-no-header-holds.md) | An idempotency key such as "β = 0.4" could not be sent, and one that ends in a space looked like an outage |
-| [N48](bug-N48-qasm-ranges-refused.md) | OpenQASM 3's `c[0:1] = measure q[0:1]` and `pow(a, b)` were no longer read |
-| [N49](bug-N49-order-of-a-trees-output.md) | A tree's order of the open indices was dropped, which transposed the result |
-| [N50](bug-N50-equal-steps-round-alike.md) | Hundreds of equal steps were rounded alike, and one estimate in thirty was too low |
-| [N51](bug-N51-hidden-bias-of-short-sums.md) | A bias of many short sums passed the check in single precision |
-| [N52](bug-N52-alarms-near-underflow.md) | A right result raised `Inexact` if numbers that matter were close to underflow |
-| [N60](bug-N60-planner-lists-every-group.md) | Pricing a huge multiply took gigabytes |
-| [N61](bug-N61-misread-option.md) | One misread bit changed a job's options |
-| [N62](bug-N62-one-user-fills-the-ledger.md) | One user's tiny jobs, or mere repeats of one, could fill the ledger, and nobody could submit |
-| [N63](bug-N63-downloads-fill-every-disk.md) | One user's downloads of their own results filled every disk |
-| [N64](bug-N64-crash-blamed-on-a-bystander.md) | A node that was aborted, or crashed in other work, got a valid job refused for an hour |
-| [N65](bug-N65-tensors-fill-every-disk.md) | The tensors of one user's running jobs filled the disks |
-| [N66](bug-N66-two-tests-that-raced.md) | Two tests raced with a node that was still clearing up |
-| [N90](bug-N90-dagger-of-a-dropped-gate.md) | `dagger=True` on a gate that quimb's split drops was missed |
-| [N91](bug-N91-large-disk-is-not-taken-back.md) | A struck job waited for another's end, beside idle nodes whose disks were too small for it |
-| [N92](bug-N92-two-struck-jobs.md) | Of two struck jobs, one waited for the other to resume, or was stopped for it |
-| [N93](bug-N93-suspect-lent-to-and-fro.md) | A sound job was regrouped every two seconds while another waited beside a half-dead node |
-| [N94](bug-N94-vain-tries-stop-others.md) | A job that failed again and again kept another from ever ending |
-| [N95](bug-N95-half-dead-node-handed-round.md) | In a full cluster, a half-dead node was handed from job to job |
-| [N100](bug-N100-base-changed-by-qpy.md) | A controlled gate from a QPY file got a wrong amplitude |
-| [N110](bug-N110-stale-views.md) | After two damaged voters had been replaced, no job ran, and a node that served was not listed |
-| [N120](bug-N120-writes-on-two-disks.md) | A restart could leave three voters, which confirmed writes that were on only two disks |
-| [N121](bug-N121-passing-read-errors.md) | One failed read made a sound log count as lost, and a confirmed write could go with it |
-| [N122](bug-N122-wandering-lead.md) | On an overloaded host the ledger's lead moved again and again |
-| [N123](bug-N123-managers-clocks.md) | A leader whose member missed a probe now and then never found a silent voter |
-| [N124](bug-N124-entry-check-cut-short.md) | An entry check that ran out of time counted as clean |
-| [N125](bug-N125-learner-of-a-large-ledger.md) | A ledger whose database took over 60 s to copy could never gain a voter |
-| [N126](bug-N126-revived-ledger-deletes-results.md) | Nodes deleted the newer results on the word of a ledger that retired voters had restarted |
-| [N140](bug-N140-sums-within-a-tensor-round-alike.md) | Sums within one tensor were rounded alike in every run, and estimates were too low |
-| [N141](bug-N141-small-part-of-a-complex-product.md) | A check dropped the small term of a complex product, just as the answer did |
-| [N142](bug-N142-quotient-of-a-wide-divisor.md) | Dividing a result by a tensor that spans over 308 decades gave infinity or NaN |
-| [N160](bug-N160-small-change-by-qpy.md) | A small change that QPY made to a controlled gate gave a wrong amplitude |
-| [N161](bug-N161-valid-text-refused.md) | Valid OpenQASM, and quimb's dialect of qsim, were refused |
-| [N162](bug-N162-key-and-memory-order.md) | The same values in Fortran order were refused under their key |
-| [N163](bug-N163-name-that-speaks-of-a-reversal.md) | A controlled evolution named "time_reversed" became a Trotter step |
-| [N164](bug-N164-complex-exponent.md) | The imaginary part of a quimb network's exponent was dropped |
-| [N165](bug-N165-tree-for-other-order-of-tensors.md) | A tree for the same labels on tensors in another order transposed the result |
-| [N180](bug-N180-a-minute-in-which-nobody-asked.md) | The checker reported a minute without submissions as a minute of refusals |
-| [N181](bug-N181-made-way-without-saying-so.md) | Among unequal nodes, a job that had made way did not say so |
-| [N182](bug-N182-waiting-for-a-gang-with-nothing-to-save.md) | A recall waited out its whole deadline for a gang that had nothing to save |
-| [N183](bug-N183-slow-ways-off-a-half-dead-node.md) | Five ways in which a job stayed too long with a half-dead node |
-| [N184](bug-N184-drains-and-planning-as-failures.md) | Planning could starve a job, and a drain could cost a third job its work |
-| [N200](bug-N200-shards-repaired-late.md) | A checkpoint's lost shards could stay unrepaired for five minutes or longer, and the log called it protected |
-| [N201](bug-N201-recovery-erased-forgotten-results.md) | After `harrow recover` from an older log, the collectors erased the results of the jobs that it had forgotten |
-| [N202](bug-N202-store-without-identity.md) | A store that outlasted its node's folder could be erased by another cluster |
-| [N203](bug-N203-same-misread-twice.md) | A disk that gave the same wrong bytes twice lost its copy for good |
-| [N204](bug-N204-stamped-voters-founded-again.md) | First voters that had lost only their `ledger` folders founded a new ledger, and then refused it |
-| [N205](bug-N205-room-made-at-the-furthest-checkpoint.md) | On tight disks a job gave up its furthest checkpoint before it had saved a later one |
-| [N206](bug-N206-narrowed-capture-kept-old-shards.md) | A checkpoint that was repaired in a narrower code kept its old shards, and a restore did not follow a repair |
-| [N207](bug-N207-held-thread-froze-its-node.md) | Tests that hold a job still sometimes froze a whole node, and gangs broke before the test's own fault |
-| [N240](bug-N240-slow-node-computes-snapshots-again.md) | A job of environments took 68 s to resume, on a node that was ten times too slow |
-| [N260](bug-N260-holes-in-the-heap.md) | A node that planned, coordinated and computed went over its memory cap |
-| [N261](bug-N261-tests-of-links-crowd-out-calls.md) | A large gang's tests of its links kept other nodes' calls from the member that it waited for |
-| [N262](bug-N262-fuzzers-did-not-compile.md) | `make fuzz` did not compile, and `make mutants` let one mutant pass |
-| [N320](bug-N320-ledger-waits-for-retired-nodes.md) | After a power cut the ledger waited for good for nodes that had been drained and stopped |
-| [N321](bug-N321-ledger-waits-at-old-addresses.md) | After a power cut the ledger waited for good for nodes that were back at other addresses |
-| [N322](bug-N322-empty-log-for-the-wrong-disk.md) | A restart tried for ever to begin an empty log on a disk that took no writes |
-| [N340](bug-N340-quotient-loses-small-entries.md) | Dividing a result by any number turned its smallest entries to zero |
-| [N341](bug-N341-slow-check-of-dense-products.md) | The check of large matrix products took twice as long as predicted |
-| [N342](bug-N342-rounded-sum-passes-for-exact.md) | The rounded sum of a lone tensor had an error estimate of exactly 0 |
-| [N343](bug-N343-complex-quotient-of-subnormals.md) | A complex quotient of two subnormal entries was far outside its estimate |
-| [N360](bug-N360-whole-angles-in-quimbs-dialect.md) | In quimb's dialect of qsim, a whole angle was taken for the qubit |
-| [N361](bug-N361-request-dropped-by-two-threads.md) | Two threads could free one request, if it was recalled just after its connection had timed out |
-| [N362](bug-N362-entry-with-two-names.md) | An entry of an .npz file with two names was another tensor to Harrow than to numpy |
-| [N380](bug-N380-struck-while-making-way.md) | A job that was struck as it made way, or just after a long pause, was not owed its minute |
-| [N400](bug-N400-too-few-blocks-for-the-disks.md) | A job was given more nodes for its checkpoints, and still never saved one |
-| [N401](bug-N401-damaged-files-outlast-their-job.md) | A damaged copy of a finished job's network, plan or sum kept its room until the job was deleted |
-| [N402](bug-N402-shards-rebuilt-by-one-node.md) | One node rebuilt all of a checkpoint's lost shards (the largest can still take over 120 s) |
-| [N403](bug-N403-test-took-an-old-gang-for-the-resumed-one.md) | A test took a gang from before its fault for the one that had resumed |
-| [N420](bug-N420-fractions-in-whole-fields.md) | Three integers of the API had become fractions |
-| [N421](bug-N421-later-stage-was-ignored.md) | A job did not go back to a checkpoint within the operation that it had begun again |
-| [N422](bug-N422-recalled-gang-did-not-save.md) | A recalled gang within a long operation was not asked to save |
-| [N423](bug-N423-unsaved-without-a-reason.md) | A long operation that the disks could not save gave no reason |
-| [N424](bug-N424-a-loop-that-ticks.md) | An endless loop that keeps ticking could hold a job for hours (minutes remain on large nodes) |
-| [N425](bug-N425-gang-shown-behind-its-start.md) | A gang was shown behind the checkpoint that it had started from |
-| [N520](bug-N520-computed-gates-outside-the-check.md) | A gate's matrix was rounded outside the check |
-| [N521](bug-N521-one-time-twice-on-a-qubit.md) | A file with two gates on a qubit at one time was read as qsim's |
-| [N522](bug-N522-product-that-underflows.md) | A product of results that underflowed kept an estimate of zero |
-| [N440](bug-N440-lost-write-drops-slices.md) | A disk that lost a write to a running sum dropped slices, and the result was `bounded` |
-| [N441](bug-N441-another-jobs-record.md) | A page of another job's tensors, checkpoint or snapshot passed for this job's |
-| [N442](bug-N442-format-was-not-raised.md) | Records had changed since `683cd58`, but the format was still 5 |
-| [N443](bug-N443-restored-ledger-erases-results.md) | After the voters' ledger was restored from a snapshot, the nodes erased every newer result |
-| [N444](bug-N444-cancelling-after-a-recovery.md) | A job that a recovery had made unfinished again lost its result when it was cancelled |
-| [N445](bug-N445-drain-of-a-dead-voter.md) | The drain of a dead node never ended if its successor had its address and voted |
-| [N446](bug-N446-doctor-passes-refused-settings.md) | The doctor passed settings that a node refused |
-| [N447](bug-N447-plans-depend-on-threads.md) | The last bits of a result can depend on the nodes' threads, since its plan does (open on a cluster) |
-| [N448](bug-N448-rot-in-a-running-voters-log.md) | Rot in running voters' logs added up unseen, and a plain power cut then lost the ledger |
-| [N449](bug-N449-room-measured-once.md) | A restart while the disks were full made the cluster refuse users for good |
-| [N450](bug-N450-commands-ignore-contacts.md) | Once the five founders had gone, every command with `--config` failed |
-| [N451](bug-N451-drains-leave-too-few.md) | A refused drain left nodes drained without a word, and drains at once left fewer than five |
-| [N452](bug-N452-up-runs-the-old-program.md) | `harrow up` restarted a cluster with the program that had first made its folder |
-| [N453](bug-N453-false-reason-for-min-slices.md) | A job that fitted only unsliced was told that its indices allowed no 16 slices |
-| [N454](bug-N454-a-second-gang-in-the-hang-tests.md) | The tests of hangs failed when a job's check ran in a second gang |
-| [N456](bug-N456-collector-skips-a-turn.md) | The collector could pass over a file, which then stayed for twice the 128 s |
-| [N457](bug-N457-rot-in-the-databases-tree.md) | Damage to the tree of a voter's database went unseen once the page cache had it too |
-| [N458](bug-N458-room-forgotten-with-the-lease.md) | A node that had lost its lease listed the room that it had at its start again |
-| [N459](bug-N459-hostile-uploads-during-the-survey.md) | Two tests of hostile uploads got 429 and not 400 on an overloaded host |
-| [N460](bug-N460-job-id-from-the-future.md) | One damaged voter could give a job an id from the future, and its name then meant that job for good |
-| [N461](bug-N461-scrub-condemns-sound-voters.md) | The walk of a large, busy database condemned sound voters |
-| [N462](bug-N462-lost-shards-hold-up-a-drain.md) | The shards of a lost checkpoint kept their holders' drains from ending |
-| [N463](bug-N463-alarms-on-long-evolutions.md) | A long evolution of eight qubits or more raised `Inexact` for amplitudes that were right |
-| [N464](bug-N464-two-tests-shared-a-name.md) | Two tests gave their jobs one name on the cluster that they share |
-| [N465](bug-N465-vain-tries-keep-a-job-waiting.md) | In a full cluster with half-dead nodes, one job's vain tries kept another waiting (fixed; other failures of its search are open) |
-| [N466](bug-N466-bound-left-no-margin.md) | A node held more than its plan's bound, though less than its cap |
-| [N467](bug-N467-no-request-as-python-ends.md) | Under Python 3.12 a client that was a minute old sent no request once the main thread had ended |
-| [N468](bug-N468-rest-of-a-lost-checkpoint.md) | The remaining shards of a lost checkpoint kept their holders' drains from ending |
-| [N455](bug-N455-log-bits-without-a-checksum.md) | Rot in the bits of a log that no checksum covers still went unseen |
-| [N523](bug-N523-deletion-that-said-it-failed.md) | `harrow delete` said that it had failed, and the repeat deleted an older job |
-| [N524](bug-N524-silent-connection-to-a-live-node.md) | The command waited for a week on a dead connection to a live node |
-| [N525](bug-N525-patience-spent-on-a-working-node.md) | A node's work used up the patience for its failure |
-| [N526](bug-N526-arithmetic-that-forgot-errors.md) | Arithmetic on results forgot errors, and compared a zero wrongly |
-| [N527](bug-N527-download-from-a-paused-node.md) | A paused node held Python's download of a large result |
-| [N528](bug-N528-late-attempt-undid-a-quota-or-drain.md) | A request that was left at a paused node undid a later quota or drain |
-| [N529](bug-N529-requests-dropped-without-a-word.md) | Nine small breaches of the documented interfaces |
-| [N530](bug-N530-synthesis-outside-the-check.md) | What a state's synthesis dropped was outside the check |
-| [N531](bug-N531-nodes-learnt-only-once.md) | A waiting client never learnt of new nodes |
-| [N532](bug-N532-empty-label-and-bits-by-key.md) | The empty label could not be sliced, and bits in a dictionary were read by their keys |
-| [N600](bug-N600-a-commit-too-large-for-etcd.md) | Many checkpoints at once made a commit too large for etcd |
-| [N601](bug-N601-stages-compared-by-whole-steps.md) | Two checkpoints within one operation were taken to be equally far |
-| [N602](bug-N602-an-assembly-that-cannot-be-stopped.md) | A cancelled job kept its node until its result was added up |
-| [N640](bug-N640-two-damaged-voters-witness-each-other.md) | Two damaged voters were each other's witness |
-| [N641](bug-N641-one-damaged-voter-gave-verdicts-and-revisions.md) | One damaged voter could reject a write that had committed, or make a scan stale |
-| [N580](bug-N580-recovered-ledger-confirms-on-one-disk.md) | A ledger of fewer than four voters confirmed writes that were on one or two disks |
-| [N581](bug-N581-swapped-voters-are-never-repaired.md) | Two of five voters that swapped disks or addresses were never repaired |
-| [N582](bug-N582-new-node-waits-among-old-ones.md) | A new node among nodes of format 4 stayed up, and did not exit with code 2 |
-| [N560](bug-N560-race-won-before-reading.md) | A gang that had finished another range won a race to resume before it had read anything |
-| [N561](bug-N561-race-run-only-once.md) | A race to resume was run only once |
-| [N562](bug-N562-slow-member-of-a-large-gang.md) | A slow member kept a gang from resuming, unless a whole second gang was idle (open in part) |
-| [N563](bug-N563-missing-inputs-blamed-on-nodes.md) | A job whose network or plan was gone blamed one node after another, and gave a false reason |
-| [N564](bug-N564-recoveries-within-a-long-operation.md) | Two failures within one long operation counted as one recovery |
-| [N603](bug-N603-clients-tls-was-not-counted.md) | A small TLS node went over its memory cap under a crowd |
-| [N620](bug-N620-new-nodes-stranded-by-a-drain.md) | Replacing the old hosts left new nodes out for good |
-| [N621](bug-N621-drained-node-took-the-successors-turn.md) | A drain never ended if the only successor had once been away |
-| [N622](bug-N622-lost-blob-holds-up-a-drain.md) | A blob with no copy left kept its holders' drains from ending |
-| [N623](bug-N623-wiped-disk-waits-for-the-recheck.md) | A wiped disk waited until the whole store had been read |
-| [N624](bug-N624-up-ignored-flags-for-a-kept-cluster.md) | `up` ignored `--tls` and `--memory` for a kept cluster |
-| [N625](bug-N625-checkpoint-on-its-way.md) | A checkpoint on its way could land on nodes that are safe to stop |
-| [N660](bug-N660-weakened-assertion.md) | A test's assertion had been weakened |
-| [N661](bug-N661-comparison-with-a-list.md) | A comparison lost the small items of a list |
-| [N662](bug-N662-moving-transfer-broken-off.md) | Python broke off a transfer that was moving |
-| [N663](bug-N663-refused-drain-carried-out.md) | A refused drain was carried out when a paused node woke |
-| [N664](bug-N664-patient-client-learns-no-nodes.md) | A patient command, or a loop of short waits, never learnt of new nodes |
-| [N665](bug-N665-overrun-prolongs-wait-for-holdout.md) | An overrun doubled the wait for a later holdout |
-| [N700](bug-N700-superseded-while-a-drain-was-read.md) | A drain overlooked a checkpoint that was committed while it was being read |
-| [N701](bug-N701-collected-while-a-member-read-it.md) | The collector could remove a superseded checkpoint that a member was still reading |
-| [N720](bug-N720-another-jobs-upload.md) | Another job's upload could be unpacked in place of this one's |
-| [N721](bug-N721-comparing-with-huge-integers.md) | A result was unequal to any list that held a huge integer |
-| [N740](bug-N740-leader-with-a-bad-link.md) | A ledger's leader with a bad link kept the lead, and slowed every job |
-| [N741](bug-N741-slow-witness.md) | A follower with a bad link slowed every call that it witnessed |
-| [N745](bug-N745-four-eased-tests.md) | Four tests had been eased in passing |
-| [N702](bug-N702-unreadable-folder-taken-for-empty.md) | A folder that could not be listed was taken to be empty |
-| [N703](bug-N703-damaged-last-copy-and-a-drain.md) | A node whose damaged copy was the last was safe to stop |
-| [N704](bug-N704-repair-onto-drained-nodes.md) | A repair could hand a result to nodes that had been drained meanwhile |
-| [N705](bug-N705-hung-scrub-stops-the-voter.md) | A hung scrub stopped a retired voter from tending its next member |
-| [N706](bug-N706-silent-holder-slows-all-repair.md) | One silent holder slowed all repair to a blob in five seconds |
-| [N707](bug-N707-no-start-on-a-full-disk.md) | A node could not start on a full disk |
-| [N746](bug-N746-a-second-for-each-sum.md) | One silent holder cost a second for each sum that was added up |
-| [N747](bug-N747-command-breaks-off-an-upload.md) | The command broke off an upload that was moving |
-| [N748](bug-N748-doctor-and-a-separate-store.md) | The doctor passed a store on a disk of its own that was full |
-| [N780](bug-N780-plans-without-spare-nodes.md) | A job was planned to need every node, or the one large node (open in part) |
-| [N781](bug-N781-gang-of-unequal-nodes.md) | On nodes of two sizes, a gang that the cluster has was refused |
-| [N782](bug-N782-one-reachable-node.md) | The command gave up without asking its one reachable node again |
-| [N783](bug-N783-infinite-tolerance.md) | `harrow submit --tolerance inf` meant 1e-10 |
-| [N784](bug-N784-names-like-ids.md) | A job whose name looked like an id could not be found by it |
-| [N785](bug-N785-fortran-order-in-files.md) | A file with the same values in Fortran order was refused under its key |
-| [N786](bug-N786-einsum-of-integers.md) | `einsum` of integers would not give integers |
-| [N787](bug-N787-down-after-renaming.md) | `harrow down` on a renamed folder deleted the data and left the processes running |
-| [N788](bug-N788-masks-were-ignored.md) | What lay under numpy's masks was computed with |
-| [N789](bug-N789-stray-comma-in-addresses.md) | A stray comma in `HARROW_ADDRESS` broke the clients |
-| [N790](bug-N790-piped-network.md) | A piped network was refused with a false reason |
-| [N800](bug-N800-sums-fitted-to-one-large-disk.md) | With one disk larger than the rest, a job filled the others and never ended |
-| [N801](bug-N801-sums-fitted-to-dead-disks.md) | A job's sums were fitted to the disks of dead nodes |
-| [N802](bug-N802-stranded-job-keeps-the-disks.md) | A job that waited for dead nodes kept room that it did not use |
-| [N803](bug-N803-all-done-while-running.md) | `fraction_done` was 1 in a job that had most of its work before it |
-| [N804](bug-N804-refused-for-a-drained-node.md) | A job that needed a drained node was refused for good |
-| [N820](bug-N820-each-job-tries-a-bad-node.md) | Each new job tried a half-dead node again |
-| [N821](bug-N821-throttled-node-loses-its-lease.md) | A test of a throttled gang fails on crowded cores (open) |
-| [N822](bug-N822-product-ends-before-any-save.md) | A long product could run with no checkpoint tried |
-| [N830](bug-N830-an-unsure-integer-zero.md) | einsum gave the integer 0 for -1 |
-| [N831](bug-N831-an-infinity-unequal-to-itself.md) | An infinite result did not equal infinity |
-| [N822](bug-N822-product-ends-before-any-save.md) | A long product could run with no checkpoint tried |
-| [N850](bug-N850-linked-scratch-folder.md) | A start emptied the target of a link at `store/scratch` |
-| [N851](bug-N851-disturbed-recoveries.md) | `recover` failed if a disk hung meanwhile, and waited five minutes behind another `recover` |
-| [N852](bug-N852-killed-version-check.md) | A node exited if its `etcd --version` was killed |
-| [N853](bug-N853-full-disk-without-a-ledger-folder.md) | A node could not start on a full disk that lacked `ledger/` |
-| [N854](bug-N854-relieved-coordinator-commits.md) | A relieved coordinator could commit a checkpoint on nodes that were safe to stop |
-| [N832](bug-N832-repair-onto-a-drained-node.md) | A drain moved copies onto nodes that had been called safe to stop |
-| [N833](bug-N833-one-user-holds-all-permits.md) | One user could hold all the permits of a large cluster |
-| [N834](bug-N834-a-silent-node-and-a-large-file.md) | A node that fell silent was waited for by the size of the file |
-| [N835](bug-N835-copies-on-a-half-dead-node.md) | Copies on a node that passed no large packets counted as good |
-| [N836](bug-N836-a-true-counted-as-its-byte.md) | A boolean in a file counted as its byte |
-| [N837](bug-N837-an-interrupted-call-picked-up-as-a-job.md) | An interrupted call, picked up as advised, gave other numbers |
-| [N838](bug-N838-shards-go-round-among-drained-nodes.md) | With one full disk, shards went round among drained nodes for ever |
-| [N890](bug-N890-recover-crossed-into-another-cluster.md) | `harrow recover` could take down another cluster's ledger, and `harrow doctor` passed a dead one |
-| [N901](bug-N901-drained-disks-counted-among-few-nodes.md) | Drained disks counted again while fewer than five nodes stayed, and no message named the drain |
-| [N910](bug-N910-repair-is-slow-on-saturated-cores.md) | On saturated processors, repair can take over 120 s (open) |
-| [N911](bug-N911-a-voter-whose-node-port-is-cut.md) | A voter that reached only the ledger kept its vote |
-| [N912](bug-N912-a-slow-night-on-one-machine.md) | On one machine the small night took several times as long (open) |
-| [N913](bug-N913-refused-while-nodes-were-silent.md) | A valid job was refused for good while nodes were silent for a moment |
-| [N920](bug-N920-slow-saves-starved-the-job.md) | Slow saves starved the job that they saved |
-| [N921](bug-N921-a-contact-that-moved.md) | One contact that had moved outweighed five voters |
-| [N922](bug-N922-gradient-of-a-normalised-quantity.md) | jax could not differentiate a normalised quantity |
-| [N923](bug-N923-retired-nodes-hid-silent-ones.md) | Retired nodes hid the silent ones, and a job was refused for good |
-| [N924](bug-N924-capacity-by-the-median-disk.md) | One paused node shrank the disks sixtyfold, and a user's job was refused |
-| [N930](bug-N930-expectations-leave-too-little-room.md) | `expectations` raised Inexact for values that a tighter tolerance let pass |
-| [N931](bug-N931-more-parts-offered-as-answers.md) | Three more ways in which another job's value was offered as a call's answer |
-| [N932](bug-N932-einsum-unsafe-casts.md) | einsum's unsafe casts gave wrong numbers |
-| [N933](bug-N933-valid-arguments-refused.md) | Valid arguments of `expectations`, and signed Paulis, raised errors |
-| [N940](bug-N940-the-configuration-file-was-misread.md) | The configuration file was misread without a word |
-| [N941](bug-N941-the-census-missed-the-drains-of-absent-nodes.md) | With 64 nodes or more, a node that was drained, stopped and put back in service counted as retired |
-| [N950](bug-N950-files-went-only-to-a-sample.md) | In a large cluster with few roomy disks, an accepted job never ended |
-| [N960](bug-N960-a-voter-that-cannot-call.md) | A voter whose node could not call the others kept its vote |
-| [N961](bug-N961-adding-up-without-a-word.md) | A job that was adding up its sums showed no gang and no reason |
-| [N962](bug-N962-a-dead-gang-stays-listed.md) | A gang that died with its coordinator can stay listed for over 20 s (open) |
-| [N980](bug-N980-einsum-casts-to-other-types.md) | Two more of einsum's unsafe casts gave wrong values |
-| [N981](bug-N981-a-retired-node-got-a-vote.md) | A node that was safe to stop got a vote again, and the ledger then waited for it |
-| [N982](bug-N982-three-faults-of-the-doctor.md) | The doctor missed a taken port and an infinite rate, and found a sound cluster dead |
-| [N983](bug-N983-a-gate-split-by-its-own-option.md) | A weak gate that its own option had split gave 0 for an amplitude of 5e-12 |
-| [N984](bug-N984-a-moment-without-threads.md) | A moment in which no thread could be started hung nodes for good, or aborted them |
-| [N985](bug-N985-pythons-exit-removed-kept-data.md) | Python's exit removed a cluster that `down --keep-data` had kept |
-| [N986](bug-N986-the-bound-leaves-out-tls-and-planning.md) | A node's measured peak can pass a plan's bound, with TLS or while it plans (open) |
-| [N987](bug-N987-a-test-missed-a-resumption-at-step-0.md) | A test of a hung disk missed a gang that rightly resumed at step 0 |
-| [N839](bug-N839-a-reused-key-holds-every-planner.md) | One user with a reused key could hold every planner |
-| [N840](bug-N840-a-file-on-its-way-to-drained-nodes.md) | A file on its way was committed on nodes that were safe to stop |
-| [N841](bug-N841-a-dead-disk-under-a-running-node.md) | A disk that died under a running node was repaired only at the scrub's pace |
-| [N842](bug-N842-two-edges-of-the-connectors.md) | A QASM input named tau, and einsum's narrow floats |
-| [N843](bug-N843-config-on-a-host-of-another-cluster.md) | On a host of another cluster, `--config` acted on that one |
-| [N870](bug-N870-large-packets-lost-between-members.md) | A leader that lost large packets one way, or only at its port for peers, still stopped the cluster |
-| [N871](bug-N871-made-way-waits-to-the-end.md) | A job that has made way waits until the struck one ends (open) |
-| [N872](bug-N872-submissions-do-not-queue.md) | Submissions do not queue while every node is planning (open) |
-| [N873](bug-N873-waits-for-disk.md) | Jobs wait for disk beside idle nodes (open) |
-| [N874](bug-N874-unequal-shares-stay.md) | Users' shares stayed unequal after a failure |
-| [N875](bug-N875-drain-counted-as-failed-repair.md) | A repair that a drain had overtaken counted as one that had failed |
-| [N844](bug-N844-news-of-an-era-lifted-the-guard.md) | A restored lone voter denied jobs as it heard of a later era |
-| [N845](bug-N845-the-gradients-job-took-the-users-name.md) | The job of a gradient took the user's name and key |
-| [N846](bug-N846-pythons-integers-and-an-infinite-tolerance.md) | einsum rounded Python's integers, and an infinite tolerance raised an alarm |
-| [N847](bug-N847-threads-and-a-moved-host.md) | A client that was used from many threads refused its own addresses |
-| [N848](bug-N848-a-half-dead-repairer.md) | A repairer that passed no large packets kept its office, and nothing was repaired |
-| [N749](bug-N749-leader-that-loses-large-packets.md) | A ledger's leader that lost large packets stopped the whole cluster |
-| [N750](bug-N750-followers-of-a-crawling-leader.md) | Two sound voters stopped their own members behind a leader whose link crawled |
-| [N751](bug-N751-very-long-evolutions.md) | A very long evolution on few qubits was off by more than its estimate |
-| [N752](bug-N752-config-and-a-moved-founder.md) | With `--config`, a command could act on the cluster to which a founder had moved |
-| [N753](bug-N753-no-thread-at-exit.md) | Under Python 3.12, once the main thread had ended, nothing could be submitted or contracted |
-| [N754](bug-N754-sums-that-have-moved.md) | Sums that had been moved waited for a silent node that once held them |
-| [N755](bug-N755-two-bad-leaders.md) | Two voters that lost large packets passed the lead to and fro |
-| [N756](bug-N756-short-patience-and-two-paused-nodes.md) | With a short patience, the command gave up on two paused nodes |
-| [N757](bug-N757-restored-lone-founder.md) | A restored lone founder denied jobs for some seconds while the others ran |
-| [N758](bug-N758-large-packets-lost-at-etcds-ports.md) | A leader that lost large packets only at etcd's ports still stopped the cluster |
-| [N759](bug-N759-result-on-drained-nodes.md) | A result was stored on nodes that had been called safe to stop |
-| [N742](bug-N742-clients-of-a-moved-host.md) | Clients talked to another cluster, to which a host had been moved |
-| [N743](bug-N743-not-a-number-printed-as-zero.md) | A result that held a NaN or an infinity was printed as 0 |
-| [N744](bug-N744-rotation-about-the-identity.md) | qiskit's rotation about the identity lost its phase |
-| [N760](bug-N760-two-recoveries-of-one-era.md) | A second recovery reused the era of an abandoned one, whose ledger later took over |
-| [N761](bug-N761-restored-lone-voter-takes-over.md) | One disk, restored to when it was the only voter, took over the cluster |
-| [N762](bug-N762-old-node-stamps-a-new-ledger.md) | One node of an earlier release gave a new ledger its format, and all voters exited |
-| [N763](bug-N763-no-allocator-while-all-voters-are-drained.md) | While all five voters were being drained, no job started and nothing was repaired |
-| [N764](bug-N764-two-names-of-one-founder.md) | A retired founder's name that had passed to another founder kept every node from starting |
+| [L1](bugs/L1-two-damaged-disks.md) | Two damaged disks and a power cut destroyed a result on all five voters |
+| [L2](bugs/L2-etcd-crash-during-restart.md) | One crash of etcd during a restart lost an accepted job |
+| [L3](bugs/L3-checkpoint-of-absent-holders.md) | A confirmed checkpoint was thrown away while its holders were merely away |
+| [L4](bugs/L4-repair-through-own-disk.md) | A result too large for the voters' disks was never repaired |
+| [L5](bugs/L5-hopeless-blob.md) | One blob that could not be repaired stopped the repair of all later jobs |
+| [L6](bugs/L6-scrub-reads-cache.md) | The scrub read the page cache, and not the disk |
+| [L7](bugs/L7-folders-without-identity.md) | Folders had no identity, so the collector erased sound results |
+| [L8](bugs/L8-retired-voters-revive-an-old-ledger.md) | Retired voters revived an old ledger, and the true one was deleted |
+| [L9](bugs/L9-too-few-voters.md) | `--voters` with two addresses gave a ledger that two failures destroyed |
+| [L10](bugs/L10-output-not-written.md) | Commands exited with 0 though their output had not been written |
+| [L11](bugs/L11-cleaning-up-too-much.md) | Cleaning up deleted what was not its own |
+| [L12](bugs/L12-recover-after-addresses-moved.md) | After addresses had moved, `harrow recover` deleted every copy of the ledger |
+| [L13](bugs/L13-copied-folder.md) | A copy of a local cluster ran on the original's folders |
+| [V1](bugs/V1-learner-remembers-its-leader.md) | A learner kept the ledger down for good |
+| [V2](bugs/V2-removed-before-successor.md) | Two failures stopped the ledger for good, because a healthy voter was removed before its successor voted |
+| [V2b](bugs/V2b-trial-under-load.md) | The trial of rolling restarts, and of drains with two kills, on real processes under load |
+| [V3](bugs/V3-member-skips-writes.md) | A member that skipped every write was never found out |
+| [V4](bugs/V4-paused-manager.md) | Pausing the leader's node, but not its etcd, stopped all replacement of voters |
+| [V5](bugs/V5-deposed-manager.md) | A deposed manager woke and removed a second voter, so the quorum was two |
+| [V6](bugs/V6-restart-chooses-an-unreachable-voter.md) | Every restart chose the same voter, whose etcd nobody could reach |
+| [V6b](bugs/V6b-bad-candidates.md) | Two bad candidates were invited in turn for ever, while healthy nodes stood by |
+| [V7](bugs/V7-recover-reports-success.md) | `harrow recover` reported success from a disk that never served |
+| [V8](bugs/V8-space-alarm.md) | etcd's alarm for lack of space stopped the ledger for good |
+| [V9](bugs/V9-founders-name-is-gone.md) | A retired founder's name that no longer resolved kept every node from starting |
+| [W1](bugs/W1-plain-circuits.md) | Ordinary circuits got wrong amplitudes, or crashed `amplitudes` |
+| [W2](bugs/W2-underflow-grows-back.md) | A sector that underflowed and then grew back was dropped, with no alarm |
+| [W3](bugs/W3-forked-workers.md) | Workers forked from a client got each other's results |
+| [W4](bugs/W4-check-cancels-to-zero.md) | The check passed one wrong result in five, when its own sum cancelled to exactly zero |
+| [W5](bugs/W5-qasm-and-qsim.md) | Valid OpenQASM and qsim were misread, with no alarm |
+| [W6](bugs/W6-qiskit-synthesis.md) | qiskit's gates were replaced by its approximations of them |
+| [W7](bugs/W7-quimb-circuits.md) | A quimb circuit was rebuilt as another one, or taken with truncated gates |
+| [W8](bugs/W8-site-on-several-tensors.md) | `expectations` was wrong if a site's index lay on several tensors |
+| [W9](bugs/W9-reused-key.md) | A key that was used again for another network gave the first network's number |
+| [W10](bugs/W10-name-means-another-job.md) | A job's name meant an older job, or a deleted one that had come back |
+| [W11](bugs/W11-enclosure-loses-underflow.md) | The enclosure and the proof lost underflows, and gave 0 with an error of 0 |
+| [W12](bugs/W12-absorbed-terms.md) | Small terms that a long sum absorbed were lost alike in every run |
+| [W13](bugs/W13-wide-types.md) | Long doubles and large integers were rounded before any check |
+| [W14](bugs/W14-jax-range.md) | `harrow.jax` gave 0, infinity or NaN for values in range, and its gradient refused a given order |
+| [W15](bugs/W15-atol-accepts-infinity.md) | `atol` accepted an infinite error |
+| [W16](bugs/W16-pull-back-unchecked.md) | Turning a real form's environments back rounded outside the check |
+| [W17](bugs/W17-unchecked-read.md) | A small result or sum was kept from one read, and checked on another |
+| [W18](bugs/W18-replaced-entry.md) | With a name twice in an .npz file, Harrow read the first entry and numpy the last |
+| [W19](bugs/W19-tree-of-another-layout.md) | A tree made for another order of axes chose which indices were open |
+| [W20](bugs/W20-transpose-undone.md) | `.T` of a result was undone in arithmetic |
+| [C1](bugs/C1-submission-crashes-nodes.md) | One submission crashed node after node, until the ledger had no quorum |
+| [C2](bugs/C2-planning-ignores-its-stop.md) | Unpacking and layout went on after their client had gone, and held the memory that gangs needed |
+| [C3](bugs/C3-unread-replies.md) | A stranger or a user who did not read their replies broke every running job |
+| [C4](bugs/C4-lock-out.md) | Idle connections with no token, or one user's waiting requests, locked everyone out |
+| [C5](bugs/C5-planted-folder.md) | Another user of the host got etcd's key by making the data folder first |
+| [C6](bugs/C6-impostor.md) | A plain cluster sent its secret to whoever listened at a dead node's address |
+| [C7](bugs/C7-token-in-the-clear.md) | The Python client sent its token to other hosts in the clear |
+| [C8](bugs/C8-planning-overruns-the-cap.md) | Planning took a node of 64 MiB to 260 MiB |
+| [C9](bugs/C9-running-job-keeps-submissions-out.md) | One running job kept others from being accepted |
+| [C10](bugs/C10-valid-jobs-refused.md) | Valid jobs were refused, or got 500 |
+| [C11](bugs/C11-results-fill-every-disk.md) | One user's results filled every disk, and nobody could submit |
+| [C12](bugs/C12-many-jobs.md) | Jobs could not be listed once some ten thousand were kept |
+| [C13a](bugs/C13a-name-controls-terminal.md) | A job's name could control the administrator's terminal |
+| [C13b](bugs/C13b-numpy-transpose.md) | `np.transpose`, `np.moveaxis` and `np.sum(keepdims=True)` raised on a result |
+| [C13c](bugs/C13c-bits-depend-on-threads.md) | The bits of a large product depended on a node's threads |
+| [C13d](bugs/C13d-files-from-the-future.md) | Files dated in the future were never collected |
+| [S1](bugs/S1-deadlock-on-sums.md) | Jobs deadlocked on each other's partial sums, with no fault |
+| [S2](bugs/S2-small-disks.md) | A job circled among small disks for ever, beside idle nodes that had room |
+| [S3](bugs/S3-coordinator-cannot-commit.md) | A coordinator that could not commit held its job for ever |
+| [S4](bugs/S4-bad-link.md) | One link that was bad, but not cut, held a job |
+| [S5](bugs/S5-half-dead-node-as-room.md) | A half-dead node counted as room |
+| [S6](bugs/S6-struck-job-waits.md) | In a full cluster, a struck job waited for another job's end |
+| [S7](bugs/S7-recall-without-deadline.md) | A recall had no deadline |
+| [S8](bugs/S8-two-cut-off-nodes.md) | Two cut-off nodes that reached each other held a job |
+| [S9](bugs/S9-relays-in-a-circle.md) | Nodes that relayed a job's inputs waited for each other |
+| [S10a](bugs/S10a-cut-off-member-saves-nothing.md) | A member that was cut off was not blamed for its failed saves |
+| [S10b](bugs/S10b-one-full-disk.md) | One full disk stopped all checkpoints |
+| [S10c](bugs/S10c-long-operation.md) | No checkpoint was taken within one long operation |
+| [S10d](bugs/S10d-silent-holder.md) | A save waited 15 s for a silent holder, and without limit for one that trickled |
+| [S11](bugs/S11-passed-without-limit.md) | A wide job was passed without limit |
+| [S12](bugs/S12-made-way-and-waits.md) | A job that made way "briefly" waited for the whole life of others |
+| [S13a](bugs/S13a-stale-mark.md) | A pause of etcd's leader left a mark in the ledger, and that node's drain never ended |
+| [S13b](bugs/S13b-drain-gives-false-reason.md) | A job that a drain had paused said that the node was dead |
+| [S14a](bugs/S14a-sum-of-absent-holders.md) | A committed sum was withdrawn while its holders were merely away |
+| [S14b](bugs/S14b-two-nodes-of-one-id.md) | Two live nodes with one id evicted each other without end |
+| [S14c](bugs/S14c-slow-disk.md) | A slow disk could slow a job without limit, and without a word |
+| [S14d](bugs/S14d-spinning-thread.md) | A looping thread could hold a job for hours on a large node |
+| [S14e](bugs/S14e-slow-resume.md) | A job whose checkpoint is too large for its hardware cannot resume in 60 s (open) |
+| [S14f](bugs/S14f-wide-gang-does-not-form.md) | A wide gang could fail to form on sound machines |
+| [T1](bugs/T1-member-dropped-under-load.md) | A test of checkpoints' room failed on a busy machine, with 8 of its 10 members left |
+| [T2](bugs/T2-eased-trials.md) | Three things in the fault trials had been eased after they failed |
+| [T3](bugs/T3-never-run.md) | The sanitizers, the fuzzers and the mutants had not been run on this code |
+| [T4](bugs/T4-what-the-soak-lacked.md) | The soak reported none of the bugs that lost data or stopped the ledger |
+| [N10](bugs/N10-unregistered-after-a-recovery.md) | After a recovery, a node could stay out of the cluster for good |
+| [N11](bugs/N11-only-the-removed-voter-knows.md) | Two failures just after a sixth voter's removal could stop the ledger for good |
+| [N12](bugs/N12-four-voters-lose-two-disks.md) | Four voters that lost two disks waited for the operator |
+| [N13](bugs/N13-voters-interrupt-a-long-copy.md) | A restart that had to copy a log for over 3 s never ended |
+| [N14](bugs/N14-torn-snapshot.md) | A snapshot that a power cut had torn made a sound disk count as damaged |
+| [N15](bugs/N15-etcd-that-is-slow-to-start.md) | An etcd that needed over 30 s to start would be stopped for ever |
+| [N20](bugs/N20-cut-from-leader.md) | A sound voter stopped its own member when the leader had lost its link to it |
+| [N21](bugs/N21-unread-entries.md) | One read that timed out let copies of a damaged member outvote the sound ones |
+| [N22](bugs/N22-damage-that-all-share.md) | Once all voters shared a damaged entry, one more flipped bit stopped their repair for good |
+| [N23](bugs/N23-recovered-ledger-stays-alone.md) | A young ledger that was recovered from a damaged disk got no more voters, and so took no job |
+| [N24](bugs/N24-join-that-never-ends.md) | A manager that could not pass its audit kept the lead for as long as there was a learner |
+| [N25](bugs/N25-silent-voters-in-turn.md) | Two tests of the voters ran out of time on an overloaded host, and each silent voter slowed every step of a repair |
+| [N30](bugs/N30-repair-spoils-shards.md) | The repair of a checkpoint could replace good shards with wrong ones |
+| [N31](bugs/N31-checkpoint-from-an-unchecked-read.md) | A checkpoint was sent from one read of the disk, and checked on another |
+| [N32](bugs/N32-readers-blamed-for-holders.md) | A job stood still while its members were blamed for a checkpoint that none could read |
+| [N33](bugs/N33-own-disk-costs-a-checkpoint.md) | A sound checkpoint was thrown away for what a member's own disk misread |
+| [N34](bugs/N34-no-room-to-supersede.md) | On tight disks, a checkpoint that was set aside kept its job from ever saving again |
+| [N35](bugs/N35-unreadable-copy-removed.md) | A copy that could not be read for a while was removed, even the last |
+| [N36](bugs/N36-result-through-a-small-disk.md) | A result cannot be downloaded through a node whose disk has no room for it |
+| [N37](bugs/N37-restart-beside-a-dying-node.md) | A node that was restarted at once after a kill was refused its own folder |
+| [N40](bugs/N40-extra-index-of-initial-state.md) | A further open index of a circuit's initial state was summed without a word |
+| [N41](bugs/N41-shared-arrays.md) | Changing the arrays of an `amplitude_network` changed the circuit's later amplitudes |
+| [N42](bugs/N42-two-archives-in-one-file.md) | Of two archives in one file, Harrow read the first and numpy the last |
+| [N43](bugs/N43-transpose-by-numbers.md) | `rho.transpose(1, 0)` was undone in arithmetic if the labels were 0 and 1 |
+| [N44](bugs/N44-controlled-evolution-refused.md) | A controlled time evolution whose time was assigned later was refused, even if its terms commute |
+| [N45](bugs/N45-name-in-the-progress-bar.md) | A job's name could still control a terminal, through Python's progress bar |
+| [N46](bugs/N46-local-cluster-ends-a-later-one.md) | A `LocalCluster` took down a later cluster in its folder |
+| [N47](bugs/N47-keys-that-no-header-holds.md) | An idempotency key such as "β = 0.4" could not be sent, and one that ends in a space looked like an outage |
+| [N48](bugs/N48-qasm-ranges-refused.md) | OpenQASM 3's `c[0:1] = measure q[0:1]` and `pow(a, b)` were no longer read |
+| [N49](bugs/N49-order-of-a-trees-output.md) | A tree's order of the open indices was dropped, which transposed the result |
+| [N50](bugs/N50-equal-steps-round-alike.md) | Hundreds of equal steps were rounded alike, and one estimate in thirty was too low |
+| [N51](bugs/N51-hidden-bias-of-short-sums.md) | A bias of many short sums passed the check in single precision |
+| [N52](bugs/N52-alarms-near-underflow.md) | A right result raised `Inexact` if numbers that matter were close to underflow |
+| [N60](bugs/N60-planner-lists-every-group.md) | Pricing a huge multiply took gigabytes |
+| [N61](bugs/N61-misread-option.md) | One misread bit changed a job's options |
+| [N62](bugs/N62-one-user-fills-the-ledger.md) | One user's tiny jobs, or mere repeats of one, could fill the ledger, and nobody could submit |
+| [N63](bugs/N63-downloads-fill-every-disk.md) | One user's downloads of their own results filled every disk |
+| [N64](bugs/N64-crash-blamed-on-a-bystander.md) | A node that was aborted, or crashed in other work, got a valid job refused for an hour |
+| [N65](bugs/N65-tensors-fill-every-disk.md) | The tensors of one user's running jobs filled the disks |
+| [N66](bugs/N66-two-tests-that-raced.md) | Two tests raced with a node that was still clearing up |
+| [N90](bugs/N90-dagger-of-a-dropped-gate.md) | `dagger=True` on a gate that quimb's split drops was missed |
+| [N91](bugs/N91-large-disk-is-not-taken-back.md) | A struck job waited for another's end, beside idle nodes whose disks were too small for it |
+| [N92](bugs/N92-two-struck-jobs.md) | Of two struck jobs, one waited for the other to resume, or was stopped for it |
+| [N93](bugs/N93-suspect-lent-to-and-fro.md) | A sound job was regrouped every two seconds while another waited beside a half-dead node |
+| [N94](bugs/N94-vain-tries-stop-others.md) | A job that failed again and again kept another from ever ending |
+| [N95](bugs/N95-half-dead-node-handed-round.md) | In a full cluster, a half-dead node was handed from job to job |
+| [N100](bugs/N100-base-changed-by-qpy.md) | A controlled gate from a QPY file got a wrong amplitude |
+| [N110](bugs/N110-stale-views.md) | After two damaged voters had been replaced, no job ran, and a node that served was not listed |
+| [N120](bugs/N120-writes-on-two-disks.md) | A restart could leave three voters, which confirmed writes that were on only two disks |
+| [N121](bugs/N121-passing-read-errors.md) | One failed read made a sound log count as lost, and a confirmed write could go with it |
+| [N122](bugs/N122-wandering-lead.md) | On an overloaded host the ledger's lead moved again and again |
+| [N123](bugs/N123-managers-clocks.md) | A leader whose member missed a probe now and then never found a silent voter |
+| [N124](bugs/N124-entry-check-cut-short.md) | An entry check that ran out of time counted as clean |
+| [N125](bugs/N125-learner-of-a-large-ledger.md) | A ledger whose database took over 60 s to copy could never gain a voter |
+| [N126](bugs/N126-revived-ledger-deletes-results.md) | Nodes deleted the newer results on the word of a ledger that retired voters had restarted |
+| [N140](bugs/N140-sums-within-a-tensor-round-alike.md) | Sums within one tensor were rounded alike in every run, and estimates were too low |
+| [N141](bugs/N141-small-part-of-a-complex-product.md) | A check dropped the small term of a complex product, just as the answer did |
+| [N142](bugs/N142-quotient-of-a-wide-divisor.md) | Dividing a result by a tensor that spans over 308 decades gave infinity or NaN |
+| [N160](bugs/N160-small-change-by-qpy.md) | A small change that QPY made to a controlled gate gave a wrong amplitude |
+| [N161](bugs/N161-valid-text-refused.md) | Valid OpenQASM, and quimb's dialect of qsim, were refused |
+| [N162](bugs/N162-key-and-memory-order.md) | The same values in Fortran order were refused under their key |
+| [N163](bugs/N163-name-that-speaks-of-a-reversal.md) | A controlled evolution named "time_reversed" became a Trotter step |
+| [N164](bugs/N164-complex-exponent.md) | The imaginary part of a quimb network's exponent was dropped |
+| [N165](bugs/N165-tree-for-other-order-of-tensors.md) | A tree for the same labels on tensors in another order transposed the result |
+| [N180](bugs/N180-a-minute-in-which-nobody-asked.md) | The checker reported a minute without submissions as a minute of refusals |
+| [N181](bugs/N181-made-way-without-saying-so.md) | Among unequal nodes, a job that had made way did not say so |
+| [N182](bugs/N182-waiting-for-a-gang-with-nothing-to-save.md) | A recall waited out its whole deadline for a gang that had nothing to save |
+| [N183](bugs/N183-slow-ways-off-a-half-dead-node.md) | Five ways in which a job stayed too long with a half-dead node |
+| [N184](bugs/N184-drains-and-planning-as-failures.md) | Planning could starve a job, and a drain could cost a third job its work |
+| [N200](bugs/N200-shards-repaired-late.md) | A checkpoint's lost shards could stay unrepaired for five minutes or longer, and the log called it protected |
+| [N201](bugs/N201-recovery-erased-forgotten-results.md) | After `harrow recover` from an older log, the collectors erased the results of the jobs that it had forgotten |
+| [N202](bugs/N202-store-without-identity.md) | A store that outlasted its node's folder could be erased by another cluster |
+| [N203](bugs/N203-same-misread-twice.md) | A disk that gave the same wrong bytes twice lost its copy for good |
+| [N204](bugs/N204-stamped-voters-founded-again.md) | First voters that had lost only their `ledger` folders founded a new ledger, and then refused it |
+| [N205](bugs/N205-room-made-at-the-furthest-checkpoint.md) | On tight disks a job gave up its furthest checkpoint before it had saved a later one |
+| [N206](bugs/N206-narrowed-capture-kept-old-shards.md) | A checkpoint that was repaired in a narrower code kept its old shards, and a restore did not follow a repair |
+| [N207](bugs/N207-held-thread-froze-its-node.md) | Tests that hold a job still sometimes froze a whole node, and gangs broke before the test's own fault |
+| [N240](bugs/N240-slow-node-computes-snapshots-again.md) | A job of environments took 68 s to resume, on a node that was ten times too slow |
+| [N260](bugs/N260-holes-in-the-heap.md) | A node that planned, coordinated and computed went over its memory cap |
+| [N261](bugs/N261-tests-of-links-crowd-out-calls.md) | A large gang's tests of its links kept other nodes' calls from the member that it waited for |
+| [N262](bugs/N262-fuzzers-did-not-compile.md) | `make fuzz` did not compile, and `make mutants` let one mutant pass |
+| [N320](bugs/N320-ledger-waits-for-retired-nodes.md) | After a power cut the ledger waited for good for nodes that had been drained and stopped |
+| [N321](bugs/N321-ledger-waits-at-old-addresses.md) | After a power cut the ledger waited for good for nodes that were back at other addresses |
+| [N322](bugs/N322-empty-log-for-the-wrong-disk.md) | A restart tried for ever to begin an empty log on a disk that took no writes |
+| [N340](bugs/N340-quotient-loses-small-entries.md) | Dividing a result by any number turned its smallest entries to zero |
+| [N341](bugs/N341-slow-check-of-dense-products.md) | The check of large matrix products took twice as long as predicted |
+| [N342](bugs/N342-rounded-sum-passes-for-exact.md) | The rounded sum of a lone tensor had an error estimate of exactly 0 |
+| [N343](bugs/N343-complex-quotient-of-subnormals.md) | A complex quotient of two subnormal entries was far outside its estimate |
+| [N360](bugs/N360-whole-angles-in-quimbs-dialect.md) | In quimb's dialect of qsim, a whole angle was taken for the qubit |
+| [N361](bugs/N361-request-dropped-by-two-threads.md) | Two threads could free one request, if it was recalled just after its connection had timed out |
+| [N362](bugs/N362-entry-with-two-names.md) | An entry of an .npz file with two names was another tensor to Harrow than to numpy |
+| [N380](bugs/N380-struck-while-making-way.md) | A job that was struck as it made way, or just after a long pause, was not owed its minute |
+| [N400](bugs/N400-too-few-blocks-for-the-disks.md) | A job was given more nodes for its checkpoints, and still never saved one |
+| [N401](bugs/N401-damaged-files-outlast-their-job.md) | A damaged copy of a finished job's network, plan or sum kept its room until the job was deleted |
+| [N402](bugs/N402-shards-rebuilt-by-one-node.md) | One node rebuilt all of a checkpoint's lost shards (the largest can still take over 120 s) |
+| [N403](bugs/N403-test-took-an-old-gang-for-the-resumed-one.md) | A test took a gang from before its fault for the one that had resumed |
+| [N420](bugs/N420-fractions-in-whole-fields.md) | Three integers of the API had become fractions |
+| [N421](bugs/N421-later-stage-was-ignored.md) | A job did not go back to a checkpoint within the operation that it had begun again |
+| [N422](bugs/N422-recalled-gang-did-not-save.md) | A recalled gang within a long operation was not asked to save |
+| [N423](bugs/N423-unsaved-without-a-reason.md) | A long operation that the disks could not save gave no reason |
+| [N424](bugs/N424-a-loop-that-ticks.md) | An endless loop that keeps ticking could hold a job for hours (minutes remain on large nodes) |
+| [N425](bugs/N425-gang-shown-behind-its-start.md) | A gang was shown behind the checkpoint that it had started from |
+| [N520](bugs/N520-computed-gates-outside-the-check.md) | A gate's matrix was rounded outside the check |
+| [N521](bugs/N521-one-time-twice-on-a-qubit.md) | A file with two gates on a qubit at one time was read as qsim's |
+| [N522](bugs/N522-product-that-underflows.md) | A product of results that underflowed kept an estimate of zero |
+| [N440](bugs/N440-lost-write-drops-slices.md) | A disk that lost a write to a running sum dropped slices, and the result was `bounded` |
+| [N441](bugs/N441-another-jobs-record.md) | A page of another job's tensors, checkpoint or snapshot passed for this job's |
+| [N442](bugs/N442-format-was-not-raised.md) | Records had changed since `683cd58`, but the format was still 5 |
+| [N443](bugs/N443-restored-ledger-erases-results.md) | After the voters' ledger was restored from a snapshot, the nodes erased every newer result |
+| [N444](bugs/N444-cancelling-after-a-recovery.md) | A job that a recovery had made unfinished again lost its result when it was cancelled |
+| [N445](bugs/N445-drain-of-a-dead-voter.md) | The drain of a dead node never ended if its successor had its address and voted |
+| [N446](bugs/N446-doctor-passes-refused-settings.md) | The doctor passed settings that a node refused |
+| [N447](bugs/N447-plans-depend-on-threads.md) | The last bits of a result can depend on the nodes' threads, since its plan does (open on a cluster) |
+| [N448](bugs/N448-rot-in-a-running-voters-log.md) | Rot in running voters' logs added up unseen, and a plain power cut then lost the ledger |
+| [N449](bugs/N449-room-measured-once.md) | A restart while the disks were full made the cluster refuse users for good |
+| [N450](bugs/N450-commands-ignore-contacts.md) | Once the five founders had gone, every command with `--config` failed |
+| [N451](bugs/N451-drains-leave-too-few.md) | A refused drain left nodes drained without a word, and drains at once left fewer than five |
+| [N452](bugs/N452-up-runs-the-old-program.md) | `harrow up` restarted a cluster with the program that had first made its folder |
+| [N453](bugs/N453-false-reason-for-min-slices.md) | A job that fitted only unsliced was told that its indices allowed no 16 slices |
+| [N454](bugs/N454-a-second-gang-in-the-hang-tests.md) | The tests of hangs failed when a job's check ran in a second gang |
+| [N456](bugs/N456-collector-skips-a-turn.md) | The collector could pass over a file, which then stayed for twice the 128 s |
+| [N457](bugs/N457-rot-in-the-databases-tree.md) | Damage to the tree of a voter's database went unseen once the page cache had it too |
+| [N458](bugs/N458-room-forgotten-with-the-lease.md) | A node that had lost its lease listed the room that it had at its start again |
+| [N459](bugs/N459-hostile-uploads-during-the-survey.md) | Two tests of hostile uploads got 429 and not 400 on an overloaded host |
+| [N460](bugs/N460-job-id-from-the-future.md) | One damaged voter could give a job an id from the future, and its name then meant that job for good |
+| [N461](bugs/N461-scrub-condemns-sound-voters.md) | The walk of a large, busy database condemned sound voters |
+| [N462](bugs/N462-lost-shards-hold-up-a-drain.md) | The shards of a lost checkpoint kept their holders' drains from ending |
+| [N463](bugs/N463-alarms-on-long-evolutions.md) | A long evolution of eight qubits or more raised `Inexact` for amplitudes that were right |
+| [N464](bugs/N464-two-tests-shared-a-name.md) | Two tests gave their jobs one name on the cluster that they share |
+| [N465](bugs/N465-vain-tries-keep-a-job-waiting.md) | In a full cluster with half-dead nodes, one job's vain tries kept another waiting (fixed; other failures of its search are open) |
+| [N466](bugs/N466-bound-left-no-margin.md) | A node held more than its plan's bound, though less than its cap |
+| [N467](bugs/N467-no-request-as-python-ends.md) | Under Python 3.12 a client that was a minute old sent no request once the main thread had ended |
+| [N468](bugs/N468-rest-of-a-lost-checkpoint.md) | The remaining shards of a lost checkpoint kept their holders' drains from ending |
+| [N455](bugs/N455-log-bits-without-a-checksum.md) | Rot in the bits of a log that no checksum covers still went unseen |
+| [N523](bugs/N523-deletion-that-said-it-failed.md) | `harrow delete` said that it had failed, and the repeat deleted an older job |
+| [N524](bugs/N524-silent-connection-to-a-live-node.md) | The command waited for a week on a dead connection to a live node |
+| [N525](bugs/N525-patience-spent-on-a-working-node.md) | A node's work used up the patience for its failure |
+| [N526](bugs/N526-arithmetic-that-forgot-errors.md) | Arithmetic on results forgot errors, and compared a zero wrongly |
+| [N527](bugs/N527-download-from-a-paused-node.md) | A paused node held Python's download of a large result |
+| [N528](bugs/N528-late-attempt-undid-a-quota-or-drain.md) | A request that was left at a paused node undid a later quota or drain |
+| [N529](bugs/N529-requests-dropped-without-a-word.md) | Nine small breaches of the documented interfaces |
+| [N530](bugs/N530-synthesis-outside-the-check.md) | What a state's synthesis dropped was outside the check |
+| [N531](bugs/N531-nodes-learnt-only-once.md) | A waiting client never learnt of new nodes |
+| [N532](bugs/N532-empty-label-and-bits-by-key.md) | The empty label could not be sliced, and bits in a dictionary were read by their keys |
+| [N600](bugs/N600-a-commit-too-large-for-etcd.md) | Many checkpoints at once made a commit too large for etcd |
+| [N601](bugs/N601-stages-compared-by-whole-steps.md) | Two checkpoints within one operation were taken to be equally far |
+| [N602](bugs/N602-an-assembly-that-cannot-be-stopped.md) | A cancelled job kept its node until its result was added up |
+| [N640](bugs/N640-two-damaged-voters-witness-each-other.md) | Two damaged voters were each other's witness |
+| [N641](bugs/N641-one-damaged-voter-gave-verdicts-and-revisions.md) | One damaged voter could reject a write that had committed, or make a scan stale |
+| [N580](bugs/N580-recovered-ledger-confirms-on-one-disk.md) | A ledger of fewer than four voters confirmed writes that were on one or two disks |
+| [N581](bugs/N581-swapped-voters-are-never-repaired.md) | Two of five voters that swapped disks or addresses were never repaired |
+| [N582](bugs/N582-new-node-waits-among-old-ones.md) | A new node among nodes of format 4 stayed up, and did not exit with code 2 |
+| [N560](bugs/N560-race-won-before-reading.md) | A gang that had finished another range won a race to resume before it had read anything |
+| [N561](bugs/N561-race-run-only-once.md) | A race to resume was run only once |
+| [N562](bugs/N562-slow-member-of-a-large-gang.md) | A slow member kept a gang from resuming, unless a whole second gang was idle (open in part) |
+| [N563](bugs/N563-missing-inputs-blamed-on-nodes.md) | A job whose network or plan was gone blamed one node after another, and gave a false reason |
+| [N564](bugs/N564-recoveries-within-a-long-operation.md) | Two failures within one long operation counted as one recovery |
+| [N603](bugs/N603-clients-tls-was-not-counted.md) | A small TLS node went over its memory cap under a crowd |
+| [N620](bugs/N620-new-nodes-stranded-by-a-drain.md) | Replacing the old hosts left new nodes out for good |
+| [N621](bugs/N621-drained-node-took-the-successors-turn.md) | A drain never ended if the only successor had once been away |
+| [N622](bugs/N622-lost-blob-holds-up-a-drain.md) | A blob with no copy left kept its holders' drains from ending |
+| [N623](bugs/N623-wiped-disk-waits-for-the-recheck.md) | A wiped disk waited until the whole store had been read |
+| [N624](bugs/N624-up-ignored-flags-for-a-kept-cluster.md) | `up` ignored `--tls` and `--memory` for a kept cluster |
+| [N625](bugs/N625-checkpoint-on-its-way.md) | A checkpoint on its way could land on nodes that are safe to stop |
+| [N660](bugs/N660-weakened-assertion.md) | A test's assertion had been weakened |
+| [N661](bugs/N661-comparison-with-a-list.md) | A comparison lost the small items of a list |
+| [N662](bugs/N662-moving-transfer-broken-off.md) | Python broke off a transfer that was moving |
+| [N663](bugs/N663-refused-drain-carried-out.md) | A refused drain was carried out when a paused node woke |
+| [N664](bugs/N664-patient-client-learns-no-nodes.md) | A patient command, or a loop of short waits, never learnt of new nodes |
+| [N665](bugs/N665-overrun-prolongs-wait-for-holdout.md) | An overrun doubled the wait for a later holdout |
+| [N700](bugs/N700-superseded-while-a-drain-was-read.md) | A drain overlooked a checkpoint that was committed while it was being read |
+| [N701](bugs/N701-collected-while-a-member-read-it.md) | The collector could remove a superseded checkpoint that a member was still reading |
+| [N720](bugs/N720-another-jobs-upload.md) | Another job's upload could be unpacked in place of this one's |
+| [N721](bugs/N721-comparing-with-huge-integers.md) | A result was unequal to any list that held a huge integer |
+| [N740](bugs/N740-leader-with-a-bad-link.md) | A ledger's leader with a bad link kept the lead, and slowed every job |
+| [N741](bugs/N741-slow-witness.md) | A follower with a bad link slowed every call that it witnessed |
+| [N745](bugs/N745-four-eased-tests.md) | Four tests had been eased in passing |
+| [N702](bugs/N702-unreadable-folder-taken-for-empty.md) | A folder that could not be listed was taken to be empty |
+| [N703](bugs/N703-damaged-last-copy-and-a-drain.md) | A node whose damaged copy was the last was safe to stop |
+| [N704](bugs/N704-repair-onto-drained-nodes.md) | A repair could hand a result to nodes that had been drained meanwhile |
+| [N705](bugs/N705-hung-scrub-stops-the-voter.md) | A hung scrub stopped a retired voter from tending its next member |
+| [N706](bugs/N706-silent-holder-slows-all-repair.md) | One silent holder slowed all repair to a blob in five seconds |
+| [N707](bugs/N707-no-start-on-a-full-disk.md) | A node could not start on a full disk |
+| [N746](bugs/N746-a-second-for-each-sum.md) | One silent holder cost a second for each sum that was added up |
+| [N747](bugs/N747-command-breaks-off-an-upload.md) | The command broke off an upload that was moving |
+| [N748](bugs/N748-doctor-and-a-separate-store.md) | The doctor passed a store on a disk of its own that was full |
+| [N780](bugs/N780-plans-without-spare-nodes.md) | A job was planned to need every node, or the one large node (open in part) |
+| [N781](bugs/N781-gang-of-unequal-nodes.md) | On nodes of two sizes, a gang that the cluster has was refused |
+| [N782](bugs/N782-one-reachable-node.md) | The command gave up without asking its one reachable node again |
+| [N783](bugs/N783-infinite-tolerance.md) | `harrow submit --tolerance inf` meant 1e-10 |
+| [N784](bugs/N784-names-like-ids.md) | A job whose name looked like an id could not be found by it |
+| [N785](bugs/N785-fortran-order-in-files.md) | A file with the same values in Fortran order was refused under its key |
+| [N786](bugs/N786-einsum-of-integers.md) | `einsum` of integers would not give integers |
+| [N787](bugs/N787-down-after-renaming.md) | `harrow down` on a renamed folder deleted the data and left the processes running |
+| [N788](bugs/N788-masks-were-ignored.md) | What lay under numpy's masks was computed with |
+| [N789](bugs/N789-stray-comma-in-addresses.md) | A stray comma in `HARROW_ADDRESS` broke the clients |
+| [N790](bugs/N790-piped-network.md) | A piped network was refused with a false reason |
+| [N800](bugs/N800-sums-fitted-to-one-large-disk.md) | With one disk larger than the rest, a job filled the others and never ended |
+| [N801](bugs/N801-sums-fitted-to-dead-disks.md) | A job's sums were fitted to the disks of dead nodes |
+| [N802](bugs/N802-stranded-job-keeps-the-disks.md) | A job that waited for dead nodes kept room that it did not use |
+| [N803](bugs/N803-all-done-while-running.md) | `fraction_done` was 1 in a job that had most of its work before it |
+| [N804](bugs/N804-refused-for-a-drained-node.md) | A job that needed a drained node was refused for good |
+| [N820](bugs/N820-each-job-tries-a-bad-node.md) | Each new job tried a half-dead node again |
+| [N821](bugs/N821-throttled-node-loses-its-lease.md) | A test of a throttled gang fails on crowded cores (open) |
+| [N822](bugs/N822-product-ends-before-any-save.md) | A long product could run with no checkpoint tried |
+| [N830](bugs/N830-an-unsure-integer-zero.md) | einsum gave the integer 0 for -1 |
+| [N831](bugs/N831-an-infinity-unequal-to-itself.md) | An infinite result did not equal infinity |
+| [N822](bugs/N822-product-ends-before-any-save.md) | A long product could run with no checkpoint tried |
+| [N850](bugs/N850-linked-scratch-folder.md) | A start emptied the target of a link at `store/scratch` |
+| [N851](bugs/N851-disturbed-recoveries.md) | `recover` failed if a disk hung meanwhile, and waited five minutes behind another `recover` |
+| [N852](bugs/N852-killed-version-check.md) | A node exited if its `etcd --version` was killed |
+| [N853](bugs/N853-full-disk-without-a-ledger-folder.md) | A node could not start on a full disk that lacked `ledger/` |
+| [N854](bugs/N854-relieved-coordinator-commits.md) | A relieved coordinator could commit a checkpoint on nodes that were safe to stop |
+| [N832](bugs/N832-repair-onto-a-drained-node.md) | A drain moved copies onto nodes that had been called safe to stop |
+| [N833](bugs/N833-one-user-holds-all-permits.md) | One user could hold all the permits of a large cluster |
+| [N834](bugs/N834-a-silent-node-and-a-large-file.md) | A node that fell silent was waited for by the size of the file |
+| [N835](bugs/N835-copies-on-a-half-dead-node.md) | Copies on a node that passed no large packets counted as good |
+| [N836](bugs/N836-a-true-counted-as-its-byte.md) | A boolean in a file counted as its byte |
+| [N837](bugs/N837-an-interrupted-call-picked-up-as-a-job.md) | An interrupted call, picked up as advised, gave other numbers |
+| [N838](bugs/N838-shards-go-round-among-drained-nodes.md) | With one full disk, shards went round among drained nodes for ever |
+| [N890](bugs/N890-recover-crossed-into-another-cluster.md) | `harrow recover` could take down another cluster's ledger, and `harrow doctor` passed a dead one |
+| [N901](bugs/N901-drained-disks-counted-among-few-nodes.md) | Drained disks counted again while fewer than five nodes stayed, and no message named the drain |
+| [N910](bugs/N910-repair-is-slow-on-saturated-cores.md) | On saturated processors, repair can take over 120 s (open) |
+| [N911](bugs/N911-a-voter-whose-node-port-is-cut.md) | A voter that reached only the ledger kept its vote |
+| [N912](bugs/N912-a-slow-night-on-one-machine.md) | On one machine the small night took several times as long (open) |
+| [N913](bugs/N913-refused-while-nodes-were-silent.md) | A valid job was refused for good while nodes were silent for a moment |
+| [N920](bugs/N920-slow-saves-starved-the-job.md) | Slow saves starved the job that they saved |
+| [N921](bugs/N921-a-contact-that-moved.md) | One contact that had moved outweighed five voters |
+| [N922](bugs/N922-gradient-of-a-normalised-quantity.md) | jax could not differentiate a normalised quantity |
+| [N923](bugs/N923-retired-nodes-hid-silent-ones.md) | Retired nodes hid the silent ones, and a job was refused for good |
+| [N924](bugs/N924-capacity-by-the-median-disk.md) | One paused node shrank the disks sixtyfold, and a user's job was refused |
+| [N930](bugs/N930-expectations-leave-too-little-room.md) | `expectations` raised Inexact for values that a tighter tolerance let pass |
+| [N931](bugs/N931-more-parts-offered-as-answers.md) | Three more ways in which another job's value was offered as a call's answer |
+| [N932](bugs/N932-einsum-unsafe-casts.md) | einsum's unsafe casts gave wrong numbers |
+| [N933](bugs/N933-valid-arguments-refused.md) | Valid arguments of `expectations`, and signed Paulis, raised errors |
+| [N940](bugs/N940-the-configuration-file-was-misread.md) | The configuration file was misread without a word |
+| [N941](bugs/N941-the-census-missed-the-drains-of-absent-nodes.md) | With 64 nodes or more, a node that was drained, stopped and put back in service counted as retired |
+| [N950](bugs/N950-files-went-only-to-a-sample.md) | In a large cluster with few roomy disks, an accepted job never ended |
+| [N960](bugs/N960-a-voter-that-cannot-call.md) | A voter whose node could not call the others kept its vote |
+| [N961](bugs/N961-adding-up-without-a-word.md) | A job that was adding up its sums showed no gang and no reason |
+| [N962](bugs/N962-a-dead-gang-stays-listed.md) | A gang that died with its coordinator can stay listed for over 20 s (open) |
+| [N980](bugs/N980-einsum-casts-to-other-types.md) | Two more of einsum's unsafe casts gave wrong values |
+| [N981](bugs/N981-a-retired-node-got-a-vote.md) | A node that was safe to stop got a vote again, and the ledger then waited for it |
+| [N982](bugs/N982-three-faults-of-the-doctor.md) | The doctor missed a taken port and an infinite rate, and found a sound cluster dead |
+| [N983](bugs/N983-a-gate-split-by-its-own-option.md) | A weak gate that its own option had split gave 0 for an amplitude of 5e-12 |
+| [N984](bugs/N984-a-moment-without-threads.md) | A moment in which no thread could be started hung nodes for good, or aborted them |
+| [N985](bugs/N985-pythons-exit-removed-kept-data.md) | Python's exit removed a cluster that `down --keep-data` had kept |
+| [N986](bugs/N986-the-bound-leaves-out-tls-and-planning.md) | A node's measured peak can pass a plan's bound, with TLS or while it plans (open) |
+| [N987](bugs/N987-a-test-missed-a-resumption-at-step-0.md) | A test of a hung disk missed a gang that rightly resumed at step 0 |
+| [N839](bugs/N839-a-reused-key-holds-every-planner.md) | One user with a reused key could hold every planner |
+| [N840](bugs/N840-a-file-on-its-way-to-drained-nodes.md) | A file on its way was committed on nodes that were safe to stop |
+| [N841](bugs/N841-a-dead-disk-under-a-running-node.md) | A disk that died under a running node was repaired only at the scrub's pace |
+| [N842](bugs/N842-two-edges-of-the-connectors.md) | A QASM input named tau, and einsum's narrow floats |
+| [N843](bugs/N843-config-on-a-host-of-another-cluster.md) | On a host of another cluster, `--config` acted on that one |
+| [N870](bugs/N870-large-packets-lost-between-members.md) | A leader that lost large packets one way, or only at its port for peers, still stopped the cluster |
+| [N871](bugs/N871-made-way-waits-to-the-end.md) | A job that has made way waits until the struck one ends (open) |
+| [N872](bugs/N872-submissions-do-not-queue.md) | Submissions do not queue while every node is planning (open) |
+| [N873](bugs/N873-waits-for-disk.md) | Jobs wait for disk beside idle nodes (open) |
+| [N874](bugs/N874-unequal-shares-stay.md) | Users' shares stayed unequal after a failure |
+| [N875](bugs/N875-drain-counted-as-failed-repair.md) | A repair that a drain had overtaken counted as one that had failed |
+| [N844](bugs/N844-news-of-an-era-lifted-the-guard.md) | A restored lone voter denied jobs as it heard of a later era |
+| [N845](bugs/N845-the-gradients-job-took-the-users-name.md) | The job of a gradient took the user's name and key |
+| [N846](bugs/N846-pythons-integers-and-an-infinite-tolerance.md) | einsum rounded Python's integers, and an infinite tolerance raised an alarm |
+| [N847](bugs/N847-threads-and-a-moved-host.md) | A client that was used from many threads refused its own addresses |
+| [N848](bugs/N848-a-half-dead-repairer.md) | A repairer that passed no large packets kept its office, and nothing was repaired |
+| [N749](bugs/N749-leader-that-loses-large-packets.md) | A ledger's leader that lost large packets stopped the whole cluster |
+| [N750](bugs/N750-followers-of-a-crawling-leader.md) | Two sound voters stopped their own members behind a leader whose link crawled |
+| [N751](bugs/N751-very-long-evolutions.md) | A very long evolution on few qubits was off by more than its estimate |
+| [N752](bugs/N752-config-and-a-moved-founder.md) | With `--config`, a command could act on the cluster to which a founder had moved |
+| [N753](bugs/N753-no-thread-at-exit.md) | Under Python 3.12, once the main thread had ended, nothing could be submitted or contracted |
+| [N754](bugs/N754-sums-that-have-moved.md) | Sums that had been moved waited for a silent node that once held them |
+| [N755](bugs/N755-two-bad-leaders.md) | Two voters that lost large packets passed the lead to and fro |
+| [N756](bugs/N756-short-patience-and-two-paused-nodes.md) | With a short patience, the command gave up on two paused nodes |
+| [N757](bugs/N757-restored-lone-founder.md) | A restored lone founder denied jobs for some seconds while the others ran |
+| [N758](bugs/N758-large-packets-lost-at-etcds-ports.md) | A leader that lost large packets only at etcd's ports still stopped the cluster |
+| [N759](bugs/N759-result-on-drained-nodes.md) | A result was stored on nodes that had been called safe to stop |
+| [N742](bugs/N742-clients-of-a-moved-host.md) | Clients talked to another cluster, to which a host had been moved |
+| [N743](bugs/N743-not-a-number-printed-as-zero.md) | A result that held a NaN or an infinity was printed as 0 |
+| [N744](bugs/N744-rotation-about-the-identity.md) | qiskit's rotation about the identity lost its phase |
+| [N760](bugs/N760-two-recoveries-of-one-era.md) | A second recovery reused the era of an abandoned one, whose ledger later took over |
+| [N761](bugs/N761-restored-lone-voter-takes-over.md) | One disk, restored to when it was the only voter, took over the cluster |
+| [N762](bugs/N762-old-node-stamps-a-new-ledger.md) | One node of an earlier release gave a new ledger its format, and all voters exited |
+| [N763](bugs/N763-no-allocator-while-all-voters-are-drained.md) | While all five voters were being drained, no job started and nothing was repaired |
+| [N764](bugs/N764-two-names-of-one-founder.md) | A retired founder's name that had passed to another founder kept every node from starting |
 
 ## Older names
 

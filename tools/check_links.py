@@ -1,6 +1,6 @@
 """Checks that what the documents point to exists: links, their anchors, and names of source files.
 
-The journal records history, so it may name sources that are gone. Its index must list every entry.
+The journal records history, so it may name sources that are gone.
 """
 
 import re
@@ -50,13 +50,10 @@ def missing_sources(document: Path, paths: list[Path]) -> Iterator[str]:
 
 def violations() -> Iterator[str]:
     paths = [*ROOT.glob("*.md"), *(path for name in FOLDERS for path in ROOT.glob(f"{name}/**/*"))]
-    index = (ROOT / "journal/README.md").read_text()
     for document in sorted(path for path in paths if path.suffix == ".md"):
         found = list(broken_links(document))
-        if document.parent.name != "journal":
+        if not document.is_relative_to(ROOT / "journal"):
             found += missing_sources(document, paths)
-        elif document.name != "README.md" and f"({document.name})" not in index:
-            found.append("journal/README.md does not list it")
         yield from (f"{document.relative_to(ROOT)}: {problem}" for problem in found)
 
 

@@ -29,7 +29,8 @@ def _described(arguments: argparse.Namespace) -> dict:
         "network_bytes_per_node": arguments.network_rate,
         "network_bytes_per_link": arguments.network_rate,
         "disk_bytes_per_node": arguments.disk_rate,
-        "network_load": 0.5,  # As measured on machines of 8 cores: see journal/overlap.md.
+        # As measured on machines of 8 cores: see journal/measurements/overlap.md.
+        "network_load": 0.5,
     }
     return {
         "nodes": arguments.nodes,

@@ -31,11 +31,11 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--library", choices=[*CONTRACTORS, *SIMULATORS], default="numpy")
     parser.add_argument("--seed", type=int, default=0)
     # A tenth of the work, for a quick trial. Off because published figures are for the whole
-    # workload (journal/peers.md).
+    # workload (journal/measurements/peers.md).
     parser.add_argument("--small", action="store_true", help="the same widths, a tenth of the work")
     parser.add_argument("--length", type=int, help="only this many rows, cycles or multiplies")
-    # A quarter of the arithmetic (journal/element-types.md). Off because the standard workloads
-    # are complex; turn it on to compare with Harrow's real runs.
+    # A quarter of the arithmetic (journal/decisions/element-types.md). Off because the standard
+    # workloads are complex; turn it on to compare with Harrow's real runs.
     parser.add_argument("--real", action="store_true", help="a real lattice, in real arithmetic")
     parser.add_argument(
         "--merge",

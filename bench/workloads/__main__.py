@@ -24,7 +24,7 @@ def main() -> None:
     parser.add_argument("folder", type=Path)
     parser.add_argument("--seed", type=int, default=0)
     # A tenth of the work, for a quick trial. Off because published figures are for the whole
-    # workload (journal/baseline.md).
+    # workload (journal/measurements/baseline.md).
     parser.add_argument("--small", action="store_true")
     arguments = parser.parse_args()
 

@@ -283,7 +283,8 @@ def connect(
     patience: float = DEFAULT_PATIENCE_SECONDS,
     # Keeps to nodes that you can reach or want to ask; there is no gain to measure. It is off
     # because the client then fails with those nodes, where otherwise a silent one costs about 5 s
-    # (journal/client-failover.md). Turn it on behind a tunnel or a firewall, or to test one node.
+    # (journal/decisions/client-failover.md). Turn it on behind a tunnel or a firewall, or to test
+    # one node.
     pinned: bool = False,
     ca_file: str | Path | None = None,
 ) -> Client:

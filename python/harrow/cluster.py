@@ -47,8 +47,9 @@ class LocalCluster:
         network_rate: float | None = None,
         disk_rate: float | None = None,
         # Encrypts requests, and lets curl and browsers verify the nodes. It is off because traffic
-        # stays on loopback, and it took 8 to 13% more processor time (journal/operating.md). Turn
-        # it on if other users share the host (journal/bug-C6-impostor.md).
+        # stays on loopback, and it took 8 to 13% more processor time
+        # (journal/decisions/operating.md). Turn it on if other users share the host
+        # (journal/bugs/C6-impostor.md).
         tls: bool = False,
     ):
         temporary = None

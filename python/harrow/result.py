@@ -168,7 +168,7 @@ class Result:
         out: None = None,
         *,
         # Off as in numpy; turn it on to broadcast the sum against the result. It has no gain to
-        # measure (journal/bug-C13b-numpy-transpose.md).
+        # measure (journal/bugs/C13b-numpy-transpose.md).
         keepdims: bool = False,
         **options: Any,
     ) -> Any:

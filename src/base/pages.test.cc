@@ -59,7 +59,7 @@ std::set<int> numa_nodes_of_pages(const std::vector<unsigned>& cores, std::size_
   return nodes;
 }
 
-// journal/threads.md says how to run this on an emulated machine.
+// journal/decisions/threads.md says how to run this on an emulated machine.
 TEST(Pages, AreDealtAmongTheNumaNodesOfTheCallersCoresAndNoOthers) {
   const auto by_node = cores_by_numa_node();
   if (by_node.size() < 2) GTEST_SKIP() << "this machine has one NUMA node";

@@ -20,25 +20,27 @@ struct NodeCommand {
   // Five first voters whose disks were all emptied then wait for the operator, and do not found a
   // second, empty cluster. There is no gain to measure. It is off because a new cluster could never
   // start with it. Turn it on everywhere once the cluster runs. No journal entry weighs this; the
-  // trials of journal/faults-on-machines.md used it.
+  // trials of journal/measurements/faults-on-machines.md used it.
   bool rejoin = false;
   Path data;
   NodeResources resources;
   unsigned cores = 1;
   // Keeps computing on these cores. Where the nodes' threads nearly filled a host, that cut a
-  // gang's waiting from about 0.9 s to 0.5 s in a run of 4 s (journal/moving-less.md), so give it
-  // there. It is off, or empty, because on a crowded host it cost 14% (journal/idle-cores.md).
+  // gang's waiting from about 0.9 s to 0.5 s in a run of 4 s (journal/decisions/moving-less.md), so
+  // give it there. It is off, or empty, because on a crowded host it cost 14%
+  // (journal/decisions/idle-cores.md).
   std::vector<unsigned> bind;
   std::vector<std::string> aliases;
   // Turns TLS on, and stands in for the next two. Requests are then encrypted and nodes verified,
-  // for 8 to 13% more processor time (journal/operating.md, journal/security.md). It is off until
-  // the operator has made the folder, and must be on wherever traffic leaves loopback.
+  // for 8 to 13% more processor time (journal/decisions/operating.md,
+  // journal/decisions/security.md). It is off until the operator has made the folder, and must be
+  // on wherever traffic leaves loopback.
   Path certificates;
   Path secret_file;
   Path admin_token_file;
   Path log;  // Empty for standard error.
   // JSON lets a log collector read the fields, so turn it on if you run one. It is off because
-  // people read text more easily. Its cost was lost in the noise (journal/operating.md).
+  // people read text more easily. Its cost was lost in the noise (journal/decisions/operating.md).
   LogFormat log_format = LogFormat::kText;
   Path pid_file;
 

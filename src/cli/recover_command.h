@@ -18,7 +18,8 @@ struct RecoverCommand {
   std::vector<std::string> founders, contacts;
   // Restarts the ledger, where otherwise the command only reports; there is no gain to measure. It
   // is off because what only the lost voters knew is lost, and voters that are merely cut off would
-  // be a second cluster. Turn it on once they are gone for good (journal/ledger-and-voters.md).
+  // be a second cluster. Turn it on once they are gone for good
+  // (journal/decisions/ledger-and-voters.md).
   bool accept_the_risk = false;
 
   ExitCode run() const;

@@ -79,10 +79,10 @@ inline constexpr int kMostCrowdWaits = 3;
 inline constexpr std::size_t kPresumedCrowd = 1000;
 
 // A large cluster runs more jobs at once on the same five voters, so each node does its routine
-// work with the ledger less often. See journal/ledger-under-load.md.
+// work with the ledger less often. See journal/decisions/ledger-under-load.md.
 inline constexpr ClusterScaling kIntervalScaling{.from_nodes = 300, .most = 3};
 // From this many nodes on, the followers serve them, unless all share one host anyway. At 1,000 a
-// leader with two cores fell behind: see journal/ledger-under-load.md.
+// leader with two cores fell behind: see journal/decisions/ledger-under-load.md.
 inline constexpr std::size_t kNodesToRelieveLeader = 400;
 
 // Nodes named in the roster besides the voters, for one who returns after all of those changed.

@@ -1,5 +1,5 @@
 // Shifts the two factors of a rounded split, so that contractions of the split network can measure
-// what the split has dropped. journal/checked-splits.md has the argument and the figures.
+// what the split has dropped. journal/decisions/checked-splits.md has the argument and the figures.
 //
 // A tensor G was split as L R, which leaves a residual E = G - L R of a few roundings. No ordinary
 // perturbation of L and R shows E, since a network can cancel on both sides of G at once. So the

@@ -1,5 +1,6 @@
-// What reading a network costs in memory at worst (journal/sanitizers-and-fuzzing.md). A growing
-// vector counts three times, since it holds its old elements while it moves to twice the room.
+// What reading a network costs in memory at worst (journal/decisions/sanitizers-and-fuzzing.md). A
+// growing vector counts three times, since it holds its old elements while it moves to twice the
+// room.
 #pragma once
 
 #include "base/units.h"
@@ -19,7 +20,7 @@ inline constexpr Bytes kBytesPerAxis = 12;
 // A label's entries in a hash table and in lists. Its text comes on top, twice.
 inline constexpr Bytes kBytesPerLabel = 224;
 
-// ---- Splitting tensors of low rank (journal/splitting.md)
+// ---- Splitting tensors of low rank (journal/decisions/splitting.md)
 
 // Gates on three qubits or two qutrits. Trying every way to part larger ones would take too long.
 inline constexpr std::uint64_t kLargestSplitTensor = 81;
@@ -37,7 +38,7 @@ inline constexpr double kMostCancellation = 128;
 // two, and 1e-32 of that, is an ordinary double.
 inline constexpr double kLargestShiftedEntry = 0x1p400;
 
-// ---- The real form of a norm (journal/real-norms.md)
+// ---- The real form of a norm (journal/decisions/real-norms.md)
 
 // A site of a square lattice with bonds of 13. Larger tensors are not even read.
 inline constexpr std::uint64_t kLargestMirroredTensor = 1 << 16;

@@ -25,13 +25,13 @@ inline constexpr int kMallocTrimThreshold = 256 * KiB;
 inline constexpr Bytes kCapPerHole = 128;
 
 // The bound was fitted to Debian 12, with OpenSSL 3.0. On Debian 13 a node holds 1 to 2 MiB more,
-// mostly for its connections to etcd (journal/memory-bound.md).
+// mostly for its connections to etcd (journal/decisions/memory-bound.md).
 inline constexpr Bytes kNewerLibraryMemory = 2 * MiB;
-// Nodes have also grown since then, voters most (journal/bug-N466-bound-left-no-margin.md).
+// Nodes have also grown since then, voters most (journal/bugs/N466-bound-left-no-margin.md).
 inline constexpr Bytes kLaterDutiesMemory = 2 * MiB;
 
-// What TLS adds to a node that coordinates (journal/security.md). It is taken from the memory held
-// back for planning, so that a cluster's plans are the same with and without it.
+// What TLS adds to a node that coordinates (journal/decisions/security.md). It is taken from the
+// memory held back for planning, so that a cluster's plans are the same with and without it.
 inline constexpr Bytes kTlsMemory = 3 * MiB;
 // A larger node holds back more, and gives TLS this fraction of its cap, as far as a session for
 // each of 1,000 peers. With fewer sessions than members, some reports cost a handshake.
@@ -132,7 +132,7 @@ inline constexpr Seconds kPlanCachePatience{1};
 inline constexpr Bytes kCachedPlanExpansion = 4;
 
 // A measured rate shapes plans only if it is this many times off the nominal one. Less would gain
-// little (journal/rates.md), and is within what a busy machine does to a measurement.
+// little (journal/decisions/rates.md), and is within what a busy machine does to a measurement.
 inline constexpr double kRateDeadBand = 3;
 
 // --- Answering clients (api/)

@@ -15,7 +15,8 @@ struct AccuracyGoal {
   // false runs the job once with no check. Both of the latter are off by default:
   // - True adds a measurement where a proof bounds the error already. What that gains was not
   //   measured, and it costs a further run. Use it if you want a second opinion on such a bound.
-  // - False halved the night's time (journal/checked-by-default.md), but a result may then be wrong
+  // - False halved the night's time (journal/decisions/checked-by-default.md), but a result may
+  // then be wrong
   //   with no alarm. Use it only for timings, or where the answer is checked in some other way.
   std::optional<bool> verify;
   double tolerance = 1e-10;  // Relative to the result's largest element.

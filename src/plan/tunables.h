@@ -15,7 +15,7 @@ inline constexpr std::uint64_t kLargestPaddingPrime = 7;
 inline constexpr Bytes kPlanningReserve = 10 * MiB;
 
 // A node's threads, HTTP server, ledger client and store buffers, even if it is also the allocator
-// of 1,000 nodes. See journal/layouts.md.
+// of 1,000 nodes. See journal/decisions/layouts.md.
 inline constexpr Bytes kProcessBytes = 8 * MiB;
 // The tables of the current run.
 inline constexpr Bytes kRunTableBytes = 256 * KiB;
@@ -67,7 +67,7 @@ inline constexpr Seconds kMostRemakeTime = (kPromisedResumeTime - kFailureNotice
 // and the link. From store_capture_store_perf.
 inline constexpr double kStreamRate = 1e9;
 // Of the slower of those two, what a gang's slowest member reaches. See
-// journal/checkpoint-speed.md.
+// journal/decisions/checkpoint-speed.md.
 inline constexpr double kCheckpointEfficiency = 0.6;
 
 // Places for a checkpoint are about this far apart, unless writing one takes longer.
@@ -99,7 +99,7 @@ inline constexpr Seconds kCollectTime{10e-6};
 inline constexpr Seconds kCollectTimePerElement{20e-9};
 // Threads that share a pass are woken for it, and wait for the last of them at its end. That takes
 // this long for each doubling of their number. Data that moves between their caches also slows them
-// by this factor. A pass has about so many steps. See journal/threads.md.
+// by this factor. A pass has about so many steps. See journal/decisions/threads.md.
 inline constexpr Seconds kSharedPassTime{20e-6};
 inline constexpr double kSharingSlowdown = 1.15, kStepsInPass = 4;
 // Every member connects to every other, and fetches the job's files.

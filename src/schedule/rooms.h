@@ -1,5 +1,5 @@
 // Which nodes can hold a job together. A node's *room* is the largest part of the job's blocks
-// with which its memory bound stays within its cap. See journal/uneven-shares.md.
+// with which its memory bound stays within its cap. See journal/decisions/uneven-shares.md.
 #pragma once
 
 #include <span>

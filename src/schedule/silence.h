@@ -1,5 +1,5 @@
 // When a member and its coordinator have lost each other. Both apply this one rule. See
-// journal/busy-members.md.
+// journal/decisions/busy-members.md.
 #pragma once
 
 #include "schedule/tunables.h"

@@ -11,7 +11,8 @@ namespace harrow::schedule {
 // --- The allocator
 
 // Where nodes share a host, this many compute threads to a core keep it busy while some wait for
-// each other. More finish no more jobs, and make each take longer: see journal/night.md.
+// each other. More finish no more jobs, and make each take longer: see
+// journal/measurements/night.md.
 inline constexpr double kThreadsPerCore = 2;
 // But this many nodes of a host may always work, so that a small cluster is used in full.
 inline constexpr std::size_t kLeastBusyPerHost = 32;
@@ -90,7 +91,7 @@ inline constexpr Seconds kJoinRequestInterval{1};
 inline constexpr Seconds kFormingTimeout{7};
 // A large cluster has large gangs on crowded machines, where a call may wait seconds for its turn.
 // So the limits on silence, calls and forming are longer there. At their longest, silence is found
-// about as soon as a lease ends. See journal/busy-members.md.
+// about as soon as a lease ends. See journal/decisions/busy-members.md.
 inline constexpr ClusterScaling kTimeoutScaling{.from_nodes = 128, .most = 2};
 // A gang whose members have all waited this long for each other is stalled. The limit doubles, up
 // to twice, after a stall that no cut link explains, since a slow network looks the same.

@@ -1,5 +1,5 @@
-// The tunables of src/tensor. The measurements behind them are in journal/kernels.md and
-// journal/one-kernel.md.
+// The tunables of src/tensor. The measurements behind them are in journal/decisions/kernels.md and
+// journal/decisions/one-kernel.md.
 #pragma once
 
 #include <cstdint>

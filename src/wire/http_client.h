@@ -89,7 +89,7 @@ struct HttpClientOptions {
   std::chrono::seconds keepalive{0};     // The period of TCP's own probes; none if zero.
   // Keeps the kernel from taking megabytes of an upload at once, so that `silence` is true on a
   // slow link. Off for nodes, whose links are fast, since it wakes the sender more often; turn it
-  // on for a client that may be far away. See journal/bug-N747-command-breaks-off-an-upload.md.
+  // on for a client that may be far away. See journal/bugs/N747-command-breaks-off-an-upload.md.
   bool queues_little = false;
 };
 

@@ -21,7 +21,8 @@ inline constexpr Seconds kThreadRetryTime{0.5};
 // Every node of a large cluster may call one node at once. Each costs about 1.1 KiB while it waits.
 inline constexpr std::size_t kMaxConnections = 2048;
 
-// With TLS, half of that memory goes to sessions instead. The figures are in journal/security.md.
+// With TLS, half of that memory goes to sessions instead. The figures are in
+// journal/decisions/security.md.
 inline constexpr std::size_t kMaxTlsConnections = 1024;
 // Sessions that have not yet brought a request's head, at up to 60 KiB each.
 inline constexpr std::size_t kHandshakes = 16;

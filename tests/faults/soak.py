@@ -62,7 +62,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     # Gives an old seed its old episodes, so turn it on only to replay one. It is off because it
     # tries fewer kinds of fault. Its gain was not measured.
-    # See journal/bug-T4-what-the-soak-lacked.md.
+    # See journal/bugs/T4-what-the-soak-lacked.md.
     parser.add_argument(
         "--without-added",
         action="store_true",

@@ -199,7 +199,7 @@ TEST_F(HangDetection, WorkThatIsStarvedOrBeatsOrMovesAFileDoesNotOverrun) {
   EXPECT_LT(diagnosis_.symptoms().overrun, 1);
 }
 
-// A known issue, which is expected to fail: see journal/bug-N424-a-loop-that-ticks.md.
+// A known issue, which is expected to fail: see journal/bugs/N424-a-loop-that-ticks.md.
 TEST_F(HangDetection, ALoopThatTicksInTheLongestPiecesIsNotYetFoundWithinAMinute) {
   thread_.pulse = {.most_cpu_per_beat = 9 * kHour, .computes = true};
   after(Seconds{60}, [&] {

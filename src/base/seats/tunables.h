@@ -1,4 +1,4 @@
-// When a computing thread changes its core. The figures are in journal/idle-cores.md.
+// When a computing thread changes its core. The figures are in journal/decisions/idle-cores.md.
 #pragma once
 
 #include <chrono>

@@ -35,8 +35,9 @@ struct PlanCommand {
   Submission submission;
   SearchResources search;
   // Plans for real tensors, whatever the file says: a quarter of the arithmetic and half the memory
-  // (journal/element-types.md). It is off because such a plan is wrong for complex values, and an
-  // .npz file shows what it holds. Turn it on to plan a real network from its structure alone.
+  // (journal/decisions/element-types.md). It is off because such a plan is wrong for complex
+  // values, and an .npz file shows what it holds. Turn it on to plan a real network from its
+  // structure alone.
   bool real = false;
   ClusterProfile described;
   bool is_described = false;  // By some flag. A cluster that the environment names is then ignored.

@@ -1,4 +1,5 @@
-// The tunables of the checks on rounding. journal/checked-by-default.md has the measurements.
+// The tunables of the checks on rounding. journal/decisions/checked-by-default.md has the
+// measurements.
 #pragma once
 
 #include <array>

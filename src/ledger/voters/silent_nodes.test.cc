@@ -56,7 +56,7 @@ TEST_F(SilentNodesTest, AManagerThatReachesFewOrThatManyMissBlamesNone) {
   EXPECT_FALSE(nodes_.may_include_asker());
 }
 
-// A known issue, which is expected to fail: see journal/bug-N960-a-voter-that-cannot-call.md.
+// A known issue, which is expected to fail: see journal/bugs/N960-a-voter-that-cannot-call.md.
 TEST_F(SilentNodesTest, AManagerThatReachesJustOneDoubtsItself) {
   for (int i = 0; i < 20; ++i) ask({1, 2, 3});
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(nodes_.may_include_asker()), "may_include_asker");
@@ -71,7 +71,7 @@ TEST_F(SilentNodesTest, ThoseThatWereFoundAreKeptInMindUntilTheirSuccessorsCould
   EXPECT_NEAR(seconds() - found_at, 180, 5);
 }
 
-// A known issue, which is expected to fail: see journal/bug-N960-a-voter-that-cannot-call.md.
+// A known issue, which is expected to fail: see journal/bugs/N960-a-voter-that-cannot-call.md.
 TEST_F(SilentNodesTest, AndAlsoByTheNextManager) {
   while (ask({1}).empty()) continue;
   nodes_ = {};

@@ -3,7 +3,7 @@
 // At its own quota etcd refuses every put and every lease, and then no node can even delete a job.
 // So that quota is off, and new jobs are refused at a limit of ours, where all else still works.
 // Should etcd be run with a quota all the same, ours lies below it, and its alarm is dealt with.
-// That quota would gain nothing over ours, so never turn it on (journal/bug-V8-space-alarm.md).
+// That quota would gain nothing over ours, so never turn it on (journal/bugs/V8-space-alarm.md).
 #pragma once
 
 #include "ledger/context.h"

@@ -1,5 +1,6 @@
 // Rewrites a complex network that has a ket and its exact conjugate as a real network of the same
-// value, whose intermediates take half the bytes (arXiv:2410.11596; journal/real-norms.md).
+// value, whose intermediates take half the bytes (arXiv:2410.11596;
+// journal/decisions/real-norms.md).
 //
 // Each ket is merged with its bra into a site (mirror.h, sites.h), and each bond of size D with its
 // image into one of size D^2. A site is then a Hermitian matrix, and so is every product of sites.

@@ -1,6 +1,6 @@
 // Planning for nodes whose caps differ. The planner knows one size of node, so it is asked twice:
 // for the nodes of one size as they are, and for all memory *pooled*, with each large node counted
-// as several of the smallest. See journal/uneven-shares.md.
+// as several of the smallest. See journal/decisions/uneven-shares.md.
 #pragma once
 
 #include <functional>

@@ -1,5 +1,5 @@
 // Decides whether a network with a ket and its conjugate is contracted as it was given, or in one
-// of its real forms (network/norms/real_form.h). journal/real-norms.md has the figures.
+// of its real forms (network/norms/real_form.h). journal/decisions/real-norms.md has the figures.
 #pragma once
 
 #include "node/accept/prepare_job.h"

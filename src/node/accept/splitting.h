@@ -1,6 +1,6 @@
 // Decides whether a job is contracted as it was given, with the indices of its diagonal tensors
 // joined (network/diagonals.h), or with its tensors of low rank split in two. docs/accuracy.md has
-// the rules for splitting, and journal/splitting.md the figures.
+// the rules for splitting, and journal/decisions/splitting.md the figures.
 #pragma once
 
 #include <stop_token>

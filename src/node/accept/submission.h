@@ -21,8 +21,8 @@ struct PlanRequest {
   std::optional<double> max_width;
   std::optional<Rank> gang_size;
   // Gives the derivative by every tensor in one job, in place of one job for each. It is off
-  // because `strip` then took 6.8 times as long as its value alone (journal/environments.md). Turn
-  // it on for gradients, or for many expectation values.
+  // because `strip` then took 6.8 times as long as its value alone
+  // (journal/decisions/environments.md). Turn it on for gradients, or for many expectation values.
   bool environments = false;
   std::vector<std::uint32_t> outer_products;  // No user gives these: see PlanOptions.
 };
@@ -34,13 +34,14 @@ struct Submission {
   AccuracyGoal accuracy;
   // `--plan-afresh` makes this false, which may find a better plan; that gain was not measured. It
   // is off because it spends the planner's budget again on a structure that it knows. Use it to
-  // time or compare searches. journal/sharing.md and journal/tokens-and-quotas.md cover the cache.
+  // time or compare searches. journal/decisions/sharing.md and
+  // journal/decisions/tokens-and-quotas.md cover the cache.
   bool reuse_plan = true;
   // No tensor is to lose indices, or be split or merged with its conjugate. That gains no speed,
   // but gives environments that a rewritten network cannot
-  // (journal/bug-W16-pull-back-unchecked.md). It is off because eight circuits took 28 TFlop whole,
-  // and 1.0 to 1.2 split (journal/checked-splits.md). Turn it on when `Inexact` says so, or to time
-  // the network as given.
+  // (journal/bugs/W16-pull-back-unchecked.md). It is off because eight circuits took 28 TFlop
+  // whole, and 1.0 to 1.2 split (journal/decisions/checked-splits.md). Turn it on when `Inexact`
+  // says so, or to time the network as given.
   bool whole_tensors = false;
   PlanRequest plan;
 };

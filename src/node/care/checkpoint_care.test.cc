@@ -340,7 +340,7 @@ TEST_F(CareOfLargeCheckpoints, TheCapturesAreSharedOutAndARebuilderThatIsGoneIsG
   EXPECT_FALSE(outcomes[0].mended);
 }
 
-// A known issue, which is expected to fail: see journal/bug-N402-shards-rebuilt-by-one-node.md.
+// A known issue, which is expected to fail: see journal/bugs/N402-shards-rebuilt-by-one-node.md.
 TEST_F(CareOfLargeCheckpoints, ShardsAreNotYetMovedAwayFromTheRepairerForADrain) {
   commit(save_large({1}));
   evict(ledger_, live_[0]);

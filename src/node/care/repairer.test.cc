@@ -31,7 +31,7 @@ TEST_F(Care, TheBlobWithTheFewestCopiesIsRepairedFirst) {
 }
 
 // A known issue, which is expected to fail: see
-// journal/bug-N910-repair-is-slow-on-saturated-cores.md.
+// journal/bugs/N910-repair-is-slow-on-saturated-cores.md.
 TEST_F(Care, ARepairThatHasToWaitHoldsUpNoOther) {
   const StoredBlob first = result_on({1, 2, 3}), second = result_on({1, 4, 5});
   kill(1);

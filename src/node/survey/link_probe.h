@@ -1,6 +1,6 @@
 // Times a gang's links in rounds, each like an exchange: every member sends to every other, and
 // goes on when it has heard from all. So the pace is that of the slowest member or link, as a
-// job's is. Streams that ran freely read up to twice too high: see journal/rates.md.
+// job's is. Streams that ran freely read up to twice too high: see journal/decisions/rates.md.
 //
 // Links idle at both ends of an exchange, so long ones go faster. A round is therefore as long as
 // the node's own exchanges will be, or as the time allows. It goes through its buffers in *turns*.

@@ -1,4 +1,4 @@
-// The survey's tunables. journal/rates.md has the measurements behind them.
+// The survey's tunables. journal/decisions/rates.md has the measurements behind them.
 #pragma once
 
 #include "base/units.h"

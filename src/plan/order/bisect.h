@@ -2,7 +2,8 @@
 //
 // Each cut is grown from a random tensor and refined by Fiduccia and Mattheyses' passes. Annealing
 // repairs the details, so what matters is that the top cuts are good and differ from call to call.
-// METIS is not used because it takes over SIGTERM while it runs (journal/order-search.md).
+// METIS is not used because it takes over SIGTERM while it runs
+// (journal/decisions/order-search.md).
 #pragma once
 
 #include "plan/order/effort.h"

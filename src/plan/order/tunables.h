@@ -1,5 +1,5 @@
 // The order search's tunables. Work is counted in complex multiply-adds at the speed of zgemm, and
-// a width is log2 of a tensor's elements. journal/order-search.md has the measurements.
+// a width is log2 of a tensor's elements. journal/decisions/order-search.md has the measurements.
 #pragma once
 
 #include <array>

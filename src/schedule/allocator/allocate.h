@@ -10,7 +10,7 @@
 //
 // No node is in two loans. A node that is taken back stays `recalled`, and is lent to nobody else,
 // until the job's coordinator says that it has let go, which it must do in time if another job
-// waits for the node. See journal/scheduling.md.
+// waits for the node. See journal/decisions/scheduling.md.
 #pragma once
 
 #include <map>

@@ -582,7 +582,7 @@ TEST_F(Allocate, AJobThatCannotAddUpItsSumsKeepsNoMoreRoomThanTheyTake) {
   EXPECT_THAT(loan("does not").reason, HasSubstr("keeps its room until it ends or is cancelled"));
 }
 
-// A known issue, which is expected to fail: see journal/bug-N802-stranded-job-keeps-the-disks.md.
+// A known issue, which is expected to fail: see journal/bugs/N802-stranded-job-keeps-the-disks.md.
 TEST_F(Allocate, AJobThatLacksNodesHalfwayKeepsNoRoomForSumsThatItHasNotMade) {
   add_nodes(6);
   submit("wide", "ann", 6, 6).shape.share_of_disks = 0.8;
@@ -593,7 +593,7 @@ TEST_F(Allocate, AJobThatLacksNodesHalfwayKeepsNoRoomForSumsThatItHasNotMade) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(held("later"), 1u), "later");
 }
 
-// A known issue, which is expected to fail: see journal/bug-N871-made-way-waits-to-the-end.md.
+// A known issue, which is expected to fail: see journal/bugs/N871-made-way-waits-to-the-end.md.
 TEST_F(Allocate, AJobThatMadeWayForAStruckOneGoesOnWithinAMinute) {
   add_nodes(7);
   submit("wide", "ann", 7, 7, 1e5);
@@ -617,7 +617,7 @@ TEST_F(Allocate, AJobThatMadeWayForAStruckOneGoesOnWithinAMinute) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(tiny_ran, 0u), "tiny_ran");
 }
 
-// A known issue, which is expected to fail: see journal/bug-N873-waits-for-disk.md.
+// A known issue, which is expected to fail: see journal/bugs/N873-waits-for-disk.md.
 TEST_F(Allocate, NoJobWaitsForDiskBesideIdleNodesWhileAllSumsWouldFit) {
   add_nodes(16);
   for (int i = 10; i < 22; ++i) {

@@ -1,5 +1,5 @@
 // Keeps work off the hosts of the ledger's voters, where the cluster can spare them. Every node
-// depends on those hosts' cores and links. See journal/ledger-under-load.md.
+// depends on those hosts' cores and links. See journal/decisions/ledger-under-load.md.
 #pragma once
 
 #include "schedule/allocator/allocate.h"

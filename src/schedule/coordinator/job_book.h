@@ -1,5 +1,5 @@
 // What a coordinator keeps in the ledger, and the transactions that put it there. This is where
-// "exactly once" lives: see journal/exactly-once.md.
+// "exactly once" lives: see journal/decisions/exactly-once.md.
 //
 // One transaction is in flight at a time, and is sent again until its fate is known. Each checks
 // the plan's hash, the coordinator's epoch, that its ranges are not done, and that it directly

@@ -82,7 +82,7 @@ TEST_F(Simulation, AJobThatTriesASuspectInVainLetsANarrowerOneHaveItsSoundNodes)
     EXPECT_NO_THROW(run_full_cluster_with_lasting_faults(seed)) << seed;
 }
 
-// Known issues, which are expected to fail: see journal/bug-N465-vain-tries-keep-a-job-waiting.md.
+// Known issues, which are expected to fail: see journal/bugs/N465-vain-tries-keep-a-job-waiting.md.
 TEST_F(Simulation, InAFewFullClustersJobsStillTakeTurns) {
   for (const std::uint64_t seed : {463, 550, 2259, 3133, 4434}) {
     EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(run_full_cluster_with_lasting_faults(seed)),

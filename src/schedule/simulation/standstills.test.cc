@@ -115,7 +115,7 @@ TEST_F(Standstill, ShortJobsDoNotEachFindOutTheSameHalfDeadNodes) {
   }
 }
 
-// A known issue, which is expected to fail: see journal/bug-N820-each-job-tries-a-bad-node.md.
+// A known issue, which is expected to fail: see journal/bugs/N820-each-job-tries-a-bad-node.md.
 TEST_F(Standstill, TwoHalfDeadNodesLeaveAJobTheTimeForTheLedgersLeadToMove) {
   constexpr Seconds kMovingTheLead{25};  // The simulated ledger has no leader.
   start(7);
@@ -127,7 +127,7 @@ TEST_F(Standstill, TwoHalfDeadNodesLeaveAJobTheTimeForTheLedgersLeadToMove) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(in_time), "in_time");
 }
 
-// A known issue, which is expected to fail: see journal/bug-N962-a-dead-gang-stays-listed.md.
+// A known issue, which is expected to fail: see journal/bugs/N962-a-dead-gang-stays-listed.md.
 TEST_F(Standstill, AGangThatDiedWithItsCoordinatorIsSoonUnlistedThoughTheAllocatorDiesNext) {
   for (const bool allocator_dies : {false, true}) {
     start(7);
@@ -176,7 +176,7 @@ TEST_F(Standstill, AJobLeavesALinkThatIsBadButNotCut) {
   }
 }
 
-// A known issue, which is expected to fail: see journal/bug-S14e-slow-resume.md.
+// A known issue, which is expected to fail: see journal/bugs/S14e-slow-resume.md.
 TEST_F(Standstill, ABadLinkIsNotYetLeftAsSoonAsPlansAssume) {
   int late = 0;
   for (const Fault fault : {Fault::kDropLarge, Fault::kDropLargeOnALink, Fault::kTrickle}) {

@@ -284,7 +284,7 @@ TEST_F(Uneven, NoMemberIsLeftForARestoreThatIsSlowOnAllOrThatCannotDoWithoutIt) 
   }
 }
 
-// A known issue, which is expected to fail: see journal/bug-N562-slow-member-of-a-large-gang.md.
+// A known issue, which is expected to fail: see journal/bugs/N562-slow-member-of-a-large-gang.md.
 TEST_F(Uneven, AMemberThatIsSlowToReadALargeCheckpointIsNotYetLeftInTime) {
   const GangStatus late = large_restoring_gang(8, {.restore_time = Seconds{20}});
   slow_down(member(1), 25);

@@ -11,7 +11,7 @@
 // the network is full the rate stays, and so does the window. A lower rate is believed only if
 // the round trips or lost packets show a queue, since otherwise the sender merely had less to send.
 // Even then the rate is taken only over the time in which it had something to send. See
-// journal/bulk-and-control.md.
+// journal/decisions/bulk-and-control.md.
 #pragma once
 
 #include <span>

@@ -142,7 +142,7 @@ TEST(ThreadLane, ALoneTaskRunsThoughThereWasNoThreadForItAtFirst) {
   EXPECT_EQ(has_run.get_future().wait_for(Seconds{20}), std::future_status::ready);
 }
 
-// A known issue, which is expected to fail: see journal/bug-N984-a-moment-without-threads.md.
+// A known issue, which is expected to fail: see journal/bugs/N984-a-moment-without-threads.md.
 TEST(ThreadLane, AndSoDoesAPartys) {
   std::promise<void> has_run;
   ThreadLane lane("test", 1);

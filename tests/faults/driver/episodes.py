@@ -420,7 +420,7 @@ SWEEPS: dict[str, Episode] = {
     f"{aim.__name__}:each_thread": partial(each_thread, aim=aim)
     for aim in (aims.exchange, aims.coordinator, aims.allocator, aims.leader)
 }
-# Those that showed bugs which the soak had missed: see journal/bug-T4-what-the-soak-lacked.md.
+# Those that showed bugs which the soak had missed: see journal/bugs/T4-what-the-soak-lacked.md.
 ADDED: dict[str, Episode] = {
     f"{story.__name__}:{fault.__name__}": partial(story, first=fault)
     for story, struck in [

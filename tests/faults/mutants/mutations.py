@@ -1,6 +1,6 @@
 """The safeguards that are taken out, the faults that should show it, and what must be reported.
 
-journal/checking-the-checker.md says why some take more than one edit.
+journal/decisions/checking-the-checker.md says why some take more than one edit.
 """
 
 from collections.abc import Callable

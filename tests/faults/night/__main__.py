@@ -36,7 +36,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
     parser.add_argument("--out", type=Path, help="for the records; by default a temporary folder")
     # A tenth of the work, for a quick trial. Off because published figures are for the whole
-    # workload (journal/soaks.md).
+    # workload (journal/measurements/soaks.md).
     parser.add_argument("--small", action="store_true", help="the same widths, a tenth of the work")
     parser.add_argument("--times", type=float, default=1, help="a multiple or fraction of its jobs")
     parser.add_argument("--nodes", type=int, help="by default the night's own 512")

@@ -65,7 +65,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--load", type=int, default=1, help="multiplies the clients that submit")
     # Each of these three tries more promises; that gain was not measured. They are off so that a
     # fixed trial keeps its workload. Turn them on for a soak, or to test owners, checkpoints or the
-    # rarer kinds of job (journal/soaks.md).
+    # rarer kinds of job (journal/measurements/soaks.md).
     parser.add_argument("--with-user", action="store_true", help="adds a second owner's clients")
     parser.add_argument("--long-runs", action="store_true", help="adds a client with such jobs")
     parser.add_argument("--varied", action="store_true", help="adds clients with more kinds of job")
