@@ -8,6 +8,12 @@ void Writer::write_varint(std::uint64_t value) {
   bytes_.push_back(static_cast<char>(value));
 }
 
+void Writer::append(std::uint64_t owner, std::uint64_t field, std::string_view record) {
+  Writer head;
+  for (const std::uint64_t number : {owner, field, record.size()}) head.write_varint(number);
+  appendix_.append(head.bytes_).append(record);
+}
+
 std::uint64_t Reader::read_varint() {
   std::uint64_t value = 0;
   for (int shift = 0; shift < 64; shift += 7) {
@@ -25,8 +31,32 @@ std::string_view Reader::take(std::uint64_t count) {
   return taken;
 }
 
-void Reader::expect_end() const {
-  if (!rest_.empty()) throw Corrupt("a record has {} bytes after its end", rest_.size());
+bool Reader::start_again_with_appendix(std::string_view record) {
+  appendix_ = rest_;
+  rest_ = record.substr(0, record.size() - appendix_.size());
+  structs_ = 0;
+  return !appendix_.empty();
+}
+
+std::optional<std::string_view> Reader::find_added(Place place) {
+  while (!appendix_.empty()) {
+    Reader entry(appendix_, unknown_);
+    const Place found{entry.read_varint(), entry.read_varint()};
+    if (found > place) break;
+    const std::string_view record = entry.take(entry.read_varint());
+    appendix_ = entry.rest_;
+    if (found == place) return record;
+    if (unknown_ == UnknownFields::kRefuse) {
+      throw Corrupt("a record has a field that only a later release of Harrow knows");
+    }
+  }
+  return std::nullopt;
+}
+
+void Reader::finish_appendix() {
+  if (find_added({structs_, 0}) || !appendix_.empty()) {
+    throw Corrupt("a record has a field that belongs to nothing");
+  }
 }
 
 }  // namespace codec

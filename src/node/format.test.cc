@@ -1,15 +1,16 @@
-// Fields have no tags, so builds whose records differ must not share a format number.
+// Fields have no tags, so a stored record may only grow as base/codec.h describes.
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
 #include "base/version.h"
+#include "ledger/jobs/lifecycle.h"
 #include "ledger/nodes/host_rates.h"
 #include "ledger/roles/election.h"
 #include "ledger/roster.h"
 #include "ledger/users/quotas.h"
 #include "ledger/users/tokens.h"
-#include "ledger/voters/calls.h"
 #include "ledger/voters/membership_rules.h"
+#include "network/network.h"
 #include "plan/plan.h"
 #include "schedule/coordinator/task_set.h"
 #include "schedule/messages.h"
@@ -17,51 +18,93 @@
 namespace harrow {
 namespace {
 
-template <typename T>
-std::string layout_of();
-
-template <typename... Types>
-std::string layout_of_all() {
-  return "(" + (std::string() + ... + layout_of<std::remove_cv_t<Types>>()) + ")";
-}
-
-// The types of the fields, in order, as base/codec.h walks them. Names do not count.
-template <typename T>
+// The types of what is written in place, in order. Names do not count.
+template <typename Field, typename T = std::remove_cv_t<Field>>
 std::string layout_of() {
   if constexpr (codec::Raw<T>) {
-    return fmt::format("raw{} ", sizeof(T));
+    return fmt::format("r{}", sizeof(T));
   } else if constexpr (std::is_integral_v<T> || std::is_enum_v<T>) {
-    return "number ";
+    return "n";
+  } else if constexpr (std::is_same_v<T, std::string>) {
+    return "s";
+  } else if constexpr (codec::Growable<T>) {
+    return "*" + layout_of<typename T::value_type>();
   } else if constexpr (std::ranges::range<T>) {
-    return "list" + layout_of_all<typename T::value_type>();
+    return fmt::format("[{}]{}", std::tuple_size_v<T>, layout_of<typename T::value_type>());
   } else if constexpr (codec::is_a<T, std::pair>) {
-    return layout_of_all<typename T::first_type, typename T::second_type>();
+    return "<" + layout_of<typename T::first_type>() + layout_of<typename T::second_type>() + ">";
   } else if constexpr (codec::is_a<T, std::optional>) {
-    return "optional" + layout_of_all<typename T::value_type>();
+    return "?" + layout_of<typename T::value_type>();
   } else if constexpr (codec::is_a<T, std::variant>) {
-    return []<typename... Kinds>(std::variant<Kinds...>*) {
-      return "variant" + layout_of_all<Kinds...>();
-    }(static_cast<T*>(nullptr));
+    std::string kinds;
+    codec::for_each_number<0, std::variant_size_v<T>>(
+        [&](auto kind) { kinds += layout_of<std::variant_alternative_t<kind, T>>(); });
+    return "{" + kinds + "}";
   } else {
-    return []<std::size_t... Field>(std::index_sequence<Field...>) {
-      return layout_of_all<boost::pfr::tuple_element_t<Field, T>...>();
-    }
-    (std::make_index_sequence<boost::pfr::tuple_size_v<T>>());
+    std::string fields;
+    codec::for_each_number<0, codec::first_fields<T>()>(
+        [&](auto field) { fields += layout_of<boost::pfr::tuple_element_t<field, T>>(); });
+    return "(" + fields + ")";
   }
 }
 
-TEST(Format, ARecordOrAMessageChangesOnlyTogetherWithTheFormat) {
-  const std::string layout =
-      layout_of_all<Plan, JobRecord, JobEnd, Progress, GangStatus, QueueEntry, Loan, Fallback>() +
-      layout_of_all<NodeProfile, Roster, Tenure, HostRecord, TokenRecord, Quota>() +
-      layout_of_all<VoterReport, Freeze, StartMember, TellRoster, RosterReply, Condemn, Fitness,
-                    Removal>() +
-      layout_of_all<ReadLog, ExtendLog, CloseLog, RenewLog, ClaimEra, LogEntries, AskRoster>() +
-      layout_of_all<schedule::TaskSet, schedule::Manifest, schedule::JoinRequest,
-                    schedule::Assignment, schedule::Order, schedule::Report>();
-  EXPECT_EQ(fmt::format("format {}: {:x}", own_version().format, checksum(bytes_of(layout))),
-            "format 6: cd6b6cd10d3361c4")
-      << "Raise HARROW_FORMAT in CMakeLists.txt, and then note the new pair here.";
+// Whether they are the same, but for further kinds at the ends of variants.
+bool extends(std::string_view layout, std::string_view released) {
+  std::size_t at = 0;
+  for (const char expected : released) {
+    for (int depth = 0; expected == '}' && at < layout.size(); ++at) {
+      if (layout[at] == '{') ++depth;
+      if (layout[at] == '}' && depth-- == 0) break;
+    }
+    if (at == layout.size() || layout[at++] != expected) return false;
+  }
+  return at == layout.size();
+}
+
+template <typename T>
+void expect_to_read(std::string_view released) {
+  EXPECT_TRUE(extends(layout_of<T>(), released))
+      << testing::internal::GetTypeName<T>() << " is now " << layout_of<T>()
+      << "\nStored data would no longer open. Add fields as base/codec.h says.";
+}
+
+TEST(Format, OnlyAVariantsEndMayDiffer) {
+  EXPECT_TRUE(extends("(n{s(n{n})}s)", "(n{s}s)"));
+  EXPECT_FALSE(extends("(n{ns}s)", "(n{s}s)"));
+  EXPECT_FALSE(extends("(n{s}sn)", "(n{s}s)"));
+}
+
+// Never change these lines.
+TEST(Format, ReadsTheRecordsOfFormat6) {
+  expect_to_read<Version>("(ns)");
+  expect_to_read<Network>("(**n*n*n*sn*n)");
+  expect_to_read<Plan>(
+      "((**n*n*n*sn*n)*<nn>(*(nn)*(nn)*(nn)*(*(nn)*(nn)nnn)*({(nnn)(n*(nn)*(nn)*(n*(nn)n)nn)(nnnnn)"
+      "(n)((n*(nn)*(nn)*(n*(nn)n)nn)?n*n)(nn)(nn)}nnnr4)nn**nnnnnnn)nnnn(r8r8r8nr8nnr8r8r8r8r8r8s)("
+      "(?nr8r8n)n*nnr8)ns?n)");
+  expect_to_read<JobRecord>("((s)ssnr8(nnnnnnnnr8nnr8r8r8r8r8(nn*<nn>)*nnn)r8r8r8?r8s)");
+  expect_to_read<JobEnd>("(nsr8?(*nn(nr8r8n)(s?(([32]n)n*(s))n)nn?r16))");
+  expect_to_read<Progress>("((n)nnn*nn(r8nnnr8r8r8r8)?r8sn(nr8r8s)sr8r8(nnnn)r8*(s)s(n)*<(n)n>)");
+  expect_to_read<GangStatus>("((n)*(s)nnn?n?r8*(r4r4nr4)*r4nr8r8r8n)");
+  expect_to_read<QueueEntry>(
+      "(snr8(nnnnnnnnr8nnr8r8r8r8r8(nn*<nn>)*nnn)(nr8nnn*(s)*((s)(n))?n*((s)(n))*((s)(n))?r8n?r8n)"
+      ")");
+  expect_to_read<Loan>(
+      "(n?((s)(n))n*(((s)(n))ssn)*((s)(n))ns?r8?r8r8n?(s)?(s)n*((s)(n))nnn?r8?r8n*<((s)(n))n>)");
+  expect_to_read<Fallback>("(((s)ssnr8(nnnnnnnnr8nnr8r8r8r8r8(nn*<nn>)*nnn)r8r8r8?r8s)([32]n))");
+  expect_to_read<Fingerprints>("(nn)");
+  expect_to_read<BlobRecord>("(([32]n)n*(s))");
+  expect_to_read<Content>("(s?(([32]n)n*(s))n)");
+  expect_to_read<NodeProfile>("((s)sssnnnnn(r8r8r8r8r8r8r8)n(nnn))");
+  expect_to_read<Roster>("(nn*((n)(sn)nnn)(sn)*(sn)n)");
+  expect_to_read<Tenure>("(s(n)(s)(n)s)");
+  expect_to_read<HostRecord>("((r8r8r8r8r8r8r8)nr8)");
+  expect_to_read<TokenRecord>("(([32]n)ssr8?r8)");
+  expect_to_read<Quota>("(nn)");
+  expect_to_read<Removal>("((n)n)");
+  expect_to_read<Era>("n");
+  expect_to_read<schedule::TaskSet>("(*<nn>)");
+  expect_to_read<schedule::Manifest>("(([32]n)((s)(n)n)(?nn(nn*n))n*(n*(s))n*nr8?n)");
 }
 
 }  // namespace

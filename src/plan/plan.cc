@@ -37,7 +37,8 @@ Plan decode_checked_plan(std::string_view bytes) {
     throw Corrupt("the plan has format {}, but this version reads only {}", int{bytes[0]},
                   int{kPlanVersion});
   }
-  return decode<Plan>(bytes.substr(1));
+  // To skip a part of a plan would be to compute something else.
+  return decode<Plan>(bytes.substr(1), codec::UnknownFields::kRefuse);
 }
 
 std::uint64_t count_steps(const Program& program, std::size_t begin, std::size_t end) {
