@@ -231,15 +231,11 @@ def scaled_chain():
 
 
 QUIMB_CIRCUITS = {
-    "a PEPS": lambda: with_gates(qtn.CircuitPEPSSimpleUpdate(edges=[(0, 1), (1, 2)], max_bond=8)),
-    "an MPS": lambda: with_gates(qtn.CircuitMPS(3)),
-    "a permuted MPS": lambda: with_gates(qtn.CircuitPermMPS(3)),
-    "a vector": lambda: with_gates(qtn.CircuitDense(3)),
     "a copy": copy_of_retuned,
     "dagger": lambda: with_gates(qtn.Circuit(3), dagger=True),
     "always dagger": lambda: with_gates(qtn.Circuit(3, gate_opts={"dagger": True})),
     "transpose": lambda: with_gates(qtn.Circuit(3), transpose=True),
-    "contract": lambda: with_gates(qtn.Circuit(3, tag_gate_numbers=False), contract=True),
+    "a swap in an MPS": lambda: with_gates(made_of({"psi0": chain()}, ("SWAP", 0, 2, {}))),
     "swap-split": lambda: with_gates(qtn.Circuit(3, gate_contract="swap-split-gate")),
     "moved sites": lambda: with_gates(qtn.Circuit(psi0=chain().reindex({"k0": "k2", "k2": "k0"}))),
     "an exponent": lambda: with_gates(qtn.Circuit(psi0=scaled_chain())),
@@ -257,9 +253,10 @@ def test_a_quimb_circuit_gives_its_own_state(name):
 
 def test_a_circuit_whose_arrays_were_changed_is_read_again():
     circuit = with_gates(qtn.Circuit(3))
-    before = harrow.amplitude(circuit, "***").value
+    harrow.amplitude(circuit, "***")
     circuit.apply_to_arrays(np.conj)
-    assert_state(circuit, before.conj())
+    with pytest.raises(harrow.Refused, match="changed gate"):
+        harrow.amplitude(circuit, "***")
 
 
 def test_changing_a_networks_arrays_changes_no_later_amplitude():
@@ -304,130 +301,61 @@ def test_so_are_those_before_a_controlled_gate():
     assert_state(circuit, evolved(state, block_diag(np.eye(4), *unitaries(1, 4)), [1, 2, 0]))
 
 
-def test_a_truncated_gate_that_cannot_be_made_whole_is_refused():
-    circuit = qtn.Circuit(psi0=chain())
-    circuit.apply_gate_raw(HOP, (0, 1))
-    circuit.apply_gate("H", 0, contract=True)
-    with pytest.raises(harrow.Refused, match="gate_contract=False"):
-        harrow.amplitude(circuit, "000")
-
-
-def test_and_so_is_one_that_was_split_by_an_option_of_its_own():
-    def amplitude(*contracts):
-        circuit = qtn.Circuit(3, gate_contract=False)
-        for contract in contracts:
-            circuit.apply_gate("RXX", 1e-11, 0, 1, contract=contract)
-        circuit.apply_gate("Z", 2, contract=True)
-        return harrow.amplitude(circuit, "110").value / 5e-12
-
-    assert amplitude(False, False) == pytest.approx(-2j)
-    for contracts in [("split-gate",), (False, "split-gate")]:
-        with pytest.raises(harrow.Refused, match="`contract` of its own"):
-            amplitude(*contracts)
-
-
-def behind_a_contracted_gate(angle, own, of_circuit, qubit=2, twin=False) -> complex:
-    """The amplitude that an RXX gives, over the exact one."""
-    circuit = qtn.Circuit(3, **of_circuit)
-    circuit.apply_gate("RXX", angle, 0, 1, **own)
-    if twin:
-        circuit.apply_gate("RXX", angle, 0, 1, parametrize=True)
-    circuit.apply_gate("Z", qubit, contract=True)
-    return harrow.amplitude(circuit, "110").value / np.sin(angle / 2 * (1 + twin))
-
-
-WHOLE, SPLIT = {"gate_contract": False}, {"contract": "split-gate"}
-
-
-@pytest.mark.parametrize(
-    "case",
-    [
-        (1e-7, {"cutoff": 1e-6}, {}),
-        (0.3, SPLIT | {"max_bond": 1}, WHOLE),
-        (0.3, {}, {"gate_contract": "split-gate", "gate_opts": {"max_bond": 1}}),
-        (0.3, {}, {"gate_contract": "split-gate", "gate_opts": {"max_bond": 1}}, 0),
-        (1e-11, SPLIT, WHOLE, 2, True),
-    ],
-)
-def test_and_one_that_was_truncated_on_request(case):
-    with pytest.raises(harrow.Refused, match="truncated"):
-        behind_a_contracted_gate(*case)
-
-
-@pytest.mark.parametrize(
-    "case",
-    [
-        (1e-11, {"dagger": True}, WHOLE),
-        (1e-11, {}, WHOLE | {"dtype": "complex64"}),
-        (1e-7, {}, {}),
-        (0.3, {}, {}, 0),
-        (0.3, {}, {"gate_opts": {"max_bond": 2}}, 0),
-    ],
-)
-def test_but_not_one_that_has_lost_nothing(case):
-    assert abs(behind_a_contracted_gate(*case)) == pytest.approx(1)
-
-
-MERGE = {"contract": True}
+WHOLE, SPLIT, MERGE = {"gate_contract": False}, {"contract": "split-gate"}, {"contract": True}
+WEAK, CUT = ("RXX", 1e-11, 0, 1, {}), ("RXX", 0.3, 0, 1, SPLIT | {"max_bond": 1})
 
 
 def made_of(options: dict, *gates: tuple) -> qtn.Circuit:
-    circuit = qtn.Circuit(5, **options)
+    circuit = qtn.Circuit(3, **options)
     for *gate, own in gates:
         circuit.apply_gate(*gate, **own)
     return circuit
 
 
-@pytest.mark.parametrize(
-    "options, gates",
-    [
-        ({"gate_contract": "split-gate"}, [("RXX", 1e-11, 0, 1, {}), ("ISWAP", 2, 3, {})]),
-        (WHOLE, [("RZZ", 0.3, 0, 1, SPLIT | {"max_bond": 1}), ("CZ", 2, 3, {})]),
-        ({"gate_opts": {"cutoff_mode": 4}}, [("RXX", 1e-5, 3, 4, {}), ("CZ", 3, 4, MERGE)]),
-        ({"gate_opts": {"method": "svd:eig"}}, [("RXX", 1e-8, 3, 4, {})]),
-        ({"gate_opts": {"max_bond": 2}}, [("ISWAP", 3, 4, {}), ("CZ", 3, 4, MERGE)]),
-        ({"gate_opts": {"cutoff_mode": "rsum2"}}, [("RXX", 1e-5, 3, 4, {}), ("CZ", 3, 4, MERGE)]),
-    ],
-)
-def test_no_other_gate_and_no_option_of_the_circuit_hides_a_truncation(options, gates):
-    with pytest.raises(harrow.Refused, match="truncated"):
-        harrow.amplitude(made_of(options, *gates, ("Z", 4, MERGE)), "00000")
-
-
-def test_nor_does_a_whole_gate_in_the_initial_state():
-    weak = ("RXX", 1e-11, 0, 1, {})
-    circuit = made_of({"psi0": made_of(WHOLE, weak).psi}, weak, ("Z", 4, MERGE))
-    with pytest.raises(harrow.Refused, match="truncated"):
-        harrow.amplitude(circuit, "11000")
-
-
-def test_nor_do_merged_tensors_that_are_as_many_as_the_gates():
-    circuit = made_of(
+CONTRACTED = {
+    "a PEPS": lambda: with_gates(qtn.CircuitPEPSSimpleUpdate(edges=[(0, 1), (1, 2)], max_bond=8)),
+    "an MPS": lambda: with_gates(qtn.CircuitMPS(3)),
+    "a permuted MPS": lambda: with_gates(qtn.CircuitPermMPS(3)),
+    "a vector": lambda: with_gates(qtn.CircuitDense(3)),
+    "by the circuit's option": lambda: made_of({"psi0": chain(), "gate_contract": "split"}, WEAK),
+    "by its own": lambda: made_of({"psi0": chain()}, ("RXX", 1e-6, 0, 1, {"contract": "split"})),
+    "a swap": lambda: made_of(
+        {"psi0": chain()}, ("SWAP", 0, 1, {"contract": "swap+split", "max_bond": 1}), WEAK
+    ),
+    "beside a weak gate": lambda: made_of({}, WEAK, ("Z", 2, MERGE)),
+    "into both halves": lambda: made_of({}, CUT, ("CZ", 0, 1, MERGE)),
+    "into one half": lambda: made_of(WHOLE, CUT, ("CZ", 0, 2, MERGE)),
+    "into a gate of one qubit": lambda: made_of({}, ("H", 0, {}), ("H", 0, MERGE)),
+    "into its twin": lambda: made_of({}, WEAK, ("RXX", 1e-11, 0, 1, {"contract": "split"})),
+    "after the same gate in psi0": lambda: made_of(
+        {"psi0": made_of(WHOLE, WEAK).psi}, WEAK, ("Z", 2, MERGE)
+    ),
+    "into as many tensors as gates": lambda: made_of(
         {},
         ("FSIM", 0.7, 0.3, 0, 1, {}),
         ("RZZ", 0.7, 1, 0, MERGE),
         ("RXX", 1e-11, 1, 0, {}),
         ("RY", 0.7, 1, {}),
         ("CU3", 0.3, 3.0, 0.7, 1, 0, MERGE),
-    )
-    with pytest.raises(harrow.Refused, match="truncated gate 2"):
-        harrow.amplitude(circuit, "00000")
+    ),
+}
 
 
-@pytest.mark.parametrize("options", [{}, WHOLE, {"gate_opts": {"max_bond": -1}}])
-def test_other_tensors_are_not_taken_for_the_halves_of_a_truncated_gate(options):
-    pairs = [("H", 1, MERGE), ("CX", 1, 2, MERGE), ("H", 3, MERGE), ("CX", 3, 4, MERGE)]
-    circuit = made_of(options, ("H", 0, {}), *pairs)
-    assert harrow.amplitude(circuit, "11111").value == pytest.approx(8**-0.5)
+@pytest.mark.parametrize("name", CONTRACTED)
+def test_a_circuit_with_a_contracted_gate_is_refused_with_what_to_do(name):
+    circuit = CONTRACTED[name]()
+    with pytest.raises(harrow.Refused, match=r"gate_contract=False.*contract\(circuit.psi\)"):
+        harrow.amplitude(circuit, "000")
 
 
-@pytest.mark.xfail(strict=True, reason="a known issue: see N983")
-def test_a_gate_that_its_own_option_truncated_is_refused_though_another_was_merged_into_it():
-    circuit = qtn.Circuit(3, **WHOLE)
-    circuit.apply_gate("RXX", 0.3, 0, 1, **SPLIT, max_bond=1)
-    circuit.apply_gate("CZ", 0, 2, contract=True)
-    with pytest.raises(harrow.Refused):
-        harrow.amplitude(circuit, "110")
+@pytest.mark.parametrize("contract", ["auto-split-gate", "split-gate", "swap-split-gate"])
+@pytest.mark.parametrize("own", [{"max_bond": 1}, {"cutoff": 0.5}, {"method": "svd:eig"}])
+def test_a_gate_that_was_truncated_on_request_is_whole_or_refused(contract, own):
+    for gate in [("RXX", 0.3), ("RXX", 1e-8), ("ISWAP",), ("FSIM", np.pi / 4, 0), ("CX",)]:
+        whole = made_of(WHOLE | {"psi0": chain()}, (*gate, 0, 1, {}))
+        cut = made_of({"psi0": chain()}, (*gate, 0, 1, own | {"contract": contract}))
+        with contextlib.suppress(harrow.Refused):
+            assert_state(cut, whole.psi.contract(all, output_inds=["k0", "k1", "k2"]).data)
 
 
 def test_a_further_open_index_of_the_initial_state_is_not_summed():

@@ -1,18 +1,15 @@
-"""Reads a quimb circuit. Its state is `circuit.psi`, with each gate that quimb split made whole.
+"""Reads a quimb circuit whose gates are all known whole, and refuses any other.
 
 quimb splits a gate by singular values, which rounds, and drops the small ones. So `psi` is not
 exact. But `circuit.gates` is not the whole story either: it lacks the initial state and options
 such as `dagger`, and a copy shares its parameters. So the gates are taken off the end of `psi`, one
-by one, for as long as its last tensors are seen to be the last gate. What is left is the initial
-state, or whatever quimb has contracted. No tag is looked at, and no step changes the state by more
-than quimb's split did.
+by one: its last tensors must be the last gate, or that gate's halves. What is left at the end is
+the initial state. A gate that is not found has been contracted, and nothing shows what that lost.
 """
 
 import hashlib
-import itertools
-import math
 import weakref
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Hashable, Sequence
 from typing import Any
 
@@ -23,11 +20,9 @@ from .errors import Refused
 from .exact_zeros import Tensor
 from .network import as_doubles, real_exponent
 
-# With any of these a gate may have been split, since it keeps no record of its own options.
+# The values of `gate_contract` that give each gate tensors of its own.
 _LAZY = (False, "auto-split-gate", "split-gate", "swap-split-gate")
-_DEFAULT_CUTOFF = 1e-10  # quimb's, relative to a gate's largest singular value.
 _SPLIT_ROUNDINGS = 32  # In units of the last place, what splitting a 4 x 4 matrix may change.
-_SQUARE_ROUNDING = 1e-14  # Likewise, as a share of its squared norm.
 _CONTROL = np.array([np.eye(2), np.diag([0, 1])])
 
 # Reading takes longer than many an amplitude. By circuit: its digest then, and what was read.
@@ -54,8 +49,11 @@ def _digest(psi: Any, gates: Sequence[Any]) -> bytes:
 
 
 def _read(circuit: Any, psi: Any) -> Circuit:
-    from quimb.tensor import Circuit as LazyCircuit
+    import quimb.tensor as qtn
 
+    is_lazy = isinstance(circuit, qtn.Circuit) and circuit.gate_opts.get("contract") in _LAZY
+    if circuit.gates and not is_lazy:
+        raise _contracted(f"the gates of this {type(circuit).__name__}")
     if set(psi.sites) != set(range(circuit.N)):
         raise Refused(f"the circuit's qubits must be numbered from 0 to {circuit.N - 1}")
     wires = list(map(psi.site_ind, range(circuit.N)))
@@ -63,20 +61,32 @@ def _read(circuit: Any, psi: Any) -> Circuit:
         raise Refused(f"the state must have one open index for each qubit, unlike {min(odd)!r}")
 
     rest = _Rest(psi, wires, circuit.gate_opts)
-    unread, gates = list(circuit.gates if isinstance(circuit, LazyCircuit) else []), []
-    changed = {}  # A tensor of the right shape was taken for these, but has other entries.
-    while unread and (found := rest.take_off(unread[-1])) is not None:
+    gates = []
+    for number, gate in reversed(list(enumerate(circuit.gates))):
+        if (found := rest.take_off(gate)) is None:
+            raise _contracted(f"or changed gate {number}, {gate.label}")
         gates += found
-        gate = unread.pop()
-        if rest.last_differed:
-            changed[len(unread)] = gate
-    if circuit.gate_opts.get("contract") in _LAZY:
-        _require_none_truncated(dict(enumerate(unread)) | changed, rest.tensors, circuit.gate_opts)
+    # A SWAP leaves no tensor. quimb either renames two indices, which has now been undone, or
+    # contracts it into an MPS, whose indices then stay on their sites.
+    if isinstance(psi, qtn.MatrixProductState) and any(one.matrix is SWAP for one in gates):
+        initial = rest.ids()
+        for site, wire in enumerate(rest.wires):
+            if initial.isdisjoint(psi.ind_map[wire] & psi.tag_map[psi.site_tag(site)]):
+                raise _contracted("a SWAP")
 
     read = Circuit(circuit.N, InitialState(rest.tensors, rest.wires, real_exponent(psi.exponent)))
     for gate in reversed(gates):
         read.apply("a gate", gate)
     return read
+
+
+def _contracted(what: str) -> Refused:
+    return Refused(
+        f"quimb has contracted {what}, and may have rounded or truncated the state. For exact "
+        "amplitudes, apply the gates to a qtn.Circuit, with its defaults or gate_contract=False, "
+        "and give no gate a `contract` of its own. For the state as quimb holds it, use "
+        "harrow.contract(circuit.psi)"
+    )
 
 
 class _Rest:
@@ -89,15 +99,19 @@ class _Rest:
         if not all(np.isfinite(array).all() for array, _ in self.tensors):
             raise Refused("a tensor of the circuit's state is not finite")
         self.wires = list(wires)
-        self.last_differed = False  # What was taken off last, from its gate.
+        self._ids = list(psi.tensor_map)
+        self._is_parametrized = [hasattr(tensor, "params") for tensor in psi]
         self._site_ind = psi.site_ind
         self._qubits = {wire: qubit for qubit, wire in enumerate(wires)}
         self._uses = Counter(label for _, labels in self.tensors for label in labels)
         self._usual_turn = 2 if options.get("dagger") else 1 if options.get("transpose") else 0
 
+    def ids(self) -> set[int]:
+        """quimb's numbers for the tensors that are left."""
+        return set(self._ids[: len(self.tensors)])
+
     def take_off(self, gate: Any) -> list[Gate] | None:
         """None, with nothing changed, unless the last tensors are this gate."""
-        self.last_differed = False
         qubits, controls = (
             [self._qubits[self._site_ind(site)] for site in sites]
             for sites in (gate.qubits, gate.controls or ())
@@ -120,13 +134,16 @@ class _Rest:
         if (parts := self._last([qubits], bonds=0)) is None:
             return None
         ((held, inputs),) = parts
+        # The gate has more digits than its tensor if the state is in singles.
+        as_held = np.result_type(held, 1j)
+        fits = [
+            one for _, one in self._turns(matrix) if np.array_equal(one.astype(as_held), held[0])
+        ]
+        # A parametrized tensor is always whole, and has the circuit's own parameters.
+        if not fits and not self._is_parametrized[len(self.tensors) - 1]:
+            return None
         self._remove(1, qubits, inputs)
-        # What the state holds counts. The gate has more digits only if the state is in singles.
-        for _, turned in self._turns(matrix):
-            if np.array_equal(turned.astype(np.result_type(held, 1j)), held[0]):
-                return [Gate(turned, qubits)]
-        self.last_differed = True
-        return [Gate(held[0], qubits)]
+        return [Gate(fits[0] if fits else held[0], qubits)]
 
     def _split(self, matrix: np.ndarray, qubits: list[int]) -> list[Gate] | None:
         """The halves must be as close to the gate as any of their rank can be."""
@@ -141,7 +158,7 @@ class _Rest:
                 by_half = _by_half(turned, crossed)
                 dropped = np.linalg.norm(np.linalg.svd(by_half, compute_uv=False)[len(left) :])
                 if np.linalg.norm(by_half - product) <= dropped + rounding:
-                    fits.append((turn, turned, inputs))
+                    fits.append((turn, turned, inputs, by_half))
         if not fits:
             return None
         # A weak gate's halves may fit in every turn. But quimb leaves the second half's input
@@ -149,8 +166,8 @@ class _Rest:
         labels = self.tensors[-1][1]
         is_turned = labels.index(second) < labels.index(self.wires[qubits[1]])
         fits = [fit for fit in fits if (fit[0] > 0) == is_turned] or fits
-        _, turned, inputs = fits[0]
-        if any(np.linalg.norm(other - turned) > rounding for _, other, _ in fits):
+        _, turned, inputs, by_half = fits[0]
+        if any(np.linalg.norm(other - by_half) > rounding for *_, other in fits):
             raise Refused(
                 "quimb truncated a gate so far that `dagger` cannot be told from `transpose`; "
                 "make the circuit with gate_contract=False"
@@ -218,111 +235,8 @@ class _Rest:
 
 def _by_half(matrix: np.ndarray, crossed: int) -> np.ndarray:
     """A row for each output and input of the first half. If `crossed`, it has the other's input."""
-    size = math.isqrt(len(matrix))
     axes = (0, 3, 1, 2) if crossed else (0, 2, 1, 3)
-    return matrix.reshape([size] * 4).transpose(axes).reshape(matrix.shape)
-
-
-def _require_none_truncated(
-    gates: dict[int, Any], held: Sequence[Tensor], options: dict[str, Any]
-) -> None:
-    """These are left as quimb holds them, which may round them, but must not drop a part."""
-    if not gates:
-        return
-    # Where gates are split by default, a whole one may be the initial state's.
-    fours = [] if options["contract"] else [one for one, _ in held if one.shape == (2, 2, 2, 2)]
-    whole = Counter(_entries(array, np.result_type(array, 1j)) for array in fours)
-    products = _products_of_halves(held)
-    # A parametrized gate is never split, so it has the first claim to a whole one.
-    for number, gate in sorted(gates.items(), key=lambda one: not one[1].parametrize):
-        if len(gate.qubits) != 2 or gate.controls or gate.special:
-            continue
-        array = as_doubles(_array(gate), f"the matrix of {gate.label}")
-        matrix = array.reshape(math.isqrt(array.size), -1)
-        if _take_whole(matrix, whole) or gate.parametrize:
-            continue
-        if _would_truncate(options, matrix) or _is_seen_truncated(matrix, products):
-            raise Refused(
-                f"quimb may have truncated gate {number}, and has contracted or changed gate "
-                f"{max(gates)}; make the circuit with gate_contract=False, and give no "
-                "gate a `contract` of its own"
-            )
-
-
-def _entries(array: np.ndarray, dtype: Any) -> bytes:
-    return (array.astype(dtype) + 0).tobytes()  # The sum has no negative zero.
-
-
-def _take_whole(matrix: np.ndarray, whole: Counter[bytes]) -> bool:
-    """Removes one with its very entries. `dagger` conjugates them, and turns only the labels."""
-    for turned, dtype in itertools.product((matrix, matrix.conj()), (np.complex128, np.complex64)):
-        if whole[entries := _entries(turned, dtype)] > 0:
-            whole[entries] -= 1
-            return True
-    return False
-
-
-def _spectrum(by_half: np.ndarray) -> np.ndarray:
-    """The singular values that are more than rounding."""
-    values = np.linalg.svd(by_half, compute_uv=False)
-    return values[values > _SPLIT_ROUNDINGS * np.finfo(values.dtype).eps * values[0]]
-
-
-def _would_truncate(options: dict[str, Any], matrix: np.ndarray) -> bool:
-    """Whether a split with the circuit's options may drop a part."""
-    spectra = [_spectrum(_by_half(matrix, crossed)) for crossed in (0, 1)]
-    cutoff, mode = options.get("cutoff", _DEFAULT_CUTOFF) or 0, options.get("cutoff_mode", "rel")
-    if options["contract"] and options.get("method", "svd") not in ("svd", "auto"):
-        return True  # Such a split may keep only half the digits.
-    if mode in ("sum2", "rsum2", 3, 4) and cutoff > 0:  # It limits a sum of squares.
-        cutoff = math.sqrt(cutoff)
-    for values in spectra:
-        scale = values[:1] if mode in ("rel", 2) else max(1, values.sum())
-        if np.any(values < 2 * cutoff * scale):
-            return True
-    most, (plain, crossed) = options.get("max_bond") or -1, map(len, spectra)
-    if most < 0 or not options["contract"]:
-        return False
-    # Left to itself, quimb compares the two ways after it has truncated both.
-    chosen = crossed if crossed < min(plain, most) else plain
-    return {"split-gate": plain, "swap-split-gate": crossed}.get(options["contract"], chosen) > most
-
-
-def _products_of_halves(held: Sequence[Tensor]) -> dict[int, np.ndarray]:
-    """Of neighbours in doubles that may be a gate's halves: by rank, in each order of axes."""
-    rows = defaultdict(list)
-    for (left, first), (right, second) in itertools.pairwise(held):
-        bond = list(set(first) & set(second))  # One of size 1 has been squeezed out.
-        if len(bond) > 1 or left.size > 16 or not left.ndim == right.ndim == 2 + len(bond):
-            continue
-        axes = [[labels.index(label) for label in bond] for labels in (first, second)]
-        # A split evens their norms out. Those of norm 1 are more likely two states.
-        norm = np.linalg.norm(left)
-        if not math.isclose(norm, np.linalg.norm(right)) or math.isclose(norm, 1):
-            continue
-        product = np.tensordot(left, right, axes)
-        if product.shape == (2, 2, 2, 2) and np.finfo(product.dtype).bits == 64:
-            orders = (0, 1, 2, 3), (1, 0, 2, 3), (0, 1, 3, 2), (1, 0, 3, 2)
-            rows[left.size // 4] += [product.transpose(order).ravel() for order in orders]
-    return {rank: np.unique(np.array(own, complex), axis=0) for rank, own in rows.items()}
-
-
-def _is_seen_truncated(matrix: np.ndarray, products: dict[int, np.ndarray]) -> bool:
-    """Whether a product is the best approximation of the gate that has a lower rank.
-
-    Such a one is a projection, so its square is its overlap with the gate.
-    """
-    if matrix.size != 16:
-        return False
-    for crossed in (0, 1):
-        by_half = _by_half(matrix, crossed)
-        for rank, kept in enumerate(np.cumsum(_spectrum(by_half)[:-1] ** 2), start=1):
-            rows = products.get(rank, np.empty((0, 16)))
-            near = rows[abs(np.sum(abs(rows) ** 2, axis=1) - kept) <= _SQUARE_ROUNDING * kept]
-            overlaps = near @ np.transpose([by_half.ravel().conj(), by_half.ravel()])
-            if np.any(abs(overlaps - kept) <= _SQUARE_ROUNDING * kept):
-                return True
-    return False
+    return matrix.reshape(2, 2, 2, 2).transpose(axes).reshape(matrix.shape)
 
 
 def _array(gate: Any) -> Any:
