@@ -3,6 +3,7 @@
 import math
 from unittest import mock
 
+import cotengra
 import jax
 import numpy as np
 import pytest
@@ -103,3 +104,20 @@ def test_an_interrupted_gradient_advises_no_jobs_value(client, monkeypatch, caps
         pull_back(value)
     advice = capsys.readouterr().err
     assert "goes on in the cluster" in advice and "client.job(" not in advice
+
+
+@pytest.mark.parametrize("inputs", [["ij", "jk"], ["kj", "ji"], ["ij", "kl"], ["ii", "jk"]])
+@pytest.mark.parametrize("output", [None, ()])
+def test_the_same_arguments_mean_what_they_mean_to_contract(inputs, output):
+    arrays = [np.array([[1.0, 2], [3, 4]]), np.array([[5.0, 6], [7, 9]])]
+    expected = harrow.contract(arrays, inputs, output).value
+    found = harrow.jax.contract(arrays, inputs, output)
+    assert found.shape == expected.shape and np.allclose(found, expected)
+
+
+@pytest.mark.parametrize("inputs", [None, ["ab", "bc"]])
+def test_a_tree_names_the_open_indices(inputs):
+    a = np.array([[1.0, 2], [3, 4]])
+    tree = cotengra.array_contract_tree(["ab", "bc"], "cb", dict.fromkeys("abc", 2))
+    found = harrow.jax.contract([a, a], inputs, optimize=tree)
+    assert found.shape == (2, 2) and np.allclose(found, np.einsum("ab,bc->cb", a, a))

@@ -44,19 +44,24 @@ def contract(
     one more. Unless `jax_enable_x64` is set, that type has 32 bits. A value or a gradient beyond
     its range raises an error.
 
-    `arrays` with `inputs` have no open index unless `output` names some. A quimb TensorNetwork,
-    whose data may be jax's, keeps its outer indices open, as for `harrow.contract`.
+    As for `harrow.contract`, an index that occurs once stays open unless `output` is given. A quimb
+    TensorNetwork's data may be jax's.
     """
     check_job_keywords("contract", options)  # Within jax's callback it would be jax's own error.
-    if is_from_quimb(arrays) != (inputs is None):
+    network, tree = arrays.as_network() if is_from_quimb(arrays) else None, options.get("optimize")
+    if network is not None and inputs is None:
+        inputs = [tensor.inds for tensor in network.tensors]
+    elif inputs is None and is_tree(tree):
+        inputs = options["optimize"].inputs
+    elif network is not None or inputs is None:
         raise TypeError("give arrays with `inputs`, or a quimb TensorNetwork")
-    if inputs is not None:
-        return _contract(list(arrays), list(map(tuple, inputs)), tuple(output or ()), 0.0, options)
-    network = arrays.as_network()
-    inputs = [tensor.inds for tensor in network.tensors]
-    if output is None and is_tree(tree := options.get("optimize")):
-        output = output_from_tree(tree, inputs, from_quimb=True)
-    output, exponent = Structure(inputs, output, {}).output, network.exponent
+    inputs = list(map(tuple, inputs))
+    if output is None and is_tree(tree):
+        output = output_from_tree(tree, inputs, from_quimb=network is not None)
+    output = Structure(inputs, output, {}).output
+    if network is None:
+        return _contract(list(arrays), inputs, output, 0.0, options)
+    exponent = network.exponent
     if not isinstance(exponent, jax.Array):
         return _contract(list(network.arrays), inputs, output, real_exponent(exponent), options)
     fixed = jax.lax.stop_gradient(exponent)
