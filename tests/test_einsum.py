@@ -101,6 +101,34 @@ def test_an_integer_is_never_rounded_or_wrapped_around(entry, dtype):
         harrow.einsum("i,i", vector, vector, dtype=dtype, casting="unsafe")
 
 
+@pytest.mark.parametrize("kind", [np.int32, np.int64, np.uint64, object])
+def test_integers_give_the_exact_integer_or_an_error_by_default(kind):
+    small, large = np.array([70_001, 3], kind), np.array([1_000_000_007, 1_000_000_009], kind)
+    found = harrow.einsum("i,i", small, small)
+    assert found.dtype == np.int64 and found == 70_001**2 + 9
+    with pytest.raises(OverflowError, match="dtype=float"):
+        harrow.einsum("i,i", large, large)
+    assert harrow.einsum("i,i", large, large, dtype=float) == pytest.approx(2.000000032e18)
+
+
+def test_integers_may_cancel():
+    assert harrow.einsum("i,i", [3, -1, -2], [7, 7, 7]) == 0
+
+
+def test_booleans_give_booleans_however_many_terms_are_true():
+    reaches = np.triu(np.ones((40, 40), bool))
+    chain = [one for step in range(40) for one in (reaches, [step, step + 1])]
+    for found in (harrow.einsum("ab,bc", reaches, reaches), harrow.einsum(*chain)):
+        np.testing.assert_array_equal(found, reaches, strict=True)
+    assert harrow.einsum("ab->", reaches, dtype=int) == 820
+
+
+def test_an_ellipsis_that_the_output_lacks_is_summed():
+    a, b = arrays((2, 3, 4), (1, 4, 5))
+    assert_same(harrow.einsum("a...->a", a), a.sum((1, 2)))
+    assert_same(harrow.einsum("a...,...b->ba", a, b), np.einsum("aij,jb->ba", a, b[0]))
+
+
 def test_an_integer_zero_is_given_only_if_it_is_sure():
     left, right = np.array([2**30 + 1, 2**30]), np.array([2**30 - 1, -(2**30)])
     with pytest.raises(OverflowError):  # It is -1.
@@ -145,7 +173,7 @@ def test_a_client_moves_the_work_to_its_cluster(client):
     assert [job.state for job in client.jobs(name="einsum")] == ["done"]
 
 
-@pytest.mark.parametrize("equation", ["ab", "ab,bc,cd", "ab,b.c", "ab,bc->z", "a...,bc->a", "a,bc"])
+@pytest.mark.parametrize("equation", ["ab", "ab,bc,cd", "ab,b.c", "ab,bc->z", "a,bc"])
 def test_a_bad_equation_is_refused(equation):
     with pytest.raises(harrow.Refused):
         harrow.einsum(equation, *arrays((2, 3), (3, 4)))

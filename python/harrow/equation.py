@@ -16,6 +16,7 @@ from .result import Result
 Term = list[Hashable]  # Labels, and at most one Ellipsis.
 
 _FROM_ANOTHER_PACKAGE = 2  # The `isbuiltin` of a type such as bfloat16.
+_HARMLESS_TO_INTEGERS = 0.01  # An error that rounding to a whole number is sure to remove.
 
 
 def einsum(
@@ -31,13 +32,14 @@ def einsum(
     """Like `numpy.einsum`, on this machine or through `client`, always in double precision.
 
     Takes `einsum("ab,bc->ac", a, b)` with any Unicode letters, or `einsum(a, [0, 1], b, [1, 2])`
-    with any hashable labels; an implicit output; and ellipses, which broadcast. `out`, `dtype`,
-    `order` and `casting` apply to the result, which is otherwise real if all operands are. The
-    other options are those of `contract`.
+    with any hashable labels; an implicit output; and ellipses, which broadcast, and are summed if
+    the output has none. `out`, `dtype`, `order` and `casting` apply to the result. Without them,
+    booleans give booleans, integers give int64, and anything else float64 or complex128. The other
+    options are those of `contract`.
 
     Raises OverflowError for a value beyond the range of a float: `contract` can give that.
-    It does so too if whole numbers are to give an integer that doubles do not hold, or if the
-    result is beyond the range of the type that was asked for.
+    It does so too for an integer that doubles do not give to the last unit (`dtype=float` gives it
+    rounded), and if the result is beyond the range of the type that was asked for.
     """
     if isinstance(operands[0], str):
         arrays, (terms, output) = operands[1:], _parse(operands[0])
@@ -52,19 +54,27 @@ def einsum(
     inputs = _broadcast(inputs, shapes)
     if out is not None and out.ndim != len(output):
         raise ValueError(f"`out` has {out.ndim} axes, but the result has {len(output)}")
+    types = [np.asarray(array).dtype for array in arrays]
+    are_booleans = all(one.kind == "b" for one in types)
+    are_integers = all(map(_holds_integers, arrays))
+    if dtype is None and out is None and are_integers:
+        dtype, casting = bool if are_booleans else np.int64, "unsafe"
     asked = np.dtype(dtype) if out is None else out.dtype
     # We could not tell what such a type holds.
     if asked.isbuiltin == _FROM_ANOTHER_PACKAGE or asked.kind not in "biufcO":
         raise TypeError(f"as in numpy, einsum gives no {asked}; convert its result with `astype`")
+    if asked.kind in "biuO" and are_integers:
+        options.setdefault("atol", _HARMLESS_TO_INTEGERS)
     result = contract(arrays, inputs, output, optimize=optimize, client=client, **options)
     value = result.value
     if any(np.iscomplexobj(array) for array in arrays):
         value = value.astype(complex)  # As in numpy, even if no imaginary part is used.
     target = np.dtype(dtype or value.dtype) if out is None else out.dtype
     # numpy judges a cast by the operands' type, which may be narrower than the one we compute in.
-    types = [np.asarray(array).dtype for array in arrays]
     if all(np.can_cast(one, target, casting) for one in types):
-        if target.kind in "biuO" and all(map(_holds_integers, arrays)):
+        if are_booleans and target.kind == "b" and result.assurance == "bounded":
+            value = value != 0  # Nothing cancels, so a count of any size tells.
+        elif target.kind in "biuO" and are_integers:
             value, casting = _whole_numbers(result, target), "unsafe"
         elif target.kind in "iu" and all(map(_has_whole_entries, arrays)):
             value = _whole_numbers(result, target)
@@ -111,7 +121,7 @@ def _require_held(whole: Any, result: Result, target: np.dtype) -> None:
 def _require_last_unit(whole: Any, result: Result) -> None:
     own = result._scaled()
     if scaled.largest(whole) >= 2**53 or not scaled.shifted(own.error, own.exp2) < 0.5:
-        raise OverflowError(f"doubles do not give {result!r} to the last unit; ask for floats")
+        raise OverflowError(f"doubles do not give {result!r} to the last unit; ask for dtype=float")
 
 
 def _whole_numbers(result: Result, target: np.dtype) -> Any:
@@ -148,8 +158,6 @@ def _expand(
             label for term in terms for label in term if label is not ...
         )
         output = [..., *sorted(label for label, count in counts.items() if count == 1)]
-    elif max(hidden) > 0 and ... not in output:
-        raise Refused("the inputs have axes under an ellipsis, but the output has no ellipsis")
     inputs = [_fill(term, axes) for term, axes in zip(terms, hidden, strict=True)]
     return inputs, _fill(output, max(hidden))
 
