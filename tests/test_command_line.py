@@ -50,6 +50,33 @@ def test_any_byte_but_zero_is_true(tmp_path):
     assert float(run_command("run", tmp_path / "truths.npz").stdout.split()[0]) == 3
 
 
+def saved_product(folder, vector, factor, flag="--out"):
+    structure = {"inputs": [["a"], []], "output": ["a"], "size_dict": {"a": len(vector)}}
+    np.savez(folder / "n.npz", network=json.dumps(structure), t0=vector, t1=factor)
+    summary = report("run", folder / "n.npz", flag, folder / "out.npy")
+    return np.load(folder / "out.npy"), summary
+
+
+@pytest.mark.parametrize("factor", [7.0, 7j, 2.0**-1000])
+@pytest.mark.parametrize("size", [2, 20_000])
+def test_out_saves_the_value_and_the_report_matches_it(tmp_path, factor, size):
+    vector = np.arange(1.0, size + 1)
+    saved, summary = saved_product(tmp_path, vector, factor)
+    np.testing.assert_allclose(saved, vector * factor, rtol=1e-13)
+    assert summary["exp2"] == 0
+    assert size > 256 or [complex(*pair) for pair in summary["mantissa"]] == list(saved)
+    saved, summary = saved_product(tmp_path, vector, factor, "--out-mantissa")
+    np.testing.assert_allclose(saved * 2.0 ** summary["exp2"], vector * factor, rtol=1e-13)
+
+
+@pytest.mark.parametrize("log2", [600, -600, -530])
+def test_a_value_that_no_double_holds_is_saved_as_records(tmp_path, log2):
+    saved, _ = saved_product(tmp_path, np.array([1.1, 1.3]) * 2.0**log2, 2.0**log2)
+    assert saved["mantissa"] * 2.0 ** (saved["exp2"] - 2 * log2) == pytest.approx([1.1, 1.3])
+    with pytest.raises(TypeError):
+        saved * 2.0
+
+
 def test_run_and_plan_need_no_cluster(problem, tmp_path):
     assert_right(problem, report("run", tmp_path / "strip.npz", "--memory", "64MiB"))
     for file in ("strip.json", "strip.npz"):

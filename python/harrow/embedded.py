@@ -105,7 +105,7 @@ def contract(
         if options.get("environments"):
             summary = _report("run", source, "--out-environments", target, options=options)
             return read_environments(summary, target.read(), network.structure)
-        summary = _report("run", source, "--out", target, options=options)
+        summary = _report("run", source, "--out-mantissa", target, options=options)
         return checked_result(summary, np.load(target), labels)
 
 

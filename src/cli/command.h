@@ -16,8 +16,12 @@ enum class Format { kText, kJson };
 
 struct ResultOutput {
   Format format = Format::kText;
-  Path npy_file;           // Empty for none.
-  Path environments_file;  // Likewise. See docs/formats/environments.md.
+  // The files to save, each empty for none. The value and the mantissa exclude each other.
+  Path value_file;
+  Path mantissa_file;
+  Path environments_file;  // See docs/formats/environments.md.
+
+  const Path& npy_file() const { return value_file.empty() ? mantissa_file : value_file; }
 };
 
 inline void print_failure(std::string_view sentence) {

@@ -16,18 +16,22 @@ using nlohmann::json;
 using Shape = std::vector<std::uint64_t>;
 
 constexpr std::uint64_t kMaxPrintedElements = 256;
+constexpr std::uint64_t kBatchElements = 1 << 13;
 
 bool is_real(const json& summary) {
   return summary.at("dtype") == "float64";
 }
 
-std::string npy_header(const json& summary) {
+std::string npy_type(const json& summary) {
+  return is_real(summary) ? "'<f8'" : "'<c16'";
+}
+
+std::string npy_header(const json& summary, std::string_view type) {
   const Shape shape = summary.at("shape");
   constexpr std::string_view kMagicAndVersion("\x93NUMPY\x01\x00", 8);
   constexpr std::size_t kPrefixBytes = kMagicAndVersion.size() + 2;
-  std::string text = fmt::format("{{'descr': '{}', 'fortran_order': False, 'shape': ({}{})}}",
-                                 is_real(summary) ? "<f8" : "<c16", fmt::join(shape, ", "),
-                                 shape.size() == 1 ? "," : "");
+  std::string text = fmt::format("{{'descr': {}, 'fortran_order': False, 'shape': ({}{})}}", type,
+                                 fmt::join(shape, ", "), shape.size() == 1 ? "," : "");
   text.resize(round_up(kPrefixBytes + text.size() + 1, 64) - kPrefixBytes, ' ');
   text.back() = '\n';
   return fmt::format("{}{}{}{}", kMagicAndVersion, char(text.size()), char(text.size() >> 8), text);
@@ -50,6 +54,62 @@ void copy_after(std::string_view header, const File& source, Bytes size, const P
   if (std::filesystem::is_regular_file(path)) copy.sync();
 }
 
+// Calls `visit` with the mantissa's elements, some at a time.
+template <typename Element>
+void for_each_batch(const File& mantissa, std::uint64_t count, const auto& visit) {
+  std::vector<Element> batch;
+  for (std::uint64_t first = 0; first < count; first += batch.size()) {
+    batch.resize(std::min(count - first, kBatchElements));
+    mantissa.read(first * sizeof(Element), std::as_writable_bytes(std::span(batch)));
+    visit(batch);
+  }
+}
+
+double shifted(double mantissa, std::int64_t exp2) {
+  return std::scalbln(mantissa, exp2);
+}
+
+Complex shifted(Complex mantissa, std::int64_t exp2) {
+  return {shifted(mantissa.real(), exp2), shifted(mantissa.imag(), exp2)};
+}
+
+// Whether mantissa * 2^exp2 keeps every digit of its larger part as a double.
+bool fits_double(Complex mantissa, std::int64_t exp2) {
+  const double larger = std::max(std::abs(mantissa.real()), std::abs(mantissa.imag()));
+  return shifted(shifted(larger, exp2), -exp2) == larger;
+}
+
+// Saves plain numbers if doubles hold them all, and says whether they do. Otherwise it saves
+// records of mantissa and exp2, on which numpy refuses arithmetic.
+template <typename Element>
+bool save_value(const json& summary, const File& mantissa, const Path& path) {
+  const std::uint64_t count = count_elements(summary);
+  const std::int64_t exp2 = summary.at("exp2");
+  bool fits = true;
+  for_each_batch<Element>(mantissa, count, [&](const std::vector<Element>& batch) {
+    for (const Element& element : batch) fits = fits && fits_double(element, exp2);
+  });
+
+  const std::string record = fmt::format("[('mantissa', {}), ('exp2', '<i8')]", npy_type(summary));
+  std::string pending = npy_header(summary, fits ? npy_type(summary) : record);
+  const auto append = [&](const auto& field) {
+    pending.append(reinterpret_cast<const char*>(&field), sizeof field);
+  };
+  File file = File::create(path);
+  Bytes written = 0;
+  for_each_batch<Element>(mantissa, count, [&](const std::vector<Element>& batch) {
+    for (const Element& element : batch) {
+      append(fits ? shifted(element, exp2) : element);
+      if (!fits) append(exp2);
+    }
+    file.write(written, bytes_of(pending));
+    written += pending.size();
+    pending.clear();
+  });
+  if (std::filesystem::is_regular_file(path)) file.sync();
+  return fits;
+}
+
 // None if they are too many to print.
 template <typename Element>
 std::vector<Complex> printable_elements(const File& mantissa, std::uint64_t count) {
@@ -67,7 +127,7 @@ void print_text(const json& summary, const std::vector<Complex>& elements) {
                                               format_scaled(std::abs(element.imag()), exp2));
     fmt::print("{}{}\n", format_scaled(element.real(), exp2), is_real(summary) ? "" : imaginary);
   }
-  if (elements.empty()) fmt::print("value: the mantissa, which --out saves, times 2^{}\n", exp2);
+  if (elements.empty()) fmt::print("value: too many entries to print; --out saves them\n");
   const json& error = summary.at("error_estimate");
   fmt::print("error estimate: {:.1e} ({})\n", error.is_null() ? INFINITY : error.get<double>(),
              summary.at("assurance").get<std::string>());
@@ -78,18 +138,28 @@ void print_text(const json& summary, const std::vector<Complex>& elements) {
 ExitCode report_result(json summary, const Path& mantissa_file, const ResultOutput& output) {
   const File mantissa = File::open(mantissa_file);
   const std::uint64_t count = count_elements(summary);
-  if (!output.npy_file.empty()) {
+  if (!output.mantissa_file.empty()) {
     const Bytes size = count * (is_real(summary) ? sizeof(double) : sizeof(Complex));
-    copy_after(npy_header(summary), mantissa, size, output.npy_file);
+    copy_after(npy_header(summary, npy_type(summary)), mantissa, size, output.mantissa_file);
   }
   if (!output.environments_file.empty()) {
     if (summary.at("environments") == 0) throw Refused("the job was not asked for --environments");
     copy_after("", mantissa, mantissa.size(), output.environments_file);
   }
 
-  const std::vector<Complex> elements = is_real(summary)
-                                            ? printable_elements<double>(mantissa, count)
-                                            : printable_elements<Complex>(mantissa, count);
+  std::vector<Complex> elements = is_real(summary) ? printable_elements<double>(mantissa, count)
+                                                   : printable_elements<Complex>(mantissa, count);
+  if (!output.value_file.empty()) {
+    const auto save = is_real(summary) ? save_value<double> : save_value<Complex>;
+    if (save(summary, mantissa, output.value_file)) {
+      // What is reported matches the file, so that file * 2^exp2 is the value too.
+      for (Complex& element : elements) element = shifted(element, summary.at("exp2"));
+      summary["exp2"] = 0;
+    } else {
+      print_failure(fmt::format("no double holds the value, so {} has records of mantissa and exp2",
+                                output.value_file.string()));
+    }
+  }
   if (output.format == Format::kJson) {
     json& listed = summary["mantissa"];
     for (const Complex& element : elements) listed.push_back({element.real(), element.imag()});

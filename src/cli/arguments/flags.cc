@@ -32,7 +32,13 @@ void add_format(CLI::App& flags, Format& format) {
 
 void add_output(CLI::App& flags, ResultOutput& output) {
   add_format(flags, output.format);
-  flags.add_option("--out", output.npy_file, "Save the result's mantissa in this .npy file");
+  flags.add_option(
+      "--out", output.value_file,
+      "Save the value in this .npy file; beyond a double's range, as records of mantissa and exp2");
+  flags
+      .add_option("--out-mantissa", output.mantissa_file,
+                  "Save the value divided by 2^exp2 in this .npy file")
+      ->excludes("--out");
   flags.add_option("--out-environments", output.environments_file,
                    "Save the value with all environments in this file");
 }

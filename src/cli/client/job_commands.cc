@@ -149,7 +149,7 @@ json await_done(ClusterClient& client, const std::string& id, Seconds period,
 
 ExitCode await_result(ClusterClient& client, const std::string& id, const ResultOutput& output) {
   const json summary = await_done(client, id, kLongPoll, [](const json&) {}).at("result");
-  const ScratchFolder scratch(output.npy_file);
+  const ScratchFolder scratch(output.npy_file());
   const Path mantissa = scratch.path() / "mantissa";
   const auto download = [&] {
     return HttpCall{.target = job_path(id) + "/result", .sink = sink_to_file(mantissa)};
@@ -206,7 +206,7 @@ ExitCode SubmitCommand::run() const {
   if (const json& warning = job.at("plan").at("warning"); !warning.is_null()) {
     fmt::print(stderr, "warning: {}\n", warning.get<std::string>());
   }
-  const bool saves = !output.npy_file.empty() || !output.environments_file.empty();
+  const bool saves = !output.npy_file().empty() || !output.environments_file.empty();
   if (wait || saves) return await_result(client, job.at("id"), output);
   fmt::print("{}\n", output.format == Format::kJson ? job.dump() : text(job, "id"));
   return ExitCode::kSuccess;

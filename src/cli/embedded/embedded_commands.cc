@@ -125,7 +125,7 @@ ExitCode RunCommand::run() const {
       .embedded = true};
   const SearchResources resources{search.threads, search.memory.value_or(*profile.memory / 2)};
 
-  const ScratchFolder scratch(output.npy_file);
+  const ScratchFolder scratch(output.npy_file());
   const LeafFile leaves = LeafFile::fresh(scratch.path() / "leaves");
   const Path mantissa = scratch.path() / "mantissa";
   Network given = unpack_network(network, leaves, {.value_bytes = scratch.free_bytes()});
