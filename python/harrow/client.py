@@ -118,7 +118,7 @@ class Client:
         key = idempotency_key or uuid.uuid4().hex
         if not isinstance(key, str) or not key.isprintable() or key != key.strip():
             raise Refused(f"a key is printable text with no space at its ends, unlike {key!r:.80}")
-        network = as_network(arrays, inputs, output, optimize)
+        network = as_network(arrays, inputs, output, optimize, options.get("environments"))
         if 0 in network.shape:
             raise Refused(f"a result of shape {network.shape} is empty, so there is no job to run")
         options = engine_options(network.structure, optimize, options, len(network.factors))

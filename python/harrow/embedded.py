@@ -17,10 +17,11 @@ import numpy as np
 from . import command
 from .client import Client
 from .environments import read_environments
-from .network import Labels, as_network, as_structure
+from .network import Labels, as_network, as_structure, is_from_quimb
 from .options import PLAN_OPTIONS, check_job_keywords, check_keywords, engine_options
 from .records import from_json
 from .result import Result, Stats, checked_result
+from .symmetry.paths import path_without_signs
 
 
 @dataclass(frozen=True)
@@ -91,7 +92,7 @@ def contract(
     is most of it. Raises Refused or Inexact.
     """
     check_job_keywords("contract", options | {"client": client})
-    network = as_network(arrays, inputs, output, optimize)
+    network = as_network(arrays, inputs, output, optimize, options.get("environments"))
     labels = network.structure.output
     if 0 in network.shape:
         empty = np.empty(network.shape, np.result_type(float, *(a.dtype for a in network.arrays)))
@@ -138,8 +139,12 @@ def plan(
     each node, `disk_rate` and `search_threads`. Raises Refused if the network cannot fit.
     """
     check_keywords("plan", options, PLAN_OPTIONS)
+    environments = options.get("environments")
     if _are_arrays(inputs) and not isinstance(size_dict, Mapping):
-        inputs, output, size_dict = as_network(inputs, output, size_dict), None, None
+        inputs = as_network(inputs, output, size_dict, environments=environments)
+        output = size_dict = None
+    elif is_from_quimb(inputs) and size_dict is None:
+        inputs, output = as_network(inputs, None, output, environments=environments), None
     structure = as_structure(inputs, output, size_dict)
     if nodes is None and not any(options.get(name) for name in ("address", "config", "dir")):
         nodes = 1  # And not the cluster that the environment may name.
@@ -155,7 +160,7 @@ def plan(
 
     labels = {name: label for label, name in structure.names.items()}
     report["sliced_indices"] = [labels[name] for name in report["sliced_indices"]]
-    report["ssa_path"] = [tuple(pair) for pair in report["ssa_path"]]
+    report["ssa_path"] = path_without_signs(report["ssa_path"], len(structure.given))
     return from_json(Plan, report)
 
 

@@ -21,10 +21,10 @@ def read_environments(
     """`structure` has the user's labels, if they are known. Raises Inexact."""
     value, *environments = _outputs(summary, content)
     if structure is not None:
-        # Any further ones are of the scalars that stand for a quimb network's exponent.
+        # Any further ones are of fermions' signs, or of scalars for a quimb network's exponent.
         environments = [
             _as_given(one, axes, structure.sizes)
-            for one, axes in zip(environments, structure.inputs, strict=False)
+            for one, axes in zip(environments, structure.given, strict=False)
         ]
     result = dataclasses.replace(
         value, stats=Stats(summary["stats"]), labels=(), environments=tuple(environments)

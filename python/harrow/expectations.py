@@ -7,7 +7,8 @@ all bonds of a square lattice take four.
 
 An identity that joins distant sites would make the network wider. Pairs of those are grouped by
 their first site instead. Its ket's and its bra's index are then left on the identity of each
-partner, which costs the square of its dimension however many partners there are.
+partner, which costs the square of its dimension however many partners there are. That does not hold
+for fermions, whose signs depend on the partner: each distant pair of those takes a job.
 """
 
 import math
@@ -26,6 +27,9 @@ from .options import DEFAULT_TOLERANCE
 from .parts import as_parts, key_of_part
 from .result import Result, Stats, weakest_assurance
 from .scaled import largest
+from .symmetry.arrays import has_charges
+from .symmetry.fermions import permutation_signs
+from .symmetry.states import SymmetricState
 
 Sites = tuple[Hashable, ...]
 
@@ -48,13 +52,18 @@ class _Density:
     entries: np.ndarray
     error: float  # Of any entry, before the trace was divided out.
     assurance: str
+    parities: list[np.ndarray] | None  # Of each site's states, if they are fermions.
 
     def expectation(self, sites: Sites, operator: np.ndarray) -> tuple[Any, float]:
         """With a bound on its error. `sites` are some of ours, and the others are traced out."""
         kets = list(range(len(self.sites)))
         own = [self.sites.index(site) for site in sites]
         bras = [ket + len(kets) if ket in own else ket for ket in kets]
-        reduced = np.einsum(self.entries, kets + bras, own + [bras[ket] for ket in own])
+        entries = self.entries
+        if self.parities:
+            signs = permutation_signs(self.parities, own + [ket for ket in kets if ket not in own])
+            entries = entries * np.multiply.outer(signs, signs)
+        reduced = np.einsum(entries, kets + bras, own + [bras[ket] for ket in own])
         value = np.sum(operator.T * reduced.reshape(operator.shape))
         dimension = math.isqrt(self.entries.size)
         return value, _sensitivity(operator, value, dimension) * (self.error + _ROUNDING)
@@ -82,11 +91,18 @@ def expectations(
     """
     if (tolerance := options.pop("tolerance", None)) is None:
         tolerance = DEFAULT_TOLERANCE
-    wanted = [_read_term(state, where, operator) for where, operator in terms.items()]
+    symmetric = SymmetricState(state) if any(map(has_charges, state.arrays)) else None
+    fermions = symmetric if symmetric and symmetric.fermionic else None
+    wanted = [_read_term(state, where, operator, symmetric) for where, operator in terms.items()]
     if not wanted:
         raise Refused("there are no terms")
-    sweeps = _plan_sweeps(state, [sites for sites, _ in wanted])
-    networks = [_norm_with_identities(state, sweep) for sweep in sweeps]
+    sweeps = _plan_sweeps(state, [sites for sites, _ in wanted], anchors=not fermions)
+    if fermions:
+        norms = (fermions.norm_with_identities(sweep.groups) for sweep in sweeps)
+        networks = [tuple(zip(*tensors, strict=True)) for tensors in norms]
+    else:
+        state = symmetric.with_dense_arrays() if symmetric else state
+        networks = [_norm_with_identities(state, sweep) for sweep in sweeps]
     # A job stops checking if its tolerance is out of reach, and then gives a far higher estimate.
     # So if that of the worst case leaves a doubt, that of the usual case is tried too.
     growths = sorted({_usual_growth(wanted), _error_growth(state, sweeps, wanted)}, reverse=True)
@@ -95,7 +111,7 @@ def expectations(
         asked = options | {"tolerance": tolerance / growth}
         results += _contract_all(networks, client, asked, first_part=len(results))
         try:
-            return _judged(wanted, sweeps, results, tolerance)
+            return _judged(wanted, sweeps, results, tolerance, fermions)
         except Inexact as alarm:
             alarms.append(alarm)
     raise min(alarms, key=lambda alarm: alarm.result.error_estimate)
@@ -106,12 +122,13 @@ def _judged(
     sweeps: list[_Sweep],
     results: list[Result],
     tolerance: float,
+    fermions: SymmetricState | None,
 ) -> Result:
     """By the last of `results` for each sweep. Raises Inexact."""
     densities = {}
     for sweep, result in zip(sweeps, results[-len(sweeps) :], strict=True):
         for group, environment in zip(sweep.groups, result.environments or (), strict=False):
-            density = _density(sweep.anchor, group, environment)
+            density = _density(sweep.anchor, group, environment, fermions)
             for site in density.sites:
                 densities.setdefault(site, []).append(density)
 
@@ -133,11 +150,15 @@ def _judged(
     return result
 
 
-def _read_term(state: Any, where: Any, operator: Any) -> tuple[Sites, np.ndarray]:
+def _read_term(
+    state: Any, where: Any, operator: Any, symmetric: SymmetricState | None
+) -> tuple[Sites, np.ndarray]:
     sites = (where,) if state.has_site(where) else where
     if not isinstance(sites, tuple) or not sites or not all(map(state.has_site, sites)):
         raise Refused(f"the term on {where!r} names a site that the state lacks")
     dimension = math.prod(_dimensions(state, sites))
+    if symmetric:
+        operator = symmetric.matrix(operator, sites, f"the term on {where!r}")
     operator = as_doubles(operator, f"the term on {where!r}")
     if operator.size != dimension**2 or len(set(sites)) < len(sites):
         raise Refused(
@@ -151,7 +172,7 @@ def _dimensions(state: Any, sites: Sites) -> list[int]:
     return [state.ind_size(state.site_ind(site)) for site in sites]
 
 
-def _plan_sweeps(state: Any, wanted: list[Sites]) -> list[_Sweep]:
+def _plan_sweeps(state: Any, wanted: list[Sites], anchors: bool = True) -> list[_Sweep]:
     """Groups share a sweep only if they are parallel: a ragged pattern widens the network."""
     near: list[tuple[_Sweep, set[Hashable], tuple]] = []  # With the sites taken, and their shape.
     far: dict[Hashable, _Sweep] = {}
@@ -169,7 +190,7 @@ def _plan_sweeps(state: Any, wanted: list[Sites]) -> list[_Sweep]:
                 near.append(place := (_Sweep(), set(), shape))
             place[0].groups.append(sites)
             place[1].update(sites)
-        elif len(sites) == 2:
+        elif len(sites) == 2 and anchors:
             anchor, partner = sorted(sites, key=uses.__getitem__, reverse=True)
             far.setdefault(anchor, _Sweep(anchor=(anchor,))).groups.append((partner,))
         else:
@@ -294,8 +315,11 @@ def _total_stats(results: list[Result]) -> Stats:
     return total
 
 
-def _density(anchor: Sites, group: Sites, environment: Result) -> _Density:
-    entries = environment.mantissa
+def _density(
+    anchor: Sites, group: Sites, environment: Result, fermions: SymmetricState | None
+) -> _Density:
+    entries = fermions.density(group, environment.mantissa) if fermions else environment.mantissa
+    parities = fermions.parities(group) if fermions else None
     error = environment.error_estimate * largest(entries)
     if anchor:
         weights = _anchor_weights(len(entries))
@@ -305,7 +329,9 @@ def _density(anchor: Sites, group: Sites, environment: Result) -> _Density:
     trace = entries.reshape(dimension, dimension).trace()
     if trace == 0:
         raise Refused("the state's norm is zero")
-    return _Density(anchor + group, entries / trace, error / abs(trace), environment.assurance)
+    return _Density(
+        anchor + group, entries / trace, error / abs(trace), environment.assurance, parities
+    )
 
 
 def _as_result(values: np.ndarray, error: float, stats: Stats, assurance: str) -> Result:

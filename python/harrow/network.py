@@ -16,6 +16,8 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from .errors import Refused
+from .symmetry.arrays import is_symmray
+from .symmetry.networks import plain_network
 
 Labels = Sequence[Hashable]
 
@@ -25,12 +27,20 @@ _TYPES_READ_BY_ENGINE = (np.float32, np.float64, np.complex64, np.complex128)
 
 
 class Structure:
-    """A network without its values. Labels may be anything hashable; `names` has them as text."""
+    """A network without its values. Labels may be anything hashable; `names` has them as text.
+
+    `given` are the inputs as the user knows them. The signs of fermions may add axes and tensors.
+    """
 
     def __init__(
-        self, inputs: Iterable[Labels], output: Labels | None, sizes: Mapping[Hashable, int]
+        self,
+        inputs: Iterable[Labels],
+        output: Labels | None,
+        sizes: Mapping[Hashable, int],
+        given: Sequence[Labels] | None = None,
     ):
         self.inputs = [tuple(labels) for labels in inputs]
+        self.given = self.inputs if given is None else given
         counts = Counter(label for labels in self.inputs for label in labels)
         if output is None:
             output = [label for label, count in counts.items() if count == 1]
@@ -79,47 +89,59 @@ class Network:
 
 
 def as_network(
-    arrays: Any, inputs: Iterable[Labels] | None, output: Labels | None, optimize: Any = None
+    arrays: Any,
+    inputs: Iterable[Labels] | None,
+    output: Labels | None,
+    optimize: Any = None,
+    environments: bool | None = False,
 ) -> Network:
     """From arrays with their labels, or from a quimb TensorNetwork.
 
     If `optimize` is a cotengra tree, it supplies whichever of `inputs` and `output` is missing.
+    With `environments`, no sign of fermions is multiplied into a tensor of the user's.
     """
     if isinstance(arrays, Network):
         if inputs is not None or output is not None:
             raise TypeError("a Network has its own `inputs` and `output`")
         return arrays
-    factors, from_quimb = [], is_from_quimb(arrays)
+    factors, tags, from_quimb = [], [], is_from_quimb(arrays)
     if from_quimb:
         if inputs is not None:
             raise TypeError("a quimb network has its own `inputs`; name open indices by `output=`")
         arrays = arrays.as_network()
         factors = factors_of_power_of_ten(real_exponent(arrays.exponent))
         inputs = [tensor.inds for tensor in arrays.tensors]
+        tags = [tensor.tags for tensor in arrays.tensors]
         arrays = [tensor.data for tensor in arrays.tensors]
     elif inputs is None and is_tree(optimize):
         inputs = optimize.inputs
     elif inputs is None:
         raise TypeError("give arrays with `inputs`, a quimb TensorNetwork or an amplitude_network")
 
-    arrays = [as_doubles(array, f"tensor {number}") for number, array in enumerate(arrays)]
-    inputs = [tuple(labels) for labels in inputs]
+    arrays, inputs = list(arrays), [tuple(labels) for labels in inputs]
+    if len(arrays) != (given := len(inputs)):
+        raise Refused(f"there are {len(arrays)} arrays, but labels for {given}")
     if output is None and is_tree(optimize):
         output = output_from_tree(optimize, inputs, from_quimb)
-    return Network(Structure(inputs, output, _sizes(arrays, inputs)), arrays, factors)
+    if any(map(is_symmray, arrays)):
+        output = Structure(inputs, output, {}).output
+        unchanged = given if environments else 0
+        tensors = plain_network(arrays, inputs, output, tags or [()] * given, unchanged)
+        arrays, signed = map(list, zip(*tensors, strict=True))
+    else:
+        signed = inputs
+    arrays = [as_doubles(array, f"tensor {number}") for number, array in enumerate(arrays)]
+    return Network(Structure(signed, output, _sizes(arrays, signed), inputs), arrays, factors)
 
 
 def as_structure(
     inputs: Any, output: Labels | None, sizes: Mapping[Hashable, int] | None
 ) -> Structure:
-    """From labels with their sizes, a Network, or a quimb TensorNetwork."""
+    """From labels with their sizes, or a Network."""
     if sizes is not None:
         return Structure(inputs, output, sizes)
     if isinstance(inputs, Network):
         return as_network(inputs, None, output).structure
-    if is_from_quimb(inputs):
-        network = inputs.as_network()
-        return Structure((tensor.inds for tensor in network.tensors), output, network.ind_sizes())
     raise TypeError(
         "give arrays with their labels, labels with `size_dict`, a quimb TensorNetwork "
         "or an amplitude_network"
@@ -183,6 +205,11 @@ def _parts_twins(output: Labels, inputs: Sequence[Labels]) -> bool:
 
 def as_doubles(values: ArrayLike, what: str) -> np.ndarray:
     """In a type that the engine reads. No check would cover a rounding here, so that is refused."""
+    if is_symmray(values):
+        raise Refused(
+            f"{what} is a symmray array, where only a plain one will do. Beware that `to_dense()` "
+            "sorts the states by charge, and drops the signs that fermions have between tensors"
+        )
     try:
         if has_masked_entries(values):
             raise ValueError("some entries are masked")
@@ -228,8 +255,6 @@ def _changed_entries(array: np.ndarray, doubles: np.ndarray) -> np.ndarray:
 
 
 def _sizes(arrays: list[np.ndarray], inputs: Sequence[Labels]) -> dict[Hashable, int]:
-    if len(arrays) != len(inputs):
-        raise Refused(f"there are {len(arrays)} arrays, but labels for {len(inputs)}")
     sizes: dict[Hashable, int] = {}
     for number, (array, labels) in enumerate(zip(arrays, inputs, strict=True)):
         if array.ndim != len(labels):

@@ -9,6 +9,7 @@ from typing import Any
 from .errors import Refused
 from .network import Labels, Structure, is_tree, labels_from_tree
 from .result import Result
+from .symmetry.paths import path_with_signs
 
 DEFAULT_TOLERANCE = 1e-10
 
@@ -71,7 +72,11 @@ def engine_options(
         options |= {"atol": float(abs(atol.mantissa).max()), "atol_exp2": atol.exp2}
     steps, sliced = given_order(structure, optimize)
     if steps is not None:
-        options["path"] = ssa_pairs(steps, len(structure.inputs), extra_scalars)
+        tensors, given = len(structure.inputs), len(structure.given)
+        if tensors > given:
+            signed, signs = structure.inputs[:given], structure.inputs[given:]
+            steps = path_with_signs(ssa_pairs(steps, given, 0), signed, signs)
+        options["path"] = ssa_pairs(steps, tensors, extra_scalars)
     if sliced := [*options.pop("sliced_indices", []), *sliced]:
         names = (structure.names.get(label, str(label)) for label in sliced)
         options["sliced_indices"] = list(dict.fromkeys(names))
@@ -82,7 +87,7 @@ def given_order(structure: Structure, optimize: Any) -> tuple[list[list[int]] | 
     """A linear or an SSA path, unless the planner is to choose; and the indices to slice."""
     sliced: Labels = []
     if hasattr(optimize, "search"):  # One of cotengra's optimizers.
-        optimize = optimize.search(structure.inputs, structure.output, structure.sizes)
+        optimize = optimize.search(structure.given, structure.output, structure.sizes)
     if getattr(optimize, "form", "given") != "given":  # Its path would keep the job from that form.
         optimize = None
     elif hasattr(optimize, "sliced_indices"):  # Our own Plan.
@@ -106,7 +111,7 @@ def plain_scalar(value: Any) -> Any:
 def _sliced_by_tree(tree: Any, structure: Structure) -> Labels:
     if any(info.project is not None for info in tree.sliced_inds.values()):
         raise Refused("the contraction tree projects an index; select that entry in the arrays")
-    return labels_from_tree(tree, tree.sliced_inds, structure.inputs)
+    return labels_from_tree(tree, tree.sliced_inds, structure.given)
 
 
 def _steps(path: Iterable[Any]) -> list[list[int]]:

@@ -1,0 +1,91 @@
+"""Draws a network on the plane, so that few of its bonds cross.
+
+Any drawing gives fermions their right signs. A good one leaves signs only between bonds that are
+close together, which cost next to nothing in any order of contraction.
+"""
+
+import re
+from collections import defaultdict
+from collections.abc import Collection, Hashable, Sequence
+from typing import NamedTuple
+
+from .arrays import Labels
+
+Site = tuple[int, ...]
+
+_SITE_TAG = re.compile(r"I\(?-?\d")  # quimb's: I3, I3,4 or I(3, 4, 'A').
+_SITE_WIDTH = 0.25  # Over which a site's tensors are spread. Sites are 1 apart.
+
+
+class Place(NamedTuple):
+    turn: int  # In the sweep.
+    across: float
+
+
+def draw(inputs: Sequence[Labels], tags: Sequence[Collection[Hashable]]) -> list[Place]:
+    """A place for each tensor: by the coordinates in its site's tag, or else by the graph."""
+    holders = defaultdict(list)
+    for number, labels in enumerate(inputs):
+        for label in labels:
+            holders[label].append(number)
+    neighbours = [[other for label in labels for other in holders[label]] for labels in inputs]
+    tagged = [[_site(tag) for tag in map(str, own) if _SITE_TAG.match(tag)] for own in tags]
+    sites = [
+        min(own or [site for other in near for site in tagged[other]] or [(-1 - number,)])
+        for number, (own, near) in enumerate(zip(tagged, neighbours, strict=True))
+    ]
+    members: dict[Site, list[int]] = defaultdict(list)
+    graph: dict[Site, set[Site]] = defaultdict(set)
+    for number, site in enumerate(sites):
+        members[site].append(number)
+        graph[site].update(sites[other] for other in neighbours[number])
+    dimensions = set(map(len, graph))
+    is_lattice = len(dimensions) == 1 and dimensions != {1}
+    places: dict[int, Place] = {}
+    for site, across in (_by_coordinates(graph) if is_lattice else _by_layers(graph)).items():
+        # An operator that has no tag goes between its site's ket and bra.
+        own = sorted(members[site], key=lambda number: not tagged[number])
+        own[1:] = sorted(own[1:], key=lambda number: bool(tagged[number]))
+        for rank, number in enumerate(own):
+            places[number] = Place(len(places), across + _SITE_WIDTH * rank / max(len(own) - 1, 1))
+    return [places[number] for number in range(len(inputs))]
+
+
+def _site(tag: str) -> Site:
+    parts = re.findall(r"(-?\d+)|([A-Za-z])", tag[1:])
+    return tuple(int(digits) if digits else ord(letter) for digits, letter in parts)
+
+
+def _by_coordinates(sites: Collection[Site]) -> dict[Site, float]:
+    """In the order of a sweep along the longest axis."""
+    extents = [len(set(values)) for values in zip(*sites, strict=True)]
+    along = extents.index(max(extents))
+    columns = {site: site[:along] + site[along + 1 :] for site in sites}
+    ranks = {column: rank for rank, column in enumerate(sorted(set(columns.values())))}
+    return {site: ranks[columns[site]] for site in sorted(sites, key=lambda s: (s[along], s))}
+
+
+def _by_layers(graph: dict[Site, set[Site]]) -> dict[Site, float]:
+    """In the order of a breadth-first sweep from a far end of each component."""
+    places: dict[Site, float] = {}
+    for site in graph:
+        if site not in places:
+            *_, far_end = _layers_from(site, graph)
+            places |= _layers_from(far_end, graph)
+    return places
+
+
+def _layers_from(start: Site, graph: dict[Site, set[Site]]) -> dict[Site, float]:
+    """Each layer is sorted by the mean place of its sites' neighbours in the layer before."""
+    places, layer = {start: 0.0}, [start]
+    while layer:
+        pulls = defaultdict(list)
+        for site in layer:
+            for other in sorted(graph[site]):
+                if other not in places:
+                    pulls[other].append(places[site])
+        means = {site: sum(own) / len(own) for site, own in pulls.items()}
+        layer = sorted(means, key=means.__getitem__)
+        left = sum(means.values()) / max(len(layer), 1) - (len(layer) - 1) / 2
+        places |= {site: left + rank for rank, site in enumerate(layer)}
+    return places

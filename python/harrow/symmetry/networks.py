@@ -1,0 +1,48 @@
+"""From a network of symmray's arrays to one of plain arrays with the same value."""
+
+from collections import Counter
+from collections.abc import Collection, Hashable, Sequence
+from typing import Any
+
+from ..errors import Refused
+from .arrays import Array, Labels, dense, find_bases, in_blocks, is_fermionic, is_symmray
+from .drawing import draw
+from .fermions import Leg, exchanges, legs_of, open_legs, with_signs
+
+
+def plain_network(
+    arrays: Sequence[Any],
+    inputs: Sequence[Labels],
+    output: Labels,
+    tags: Sequence[Collection[Hashable]],
+    unchanged: int,
+) -> list[tuple[Array, Labels]]:
+    """The given tensors, in their order, and then any that hold only the signs of fermions.
+
+    The first `unchanged` are only made dense. The others may take signs, and further axes for them.
+    """
+    arrays = list(map(in_blocks, arrays))
+    bases = find_bases(arrays, inputs)
+    tensors: list[tuple[Array, Labels]] = []
+    legs: list[list[Leg]] = []
+    for number, (array, labels) in enumerate(zip(arrays, inputs, strict=True)):
+        what = f"tensor {number}"
+        legs.append(legs_of(array, labels, what) if is_fermionic(array) else [])
+        if is_symmray(array):
+            array = dense(array, [bases[label] for label in labels], what)
+        tensors.append((array, labels))
+    if not any(legs):
+        return tensors
+
+    parities = {label: basis.parities() for label, basis in bases.items() if basis.symmetry}
+    output = [label for label in output if label in parities]
+    ends = Counter(label for own in legs for label, _ in own) + Counter(output)
+    for number, own in enumerate(legs):
+        for label, _ in own:
+            if label in parities and ends[label] != 2:
+                raise Refused(
+                    f"the fermionic index {label!r} of tensor {number} has no defined sign: it "
+                    "must either join two tensors, or be in the output once"
+                )
+    pairs = exchanges(legs, draw(inputs, tags), open_legs(arrays, output))
+    return with_signs(tensors, pairs, parities, unchanged)

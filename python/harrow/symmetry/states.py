@@ -1,0 +1,115 @@
+"""What `expectations` needs of a state of symmray's arrays.
+
+Operators and density matrices are plain matrices in the basis |a>|b>... of their sites, in the
+order in which those are listed. For fermions another order has other signs.
+"""
+
+import math
+from collections.abc import Hashable, Sequence
+from typing import Any
+
+import numpy as np
+
+from ..errors import Refused
+from .arrays import Array, Basis, Labels, dense, find_bases, has_charges, in_blocks, kind_of
+from .fermions import legs_of, open_legs, permutation_signs
+from .networks import plain_network
+
+Sites = tuple[Hashable, ...]
+
+
+class SymmetricState:
+    def __init__(self, state: Any):
+        self._state = state.copy()
+        tensors = self._state.tensors
+        for tensor in tensors:
+            tensor.modify(data=in_blocks(tensor.data))
+        self._bases = find_bases(self._state.arrays, [tensor.inds for tensor in tensors])
+        charged = {n: tensor for n, tensor in enumerate(tensors) if has_charges(tensor.data)}
+        self._indices = {
+            label: index
+            for tensor in charged.values()
+            for label, index in zip(tensor.inds, tensor.data.indices, strict=True)
+        }
+        self._example = next(iter(charged.values())).data
+        self.fermionic = bool(self._example.fermionic)
+        if self.fermionic:  # Refuse now, while the tensors have the user's numbers.
+            open_legs(self._state.arrays, ())
+            for number, tensor in charged.items():
+                legs_of(tensor.data, tensor.inds, f"tensor {number}")
+
+    def parities(self, sites: Sites) -> list[Array] | None:
+        """Of each site's states. None unless they are fermions."""
+        return [basis.parities() for basis in self._bases_of(sites)] if self.fermionic else None
+
+    def matrix(self, operator: Any, sites: Sites, what: str) -> Array:
+        if not has_charges(operator) or kind_of(operator) != kind_of(self._example):
+            raise Refused(
+                f"{what} must be a symmray array that is {kind_of(self._example)}, like the "
+                "state, or the order and the signs of its states are undefined"
+            )
+        duals = [index.dual for index in self._indices_of(sites)]
+        if self.fermionic and any(duals):
+            raise Refused(f"{what} acts on a dual index; give the state as a ket")
+        if list(operator.duals) != (wanted := duals + [not dual for dual in duals]):
+            raise Refused(f"{what} has the duals {list(operator.duals)}, but needs {wanted}")
+        operator, bases = in_blocks(operator), self._bases_of(sites) * 2
+        for index, basis in zip(operator.indices, bases, strict=True):
+            if any(basis.sizes.get(q, size) != size for q, size in index.chargemap.items()):
+                raise Refused(f"{what} has the sectors {index.chargemap}, but needs {basis.sizes}")
+        matrix: Array = dense(operator, bases, what) * self._reversal(sites)
+        return matrix
+
+    def norm_with_identities(self, groups: Sequence[Sites]) -> list[tuple[Array, Labels]]:
+        """Of fermions. The identities come first, and `density` reads their environments."""
+        state = self._state
+        arrays = [self._identity(group) for group in groups]
+        inputs: list[Labels] = [
+            [(layer, state.site_ind(site)) for layer in ("bra", "ket") for site in group]
+            for group in groups
+        ]
+        tags: list[Any] = [()] * len(groups)
+        parted = {state.site_ind(site) for group in groups for site in group}
+        joined = set(state.outer_inds()) - parted
+        for ket, bra in zip(state.tensors, state.conj().tensors, strict=True):
+            arrays += [ket.data, bra.data]
+            inputs.append([("ket", index) for index in ket.inds])
+            inputs.append([("ket" if index in joined else "bra", index) for index in bra.inds])
+            tags += [ket.tags, bra.tags]
+        return plain_network(arrays, inputs, (), tags, unchanged=len(groups))
+
+    def density(self, group: Sites, environment: Array) -> Array:
+        """With the kets' axes and then the bras'."""
+        count = len(group)
+        return np.moveaxis(environment * self._reversal(group), range(count), range(-count, 0))
+
+    def with_dense_arrays(self) -> Any:
+        """The same state, unless it is of fermions."""
+        state = self._state.copy()
+        for number, tensor in enumerate(state.tensors):
+            if tensor.inds and tensor.inds[0] in self._bases:
+                bases = [self._bases[label] for label in tensor.inds]
+                tensor.modify(data=dense(tensor.data, bases, f"tensor {number}"))
+        return state
+
+    def _bases_of(self, sites: Sites) -> list[Basis]:
+        return [self._bases[self._state.site_ind(site)] for site in sites]
+
+    def _indices_of(self, sites: Sites) -> list[Any]:
+        return [self._indices[self._state.site_ind(site)] for site in sites]
+
+    def _reversal(self, sites: Sites) -> Array:
+        """symmray's operators have the legs |a>|b><a|<b|, where a matrix has |a>|b><b|<a|."""
+        parities = self.parities(sites)
+        return permutation_signs(parities, range(len(sites))[::-1]) if parities else np.ones(())
+
+    def _identity(self, sites: Sites) -> Any:
+        bases = self._bases_of(sites)
+        shape = [len(basis) for basis in bases]
+        charges = [[q for q, n in sorted(one.sizes.items()) for _ in range(n)] for one in bases]
+        return type(self._example).from_dense(
+            np.eye(math.prod(shape)).reshape(shape * 2) * self._reversal(sites) / math.prod(shape),
+            index_maps=charges * 2,
+            duals=[False] * len(sites) + [True] * len(sites),
+            symmetry=self._example.symmetry,
+        )
