@@ -35,7 +35,7 @@ def test_a_qiskit_circuit_gives_qiskits_state_with_its_global_phase(seed):
 @pytest.mark.parametrize(
     ("spoil", "complaint"),
     [
-        (lambda circuit: circuit.reset(0), "'reset' is not a gate"),
+        (lambda circuit: (circuit.h(0), circuit.reset(0)), "'reset' is not a gate"),
         (lambda circuit: (circuit.measure(0, 0), circuit.h(0)), "'h' follows a measurement"),
         (lambda circuit: circuit.rx(Parameter("angle"), 0), "no value: angle"),
     ],

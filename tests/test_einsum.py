@@ -5,6 +5,7 @@ import numbers
 
 import ml_dtypes
 import numpy as np
+import opt_einsum
 import pytest
 
 import harrow
@@ -71,6 +72,20 @@ def test_numpys_keywords_are_honoured():
     for optimize in (True, "greedy", np.einsum_path(*operands)[0], [(0, 1, 2, 3)]):
         assert harrow.einsum(*operands, optimize=optimize, out=out) is out
         assert_same(out, expected)
+
+
+def test_optimize_may_have_any_form_of_numpys_or_opt_einsums():
+    operands = ["ab,bc,cd,d...->a...", *arrays((2, 3), (3, 4), (4, 5), (5, 2))]
+    for optimize in (
+        ("greedy", 2**20),
+        ["optimal", 1e9],
+        np.True_,
+        opt_einsum.paths.greedy,
+        opt_einsum.DynamicProgramming(),
+        opt_einsum.RandomGreedy(max_repeats=2),
+        *opt_einsum.contract_path(*operands),
+    ):
+        assert_same(harrow.einsum(*operands, optimize=optimize), np.einsum(*operands))
 
 
 def test_only_real_operands_may_give_a_real_result():

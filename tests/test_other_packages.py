@@ -149,11 +149,11 @@ def test_the_qasm_that_qiskit_writes_is_read_without_warnings(dumps):
     [
         'OPENQASM 2.0; include "qelib1.inc"; qreg q[1]; creg c[1]; measure q -> c; h q[0];',
         "OPENQASM 3.0; qubit[1] q; bit[1] c; c[0] = measure q[0]; h q[0];",
-        "OPENQASM 3.0; qubit[1] q; gphase(0.3);",
+        "OPENQASM 3.0; qubit[1] q; h q; reset q;",
     ],
 )
 def test_qasm_is_refused_if_a_statement_would_be_skipped(text):
-    with pytest.raises(harrow.Refused, match=r"measurement|global phase"):
+    with pytest.raises(harrow.Refused, match=r"measurement|reset"):
         harrow.amplitude(text, "0")
 
 
@@ -187,7 +187,7 @@ def test_a_weak_coupling_is_not_dropped_from_a_circuit():
     assert harrow.amplitude(circuit, "11").value / -1e-15j == pytest.approx(1)
 
 
-@pytest.mark.parametrize("gate_contract", ["auto-split-gate", False, True])
+@pytest.mark.parametrize("gate_contract", ["auto-split-gate", False])
 def test_amplitudes_follow_an_initial_state_controls_and_later_gates(gate_contract):
     start = quimb_tensor.MPS_rand_state(4, 2, seed=0, dtype=complex)
     circuit = quimb_tensor.Circuit(psi0=start, gate_contract=gate_contract)

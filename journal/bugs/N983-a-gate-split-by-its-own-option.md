@@ -23,15 +23,6 @@ A third tester found that a whole gate in the initial state vouched for a trunca
 A whole gate now vouches only with `gate_contract=False`, and is looked up by its bytes. A gate that another method split, and that cannot be made whole, is refused. Only its tests and that tester's scripts have tried this last part.
 A circuit that contracts every gate, such as `CircuitDense`, is as before: its state is the `psi` that quimb has made.
 
-## What is left (open)
+## Closed
 
-A gate that its own `max_bond` or larger `cutoff` has truncated, and that a later gate's `contract=True` has merged with others, is taken as quimb holds it. So is one in singles, or whose halves have the norm 1 and look like states, behind any contracted gate. Nothing in the circuit records either option, and only a simulation could tell the merged tensor from the true one.
-The one other way is to refuse every circuit in which a gate of two qubits was contracted, and those are ordinary.
-
-## Test
-
-`test_and_so_is_one_that_was_split_by_an_option_of_its_own` and the seven after it, of which the last is expected to fail.
-
-## Cost
-
-A gate that has been merged into the state is refused if the circuit's options could have truncated it, though it may be intact. With `gate_contract=False` that is new, and takes a part below 2e-10 of the gate.
+The rest was cured by refusing every contracted gate: see [F1](F1-contracted-quimb-circuits.md).

@@ -9,14 +9,16 @@ from .circuit_gates import Circuit
 from .circuit_qasm import from_qasm
 from .circuit_qsim import from_qsim
 from .circuit_quimb import from_quimb
+from .errors import Refused
 
 
 def as_circuit(circuit: Any) -> Circuit:
     """From a quimb or a qiskit circuit; or OpenQASM 2, OpenQASM 3 or qsim, as text or in a file."""
     if isinstance(circuit, str) and re.search(r"[;\n]", circuit):
-        return _parse(circuit)
+        return _parse(circuit.removeprefix("\N{BYTE ORDER MARK}"))
     if isinstance(circuit, str | os.PathLike):
-        return _parse(Path(circuit).read_text(encoding="utf-8-sig"))
+        # A comment may be in any encoding. Elsewhere, the readers refuse a replaced character.
+        return _parse(Path(circuit).read_text(encoding="utf-8-sig", errors="replace"))
     if hasattr(circuit, "find_bit"):
         from .circuit_qiskit import from_qiskit
 
@@ -28,4 +30,6 @@ def as_circuit(circuit: Any) -> Circuit:
 
 def _parse(text: str) -> Circuit:
     """qsim begins with the number of qubits or a comment of its own, and OpenQASM never does."""
+    if "\0" in text:
+        raise Refused("the circuit is binary or in UTF-16; save it as text in UTF-8")
     return from_qsim(text) if re.match(r"\s*(\d|#(?!pragma))", text) else from_qasm(text)

@@ -49,6 +49,7 @@ class Circuit:
         self.initial = initial
         self.gates: list[Gate] = []
         self._measured: set[int] = set()
+        self._changed: set[int] = set()
 
     def apply(self, name: str, gate: Gate) -> None:
         used = [*gate.qubits, *gate.controls, *gate.selectors]
@@ -59,6 +60,15 @@ class Circuit:
         if not np.isfinite(as_doubles(gate.matrix, f"the matrix of '{name}'")).all():
             raise Refused(f"the matrix of '{name}' is not finite")
         self.gates.append(gate)
+        self._changed.update(gate.qubits)
+
+    def reset(self, qubits: Iterable[int]) -> None:
+        """Does nothing to qubits that are still 0. Any other would be left in a mixed state."""
+        if changed := self._changed.intersection(qubits):
+            raise Refused(
+                f"'reset' is not a gate, and qubit {min(changed)} has had one, so the circuit has "
+                "no amplitudes; use a fresh qubit"
+            )
 
     def measure(self, qubits: Iterable[int]) -> None:
         self._measured.update(qubits)

@@ -4,6 +4,7 @@ A gate that the text defines is what the text says, whatever its name.
 """
 
 import math
+import re
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -16,6 +17,10 @@ from .qasm_numbers import NUMBER_TYPES, Number, cast_to, whole
 _STANDARD_FILES = ("qelib1.inc", "stdgates.inc")
 _CONSTANTS = {"pi": math.pi, "π": math.pi, "tau": math.tau, "τ": math.tau, "euler": math.e}
 _MODIFIERS = ("ctrl", "negctrl", "inv", "pow")
+_AERS_SAVE = re.compile(  # These only look at the state.
+    "save_(amplitudes|clifford|density_matrix|expval|matrix_product_state|probabilities"
+    "|stabilizer|state|statevector|superop|unitary)(_dict|_sq|_var)?"
+)
 _MIXED_QUBITS = "physical qubits such as $0 cannot stand beside declared ones"
 
 
@@ -65,6 +70,9 @@ class _Reader:
             while tokens.take() != "]":
                 pass
             tokens.list_of(self._operand, ";")
+        elif word == "reset":
+            for qubits in tokens.list_of(self._operand, ";"):
+                self._circuit.reset(qubits if isinstance(qubits, range) else [qubits])
         elif word == "opaque":
             self._declare_opaque_gate()
         elif (word in _MODIFIERS or self._gate_named(word)) and tokens.next not in ("=", "["):
@@ -323,7 +331,8 @@ class _Reader:
         arguments = tokens.list_of(tokens.name, ";")
 
         def expand(angles: list[float], qubits: list[int]) -> Iterator[Gate]:
-            if (name, len(angles), len(qubits)) != ("delay", 1, 1):  # As qiskit writes a wait.
+            is_wait = (name, len(angles), len(qubits)) == ("delay", 1, 1)  # As qiskit writes one.
+            if not is_wait and not _AERS_SAVE.fullmatch(name):
                 raise Refused(f"'{name}' is opaque, so its matrix is not known")
             return iter([])
 
@@ -331,8 +340,7 @@ class _Reader:
 
 
 def _unknown(word: str) -> Refused:
-    what = {
-        "gphase": "a global phase is not read",
-        "reset": "'reset' is not a gate",
-    }.get(word, f"'{word}' is not a gate that is defined, nor a statement that is read")
-    return Refused(f"{what}; give a qiskit circuit of gates")
+    return Refused(
+        f"'{word}' is not a gate that is defined, nor a statement that is read; "
+        "give a qiskit circuit of gates"
+    )

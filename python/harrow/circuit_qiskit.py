@@ -31,6 +31,7 @@ _LARGEST_ERROR_OF_SYNTHESIS = 1e-13  # What its rounding alone explains.
 _LAST_BITS = 8 * ROUNDING  # An entry that is off by no more, of itself, is as good as rounded.
 _MOST_QUBITS_OF_A_COMPARISON = 12
 _GROSS_DIFFERENCE = 1e-4  # More than any synthesis explains, but for Trotter steps.
+_AERS_SAVES = "qiskit_aer.library.save_instructions"  # They only look at the state.
 _PAULIS = {"X": gates.X, "Y": gates.Y, "Z": gates.Z}
 _TO_Z_BASIS = {"X": gates.H, "Y": gates.H @ gates.S.conj(), "Z": gates.IDENTITY}
 
@@ -101,12 +102,14 @@ class _Reader:
             yield from self.operation(instruction.operation, qubits)
 
     def operation(self, gate: Any, qubits: list[int]) -> Named:
-        if isinstance(gate, qiskit.Barrier | qiskit.Delay):
+        if isinstance(gate, qiskit.Barrier | qiskit.Delay) or _is_from(gate, _AERS_SAVES):
             return
         if getattr(gate, "_condition", None) is not None:
             raise _not_a_gate(gate)
         if isinstance(gate, qiskit.Measure) and self.measured_in:
             self.measured_in.measure(qubits)
+        elif isinstance(gate, qiskit.Reset) and self.measured_in:
+            self.measured_in.reset(qubits)
         elif isinstance(gate, library.Initialize) and self.zeros.issuperset(qubits):
             yield from self.operation(gate.definition.data[-1].operation, qubits)  # After resets.
         elif (own := self._from_own_numbers(gate, qubits)) is not None:

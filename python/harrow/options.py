@@ -2,6 +2,7 @@
 
 import difflib
 import itertools
+import numbers
 import operator
 from collections.abc import Iterable
 from typing import Any
@@ -88,6 +89,12 @@ def given_order(structure: Structure, optimize: Any) -> tuple[list[list[int]] | 
     sliced: Labels = []
     if hasattr(optimize, "search"):  # One of cotengra's optimizers.
         optimize = optimize.search(structure.given, structure.output, structure.sizes)
+    elif callable(optimize):  # One of opt_einsum's.
+        optimize = optimize(
+            list(map(set, structure.given)), set(structure.output), dict(structure.sizes), None
+        )
+    elif hasattr(optimize, "contraction_list"):  # What its `contract_path` says of a path.
+        optimize = optimize.path
     if getattr(optimize, "form", "given") != "given":  # Its path would keep the job from that form.
         optimize = None
     elif hasattr(optimize, "sliced_indices"):  # Our own Plan.
@@ -96,10 +103,15 @@ def given_order(structure: Structure, optimize: Any) -> tuple[list[list[int]] | 
     elif is_tree(optimize):
         sliced = _sliced_by_tree(optimize, structure)
         optimize = optimize.get_ssa_path()
-    # numpy's True, "greedy" and the like all mean that we choose.
-    return None if optimize is None or isinstance(optimize, str | bool) else _steps(
-        optimize
-    ), sliced
+    return None if _leaves_the_choice(optimize) else _steps(optimize), sliced
+
+
+def _leaves_the_choice(optimize: Any) -> bool:
+    """numpy's True, "greedy" and ("greedy", largest size) all mean that the planner chooses."""
+    match plain_scalar(optimize):
+        case None | bool() | str() | [str(), numbers.Real()]:
+            return True
+    return False
 
 
 def plain_scalar(value: Any) -> Any:

@@ -15,8 +15,10 @@ _DIGITS = r"[0-9](?:_?[0-9])*"
 _NUMBER = re.compile(rf"(?:{_DIGITS}(?:\.(?:{_DIGITS})?)?|\.{_DIGITS})(?:[eE][-+]?{_DIGITS})?")
 _IN_ANOTHER_BASE = re.compile(r"0(?:[xX](?:_?[0-9a-fA-F])+|o(?:_?[0-7])+|[bB](?:_?[01])+)")
 _NAME = re.compile(r"[^\W\d]\w*")
+_RESULT_PRAGMA = r"#?pragma[ \t]+braket[ \t]+result\b"  # It only says what to report.
 _TOKEN = re.compile(
-    rf"(\s+|//[^\r\n]*|/\*.*?\*/)|{_IN_ANOTHER_BASE.pattern}|{_NUMBER.pattern}|{_NAME.pattern}"
+    rf"(\s+|(?://|{_RESULT_PRAGMA})[^\r\n]*|/\*.*?\*/)|#?pragma\b[^\r\n]*"
+    rf"|{_IN_ANOTHER_BASE.pattern}|{_NUMBER.pattern}|{_NAME.pattern}"
     r"""|\$[0-9]+|"[^"]*"|'[^']*'|->|\*\*|<<|>>|.""",
     re.DOTALL,
 )
@@ -52,6 +54,10 @@ class Tokens:
     def take(self) -> str:
         if not (token := self.next):
             raise Refused("the text ends within a statement")
+        if token == "\N{REPLACEMENT CHARACTER}":
+            raise Refused("a character is not in UTF-8; save the file in that encoding")
+        if token.startswith(("#pragma", "pragma ", "pragma\t")):
+            raise Refused(f"'{token:.60}' may change the state; remove it if it does not")
         self._advance()
         return token
 

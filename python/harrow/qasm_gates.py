@@ -68,6 +68,7 @@ _WITH_ANGLES: dict[str, tuple[int, Callable[..., np.ndarray]]] = {
     "U u u3": (3, general),
     "u2": (2, functools.partial(general, math.pi / 2)),
     "u1 p phase": (1, phase),
+    "gphase": (1, gates.global_phase),
     "u0": (1, lambda duration: gates.IDENTITY),
     "rx": (1, functools.partial(rotation, gates.X)),
     "ry": (1, functools.partial(rotation, gates.Y)),
