@@ -55,7 +55,7 @@ def legs_of(array: Any, labels: Labels, what: str) -> list[Leg]:
 def open_legs(arrays: Sequence[Any], output: Labels) -> list[Hashable]:
     """Of the result: the dummy modes that have no conjugate, sorted as by symmray, and `output`."""
     holders: dict[Leg, int] = {}
-    unpaired = {}
+    unpaired: dict[Hashable, Any] = {}
     for number, array in enumerate(arrays):
         for mode in getattr(array, "dummy_modes", ()):
             if mode.parity % 2 == 0:
