@@ -2,30 +2,31 @@
 // through all the steps while it stays in cache, and scattered.
 #pragma once
 
-#include "tensor/passes/pass.h"
+#include "tensor/passes/fused_pass.h"
 #include "tensor/passes/pass_plan.h"
-#include "tensor/passes/tile_worker.h"
 
 namespace harrow {
 
-class TilePass : public Pass {
+class TilePass : public FusedPass {
  public:
   // For all its threads.
   static std::uint64_t scratch_rows(const PassPlan& plan, std::uint64_t operand_elements);
 
   TilePass(const PassPlan& plan, const Layout& input, const Layout& output);
 
-  Magnitude execute(const PassData& data, Workers& workers) const override;
   Bytes table_bytes() const override;
 
  private:
+  ProductShape shape_of(std::size_t step) const override;
+  std::uint64_t packed_elements(std::size_t step) const override;
+  std::uint64_t rows_of_threads() const override;
+  double pack(ElementType type, std::size_t index, const Part& operand,
+              PackedOperand& packed) const override;
   TileTally process_tiles(const PassData& data, const PackedOperands& operands, Weigh weigh,
-                          Workers& workers) const;
-  Magnitude magnitude_after(const PassData& data, const PackedOperands& operands,
-                            const TileTally& tally, Weigh weigh) const;
+                          Workers& workers) const override;
 
   TileTables tables_;
-  std::uint64_t tile_rows_, output_elements_;
+  std::uint64_t tile_rows_;
   unsigned threads_;
 };
 
