@@ -1,8 +1,8 @@
 cmake_minimum_required(VERSION 3.25)
 project(harrow VERSION 0.1.0 LANGUAGES C CXX)
 
-# Raise it with any change to what nodes store or send to each other: docs/formats/versions.md.
-set(HARROW_FORMAT 6)
+# Raise it in each release that adds to what nodes store or send: docs/formats/versions.md.
+set(HARROW_FORMAT 7)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)

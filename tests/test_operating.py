@@ -1,4 +1,4 @@
-"""What an operator does: install, configure, read the log, ask the doctor, mix versions."""
+"""What an operator does: install, configure, read the log, ask the doctor."""
 
 import contextlib
 import json
@@ -17,12 +17,10 @@ import pytest
 import harrow
 from harrow.command import find_program
 
-from .support import PATIENCE_SECONDS, eventually, run_command, solve, strip
+from .support import PATIENCE_SECONDS, eventually, run_command, strip
 
 BUILD = Path(find_program()).resolve().parent
 LOG_LIMIT = 16 << 20
-NEXT_FORMAT = BUILD / "harrow_next"
-needs_next_format = pytest.mark.skipif(not NEXT_FORMAT.exists(), reason="`make test` builds it")
 
 
 @pytest.fixture(scope="module")
@@ -498,24 +496,3 @@ def test_the_doctor_names_a_node_that_is_out_of_reach_though_no_setting_does():
         named, count = faults(run_command("doctor", "--dir", cluster.directory, "--json"))
         assert cluster.addresses[5] in named and "open TCP port" in named
         assert "5 of 6" in count
-
-
-@needs_next_format
-def test_a_node_of_another_format_is_turned_away_and_leaves_no_trace(five, configure):
-    config = configure(id="stranger")
-    assert "incompatible versions" in diagnose(config, NEXT_FORMAT)[0]
-    done = run(NEXT_FORMAT, "node", "--config", config)
-    assert done.returncode == 2
-    assert "runs Harrow next (format" in done.stderr and "was founded by" in done.stderr
-    assert "stranger" not in [node.id for node in five.client().nodes()]
-    solve(five.client(), strip(3, 4))
-
-
-@needs_next_format
-def test_a_folder_of_another_format_is_refused_untouched(five, configure, tmp_path):
-    (tmp_path / "data").mkdir()
-    shutil.copy(Path(five.directory) / "nodes/n0/data/format", tmp_path / "data")
-    done = run(NEXT_FORMAT, "node", "--config", configure())
-    assert done.returncode == 2
-    assert "was written by Harrow" in done.stderr
-    assert os.listdir(tmp_path / "data") == ["format"]

@@ -10,7 +10,7 @@ namespace harrow {
 
 // It is stored in the ledger and in each node's folder, so its own fields must never change.
 struct Version {
-  // One number for all that nodes store or send to each other. Builds that share it can be mixed.
+  // One number for all that nodes store or send to each other.
   std::uint32_t format = 0;
   std::string release;  // "0.1.0". It is only shown.
 
@@ -19,7 +19,19 @@ struct Version {
 
 Version own_version();
 
-// The ledger or a folder belongs to a build of another format.
+// The oldest format whose stored data this build opens.
+inline constexpr std::uint32_t kOldestStoredFormat = 6;
+// The oldest whose nodes can run in one cluster with this build's.
+inline constexpr std::uint32_t kOldestPeerFormat = 7;
+
+bool can_open(std::uint32_t format);
+
+// The newest format that every node of this process's cluster is known to understand. It only
+// rises. Whatever an older node would misread must not be used until this has reached its format.
+std::uint32_t active_format();
+void raise_active_format(std::uint32_t format);
+
+// The ledger or a folder has a format that this build cannot open.
 class Incompatible : public Refused {
  public:
   using Refused::Refused;

@@ -12,8 +12,15 @@
 namespace harrow {
 namespace {
 
+// Each registration writes it.
+constexpr char kArrivalKey[] = "ledger/arrival";
+
+std::uint32_t format_of(const Entry& entry) {
+  return decode<Version>(entry.value).format;
+}
+
 bool is_own_format(const Entry& entry) {
-  return decode<Version>(entry.value).format == own_version().format;
+  return format_of(entry) == own_version().format;
 }
 
 bool was_overruled(const Entry& entry) {
@@ -40,28 +47,72 @@ bool remove_strangers(Ledger& ledger) {
   return found;
 }
 
-}  // namespace
-
-void require_own_format(const Entry& entry) {
-  if (is_own_format(entry)) return;
-  const auto founder = decode<Version>(entry.value);
-  throw Incompatible(
-      "this node runs Harrow {}, but its cluster was founded by {}; install a release of format {}",
-      own_version().text(), founder.text(), founder.format);
+// Whether it committed. `arrival` was read before the nodes were.
+bool raise_format(Ledger& ledger, const Entry& format, const std::optional<Entry>& arrival,
+                  const Version& to) {
+  const Outcome outcome = ledger.commit_or_throw(
+      {.conditions = {unchanged(kFormatKey, format), unchanged(kArrivalKey, arrival)},
+       .puts = {{kFormatKey, encode(to)}}});
+  if (outcome.committed()) spdlog::info("the cluster has been upgraded to Harrow {}", to.text());
+  return outcome.committed();
 }
 
-void agree_on_format(Ledger& ledger) {
+// For a ledger whose records this build opens, but beside whose nodes it cannot run.
+void take_over(Ledger& ledger, const Entry& format) {
+  const std::optional<Entry> arrival = ledger.get(kArrivalKey);
+  const Page live = ledger.read_page({.prefix = kLivePrefix, .limit = 1});
+  if (!live.entries.empty()) {
+    throw Unavailable(
+        "{} nodes, such as {}, are still listed as running Harrow {}; the upgrade to {} goes on "
+        "once all have been stopped",
+        live.total, live.entries[0].key.substr(kLivePrefix.size()),
+        decode<Version>(format.value).text(), own_version().text());
+  }
+  raise_format(ledger, format, arrival, own_version());
+}
+
+}  // namespace
+
+void require_peer_format(const Entry& entry) {
+  const auto cluster = decode<Version>(entry.value);
+  if (can_open(cluster.format) && cluster.format >= kOldestPeerFormat) return;
+  throw Incompatible(
+      "this node runs Harrow {}, but its cluster runs {}; install a release of format {}{}",
+      own_version().text(), cluster.text(), cluster.format,
+      can_open(cluster.format) ? ", or restart all nodes with this one" : "");
+}
+
+Transaction agree_on_format(Ledger& ledger) {
   std::optional<Entry> entry = ledger.get(kFormatKey);
   if (!entry) {
-    const Outcome outcome = ledger.commit_or_throw(
+    ledger.commit_or_throw(
         {.conditions = {absent(kFormatKey)}, .puts = {{kFormatKey, encode(own_version())}}});
-    if (outcome.committed()) return;
     entry = ledger.get(kFormatKey);
   }
-  if (is_own_format(entry.value()) && !was_overruled(*entry)) return;
-  const Reads reads = ledger.get_all({kFormatKey, kRosterKey});
-  if (!reads[1]) throw Unavailable("the ledger is being founded");
-  require_own_format(reads[0].value());
+  if (!is_own_format(entry.value()) || was_overruled(*entry)) {
+    const Reads reads = ledger.get_all({kFormatKey, kRosterKey});
+    if (!reads[1]) throw Unavailable("the ledger is being founded");
+    entry = reads[0].value();
+  }
+  if (can_open(format_of(*entry)) && format_of(*entry) < kOldestPeerFormat) {
+    take_over(ledger, *entry);
+    entry = ledger.get(kFormatKey).value();
+  }
+  require_peer_format(*entry);
+  raise_active_format(format_of(*entry));
+  return {.conditions = {unchanged(kFormatKey, entry)}, .puts = {{kArrivalKey, ""}}};
+}
+
+std::uint32_t advance_format(Ledger& ledger, const Version& own) {
+  const Reads reads = ledger.get_all({kFormatKey, kArrivalKey});
+  if (!reads[0]) throw Unavailable("the ledger is being founded");
+  const std::uint32_t active = format_of(*reads[0]);
+  // A node that is merely off may hold copies, so it is not locked out.
+  const auto lags = [&](const NodeStatus& node) {
+    return node.profile.format < own.format && (node.alive || !node.profile.draining);
+  };
+  if (active >= own.format || std::ranges::any_of(read_all_nodes(ledger), lags)) return active;
+  return raise_format(ledger, *reads[0], reads[1], own) ? own.format : active;
 }
 
 bool FormatClaim::settle(Ledger& ledger) try {

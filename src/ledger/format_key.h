@@ -1,9 +1,12 @@
-// The key that names the format of all the ledger's records. Every node checks it before it writes
-// anything else, and writes it if it is the first. So does a node of an earlier release, and that
-// may reach a new ledger before its founders' nodes do. The key is therefore final only with the
-// first roster: until then the membership manager, whose member holds the ledger, overrules it.
+// The key that names the cluster's active format (base/version.h). No live node has an older one:
+// a node registers only while the key is unchanged, and the key rises only while none registers.
+//
+// Every node checks the key before it writes anything else, and writes it if it is the first. So
+// does a node of another release, and that may reach a new ledger before its founders' nodes do.
+// Until the first roster, the membership manager, whose member holds the ledger, overrules it.
 #pragma once
 
+#include "base/version.h"
 #include "ledger/ledger.h"
 #include "ledger/tunables.h"
 
@@ -11,11 +14,16 @@ namespace harrow {
 
 inline constexpr char kFormatKey[] = "ledger/format";
 
-// Throws Incompatible.
-void require_own_format(const Entry& entry);
+// Throws Incompatible, unless this build can run beside the nodes of a cluster with that key.
+void require_peer_format(const Entry& entry);
 
-// For a node that is about to register. Throws Incompatible, or Unavailable.
-void agree_on_format(Ledger& ledger);
+// For a node that is about to register: returns what its registration must include. Takes over the
+// ledger of an earlier release once that has stopped. Throws Incompatible, or Unavailable.
+Transaction agree_on_format(Ledger& ledger);
+
+// Makes `own` the cluster's format if every node has it, but for drained ones that have stopped.
+// Returns the cluster's format.
+std::uint32_t advance_format(Ledger& ledger, const Version& own);
 
 // The membership manager's part. For one thread.
 class FormatClaim {

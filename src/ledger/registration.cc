@@ -136,7 +136,7 @@ bool Registration::look_for_cluster(std::stop_token stop) {
   // Such nodes answer no call of ours. If they have a ledger, waiting for them is of no use.
   if (of_other_formats.size() > replies.size()) {
     const auto format = EtcdLedger(context_.gateway, of_other_formats).get(kFormatKey);
-    if (format) require_own_format(*format);
+    if (format) require_peer_format(*format);
   }
   if (const auto cluster = choose_cluster(replies, context_.founders, named)) {
     stamp_.set(*cluster);
@@ -228,10 +228,11 @@ void Registration::stay_registered(std::stop_token stop) {
     set_self(std::nullopt);
   }
   if (const std::string why = missing_witness(); !why.empty()) throw Unavailable("{}", why);
-  agree_on_format(context_.ledger);
+  const Transaction format = agree_on_format(context_.ledger);
   if (!context_.node.is_loopback()) let_crowd_pass(stop);
   if (stop.stop_requested()) return;
-  set_self(register_node(context_.ledger, profile_, context_.ledger.grant_lease(kLeaseLifetime)));
+  set_self(register_node(context_.ledger, profile_, context_.ledger.grant_lease(kLeaseLifetime),
+                         format));
   crowd_waits_left_ = 0;
 }
 

@@ -76,5 +76,39 @@ TEST(Registration, TheFormatOfALedgerThatHasARosterIsFinal) {
   EXPECT_THROW(agree_on_format(ledger), Incompatible);
 }
 
+LiveNode enter(Ledger& ledger, const std::string& name, std::uint32_t format,
+               const Transaction& with = {}) {
+  return register_node(ledger, {.id = {name}, .format = format}, ledger.grant_lease(kLeaseLifetime),
+                       with);
+}
+
+TEST(Registration, ALedgerOfFormat6IsTakenOverOnlyOnceItsNodesHaveStopped) {
+  MemoryLedger ledger;
+  ledger.commit_or_throw({.puts = {{kFormatKey, encode(Version{6, "old"})}, {kRosterKey, "?"}}});
+  const LiveNode old = enter(ledger, "old", 6);
+  EXPECT_THROW(agree_on_format(ledger), Unavailable);
+  EXPECT_EQ(decode<Version>(ledger.get(kFormatKey)->value).format, 6);
+  evict(ledger, old);
+  agree_on_format(ledger);
+  EXPECT_EQ(ledger.get(kFormatKey)->value, encode(own_version()));
+}
+
+TEST(Registration, TheFormatRisesWhenNoNodeThatMayComeBackIsOlder) {
+  MemoryLedger ledger;
+  const std::uint32_t own = own_version().format;
+  const Version next{own + 1, "next"};
+  const Transaction agreed = agree_on_format(ledger);
+  enter(ledger, "new", next.format, agreed);
+  const LiveNode old = enter(ledger, "old", own, agreed);
+  mark_as_draining(ledger, old.profile.id);
+  EXPECT_EQ(advance_format(ledger, next), own);
+  evict(ledger, old);
+  mark_as_staying(ledger, old.profile.id);
+  EXPECT_EQ(advance_format(ledger, next), own);
+  mark_as_draining(ledger, old.profile.id);
+  EXPECT_EQ(advance_format(ledger, next), next.format);
+  EXPECT_THROW(enter(ledger, "late", own, agreed), Unavailable);
+}
+
 }  // namespace
 }  // namespace harrow

@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "base/version.h"
 #include "ledger/cluster_stamp.h"
+#include "ledger/format_key.h"
 
 namespace harrow {
 namespace {
@@ -47,7 +48,7 @@ std::optional<ClusterId> check_store_cluster(const Path& folder) {
 
 void check_folder_format(const Path& folder) {
   const auto mark = read_mark<Version>(folder / kFormatFile);
-  if (!mark || mark->format == own_version().format) return;
+  if (!mark || can_open(mark->format)) return;
   throw Incompatible(
       "{} was written by Harrow {}, and this is {}; run a release of format {}, or empty the "
       "folder if its cluster is gone",
@@ -88,6 +89,16 @@ bool mark_store(const Path& folder) {
   write_if_missing(folder / kStoreFolder / kOwnerFile, *node);
   write_if_missing(folder / kStoreFolder / kClusterFile, *cluster);
   return true;
+}
+
+void Upgrade::follow(Ledger& ledger) {
+  if (done_) return;
+  const Version own = own_version();
+  if (active_format() < own.format && advance_format(ledger, own) != own.format) return;
+  raise_active_format(own.format);
+  const auto mark = read_mark<Version>(folder_ / kFormatFile);
+  if (mark && mark->format < own.format) write_file_durably(folder_ / kFormatFile, encode(own));
+  done_ = true;
 }
 
 }  // namespace harrow

@@ -4,6 +4,8 @@
 
 #include "base/file.h"
 #include "base/ids.h"
+#include "base/version.h"
+#include "ledger/ledger.h"
 
 namespace harrow {
 
@@ -25,5 +27,19 @@ void claim_folder(const Path& folder, const NodeId& node);
 // The store may be a disk of its own, and outlast the folder or be moved to another. So it gets the
 // folder's node and cluster too. False while the folder has no cluster.
 bool mark_store(const Path& folder);
+
+// Brings the cluster, this process and its folder to this build's format, in that order. Until
+// then the earlier release can still be started on the folder.
+class Upgrade {
+ public:
+  explicit Upgrade(Path folder) : folder_(std::move(folder)) {}
+
+  // For a node that is registered. It reads nothing once the upgrade is done.
+  void follow(Ledger& ledger);
+
+ private:
+  const Path folder_;
+  bool done_ = false;
+};
 
 }  // namespace harrow

@@ -102,7 +102,8 @@ LedgerConfig ledger_config(const NodeConfig& config, const HangWatch& hang_watch
                    .host_cores = config.host_cores,
                    .disk_size = disk_size(config),
                    .pinned = config.pinned,
-                   .disk_room = measure_room(made_store(config), config.disk_budget)},
+                   .disk_room = measure_room(made_store(config), config.disk_budget),
+                   .format = own_version().format},
           .folder = config.data / "ledger",
           .stamp = config.data / "cluster",
           .secret = config.secret,
@@ -130,10 +131,12 @@ void do_chores(const NodeParts& parts, const NodeConfig& config, const LedgerSer
   Repairer repairer(parts);
   Collector collector(parts, config.id, stop, [&] { return ledger.era(); });
   bool store_is_marked = false;
+  Upgrade upgrade(config.data);
   DiskWatch disk_watch(parts, config.disk_budget);
   while (rest(kRepairPeriod, stop)) {
     attempt("marking the store",
             [&] { store_is_marked = store_is_marked || mark_store(config.data); });
+    if (ledger.self()) attempt("upgrading", [&] { upgrade.follow(parts.ledger); });
     attempt("watching the disk", [&] { disk_watch.look(); });
     attempt("repair", [&] { repairer.tend(stop); });
     attempt("collection", [&] { collector.collect(); });

@@ -1,5 +1,7 @@
 #include "wire/call.h"
 
+#include <cstdlib>
+
 #include "base/version.h"
 
 namespace harrow {
@@ -27,12 +29,12 @@ bool is_unknown_call(std::string_view error) {
 }
 
 const std::string& call_body(const HttpRequest& request) {
-  const Version own = own_version();
   const auto format = request.headers.find(kFormatHeader);
-  if (format != request.headers.end() && format->second != std::to_string(own.format)) {
+  if (format != request.headers.end() &&
+      std::strtoul(format->second.c_str(), nullptr, 10) < active_format()) {
     throw Unavailable(
         "{}: the node that was called runs Harrow {}, and its caller has format {:.10}",
-        kFormatComplaint, own.text(), format->second);
+        kFormatComplaint, own_version().text(), format->second);
   }
   return request.body;
 }

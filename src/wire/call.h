@@ -33,13 +33,13 @@ struct PeerReply {
   std::string error;  // If there is no reply.
 };
 
-// Whether a call failed because the peer's build has another format (base/version.h).
+// Whether a call failed because the peer does not take this build's format (base/version.h).
 bool is_format_complaint(std::string_view error);
 // Whether it failed because the peer's build does not have that call.
 bool is_unknown_call(std::string_view error);
 
 // The parts that do not depend on the type.
-const std::string& call_body(const HttpRequest& request);  // Throws for another format.
+const std::string& call_body(const HttpRequest& request);  // Throws for too old a format.
 Route call_route(std::string_view name, Lane lane);
 HttpCall call_request(const Address& to, std::string_view name, std::string body, Seconds timeout);
 

@@ -54,6 +54,11 @@ struct Listing {
   std::optional<Entry> live;
 };
 
+void join(Transaction& change, const Transaction& with) {
+  std::ranges::copy(with.conditions, std::back_inserter(change.conditions));
+  std::ranges::copy(with.puts, std::back_inserter(change.puts));
+}
+
 // A put under a lease that has ended is rejected, so this never revives a node.
 void amend(Ledger& ledger, const NodeId& id, const std::function<void(NodeProfile&)>& change,
            const std::string& call = {}, const Transaction& with = {}) {
@@ -63,8 +68,7 @@ void amend(Ledger& ledger, const NodeId& id, const std::function<void(NodeProfil
   change(profile);
   const auto lease = listing.live ? std::optional(listing.live->lease) : std::nullopt;
   Transaction rewrite = claiming(call, listing.rewrite(profile, lease));
-  std::ranges::copy(with.conditions, std::back_inserter(rewrite.conditions));
-  std::ranges::copy(with.puts, std::back_inserter(rewrite.puts));
+  join(rewrite, with);
   if (!ledger.commit_or_throw(rewrite).committed() && !was_served(ledger, call)) {
     throw Unavailable("node {} came or went meanwhile, or another was drained; try again", id);
   }
@@ -164,7 +168,8 @@ void set_disk_room(Ledger& ledger, const NodeId& id, const DiskRoom& room) {
   amend(ledger, id, [&](NodeProfile& profile) { profile.disk_room = room; });
 }
 
-LiveNode register_node(Ledger& ledger, NodeProfile profile, LeaseId lease) {
+LiveNode register_node(Ledger& ledger, NodeProfile profile, LeaseId lease,
+                       const Transaction& with) {
   const Listing listing(ledger, profile.id);
   if (listing.live) {
     const LiveNode earlier = live_node_of(*listing.live);
@@ -186,6 +191,7 @@ LiveNode register_node(Ledger& ledger, NodeProfile profile, LeaseId lease) {
   }
   Transaction change = listing.rewrite(profile, lease);
   change.conditions.push_back(absent(kLivePrefix + profile.id.value));
+  join(change, with);
   const Outcome outcome = ledger.commit_or_throw(change);
   if (!outcome.committed()) {
     throw Unavailable("node {} could not register: its lease ended, or another took its name",

@@ -27,6 +27,7 @@ struct DiskRoom {
 
 // What a node says about itself.
 struct NodeProfile {
+  static constexpr std::size_t kFirstFields = 12;
   NodeId id;
   std::string disk;     // Random, and kept in the node's folder: it changes when that is wiped.
   std::string host;     // Nodes with the same one fail together.
@@ -39,6 +40,7 @@ struct NodeProfile {
   Rates pinned;           // By its operator. For the others, see ledger/nodes/host_rates.h.
   bool draining = false;  // Set in the ledger, by its operator. The node itself does not know.
   DiskRoom disk_room;
+  std::uint32_t format = 6;  // Of its build.
 
   bool operator==(const NodeProfile&) const = default;
 };
@@ -98,8 +100,9 @@ class NameTaken : public Unavailable {
 
 // Makes `profile` live under `lease`, and ends any earlier incarnation at its address with the
 // roles that it held. One at another address may be another node, so until its lease ends this
-// throws NameTaken.
-LiveNode register_node(Ledger& ledger, NodeProfile profile, LeaseId lease);
+// throws NameTaken. The conditions and puts of `with` are part of the same transaction.
+LiveNode register_node(Ledger& ledger, NodeProfile profile, LeaseId lease,
+                       const Transaction& with = {});
 
 // Ends this incarnation and its roles without waiting for its lease, as when its port refuses
 // connections. A mistake costs only time: the node registers again.
