@@ -19,8 +19,11 @@ from .driver import Driver, generate, say
 from .figures import Limit, job_figures, run_figures, zgemm_limit
 from .multiples import multiplied
 from .status import StatusWatch
+from .sweep import Sweep
 from .throttle import throttled
+from .workloads.crowd import with_a_crowd
 from .workloads.standard import NAMES, Workload, all_at_once, made_plain, standard_workload
+from .workloads.symmetric.night import symmetric_night
 
 
 class Cluster(NamedTuple):
@@ -41,6 +44,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--small", action="store_true", help="the same widths, a tenth of the work")
     parser.add_argument("--plain", action="store_true", help="as a physicist would write it")
     parser.add_argument("--real", action="store_true", help="plain, and with every lattice real")
+    parser.add_argument("--symmetric", action="store_true", help="a night with conserved charges")
+    parser.add_argument(
+        "--crowd", action="store_true", help="add quick jobs and a sweep to a night"
+    )
     parser.add_argument("--verify", choices=["yes", "no"], help="submit with verify=True or False")
     # For a full queue in place of a steady one. It was not timed
     # (journal/measurements/night-timed-again.md).
@@ -67,7 +74,10 @@ def parse_arguments() -> argparse.Namespace:
     running.add_argument("--dir", type=Path, help="as given to `harrow up`")
     running.add_argument("--address", help="HOST:PORT[,...]")
     running.add_argument("--token-file", type=Path, help="the administrator's, with --address")
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if arguments.name != "night" and (arguments.symmetric or arguments.crowd):
+        parser.error("--symmetric and --crowd are forms of the night")
+    return arguments
 
 
 def one_node_slowed(cluster: harrow.LocalCluster, factor: float | None):
@@ -108,9 +118,13 @@ def kill_times(arguments: argparse.Namespace, workload: Workload) -> tuple[float
 
 def chosen_workload(arguments: argparse.Namespace) -> Workload:
     workload = standard_workload(arguments.name, arguments.seed, arguments.small)
+    if arguments.symmetric:
+        workload = symmetric_night(arguments.seed, arguments.small)
     if arguments.plain or arguments.real:
         workload = made_plain(workload, all_real=arguments.real)
     workload = multiplied(workload, arguments.times)
+    if arguments.crowd:
+        workload = with_a_crowd(workload, arguments.seed, arguments.small)
     return all_at_once(workload) if arguments.at_once else workload
 
 
@@ -124,6 +138,7 @@ def main() -> int:
     arguments = parse_arguments()
     workload = chosen_workload(arguments)
     entries = generate(workload, arguments.seed)
+    sweep = Sweep(workload.samples, arguments.seed) if workload.samples else None
     limit = Limit(arguments.limit * 1e9) if arguments.limit else zgemm_limit()
     # Closing the client ends the driver's threads, should the run be interrupted.
     with (
@@ -133,7 +148,7 @@ def main() -> int:
         nodes = [node for node in client.nodes() if node.alive]
         status = StatusWatch(cluster.addresses, cluster.token)
         driver = Driver(client, entries, arguments.timeout, status, **job_options(arguments))
-        run = driver.run(kill_times(arguments, workload), arguments.seed)
+        run = driver.run(kill_times(arguments, workload), arguments.seed, sweep)
 
     for failure in run.failures():
         say(f"FAILED: {failure}")
@@ -145,6 +160,8 @@ def main() -> int:
         "small": arguments.small,
         "plain": arguments.plain or arguments.real,
         "real": arguments.real,
+        "symmetric": arguments.symmetric,
+        "crowd": arguments.crowd,
         "verify": arguments.verify,
         "at_once": arguments.at_once,
         "times": arguments.times,

@@ -15,6 +15,7 @@ import harrow
 
 from .memory import MemoryWatch, on_this_host
 from .status import StatusWatch
+from .sweep import Sweep
 from .workloads.problem import Problem
 from .workloads.standard import Recipe, Workload
 
@@ -45,10 +46,13 @@ class Run:
     memory: MemoryWatch
     status: StatusWatch | None
     killed: list[harrow.Node] = field(default_factory=list)
+    sweep: Sweep | None = None
 
     def failures(self) -> list[str]:
-        failed = (entry for entry in self.entries if entry.failure)
-        return [f"{e.recipe.name}: {e.failure}" for e in failed] + self.memory.violations()
+        failed = [f"{e.recipe.name}: {e.failure}" for e in self.entries if e.failure]
+        if self.sweep and self.sweep.failure:
+            failed.append(f"sweep: {self.sweep.failure}")
+        return failed + self.memory.violations()
 
 
 def say(text: str) -> None:
@@ -77,16 +81,25 @@ class Driver:
         self._run = Run(entries, MemoryWatch(client.nodes()), status)
         self._timeout = timeout
 
-    def run(self, kill_at: tuple[float, ...], seed: int) -> Run:
+    def run(self, kill_at: tuple[float, ...], seed: int, sweep: Sweep | None = None) -> Run:
         rng, kill_at = random.Random(seed), list(kill_at)
-        pool = ThreadPoolExecutor(len(self._run.entries))
+        timed = [entry for entry in self._run.entries if entry.recipe.arrival_share is None]
+        quick = [entry for entry in self._run.entries if entry.recipe.arrival_share is not None]
+        quick.sort(key=lambda entry: entry.recipe.arrival_share)
+        self._run.sweep = sweep
+        pool = ThreadPoolExecutor(len(self._run.entries) + 1)
         with self._run.memory, self._run.status or contextlib.nullcontext():
             self._started = time.monotonic()
-            futures = [pool.submit(self._see_through, entry) for entry in self._run.entries]
-            while kill_at and wait(futures, PROGRESS_POLL_SECONDS).not_done:
-                if self._share_done() >= kill_at[0] and self._kill_a_busy_node(rng):
+            futures = [pool.submit(self._see_through, entry) for entry in timed]
+            crowd = [pool.submit(self._see_sweep_through, sweep)] if sweep else []
+            while (kill_at or quick) and wait(futures, PROGRESS_POLL_SECONDS).not_done:
+                done = self._share_done(timed)
+                if kill_at and done >= kill_at[0] and self._kill_a_busy_node(rng):
                     kill_at.pop(0)
-            for future in futures:
+                while quick and done >= quick[0].recipe.arrival_share:
+                    crowd.append(pool.submit(self._see_through, quick.pop(0)))
+            crowd += [pool.submit(self._see_through, entry) for entry in quick]
+            for future in futures + crowd:
                 future.result()
         return self._run
 
@@ -120,6 +133,10 @@ class Driver:
         turnaround = entry.answered - entry.submitted
         say(f"{entry.answered:7.1f} s  {entry.recipe.name} after {turnaround:.1f} s: {verdict}")
 
+    def _see_sweep_through(self, sweep: Sweep) -> None:
+        sweep.run(self._client, self._timeout, TOLERANCE, **self._options)
+        say(f"{self._now():7.1f} s  sweep: {sweep.failure or f'right to {sweep.error:.0e}'}")
+
     def _submit(self, recipe: Recipe, problem: Problem) -> harrow.Job:
         return self._client.submit(
             problem.arrays,
@@ -133,8 +150,7 @@ class Driver:
             **self._options,
         )
 
-    def _share_done(self) -> float:
-        entries = self._run.entries
+    def _share_done(self, entries: list[Entry]) -> float:
         shares = {job.id: job.steps_done / max(job.steps_total, 1) for job in self._client.jobs()}
         done = sum(e.problem.cost.flops * shares.get(e.job.id, 0) for e in entries if e.job)
         return done / sum(entry.problem.cost.flops for entry in entries)

@@ -58,6 +58,7 @@ def run_figures(run: Run, limit: Limit) -> dict[str, Any]:
     correct = [entry for entry in entries if not entry.failure]
     results = [entry.result for entry in entries if entry.result is not None]
     seconds = max(e.answered for e in entries) - min(e.submitted for e in entries)
+    seconds = max(seconds, run.sweep.seconds if run.sweep else 0)
     flops = sum(entry.problem.cost.flops for entry in correct)
     engine_flops = sum(entry.result.stats.flops for entry in correct)
     turnarounds = [entry.answered - entry.submitted for entry in entries]
@@ -72,6 +73,7 @@ def run_figures(run: Run, limit: Limit) -> dict[str, Any]:
         **limit_figures(engine_flops / seconds, flops / seconds, limit),
         "median_turnaround_seconds": round(np.median(turnarounds), 2),
         "p95_turnaround_seconds": round(np.percentile(turnarounds, 95), 2),
+        **_crowd_figures(run),
         "engine_flops": engine_flops,
         "assurances": Counter(map(_assurance, results)),
         "jobs_by_runs": Counter(result.stats.get("runs") for result in results),
@@ -96,6 +98,19 @@ def status_figures(seconds: list[float]) -> dict[str, Any]:
     return {"status_requests": len(seconds)} | {
         f"{name}_status_ms": round(1000 * np.percentile(seconds, percentile), 1)
         for name, percentile in percentiles.items()
+    }
+
+
+def _crowd_figures(run: Run) -> dict[str, Any]:
+    if not run.sweep:
+        return {}
+    quick = [e.answered - e.submitted for e in run.entries if e.recipe.arrival_share is not None]
+    return {
+        "median_quick_seconds": round(np.median(quick), 2),
+        "p95_quick_seconds": round(np.percentile(quick, 95), 2),
+        "sweep_seconds": round(run.sweep.seconds, 2),
+        "sweep_jobs": len(run.sweep.jobs),
+        "sweep_error": _finite(run.sweep.error),
     }
 
 

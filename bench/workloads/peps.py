@@ -61,7 +61,11 @@ def plain_peps_norm(
 
     ket = Problem(kets, inputs, (), reference, sweep_cost(lattice))
     ket = gauge(ket, [("ket", bond) for bond in lattice.sizes], rng, partial(_skew, real=real))
-    ket = pad(ket, tensors // 2, rng, partial(haar_unitary, real=real))
+    return with_its_bra(pad(ket, tensors // 2, rng, partial(haar_unitary, real=real)), opened)
+
+
+def with_its_bra(ket: Problem, opened: list[Site]) -> Problem:
+    """Adds each tensor's conjugate. The two layers share the labels ("physical", site)."""
 
     def mirrored(labels: Labels) -> Labels:
         return tuple(label if label[0] == "physical" else ("bra", label) for label in labels)
@@ -137,12 +141,12 @@ def _density_matrix(kets: list[np.ndarray], inputs: list[Labels]) -> np.ndarray:
     return (state @ state.conj().T).reshape([PHYSICAL_SIZE] * (2 * len(kets)))
 
 
-def sweep_cost(lattice: Lattice) -> Cost:
+def sweep_cost(lattice: Lattice, physical_size: int = PHYSICAL_SIZE) -> Cost:
     """The fewest flops among a family of row-by-row sweeps, and the least width among them."""
     sizes = {
         (layer, bond): size for layer in ("ket", "bra") for bond, size in lattice.sizes.items()
     }
-    sizes |= {("physical", site): PHYSICAL_SIZE for site in lattice.sites}
+    sizes |= {("physical", site): physical_size for site in lattice.sites}
     apart = {
         site: [frozenset(_labels(lattice, site, layer, [])) for layer in ("ket", "bra")]
         for site in lattice.sites

@@ -10,8 +10,11 @@ from .disguise import pad, shuffle
 from .lattice import Lattice
 from .peps import peps_norm, plain_peps_norm, sweep_cost
 from .problem import Cost, Problem
+from .symmetric.circuits import HalfFilled, half_filled_amplitude
+from .symmetric.instance import recorded_value
+from .symmetric.states import SymmetricState, symmetric_norm
 
-Shape = Lattice | Grid | Chain
+Shape = Lattice | Grid | Chain | SymmetricState | HalfFilled
 
 
 @dataclass(frozen=True)
@@ -25,7 +28,9 @@ class Recipe:
     owner: str | None = None
     arrival_seconds: float = 0
     plain: bool = False  # As a physicist would write it, and not disguised.
-    real: bool = False  # Only for a plain lattice.
+    real: bool = False  # Only for a plain or symmetric lattice.
+    # Only for a quick job: it arrives when this share of the other jobs' work is done.
+    arrival_share: float | None = None
 
     @property
     def min_slices(self) -> int:
@@ -37,7 +42,7 @@ class Recipe:
                 return sweep_cost(self.shape)
             case Grid():
                 return best_cost(self.shape)
-            case Chain():
+            case _:
                 return self.shape.cost()
 
     def make(self, seed: int) -> Problem:
@@ -53,6 +58,12 @@ class Recipe:
                 problem = circuit_amplitude(self.shape, rng, self.opened)
             case Chain():
                 problem = matrix_chain(self.shape, rng)
+            case SymmetricState() as state:
+                value = recorded_value(state.name(self.opened))
+                problem = symmetric_norm(state, value, rng, self.opened, self.tensors, self.real)
+            case HalfFilled() as circuit:
+                value = recorded_value(circuit.name())
+                problem = half_filled_amplitude(circuit, value, rng, self.tensors)
         return shuffle(pad(problem, self.tensors, rng), rng)
 
 
@@ -64,6 +75,11 @@ class Workload:
     checkpoint_seconds: float = 5
     # A busy node is killed as the work done passes each of these shares of the whole.
     kill_at: tuple[float, ...] = ()
+    samples: int = 0  # Of a sweep of spin glasses, which is submitted at the start.
+
+
+def _states(group: str, width: int, bond: int, *lengths: int) -> list[Shape]:
+    return [SymmetricState(group, Lattice("square", width, rows, (bond,))) for rows in lengths]
 
 
 # Name: full shape, small shape, nodes, cap.
@@ -81,6 +97,12 @@ SINGLE_JOBS = {
         32,
         "128MiB",
     ),
+    # With conserved charges. Each fits its cluster also when it is taken as dense.
+    "z2": (*_states("z2", 12, 2, 63, 13), 32, "128MiB"),
+    "fermionic": (*_states("fermionic", 12, 2, 63, 13), 32, "128MiB"),
+    "u1": (*_states("u1", 6, 4, 21, 7), 32, "512MiB"),
+    "hubbard": (*_states("u1xu1", 6, 4, 21, 7), 32, "512MiB"),
+    "half-filled": (HalfFilled(Grid(2, 13, 114)), HalfFilled(Grid(2, 13, 36)), 32, "128MiB"),
 }
 NAMES = [*SINGLE_JOBS, "night"]
 
@@ -181,7 +203,7 @@ def standard_workload(name: str, seed: int, small: bool) -> Workload:
 
 def made_plain(workload: Workload, all_real: bool = False) -> Workload:
     """The same shapes without their disguises. Every second lattice is real, or all are."""
-    lattices = [recipe for recipe in workload.recipes if isinstance(recipe.shape, Lattice)]
+    lattices = [r for r in workload.recipes if isinstance(r.shape, Lattice | SymmetricState)]
     real = lattices if all_real else lattices[1::2]
     recipes = [replace(recipe, plain=True, real=recipe in real) for recipe in workload.recipes]
     return replace(workload, recipes=recipes)
