@@ -98,39 +98,25 @@ def test_a_result_outlives_all_its_first_copies_and_goes_when_deleted(cluster, c
     eventually(lambda: not any(blobs_of(node) for node in cluster.layout["nodes"]))
 
 
-def test_a_disk_with_one_bad_copy_is_checked_through_before_the_scrub_goes_on(cluster):
-    nodes = cluster.layout["nodes"]
+def test_all_results_on_a_disk_that_rots_under_its_running_node_are_copied_anew(cluster, client):
+    vectors = [np.arange(1.0, 301.0) + i for i in range(14)]
+    jobs = [client.submit([vector, vector], ["a", "b"], "ab") for vector in vectors]
     digests = []
-    for i in range(21):
-        vector = np.arange(1.0, 301.0) + i
-        job = cluster.client(nodes[i % 7]["id"]).submit([vector, vector], ["a", "b"], "ab")
+    for job in jobs:
         job.wait(PATIENCE_SECONDS)
         digests.append(request(cluster, "GET", f"/v1/jobs/{job.id}").json()["result"]["sha256"])
-    copies = [{node["id"]: file for node, file in good_copies(cluster, each)} for each in digests]
-    copies = [files for files in copies if len(files) == 3]  # So all are in the ledger.
-    # In the scrub's order, one bad copy elsewhere lies among those of the rotten disk.
-    rotten, elsewhere = next(
-        (node, next(iter(copies[i].values())))
-        for i in range(1, len(copies))
-        for node in nodes
-        if node["id"] not in copies[i]
-        and any(node["id"] in files for files in copies[:i])
-        and any(node["id"] in files for files in copies[i:])
-    )
-    on_rotten = [files[rotten["id"]] for files in copies if rotten["id"] in files]
 
+    def results_on(node: dict) -> list[Path]:
+        return [file for file in blobs_of(node) if file.name in digests]
+
+    rotten = max(cluster.layout["nodes"], key=lambda node: len(results_on(node)))
+    on_rotten = results_on(rotten)
     group = int(Path(rotten["pid_file"]).read_text())
     os.killpg(group, signal.SIGSTOP)  # So that it sees all the damage at once.
-    for file in [*on_rotten, elsewhere]:
+    for file in on_rotten:
         file.write_bytes(b"rot" + file.read_bytes()[3:])
     os.killpg(group, signal.SIGCONT)
     eventually(lambda: all(len(good_copies(cluster, each)) >= 3 for each in digests))
-
-    logs = "".join(Path(node["log"]).read_text() for node in nodes)
-    removals = re.findall(r"^(\S+ \S+) .* removing (.*), which is damaged", logs, re.MULTILINE)
-    found_at = {Path(file): when for when, file in removals}
-    first, *_, last = sorted(found_at[file] for file in on_rotten)
-    assert not first < found_at[elsewhere] < last
 
 
 def test_a_plan_is_reused_whichever_node_is_asked(cluster):

@@ -195,6 +195,13 @@ Era LedgerService::era() const {
   return roster ? roster->era : 0;
 }
 
+std::vector<Address> LedgerService::voters() const {
+  const Roster roster = parts_->rosters.get().value_or(Roster{});
+  std::vector<Address> nodes;
+  for (const auto& member : roster.members) nodes.push_back(member.node);
+  return nodes;
+}
+
 void LedgerService::require_present() const {
   if (!parts_->may_be_restored) return;
   const auto entries = parts_->witnessed.get_all({kGrowingKey, kRosterKey});

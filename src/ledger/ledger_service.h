@@ -10,6 +10,7 @@
 
 #include "base/file.h"
 #include "ledger/nodes/membership.h"
+#include "wire/address.h"
 #include "wire/tls/trust.h"
 
 namespace harrow {
@@ -73,6 +74,8 @@ class LedgerService {
   // Whether this node's etcd member has caught up and votes.
   bool is_voter() const;
 
+  // Of the nodes that vote or are about to, in the newest roster that this node has heard of.
+  std::vector<Address> voters() const;
   // Of the newest roster that this node has heard of: see roster.h.
   std::uint32_t era() const;
 

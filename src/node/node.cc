@@ -173,7 +173,7 @@ struct Node::Parts {
   GangPort gang_port{server};
   GangMemory gang_memory{gang_allowance(config.memory_cap)};
   Disk disk{config.data / "store", config.disk_budget};
-  BlobStore blobs{self, disk, server, client};
+  BlobStore blobs{self, disk, server, client, [this] { return ledger_service.voters(); }};
   CaptureStore captures{self, disk, server, client};
   const NodeParts shared{.ledger = ledger_service.ledger(),
                          .server = server,

@@ -200,22 +200,12 @@ inline constexpr double kWorkToTrustPace = 0.1;
 
 // --- Background care (care/)
 
-// The repairer looks for missing copies this often, and has sound-looking ones read through at
-// most this often. On a large store each takes at most the given share of its time. The blobs of a
-// holder that has lost a copy are read without rest, for a scrub's period at a stretch.
+// The repairer looks for missing copies this often, in at most the given share of its time. A
+// repair of a checkpoint that has failed is tried again after the longer time. See
+// care/repair/tunables.h.
 inline constexpr Seconds kRepairPeriod{1};
 inline constexpr Seconds kScrubPeriod{10};
 inline constexpr double kCareTimeShare = 0.1;
-// But the rests in one round of the scrub add up to no more than this, however large the store.
-inline constexpr Seconds kLongestScrubRest{24 * 3600};
-// Checking a file takes about as long as reading this much more.
-inline constexpr Bytes kScrubWeightOfAFile = 1 * MiB;
-// How often a long round notes its place in the ledger, for the next repairer.
-inline constexpr Seconds kScrubRecordInterval{60};
-// The most endangered blobs that are held in memory, at about 400 bytes each.
-inline constexpr std::size_t kBlobsPerRepairRound = 2048;
-// Repairs do without a holder for this long after waiting for it in vain, which takes 5 s.
-inline constexpr Seconds kSilentHolderRest{20};
 // The repairer sends a large echo to so many nodes this often, but to none that answers more than
 // once in a scrub's period. One that misses so many in a row counts as gone.
 inline constexpr std::size_t kHolderEchoes = 24;
@@ -246,9 +236,9 @@ inline constexpr std::size_t kRollCallSize = 32;
 // read through, if a third of the time is enough for that.
 inline constexpr Seconds kCheckpointCarePeriod{2};
 inline constexpr Seconds kCheckpointScrubPeriod{20};
-// A worn capture of this size is rebuilt by one of its holders. The repairer mends the eight or so
-// smaller ones that a node held in less than the round that asking would take.
-inline constexpr Bytes kLeastCaptureToHandOut = 16 * MiB;
+// The captures of a checkpoint of this size are rebuilt and moved by their holders. The repairer
+// mends a smaller one in less than the round that asking would take.
+inline constexpr Bytes kLeastCheckpointToHandOut = 16 * MiB;
 inline constexpr std::size_t kManifestsPerPage = 8;
 // A voter that has left repairs to another, since it could not mend a checkpoint while a node or
 // two were silent, does not do so again for this long.

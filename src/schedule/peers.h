@@ -10,7 +10,7 @@
 namespace harrow {
 
 inline Peer peer_of(const NodeProfile& node) {
-  return {node.id, node.host, Address::parse(node.address), node.draining};
+  return {node.id, node.host, Address::parse(node.address), node.draining, node.rack};
 }
 
 inline Peer peer_of(const Borrowed& member) {

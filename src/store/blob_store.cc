@@ -8,6 +8,7 @@
 #include "base/file_chunks.h"
 #include "store/folders.h"
 #include "store/roll_call.h"
+#include "store/scrubber.h"
 #include "store/transfer/blob_download.h"
 #include "store/transfer/routes.h"
 #include "store/transfer/spread.h"
@@ -22,23 +23,13 @@ constexpr char kJobHeader[] = "harrow-job";
 // "result", or "other".
 constexpr char kKindHeader[] = "harrow-kind";
 
-// Has a node fetch a blob from those that hold it, and then check and sync its copy.
-struct TakeCopy {
-  static constexpr char kName[] = "take-copy";
-  using Reply = Done;
-
-  NodeId node;
-  Blob blob;
-  std::vector<std::pair<NodeId, std::string>> sources;  // With their addresses.
-};
-
 struct LookForCopies {
   static constexpr char kName[] = "look-for-copies";
-  // Those for which the node has no file, each with whether it has set a damaged one aside.
+  // Those for which the node has no good copy, each with whether it has a damaged one.
   using Reply = std::vector<std::pair<Blob, bool>>;
 
   NodeId node;
-  std::vector<Blob> blobs;
+  std::vector<std::pair<Blob, bool>> blobs;  // Each with whether its scrub is due.
 };
 
 std::optional<Digest> digest_if_readable(const File& file) {
@@ -68,37 +59,47 @@ std::vector<Peer> live_holders(const StoredBlob& stored, const std::vector<Peer>
   return holders;
 }
 
-// Chooses three holders, from `confirmed` if their hosts allow, and sends the others `copy_to`.
+}  // namespace
+
+BlobStore::BlobStore(Peer self, Disk& disk, HttpServer& server, HttpClient& client,
+                     std::function<std::vector<Address>()> voters)
+    : self_(std::move(self)),
+      disk_(disk),
+      client_(client),
+      voters_(std::move(voters)),
+      downloads_(std::make_shared<store::Downloads>()),
+      scrubber_(std::make_unique<store::Scrubber>(std::bind_front(&BlobStore::scrub, this))) {
+  add_routes(server);
+}
+
+BlobStore::~BlobStore() = default;
+
+// Chooses three holders, from `confirmed` if their places allow, and sends the others `copy_to`.
 // Each may be silent for `usually`, and at most for `at_most`, besides the time to answer at all.
-std::vector<NodeId> make_copies(HttpClient& client, const Blob& blob,
-                                const std::function<HttpCall(const Peer&)>& copy_to,
-                                Seconds usually, Seconds at_most,
-                                const std::vector<Peer>& confirmed, const std::vector<Peer>& live,
-                                std::stop_token stop,
-                                const std::function<std::vector<Peer>()>& all_live = {}) {
+std::vector<NodeId> BlobStore::make_copies(const Blob& blob,
+                                           const std::function<HttpCall(const Peer&)>& copy_to,
+                                           Seconds usually, Seconds at_most,
+                                           const std::vector<Peer>& confirmed,
+                                           const std::vector<Peer>& live, std::stop_token stop,
+                                           const std::function<std::vector<Peer>()>& all_live) {
   const auto request = [&](std::size_t, const Peer& peer) -> std::optional<HttpCall> {
     if (has_node(confirmed, peer.id)) return std::nullopt;
     return copy_to(peer);
   };
-  store::SpreadTask task{kBlobCopies, store::in_random_order(live, confirmed), request,
+  const std::vector<Address> voters = voters_ ? voters_() : std::vector<Address>();
+  const auto marked = [&](std::vector<Peer> peers) {
+    for (Peer& peer : peers) peer.voter |= std::ranges::count(voters, peer.address) > 0;
+    return peers;
+  };
+  store::SpreadTask task{kBlobCopies, marked(store::in_random_order(live, confirmed)), request,
                          store::kBlobPatience + usually, store::kGiveUpAfter + at_most};
-  task.all_candidates = all_live;
-  store::SpreadResult result = store::spread(client, task, std::move(stop));
+  if (all_live) task.all_candidates = [&] { return marked(all_live()); };
+  store::SpreadResult result = store::spread(client_, task, std::move(stop));
   if (result.holders.empty()) {
     throw Unavailable("cannot store {} on {} nodes: {} of {} failed ({})", format_bytes(blob.size),
                       kBlobCopies, result.failed.size(), result.candidates, result.last_error);
   }
   return std::move(result.holders);
-}
-
-}  // namespace
-
-BlobStore::BlobStore(Peer self, Disk& disk, HttpServer& server, HttpClient& client)
-    : self_(std::move(self)),
-      disk_(disk),
-      client_(client),
-      downloads_(std::make_shared<store::Downloads>()) {
-  add_routes(server);
 }
 
 void BlobStore::add_routes(HttpServer& server) {
@@ -135,30 +136,23 @@ void BlobStore::add_routes(HttpServer& server) {
   serve<LookForCopies>(server, Lane::kDisk, [this](const LookForCopies& request) {
     store::check_addressee(request.node, self_.id);
     LookForCopies::Reply missing;
-    for (const Blob& blob : request.blobs) {
-      if (std::filesystem::exists(path_of(blob))) continue;
-      const bool damaged = std::filesystem::exists(path_of_damaged(blob));
-      // It may have been taken back between the two looks.
-      if (damaged || !std::filesystem::exists(path_of(blob))) missing.emplace_back(blob, damaged);
+    for (const auto& [blob, scrub_is_due] : request.blobs) {
+      if (const auto damaged = look_for(blob, scrub_is_due)) missing.emplace_back(blob, *damaged);
     }
     return missing;
   });
-  serve_deferred<TakeCopy>(server, Lane::kDisk, [this](TakeCopy request, Responder<Done> reply) {
+  serve_deferred<TakeCopies>(server, Lane::kDisk, [this](TakeCopies request, auto reply) {
     store::check_addressee(request.node, self_.id);
-    std::vector<Peer> sources;
-    for (const auto& [id, address] : request.sources) {
-      sources.push_back({.id = id, .address = Address::parse(address)});
-    }
     const std::lock_guard lock(copier_mutex_);
     if (copying_) throw Unavailable("it is busy with another copy");
     if (copier_.joinable()) copier_.join();
     copying_ = true;
     try {
-      copier_ = std::jthread([=, this, blob = request.blob](std::stop_token stop) {
+      copier_ = std::jthread([=, this, copies = std::move(request.copies)](std::stop_token stop) {
         try {
-          take_copy(blob, sources, stop);
+          const TakeCopies::Reply errors = take_copies(copies, stop);
           copying_ = false;
-          reply(Done{});
+          reply(errors);
         } catch (const std::exception& error) {
           copying_ = false;
           reply.fail(error);
@@ -196,8 +190,8 @@ StoredBlob BlobStore::put(const JobId& job, const Path& path, const std::vector<
                     .source = content};
   };
   const Seconds syncing = store::disk_time(blob.size);
-  return {blob, make_copies(client_, blob, upload, syncing, syncing, confirmed, live,
-                            std::move(stop), all_live)};
+  return {blob,
+          make_copies(blob, upload, syncing, syncing, confirmed, live, std::move(stop), all_live)};
 }
 
 std::optional<Path> BlobStore::find(const Blob& blob) {
@@ -286,10 +280,12 @@ HoldersWord BlobStore::ask_holders(const StoredBlob& stored, const std::vector<P
 }
 
 MissingCopies BlobStore::look_for_copies(const std::vector<StoredBlob>& blobs,
-                                         const std::vector<Peer>& asked, std::stop_token stop) {
-  std::map<NodeId, std::vector<Blob>> by_holder;
+                                         const std::vector<Peer>& asked, std::stop_token stop,
+                                         const std::set<Blob>& to_scrub) {
+  std::map<NodeId, std::vector<std::pair<Blob, bool>>> by_holder;
   for (const auto& [blob, holders] : blobs) {
-    for (const NodeId& holder : holders) by_holder[holder].push_back(blob);
+    const bool scrub_is_due = to_scrub.contains(blob);
+    for (const NodeId& holder : holders) by_holder[holder].emplace_back(blob, scrub_is_due);
   }
   std::vector<Address> addresses;
   std::vector<LookForCopies> questions;
@@ -304,7 +300,7 @@ MissingCopies BlobStore::look_for_copies(const std::vector<StoredBlob>& blobs,
   for (std::size_t i = 0; i < answers.size(); ++i) {
     if (const auto& reply = answers[i].reply) {
       for (const auto& [blob, damaged] : *reply) {
-        missing.blobs.insert(blob);
+        missing.blobs[blob].insert(questions[i].node);
         if (damaged) missing.damaged.insert(blob);
       }
     } else {
@@ -315,23 +311,10 @@ MissingCopies BlobStore::look_for_copies(const std::vector<StoredBlob>& blobs,
 }
 
 std::vector<NodeId> BlobStore::repair(const StoredBlob& stored, const std::vector<Peer>& live,
-                                      std::stop_token stop,
-                                      const std::function<void(const NodeId&)>& on_loss,
-                                      const std::function<void(const NodeId&)>& on_silence) {
+                                      std::stop_token stop) {
   const Blob& blob = stored.blob;
   const auto began = Clock::now();
   const HoldersWord word = ask_holders(stored, live, stop);
-  if (on_loss) {
-    std::ranges::for_each(word.lacking, on_loss);
-    std::ranges::for_each(word.failing, on_loss);
-  }
-  if (on_silence && !word.confirmed.empty() && Clock::now() - began >= CallOptions().timeout) {
-    for (const Peer& holder : live_holders(stored, live)) {
-      const bool answered =
-          has_node(word.confirmed, holder.id) || std::ranges::count(word.lacking, holder.id) > 0;
-      if (!answered) on_silence(holder.id);
-    }
-  }
   std::vector<Peer> confirmed = word.confirmed;
   if (confirmed.empty()) {
     // A node that once fetched the blob may still have it. Each attempt asks some others.
@@ -353,8 +336,7 @@ std::vector<NodeId> BlobStore::repair(const StoredBlob& stored, const std::vecto
     throw Unavailable("none of its {} holders has a good copy and answers", stored.holders.size());
   }
 
-  TakeCopy order{.blob = blob};
-  for (const Peer& source : sources) order.sources.emplace_back(source.id, source.address.text());
+  TakeCopies order{.copies = {{blob, store::in_random_order(sources)}}};
   const auto order_copy = [&](const Peer& peer) {
     order.node = peer.id;
     return make_call(peer.address, order, store::kLongestTransfer);
@@ -367,7 +349,7 @@ std::vector<NodeId> BlobStore::repair(const StoredBlob& stored, const std::vecto
   std::erase_if(confirmed, may_be_safe_to_stop);
   const Seconds at_disk_rate = store::disk_time(blob.size);
   const StoredBlob repaired{
-      blob, make_copies(client_, blob, order_copy, 2 * at_disk_rate,
+      blob, make_copies(blob, order_copy, 2 * at_disk_rate,
                         2 * at_disk_rate + Seconds(blob.size / store::kTrickleRate), confirmed,
                         places, stop)};
   // A copy that has waited long for the others may have been collected, since no record names it.
@@ -378,10 +360,47 @@ std::vector<NodeId> BlobStore::repair(const StoredBlob& stored, const std::vecto
   return repaired.holders;
 }
 
-void BlobStore::take_copy(const Blob& blob, const std::vector<Peer>& sources,
-                          std::stop_token stop) {
-  fetch(blob, sources, {}, std::move(stop));
-  if (!confirm(blob)) throw Corrupt("its disk has damaged a copy of {} bytes", blob.size);
+// All are fetched before any is synced, so that they share the commits of the file system's
+// journal.
+TakeCopies::Reply BlobStore::take_copies(const std::vector<TakeCopies::Copy>& copies,
+                                         std::stop_token stop) {
+  const auto began = Clock::now();
+  TakeCopies::Reply errors;
+  std::vector<Blob> taken;
+  for (const auto& [blob, sources] : copies) {
+    std::string& why_not = errors.emplace_back();
+    try {
+      if (!verify(blob) || scrubber_->failed_last_read(blob)) download_copy(blob, {sources}, stop);
+      if (!check_on_disk(blob)) throw Corrupt("its disk has damaged a copy of {} bytes", blob.size);
+      taken.push_back(blob);
+    } catch (const Error& error) {
+      why_not = error.what();
+    }
+    if (Clock::now() - began > store::kLongestCopyBatch || stop.stop_requested()) break;
+  }
+  if (taken.empty() && !errors.empty()) throw Unavailable("{}", errors.front());
+  sync(taken);
+  return errors;
+}
+
+// Nothing if there is a copy that is not known to be bad. Otherwise whether there is a bad one.
+std::optional<bool> BlobStore::look_for(const Blob& blob, bool scrub_is_due) {
+  const Path path = path_of(blob);
+  std::error_code absent;
+  const auto written = std::filesystem::last_write_time(path, absent);
+  const bool damaged =
+      absent ? std::filesystem::exists(path_of_damaged(blob)) : scrubber_->failed_last_read(blob);
+  if (damaged || (!absent && (scrub_is_due || scrubber_->distrusts(written)))) {
+    scrubber_->read_soon(blob);
+  }
+  // It may have been taken back between the two looks. A disk that cannot tell makes this throw.
+  if (damaged || (absent && !std::filesystem::exists(path))) return damaged;
+  return std::nullopt;
+}
+
+// A copy that was collected while it waited says nothing against the disk.
+bool BlobStore::scrub(const Blob& blob) {
+  return check_on_disk(blob) || !(has_damaged(blob) || std::filesystem::exists(path_of(blob)));
 }
 
 // A copy may be the last, so it is set aside only if two reads agree that its bytes are wrong.
@@ -447,6 +466,7 @@ void BlobStore::remove_damaged_except(const Blob& blob) try {
 void BlobStore::remove(const Blob& blob) {
   remove_damaged(blob);
   store::discard(path_of(blob));
+  scrubber_->forget(blob);
 }
 
 void BlobStore::remove_if_older(const Blob& blob, Seconds age) {
@@ -495,16 +515,29 @@ void BlobStore::keep(const Blob& blob, File& file) {
 }
 
 bool BlobStore::confirm(const Blob& blob) {
+  if (!check_on_disk(blob)) return false;
+  sync({blob});  // It may be a fetched copy.
+  return true;
+}
+
+// A good copy's age begins anew.
+bool BlobStore::check_on_disk(const Blob& blob) {
   std::error_code ignored;
   if (std::filesystem::exists(path_of(blob), ignored)) forget_cached(File::open(path_of(blob)));
   if (!verify(blob)) return false;
-  std::unique_lock lock(renaming_);
-  File file = File::open(path_of(blob));
-  ::futimens(file.descriptor(), nullptr);
-  lock.unlock();
-  file.sync();  // It may be a fetched copy.
-  store::sync_way_to(file.path(), disk_.folder());
+  scrubber_->forget(blob);
+  const std::lock_guard lock(renaming_);
+  ::futimens(File::open(path_of(blob)).descriptor(), nullptr);
   return true;
+}
+
+void BlobStore::sync(const std::vector<Blob>& blobs) {
+  std::set<Path> folders{disk_.folder()};
+  for (const Blob& blob : blobs) {
+    File::open(path_of(blob)).sync();
+    folders.insert({folder_of(blob.job), folder_of(blob.job).parent_path()});
+  }
+  std::ranges::for_each(folders, sync_folder);
 }
 
 // A disk may give the same wrong bytes twice, and the right ones later.

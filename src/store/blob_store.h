@@ -23,6 +23,7 @@ namespace harrow {
 
 namespace store {
 class Downloads;
+class Scrubber;
 struct BlobSources;
 }  // namespace store
 
@@ -57,18 +58,38 @@ struct HoldersWord {
 };
 
 struct MissingCopies {
-  std::set<Blob> blobs;    // Some holder has no file for each of these.
-  std::set<Blob> damaged;  // Those of them that it has set aside, and may yet read rightly.
+  std::map<Blob, std::set<NodeId>> blobs;  // Each with the holders that have no good copy.
+  std::set<Blob>
+      damaged;  // Those of them that a holder has read wrongly, and may yet read rightly.
   std::set<NodeId> silent;
+};
+
+// Has a node fetch blobs from those that hold them, and then check and sync its copies.
+struct TakeCopies {
+  static constexpr char kName[] = "take-copies";
+  // Why each copy failed, or an empty text. Those beyond its end were not begun, for lack of time.
+  // If none succeeds, the call fails instead.
+  using Reply = std::vector<std::string>;
+
+  struct Copy {
+    Blob blob;
+    std::vector<Peer> sources;  // In the order in which to try them.
+  };
+
+  NodeId node;
+  std::vector<Copy> copies;
 };
 
 class BlobStore {
  public:
   // Adds its routes, so before server.start(). Stop the server before destroying this.
-  BlobStore(Peer self, Disk& disk, HttpServer& server, HttpClient& client);
+  // `voters` gives the addresses of the voters' nodes, as far as this node knows them.
+  BlobStore(Peer self, Disk& disk, HttpServer& server, HttpClient& client,
+            std::function<std::vector<Address>()> voters = {});
+  ~BlobStore();
 
   // Takes over `file`, which is on the store's disk (Disk::scratch_path). Returns once three nodes
-  // have synced it, on three hosts if so many answer. Otherwise throws Unavailable. If `live` is
+  // have synced it, placed as placement.h says. Otherwise throws Unavailable. If `live` is
   // only a sample, `all_live` lists the nodes to go on to when too few of those take it.
   StoredBlob put(const JobId& job, const Path& file, const std::vector<Peer>& live,
                  std::stop_token stop = {}, const WritersCheck& check = {},
@@ -103,20 +124,18 @@ class BlobStore {
   HoldersWord ask_holders(const StoredBlob& stored, const std::vector<Peer>& live,
                           std::stop_token stop = {});
 
-  // Has the holders that are in `asked` only look for their files, which shows a wiped or old disk
-  // but no damage. For a page of blobs at a time.
+  // Has the holders that are in `asked` only look for their files, which shows a wiped or old disk,
+  // and the damage that they know of. They then read those `to_scrub` through, in the background.
+  // For a page of blobs at a time.
   MissingCopies look_for_copies(const std::vector<StoredBlob>& blobs,
-                                const std::vector<Peer>& asked, std::stop_token stop = {});
+                                const std::vector<Peer>& asked, std::stop_token stop = {},
+                                const std::set<Blob>& to_scrub = {});
 
   // Has the live holders check their copies, makes up any that are missing, and returns the three
   // that hold it now. Runs on any node, and no byte passes through that one. Throws Unavailable if
-  // it cannot. Either way, `on_loss` is first told of each holder that answers that it has no good
-  // copy or with an error, and `on_silence` of each that was waited for in vain while another had
-  // one. A node that is being drained may remain a holder, but never becomes one.
+  // it cannot. A node that is being drained may remain a holder, but never becomes one.
   std::vector<NodeId> repair(const StoredBlob& stored, const std::vector<Peer>& live,
-                             std::stop_token stop = {},
-                             const std::function<void(const NodeId&)>& on_loss = {},
-                             const std::function<void(const NodeId&)>& on_silence = {});
+                             std::stop_token stop = {});
 
   // Reads the local copy through, perhaps from the page cache. One that is damaged on the disk too
   // is set aside, where it counts as missing, but comes back if it is ever read rightly. Does not
@@ -153,7 +172,17 @@ class BlobStore {
   void note_result(const JobId& job);
   Path download_copy(const Blob& blob, const store::BlobSources& sources, std::stop_token stop);
   bool confirm(const Blob& blob);
-  void take_copy(const Blob& blob, const std::vector<Peer>& sources, std::stop_token stop);
+  bool check_on_disk(const Blob& blob);
+  void sync(const std::vector<Blob>& blobs);
+  bool scrub(const Blob& blob);
+  std::optional<bool> look_for(const Blob& blob, bool scrub_is_due);
+  TakeCopies::Reply take_copies(const std::vector<TakeCopies::Copy>& copies, std::stop_token stop);
+  std::vector<NodeId> make_copies(const Blob& blob,
+                                  const std::function<HttpCall(const Peer&)>& copy_to,
+                                  Seconds usually, Seconds at_most,
+                                  const std::vector<Peer>& confirmed, const std::vector<Peer>& live,
+                                  std::stop_token stop,
+                                  const std::function<std::vector<Peer>()>& all_live = {});
   void set_aside(const Blob& blob, const File& file);
   bool take_back(const Blob& blob);
   void make_room_for(const Blob& blob, const std::vector<Peer>& sources, std::stop_token stop);
@@ -161,10 +190,12 @@ class BlobStore {
   const Peer self_;
   Disk& disk_;
   HttpClient& client_;
+  const std::function<std::vector<Address>()> voters_;
   const std::shared_ptr<store::Downloads> downloads_;
   // So that removing a damaged or surplus copy cannot hit one that a repair has just counted on.
   std::mutex renaming_;
-  // For a repair. It takes one copy at a time, and the repairer then turns to another node.
+  const std::unique_ptr<store::Scrubber> scrubber_;
+  // For a repair. It takes one batch at a time, and the repairer then turns to another node.
   std::atomic<bool> copying_ = false;
   std::mutex copier_mutex_;
   std::jthread copier_;

@@ -384,30 +384,63 @@ TEST(Blobs, OneThatIsDatedInTheFutureAgesFromNow) {
   EXPECT_GT(nodes[0].blobs.list(kJob).at(0).age, Seconds{0});
 }
 
-TEST(Blobs, RepairNamesAHolderWhoseDiskGivesOnlyErrors) {
-  LocalStores nodes(4);
-  const StoredBlob stored = put(nodes);
-  HttpServer broken({{"127.0.0.1", 0}, "secret"});
-  serve<store::ConfirmBlob>(broken, Lane::kDisk, [](const store::ConfirmBlob&) -> bool {
-    throw Unavailable("Input/output error");
-  });
-  broken.start();
-  std::vector<Peer> live = nodes.peers();
-  std::ranges::find(live, stored.holders[1], &Peer::id)->address = broken.address();
-  std::vector<NodeId> named;
-  nodes[0].blobs.repair(stored, live, {}, [&](const NodeId& holder) { named.push_back(holder); });
-  EXPECT_THAT(named, UnorderedElementsAre(stored.holders[1]));
+// The holders that come to say that they lack `stored`, once there are so many.
+std::set<NodeId> await_lacking(LocalStores& nodes, const StoredBlob& stored, std::size_t count,
+                               const std::set<Blob>& to_scrub) {
+  std::set<NodeId> lacking;
+  for (int look = 0; look < 3000 && lacking.size() < count; ++look) {
+    std::this_thread::sleep_for(Seconds{0.01});
+    lacking =
+        nodes[0].blobs.look_for_copies({stored}, nodes.peers(), {}, to_scrub).blobs[stored.blob];
+  }
+  return lacking;
 }
 
-TEST(Blobs, RepairNamesAHolderWhoseCopyIsDamagedButNotOneThatIsDead) {
+TEST(Blobs, TheScrubNamesAHolderWhoseDiskGivesOnlyErrors) {
+  LocalStores nodes(4);
+  const StoredBlob stored = put(nodes);
+  make_unreadable(nodes[stored.holders[1]], stored.blob);
+  EXPECT_THAT(await_lacking(nodes, stored, 1, {stored.blob}),
+              UnorderedElementsAre(stored.holders[1]));
+}
+
+TEST(Blobs, TheScrubNamesAHolderWhoseCopyIsDamagedButNotOneThatIsDead) {
   LocalStores nodes(4);
   const StoredBlob stored = put(nodes);
   nodes[stored.holders[1]].corrupt();
   nodes[stored.holders[2]].kill();
-  std::vector<NodeId> named;
-  nodes[stored.holders[0]].blobs.repair(stored, nodes.peers(), {},
-                                        [&](const NodeId& holder) { named.push_back(holder); });
-  EXPECT_THAT(named, UnorderedElementsAre(stored.holders[1]));
+  EXPECT_THAT(await_lacking(nodes, stored, 1, {stored.blob}),
+              UnorderedElementsAre(stored.holders[1]));
+}
+
+TEST(Blobs, OneBadCopyHasTheOthersOnItsDiskReadBeforeTheyAreDue) {
+  LocalStores nodes(3);
+  const StoredBlob due = put(nodes, "due"), other = put(nodes, "other");
+  nodes[1].corrupt();
+  ASSERT_THAT(await_lacking(nodes, due, 1, {due.blob}), UnorderedElementsAre(NodeId{"n1"}));
+  EXPECT_THAT(await_lacking(nodes, other, 1, {}), UnorderedElementsAre(NodeId{"n1"}));
+}
+
+TEST(Blobs, CopiesFromBeforeTheStartAreReadBeforeTheyAreDue) {
+  LocalStores nodes(3);
+  const StoredBlob stored = put(nodes);
+  const Path copy = nodes[1].blobs.find(stored.blob).value();
+  nodes[1].corrupt();
+  std::filesystem::last_write_time(copy, last_write_time(copy) - std::chrono::hours(1));
+  EXPECT_THAT(await_lacking(nodes, stored, 1, {}), UnorderedElementsAre(NodeId{"n1"}));
+}
+
+TEST(Blobs, NotAllCopiesGoToVoters) {
+  LocalStores nodes(6);
+  StoreNode& sender = nodes.add();
+  std::vector<Address> voters{sender.peer.address};
+  for (std::size_t node = 0; node < 5; ++node) voters.push_back(nodes[node].peer.address);
+  HttpServer unstarted({{"127.0.0.1", 0}, "secret"});
+  BlobStore blobs(sender.peer, sender.disk, unstarted, sender.client, [&] { return voters; });
+  for (int i = 0; i < 10; ++i) {
+    EXPECT_THAT(blobs.put(kJob, sender.write_scratch(std::to_string(i)), nodes.peers()).holders,
+                testing::Contains(NodeId{"n5"}));
+  }
 }
 
 TEST(Blobs, ADamagedOrMisnamedUploadIsNotKept) {

@@ -47,9 +47,9 @@ std::optional<WornCapture> Rebuilder::next() const {
 std::optional<CapturePlacement> Rebuilder::rebuild(const WornCapture& worn,
                                                    const std::vector<Peer>& live,
                                                    std::stop_token stop) try {
-  const auto& [ticket, checkpoint, rank, placement] = worn;
+  const auto& [ticket, checkpoint, rank, placement, misplaced] = worn;
   const ShardStates states = store_.check_shards(checkpoint, rank, placement, live, stop);
-  if (health_of(states) == CaptureHealth::kWhole) return placement;
+  if (health_of(states) == CaptureHealth::kWhole && !misplaced) return placement;
   if (!is_readable(states)) return std::nullopt;
   return store_.mend(checkpoint, rank, placement, states, live, stop);
 } catch (const std::exception& error) {

@@ -18,6 +18,7 @@ struct WornCapture {
   CheckpointId checkpoint;
   Rank rank = 0;
   CapturePlacement placement;
+  bool misplaced = false;  // Its shards are to move even if all are there.
 };
 
 struct RebuildCaptures {

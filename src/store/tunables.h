@@ -1,6 +1,9 @@
 // The sizes and times of the store. Times only decide when to try elsewhere, never what is safe.
 #pragma once
 
+#include <algorithm>
+#include <cmath>
+
 #include "base/units.h"
 
 namespace harrow::store {
@@ -88,6 +91,23 @@ inline constexpr Seconds kFetchingRelayPatience{5};
 inline constexpr double kRelayDiskTimes = 24;
 // The source of a blob of this size is logged.
 inline constexpr Bytes kLoggedDownload = 1 * MiB;
+
+// ---- Repair and scrub ----
+
+// A node begins no further copy of a batch after this long, so that those it has made are recorded.
+inline constexpr Seconds kLongestCopyBatch{2};
+
+// How often the files of a store of this size are read through, for one slow disk's worth of
+// reading in the whole cluster: from 10 s to 23 hours. Each interval divides all longer ones.
+inline Seconds scrub_interval(Bytes stored) {
+  constexpr Seconds kLeast{10};
+  constexpr double kMostDoublings = 13;
+  const double doublings = std::ceil(std::log2(disk_time(stored) / kLeast));
+  return kLeast * std::exp2(std::clamp(doublings, 0.0, kMostDoublings));
+}
+
+// Copies that wait to be read on one node, at about 150 bytes each.
+inline constexpr std::size_t kMostWaitingScrubs = 1024;
 
 // ---- Shards ----
 

@@ -28,6 +28,8 @@ struct Peer {
   std::string host;  // Names the machine: nodes that share one may fail together.
   Address address;
   bool draining = false;  // It is given files only if no other node will take them.
+  std::string rack;       // Nodes that share one may fail together too. Empty if none is named.
+  bool voter = false;     // Set only where the copies of a file are placed.
 
   auto operator<=>(const Peer&) const = default;
 };

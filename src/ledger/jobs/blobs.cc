@@ -5,6 +5,8 @@
 namespace harrow {
 namespace {
 
+constexpr char kFileCountsKey[] = "care/files";
+
 BlobEntry blob_entry_of(const Entry& entry) {
   return {.job = job_keys::job_in(entry.key, job_keys::kBlobs),
           .blob = decode<BlobRecord>(entry.value),
@@ -49,11 +51,25 @@ std::vector<BlobNeed> read_blob_needs(Ledger& ledger, const std::vector<JobId>& 
 
 bool replace_holders(Ledger& ledger, const BlobEntry& entry, std::vector<NodeId> holders,
                      std::vector<Condition> fences) {
+  Transaction change{.conditions = std::move(fences)};
+  add_new_holders(change, entry, std::move(holders));
+  return ledger.commit_or_throw(change).committed();
+}
+
+void add_new_holders(Transaction& change, const BlobEntry& entry, std::vector<NodeId> holders) {
   const BlobRecord record{entry.blob.digest, entry.blob.size, std::move(holders)};
-  fences.push_back(modified_at(entry.key, entry.modified));
-  return ledger
-      .commit_or_throw({.conditions = std::move(fences), .puts = {{entry.key, encode(record)}}})
-      .committed();
+  change.conditions.push_back(modified_at(entry.key, entry.modified));
+  change.puts.push_back({entry.key, encode(record)});
+}
+
+// A cluster that has never lacked a copy has no such key.
+void publish_file_counts(Ledger& ledger, const FileCounts& counts, const Condition& in_office) {
+  if (read_file_counts(ledger) == counts) return;
+  ledger.commit_or_throw({.conditions = {in_office}, .puts = {{kFileCountsKey, encode(counts)}}});
+}
+
+FileCounts read_file_counts(Ledger& ledger) {
+  return decode_entry<FileCounts>(ledger.get(kFileCountsKey)).value_or(FileCounts{});
 }
 
 }  // namespace harrow

@@ -35,4 +35,19 @@ std::vector<BlobNeed> read_blob_needs(Ledger& ledger, const std::vector<JobId>& 
 bool replace_holders(Ledger& ledger, const BlobEntry& entry, std::vector<NodeId> holders,
                      std::vector<Condition> fences);
 
+// The same for several entries at once: `change` then holds only while this one is unchanged.
+void add_new_holders(Transaction& change, const BlobEntry& entry, std::vector<NodeId> holders);
+
+// What the repairer found in its last inventory.
+struct FileCounts {
+  std::uint64_t under_copied = 0;  // They have one or two good copies on live nodes.
+  std::uint64_t lost = 0;          // They have none.
+  std::uint64_t misplaced = 0;     // They have three, which could be further apart.
+
+  bool operator==(const FileCounts&) const = default;
+};
+
+void publish_file_counts(Ledger& ledger, const FileCounts& counts, const Condition& in_office);
+FileCounts read_file_counts(Ledger& ledger);
+
 }  // namespace harrow

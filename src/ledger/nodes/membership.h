@@ -28,6 +28,7 @@ struct DiskRoom {
 // What a node says about itself.
 struct NodeProfile {
   static constexpr std::size_t kFirstFields = 12;
+
   NodeId id;
   std::string disk;     // Random, and kept in the node's folder: it changes when that is wiped.
   std::string host;     // Nodes with the same one fail together.
@@ -41,6 +42,7 @@ struct NodeProfile {
   bool draining = false;  // Set in the ledger, by its operator. The node itself does not know.
   DiskRoom disk_room;
   std::uint32_t format = 6;  // Of its build.
+  std::string rack;          // Its hosts fail together. Empty if the operator names none.
 
   bool operator==(const NodeProfile&) const = default;
 };

@@ -101,6 +101,8 @@ void CheckpointCare::survey(const Manifest& manifest, Record& record, std::vecto
   const Placement placement(*live);
   const std::vector<ShardStates> states =
       parts_.captures.look_for_shards(manifest.id, manifest.captures, answering(*live), stop);
+  Bytes size = 0;
+  for (const CapturePlacement& capture : manifest.captures) size += capture.size;
   bool whole = true;
   for (Rank rank = 0; rank < states.size(); ++rank) {
     const CapturePlacement& capture = manifest.captures[rank];
@@ -108,12 +110,12 @@ void CheckpointCare::survey(const Manifest& manifest, Record& record, std::vecto
     const std::size_t missing = count_missing(capture, states[rank]);
     whole &=
         health_of(states[rank]) == CaptureHealth::kWhole && !watch.suspect && !watch.failed_with;
-    const bool worn = missing > 0 || watch.suspect;
-    const bool wants =
-        worn || manifest.lost_capture == rank || placement.should_move_shards(capture.holders);
-    const bool urgent = wants && watch.failed_with != missing;
-    if (urgent && worn && watch.failed_rebuilds < schedule::kAttempts &&
-        hand_out(manifest, rank, states[rank], missing, *live)) {
+    const bool misplaced = placement.should_move_shards(capture.holders);
+    const bool worn = missing > 0 || watch.suspect || misplaced;
+    const bool urgent = (worn || manifest.lost_capture == rank) && watch.failed_with != missing;
+    if (urgent && worn && size >= kLeastCheckpointToHandOut &&
+        watch.failed_rebuilds < schedule::kAttempts &&
+        hand_out({0, manifest.id, rank, capture, misplaced}, states[rank], missing, *live)) {
       continue;
     }
     if (urgent || watch.due <= Clock::now()) {
@@ -141,19 +143,18 @@ std::size_t CheckpointCare::count_missing(const CapturePlacement& placement,
 }
 
 // Whether one of its holders is to rebuild it.
-bool CheckpointCare::hand_out(const Manifest& manifest, Rank rank, const ShardStates& states,
+bool CheckpointCare::hand_out(const store::WornCapture& worn, const ShardStates& states,
                               std::size_t missing, const LiveNodes::Snapshot& live) {
-  const CapturePlacement& capture = manifest.captures[rank];
-  if (capture.size < kLeastCaptureToHandOut || !is_readable(states)) return false;
+  if (!is_readable(states)) return false;
   const auto self = parts_.self();
   std::vector<Peer> rebuilders;
   for (std::size_t shard = 0; shard < states.size(); ++shard) {
-    const NodeId& holder = capture.holders[shard];
+    const NodeId& holder = worn.placement.holders[shard];
     if (states[shard] != ShardState::kThere || (self && holder == self->profile.id)) continue;
     rebuilders.push_back(peer_of(live.at(holder).profile));
   }
   if (rebuilders.empty()) return false;
-  rebuilds_.want(manifest.id, rank, capture, missing, rebuilders);
+  rebuilds_.want(worn, missing, rebuilders);
   return true;
 }
 
@@ -204,8 +205,12 @@ void CheckpointCare::commit_rebuilds(const CheckpointId& checkpoint,
   }
   if (!parts_.ledger.commit_or_throw(change).committed()) return;
   record.mended = true;
+  const auto live = live_.snapshot();
+  const Placement rule(*live);
   for (const auto& [worn, placement] : mended) {
-    record.watches[worn.rank] = {.due = after_rest({}, kCheckpointScrubPeriod)};
+    Watch& watch = record.watches[worn.rank] = {.due = after_rest({}, kCheckpointScrubPeriod)};
+    // The better places may be full or out of reach, so it is not moved again at once.
+    if (worn.misplaced && rule.should_move_shards(placement->holders)) watch.failed_with = 0;
     rebuilds_.settle(worn);
     if (placement->holders.size() == worn.placement.holders.size()) continue;
     hang_detection::beat();

@@ -7,8 +7,8 @@
 // mended first. The rest of the work gets a short turn in each round, the longest due first:
 // captures whose repair has failed, and reading the others through.
 //
-// Large captures that are worn are rebuilt by their holders, side by side (rebuilds.h). The
-// repairer mends such a one itself only after they have failed.
+// The captures of a large checkpoint are rebuilt and moved by their holders, side by side
+// (rebuilds.h). The repairer mends such a one itself only after they have failed.
 //
 // Only a capture's holders change, and whether it is lost, by compare-and-swap on the manifest, so
 // a checkpoint that was superseded meanwhile never comes back. It has a thread of its own, since a
@@ -69,8 +69,8 @@ class CheckpointCare {
   void survey(const schedule::Manifest& manifest, Record& record, std::vector<Task>& tasks,
               std::stop_token stop);
   std::size_t count_missing(const CapturePlacement& placement, const ShardStates& states);
-  bool hand_out(const schedule::Manifest& manifest, Rank rank, const ShardStates& states,
-                std::size_t missing, const LiveNodes::Snapshot& live);
+  bool hand_out(const store::WornCapture& worn, const ShardStates& states, std::size_t missing,
+                const LiveNodes::Snapshot& live);
   void collect_rebuilds(std::stop_token stop);
   void give_up(const Rebuilds::Outcome& outcome, Record& record);
   void commit_rebuilds(const CheckpointId& checkpoint, const std::vector<Rebuilds::Outcome>& mended,

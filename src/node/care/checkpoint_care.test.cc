@@ -1,6 +1,5 @@
 #include "node/care/checkpoint_care.h"
 
-#include <gtest/gtest-spi.h>
 #include <spdlog/sinks/ringbuffer_sink.h>
 #include <spdlog/spdlog.h>
 
@@ -278,7 +277,7 @@ class CareOfLargeCheckpoints : public CareOfCheckpoints {
     return read == content_;
   }
 
-  const std::string content_ = random_content(kLeastCaptureToHandOut);
+  const std::string content_ = random_content(kLeastCheckpointToHandOut);
 };
 
 TEST_F(CareOfLargeCheckpoints, CapturesAreRebuiltAwayFromTheRepairer) {
@@ -332,7 +331,7 @@ TEST_F(CareOfLargeCheckpoints, TheCapturesAreSharedOutAndARebuilderThatIsGoneIsG
   const std::vector<Peer> holders = nodes_.peers(manifest.captures[0].holders);
   Rebuilds rebuilds;
   for (Rank rank = 0; rank < 3; ++rank) {
-    rebuilds.want(manifest.id, rank, manifest.captures[rank], 1, {&holders[0], &holders[3]});
+    rebuilds.want({0, manifest.id, rank, manifest.captures[rank]}, 1, {&holders[0], &holders[3]});
   }
   nodes_[holders[0].id].kill();
   const auto outcomes = rebuilds.ask(nodes_[0].client, nodes_.peers(), {});
@@ -340,8 +339,18 @@ TEST_F(CareOfLargeCheckpoints, TheCapturesAreSharedOutAndARebuilderThatIsGoneIsG
   EXPECT_FALSE(outcomes[0].mended);
 }
 
-// A known issue, which is expected to fail: see journal/bugs/N402-shards-rebuilt-by-one-node.md.
-TEST_F(CareOfLargeCheckpoints, ShardsAreNotYetMovedAwayFromTheRepairerForADrain) {
+TEST_F(CareOfLargeCheckpoints, ManySmallCapturesAreRebuiltAwayFromTheRepairer) {
+  commit(save(std::vector<std::size_t>(divide_up(kLeastCheckpointToHandOut, kContent.size()), 1)));
+  evict(ledger_, live_[0]);
+  nodes_[0].wipe();
+  kill(3);
+  LiveNodes others(ledger_);
+  const CheckpointCare care(parts_, others);
+  ASSERT_TRUE(eventually([&] { return logged("is protected again"); }));
+  EXPECT_FALSE(std::filesystem::exists(nodes_[0].disk.folder()));
+}
+
+TEST_F(CareOfLargeCheckpoints, ShardsAreMovedAwayFromTheRepairerForADrain) {
   commit(save_large({1}));
   evict(ledger_, live_[0]);
   nodes_[0].wipe();
@@ -349,8 +358,9 @@ TEST_F(CareOfLargeCheckpoints, ShardsAreNotYetMovedAwayFromTheRepairerForADrain)
   LiveNodes others(ledger_);
   const CheckpointCare care(parts_, others);
   ASSERT_TRUE(eventually([&] { return logged("is protected again"); }));
-  const bool passed_through_it = std::filesystem::exists(nodes_[0].disk.folder());
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(passed_through_it), "passed_through_it");
+  EXPECT_FALSE(std::filesystem::exists(nodes_[0].disk.folder()));
+  EXPECT_THAT(committed().captures[0].holders,
+              testing::Not(testing::Contains(live_[3].profile.id)));
 }
 
 }  // namespace

@@ -116,7 +116,7 @@ void add_copies(const NodeParts& parts, const NodeId& node, Duties& duties) {
   const auto count_page = [&] {
     copies += page.size();
     const MissingCopies missing = parts.blobs.look_for_copies(page, asked);
-    for (const Blob& blob : missing.blobs) {
+    for (const auto& [blob, holders] : missing.blobs) {
       copies -= std::ranges::count(page, blob, &StoredBlob::blob);
     }
     if (!missing.damaged.empty()) damaged = missing.damaged.begin()->job;

@@ -18,11 +18,6 @@ Placement::Placement(const LiveNodes::Snapshot& live) : live_(live) {
   hosts_ = hosts.size();
 }
 
-bool Placement::should_move_copies(const std::vector<NodeId>& holders) const {
-  return some_can_be_relieved(holders) ||
-         (hosts_ > 0 && most_on_one_host(holders) > divide_up(kBlobCopies, hosts_));
-}
-
 bool Placement::should_move_shards(const std::vector<NodeId>& holders) const {
   return some_can_be_relieved(holders) ||
          (hosts_ > 1 && most_on_one_host(holders) > store::kParityShards);

@@ -1,4 +1,4 @@
-// Whether copies and shards, though all are there, should move: off a node that is being drained,
+// Whether a capture's shards, though all are there, should move: off a node that is being drained,
 // or apart, since there are now more hosts. Pure. The store then chooses the new places.
 #pragma once
 
@@ -11,8 +11,6 @@ class Placement {
   // `live` must outlive this.
   explicit Placement(const LiveNodes::Snapshot& live);
 
-  // They should be on three hosts, or on all that there are.
-  bool should_move_copies(const std::vector<NodeId>& holders) const;
   // No host should have more than may be lost, unless it is the only one.
   bool should_move_shards(const std::vector<NodeId>& holders) const;
 

@@ -12,14 +12,6 @@ LiveNodes::Snapshot nodes(std::initializer_list<std::string> names) {
   return live;
 }
 
-TEST(Placement, CopiesMoveApartOnlyWhileThereAreHostsToSpare) {
-  const std::vector<NodeId> on_one{{"a1"}, {"a2"}, {"a3"}}, on_two{{"a1"}, {"a2"}, {"b1"}};
-  EXPECT_FALSE(Placement(nodes({"a1", "a2", "a3", "a4"})).should_move_copies(on_one));
-  EXPECT_TRUE(Placement(nodes({"a1", "a2", "a3", "b1"})).should_move_copies(on_one));
-  EXPECT_FALSE(Placement(nodes({"a1", "a2", "a3", "b1"})).should_move_copies(on_two));
-  EXPECT_TRUE(Placement(nodes({"a1", "a2", "b1", "c1"})).should_move_copies(on_two));
-}
-
 TEST(Placement, NoHostKeepsThreeShardsIfThereIsAnother) {
   const std::vector<NodeId> three{{"a1"}, {"a2"}, {"a3"}}, two{{"a1"}, {"a2"}, {"b1"}};
   EXPECT_FALSE(Placement(nodes({"a1", "a2", "a3"})).should_move_shards(three));
@@ -27,14 +19,13 @@ TEST(Placement, NoHostKeepsThreeShardsIfThereIsAnother) {
   EXPECT_FALSE(Placement(nodes({"a1", "a2", "b1", "c1"})).should_move_shards(two));
 }
 
-TEST(Placement, ADrainingNodeKeepsItsCopyOnlyIfNobodyCanTakeIt) {
+TEST(Placement, ADrainingNodeKeepsItsShardOnlyIfNobodyCanTakeIt) {
   const std::vector<NodeId> holders{{"a1"}, {"a2"}, {"a3"}};
   auto live = nodes({"a1", "a2", "a3", "a4"});
   live[{"a1"}].profile.draining = true;
-  EXPECT_TRUE(Placement(live).should_move_copies(holders));
   EXPECT_TRUE(Placement(live).should_move_shards(holders));
   live.erase({"a4"});
-  EXPECT_FALSE(Placement(live).should_move_copies(holders));
+  EXPECT_FALSE(Placement(live).should_move_shards(holders));
 }
 
 }  // namespace

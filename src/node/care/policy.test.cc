@@ -10,31 +10,8 @@ namespace {
 const NodeId kA{"a"}, kB{"b"}, kC{"c"}, kD{"d"};
 const BlobRecord kResult{digest(bytes_of("result")), 6, {kA, kB, kC}};
 
-LiveNodes::Snapshot live(std::map<NodeId, Revision> incarnations) {
-  LiveNodes::Snapshot nodes;
-  for (const auto& [id, revision] : incarnations) nodes[id].incarnation = {revision};
-  return nodes;
-}
-
 LocalBlob copy_of(std::string_view content, Seconds age) {
   return {{JobId{"j"}, digest(bytes_of(content)), content.size()}, age};
-}
-
-TEST(Repair, IsNeededWhenAHolderIsGoneOrHasRestarted) {
-  EXPECT_FALSE(needs_repair(kResult, live({{kA, 1}, {kB, 2}, {kC, 3}, {kD, 9}}), {3}));
-  EXPECT_TRUE(needs_repair(kResult, live({{kA, 1}, {kB, 2}, {kD, 3}}), {3}));
-  EXPECT_TRUE(needs_repair(kResult, live({{kA, 1}, {kB, 2}, {kC, 4}}), {3}));
-}
-
-TEST(Scrub, RestsForWhatItReadButNotForASilentHolder) {
-  EXPECT_EQ(scrub_cost(Seconds(0.1), KiB), Seconds(0.1));
-  EXPECT_EQ(scrub_cost(Seconds(100), 100 * GiB), Seconds(100));
-  EXPECT_LT(scrub_cost(Seconds(10), KiB), 2 * kRepairPeriod);
-}
-
-TEST(Scrub, TheRestsOfARoundAreBoundedHoweverLargeTheStore) {
-  EXPECT_EQ(scrub_rest(Seconds(1), GiB, 10 * GiB), Seconds(9));
-  EXPECT_LE(100'000 * scrub_rest(Seconds(1), GiB, 100'000 * GiB), kLongestScrubRest + Seconds(1));
 }
 
 TEST(Collection, SparesEverythingOfAJobThatMayStillRun) {

@@ -19,13 +19,14 @@ Seconds time_for_one_of(const std::vector<store::WornCapture>& captures) {
 
 }  // namespace
 
-void Rebuilds::want(const CheckpointId& checkpoint, Rank rank, const CapturePlacement& placement,
-                    std::size_t missing, const std::vector<Peer>& rebuilders) {
-  Rebuild& rebuild = rebuilds_[{checkpoint, rank}];
-  if (rebuild.worn.placement != placement) {
+void Rebuilds::want(const store::WornCapture& worn, std::size_t missing,
+                    const std::vector<Peer>& rebuilders) {
+  Rebuild& rebuild = rebuilds_[{worn.checkpoint, worn.rank}];
+  if (rebuild.worn.placement != worn.placement) {
     const auto load = [&](const Peer& peer) { return loads_[peer.id]; };
     rebuild.rebuilder = std::ranges::min(store::in_random_order(rebuilders), {}, load).id;
-    rebuild.worn = {random_word(), checkpoint, rank, placement};
+    rebuild.worn = worn;
+    rebuild.worn.ticket = random_word();
     ++loads_[rebuild.rebuilder];
   }
   rebuild.missing = missing;

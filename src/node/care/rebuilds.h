@@ -14,9 +14,9 @@ class Rebuilds {
   };
 
   // In every round, for as long as the capture needs it. It goes to the one of `rebuilders` that
-  // has the fewest.
-  void want(const CheckpointId& checkpoint, Rank rank, const CapturePlacement& placement,
-            std::size_t missing, const std::vector<Peer>& rebuilders);
+  // has the fewest, under a ticket that is drawn here.
+  void want(const store::WornCapture& worn, std::size_t missing,
+            const std::vector<Peer>& rebuilders);
 
   // Ends a round, and drops what was not wanted in it. An outcome comes again until it is settled.
   std::vector<Outcome> ask(HttpClient& client, const std::vector<Peer>& live, std::stop_token stop);

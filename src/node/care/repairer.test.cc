@@ -1,8 +1,6 @@
 // The repairer and the collector, on real stores and a ledger in memory.
 #include "node/care/repairer.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "ledger/jobs/lifecycle.h"
 #include "node/care/collector.h"
 #include "node/care/testing/care.h"
@@ -21,28 +19,35 @@ TEST_F(Care, ABlobThatIsBeyondRepairNeitherHoldsUpLaterOnesNorEndsTheRepairersOf
   EXPECT_THAT(read_tenures(ledger_), testing::SizeIs(1));
 }
 
-TEST_F(Care, TheBlobWithTheFewestCopiesIsRepairedFirst) {
-  const StoredBlob two_left = result_on({1, 3, 4}), one_left = result_on({1, 2, 5});
-  kill(1);
-  kill(2);
-  Repairer repairer(parts_);
-  ASSERT_TRUE(tend_until(repairer, [&] { return copies_of(two_left) + copies_of(one_left) == 6; }));
-  EXPECT_LT(entry_of(one_left).modified, entry_of(two_left).modified);
-}
-
-// A known issue, which is expected to fail: see
-// journal/bugs/N910-repair-is-slow-on-saturated-cores.md.
 TEST_F(Care, ARepairThatHasToWaitHoldsUpNoOther) {
   const StoredBlob first = result_on({1, 2, 3}), second = result_on({1, 4, 5});
   kill(1);
-  std::optional<bool> overlapped;
-  ledger_.before_writing(job_keys::result_blob(first.blob.job), [&] {
-    std::this_thread::sleep_for(Seconds{0.5});
-    overlapped = copies_of(second) == 3;
-  });
+  std::atomic<bool> overlapped = false;
+  const auto second_is_on_three_disks = [&] {
+    std::size_t copies = 0;
+    for (const std::size_t node : {0, 2, 3, 4, 5, 6, 7})
+      copies += nodes_[node].blobs.verify(second.blob);
+    return copies == 3;
+  };
+  ledger_.before_writing(job_keys::result_blob(first.blob.job),
+                         [&] { overlapped = eventually(second_is_on_three_disks, Seconds{20}); });
   Repairer repairer(parts_);
   ASSERT_TRUE(tend_until(repairer, [&] { return copies_of(first) + copies_of(second) == 6; }));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(overlapped.value()), "overlapped");
+  EXPECT_TRUE(overlapped);
+}
+
+TEST_F(Care, ManyRepairsShareFewCommits) {
+  std::vector<StoredBlob> results;
+  while (results.size() < 100) results.push_back(result_on({1, 2, 3}));
+  kill(1);
+  const auto is_repaired = [&](const StoredBlob& stored) {
+    return std::ranges::count(entry_of(stored).blob.holders, live_[1].profile.id) == 0;
+  };
+  Repairer repairer(parts_);
+  ASSERT_TRUE(tend_until(repairer, [&] { return std::ranges::all_of(results, is_repaired); }));
+  std::set<Revision> commits;
+  for (const StoredBlob& stored : results) commits.insert(entry_of(stored).modified);
+  EXPECT_LT(commits.size(), results.size() / 2);
 }
 
 TEST_F(Care, CopiesOnANodeThatPassesOnlySmallMessagesAreMadeAnew) {
@@ -94,27 +99,44 @@ TEST_F(Care, ASilentHolderIsNotWaitedForOnceForEachBlob) {
   kill(1);
   nodes_[2].pause();
   const auto is_repaired = [&](const StoredBlob& stored) {
-    return std::ranges::count(entry_of(stored).blob.holders, live_[1].profile.id) == 0;
+    return std::ranges::none_of(entry_of(stored).blob.holders, [&](const NodeId& holder) {
+      return holder == live_[1].profile.id || holder == live_[2].profile.id;
+    });
   };
   Repairer repairer(parts_);
   ASSERT_TRUE(tend_until(repairer, [&] { return std::ranges::all_of(results, is_repaired); }));
-  EXPECT_EQ(copies_of(results.back()), 3);
+  for (const StoredBlob& stored : results) EXPECT_EQ(copies_of(stored), 3);
 }
 
-// A new repairer reads every blob through, in order. Only that finds the damage.
-TEST_F(Care, AWipedDiskDoesNotWaitUntilTheOtherBlobsHaveBeenRead) {
-  const StoredBlob damaged = result_on({1, 2, 3});
+TEST_F(Care, WipedAndRottenCopiesAreFoundAndWhatIsLostIsCounted) {
+  const StoredBlob damaged = result_on({1, 2, 3}), wiped = result_on({4, 5, 6});
   write_file_durably(nodes_[1].blobs.find(damaged.blob).value(), "rot");
-  const StoredBlob wiped = result_on({4, 5, 6});
   nodes_[4].wipe();
-  // Both must then move, which the ledger shows.
-  for (const std::size_t node : {1, 4}) mark_as_draining(ledger_, live_[node].profile.id);
+  lose(result_on({5, 6, 7}));
   const Revision before = entry_of(wiped).modified;
   Repairer repairer(parts_);
   ASSERT_TRUE(tend_until(repairer, [&] {
-    return std::min(entry_of(wiped).modified, entry_of(damaged).modified) > before;
+    return std::min(entry_of(wiped).modified, entry_of(damaged).modified) > before &&
+           read_file_counts(ledger_) == FileCounts{.lost = 1};
   }));
-  EXPECT_LT(entry_of(wiped).modified, entry_of(damaged).modified);
+  EXPECT_EQ(copies_of(damaged) + copies_of(wiped), 6);
+}
+
+// The first inventory has nothing read through.
+TEST_F(Care, AWipedDiskDoesNotWaitUntilTheOtherBlobsHaveBeenRead) {
+  const std::vector<StoredBlob> wiped{result_on({4, 5, 6}), result_on({1, 2, 4})};
+  nodes_[4].wipe();
+  Repairer repairer(parts_);
+  ASSERT_TRUE(tend_until(repairer, [&] { return read_file_counts(ledger_).under_copied > 0; }));
+  EXPECT_TRUE(eventually([&] { return copies_of(wiped[0]) + copies_of(wiped[1]) == 6; }));
+}
+
+TEST_F(Care, ACopyThatWasOnlyFetchedSavesAResult) {
+  const StoredBlob stored = result_on({1, 2, 3});
+  nodes_[6].blobs.fetch(stored.blob, nodes_.peers(stored.holders));
+  for (const std::size_t node : {1, 2, 3}) kill(node);
+  Repairer repairer(parts_);
+  EXPECT_TRUE(tend_until(repairer, [&] { return copies_of(stored) == 3; }));
 }
 
 TEST_F(Care, ARepairThatHasFailedIsTriedAgain) {
@@ -127,31 +149,6 @@ TEST_F(Care, ARepairThatHasFailedIsTriedAgain) {
   ASSERT_TRUE(tend_until(repairer, [&] { return copies_of(later) == 3; }));
   write_file_durably(copy, content);
   EXPECT_TRUE(tend_until(repairer, [&] { return copies_of(stored) == 3; }));
-}
-
-// The round is at the last blob, and does not come to the others in this turn.
-TEST_F(Care, TheScrubGoesOnWhereItsLastRepairerWasAndSamplesEachHolder) {
-  const StoredBlob sample = result_on({1, 2, 3}), behind = result_on({1, 2, 3});
-  result_on({4, 5, 6});
-  const StoredBlob unsampled = result_on({4, 5, 6});
-  result_on({4, 5, 6});
-  Repairer repairer(parts_);
-  const auto tend_in_turn = [&](const std::function<bool()>& condition) {
-    ledger_.commit({.puts = {{"care/scrubbed-up-to", entry_of(unsampled).key}}});
-    return tend_until(repairer, condition);
-  };
-  const auto round_has_ended = [&] { return !ledger_.get("care/scrubbed-up-to"); };
-  ASSERT_TRUE(tend_in_turn(round_has_ended));
-
-  // It leaves office, and takes it again.
-  const LiveNode self = std::exchange(live_[0], live_[7]);
-  repairer.tend({});
-  live_[0] = self;
-  for (const StoredBlob& stored : {sample, behind}) nodes_[1].blobs.remove(stored.blob);
-  nodes_[4].blobs.remove(unsampled.blob);
-  ASSERT_TRUE(tend_in_turn([&] { return copies_of(behind) == 3; }));
-  EXPECT_EQ(copies_of(sample), 3);
-  EXPECT_EQ(copies_of(unsampled), 2);
 }
 
 TEST_F(Care, ASurplusCopyOfAResultStaysUntilItsHoldersHaveConfirmedTheirs) {

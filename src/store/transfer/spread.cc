@@ -5,6 +5,7 @@
 #include <random>
 #include <ranges>
 
+#include "store/placement.h"
 #include "store/roll_call.h"
 #include "store/transfer/lag.h"
 #include "store/tunables.h"
@@ -12,8 +13,8 @@
 namespace harrow::store {
 namespace {
 
-// One silent node is that node's fault; two suggest that their host is gone.
-constexpr int kSilencesOfALostHost = 2;
+// One silent node is that node's fault; two suggest that their host or rack is gone.
+constexpr std::size_t kSilencesOfALostHost = 2;
 
 class Spreader {
  public:
@@ -81,15 +82,21 @@ class Spreader {
     if (unused_.empty()) go_beyond_sample();
     if (unused_.empty()) return;
 
-    auto crowding = crowding_apart_from(part);
+    const std::vector<const Peer*> others = places_apart_from(part);
+    std::vector<const Peer*> silent = silent_;
+    if (!part.trying.empty()) silent.push_back(&peer(part.trying.back()));
     const auto crowd = [&](Candidate candidate) {
-      return std::pair(peer(candidate).draining, crowding[peer(candidate).host]);
+      const Peer& place = peer(candidate);
+      const Crowding silences = crowding_of(place, silent, 0);
+      return std::tuple(place.draining, silences.in_rack >= kSilencesOfALostHost,
+                        silences.on_host >= kSilencesOfALostHost,
+                        crowding_of(place, others, parts_.size()));
     };
     const Candidate chosen = std::ranges::min(unused_, {}, crowd);
     if (!part.trying.empty()) {
       const bool worse_host = crowd(chosen) > crowd(part.trying.back());
       if (worse_host && !all_lag(part, times * kPatienceForAHost)) return;
-      ++silences_[peer(part.trying.back()).host];
+      silent_ = silent;
     }
     std::erase(unused_, chosen);
     start(part, chosen);
@@ -103,20 +110,14 @@ class Spreader {
     part.trying.push_back(candidate);
   }
 
-  // By host: how much it should be avoided.
-  std::map<std::string_view, std::size_t> crowding_apart_from(const Part& part) const {
-    std::map<std::string_view, std::size_t> crowding;
+  std::vector<const Peer*> places_apart_from(const Part& part) const {
+    std::vector<const Peer*> places;
     for (const Part& other : parts_) {
       if (&other == &part) continue;
-      if (other.holder) ++crowding[peer(*other.holder).host];
-      for (const Candidate candidate : other.trying) ++crowding[peer(candidate).host];
+      if (other.holder) places.push_back(&peer(*other.holder));
+      for (const Candidate candidate : other.trying) places.push_back(&peer(candidate));
     }
-    auto silences = silences_;
-    if (!part.trying.empty()) ++silences[peer(part.trying.back()).host];
-    for (const auto& [host, count] : silences) {
-      if (count >= kSilencesOfALostHost) crowding[host] += parts_.size();
-    }
-    return crowding;
+    return places;
   }
 
   void settle(const HttpBatch::Finished& finished) {
@@ -171,13 +172,13 @@ class Spreader {
   }
 
   const SpreadTask& task_;
-  std::deque<Peer> candidates_;  // They stay in place, since `silences_` refers to their hosts.
+  std::deque<Peer> candidates_;  // They stay in place, since `silent_` refers to them.
   bool is_sample_ = task_.all_candidates != nullptr;
   HttpBatch batch_;
   Absences absences_;
   std::vector<Part> parts_;
   std::vector<Candidate> unused_;
-  std::map<std::string_view, int> silences_;  // By host.
+  std::vector<const Peer*> silent_;  // Each has been given a rival.
   const Clock::time_point began_ = Clock::now();
   std::size_t awarded_ = 0;
   Seconds awarded_after_{};  // The last of those.
