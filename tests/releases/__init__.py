@@ -1,0 +1,1 @@
+"""Stopped clusters of earlier releases, which every later one must open."""
