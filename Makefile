@@ -69,12 +69,14 @@ deployment: build wheel .venv/tools.stamp
 demo: build
 	.venv/bin/python -m bench.demo
 
-lint: .venv/tools.stamp
+lint: build/build.ninja .venv/tools.stamp
+	@tools/install-packages clang-tidy-19
 	@clang-format --dry-run --Werror $(CXX_FILES)
 	.venv/bin/ruff format --check
 	.venv/bin/ruff check
 	.venv/bin/python tools/check_includes.py
 	.venv/bin/python tools/check_links.py
+	JOBS=$(JOBS) .venv/bin/python tools/check_sources.py
 
 format: .venv/tools.stamp
 	@clang-format -i $(CXX_FILES)
