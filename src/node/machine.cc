@@ -1,5 +1,6 @@
 #include "node/machine.h"
 
+#include <fmt/core.h>
 #include <malloc.h>
 #include <openssl/crypto.h>
 #include <signal.h>
@@ -11,6 +12,7 @@
 #include <optional>
 
 #include "base/cores.h"
+#include "node/control_group.h"
 #include "node/tunables.h"
 
 namespace harrow {
@@ -36,22 +38,26 @@ std::string host_name() {
 unsigned usable_cores() {
   std::uint64_t cores = allowed_cores().size();
   if (cores == 0) cores = ::sysconf(_SC_NPROCESSORS_ONLN);
-  std::uint64_t quota = 0, period = 0;
-  if (std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period && period > 0) {
-    cores = std::min(cores, divide_up(quota, period));
-  }
-  return std::max<unsigned>(cores, 1);
+  return std::max<unsigned>(std::min(cores, read_group_limits().cores), 1);
 }
 
 Bytes available_memory() {
-  return std::min(read_size("/proc/meminfo", "MemAvailable:").value_or(UINT64_MAX), total_memory());
+  const Bytes of_host = read_size("/proc/meminfo", "MemAvailable:").value_or(total_memory());
+  return std::min(of_host, read_group_limits().free_memory);
 }
 
 Bytes total_memory() {
   const Bytes installed = ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE);
-  Bytes limit = 0;
-  return std::ifstream("/sys/fs/cgroup/memory.max") >> limit ? std::min(installed, limit)
-                                                             : installed;
+  return std::min(installed, read_group_limits().memory);
+}
+
+Bytes within_group_limit(Bytes cap) {
+  const GroupLimits limits = read_group_limits();
+  if (cap <= limits.memory) return cap;
+  const auto lowered = static_cast<Bytes>(kShareOfGroupLimit * limits.memory);
+  fmt::print(stderr, "warning: this process's control group allows {}, so it uses {}, not {}\n",
+             format_bytes(limits.memory), format_bytes(lowered), format_bytes(cap));
+  return lowered;
 }
 
 Bytes peak_private_memory() {

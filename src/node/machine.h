@@ -9,10 +9,13 @@ namespace harrow {
 
 std::string host_name();
 
-// These respect the process's control group, and the first its affinity.
+// These respect the process's control groups, and the first its affinity.
 unsigned usable_cores();
 Bytes available_memory();
 Bytes total_memory();
+
+// A cap that the control groups would kill the process for using is lowered, with a warning.
+Bytes within_group_limit(Bytes cap);
 
 // The most that this process has held, less the files that it maps now.
 Bytes peak_private_memory();

@@ -10,6 +10,10 @@ namespace harrow {
 // Below this, the process and one planning leave a gang nothing.
 inline constexpr Bytes kMinMemoryCap = 32 * MiB;
 
+// A cap beyond its control group's limit becomes this part of that. The rest is for etcd and
+// sockets.
+inline constexpr double kShareOfGroupLimit = 0.8;
+
 // Idle connections take up to 2 KiB each, and no plan counts them. They live on the margins of the
 // gang's and the planner's estimates, which shrink with the cap. So a node of the least cap keeps
 // 256, and one of 64 MiB enough for every node of a cluster of 1,000.

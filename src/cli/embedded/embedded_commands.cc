@@ -120,7 +120,8 @@ ExitCode RunCommand::run() const {
   if (parent) exit_with(*parent);
   tame_allocator();
   const ClusterProfile profile{
-      .memory = memory ? *memory : static_cast<Bytes>(kEmbeddedMemoryShare * available_memory()),
+      .memory = memory ? within_group_limit(*memory)
+                       : static_cast<Bytes>(kEmbeddedMemoryShare * available_memory()),
       .threads = threads,
       .embedded = true};
   const SearchResources resources{search.threads, search.memory.value_or(*profile.memory / 2)};
