@@ -68,6 +68,7 @@ def parse_arguments() -> argparse.Namespace:
     own.add_argument("--memory", help="each node's cap, such as 128MiB")
     own.add_argument("--threads", type=int, help="for computing, on each node")
     own.add_argument("--checkpoint-seconds", type=float)
+    own.add_argument("--tcp-only", action="store_true", help="nodes talk as if they were apart")
     own.add_argument("--slow", type=float, help="make one node this many times as slow")
 
     running = parser.add_argument_group("or a running cluster, which only --kills will harm")
@@ -104,6 +105,7 @@ def open_cluster(arguments: argparse.Namespace, workload: Workload) -> Iterator[
             memory,
             threads=arguments.threads,
             checkpoint_seconds=arguments.checkpoint_seconds or workload.checkpoint_seconds,
+            **({"tcp_only": True} if arguments.tcp_only else {}),  # Older commits lack it.
         ) as cluster:
             ready_seconds = round(time.monotonic() - began, 2)
             with one_node_slowed(cluster, arguments.slow):
@@ -166,6 +168,7 @@ def main() -> int:
         "at_once": arguments.at_once,
         "times": arguments.times,
         "whole_tensors": arguments.whole_tensors,
+        "tcp_only": arguments.tcp_only,
         "nodes": len(nodes),
         "cap_bytes": max(node.memory for node in nodes),
         "threads": max(node.threads for node in nodes),

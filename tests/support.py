@@ -17,6 +17,7 @@ from bench.workloads.lattice import Lattice
 from bench.workloads.problem import Problem
 from bench.workloads.standard import Recipe
 from harrow.command import find_program
+from harrow.tls import trusting
 
 CORES = len(os.sched_getaffinity(0))
 # Only ends a test that hangs. No test asserts speed.
@@ -114,10 +115,19 @@ def run_command(*arguments: Any) -> subprocess.CompletedProcess:
 def request(
     cluster: harrow.LocalCluster, method: str, path: str, node: int = 0, **arguments: Any
 ) -> httpx.Response:
-    """Plain HTTP, as the administrator unless `headers` are given."""
+    """As curl would send it, and as the administrator unless `headers` are given."""
     arguments.setdefault("headers", {"Authorization": f"Bearer {cluster.token}"})
-    url = f"http://{cluster.addresses[node]}{path}"
-    return httpx.request(method, url, timeout=PATIENCE_SECONDS, trust_env=False, **arguments)
+    with https_client(cluster, node) as client:
+        return client.request(method, path, **arguments)
+
+
+def https_client(cluster: harrow.LocalCluster, node: int = 0) -> httpx.Client:
+    return httpx.Client(
+        base_url=f"https://{cluster.addresses[node]}",
+        verify=trusting(cluster.ca_file),
+        timeout=PATIENCE_SECONDS,
+        trust_env=False,
+    )
 
 
 def processes_naming(folder: Path) -> list[int]:

@@ -7,7 +7,6 @@ import subprocess
 from contextlib import contextmanager
 from pathlib import Path
 
-import httpx
 import pytest
 
 import harrow
@@ -18,6 +17,7 @@ from .support import (
     assert_right,
     eventually,
     processes_naming,
+    request,
     run_command,
     submit,
 )
@@ -135,10 +135,7 @@ def test_a_lone_voter_that_is_restored_from_a_backup_denies_nothing(cluster, tmp
 
     def status_of(path: str, token: str = cluster.token) -> int:
         headers = {"Authorization": f"Bearer {token}"}
-        url = f"http://{cluster.addresses[0]}{path}"
-        return httpx.get(
-            url, headers=headers, timeout=PATIENCE_SECONDS, trust_env=False
-        ).status_code
+        return request(cluster, "GET", path, headers=headers).status_code
 
     with running(commands[:1]) as [founder]:
         eventually(lambda: client.nodes() and (ledger / "roster").exists())

@@ -8,12 +8,12 @@ import socket
 from collections.abc import Iterator
 from pathlib import Path
 
-import httpx
 import numpy as np
 import pytest
 
 import harrow
 from harrow.network import as_network
+from harrow.tls import verify_without_tls
 
 from . import hostile
 from .support import PATIENCE_SECONDS, eventually, request, run_command, strip
@@ -47,6 +47,7 @@ def upload(
         f"Content-Length: {announced or len(sent)}\r\n\r\n"
     )
     with socket.create_connection((host, int(port)), PATIENCE_SECONDS) as connection:
+        verify_without_tls(connection, token, PATIENCE_SECONDS)
         connection.sendall(head.encode() + sent)
         yield connection
 
@@ -127,13 +128,12 @@ def test_nor_can_one_who_has_a_key_compared_with_other_networks(cluster, client,
     with contextlib.ExitStack() as held:
         for node in range(3):
             occupy(held, cluster, node, token, hour_of_planning)
-        url = f"http://{cluster.addresses[-1]}/v1/jobs"
-        answer = httpx.post(url, content=hostile.ring(), headers=headers, timeout=PATIENCE_SECONDS)
+        answer = request(cluster, "POST", "/v1/jobs", -1, content=hostile.ring(), headers=headers)
         assert answer.status_code == 429
         assert "kept for other users" in answer.text
         # The share is asked for before anything else is done with a submission.
         options = b'{"x":1}\n' + hostile.ring()
-        answer = httpx.post(url, content=options, headers=headers, timeout=PATIENCE_SECONDS)
+        answer = request(cluster, "POST", "/v1/jobs", -1, content=options, headers=headers)
         assert answer.status_code == 429
         assert "kept for other users" in answer.text
 

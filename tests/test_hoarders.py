@@ -18,7 +18,8 @@ from .support import PATIENCE_SECONDS, assert_within_caps, submit_endless_job
 def cluster(request):
     """A node of this size takes 1,024 connections."""
     resource.setrlimit(resource.RLIMIT_NOFILE, 2 * resource.getrlimit(resource.RLIMIT_NOFILE)[1:])
-    with harrow.LocalCluster(5, memory="56MiB", tls=request.param == "tls") as cluster:
+    tls = request.param == "tls"
+    with harrow.LocalCluster(5, memory="56MiB", tls=tls, allow_http=not tls) as cluster:
         with MemoryWatch(cluster.client().nodes()) as watch:
             yield cluster
         assert_within_caps(watch)

@@ -8,6 +8,7 @@ import select
 import shutil
 import signal
 import socket
+import ssl
 import subprocess
 from pathlib import Path
 
@@ -15,6 +16,7 @@ import pytest
 
 import harrow
 from harrow.connection import Connection
+from harrow.tls import trusting
 
 from .strangers import Endpoint, listening
 from .support import PATIENCE_SECONDS, eventually, run_command
@@ -126,14 +128,39 @@ def test_another_users_relay_at_localhost_is_told_no_token(cluster, token_files,
             assert file.read_bytes().strip()[-16:] not in b"".join(heard)
 
 
-@pytest.mark.xfail(strict=True, reason="a known issue: without TLS, curl verifies no server")
 @pytest.mark.skipif(not shutil.which("curl"), reason="it needs curl")
-def test_curl_tells_an_impostor_no_token(token_files):
-    token, heard = token_files[0].read_text().strip(), []
+def test_curl_is_served_only_in_a_way_that_tells_an_impostor_no_token(cluster):
+    def curl(url: str) -> str:
+        flags = ["-s", "-m", "3", "--noproxy", "*", "--cacert", cluster.ca_file]
+        header = f"Authorization: Bearer {cluster.token}"
+        command = ["curl", *flags, "-H", header, f"{url}/v1/jobs"]
+        return subprocess.run(command, capture_output=True, text=True).stdout
+
+    assert '"jobs"' in curl(f"https://{cluster.addresses[0]}")
+    assert "use https" in curl(f"http://{cluster.addresses[0]}")
+    heard = []
     with listening(functools.partial(agree, heard)) as there:
-        header = f"Authorization: Bearer {token}"
-        subprocess.run(["curl", "-s", "--noproxy", "*", "-H", header, f"{there}/v1/jobs"])
-    assert token.encode() not in b"".join(heard)
+        curl(f"https://{there}")
+    assert heard and cluster.token.encode() not in b"".join(heard)
+
+
+def test_a_local_clusters_authority_vouches_for_nothing_beyond_loopback(cluster, tmp_path):
+    """A node with the cluster's secret can sign any name, but no client believes it."""
+    node = cluster.layout["nodes"][5]
+    address = node["address"].replace(".6:", ".7:")
+    command = [address if word == node["address"] else word for word in node["command"]]
+    command = [word.replace(str(Path(node["log"]).parent), str(tmp_path)) for word in command]
+    command[command.index("--id") + 1] = "forger"
+    with subprocess.Popen([*command, "--alias", "bank.example"]) as forger:
+        try:
+            eventually(lambda: (log := tmp_path / "log").exists() and "started" in log.read_text())
+            with (
+                socket.create_connection(endpoint(address)) as plain,
+                pytest.raises(ssl.SSLCertVerificationError, match="permitted subtree"),
+            ):
+                trusting(cluster.ca_file).wrap_socket(plain, server_hostname="bank.example")
+        finally:
+            forger.terminate()
 
 
 def test_a_wrong_token_is_reported_though_a_node_is_dead(cluster, tmp_path):

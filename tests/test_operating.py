@@ -11,13 +11,12 @@ from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from pathlib import Path
 
-import httpx
 import pytest
 
 import harrow
 from harrow.command import find_program
 
-from .support import PATIENCE_SECONDS, eventually, run_command, strip
+from .support import PATIENCE_SECONDS, eventually, request, run_command, strip
 
 BUILD = Path(find_program()).resolve().parent
 LOG_LIMIT = 16 << 20
@@ -300,11 +299,11 @@ def test_recover_and_the_doctor_do_not_take_another_clusters_ledger_for_theirs(
 def test_a_nodes_store_serves_no_node_of_another_cluster():
     with harrow.LocalCluster(nodes=5, memory="64MiB") as cluster:
         secret = Path(cluster.directory, "cluster.secret").read_text().strip()
-        reply = httpx.get(
-            f"http://{cluster.addresses[0]}/cluster/nodes/n0/blobs/j1/{32 * '0'}",
+        reply = request(
+            cluster,
+            "GET",
+            f"/cluster/nodes/n0/blobs/j1/{32 * '0'}",
             headers={"Authorization": f"Bearer {secret}", "Harrow-Cluster": 16 * "1"},
-            timeout=PATIENCE_SECONDS,
-            trust_env=False,
         )
     assert reply.status_code == 503 and "different clusters" in reply.text
 

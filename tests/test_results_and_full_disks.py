@@ -8,7 +8,7 @@ import pytest
 
 import harrow
 
-from .support import PATIENCE_SECONDS, eventually, request
+from .support import PATIENCE_SECONDS, eventually, https_client, request
 from .test_care import DISK, blobs_of, fill, good_copies
 
 # So long that most of it is still on its holders' disks while the client has read only a little.
@@ -49,11 +49,11 @@ def test_it_never_arrives_whole_if_it_is_damaged_on_its_way(cluster, job):
     copies = [
         file for _, file in good_copies(cluster, digest_of(cluster, job)) if job.id in str(file)
     ]
-    url = f"http://{cluster.addresses[0]}/v1/jobs/{job.id}/result"
     headers = {"Authorization": f"Bearer {cluster.token}"}
-    with httpx.stream(
-        "GET", url, headers=headers, timeout=PATIENCE_SECONDS, trust_env=False
-    ) as reply:
+    with (
+        https_client(cluster) as https,
+        https.stream("GET", f"/v1/jobs/{job.id}/result", headers=headers) as reply,
+    ):
         assert reply.status_code == 200
         for copy in copies:
             with copy.open("r+b") as file:

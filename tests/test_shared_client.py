@@ -14,6 +14,7 @@ import pytest
 import harrow
 from harrow import connection
 from harrow.connection import Connection
+from harrow.tls import verify_without_tls
 
 from . import hostile
 from .strangers import http, listening
@@ -114,6 +115,7 @@ def test_a_node_that_wakes_does_not_accept_an_upload_whose_client_has_gone(clust
     host, port = node["address"].split(":")
     body = hostile.with_options({"name": "given up"}, hostile.ring())
     with socket.create_connection((host, int(port)), PATIENCE_SECONDS) as upload:
+        verify_without_tls(upload, cluster.token, PATIENCE_SECONDS)
         os.kill(pid, signal.SIGSTOP)
         try:
             eventually(lambda: "State:\tT" in Path(f"/proc/{pid}/status").read_text())

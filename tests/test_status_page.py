@@ -30,7 +30,7 @@ def page(chromium):
 
 
 def url_of(cluster: harrow.LocalCluster, node: int = 0) -> str:
-    return f"http://{cluster.addresses[node]}/"
+    return f"https://{cluster.addresses[node]}/"
 
 
 def finished_job(client: harrow.Client, **options) -> harrow.Job:

@@ -29,7 +29,9 @@ class LocalCluster:
         queue_limit: Submissions are refused while this many jobs are unfinished (1,000).
         directory: For the nodes' disks and logs. By default a temporary one.
         core_flops, network_rate, disk_rate: Per second. They take the place of measured rates.
-        tls: Speak TLS, as a cluster across hosts must.
+        tls: Speak only TLS, as a cluster across hosts must. Every client then needs `ca_file`.
+        tcp_only: The nodes talk as if they were on separate hosts, encryption included.
+        allow_http: Serve curl and browsers without TLS. Unsafe if other users share the host.
     """
 
     def __init__(
@@ -46,11 +48,11 @@ class LocalCluster:
         core_flops: float | None = None,
         network_rate: float | None = None,
         disk_rate: float | None = None,
-        # Encrypts requests, and lets curl and browsers verify the nodes. It is off because traffic
-        # stays on loopback, and it took 8 to 13% more processor time
-        # (journal/decisions/operating.md). Turn it on if other users share the host
-        # (journal/bugs/C6-impostor.md).
+        # These three are off because the first two only cost time, and the last can leak a token.
+        # journal/bugs/F11-token-to-an-unverified-server.md says when to turn each on.
         tls: bool = False,
+        tcp_only: bool = False,
+        allow_http: bool = False,
     ):
         temporary = None
         if not directory:
@@ -69,8 +71,8 @@ class LocalCluster:
             queue_limit=queue_limit,
             parent=os.getpid(),
         )
-        if tls:
-            flags.append("--tls")
+        switches = {"--tls": tls, "--tcp-only": tcp_only, "--allow-http": allow_http}
+        flags += [switch for switch, is_on in switches.items() if is_on]
         try:
             #: The content of cluster.json: each node's address, folder, log and command.
             self.layout: dict[str, Any] = command.report("up", "--dir", self.directory, *flags)
@@ -81,6 +83,7 @@ class LocalCluster:
         self.addresses: list[str] = self.layout["addresses"]
         self.token: str = Path(self.layout["token_file"]).read_text().strip()
         self.ca_file: str = self.layout.get("ca_file", "")
+        self._speaks_only_tls = tls
         # At exit, not when this object is collected: `LocalCluster().client()` must go on working.
         self._stop = weakref.finalize(
             LocalCluster, _take_down, os.getpid(), self.directory, self.addresses[0], temporary
@@ -97,7 +100,7 @@ class LocalCluster:
 
     def client(self, node: str | None = None, **options: Any) -> Client:
         """A client with the administrator's token. Given a `node`'s id, it talks to no other."""
-        options.setdefault("ca_file", self.ca_file)
+        options.setdefault("ca_file", self.ca_file if self._speaks_only_tls else "")
         if node is None:
             return connect(self.addresses, self.token, **options)
         address = {entry["id"]: entry["address"] for entry in self.layout["nodes"]}[node]

@@ -22,9 +22,9 @@ void CertificateFolder::make_secrets() const {
   }
 }
 
-void CertificateFolder::make_authority() const {
+void CertificateFolder::make_authority(Reach reach) const {
   if (fs::exists(authority_file())) return;
-  write_file_durably(authority_file(), http_authority(read_secret(secret_file())));
+  write_file_durably(authority_file(), http_authority(read_secret(secret_file()), reach));
   fs::permissions(authority_file(), fs::perms::group_read | fs::perms::others_read,
                   fs::perm_options::add);
 }
@@ -69,7 +69,7 @@ ExitCode CertificatesCommand::run() const {
   const File lock = File::open(made.path);
   ::flock(lock.descriptor(), LOCK_EX);
   made.make_secrets();
-  made.make_authority();
+  made.make_authority(Reach::kAnywhere);
   made.check_privacy();
   fmt::print(
       "Give each host this folder, now or when it joins, and start its nodes with\n"

@@ -18,7 +18,7 @@ struct CertificateFolder {
 
   // These make what is missing, and change nothing that is there.
   void make_secrets() const;
-  void make_authority() const;
+  void make_authority(Reach reach) const;
 
   // Throws Refused if every user of this machine can read a secret.
   void check_privacy() const;

@@ -43,11 +43,11 @@ void check_addresses(const NodeConfig& config) {
 }
 
 // Besides its address: what a user is likely to type, also through a tunnel.
-std::vector<std::string> aliases_of(const NodeCommand& command) {
+std::vector<std::string> aliases_of(const NodeCommand& command, Reach reach) {
   std::vector<std::string> aliases = command.aliases;
   const std::string as_given = command.address.substr(0, command.address.find(':'));
   for (const std::string& name : {as_given, command.host, host_name()}) {
-    if (is_host_name(name)) aliases.push_back(name);
+    if (reach == Reach::kAnywhere && is_host_name(name)) aliases.push_back(name);
   }
   aliases.insert(aliases.end(), {"localhost", "127.0.0.1"});
   return aliases;
@@ -59,11 +59,16 @@ void set_up_tls(const NodeCommand& command, NodeConfig& config) {
   folder.check_privacy();
   config.secret = read_secret(folder.secret_file());
   config.admin_token = read_secret(folder.token_file());
-  config.credentials = http_credentials(config.secret, config.address.ip, aliases_of(command));
-  if (!config.trust->vouches_for(*config.credentials)) {
-    throw Refused("{} was not made from {}; copy the whole folder again",
-                  folder.authority_file().string(), folder.secret_file().string());
+  const Reach reach = config.trust->reach();
+  config.credentials =
+      http_credentials(config.secret, config.address.ip, aliases_of(command, reach));
+  if (config.trust->vouches_for(*config.credentials)) return;
+  if (reach == Reach::kLoopback && (!config.address.is_loopback() || !command.aliases.empty())) {
+    throw Refused("{} is good only for loopback; remove it, and run `harrow certificates {}`",
+                  folder.authority_file().string(), folder.path.string());
   }
+  throw Refused("{} was not made from {}; copy the whole folder again",
+                folder.authority_file().string(), folder.secret_file().string());
 }
 
 void set_up_plain(const NodeCommand& command, NodeConfig& config) {
@@ -82,6 +87,13 @@ void set_up_plain(const NodeCommand& command, NodeConfig& config) {
   check_not_planted(command.admin_token_file);
   config.secret = read_secret(command.secret_file);
   config.admin_token = read_secret(command.admin_token_file);
+  if (!command.https && !command.resources.tcp_only) return;
+  config.credentials =
+      http_credentials(config.secret, config.address.ip, aliases_of(command, Reach::kLoopback));
+  config.plain_http = PlainHttp::kAfterHello;
+  if (command.resources.tcp_only) {
+    config.trust = std::make_shared<Trust>(config.credentials->authority);
+  }
 }
 
 void check_listed_once(const std::vector<std::string>& texts) {
@@ -117,7 +129,8 @@ void find_founders(const NodeCommand& command, NodeConfig& config) {
 
 NodeConfig make_config(const NodeCommand& command) {
   const NodeResources& resources = command.resources;
-  check_memory_cap(resources.memory);
+  const Bytes memory_cap = within_group_limit(resources.memory);
+  check_memory_cap(memory_cap);
   const Address address = parse_node_address(command.address);
   NodeConfig config{
       .id = {command.id},
@@ -127,7 +140,7 @@ NodeConfig make_config(const NodeCommand& command) {
       .may_found = !command.rejoin,
       .data = std::filesystem::absolute(command.data),
       .disk_budget = resources.disk.value_or(UINT64_MAX),
-      .memory_cap = resources.memory,
+      .memory_cap = memory_cap,
       .threads = resources.threads,
       .host_cores = command.cores,
       .bound_cores = command.bind,

@@ -38,6 +38,10 @@ struct NodeCommand {
   Path certificates;
   Path secret_file;
   Path admin_token_file;
+  // With those two, curl and browsers must use TLS, and so verify the node. `harrow up` gives it.
+  // It is off because they need a ca.pem, which `harrow certificates` makes beside the secret. Turn
+  // it on if other users share the host (journal/bugs/F11-token-to-an-unverified-server.md).
+  bool https = false;
   Path log;  // Empty for standard error.
   // JSON lets a log collector read the fields, so turn it on if you run one. It is off because
   // people read text more easily. Its cost was lost in the noise (journal/decisions/operating.md).

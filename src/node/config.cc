@@ -8,7 +8,7 @@
 namespace harrow {
 
 Bytes tls_memory(const NodeConfig& config) {
-  if (!config.credentials) return 0;
+  if (!config.trust) return 0;
   return std::clamp(config.memory_cap / kCapPerTlsMemory, kTlsMemory, kAmpleTlsMemory);
 }
 

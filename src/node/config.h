@@ -10,6 +10,7 @@
 #include "base/ids.h"
 #include "plan/rates.h"
 #include "wire/address.h"
+#include "wire/http.h"
 #include "wire/tls/trust.h"
 
 namespace harrow {
@@ -43,8 +44,10 @@ struct NodeConfig {
 
   std::string secret;
   std::string admin_token;
-  // Both or neither. Without them the node speaks plain HTTP, and so only on loopback.
+  // Without these the node serves only plain HTTP, and so only on loopback.
   std::optional<Credentials> credentials;
+  PlainHttp plain_http = PlainHttp::kRefused;
+  // With it, all that the node sends to other nodes is encrypted. It needs credentials too.
   std::shared_ptr<const Trust> trust;
 
   // Is told why, from another thread, if the cluster has another format. Must not block.

@@ -72,7 +72,8 @@ HttpServerOptions server_options(const NodeConfig& config, Callers& callers,
       .check_peer = [&](const HttpRequest& request) { ledger_service.stamp().check_peer(request); },
       .tokens_named = std::bind_front(tokens_named, std::cref(config)),
       .advertised = config.address,
-      .admits_tunnels = !has_node_at_localhost(config)};
+      .admits_tunnels = !has_node_at_localhost(config),
+      .plain_http = config.plain_http};
 }
 
 // Traffic leaves from the node's own address, so that a firewall can tell a host's nodes apart.
@@ -170,7 +171,7 @@ struct Node::Parts {
                      if (trouble.empty()) ledger_service.require_present();
                      return trouble;
                    }}};
-  GangPort gang_port{server};
+  GangPort gang_port{server, {.encrypted = config.trust != nullptr}};
   GangMemory gang_memory{gang_allowance(config.memory_cap)};
   Disk disk{config.data / "store", config.disk_budget};
   BlobStore blobs{self, disk, server, client, [this] { return ledger_service.voters(); }};

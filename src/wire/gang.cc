@@ -19,11 +19,12 @@ Bytes gang_socket_bytes(Rank gang_size, Bytes memory_cap) {
   return 2 * (gang_size - 1) * link_buffer_bytes(gang_size, memory_cap);
 }
 
-GangPort::GangPort(HttpServer& server)
+GangPort::GangPort(HttpServer& server, LinkPolicy policy)
     : own_ip_(server.address().ip),
       lobby_(std::make_unique<wire::Lobby>(
-          wire::Signer(server.cluster_secret(),
-                       server.uses_tls() ? wire::MacKind::kGmac : wire::MacKind::kChecksum))) {
+          wire::Signer(server.cluster_secret(), policy.encrypted || server.speaks_only_tls()
+                                                    ? wire::Protection::kEncryption
+                                                    : wire::Protection::kChecksum))) {
   server.divert(wire::kGangFirstByte, [this](Socket socket) { lobby_->admit(std::move(socket)); });
 }
 

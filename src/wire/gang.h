@@ -38,11 +38,16 @@ class GangNotFormed : public GangBroken {
 Bytes link_buffer_bytes(Rank gang_size, Bytes memory_cap);
 Bytes gang_socket_bytes(Rank gang_size, Bytes memory_cap);
 
+// How a node's links carry their messages.
+struct LinkPolicy {
+  bool encrypted = false;  // They always are if the server speaks only TLS.
+};
+
 // One for each node. Gangs share the server's port.
 class GangPort {
  public:
   // Before server.start(). Stop the server before destroying this.
-  explicit GangPort(HttpServer& server);
+  explicit GangPort(HttpServer& server, LinkPolicy policy = {});
   ~GangPort();
 
   // Returns when this member is linked to all the others, which may call it earlier or later.

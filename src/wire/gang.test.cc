@@ -303,7 +303,7 @@ TEST(Gang, LinksAndRequestsLeaveFromTheNodesOwnAddress) {
 
 TEST(Gang, DamageToAnyByteOnTheWireBreaksTheGang) {
   LocalGang gang(2);
-  constexpr Bytes kContent = 4, kFrame = 8 + kContent + 8;
+  constexpr Bytes kContent = 4, kFrame = 8 + kContent + sizeof(wire::Tag);
   // Member 0 is played by hand. The last round damages nothing, and must succeed.
   for (Bytes damaged = 0; damaged <= kFrame; ++damaged) {
     auto forming = std::async([&] { return gang.port(1).form(gang.spec(1, Epoch{damaged}), 60s); });
@@ -311,11 +311,10 @@ TEST(Gang, DamageToAnyByteOnTheWireBreaksTheGang) {
     auto links = wire::link_up(gang.spec(0, Epoch{damaged}), "127.0.0.1", lobby, 60s, {});
     Message frame(kFrame + 1), in(kContent);
     frame[0] = std::byte{kContent};
-    wire::Mac mac(links[1][0].send_key);
-    mac.begin_message();
-    mac.add(std::span(frame).first(8 + kContent));
-    const std::uint64_t sum = mac.finish();
-    std::memcpy(&frame[8 + kContent], &sum, sizeof sum);
+    wire::Seal seal(links[1][0].send_key);
+    seal.begin_record(kContent);
+    const wire::Tag tag = seal.close(Transport::Buffers{in}, {});
+    std::memcpy(&frame[8 + kContent], &tag, sizeof tag);
     frame[damaged] ^= std::byte{0x10};
     links[1][0].socket.write(frame);
 
@@ -331,24 +330,27 @@ TEST(Gang, DamageToAnyByteOnTheWireBreaksTheGang) {
   }
 }
 
-TEST(Gang, WithTlsALinkTakesOnlyMessagesWithItsOwnMacInTheirOwnPlace) {
+TEST(Gang, WithTlsALinkTakesOnlyMessagesWithItsOwnTagInTheirOwnPlace) {
   LocalGang gang(2, http_credentials(LocalGang::kSecret, "127.0.0.1"));
-  exchange_everywhere(gang, {1, 15, 256 * KiB + 9, MiB});
+  exchange_everywhere(gang, {1, 15, 256 * KiB + 9, 9 * MiB});
 
   enum Trick { kNone, kChanged, kRepeated, kReflected, kOnlyChecksummed };
   for (const Trick trick : {kNone, kChanged, kRepeated, kReflected, kOnlyChecksummed}) {
     auto forming =
         std::async([&] { return gang.port(1).form(gang.spec(1, Epoch{9u + trick}), 60s); });
-    wire::Lobby lobby{wire::Signer(gang.kSecret, wire::MacKind::kGmac)};
+    wire::Lobby lobby{wire::Signer(gang.kSecret, wire::Protection::kEncryption)};
     auto links = wire::link_up(gang.spec(0, Epoch{9u + trick}), "127.0.0.1", lobby, 60s, {});
-    wire::MacKey key = trick == kReflected ? links[1][0].receive_key : links[1][0].send_key;
-    if (trick == kOnlyChecksummed) key.kind = wire::MacKind::kChecksum;
-    wire::Mac mac(key);
-    std::array<std::uint64_t, 3> frame{8, 42, 0};
+    wire::SealKey key = trick == kReflected ? links[1][0].receive_key : links[1][0].send_key;
+    if (trick == kOnlyChecksummed) key.protection = wire::Protection::kChecksum;
+    wire::Seal seal(key);
+    std::array<std::uint64_t, 4> frame{8};
+    const auto content = std::as_writable_bytes(std::span(&frame[1], 1));
     for (const bool second : {false, true}) {
-      mac.begin_message();
-      mac.add(std::as_bytes(std::span(frame).first(2)));
-      if (!second || trick != kRepeated) frame[2] = mac.finish();
+      if (!second || trick != kRepeated) {
+        seal.begin_record(8);
+        const wire::Tag tag = seal.close({&content, 1}, content);
+        std::memcpy(&frame[2], &tag, sizeof tag);
+      }
       if (second && trick == kChanged) ++frame[1];
       links[1][0].socket.write(std::as_bytes(std::span(frame)));
     }
@@ -363,6 +365,26 @@ TEST(Gang, WithTlsALinkTakesOnlyMessagesWithItsOwnMacInTheirOwnPlace) {
       EXPECT_TRUE(failure_of([&] { wait_for(*member, 2); }).damaged) << trick;
     }
   }
+}
+
+TEST(Gang, WithTlsNothingOfAMessageShowsOnTheWire) {
+  LocalGang gang(2, http_credentials(LocalGang::kSecret, "127.0.0.1"));
+  auto forming = std::async([&] { return gang.port(1).form(gang.spec(1, Epoch{1}), 60s); });
+  wire::Lobby lobby{wire::Signer(gang.kSecret)};
+  auto links = wire::link_up(gang.spec(0, Epoch{1}), "127.0.0.1", lobby, 60s, {});
+  Message out(MiB, std::byte{7});
+  const auto member = forming.get();
+  member->send(0, {out}, 0);
+
+  std::vector<std::uint64_t> seen(MiB / 8);
+  for (auto rest = std::as_writable_bytes(std::span(seen)); !rest.empty();) {
+    ASSERT_TRUE(links[1][0].socket.wait(Direction::kIn, 30s));
+    rest = rest.subspan(links[1][0].socket.read(rest));
+  }
+  std::erase(seen, MiB);  // The message's length.
+  std::ranges::sort(seen);
+  EXPECT_TRUE(std::ranges::adjacent_find(seen) == seen.end());
+  EXPECT_TRUE(out == Message(MiB, std::byte{7}));
 }
 
 TEST(Gang, CopiesOfARecordedHelloAreNotKept) {

@@ -42,4 +42,12 @@ int status_of(const std::exception& error);
 // Takes a time that depends on neither's content.
 bool secrets_match(std::string_view given, std::string_view expected);
 
+// What a server that has credentials does with plain HTTP.
+enum class PlainHttp {
+  kRefused,
+  // It serves a connection whose client has verified it with a hello. curl and browsers cannot, and
+  // would give their token to any listener, so they are told to use TLS. Only for loopback.
+  kAfterHello,
+};
+
 }  // namespace harrow

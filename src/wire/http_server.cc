@@ -134,8 +134,8 @@ const std::string& HttpServer::cluster_secret() const {
   return listener_->core.options.cluster_secret;
 }
 
-bool HttpServer::uses_tls() const {
-  return listener_->core.tls.has_value();
+bool HttpServer::speaks_only_tls() const {
+  return listener_->core.speaks_only_tls();
 }
 
 void HttpServer::route(Route route, Handler handler) {

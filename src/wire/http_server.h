@@ -116,7 +116,7 @@ struct HttpServerOptions {
   std::string cluster_secret;
   // Runs in the slow lane, so it may read the ledger, and throw Unavailable.
   std::function<std::optional<Caller>(std::string_view token, const Route&)> authenticate;
-  // With these it serves HTTP only inside TLS.
+  // With these it speaks TLS.
   std::optional<Credentials> credentials;
   // Other nodes' TLS sessions that are kept between their requests, at 13 KiB each.
   std::size_t peer_sessions = 64;
@@ -141,6 +141,7 @@ struct HttpServerOptions {
   std::optional<Address> advertised;  // Where others find it, if not at `address`.
   // Whether a client that dialled localhost has come through a tunnel, since no node is there.
   bool admits_tunnels = false;
+  PlainHttp plain_http = PlainHttp::kRefused;
 };
 
 class HttpServer {
@@ -158,7 +159,7 @@ class HttpServer {
 
   const Address& address() const;
   const std::string& cluster_secret() const;
-  bool uses_tls() const;
+  bool speaks_only_tls() const;
 
   // "GET /v1/jobs", for each that does not need the cluster's secret.
   std::vector<std::string> client_routes() const;

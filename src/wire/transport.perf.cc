@@ -1,9 +1,9 @@
 // All-to-all between processes on this host.
 //
-//   wire_transport_perf MEMBERS MESSAGE_SIZE STRETCHES THREADS [mac|plain]
+//   wire_transport_perf MEMBERS MESSAGE_SIZE STRETCHES THREADS [encrypted|plain]
 //
 // `plain` is the yardstick: the same bytes between two processes through bare sockets, with no
-// MAC. It has THREADS connections, and a thread for each direction of each.
+// seal. It has THREADS connections, and a thread for each direction of each.
 #include <fcntl.h>
 
 #include <thread>
@@ -92,7 +92,8 @@ void run_plain_member(Processes& processes, Rank rank, const Settings& settings)
 
 void run_member(Processes& processes, Rank rank, const Settings& settings) {
   HttpServerOptions options{{processes.own_ip(), 0}, "secret"};
-  if (settings.kind == "mac") options.credentials = http_credentials("secret", processes.own_ip());
+  if (settings.kind == "encrypted")
+    options.credentials = http_credentials("secret", processes.own_ip());
   HttpServer server(options);
   GangPort port(server);
   server.start();
@@ -113,7 +114,8 @@ void run_member(Processes& processes, Rank rank, const Settings& settings) {
 int main(int count, char** arguments) {
   using namespace harrow;
   if (count < 5) {
-    fmt::print("usage: {} MEMBERS MESSAGE_SIZE STRETCHES THREADS [mac|plain]\n", arguments[0]);
+    fmt::print("usage: {} MEMBERS MESSAGE_SIZE STRETCHES THREADS [encrypted|plain]\n",
+               arguments[0]);
     return 2;
   }
   const Settings settings{static_cast<Rank>(std::stoul(arguments[1])), parse_bytes(arguments[2]),

@@ -140,8 +140,13 @@ inline constexpr unsigned kStreamsPerThread = 4;
 // A message is cut into stripes of at least this size.
 inline constexpr Bytes kLeastStripe = 256 * KiB;
 
-// A stream moves this much at a time, so that it is checksummed while in cache, and so that the
-// compute thread that posted it soon goes on.
+// A record has at most this much content, so that it is sealed and opened while in cache. A thread
+// that encrypts has one on its stack.
+inline constexpr Bytes kLinkRecord = 160 * KiB;
+// A stream's key is replaced after so many records, well within what TLS 1.3 allows AES-GCM.
+inline constexpr std::uint64_t kRecordsPerKey = 1 << 20;
+
+// A compute thread that posts a message moves about this much of it, and then goes on.
 inline constexpr Bytes kLinkTurn = 256 * KiB;
 // One of the links' own threads moves this much before it turns to another stream.
 inline constexpr Bytes kThreadTurn = 1 * MiB;

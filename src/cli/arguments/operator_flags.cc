@@ -21,6 +21,8 @@ void add_node_resources(CLI::App& flags, NodeResources& resources) {
                "The time between checkpoints; by default it follows from their cost");
   add_positive(flags, "--queue-limit", resources.queue_limit,
                "Refuse jobs while this many are unfinished");
+  flags.add_flag("--tcp-only", resources.tcp_only,
+                 "Nodes of one host talk as if they were apart, encryption included");
 }
 
 void add_up(CLI::App& app, ExitCode& exit_code) {
@@ -32,7 +34,11 @@ void add_up(CLI::App& app, ExitCode& exit_code) {
   add_node_resources(flags, up.resources);
   add_positive(flags, "--cores", up.cores, "Cores that the nodes share; by default this host's");
   flags.add_flag("--no-bind", up.unbound, "Never give nodes cores of their own");
-  flags.add_flag("--tls", up.tls, "Speak TLS, as a cluster across hosts must");
+  flags.add_flag("--tls", up.tls, "Speak only TLS, as a cluster across hosts must");
+  flags
+      .add_flag("--allow-http", up.allow_http,
+                "Serve curl and browsers without TLS; unsafe if other users share the host")
+      ->excludes("--tls", "--tcp-only");
   add_positive(flags, "--parent", up.parent, "Take the cluster down when this process ends");
   add_format(flags, up.format);
   for (CLI::Option* option : flags.get_options()) {
@@ -83,6 +89,7 @@ void add_node_settings(CLI::App& flags, NodeCommand& node) {
   flags.add_option("--secret-file", node.secret_file, "Without TLS: holds the cluster's secret");
   flags.add_option("--admin-token-file", node.admin_token_file,
                    "Without TLS: holds the administrator's token");
+  flags.add_flag("--https", node.https, "With those two files: curl and browsers must use TLS");
   flags.add_option("--certificates", node.certificates, "The folder from `harrow certificates`")
       ->excludes("--secret-file", "--admin-token-file");
   flags.add_option("--alias", node.aliases, "Further names or addresses by which clients know it")

@@ -1,5 +1,6 @@
 #include "cli/local/cluster_folder.h"
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -34,7 +35,10 @@ bool ClusterFolder::holds_cluster() const {
 
 std::shared_ptr<const Trust> ClusterFolder::trust() const {
   const Path authority = certificates().authority_file();
-  return fs::exists(authority) ? read_trust(authority) : nullptr;
+  if (!fs::exists(authority)) return nullptr;
+  if (holds_cluster() && std::ranges::count(read_nodes().at(0).command, "--https") > 0)
+    return nullptr;
+  return read_trust(authority);
 }
 
 void ClusterFolder::create(const std::vector<LocalNode>& nodes, Scheme scheme) const {
@@ -57,14 +61,20 @@ void ClusterFolder::create(const std::vector<LocalNode>& nodes, Scheme scheme) c
   nlohmann::json description{
       {"token_file", token_file().string()}, {"nodes", nodes}, {"found_files", found}};
   if (scheme == Scheme::kTls) {
-    certificates().make_authority();
-    description["ca_file"] = certificates().authority_file().string();
+    add_authority(description);
+  } else {
+    description["allow_http"] = true;
   }
   for (const LocalNode& node : nodes) {
     make_private_folder(node.data);
     description["addresses"].push_back(node.address);
   }
   write_file_durably(description_file(), description.dump(1) + "\n");
+}
+
+void ClusterFolder::add_authority(nlohmann::json& description) const {
+  certificates().make_authority(Reach::kLoopback);
+  description["ca_file"] = certificates().authority_file().string();
 }
 
 nlohmann::json ClusterFolder::read_description() const {
@@ -82,7 +92,12 @@ std::vector<LocalNode> ClusterFolder::read_nodes() const {
 }
 
 void ClusterFolder::adopt() const {
-  const std::string text = read_description().dump(1) + "\n";
+  nlohmann::json description = read_description();
+  if (!description.contains("ca_file") && !description.contains("allow_http")) {
+    add_authority(description);
+    for (nlohmann::json& node : description.at("nodes")) node.at("command").push_back("--https");
+  }
+  const std::string text = description.dump(1) + "\n";
   if (text != read_file(description_file())) write_file_durably(description_file(), text);
 }
 

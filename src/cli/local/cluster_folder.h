@@ -21,6 +21,7 @@ struct LocalNode {
   CommandLine command;  // Restarts it.
 };
 
+// What curl and browsers speak.
 enum class Scheme { kPlain, kTls };
 
 class ClusterFolder {
@@ -35,7 +36,8 @@ class ClusterFolder {
   Path nodes_folder() const { return folder_ / "nodes"; }
 
   bool holds_cluster() const;
-  std::shared_ptr<const Trust> trust() const;  // Null if the cluster speaks plain HTTP.
+  // Null if Harrow's own clients can verify the nodes without TLS.
+  std::shared_ptr<const Trust> trust() const;
 
   // Makes the folder, its secrets and its description. Throws Refused if anything is in the way.
   void create(const std::vector<LocalNode>& nodes, Scheme scheme) const;
@@ -45,13 +47,14 @@ class ClusterFolder {
   std::vector<LocalNode> read_nodes() const;
 
   // The description names files by their whole paths. If the folder has been copied or moved, this
-  // makes it name its own.
+  // makes it name its own. A cluster that did not ask for plain HTTP is also given TLS.
   void adopt() const;
 
   // Removes what `create` and the nodes made, and the folder if that leaves it empty.
   void remove() const;
 
  private:
+  void add_authority(nlohmann::json& description) const;
   nlohmann::json read_description() const;
 
   Path folder_;

@@ -67,7 +67,7 @@ std::vector<LocalNode> create_cluster(const UpCommand& up, const ClusterFolder& 
   }
   check_memory_cap(up.resources.memory);
   std::vector<LocalNode> nodes = describe_nodes(up, folder);
-  folder.create(nodes, up.tls ? Scheme::kTls : Scheme::kPlain);
+  folder.create(nodes, up.allow_http ? Scheme::kPlain : Scheme::kTls);
   for (LocalNode& node : nodes) std::erase(node.command, kRejoinFlag);
   return nodes;
 }
@@ -82,6 +82,7 @@ std::vector<LocalNode> reopen_cluster(const UpCommand& up, const ClusterFolder& 
     }
   }
   folder.adopt();
+  nodes = folder.read_nodes();
   for (LocalNode& node : nodes) {
     node.command.at(0) = own_program();  // The one that made the folder may have gone.
     std::filesystem::create_directories(Path(node.log).parent_path());
@@ -114,9 +115,12 @@ ExitCode UpCommand::run() const {
   } else {
     fmt::print("{} nodes are ready, the first at {}. To use them:\n  export HARROW_DIR={}\n",
                members.size(), members.front().address, cluster.path().string());
+    const Path authority = cluster.certificates().authority_file();
     fmt::print("To watch them, open {}://{}/ and paste the token from {}\n",
-               cluster.trust() ? "https" : "http", members.back().address,
+               exists(authority) ? "https" : "http", members.back().address,
                cluster.token_file().string());
+    if (exists(authority))
+      fmt::print("Browsers and curl verify them with {}\n", authority.string());
   }
   return ExitCode::kSuccess;
 }

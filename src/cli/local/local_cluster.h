@@ -22,11 +22,13 @@ struct UpCommand {
   // about 0.9 s to 0.5 s in a run of 4 s (journal/decisions/moving-less.md). Turn it on if other
   // work shares the host: on a crowded one, binding cost 14% (journal/decisions/idle-cores.md).
   bool unbound = false;
-  // Encrypts requests, and lets curl and browsers verify the nodes. It is off because traffic stays
-  // on loopback, and it took 8 to 13% more processor time and up to 0.6 MiB a node
-  // (journal/decisions/operating.md). Turn it on if other users share the host
-  // (journal/bugs/C6-impostor.md).
+  // Nodes and Harrow's own clients use TLS too. It is off because they verify each other without,
+  // and it took 8 to 13% more processor time. Turn it on to try what clients of a cluster across
+  // hosts need (journal/bugs/F11-token-to-an-unverified-server.md).
   bool tls = false;
+  // Spares curl and browsers the ca.pem. It is off because they then give their token to whoever
+  // listens at a dead node's address. Turn it on only if nobody shares the host (the same entry).
+  bool allow_http = false;
   std::optional<pid_t> parent;
   Format format = Format::kText;
   std::set<std::string> given_flags;

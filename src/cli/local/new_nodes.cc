@@ -76,7 +76,9 @@ CommandLine node_command(const UpCommand& up, const ClusterFolder& folder, const
   } else {
     add("--secret-file", folder.secret_file().string());
     add("--admin-token-file", folder.token_file().string());
+    if (!up.allow_http) command.emplace_back("--https");
   }
+  if (resources.tcp_only) command.emplace_back("--tcp-only");
   add("--log", node.log);
   add("--pid-file", node.pid_file);
   command.push_back(kRejoinFlag);
@@ -85,7 +87,8 @@ CommandLine node_command(const UpCommand& up, const ClusterFolder& folder, const
 
 std::optional<std::string> value_of(const std::string& flag, const CommandLine& command) {
   const auto found = std::ranges::find(command, flag);
-  return command.end() - found < 2 ? std::nullopt : std::optional(found[1]);
+  if (found == command.end()) return std::nullopt;
+  return found + 1 == command.end() || found[1].starts_with("--") ? "" : found[1];
 }
 
 }  // namespace
@@ -94,9 +97,10 @@ void check_flags_of_kept_node(const UpCommand& up, const ClusterFolder& folder,
                               const LocalNode& node) {
   const CommandLine wanted = node_command(up, folder, node, {});
   for (const std::string& flag : up.given_flags) {
-    const std::string own = flag == "--tls"       ? "--certificates"
-                            : flag == "--no-bind" ? "--bind"
-                                                  : flag;
+    const std::string own = flag == "--tls"          ? "--certificates"
+                            : flag == "--allow-http" ? "--https"
+                            : flag == "--no-bind"    ? "--bind"
+                                                     : flag;
     if (value_of(own, wanted) == value_of(own, node.command)) continue;
     throw Refused(
         "the cluster in {} keeps the settings that it was made with, and {} differs from them; "

@@ -1,38 +1,26 @@
 // One direction of a stream: a queue of stripes, moved between the caller's memory and the socket.
 //
-// A *stripe* is a message, or one of the consecutive parts into which a large one is cut to travel
-// on several streams at once. On the wire it is the whole message's length (8 bytes), its own
-// content, and a MAC (8 bytes) on both. Nothing is read until a receive is posted, so TCP's own
-// window holds the sender back, and nothing is ever written outside the posted buffers.
+// A stripe travels as *records*, which are small enough to be sealed and opened in cache. Each is
+// the whole message's length, its own content, and a tag on both. Nothing is read until a receive
+// is posted, so TCP's own window holds the sender back, and nothing is ever written outside the
+// posted buffers.
 #pragma once
 
 #include <atomic>
 #include <deque>
 #include <memory>
 
-#include "wire/gang/mac.h"
+#include "wire/gang/message.h"
+#include "wire/gang/seal.h"
 #include "wire/socket.h"
 #include "wire/transport.h"
 
 namespace harrow::wire {
 
-struct Message {
-  Transport::Buffers buffers;
-  Transport::Ticket ticket = 0;
-  Bytes size = 0;
-  std::atomic<std::size_t> stripes_left = 0;
-};
-
-struct Stripe {
-  std::shared_ptr<Message> message;
-  Bytes begin = 0;  // Within the message.
-  Bytes size = 0;
-};
-
 // For one thread at a time. Must not move.
 class Channel {
  public:
-  Channel(Direction direction, const MacKey& key) : direction_(direction), mac_(key) {}
+  Channel(Direction direction, const SealKey& key) : direction_(direction), seal_(key) {}
 
   bool idle() const { return queue_.empty(); }
   Bytes next_size() const { return queue_.front().size; }  // Unless idle.
@@ -48,34 +36,25 @@ class Channel {
   void clear() { queue_.clear(); }
 
  private:
-  // A place in the front stripe's frame.
-  struct Cursor {
-    Bytes offset = 0;
-    std::size_t buffer = 0;  // Of the message, in which the content goes on,
-    std::size_t within = 0;  // and where.
-  };
-
-  // Calls `visit` with each stretch of the frame from `cursor` to `end`, and moves it there.
-  template <typename Visit>
-  void walk(Cursor& cursor, Bytes end, Visit visit);
-
-  void begin_stripe();
-  Bytes move_some(Socket& socket);
-  void authenticate_up_to(Bytes offset);
-  void check_received() const;
+  void begin_record();
+  // These return whether the socket may take, or have, more at once.
+  bool send_some(Socket& socket);
+  bool receive_some(Socket& socket);
+  void end_record(std::vector<Transport::Ticket>& completed);
 
   const Direction direction_;
-  Mac mac_;
-  std::deque<Stripe> queue_;
+  Seal seal_;
+  std::deque<Stripe> queue_;            // The first one's size is what remains of it.
+  std::optional<BufferCursor> cursor_;  // In the first one, after its present record.
   std::atomic<Clock::time_point> moved_at_{};
 
-  // Of the front stripe, once begun.
+  // Of the present record, once begun.
   bool begun_ = false;
-  Cursor moved_;          // Through the socket.
-  Cursor authenticated_;  // Into the MAC.
-  std::uint64_t length_field_ = 0;
-  std::uint64_t mac_field_ = 0;
-  std::uint64_t expected_mac_ = 0;  // When receiving.
+  std::uint64_t head_ = 0;
+  Transport::Buffers content_;
+  Bytes content_size_ = 0;
+  Tag tag_{};
+  Bytes moved_ = 0;  // Through the socket.
 };
 
 }  // namespace harrow::wire

@@ -157,8 +157,8 @@ class Formation {
     if (stream >= link.size() || is_open(link[stream])) throw Unavailable("it is linked already");
     attempt.watcher.stop();
     link[stream] = {std::move(attempt.socket),
-                    signer_.mac_key(attempt.hello, attempt.answer, spec_.rank),
-                    signer_.mac_key(attempt.hello, attempt.answer, attempt.peer)};
+                    signer_.seal_key(attempt.hello, attempt.answer, spec_.rank),
+                    signer_.seal_key(attempt.hello, attempt.answer, attempt.peer)};
     if (linked(attempt.peer)) --unlinked_;
     linked_at_ = Clock::now();
   }

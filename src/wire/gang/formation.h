@@ -9,8 +9,8 @@ namespace harrow::wire {
 
 struct ProvenStream {
   Socket socket;
-  MacKey send_key;
-  MacKey receive_key;
+  SealKey send_key;
+  SealKey receive_key;
 };
 
 using ProvenLink = std::vector<ProvenStream>;  // In the same order at both ends.

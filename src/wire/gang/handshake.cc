@@ -62,8 +62,8 @@ bool Signer::genuine(const Hello& hello, const Answer& answer, const Proof& give
   return same(given, proof(hello, answer));
 }
 
-MacKey Signer::mac_key(const Hello& hello, const Answer& answer, Rank sender) const {
-  return {mac_kind_, sign(fmt::format("key of {}", sender), hello, answer.nonce)};
+SealKey Signer::seal_key(const Hello& hello, const Answer& answer, Rank sender) const {
+  return {protection_, sign(fmt::format("key of {}", sender), hello, answer.nonce)};
 }
 
 Digest Signer::sign(std::string_view purpose, const Hello& hello, const Nonce& second_nonce) const {

@@ -11,12 +11,12 @@
 
 #include "base/checksum.h"
 #include "wire/gang.h"
-#include "wire/gang/mac.h"
+#include "wire/gang/seal.h"
 
 namespace harrow::wire {
 
 // Neither HTTP nor TLS begins with it. A new version of this protocol takes another.
-inline constexpr std::byte kGangFirstByte{0xA1};
+inline constexpr std::byte kGangFirstByte{0xA2};
 
 using Nonce = std::array<char, 32>;
 
@@ -45,8 +45,8 @@ Digest name_of(const GangSpec& spec);
 
 class Signer {
  public:
-  explicit Signer(std::string secret, MacKind mac_kind = MacKind::kChecksum)
-      : secret_(std::move(secret)), mac_kind_(mac_kind) {}
+  explicit Signer(std::string secret, Protection protection = Protection::kChecksum)
+      : secret_(std::move(secret)), protection_(protection) {}
 
   Hello hello(const Digest& gang, Rank dialler, Rank listener, std::uint8_t stream = 0,
               std::uint8_t streams_wanted = 1) const;
@@ -57,14 +57,14 @@ class Signer {
   bool genuine(const Hello& hello, const Answer& answer) const;
   bool genuine(const Hello& hello, const Answer& answer, const Proof& proof) const;
 
-  // Authenticates what `sender` sends on this stream, so that it fits no other.
-  MacKey mac_key(const Hello& hello, const Answer& answer, Rank sender) const;
+  // Seals what `sender` sends on this stream, so that it fits no other.
+  SealKey seal_key(const Hello& hello, const Answer& answer, Rank sender) const;
 
  private:
   Digest sign(std::string_view purpose, const Hello& hello, const Nonce& second_nonce) const;
 
   std::string secret_;
-  MacKind mac_kind_;
+  Protection protection_;
 };
 
 }  // namespace harrow::wire

@@ -64,6 +64,7 @@ void Connection::detect_protocol() {
   }
   if (!core_.tls) return read_head();
   if (first != kTlsFirstByte) {
+    if (!core_.speaks_only_tls()) return read_head();
     return refuse(HttpResponse::error(400, "this node speaks only TLS; use https, with ca.pem"));
   }
   in_handshake_ = true;
@@ -118,8 +119,14 @@ void Connection::route_head() {
   terms_ = {header("range").substr(0, kLongestKeptHeader), parser_->keep_alive(),
             head.method == "HEAD", header(kRequestIdHeader).substr(0, kLongestKeptHeader)};
   if (head.method == "CONNECT") return greet(head);
+  if (core_.tls && !stream_.is_secure() && !greeted_) {
+    throw HttpError(
+        400,
+        "use https, with the ca.pem in the cluster's folder: plain HTTP would give your "
+        "token to whoever listens at this address");
+  }
   expects_continue_ = header("expect") == "100-continue";
-  intake_ = std::make_shared<Intake>(core_, std::move(head));
+  intake_ = std::make_shared<Intake>(core_, std::move(head), stream_);
   serves_peer_ = intake_->route().access == Access::kCluster;
   party_ = intake_->party();
   if (!party_) terms_.keep_alive = false;  // Sessions are kept only for those who have a token.
@@ -131,6 +138,7 @@ void Connection::route_head() {
 
 void Connection::greet(const HttpRequest& hello) {
   reply_ = {.text = answer_hello(hello, stream_.socket(), core_.options)};
+  greeted_ = true;
   parser_.reset();
   in_request_ = false;
   write_reply();
@@ -394,7 +402,8 @@ bool Connection::keep_session() {
   auto& resting = serves_peer_ ? core_.resting_peers : core_.resting_users;
   resting_since_ = Clock::now();
   if (resting.size() >= (serves_peer_ ? core_.options.peer_sessions : kUsersSessions)) {
-    if (resting_since_ - resting.front()->resting_since_ < kSessionTenure) return false;
+    if (resting.empty() || resting_since_ - resting.front()->resting_since_ < kSessionTenure)
+      return false;
     resting.front()->close();
   }
   resting.push_back(this);

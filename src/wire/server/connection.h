@@ -96,6 +96,7 @@ class Connection final : public std::enable_shared_from_this<Connection>, Handsh
   std::optional<RequestParser> parser_;
   std::shared_ptr<Intake> intake_;
   bool expects_continue_ = false;
+  bool greeted_ = false;     // Its client has verified this server without TLS.
   bool in_request_ = false;  // A failure can still be answered.
 
   ReplyTerms terms_;

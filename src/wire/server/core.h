@@ -71,8 +71,10 @@ struct ServerCore {
     return kind == Lane::kQuick ? quick : kind == Lane::kDisk ? disk : slow;
   }
 
+  bool speaks_only_tls() const { return tls && options.plain_http == PlainHttp::kRefused; }
+
   std::size_t connection_limit() const {
-    return std::min(options.connections, tls ? kMaxTlsConnections : kMaxConnections);
+    return std::min(options.connections, speaks_only_tls() ? kMaxTlsConnections : kMaxConnections);
   }
 
   // A client is charged at least this for a request or a reply, so that the clients' budget also

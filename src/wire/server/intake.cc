@@ -48,8 +48,11 @@ Bytes head_size(const HttpRequest& request) {
 
 }  // namespace
 
-Intake::Intake(ServerCore& core, HttpRequest head)
-    : core_(core), request_(std::move(head)), endpoint_(&core.router.find(request_)) {
+Intake::Intake(ServerCore& core, HttpRequest head, const Stream& stream)
+    : core_(core),
+      in_tls_(stream.is_secure()),
+      request_(std::move(head)),
+      endpoint_(&core.router.find(request_)) {
   if (route().access == Access::kPublic) {
     // A stranger is given nothing to hold while a body trickles in.
     if (request_.content_length != Bytes{0}) {
@@ -66,7 +69,7 @@ Intake::Intake(ServerCore& core, HttpRequest head)
     core.options.check_peer(request_);
   }
   share_.emplace(core.budget, *party_);
-  const Bytes size = kRequestOverhead + head_size(request_) + (core_.tls ? kTlsSession : 0);
+  const Bytes size = kRequestOverhead + head_size(request_) + (in_tls_ ? kTlsSession : 0);
   charge(std::max(size, core.least_charge(*party_)));
   // A user has only one upload here, and it may have taken long.
   if (!route().open_upload) request_.recalled = share_->allow_recall();
@@ -102,7 +105,7 @@ void Intake::authenticate() {
 void Intake::open_body() {
   const Bytes announced = request_.content_length.value_or(0);
   check_body_size(announced);
-  if (core_.tls && (announced > 0 || !request_.content_length)) charge(kTlsRecord);
+  if (in_tls_ && (announced > 0 || !request_.content_length)) charge(kTlsRecord);
   if (route().open_upload) {
     open_upload();
   } else if (!route().drops_body) {

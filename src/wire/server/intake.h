@@ -3,12 +3,13 @@
 #pragma once
 
 #include "wire/server/core.h"
+#include "wire/server/stream.h"
 
 namespace harrow::wire {
 
 class Intake {
  public:
-  Intake(ServerCore& core, HttpRequest head);
+  Intake(ServerCore& core, HttpRequest head, const Stream& stream);
 
   const Route& route() const { return endpoint_->route; }
 
@@ -44,6 +45,7 @@ class Intake {
   void check_body_size(Bytes size) const;
 
   ServerCore& core_;
+  const bool in_tls_;
   HttpRequest request_;
   const Endpoint* endpoint_;
   std::optional<Party> party_;

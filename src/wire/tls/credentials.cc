@@ -82,10 +82,12 @@ Certificate draft(const char* name, const Key& key) {
 
 class Authority {
  public:
-  Authority(const char* name, Key key) : key_(std::move(key)), certificate_(draft(name, key_)) {
-    sign(certificate_, {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
-                        {NID_key_usage, "critical,keyCertSign"},
-                        {NID_subject_key_identifier, "hash"}});
+  Authority(const char* name, Key key, Extensions extensions = {})
+      : key_(std::move(key)), certificate_(draft(name, key_)) {
+    extensions.insert(extensions.end(), {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+                                         {NID_key_usage, "critical,keyCertSign"},
+                                         {NID_subject_key_identifier, "hash"}});
+    sign(certificate_, extensions);
   }
 
   std::string certificate() const { return pem(certificate_); }
@@ -118,8 +120,13 @@ class Authority {
   Certificate certificate_;
 };
 
-Authority authority_for_http(const std::string& secret) {
-  return {kHttpAuthorityName, p256_key(seed_of(secret, kHttpAuthorityName))};
+Authority authority_for_http(const std::string& secret, Reach reach = Reach::kAnywhere) {
+  Extensions limits{{NID_ext_key_usage, "serverAuth"}};
+  if (reach == Reach::kLoopback) {
+    limits.emplace_back(NID_name_constraints,
+                        "critical,permitted;IP:127.0.0.0/255.0.0.0,permitted;DNS:localhost");
+  }
+  return {kHttpAuthorityName, p256_key(seed_of(secret, kHttpAuthorityName)), limits};
 }
 
 }  // namespace
@@ -140,8 +147,8 @@ Credentials http_credentials(const std::string& secret, const std::string& ip,
   return authority_for_http(secret).certify(checked(EVP_EC_gen("P-256")), ip, "serverAuth", names);
 }
 
-std::string http_authority(const std::string& secret) {
-  return authority_for_http(secret).certificate();
+std::string http_authority(const std::string& secret, Reach reach) {
+  return authority_for_http(secret, reach).certificate();
 }
 
 bool is_host_name(const std::string& text) {

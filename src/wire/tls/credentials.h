@@ -25,8 +25,12 @@ Credentials ledger_credentials(const std::string& secret, const std::string& ip)
 Credentials http_credentials(const std::string& secret, const std::string& ip,
                              const std::vector<std::string>& aliases = {});
 
+// The names for which an authority may vouch. A browser that has imported it believes it about
+// them.
+enum class Reach { kAnywhere, kLoopback };
+
 // What clients verify a cluster with. It is public. Each call gives other bytes, all as good.
-std::string http_authority(const std::string& secret);
+std::string http_authority(const std::string& secret, Reach reach = Reach::kAnywhere);
 
 bool is_host_name(const std::string& text);
 

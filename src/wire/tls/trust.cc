@@ -20,7 +20,11 @@ wire::Certificate require_certificate(const std::string& pem) {
 }  // namespace
 
 Trust::Trust(const std::string& authority) : store_(X509_STORE_new(), X509_STORE_free) {
-  HARROW_CHECK(X509_STORE_add_cert(store_.get(), require_certificate(authority).get()) == 1);
+  const wire::Certificate certificate = require_certificate(authority);
+  HARROW_CHECK(X509_STORE_add_cert(store_.get(), certificate.get()) == 1);
+  if (X509_get_ext_by_NID(certificate.get(), NID_name_constraints, -1) >= 0) {
+    reach_ = Reach::kLoopback;
+  }
 }
 
 bool Trust::vouches_for(const Credentials& credentials) const {

@@ -19,6 +19,7 @@ class Trust {
   // Throws Refused unless `authority` is a certificate in PEM.
   explicit Trust(const std::string& authority);
 
+  Reach reach() const { return reach_; }
   bool vouches_for(const Credentials& credentials) const;
 
   // Sets up the context that libcurl makes for one connection.
@@ -26,6 +27,7 @@ class Trust {
 
  private:
   std::unique_ptr<x509_store_st, void (*)(x509_store_st*)> store_;
+  Reach reach_ = Reach::kAnywhere;
 };
 
 // What a client shows and whom it believes. Reading its keys takes longer than a handshake, so that

@@ -77,7 +77,9 @@ class NightCluster:
 
     def __init__(self, local: harrow.LocalCluster, folder: Path, log: EventLog):
         entries = local.layout["nodes"]
-        self.api = Api({entry["id"]: entry["address"] for entry in entries}, local.token)
+        self.api = Api(
+            {entry["id"]: entry["address"] for entry in entries}, local.token, local.ca_file
+        )
         self.nodes = {entry["id"]: AdoptedNode(entry) for entry in entries}
         self.folders = {name: node.disk.data for name, node in self.nodes.items()}
         for entry in entries:

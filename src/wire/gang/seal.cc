@@ -1,0 +1,43 @@
+#include "wire/gang/seal.h"
+
+#include <cstring>
+
+#include "wire/tunables.h"
+
+namespace harrow::wire {
+
+void Seal::begin_record(std::uint64_t head) {
+  head_ = head;
+  if (++number_ % kRecordsPerKey == 0) {
+    key_.secret = digest(std::as_bytes(std::span(key_.secret.bytes)));
+  }
+}
+
+Tag Seal::close(Stretches content, std::span<std::byte> encrypted) const {
+  return encrypts() ? gcm_encrypt(for_gcm(), content, encrypted) : checksum_of(content);
+}
+
+bool Seal::open(Stretches content, const Tag& tag) const {
+  return encrypts() ? gcm_decrypt(for_gcm(), content, tag) : checksum_of(content) == tag;
+}
+
+Tag Seal::checksum_of(Stretches content) const {
+  ChecksumStream stream(checksum(std::as_bytes(std::span(key_.secret.bytes))) + number_);
+  stream.add(std::as_bytes(std::span(&head_, 1)));
+  for (const std::span<std::byte> stretch : content) stream.add(stretch);
+  const Checksum sum = stream.finish();
+  Tag tag{};
+  std::memcpy(tag.data(), &sum, sizeof sum);
+  return tag;
+}
+
+// No nonce is used for two records with one key, since each direction of each stream has its own.
+GcmRecord Seal::for_gcm() const {
+  GcmRecord record;
+  std::memcpy(record.key.data(), key_.secret.bytes.data(), record.key.size());
+  std::memcpy(record.nonce.data(), &number_, sizeof number_);
+  std::memcpy(record.head.data(), &head_, sizeof head_);
+  return record;
+}
+
+}  // namespace harrow::wire
