@@ -9,7 +9,7 @@ info:
 servers:
   - url: "{scheme}://{address}"
     variables:
-      scheme: {default: https, enum: [https, http], description: Plain HTTP only on loopback.}
+      scheme: {default: https, enum: [https, http], description: Plain HTTP only with --allow-http.}
       address: {default: "127.0.0.1:7411"}
 security:
   - token: []
