@@ -566,7 +566,7 @@ components:
       description: The value is the mantissa, which has a route of its own, times 2^exp2.
       type: object
       required: [shape, dtype, environments, exp2, error_estimate, log2_error, assurance, inexact, inexact_cause, inexact_reason,
-                 bytes, sha256, number, stats]
+                 problems, bytes, sha256, number, stats]
       properties:
         shape: {type: array, items: {type: integer}}
         dtype: {enum: [float64, complex128], description: Real if no value in the network has an imaginary part.}
@@ -575,9 +575,19 @@ components:
         error_estimate: {type: [number, "null"], description: Relative. Null if it is infinite.}
         log2_error: {type: [number, "null"], description: "log2 of the same error, not relative. Null if that is 0, or if both are infinite."}
         assurance: {enum: [bounded, measured, unchecked], description: How the estimate was found (accuracy.md).}
-        inexact: {type: boolean, description: "The estimate exceeds both the job's tolerance and its atol."}
+        inexact: {type: boolean, description: "The estimate, or that of one of the problems, exceeds both the job's tolerance and its atol."}
         inexact_cause: {enum: [cancellation, underflow, null]}
         inexact_reason: {type: [string, "null"], description: "The cause and what to do, as a sentence."}
+        problems:
+          type: [object, "null"]
+          description: The verdicts on the problems that share this result (accuracy.md). Null if it is one problem, or inexact as a whole.
+          required: [axes, inexact, listed, error_of_inexact, error_of_others]
+          properties:
+            axes: {type: array, items: {type: integer}, description: Problems are numbered row-major over these axes.}
+            inexact: {type: integer, description: How many are inexact.}
+            listed: {type: array, items: {type: integer}, description: "The first 2,048 of those. If there are more, doubt all after the last."}
+            error_of_inexact: {type: [number, "null"], description: "The worst of those, relative to itself. Null if it is infinite."}
+            error_of_others: {type: [number, "null"], description: The same for the problems that pass.}
         bytes: {type: integer, description: Of the mantissa.}
         number: {type: [array, "null"], items: {type: number}, description: "If the shape is empty, the mantissa's real and imaginary parts."}
         sha256: {$ref: "#/components/schemas/Sha256"}

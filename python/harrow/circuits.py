@@ -1,7 +1,6 @@
 """Amplitudes of quantum circuits."""
 
 import contextlib
-import dataclasses
 from collections.abc import Container, Iterable, Mapping, Sequence, Set
 from typing import Any
 
@@ -33,8 +32,8 @@ def amplitude(circuit: Any, bits: Bits, **options: Any) -> Result:
 def amplitudes(circuit: Any, bitstrings: Iterable[Bits], **options: Any) -> Result:
     """Many amplitudes in one job: entry i is <bitstrings[i]|circuit|0...0>.
 
-    Otherwise like `amplitude`. The error estimate is relative to the largest of them. It first
-    sorts the bitstrings into groups, which makes it cheaper than `amplitudes_network`.
+    Otherwise like `amplitude`. One that has lost its digits raises Inexact when it is used. It
+    first sorts the bitstrings into groups, which makes it cheaper than `amplitudes_network`.
     """
     circuit = as_circuit(circuit)
     columns, output, count = _read_bitstrings(bitstrings, circuit.qubits)
@@ -51,9 +50,9 @@ def amplitudes(circuit: Any, bitstrings: Iterable[Bits], **options: Any) -> Resu
     network = _closed_network(circuit, tables, [*keys, _BITSTRING], table.shape, output)
 
     def in_order(result: Result) -> Result:
-        entries = result.mantissa.reshape(len(members), *result.shape[len(keys) :])[groups, slots]
-        return dataclasses.replace(
-            result._with_entries(entries, (_BITSTRING, *output)), stats=result.stats
+        shape = (len(members), *result.shape[len(keys) :])
+        return result._as_amplitudes(
+            lambda entries: entries.reshape(shape)[groups, slots], (_BITSTRING, *output)
         )
 
     is_part = keys and options.get("client") is not None
@@ -81,7 +80,7 @@ def amplitude_network(circuit: Any, bits: Bits) -> Network:
     """
     circuit = as_circuit(circuit)
     fixed, output = _read_bits(bits, circuit.qubits)
-    return as_network(_selected(circuit, fixed), None, output)
+    return _with_open_qubits(_selected(circuit, fixed), [], output)
 
 
 def amplitudes_network(circuit: Any, bitstrings: Iterable[Bits]) -> Network:
@@ -173,7 +172,14 @@ def _closed_network(
             selected = entries[tuple(places[label] for label in varying + own)]
             tensor.modify(data=selected, inds=[*axes, *others])
     network |= Tensor(np.ones(shape), axes)  # In case they differ in no qubit.
-    return as_network(network, None, [*axes, *output])
+    return _with_open_qubits(network, axes, output)
+
+
+def _with_open_qubits(tensors: Any, axes: list[str], qubits: list[str]) -> Network:
+    """The amplitudes over open qubits are one problem, also where diagonal gates share an index."""
+    network = as_network(tensors, None, [*axes, *qubits])
+    network.structure.joint = [label for label in qubits if len(tensors.ind_map[label]) > 1]
+    return network
 
 
 def _deep_labels(network: Any, labels: Container[str]) -> list[str]:

@@ -11,6 +11,7 @@ from . import scaled
 from .client import Client
 from .embedded import contract
 from .errors import Refused
+from .options import DEFAULT_TOLERANCE
 from .result import Result
 
 Term = list[Hashable]  # Labels, and at most one Ellipsis.
@@ -66,6 +67,7 @@ def einsum(
     if asked.kind in "biuO" and are_integers:
         options.setdefault("atol", _HARMLESS_TO_INTEGERS)
     result = contract(arrays, inputs, output, optimize=optimize, client=client, **options)
+    result = _allowing_for_chance(result, arrays, options.get("tolerance"))
     value = result.value
     if any(np.iscomplexobj(array) for array in arrays):
         value = value.astype(complex)  # As in numpy, even if no imaginary part is used.
@@ -88,6 +90,24 @@ def einsum(
         np.copyto(out, value, casting=casting)
         return out
     return value.astype(target, order=order, casting=casting, copy=False)
+
+
+def _allowing_for_chance(result: Result, arrays: Any, tolerance: float | None) -> Result:
+    """Raises Inexact if a problem of a batch has lost more digits than chance explains.
+
+    Among n random sums, one in n batches has one that is n^2 times smaller than the usual, and so
+    misses the tolerance by up to that. Sums of whole numbers are often exactly zero.
+    """
+    if (problems := result._problems) and problems.inexact.any():
+        alarm = result._alarm()
+        tolerance = DEFAULT_TOLERANCE if tolerance is None else tolerance
+        if problems.error_of_inexact <= min(tolerance * problems.count**2, tolerance**0.5):
+            return alarm.result
+        own = alarm.result._scaled()
+        if scaled.shifted(own.error, own.exp2) < 0.5 and all(map(_has_whole_entries, arrays)):
+            return alarm.result
+        raise alarm
+    return result
 
 
 def _fits(value: Any, part: Callable[[Any], Any], target: np.dtype) -> bool:

@@ -47,6 +47,8 @@ class Structure:
         self.output = tuple(output)
         self.sizes = sizes
         self.names = _distinct_names([*counts, *self.output])
+        #: Open indices whose values belong to one problem, on however many tensors they lie.
+        self.joint: Labels = ()
 
     def to_json(self, extra_scalars: int = 0) -> bytes:
         names = self.names
@@ -60,6 +62,8 @@ class Structure:
                 if label in self.sizes
             },
         }
+        if self.joint:
+            structure["joint"] = [names[label] for label in self.joint]
         return json.dumps(structure, separators=(",", ":")).encode()
 
 

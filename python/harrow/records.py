@@ -70,7 +70,7 @@ class JobStatus:
     plan: JobPlan
     submitted_at: float
     ended_at: float | None
-    inexact: bool  # It is done, and `result` raises Inexact.
+    inexact: bool  # It is done, and its result, or a problem in that, raises Inexact.
     assurance: str | None  # Of its result, once it is done.
 
     @property

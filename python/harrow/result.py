@@ -6,7 +6,7 @@ import math
 import numbers
 import operator
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 import numpy as np
@@ -14,6 +14,7 @@ import numpy as np
 from . import scaled
 from .errors import Inexact
 from .network import has_masked_entries
+from .problems import Problems, read_problems, underflowed
 from .scaled import Scaled
 
 _WIDE_DECIMALS = decimal.Context(prec=20, Emax=decimal.MAX_EMAX, Emin=decimal.MIN_EMIN)
@@ -21,6 +22,9 @@ _ASSURANCES_WEAKEST_FIRST = ("unchecked", "measured", "bounded")
 _DEFAULT_FORMAT = ".6g"
 # Relative to its entry. However poor a result is, printing it hides no more than this.
 _LARGEST_HIDDEN_PART = 1e-10
+# Relative to the largest amplitude. One below either cannot be told from zero: an estimate is
+# usually 1,024 times the noise.
+_LEAST_NOISE, _NOISE_PER_ESTIMATE = 2.0**-48, 2.0**-7
 # What numpy calls for `array * result` and the like.
 _OPERATORS_BY_UFUNC: dict[np.ufunc, Callable[..., Any]] = {
     np.add: operator.add,
@@ -44,6 +48,9 @@ _COMPARISONS: dict[np.ufunc, Callable[..., Any]] = {
     np.not_equal: operator.ne,
 }
 _LOGARITHMS = (np.log, np.log2, np.log10)
+
+
+Selection = Callable[[np.ndarray], Any]  # Takes entries from an array, and changes none.
 
 
 class Stats(dict[str, float]):
@@ -89,6 +96,7 @@ class Result:
     environments: tuple["Result", ...] | None = field(default=None, kw_only=True)
     # Of the absolute error. It is needed if all entries are 0, since the relative one is infinite.
     _log2_error: float | None = field(default=None, kw_only=True)
+    _problems: Problems | None = field(default=None, kw_only=True)
 
     @property
     def value(self) -> Any:
@@ -99,6 +107,8 @@ class Result:
         value = scaled.shifted(self.mantissa, self.exp2)
         with np.errstate(over="ignore", under="ignore"):
             lost_digits = self.mantissa.any() and np.abs(value).max() < np.finfo(float).tiny
+            if self._problems:
+                lost_digits |= np.any((np.abs(value) < np.finfo(float).tiny) & (value != 0))
         if lost_digits or np.isinf(value).any() or np.any((value == 0) & (self.mantissa != 0)):
             raise OverflowError(
                 f"{self!r} is beyond the range of a float; use `mantissa` and `exp2`, or `log()`"
@@ -108,7 +118,7 @@ class Result:
     def log(self) -> Any:
         """The complex natural logarithm of each entry, however large or small."""
         with np.errstate(divide="ignore"):
-            return np.log(self.mantissa + 0j) + self.exp2 * math.log(2)
+            return np.log(self._digits() + 0j) + self.exp2 * math.log(2)
 
     def log10(self) -> Any:
         """The decimal logarithm of each entry's magnitude."""
@@ -120,11 +130,11 @@ class Result:
 
     @property
     def ndim(self) -> int:
-        return self.mantissa.ndim
+        return len(self.shape)
 
     @property
     def size(self) -> int:
-        return self.mantissa.size
+        return math.prod(self.shape)
 
     @property
     def dtype(self) -> np.dtype:
@@ -132,14 +142,14 @@ class Result:
 
     @property
     def real(self) -> "Result":
-        return self._with_entries(self.mantissa.real, self.labels)
+        return self._part(self.mantissa.real)
 
     @property
     def imag(self) -> "Result":
-        return self._with_entries(self.mantissa.imag, self.labels)
+        return self._part(self.mantissa.imag)
 
     def conj(self) -> "Result":
-        return self._with_entries(self.mantissa.conj(), self.labels)
+        return self._part(self.mantissa.conj())
 
     conjugate = conj
 
@@ -156,7 +166,7 @@ class Result:
         axes = [self._axis_of(label) for label in labels]
         if set(labels) <= set(range(-self.ndim, self.ndim)):
             labels = _NumberedLabels(labels)
-        return self._with_entries(self.mantissa.transpose(axes), labels)
+        return self._taken(lambda entries: entries.transpose(axes), labels)._guarded()
 
     @property
     def T(self) -> "Result":
@@ -194,11 +204,18 @@ class Result:
         return self._with_entries(self.mantissa.diagonal(), None).sum()
 
     def __getitem__(self, index: Any) -> "Result":
-        """As in numpy, or by label: `result[{"k0": 1}]`. The absolute error stays the same."""
+        """As in numpy, or by label: `result[{"k0": 1}]`.
+
+        The absolute error stays the same, unless the entries are problems with errors of their own.
+        Raises Inexact if one of those has lost its digits.
+        """
         if isinstance(index, Mapping):
             by_axis = {self._axis_of(label): part for label, part in index.items()}
             index = tuple(by_axis.get(axis, slice(None)) for axis in range(self.ndim))
-        return self._with_entries(self.mantissa[index], _labels_left(self.labels, index))
+        taken = self._taken(lambda entries: entries[index], None)
+        taken = replace(taken, labels=_labels_left(self.labels, index))
+        taken._digits()
+        return taken
 
     def __len__(self) -> int:
         return len(self.mantissa)
@@ -230,7 +247,7 @@ class Result:
         """Arithmetic and logarithms work at any scale. numpy's other functions get `.value`."""
         if method == "__call__" and not options:
             if ufunc in _LOGARITHMS:
-                return ufunc(self.mantissa) + self.exp2 * ufunc(2)
+                return ufunc(self._digits()) + self.exp2 * ufunc(2)
             if ufunc in _OPERATORS_BY_UFUNC:
                 operands = list(map(_as_result, inputs))
                 if any(operand is None for operand in operands):
@@ -251,7 +268,8 @@ class Result:
         return self
 
     def __abs__(self) -> "Result":
-        return _derived(scaled.magnitude(self._scaled()), self.assurance, self.labels)
+        moduli = _derived(scaled.magnitude(self._scaled()), self.assurance, self.labels)
+        return _judged_product(moduli, self)
 
     def __add__(self, other: Any) -> "Result":
         return self._combine(other, scaled.add)
@@ -286,7 +304,8 @@ class Result:
         if exponent % 1:  # The imaginary part was dropped. Near 0 that may move a root by more.
             dropped = scaled.shifted(scaled.largest(self.mantissa.imag), self.exp2 - base.exp2)
             base = Scaled(base.mantissa, base.exp2, base.error + 2 * float(dropped))
-        return _derived(scaled.power(base, float(exponent)), self.assurance, self.labels)
+        power = _derived(scaled.power(base, float(exponent)), self.assurance, self.labels)
+        return _judged_product(power, self)
 
     def __eq__(self, other: Any) -> Any:
         signs = self._signs_against(other)
@@ -336,10 +355,53 @@ class Result:
         return _derived(scaled.normalised(entries, own.exp2, own.error), self.assurance, labels)
 
     def _moved(self, axes: Any) -> "Result":
-        entries, labels = self.mantissa.transpose(axes), self.labels
+        moved, labels = self._taken(lambda entries: entries.transpose(axes), None), self.labels
         if labels and self.ndim > 1:
             labels = _MovedLabels(labels[::-1] if axes is None else (labels[i] for i in axes))
-        return self._with_entries(entries, labels)
+        return replace(moved, labels=labels)._guarded()
+
+    def _part(self, entries: np.ndarray) -> "Result":
+        return replace(self._with_entries(entries, self.labels), _problems=self._problems)
+
+    def _taken(self, select: Selection, labels: tuple[Hashable, ...] | None) -> "Result":
+        """The selected entries with their own error, whether or not they are inexact."""
+        taken = self._with_entries(select(self.mantissa), labels)
+        if self._problems is None:
+            return taken
+        problems, own = self._problems.taken(select), taken._scaled()
+        with np.errstate(over="ignore"):
+            error = float(np.exp2(problems.log2_errors.max(initial=-math.inf) - own.exp2))
+        if error < own.error:
+            taken = _derived(Scaled(own.mantissa, own.exp2, error), self.assurance, labels)
+        return replace(taken, _problems=problems)
+
+    def _as_amplitudes(self, select: Selection, labels: tuple[Hashable, ...]) -> "Result":
+        """The same job's result in another order. Forbidden amplitudes do not spoil its `value`."""
+        taken = self._taken(select, labels)
+        if (problems := taken._problems) and problems.cause == "cancellation":
+            noise = max(_LEAST_NOISE, self.error_estimate * _NOISE_PER_ESTIMATE)
+            largest = scaled.largest(taken.mantissa[problems.inexact])
+            problems = replace(
+                problems, are_zeros=largest <= noise * scaled.largest(taken.mantissa)
+            )
+        return replace(taken, stats=self.stats, _problems=problems)._guarded()
+
+    def _digits(self) -> np.ndarray:
+        """The mantissa, provided that every problem has kept its digits."""
+        if self._problems and self._problems.inexact.any():
+            raise self._alarm()
+        return self.mantissa
+
+    def _alarm(self) -> Inexact:
+        """For its inexact problems. The result that it carries gives out all its numbers."""
+        assert self._problems
+        accepted = replace(self._problems, inexact=np.broadcast_to(False, self.shape))
+        return Inexact(replace(self, _problems=accepted), accepted.cause, accepted.reason)
+
+    def _guarded(self) -> "Result":
+        problems = self._problems
+        is_spoilt = problems and problems.inexact.any() and not problems.are_zeros
+        return _PartlyInexact(self) if is_spoilt else self
 
     def _as_real(self) -> "Result":
         noise = max(self.error_estimate, _LARGEST_HIDDEN_PART) * scaled.largest(self.mantissa)
@@ -384,7 +446,9 @@ class Result:
         value = operation(self._scaled(), other._scaled())
         weakest = weakest_assurance([self.assurance, other.assurance])
         labels = _MovedLabels(labels) if any_moved else labels
-        return _derived(value, weakest, labels if len(labels) == value.mantissa.ndim else None)
+        result = _derived(value, weakest, labels if len(labels) == value.mantissa.ndim else None)
+        is_product = operation in (scaled.multiply, scaled.divide)
+        return _judged_product(result, self, other) if is_product else result
 
     def _text(self, spec: str, prefix: str = "") -> str:
         return np.array2string(
@@ -411,6 +475,56 @@ class Result:
             return real or format(0.0, spec)
         imag = imag.lstrip()
         return f"{real}{'+' if real and imag[0] not in '+-' else ''}{imag}j"
+
+
+class _PartlyInexact(Result):
+    """Some of its problems have lost their digits, so its numbers are had only by indexing."""
+
+    _whole: Result
+    _problems: Problems
+
+    def __init__(self, whole: Result):
+        vars(self).update(vars(whole), _whole=whole)
+
+    @property
+    def mantissa(self) -> np.ndarray:  # type: ignore[override]
+        raise self._alarm()
+
+    def _alarm(self) -> Inexact:
+        return self._whole._alarm()
+
+    @property
+    def shape(self) -> tuple[int, ...]:
+        return self._whole.shape
+
+    @property
+    def dtype(self) -> np.dtype:
+        return self._whole.dtype
+
+    def __len__(self) -> int:
+        return len(self._whole)
+
+    def _taken(self, select: Selection, labels: tuple[Hashable, ...] | None) -> Result:
+        return self._whole._taken(select, labels)
+
+    def _text(self, spec: str, prefix: str = "") -> str:
+        entries = np.where(self._problems.inexact, np.nan, self._whole.mantissa)
+        return replace(self._whole, mantissa=entries)._text(spec, prefix).replace("NaN", "inexact")
+
+
+def _judged_product(product: Result, *factors: Result) -> Result:
+    """Problems may spread further in a product than one exponent can hold."""
+    if not any(factor._problems for factor in factors):
+        return product
+    lost = np.abs(product.mantissa) < np.finfo(float).tiny
+    for factor in factors:
+        lost = lost & (factor.mantissa != 0)
+    problems = underflowed(np.asarray(lost))
+    for factor in factors if not lost.any() else ():
+        if factor._problems and factor._problems.are_zeros:
+            zeros = problems.inexact | factor._problems.inexact
+            problems = replace(factor._problems, inexact=zeros, log2_errors=problems.log2_errors)
+    return replace(product, _problems=problems)._guarded()
 
 
 def weakest_assurance(assurances: Iterable[str]) -> str:
@@ -508,8 +622,9 @@ def checked_result(
         summary["assurance"],
         labels=labels,
         _log2_error=summary["log2_error"],
+        _problems=read_problems(summary, mantissa),
     )
-    return unless_inexact(summary, result)
+    return result._guarded() if result._problems else unless_inexact(summary, result)
 
 
 def unless_inexact(summary: dict[str, Any], result: Result) -> Result:

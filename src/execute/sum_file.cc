@@ -11,6 +11,7 @@
 #include "execute/range_sum.h"
 #include "execute/tunables.h"
 #include "tensor/dither.h"
+#include "tensor/noise.h"
 
 namespace harrow {
 namespace {
@@ -56,9 +57,9 @@ void join_pairs(std::vector<Complex>& elements) {
 }
 
 // A transpose on disk: reads whole chunks and writes whole rows, through a tile that has both.
-// Notes the fingerprint and the largest modulus in `summary`.
-void write_result(const SumLayout& layout, RangeSum& total, const Magnitude& whole,
-                  const ArrayMap& map, bool in_pairs, File& result, ResultSummary& summary) {
+// Notes the fingerprint and the largest modulus in `summary`, and any underflow in `whole`.
+void write_result(const SumLayout& layout, RangeSum& total, Magnitude& whole, const ArrayMap& map,
+                  bool in_pairs, File& result, ResultSummary& summary) {
   const Modes row = row_modes(map);
   const Modes tile_chunks = without(row, layout.chunk);
   const Modes tile_rows = without(layout.chunk, row);
@@ -78,7 +79,9 @@ void write_result(const SumLayout& layout, RangeSum& total, const Magnitude& who
       const Part& chunk = total.read(first_chunk(number) + next_chunk(i));
       std::byte* target = &tile[i * layout.chunk_bytes()];
       std::copy_n(chunk.data, layout.chunk_bytes(), target);
+      const UnderflowWatch watch(type);
       rescale(type, {target, chunk.magnitude}, layout.chunk_elements, whole);
+      if (watch.underflowed()) note_underflow(type, whole);
     }
     for (std::uint64_t i = 0; i < volume(tile_rows); ++i) {
       const ArrayMap::Place start = tile_place(number) + row_place(i);
@@ -178,7 +181,7 @@ ResultSummary assemble_result(const Plan& plan, const SumFiles& sums, const Path
 
   File result = File::create(result_file);
   if (layout.has_environments()) return write_outputs(plan, layout, total, result);
-  const Magnitude whole = total.magnitude_of(0, volume(layout.outer));
+  Magnitude whole = total.magnitude_of(0, volume(layout.outer));
   const ArrayMap map(plan, ModesByIndex(plan.program), plan.network.output);
   ResultSummary summary{.element = layout.element, .exp2 = whole.largest == 0 ? 0 : whole.exp2};
   if (plan.complex_result != ComplexResult::kNone) summary.element = ElementType::kComplex128;
@@ -197,7 +200,7 @@ double WideFactor::in_units_of(std::int64_t unit_exp2) const {
 }
 
 double largest_difference(const ResultSummary& output, const Path& first_file,
-                          std::span<const ScaledResult> others) {
+                          std::span<const ScaledResult> others, const DistanceObserver& observe) {
   using Wide = std::complex<long double>;
   const File first = File::open(first_file);
   std::vector<File> files;
@@ -216,10 +219,13 @@ double largest_difference(const ResultSummary& output, const Path& first_file,
       read_elements(files[other], output.element, output.first_element + done, read);
       for (std::size_t i = 0; i < read.size(); ++i) differences[i] -= scale * Wide(read[i]);
     }
-    for (const Wide difference : differences) {
-      if (std::isnan(difference.real() + difference.imag())) return INFINITY;
-      square = std::max(
-          square, difference.real() * difference.real() + difference.imag() * difference.imag());
+    for (std::size_t i = 0; i < differences.size(); ++i) {
+      const Wide difference = differences[i];
+      long double own =
+          difference.real() * difference.real() + difference.imag() * difference.imag();
+      if (std::isnan(own)) own = INFINITY;
+      if (observe) observe(done + i, own);
+      square = std::max(square, own);
     }
   }
   return WideFactor{std::sqrt(square)}.in_units_of(0);

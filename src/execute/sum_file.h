@@ -82,9 +82,13 @@ struct ScaledResult {
   WideFactor factor;
 };
 
+// Is told the square of each element's distance.
+using DistanceObserver = std::function<void(std::uint64_t element, long double square)>;
+
 // The largest modulus of the first result minus the mean of the others, for one output of a plan.
 // It is zero only if those are equal.
 double largest_difference(const ResultSummary& output, const Path& first_file,
-                          std::span<const ScaledResult> others);
+                          std::span<const ScaledResult> others,
+                          const DistanceObserver& observe = {});
 
 }  // namespace harrow

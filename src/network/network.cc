@@ -41,9 +41,12 @@ class NetworkBuilder {
     } else if (section_ == "inputs") {
       on_inputs(depth, event, token);
     } else if (section_ == "output") {
-      on_output(depth, event, token);
+      has_output_ = true;
+      on_labels(depth, event, token, output_labels_);
     } else if (section_ == "size_dict") {
       on_sizes(depth, event, token);
+    } else if (section_ == "joint") {
+      on_labels(depth, event, token, joint_labels_);
     }
     return event == object_start || event == array_start;
   }
@@ -63,6 +66,11 @@ class NetworkBuilder {
         throw Refused("output index '{:.80}' is given twice", label);
       }
       network_.output.push_back(*known.index);
+    }
+    for (const std::string& label : joint_labels_) {
+      const Known& known = known_[label];
+      if (!known.open) throw Refused("index '{:.80}' is in `joint`, but not in `output`", label);
+      network_.joint.push_back(*known.index);
     }
     return std::move(network_);
   }
@@ -116,13 +124,13 @@ class NetworkBuilder {
     network_.inputs.back().push_back(*known.index);
   }
 
-  void on_output(int depth, Json::parse_event_t event, const Json& token) {
-    has_output_ = true;
+  void on_labels(int depth, Json::parse_event_t event, const Json& token,
+                 std::vector<std::string>& labels) {
     if (depth == 1 && is_array(event)) return;
     const std::optional<std::string> label = label_of(token);
-    if (depth != 2 || !label) throw Refused("`output` must be a list of index labels");
+    if (depth != 2 || !label) throw Refused("`{}` must be a list of index labels", section_);
     spend_on(*label);
-    output_labels_.push_back(*label);
+    labels.push_back(*label);
   }
 
   void on_sizes(int depth, Json::parse_event_t event, const Json& token) {
@@ -146,6 +154,7 @@ class NetworkBuilder {
   Network network_;
   std::unordered_map<std::string, Known> known_;
   std::vector<std::string> output_labels_;
+  std::vector<std::string> joint_labels_;
   bool has_output_ = false;
   std::string section_;
   std::set<std::string> sections_read_;

@@ -27,6 +27,10 @@ struct Network {
   ElementType element = ElementType::kComplex128;
   // The tensors that came in Fortran order, whose axes are listed here last to first.
   std::vector<std::uint32_t> reversed;
+  // Open indices whose values belong to one problem, on however many tensors they lie.
+  Indices joint;
+
+  static constexpr std::size_t kFirstFields = 6;
 };
 
 // Of an array with these axes.
@@ -35,8 +39,8 @@ double count_elements(const Network& network, const Indices& axes);
 // Leaves are numbered from 0, and each step's result takes the next number.
 using SsaPath = std::vector<std::pair<std::uint32_t, std::uint32_t>>;
 
-// Reads {"inputs", "output", "size_dict"}. Labels are strings or integers; other keys are ignored.
-// Throws Refused, naming the tensor or the index at fault.
+// Reads {"inputs", "output", "size_dict"}, and "joint" if it is there. Labels are strings or
+// integers; other keys are ignored. Throws Refused, naming the tensor or the index at fault.
 Network parse_network(std::string_view json, MemoryBudget budget = MemoryBudget());
 
 }  // namespace harrow

@@ -61,10 +61,26 @@ struct Checks {
   std::vector<Rounding> runs{Rounding::kPlain};
   std::uint32_t first_runs = 1;
   double rounding_bound = 0;  // If it is bounded: relative, and provided that nothing underflows.
+  // The result's axes that run over problems, each of which is judged by itself too.
+  std::vector<std::uint32_t> problem_axes;
+
+  static constexpr std::size_t kFirstFields = 5;
 };
 
 // Why a result is inexact.
 enum class Inexactness { kNone, kCancellation, kUnderflow };
+
+// The verdicts on the problems that share a result: see execute/accuracy/problems.h.
+struct Problems {
+  std::vector<std::uint32_t> axes;    // They are numbered row-major over these.
+  std::uint64_t inexact = 0;          // How many are.
+  std::vector<std::uint64_t> listed;  // The first of those.
+  Inexactness cause = Inexactness::kNone;
+  // The worst errors. The first two are over the problem's own largest element.
+  double error_of_others = 0;
+  double error_of_inexact = 0;
+  double log2_error_of_inexact = -std::numeric_limits<double>::infinity();
+};
 
 // What a finished job knows of its largest error in any element.
 struct Accuracy {
@@ -72,6 +88,12 @@ struct Accuracy {
   double error_estimate = 0;  // Over the largest element. Infinite for a zero that may be wrong.
   double log2_error = -std::numeric_limits<double>::infinity();  // The same error, not relative.
   Inexactness inexactness = Inexactness::kNone;
+  std::optional<Problems> problems;  // If it holds several, and passes as a whole.
+
+  static constexpr std::size_t kFirstFields = 4;
+
+  // Why the whole, or else one of its problems, is inexact.
+  Inexactness any_inexactness() const { return problems ? problems->cause : inexactness; }
 };
 
 }  // namespace harrow

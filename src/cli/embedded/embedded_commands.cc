@@ -102,7 +102,7 @@ JobStatus run_job(const PreparedJob& prepared, const ClusterProfile& profile, co
     return result;
   };
   EmbeddedResult result = run(prepared.plan, leaves);
-  if (prepared.fallback && result.accuracy.inexactness != Inexactness::kNone) {
+  if (prepared.fallback && result.accuracy.any_inexactness() != Inexactness::kNone) {
     result = run(*prepared.fallback, fallback_leaves(leaves));
   }
   job.result = {.shape = result.summary.shape,

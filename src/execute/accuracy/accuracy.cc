@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "execute/accuracy/bound.h"
 #include "execute/accuracy/perturbation.h"
+#include "execute/accuracy/problems.h"
 #include "execute/accuracy/rounding_mode.h"
 #include "execute/accuracy/tunables.h"
 #include "execute/environments.h"
@@ -58,7 +59,8 @@ struct LaterRun {
 
 // The distance of each output of `first` from the mean of the later runs', in its own units.
 std::vector<double> compare_outputs(const Plan& plan, const ResultSummary& first,
-                                    const Path& first_file, const std::vector<LaterRun>& later) {
+                                    const Path& first_file, const std::vector<LaterRun>& later,
+                                    const DistanceObserver& observe) {
   std::vector<WideFactor> inverses;
   for (const LaterRun& one : later) inverses.push_back(inverse_of_leaf_factors(plan, one.run));
   std::vector<double> distances(first.outputs());
@@ -74,7 +76,7 @@ std::vector<double> compare_outputs(const Plan& plan, const ResultSummary& first
         factor.mantissa *= leaf_factor(run, ours.leaf);
       others.push_back({file, factor});
     }
-    distances[i] = largest_difference(ours, first_file, others);
+    distances[i] = largest_difference(ours, first_file, others, observe);
   }
   for (const LaterRun& one : later) check_result_file(one.summary, one.file);
   return distances;
@@ -151,9 +153,12 @@ Conclusion conclude(const Plan& plan, const std::vector<std::uint32_t>& further_
   };
 
   ResultSummary answer = add_up(0, result_file);
+  std::optional<ProblemEvidence> problems;
+  if (!plan.checks.problem_axes.empty()) problems.emplace(plan.checks, answer, result_file);
+  const DistanceObserver observe = problems ? problems->observer() : nullptr;
   const auto compare = [&](std::uint32_t run) {
     return compare_outputs(plan, answer, result_file,
-                           {{run, scratch_file, add_up(run, scratch_file)}});
+                           {{run, scratch_file, add_up(run, scratch_file)}}, observe);
   };
   std::vector<Evidence> evidence(answer.outputs());
   for (std::size_t i = 0; i < evidence.size(); ++i) {
@@ -165,11 +170,13 @@ Conclusion conclude(const Plan& plan, const std::vector<std::uint32_t>& further_
     const std::vector<double> below = compare(downward.front());
     for (std::size_t i = 0; i < above.size(); ++i)
       evidence[i].enclosure = std::max(above[i], below[i]);
+    if (problems) problems->count_as_enclosure();
   }
-  for (const std::uint32_t run : made(Rounding::kPerturbed)) {
-    const std::vector<double> found = compare(run);
+  const auto count_sample = [&](const std::vector<double>& found) {
     for (std::size_t i = 0; i < found.size(); ++i) evidence[i].distances.push_back(found[i]);
-  }
+    if (problems) problems->count_as_sample();
+  };
+  for (const std::uint32_t run : made(Rounding::kPerturbed)) count_sample(compare(run));
   // The runs of a pair are made in order.
   for (const std::uint32_t run : made(Rounding::kShifted)) {
     if (run % 2 == 1) continue;
@@ -178,10 +185,16 @@ Conclusion conclude(const Plan& plan, const std::vector<std::uint32_t>& further_
     const std::vector<double> found =
         compare_outputs(plan, answer, result_file,
                         {{run - 1, twin_file, add_up(run - 1, twin_file)},
-                         {run, scratch_file, add_up(run, scratch_file)}});
-    for (std::size_t i = 0; i < found.size(); ++i) evidence[i].distances.push_back(found[i]);
+                         {run, scratch_file, add_up(run, scratch_file)}},
+                        observe);
+    count_sample(found);
   }
-  return judge_outputs(plan.checks, evidence, std::move(answer), result_file);
+  Conclusion conclusion = judge_outputs(plan.checks, evidence, std::move(answer), result_file);
+  const auto* whole = std::get_if<Accuracy>(&conclusion.verdict);
+  if (problems && whole && whole->inexactness == Inexactness::kNone) {
+    conclusion.verdict = problems->weigh_each(evidence.front(), *whole);
+  }
+  return conclusion;
 }
 
 }  // namespace harrow

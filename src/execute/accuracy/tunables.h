@@ -31,6 +31,10 @@ inline constexpr std::array<double, 8> kMargins{1024, 64, 16, 8, 5, 4, 3.2, 2.7}
 // again.
 inline constexpr std::size_t kRunsToOverruleEstimate = 6;
 
+// A job's record names so many of its inexact problems. If there are more, clients doubt all that
+// follow the last one named.
+inline constexpr std::size_t kMostListedProblems = 2048;
+
 // A job is accepted only with disk for this many further runs: the two that enclose an underflow,
 // or two that narrow the margin 16 times or more.
 inline constexpr std::uint32_t kLeastFurtherRuns = 2;

@@ -1,6 +1,6 @@
 #include "execute/accuracy/wording.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <cmath>
 
@@ -16,6 +16,20 @@ std::string_view name_of(Inexactness inexactness) {
 }
 
 std::string explain_inexact(const Accuracy& accuracy) {
+  if (const std::optional<Problems>& problems = accuracy.problems) {
+    const std::string which = fmt::format(
+        "of the problems along the result's axes [{}], {} lost digits, the first at place {}",
+        fmt::join(problems->axes, ", "), problems->inexact, problems->listed.at(0));
+    if (problems->cause == Inexactness::kUnderflow) {
+      return which +
+             ", because of underflow: they share one exponent, and some are too far below the "
+             "largest; contract those separately, or scale their weights to a common size";
+    }
+    return which + ": there " +
+           explain_inexact({.error_estimate = problems->error_of_inexact,
+                            .log2_error = problems->log2_error_of_inexact,
+                            .inexactness = problems->cause});
+  }
   const std::string size = accuracy.error_estimate < 1
                                ? fmt::format("be off by {:.1e} of itself", accuracy.error_estimate)
                                : "have no right digit";

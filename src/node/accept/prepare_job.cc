@@ -6,6 +6,7 @@
 
 #include "base/codec.h"
 #include "execute/accuracy/accuracy.h"
+#include "execute/accuracy/problems.h"
 #include "network/leaf_file.h"
 #include "network/outer_products.h"
 #include "node/accept/real_norms.h"
@@ -199,8 +200,11 @@ PreparedJob prepare_job(Network network, std::optional<LeafFile> leaf_file,
   if (planning.sum_disks) require_room_for_result(network, *planning.sum_disks);
   if (!leaf_file) return {plan_as_given(network, leaf_file, submission, planning)};
 
+  const std::vector<std::uint32_t> problem_axes = find_problem_axes(network);
   PreparedJob job = prepare_with_values(std::move(network), *leaf_file, submission, planning);
   job.plan.leaf_identity = leaf_file->identity;
+  job.plan.checks.problem_axes = problem_axes;
+  if (job.fallback) job.fallback->checks.problem_axes = problem_axes;
   return job;
 }
 

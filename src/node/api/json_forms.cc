@@ -126,6 +126,14 @@ json seconds_left_json(const JobStatus& job) {
   return left ? json(left->count()) : json();
 }
 
+json problems_json(const Problems& problems) {
+  return {{"axes", problems.axes},
+          {"inexact", problems.inexact},
+          {"listed", problems.listed},
+          {"error_of_inexact", problems.error_of_inexact},
+          {"error_of_others", problems.error_of_others}};
+}
+
 json stored_result_json(const JobStatus& job) {
   const auto& [bytes, blob, fingerprint] = job.result->mantissa;
   json result = result_json(job);
@@ -170,7 +178,7 @@ json job_json(const JobStatus& job, JobDetail detail) {
 json result_json(const JobStatus& job) {
   const JobResult& result = *job.result;
   const Accuracy& accuracy = result.accuracy;
-  const bool inexact = accuracy.inexactness != Inexactness::kNone;
+  const bool inexact = accuracy.any_inexactness() != Inexactness::kNone;
   return {{"shape", result.shape},
           {"dtype", is_real(result.element) ? "float64" : "complex128"},
           {"environments", result.environments},
@@ -179,8 +187,9 @@ json result_json(const JobStatus& job) {
           {"log2_error", accuracy.log2_error},
           {"assurance", name_of(accuracy.assurance)},
           {"inexact", inexact},
-          {"inexact_cause", inexact ? json(name_of(accuracy.inexactness)) : json()},
+          {"inexact_cause", inexact ? json(name_of(accuracy.any_inexactness())) : json()},
           {"inexact_reason", inexact ? json(explain_inexact(accuracy)) : json()},
+          {"problems", accuracy.problems ? problems_json(*accuracy.problems) : json()},
           {"stats", stats_json(job)}};
 }
 

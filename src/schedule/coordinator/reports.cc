@@ -131,7 +131,7 @@ void Coordinator::note_finished(Gang& gang, const Finished& finished) {
   }
   if (!gang.has_task()) {
     if (finished.result && fallback_ &&
-        finished.result->accuracy.inexactness != Inexactness::kNone) {
+        finished.result->accuracy.any_inexactness() != Inexactness::kNone) {
       return fall_back();
     }
     if (finished.result) return end_job(JobState::kDone, "", finished.result);

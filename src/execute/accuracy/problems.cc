@@ -1,0 +1,161 @@
+#include "execute/accuracy/problems.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "base/error.h"
+#include "base/hang_detection/tick.h"
+#include "execute/accuracy/tunables.h"
+#include "execute/tunables.h"
+
+namespace harrow {
+namespace {
+
+constexpr std::uint64_t kPageRecords = std::uint64_t{1} << 16;
+constexpr double kLog2LeastDouble = -1074;
+
+float rounded_up(double logarithm) {
+  const auto near = static_cast<float>(logarithm);
+  return near < logarithm ? std::nextafter(near, INFINITY) : near;
+}
+
+// 2^logarithm, which is zero only for minus infinity.
+double power(double logarithm) {
+  return logarithm == -INFINITY ? 0 : std::exp2(std::max(logarithm, -1000.0));
+}
+
+double log2_of_root(long double square) {
+  int exponent = 0;
+  const auto mantissa = static_cast<double>(std::frexp(square, &exponent));
+  return (std::log2(mantissa) + exponent) / 2;
+}
+
+}  // namespace
+
+std::vector<std::uint32_t> find_problem_axes(const Network& given) {
+  std::vector<std::uint32_t> axes;
+  for (std::uint32_t axis = 0; axis < given.output.size(); ++axis) {
+    const IndexId index = given.output[axis];
+    const auto has_it = [&](const Indices& own) { return std::ranges::count(own, index) > 0; };
+    if (given.sizes[index] == 1 || has_it(given.joint)) continue;
+    if (std::ranges::count_if(given.inputs, has_it) > 1) axes.push_back(axis);
+  }
+  return axes;
+}
+
+ProblemEvidence::ProblemEvidence(const Checks& checks, const ResultSummary& answer,
+                                 const Path& result_file)
+    : checks_(checks),
+      shape_(answer.shape),
+      strides_(shape_.size(), 1),
+      folder_(std::filesystem::absolute(result_file).parent_path()) {
+  for (std::size_t axis = shape_.size(); axis-- > 1;) {
+    strides_[axis - 1] = strides_[axis] * shape_[axis];
+  }
+  // A page holds whole turns of the last axes, so that a walk over the elements seldom leaves it.
+  std::uint64_t turn = 1;
+  for (auto axis = checks.problem_axes.rbegin(); axis != checks.problem_axes.rend(); ++axis) {
+    problems_ *= shape_.at(*axis);
+    if (problems_ <= kPageRecords) turn = problems_;
+  }
+  page_.resize(std::min(problems_, kPageRecords / turn * turn));
+  written_.resize(divide_up(problems_, page_.size()));
+
+  std::vector<Complex> elements;
+  for (std::uint64_t done = 0; done < answer.elements(); done += elements.size()) {
+    elements.resize(std::min(kSumChunkElements, answer.elements() - done));
+    read_elements(File::open(result_file), answer.element, done, elements);
+    for (std::size_t i = 0; i < elements.size(); ++i) {
+      float& largest = record(problem_of(done + i)).log2_largest;
+      largest = std::max(largest, -rounded_up(-std::log2(std::abs(elements[i]))));
+    }
+  }
+}
+
+DistanceObserver ProblemEvidence::observer() {
+  return [this](std::uint64_t element, long double square) {
+    float& latest = record(problem_of(element)).log2_latest;
+    latest = std::max(latest, rounded_up(log2_of_root(square)));
+  };
+}
+
+void ProblemEvidence::count_as_sample() {
+  for (std::uint64_t problem = 0; problem < problems_; ++problem) {
+    Record& own = record(problem);
+    const double high = std::max(own.log2_samples, own.log2_latest);
+    const double low = std::min(own.log2_samples, std::exchange(own.log2_latest, -INFINITY));
+    const double growth = std::isfinite(high) ? 1 + std::exp2(2 * (low - high)) : 1;
+    own.log2_samples = rounded_up(high + std::log2(growth) / 2);
+  }
+}
+
+void ProblemEvidence::count_as_enclosure() {
+  for (std::uint64_t problem = 0; problem < problems_; ++problem) {
+    Record& own = record(problem);
+    own.log2_enclosure = std::exchange(own.log2_latest, -INFINITY);
+  }
+}
+
+AccuracyVerdict ProblemEvidence::weigh_each(const Evidence& of_whole, Accuracy whole) {
+  const RunningErrors& running = of_whole.running;
+  const double relative_rounding = of_whole.largest == 0 ? 0 : running.rounding / of_whole.largest;
+  const double log2_root_of_samples = std::log2(static_cast<double>(of_whole.distances.size())) / 2;
+  Evidence evidence = of_whole;
+  Problems found{.axes = checks_.problem_axes};
+  for (std::uint64_t problem = 0; problem < problems_; ++problem) {
+    const Record own = record(problem);
+    const double size = std::max({own.log2_largest, own.log2_samples, own.log2_enclosure});
+    const double unit = std::isfinite(size) ? std::floor(size) : kLog2LeastDouble;
+    evidence.largest = power(own.log2_largest - unit);
+    evidence.running = {.exp2 = running.exp2 + static_cast<std::int64_t>(unit),
+                        .rounding = relative_rounding * evidence.largest,
+                        .underflow = power(std::log2(running.underflow) - unit),
+                        // Every run loses this alike, when its result is brought to one exponent.
+                        .unmeasured = running.underflow > 0 && !evidence.enclosure
+                                          ? power(kLog2LeastDouble - unit)
+                                          : 0};
+    std::ranges::fill(evidence.distances, power(own.log2_samples - log2_root_of_samples - unit));
+    if (evidence.enclosure) evidence.enclosure = power(own.log2_enclosure - unit);
+
+    const AccuracyVerdict verdict = weigh(checks_, evidence);
+    if (const auto* next = std::get_if<NextRun>(&verdict)) return *next;
+    const auto& accuracy = std::get<Accuracy>(verdict);
+    if (accuracy.inexactness == Inexactness::kNone) {
+      found.error_of_others = std::max(found.error_of_others, accuracy.error_estimate);
+      continue;
+    }
+    if (found.inexact++ < kMostListedProblems) found.listed.push_back(problem);
+    found.cause = std::max(found.cause, accuracy.inexactness);
+    found.error_of_inexact = std::max(found.error_of_inexact, accuracy.error_estimate);
+    found.log2_error_of_inexact = std::max(found.log2_error_of_inexact, accuracy.log2_error);
+  }
+  whole.problems = std::move(found);
+  return whole;
+}
+
+std::uint64_t ProblemEvidence::problem_of(std::uint64_t element) const {
+  std::uint64_t problem = 0;
+  for (const std::uint32_t axis : checks_.problem_axes) {
+    problem = problem * shape_[axis] + element / strides_[axis] % shape_[axis];
+  }
+  return problem;
+}
+
+ProblemEvidence::Record& ProblemEvidence::record(std::uint64_t problem) {
+  hang_detection::tick();
+  if (problem / page_.size() != page_number_) turn_to(problem / page_.size());
+  return page_[problem % page_.size()];
+}
+
+void ProblemEvidence::turn_to(std::uint64_t page) {
+  if (!file_) file_ = File::create(scratch_.emplace(folder_).path() / "problems");
+  const auto bytes = std::as_writable_bytes(std::span(page_));
+  file_->write(page_number_ * bytes.size(), bytes);
+  written_[std::exchange(page_number_, page)] = checksum(bytes);
+  if (!written_[page]) return void(std::ranges::fill(page_, Record()));
+  file_->read(page * bytes.size(), bytes);
+  if (checksum(bytes) != written_[page]) throw Corrupt("the disk has damaged a result's errors");
+}
+
+}  // namespace harrow
