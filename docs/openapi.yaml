@@ -581,13 +581,14 @@ components:
         problems:
           type: [object, "null"]
           description: The verdicts on the problems that share this result (accuracy.md). Null if it is one problem, or inexact as a whole.
-          required: [axes, inexact, listed, error_of_inexact, error_of_others]
+          required: [axes, inexact, listed, error_of_inexact, log2_error_of_inexact, error_of_others]
           properties:
             axes: {type: array, items: {type: integer}, description: Problems are numbered row-major over these axes.}
             inexact: {type: integer, description: How many are inexact.}
             listed: {type: array, items: {type: integer}, description: "The first 2,048 of those. If there are more, doubt all after the last."}
             error_of_inexact: {type: [number, "null"], description: "The worst of those, relative to itself. Null if it is infinite."}
-            error_of_others: {type: [number, "null"], description: The same for the problems that pass.}
+            log2_error_of_inexact: {type: [number, "null"], description: Their largest absolute error.}
+            error_of_others: {type: [number, "null"], description: The worst relative error of the problems that pass.}
         bytes: {type: integer, description: Of the mantissa.}
         number: {type: [array, "null"], items: {type: number}, description: "If the shape is empty, the mantissa's real and imaginary parts."}
         sha256: {$ref: "#/components/schemas/Sha256"}

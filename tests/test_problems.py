@@ -50,7 +50,7 @@ def test_only_the_temperatures_that_underflow_raise(where, sign, options):
 def test_a_sweep_within_range_passes_until_a_power_spreads_it():
     z = harrow.contract(*rings(1000))
     assert z.stats.runs == 1 and np.allclose(z.log(), log_z(1000), rtol=0, atol=1e-9)
-    for square in (z * z, abs(z) ** 2):
+    for square in (z * z, abs(z) ** 2, (-z) * (-z), ((z + z) / 2) ** 2):
         assert square[2].log().real == pytest.approx(2 * log_z(1000)[2], abs=1e-9)
         with pytest.raises(harrow.Inexact):
             square.log()
@@ -107,6 +107,20 @@ def test_open_qubits_and_density_matrices_are_one_problem():
     assert rho[0, 1].value == 0 and rho.stats.runs == 2
 
 
+@pytest.mark.parametrize("size", [4, 60])
+def test_a_density_matrix_with_weights_on_its_legs_has_its_zeros(size):
+    basis = np.linalg.qr(np.random.default_rng(0).normal(size=(size, size)))[0]
+    weights = 0.9 ** np.arange(size)
+    rho = harrow.einsum("i,ik,jk,j->ij", weights, basis, basis, weights)
+    assert np.allclose(rho, np.diag(weights**2))
+
+
+def test_a_small_problem_that_has_lost_some_digits_is_not_taken_for_zero():
+    terms = np.array([[0.3, 0.4], [1e-30, -1e-30 + 1e-39]])
+    with pytest.raises(harrow.Inexact):
+        harrow.einsum("bi,bi->b", terms, np.ones((2, 2)))
+
+
 def test_a_thousand_amplitudes_of_a_random_circuit_pass():
     rng, circuit = np.random.default_rng(0), QuantumCircuit(10)
     for layer, qubit in np.ndindex(12, 10):
@@ -134,6 +148,6 @@ def test_einsum_allows_for_chance_in_a_large_batch_but_not_for_a_loss():
     assert np.allclose(harrow.einsum("bi,bi->b", rows, np.ones_like(rows)), rows.sum(1))
     signs = np.array([[1.0, 1], [1, -1]])
     assert harrow.einsum("bi,bi->b", signs, np.ones((2, 2))).tolist() == [2, 0]
-    rows[5] = [1 + 1e-14, -1]
+    rows[5] = [1 + 1e-12, -1]
     with pytest.raises(harrow.Inexact):
         harrow.einsum("bi,bi->b", rows, np.ones_like(rows))

@@ -51,7 +51,7 @@ def amplitudes(circuit: Any, bitstrings: Iterable[Bits], **options: Any) -> Resu
 
     def in_order(result: Result) -> Result:
         shape = (len(members), *result.shape[len(keys) :])
-        return result._as_amplitudes(
+        return result._rearranged(
             lambda entries: entries.reshape(shape)[groups, slots], (_BITSTRING, *output)
         )
 

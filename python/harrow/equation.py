@@ -98,7 +98,7 @@ def _allowing_for_chance(result: Result, arrays: Any, tolerance: float | None) -
     Among n random sums, one in n batches has one that is n^2 times smaller than the usual, and so
     misses the tolerance by up to that. Sums of whole numbers are often exactly zero.
     """
-    if (problems := result._problems) and problems.inexact.any():
+    if (problems := result._problems) and problems.inexact.any() and not problems.are_zeros:
         alarm = result._alarm()
         tolerance = DEFAULT_TOLERANCE if tolerance is None else tolerance
         if problems.error_of_inexact <= min(tolerance * problems.count**2, tolerance**0.5):

@@ -8,6 +8,10 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+# Relative to the largest entry. One below either cannot be told from zero: an estimate is usually
+# 1,024 times the noise.
+_LEAST_NOISE, _NOISE_PER_ESTIMATE = 2.0**-48, 2.0**-7
+
 
 @dataclass(frozen=True)
 class Problems:
@@ -19,7 +23,7 @@ class Problems:
     error_of_inexact: float  # The worst, relative to its own problem.
     cause: str
     reason: str
-    # The inexact ones are amplitudes that cancel to nothing, and may be had along with the others.
+    # The inexact ones cancel to nothing, and may be had along with the others.
     are_zeros: bool = False
 
     def taken(self, select: Callable[[NDArray[Any]], Any]) -> "Problems":
@@ -29,6 +33,24 @@ class Problems:
             inexact=np.asarray(select(self.inexact)),
             log2_errors=np.asarray(select(self.log2_errors)),
         )
+
+
+def is_noise(mantissa: NDArray[Any], error_estimate: float) -> NDArray[np.bool_]:
+    """Which entries are zero, to within the rounding of the largest."""
+    sizes, noise = np.abs(mantissa), max(_LEAST_NOISE, error_estimate * _NOISE_PER_ESTIMATE)
+    with np.errstate(invalid="ignore"):
+        return np.asarray(~(sizes > noise * sizes.max(initial=0)))
+
+
+def _are_zeros(summary: dict[str, Any], mantissa: NDArray[Any], inexact: NDArray[np.bool_]) -> bool:
+    """They must be noise both beside the largest problem, and beside their own terms."""
+    log2_error = summary["problems"]["log2_error_of_inexact"]
+    if summary["inexact_cause"] != "cancellation" or log2_error is None:
+        return False
+    with np.errstate(divide="ignore"):
+        log2_size = np.log2(np.abs(mantissa[inexact]).max()) + summary["exp2"]
+    noise = is_noise(mantissa, summary["error_estimate"] or 0)
+    return bool(log2_size <= log2_error + 2 and noise[inexact].all())
 
 
 def underflowed(lost: NDArray[np.bool_]) -> Problems:
@@ -47,8 +69,12 @@ def read_problems(summary: dict[str, Any], mantissa: NDArray[Any]) -> Problems |
     inexact = np.zeros(largest.shape, bool)
     listed = found["listed"]
     inexact.flat[listed] = True
+    are_zeros = _are_zeros(summary, largest, inexact)
     if found["inexact"] > len(listed):
         inexact.flat[listed[-1] :] = True
+        zeros = inexact & is_noise(largest, summary["error_estimate"] or 0)
+        are_zeros = are_zeros and np.count_nonzero(zeros) == found["inexact"]
+        inexact = zeros if are_zeros else inexact
 
     def error(name: str) -> float:
         return math.inf if found[name] is None else float(found[name])
@@ -63,4 +89,5 @@ def read_problems(summary: dict[str, Any], mantissa: NDArray[Any]) -> Problems |
         error("error_of_inexact"),
         summary["inexact_cause"],
         summary["inexact_reason"],
+        are_zeros,
     )

@@ -14,7 +14,7 @@ import numpy as np
 from . import scaled
 from .errors import Inexact
 from .network import has_masked_entries
-from .problems import Problems, read_problems, underflowed
+from .problems import Problems, is_noise, read_problems, underflowed
 from .scaled import Scaled
 
 _WIDE_DECIMALS = decimal.Context(prec=20, Emax=decimal.MAX_EMAX, Emin=decimal.MIN_EMIN)
@@ -22,9 +22,6 @@ _ASSURANCES_WEAKEST_FIRST = ("unchecked", "measured", "bounded")
 _DEFAULT_FORMAT = ".6g"
 # Relative to its entry. However poor a result is, printing it hides no more than this.
 _LARGEST_HIDDEN_PART = 1e-10
-# Relative to the largest amplitude. One below either cannot be told from zero: an estimate is
-# usually 1,024 times the noise.
-_LEAST_NOISE, _NOISE_PER_ESTIMATE = 2.0**-48, 2.0**-7
 # What numpy calls for `array * result` and the like.
 _OPERATORS_BY_UFUNC: dict[np.ufunc, Callable[..., Any]] = {
     np.add: operator.add,
@@ -192,6 +189,8 @@ class Result:
             label for place, label in enumerate(self.labels) if place not in summed
         )
         total = _derived(scaled.total(self._scaled(), axis), self.assurance, labels)
+        if self._problems:
+            total = replace(total, _problems=underflowed(np.zeros(total.shape, bool)))
         if not keepdims:
             return total
         shape = [1 if place in summed else size for place, size in enumerate(self.shape)]
@@ -262,14 +261,14 @@ class Result:
         return getattr(ufunc, method)(*plain, **options)
 
     def __neg__(self) -> "Result":
-        return self._with_entries(-self.mantissa, self.labels)
+        return self._part(-self.mantissa)
 
     def __pos__(self) -> "Result":
         return self
 
     def __abs__(self) -> "Result":
         moduli = _derived(scaled.magnitude(self._scaled()), self.assurance, self.labels)
-        return _judged_product(moduli, self)
+        return _judged(moduli, self)
 
     def __add__(self, other: Any) -> "Result":
         return self._combine(other, scaled.add)
@@ -283,15 +282,15 @@ class Result:
         return self._combine(other, lambda a, b: scaled.subtract(b, a))
 
     def __mul__(self, other: Any) -> "Result":
-        return self._combine(other, scaled.multiply)
+        return self._combine(other, scaled.multiply, is_product=True)
 
     __rmul__ = __mul__
 
     def __truediv__(self, other: Any) -> "Result":
-        return self._combine(other, scaled.divide)
+        return self._combine(other, scaled.divide, is_product=True)
 
     def __rtruediv__(self, other: Any) -> "Result":
-        return self._combine(other, lambda a, b: scaled.divide(b, a))
+        return self._combine(other, lambda a, b: scaled.divide(b, a), is_product=True)
 
     def __pow__(self, exponent: float) -> "Result":
         """Any real power of what is not negative, as in `norm**0.5`; whole powers of anything."""
@@ -305,7 +304,7 @@ class Result:
             dropped = scaled.shifted(scaled.largest(self.mantissa.imag), self.exp2 - base.exp2)
             base = Scaled(base.mantissa, base.exp2, base.error + 2 * float(dropped))
         power = _derived(scaled.power(base, float(exponent)), self.assurance, self.labels)
-        return _judged_product(power, self)
+        return _judged(power, self, is_product=True)
 
     def __eq__(self, other: Any) -> Any:
         signs = self._signs_against(other)
@@ -375,16 +374,12 @@ class Result:
             taken = _derived(Scaled(own.mantissa, own.exp2, error), self.assurance, labels)
         return replace(taken, _problems=problems)
 
-    def _as_amplitudes(self, select: Selection, labels: tuple[Hashable, ...]) -> "Result":
-        """The same job's result in another order. Forbidden amplitudes do not spoil its `value`."""
-        taken = self._taken(select, labels)
-        if (problems := taken._problems) and problems.cause == "cancellation":
-            noise = max(_LEAST_NOISE, self.error_estimate * _NOISE_PER_ESTIMATE)
-            largest = scaled.largest(taken.mantissa[problems.inexact])
-            problems = replace(
-                problems, are_zeros=largest <= noise * scaled.largest(taken.mantissa)
-            )
-        return replace(taken, stats=self.stats, _problems=problems)._guarded()
+    def _rearranged(self, select: Selection, labels: tuple[Hashable, ...]) -> "Result":
+        """The same job's result, with its entries in other places."""
+        return replace(self._taken(select, labels), stats=self.stats)._guarded()
+
+    def _is_noise(self) -> np.ndarray:
+        return is_noise(self.mantissa, self.error_estimate)
 
     def _digits(self) -> np.ndarray:
         """The mantissa, provided that every problem has kept its digits."""
@@ -426,7 +421,9 @@ class Result:
             raise KeyError(f"no axis is labelled {label!r}; the labels are {self.labels}")
         return self.labels.index(label)
 
-    def _combine(self, other: Any, operation: Callable[[Scaled, Scaled], Scaled]) -> "Result":
+    def _combine(
+        self, other: Any, operation: Callable[[Scaled, Scaled], Scaled], is_product: bool = False
+    ) -> "Result":
         if (other := _as_result(other)) is None:
             return NotImplemented
         labels = self.labels or other.labels or ()
@@ -447,8 +444,7 @@ class Result:
         weakest = weakest_assurance([self.assurance, other.assurance])
         labels = _MovedLabels(labels) if any_moved else labels
         result = _derived(value, weakest, labels if len(labels) == value.mantissa.ndim else None)
-        is_product = operation in (scaled.multiply, scaled.divide)
-        return _judged_product(result, self, other) if is_product else result
+        return _judged(result, self, other, is_product=is_product)
 
     def _text(self, spec: str, prefix: str = "") -> str:
         return np.array2string(
@@ -512,19 +508,19 @@ class _PartlyInexact(Result):
         return replace(self._whole, mantissa=entries)._text(spec, prefix).replace("NaN", "inexact")
 
 
-def _judged_product(product: Result, *factors: Result) -> Result:
-    """Problems may spread further in a product than one exponent can hold."""
-    if not any(factor._problems for factor in factors):
-        return product
-    lost = np.abs(product.mantissa) < np.finfo(float).tiny
-    for factor in factors:
-        lost = lost & (factor.mantissa != 0)
+def _judged(outcome: Result, *operands: Result, is_product: bool = False) -> Result:
+    """Arithmetic on problems gives problems. A product may spread them beyond one exponent."""
+    if not any(operand._problems for operand in operands):
+        return outcome
+    lost = is_product & (np.abs(outcome.mantissa) < np.finfo(float).tiny)
+    for operand in operands:
+        lost = lost & (operand.mantissa != 0)
     problems = underflowed(np.asarray(lost))
-    for factor in factors if not lost.any() else ():
-        if factor._problems and factor._problems.are_zeros:
-            zeros = problems.inexact | factor._problems.inexact
-            problems = replace(factor._problems, inexact=zeros, log2_errors=problems.log2_errors)
-    return replace(product, _problems=problems)._guarded()
+    for operand in operands if not lost.any() else ():
+        if operand._problems and operand._problems.are_zeros:
+            zeros = problems.inexact | (operand._problems.inexact & outcome._is_noise())
+            problems = replace(operand._problems, inexact=zeros, log2_errors=problems.log2_errors)
+    return replace(outcome, _problems=problems)._guarded()
 
 
 def weakest_assurance(assurances: Iterable[str]) -> str:

@@ -131,6 +131,7 @@ json problems_json(const Problems& problems) {
           {"inexact", problems.inexact},
           {"listed", problems.listed},
           {"error_of_inexact", problems.error_of_inexact},
+          {"log2_error_of_inexact", problems.log2_error_of_inexact},
           {"error_of_others", problems.error_of_others}};
 }
 
