@@ -130,7 +130,7 @@ def test_up_refuses_flags_that_a_kept_cluster_would_not_get(tmp_path):
             assert not processes_naming(folder)
         assert run_command("up", *own).returncode == 0
     finally:
-        run_command("down", "--dir", folder)
+        run_command("down", "--dir", folder, "--discard")
 
 
 def test_a_copied_cluster_runs_in_its_own_folder(tmp_path, monkeypatch):
@@ -146,8 +146,8 @@ def test_a_copied_cluster_runs_in_its_own_folder(tmp_path, monkeypatch):
         shutil.rmtree(original)
         assert harrow.connect().submit(NETWORK).result(PATIENCE_SECONDS).value == 2
     finally:
-        run_command("down", "--dir", original)
-        run_command("down", "--dir", copy)
+        run_command("down", "--dir", original, "--discard")
+        run_command("down", "--dir", copy, "--discard")
     assert not processes_naming(tmp_path) and not list(tmp_path.iterdir())
 
 

@@ -316,7 +316,7 @@ def test_a_stopped_cluster_is_started_by_the_program_that_is_asked_to(tmp_path):
         first.unlink()
         assert run_command("up", "--dir", folder).returncode == 0
     finally:
-        run_command("down", "--dir", folder)
+        run_command("down", "--dir", folder, "--discard")
 
 
 def test_a_drain_that_is_refused_drains_nothing_and_drains_at_once_leave_five():

@@ -107,4 +107,4 @@ def test_a_node_paused_in_a_survey_stops_neither_jobs_nor_the_next_survey(tmp_pa
         finally:
             with suppress(ProcessLookupError):
                 os.kill(victim, signal.SIGKILL)
-            run_command("down", "--dir", tmp_path)
+            run_command("down", "--dir", tmp_path, "--discard")

@@ -17,7 +17,7 @@ class LocalCluster:
     """Starts `nodes` processes that may each use `memory`, and returns when all are ready.
 
     The cluster stops when it is closed, or when this process ends in any way. Its data is then
-    removed, unless it is never closed and `harrow down --keep-data` has stopped it before.
+    removed, unless it is never closed and `harrow down` has stopped it before, and kept that.
 
     Args:
         nodes: At least five.
@@ -128,12 +128,14 @@ def _take_down(
 ) -> None:
     if os.getpid() != owner:  # A forked child inherits the object, but not the cluster.
         return
+    if not directory.exists() and not _is_watched(directory):  # `harrow down` has removed it.
+        return
     with contextlib.suppress(OSError, ValueError):  # `down` says what is wrong with the folder.
         if json.loads((directory / "cluster.json").read_text())["addresses"][0] != first_address:
             return  # Ours was taken down by other means, and this is a later one.
         if not closing and not _is_watched(directory):  # Its user has asked to keep the data.
             command.run("down", "--dir", directory, "--keep-data")
             return
-    command.run("down", "--dir", directory)
+    command.run("down", "--dir", directory, "--discard")
     if temporary:
         shutil.rmtree(temporary, ignore_errors=True)

@@ -34,7 +34,8 @@ ExitCode RecoverCommand::run() const {
   const RecoveryPlan plan = plan_recovery(nodes, access, meant);
   fmt::print("{}\n{}\n", plan.findings, plan.risk);
   if (!accept_the_risk) throw Refused("nothing was changed; to go on, add --accept-the-risk");
-  fmt::print("The ledger continues from the log of {}. It takes changes once four nodes vote.\n",
+  fmt::print("The ledger {} {}. It takes changes once four nodes vote.\n",
+             plan.anew ? "has been rebuilt from the nodes' disks, at" : "continues from the log of",
              force_recovery(plan, access));
   return ExitCode::kSuccess;
 }

@@ -7,6 +7,7 @@ namespace harrow {
 namespace {
 
 std::string refusal(const Entry& growing) {
+  if (decode<std::uint32_t>(growing.value) >= kDurableVoters) return kRestoringNotice;
   return fmt::format(
       "a change must survive two failures, but the ledger has only {} of its {} voters yet; if "
       "this lasts, start more nodes",

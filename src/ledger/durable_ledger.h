@@ -20,6 +20,12 @@ inline constexpr std::size_t kDurableVoters = kFullSet - 1;
 // ledger. From then on it is written and deleted with the roster.
 inline constexpr char kGrowingKey[] = "ledger/growing";
 
+// From a recovery until the live nodes have put back what their disks hold (docs/archive.md). The
+// ledger counts as growing meanwhile, however many vote.
+inline constexpr char kRestoringKey[] = "ledger/restoring";
+inline constexpr char kRestoringNotice[] =
+    "the ledger has been recovered, and its jobs are being restored from the nodes' disks";
+
 // Throws Unavailable while the ledger is growing. For whoever confirms a change, or deletes a file,
 // on the strength of a read alone: a write from before a recovery may be on one disk.
 void require_durable(Ledger& ledger);

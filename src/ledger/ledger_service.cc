@@ -86,16 +86,30 @@ struct LedgerService::Parts {
   RosterKeeper rosters{config.folder / "roster"};
   const std::optional<Roster> roster_at_start = rosters.get();
   std::atomic<bool> may_be_restored = roster_at_start && !roster_at_start->has_grown();
+  std::atomic<Era> restored_era = 0;  // No recovery begins the first.
   Relocations relocations{config.folder / "address", node};
   std::atomic<MemberId> missed_leader{};
   const LedgerContext context{node,      founders, peers,       gateway,      ledger,
                               witnessed, rosters,  relocations, missed_leader};
   // A new ledger would be another cluster, which a folder that has a stamp would refuse.
-  LocalMember local_member{
-      {config.folder / "member", node, config.may_found && !stamp.is_set()}, gateway, rosters};
+  LocalMember local_member{{.folder = config.folder / "member",
+                            .node = node,
+                            .may_found = config.may_found && !stamp.is_set(),
+                            .has_archive = config.has_archive},
+                           gateway,
+                           rosters};
   Registration registration{
       context, stamp, config.self, parse_all(config.contacts), config.ailment, config.turned_away};
   Voter voter{context, local_member, registration};
+
+  // Whether the recovery that began `era` has had its jobs put back. Throws Unavailable.
+  bool is_restored(Era era) {
+    if (!config.has_archive || era <= restored_era) return true;
+    const Reads entries = witnessed.get_all({kRestoringKey, kRosterKey});
+    if (entries[0] || decode_entry<Roster>(entries[1]).value_or(Roster{}).era < era) return false;
+    restored_era = era;
+    return true;
+  }
 };
 
 LedgerService::LedgerService(LedgerConfig config, HttpServer& open_server)
@@ -137,6 +151,9 @@ LedgerService::LedgerService(LedgerConfig config, HttpServer& open_server)
     if (const auto own = parts->relocations.own()) report.moved_from = own->from;
     return report;
   });
+  serve<AskRestored>(server, Lane::kDisk, [parts](const AskRestored& question) {
+    return parts->is_restored(question.era);
+  });
   serve<Freeze>(server, Lane::kDisk,
                 [parts](const Freeze& order) { return parts->local_member.freeze(order.ballot); });
   serve<ReadLog>(server, Lane::kDisk,
@@ -174,6 +191,10 @@ Ledger& LedgerService::ledger() {
   return parts_->durable;
 }
 
+Ledger& LedgerService::unguarded_ledger() {
+  return parts_->witnessed;
+}
+
 const NodeProfile& LedgerService::profile() const {
   return parts_->config.self;
 }
@@ -203,6 +224,7 @@ std::vector<Address> LedgerService::voters() const {
 }
 
 void LedgerService::require_present() const {
+  if (!parts_->is_restored(era())) throw Unavailable("{}", kRestoringNotice);
   if (!parts_->may_be_restored) return;
   const auto entries = parts_->witnessed.get_all({kGrowingKey, kRosterKey});
   const Era read = decode_entry<Roster>(entries[1]).value_or(Roster{}).era;
@@ -217,6 +239,11 @@ void LedgerService::require_present() const {
 
 bool LedgerService::is_voter() const {
   return parts_->voter.votes();
+}
+
+bool LedgerService::leads() const {
+  const auto roster = parts_->rosters.get();
+  return roster && roster->leader == parts_->node;
 }
 
 std::string LedgerService::trouble() const {

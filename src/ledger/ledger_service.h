@@ -42,6 +42,9 @@ struct LedgerConfig {
 
   // Is told why, from another thread, if the ledger has another format. Must not block.
   std::function<void(std::string)> turned_away = [](const std::string&) {};
+
+  // The nodes keep an archive (docs/archive.md), so a recovered ledger waits to be restored.
+  bool has_archive = false;
 };
 
 class LedgerService {
@@ -58,6 +61,9 @@ class LedgerService {
   // Usable at once; it is Unavailable until a quorum has been found. It takes writes only once
   // there are four voters: see durable_ledger.h.
   Ledger& ledger();
+
+  // Takes writes before that too. Only for restoring what stays on other disks meanwhile.
+  Ledger& unguarded_ledger();
 
   // This node's profile, completed.
   const NodeProfile& profile() const;
@@ -76,12 +82,16 @@ class LedgerService {
 
   // Of the nodes that vote or are about to, in the newest roster that this node has heard of.
   std::vector<Address> voters() const;
+  // Whether the newest roster that this node has heard of names it as the leader's.
+  bool leads() const;
+
   // Of the newest roster that this node has heard of: see roster.h.
   std::uint32_t era() const;
 
   // Throws Unavailable if what the ledger says of jobs and users may be long past. One restored
   // disk is enough to restart a ledger of under four voters. So a node that starts in such a ledger
-  // believes it only once it has grown, or an operator has recovered it. May read the ledger.
+  // believes it only once it has grown, or an operator has recovered it. A recovered ledger is
+  // believed once it has been restored. May read the ledger.
   void require_present() const;
 
   // Empty while the ledger answers and this node is fit. Otherwise a sentence for clients.

@@ -19,6 +19,7 @@ void Lineage::follow(Ledger& ledger) {
   std::vector<std::string> keys = {kRosterKey};
   for (const Member& member : known_->members) keys.push_back(member_key(member.id));
   const auto entries = ledger.get_all(std::move(keys));
+  if (!entries[0] && !known_->members.empty()) throw Unavailable("the ledger has no roster yet");
   const Roster roster = decode_entry<Roster>(entries[0]).value_or(Roster{});
   const bool had_all = std::all_of(entries.begin() + 1, entries.end(),
                                    [](const auto& entry) { return entry.has_value(); });

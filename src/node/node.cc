@@ -13,6 +13,8 @@
 #include "node/api/client_api.h"
 #include "node/api/token_text.h"
 #include "node/api/usage_api.h"
+#include "node/archive/archivist.h"
+#include "node/archive/holdings.h"
 #include "node/care/collector.h"
 #include "node/care/disk_watch.h"
 #include "node/care/hang_watch.h"
@@ -113,7 +115,8 @@ LedgerConfig ledger_config(const NodeConfig& config, const HangWatch& hang_watch
           .contacts = texts_of(config.contacts),
           .may_found = config.may_found,
           .ailment = [&hang_watch] { return hang_watch.ailment(); },
-          .turned_away = config.turned_away};
+          .turned_away = config.turned_away,
+          .has_archive = true};
 }
 
 // A chore that fails is simply due again in the next round.
@@ -127,8 +130,19 @@ void attempt(std::string_view chore, const std::function<void()>& work) {
   }
 }
 
+struct Archive {
+  Archive(const NodeParts& parts, LedgerService& ledger)
+      : writer(parts, [&ledger] { return ledger.voters(); }),
+        archivist(parts, ledger.unguarded_ledger(), writer),
+        holdings(parts, ledger.unguarded_ledger()) {}
+
+  archive::Writer writer;
+  archive::Archivist archivist;
+  archive::Holdings holdings;
+};
+
 void do_chores(const NodeParts& parts, const NodeConfig& config, const LedgerService& ledger,
-               std::stop_token stop) {
+               Archive& archive, std::stop_token stop) {
   Repairer repairer(parts);
   Collector collector(parts, config.id, stop, [&] { return ledger.era(); });
   bool store_is_marked = false;
@@ -139,6 +153,8 @@ void do_chores(const NodeParts& parts, const NodeConfig& config, const LedgerSer
             [&] { store_is_marked = store_is_marked || mark_store(config.data); });
     if (ledger.self()) attempt("upgrading", [&] { upgrade.follow(parts.ledger); });
     attempt("watching the disk", [&] { disk_watch.look(); });
+    attempt("reviewing the archive", [&] { archive.holdings.review(stop); });
+    if (ledger.leads()) attempt("archiving", [&] { archive.archivist.tend(stop); });
     attempt("repair", [&] { repairer.tend(stop); });
     attempt("collection", [&] { collector.collect(); });
     release_free_memory();
@@ -193,9 +209,10 @@ struct Node::Parts {
                          .ailment = [this] { return hang_watch.ailment(); }};
   Scheduler scheduler{shared};
   survey::Probes probes{config, shared};
-  ClientApi api{config, shared, ledger_service, callers};
+  Archive archive{shared, ledger_service};
+  ClientApi api{config, shared, ledger_service, callers, archive.writer};
   std::jthread chores{
-      [this](std::stop_token stop) { do_chores(shared, config, ledger_service, stop); }};
+      [this](std::stop_token stop) { do_chores(shared, config, ledger_service, archive, stop); }};
 };
 
 Node::Node(NodeConfig config) : parts_(new Parts{.config = std::move(config)}) {

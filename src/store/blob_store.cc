@@ -22,6 +22,8 @@ namespace {
 constexpr char kJobHeader[] = "harrow-job";
 // "result", or "other".
 constexpr char kKindHeader[] = "harrow-kind";
+// Enough for the archive file of any one job.
+constexpr Bytes kUnbudgetedBytes = 16 * KiB;
 
 struct LookForCopies {
   static constexpr char kName[] = "look-for-copies";
@@ -102,22 +104,50 @@ std::vector<NodeId> BlobStore::make_copies(const Blob& blob,
   return std::move(result.holders);
 }
 
+std::vector<LocalBlob> list_archive_in(const Path& store) {
+  std::vector<LocalBlob> blobs;
+  for (const Path& path : store::entries_of(store / "archive")) {
+    const std::string name = path.filename();
+    const JobId owner{name.substr(0, name.find('.'))};
+    try {
+      const Digest digest = Digest::from_hex(name.substr(name.find('.') + 1));
+      blobs.push_back(
+          {{{store::checked_name(owner)}, digest, store::size_of(path)}, store::age_of(path)});
+    } catch (const Error&) {
+      spdlog::warn("{} does not belong in the store", path.string());
+    }
+  }
+  return blobs;
+}
+
+Path archive_path_in(const Path& store, const Blob& blob) {
+  return store / "archive" / (store::checked_name(blob.job) + "." + blob.digest.hex());
+}
+
 void BlobStore::add_routes(HttpServer& server) {
   answer_roll_calls(server, self_.id);
-  server.route(store::upload_route(store::kBlobRoute, self_.id, disk_, Disk::Need::kEssential),
-               [this](const HttpRequest& request) {
-                 const Blob blob = blob_named_by(request);
-                 const auto job = request.headers.find(kJobHeader);
-                 if (job == request.headers.end() || job->second != blob.job.value ||
-                     digest_of(*request.upload) != blob.digest) {
-                   throw Corrupt("a copy of {} bytes arrived damaged", blob.size);
-                 }
-                 keep(blob, *request.upload);
-                 const auto kind = request.headers.find(kKindHeader);
-                 if (kind != request.headers.end() && kind->second == "result")
-                   note_result(blob.job);
-                 return HttpResponse{};
-               });
+  Route upload = store::upload_route(store::kBlobRoute, self_.id, disk_, Disk::Need::kEssential);
+  // Deleting a job is how a full disk gets room, and is confirmed only once it is archived.
+  upload.open_upload = [this, within_budget = upload.open_upload](const HttpRequest& request) {
+    if (!request.parameter("job").starts_with(kArchiveName) ||
+        request.content_length.value_or(UINT64_MAX) > kUnbudgetedBytes) {
+      return within_budget(request);
+    }
+    store::check_addressee({request.parameter("node")}, self_.id);
+    return File::create(disk_.scratch_path());
+  };
+  server.route(upload, [this](const HttpRequest& request) {
+    const Blob blob = blob_named_by(request);
+    const auto job = request.headers.find(kJobHeader);
+    if (job == request.headers.end() || job->second != blob.job.value ||
+        digest_of(*request.upload) != blob.digest) {
+      throw Corrupt("a copy of {} bytes arrived damaged", blob.size);
+    }
+    keep(blob, *request.upload);
+    const auto kind = request.headers.find(kKindHeader);
+    if (kind != request.headers.end() && kind->second == "result") note_result(blob.job);
+    return HttpResponse{};
+  });
   // Whoever reads a copy checks it, so it can be sent as it lies.
   server.route({"GET", store::kBlobRoute}, [this](const HttpRequest& request) {
     const Path path = path_of(blob_named_by(request));
@@ -192,6 +222,21 @@ StoredBlob BlobStore::put(const JobId& job, const Path& path, const std::vector<
   const Seconds syncing = store::disk_time(blob.size);
   return {blob,
           make_copies(blob, upload, syncing, syncing, confirmed, live, std::move(stop), all_live)};
+}
+
+StoredBlob BlobStore::put_bytes(const JobId& job, const std::string& bytes,
+                                const std::vector<Peer>& live,
+                                const std::function<std::vector<Peer>()>& all_live,
+                                std::stop_token stop) {
+  const Blob blob{job, digest(bytes_of(bytes)), bytes.size()};
+  const auto upload = [&](const Peer& peer) {
+    return HttpCall{.to = peer.address,
+                    .method = "PUT",
+                    .target = store::blob_target(peer.id, blob),
+                    .headers = {{kJobHeader, job.value}},
+                    .body = bytes};
+  };
+  return {blob, make_copies(blob, upload, {}, {}, {}, live, std::move(stop), all_live)};
 }
 
 std::optional<Path> BlobStore::find(const Blob& blob) {
@@ -485,6 +530,7 @@ Path BlobStore::folder_of(const JobId& job) const {
 }
 
 Path BlobStore::path_of(const Blob& blob) const {
+  if (blob.job.value.starts_with(kArchiveName)) return archive_path_in(disk_.folder(), blob);
   return folder_of(blob.job) / blob.digest.hex();
 }
 
@@ -504,7 +550,7 @@ void BlobStore::note_result(const JobId& job) {
 }
 
 void BlobStore::keep(const Blob& blob, File& file) {
-  store::make_folder(folder_of(blob.job));
+  store::make_folder(path_of(blob).parent_path());
   file.sync();  // First, since it may replace a good copy.
   {
     const std::lock_guard lock(renaming_);
@@ -535,7 +581,8 @@ void BlobStore::sync(const std::vector<Blob>& blobs) {
   std::set<Path> folders{disk_.folder()};
   for (const Blob& blob : blobs) {
     File::open(path_of(blob)).sync();
-    folders.insert({folder_of(blob.job), folder_of(blob.job).parent_path()});
+    const Path folder = path_of(blob).parent_path();
+    folders.insert({folder, folder.parent_path()});
   }
   std::ranges::for_each(folders, sync_folder);
 }

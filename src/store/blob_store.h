@@ -50,6 +50,13 @@ struct LocalBlob {
   Seconds age;  // Since it came, or since a repair last counted on it.
 };
 
+// Blobs whose job's name begins so are the archive's files (docs/archive.md), and belong to no job.
+inline constexpr char kArchiveName[] = "archive-";
+
+// Those in a store's folder, and where each lies. Throws Unavailable if that cannot be read.
+std::vector<LocalBlob> list_archive_in(const Path& store);
+Path archive_path_in(const Path& store, const Blob& blob);
+
 // Holders that are silent or not live are in neither list.
 struct HoldersWord {
   std::vector<Peer> confirmed;  // Each has just checked and synced its copy.
@@ -95,6 +102,10 @@ class BlobStore {
                  std::stop_token stop = {}, const WritersCheck& check = {},
                  BlobKind kind = BlobKind::kOther,
                  const std::function<std::vector<Peer>()>& all_live = {});
+
+  // The same for a few bytes in memory. It needs nothing of this node's disk.
+  StoredBlob put_bytes(const JobId& job, const std::string& bytes, const std::vector<Peer>& live,
+                       const std::function<std::vector<Peer>()>& all_live, std::stop_token stop);
 
   // The path of a checked local copy, if there is one.
   std::optional<Path> find(const Blob& blob);
@@ -146,6 +157,7 @@ class BlobStore {
   // a folder cannot be read.
   std::vector<JobId> jobs() const;
   std::vector<LocalBlob> list(const JobId& job) const;
+  std::vector<LocalBlob> list_archive() const { return list_archive_in(disk_.folder()); }
 
   // Whether `put` has left a result of this job here. That may never have been committed.
   bool was_sent_result(const JobId& job) const;

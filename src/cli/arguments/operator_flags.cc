@@ -47,10 +47,15 @@ void add_up(CLI::App& app, ExitCode& exit_code) {
 }
 
 void add_down(CLI::App& app, ExitCode& exit_code) {
-  auto [flags, down] = add_command<DownCommand>(
-      app, "down", "Stop a cluster on this host, and remove its jobs and results", exit_code);
+  auto [flags, down] = add_command<DownCommand>(app, "down",
+                                                "Stop a cluster on this host, and remove it unless "
+                                                "it has unfinished jobs or unfetched results",
+                                                exit_code);
   flags.add_option("--dir", down.folder, "Its folder")->required()->envname("HARROW_DIR");
-  flags.add_flag("--keep-data", down.keep_data, "Only stop it, so that `up` can restart it");
+  CLI::Option* keep =
+      flags.add_flag("--keep-data", down.keep_data, "Only stop it, so that `up` can restart it");
+  flags.add_flag("--discard", down.discard, "Remove unfinished jobs and unfetched results too")
+      ->excludes(keep);
   add_positive(flags, "--after", down.after, "First wait for this process to end");
 }
 
@@ -135,8 +140,9 @@ void add_recover(CLI::App& app, ExitCode& exit_code) {
   auto [flags, recover] = add_command<RecoverCommand>(
       app, "recover", "Restart a ledger whose quorum is gone for good", exit_code);
   flags.footer(
-      "The newest log that is found becomes the ledger. Jobs and progress that only the lost\n"
-      "voters knew are lost. If those voters are merely cut off, you get two clusters.");
+      "The newest log that is found becomes the ledger, or else an empty one. The jobs, results,\n"
+      "tokens and quotas that it lacks come back from the disks of the nodes that are on.\n"
+      "Progress may be lost. If the missing voters are merely cut off, you get two clusters.");
   add_config_file(flags, {{"voters", "--address"},
                           {"contacts", "--address"},
                           {"data", "--node-folder"},

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "cli/own_folder.h"
+#include "node/api/fetch_notes.h"
 
 namespace harrow {
 
@@ -67,6 +68,7 @@ void ClusterFolder::create(const std::vector<LocalNode>& nodes, Scheme scheme) c
   }
   for (const LocalNode& node : nodes) {
     make_private_folder(node.data);
+    FetchNotes(node.data).begin();
     description["addresses"].push_back(node.address);
   }
   write_file_durably(description_file(), description.dump(1) + "\n");

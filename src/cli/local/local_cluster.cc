@@ -6,6 +6,7 @@
 #include "cli/local/cluster_folder.h"
 #include "cli/local/launch.h"
 #include "cli/local/new_nodes.h"
+#include "cli/local/unclaimed_work.h"
 #include "cli/own_folder.h"
 #include "cli/tunables.h"
 #include "node/config.h"
@@ -56,7 +57,8 @@ void stop_parent_watch(const ClusterFolder& folder) {
 }
 
 void start_parent_watch(const ClusterFolder& folder, pid_t parent) {
-  start_detached({own_program(), "down", "--dir", folder.path(), "--after", std::to_string(parent)},
+  start_detached({own_program(), "down", "--discard", "--dir", folder.path(), "--after",
+                  std::to_string(parent)},
                  "/dev/null");
 }
 
@@ -106,7 +108,7 @@ ExitCode UpCommand::run() const {
     launch.wait_until_ready();
     if (members.size() >= kLeastNodes) launch.wait_for_rates();
   } catch (const std::exception&) {
-    DownCommand{.folder = folder, .keep_data = !nodes}.run();
+    DownCommand{.folder = folder, .keep_data = !nodes, .discard = nodes.has_value()}.run();
     throw;
   }
 
@@ -134,10 +136,19 @@ ExitCode DownCommand::run() const {
       cluster.holds_cluster() && cluster.read_nodes().at(0).address != nodes.at(0).address;
   if (replaced) return ExitCode::kSuccess;
   // Or a parent that ends with its nodes would have the data removed.
-  if (keep_data) stop_parent_watch(cluster);
+  if (!discard) stop_parent_watch(cluster);
   stop_nodes(cluster, nodes);
   stop_parent_watch(cluster);  // Last, so that it finishes the work if this is interrupted.
-  if (!keep_data) cluster.remove();
+  if (keep_data) return ExitCode::kSuccess;
+  if (const auto reason = discard ? std::nullopt : reason_to_keep(nodes)) {
+    fmt::print(
+        "The cluster is stopped, but its data is kept, since {0}.\n"
+        "To start it again: harrow up --dir {1}\n"
+        "To remove it all:  harrow down --discard --dir {1}\n",
+        *reason, cluster.path().string());
+  } else {
+    cluster.remove();
+  }
   return ExitCode::kSuccess;
 }
 

@@ -42,6 +42,10 @@ struct DownCommand {
   // passing cluster leaves nothing behind. Turn it on if you still want any of them. No journal
   // entry weighs this; journal/bugs/L11-cleaning-up-too-much.md says what `down` may remove.
   bool keep_data = false;
+  // Removes unfinished jobs and unfetched results too; there is no gain to measure. It is off
+  // because they may be a night's work. Turn it on in scripts whose clusters hold nothing of value
+  // (journal/bugs/F10-down-deleted-unfetched-results.md).
+  bool discard = false;
   std::optional<pid_t> after;  // First waits for this process to end.
 
   ExitCode run() const;

@@ -166,11 +166,12 @@ void change_members(std::string_view encoded, Members& members) {
   }
 }
 
-std::string encode_entry(LogPosition position, const std::optional<Member>& updated) {
+std::string encode_entry(LogPosition position, const std::optional<Member>& updated,
+                         ChangeKind kind = kUpdate) {
   const std::string place = protobuf::number_field(kEntryTerm, position.term) +
                             protobuf::number_field(kEntryIndex, position.index);
   if (!updated) return place;
-  const std::string change = protobuf::number_field(kChangeKind, kUpdate) +
+  const std::string change = protobuf::number_field(kChangeKind, kind) +
                              protobuf::number_field(kChangedMember, updated->id.value) +
                              protobuf::bytes_field(kChangeDetails, etcd::member_record(*updated));
   return protobuf::number_field(kEntryKind, kMembershipEntry) + place +
@@ -285,6 +286,12 @@ void create_empty_log(const Path& data, MemberId owner, std::uint64_t cluster) {
       {{WalRecord::kChain, ""}, {WalRecord::kIdentity, identity}, {WalRecord::kSnapshot, start}});
   sync_folder(folder);
   sync_folder(folder.parent_path());
+}
+
+void create_lone_log(const Path& data, const Member& owner, std::uint64_t cluster) {
+  create_empty_log(data, owner.id, cluster);
+  append_entries(data, {0, {encode_entry({.term = 1, .index = 1}, owner, kAddVoter)}});
+  commit_whole_log(data);
 }
 
 void commit_whole_log(const Path& data) {

@@ -62,6 +62,9 @@ void append_and_commit(const Path& data, LogPosition position,
 // Begins a log without entries, in a `data` that has none. A leader will send its member the rest.
 void create_empty_log(const Path& data, MemberId owner, std::uint64_t cluster);
 
+// Begins the log of an empty ledger whose only voter is `owner`, in a `data` that has none.
+void create_lone_log(const Path& data, const Member& owner, std::uint64_t cluster);
+
 // Marks the whole log as committed. An etcd that starts alone drops what is not, and that may
 // include writes which were acknowledged.
 void commit_whole_log(const Path& data);

@@ -1,5 +1,6 @@
 #include "ledger/jobs/blobs.h"
 
+#include "ledger/archive/keys.h"
 #include "ledger/jobs/keys.h"
 
 namespace harrow {
@@ -30,18 +31,25 @@ std::optional<BlobEntry> read_blob(Ledger& ledger, const std::string& key) {
   return entry ? std::optional(blob_entry_of(*entry)) : std::nullopt;
 }
 
+std::vector<BlobEntry> read_blobs_of(Ledger& ledger, const JobId& job) {
+  std::vector<BlobEntry> blobs;
+  ledger.scan(job_keys::kBlobs + job.value + "/",
+              [&](const Entry& entry) { blobs.push_back(blob_entry_of(entry)); });
+  return blobs;
+}
+
 std::vector<BlobNeed> read_blob_needs(Ledger& ledger, const std::vector<JobId>& jobs) {
-  enum Part { kAccepting, kPlanHash, kResultBlob, kDeletedResult, kEnd, kParts };
+  enum Part { kAccepting, kPlanHash, kResultBlob, kDeletedResult, kEnd, kDue, kParts };
   std::vector<std::string> keys;
   for (const JobId& job : jobs) {
-    keys.insert(keys.end(),
-                {job_keys::accepting(job), job_keys::plan_hash(job), job_keys::result_blob(job),
-                 job_keys::deleted_result(job), job_keys::end(job)});
+    keys.insert(keys.end(), {job_keys::accepting(job), job_keys::plan_hash(job),
+                             job_keys::result_blob(job), job_keys::deleted(job), job_keys::end(job),
+                             archive::kDue + archive::subject_of(job)});
   }
   const auto entries = ledger.get_all(std::move(keys));
   std::vector<BlobNeed> needs;
   for (auto parts = entries.begin(); parts != entries.end(); parts += kParts) {
-    needs.push_back({.all = parts[kAccepting] || parts[kPlanHash],
+    needs.push_back({.all = parts[kAccepting] || parts[kPlanHash] || (parts[kEnd] && parts[kDue]),
                      .result = decode_entry<BlobRecord>(parts[kResultBlob]),
                      .result_was_deleted = parts[kDeletedResult].has_value(),
                      .has_ended = parts[kEnd].has_value()});

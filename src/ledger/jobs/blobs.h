@@ -19,9 +19,11 @@ std::vector<BlobEntry> read_blobs_after(Ledger& ledger, const std::string& key, 
 
 std::optional<BlobEntry> read_blob(Ledger& ledger, const std::string& key);
 
+std::vector<BlobEntry> read_blobs_of(Ledger& ledger, const JobId& job);
+
 // What may still be asked of a job's blobs. Once `all` is false, it stays so.
 struct BlobNeed {
-  bool all = false;  // The job is being accepted, or has not ended.
+  bool all = false;  // The job is being accepted, or has not ended as far as the archive knows.
   std::optional<BlobRecord> result;
   bool result_was_deleted = false;
   bool has_ended = false;  // And has not been deleted.

@@ -163,8 +163,8 @@ inline std::string result_blob(const JobId& job) {
   return fmt::format("{}{}/result", kBlobs, job);
 }
 
-// Takes its place for good, so that a deleted result differs from one that the ledger has lost.
-inline std::string deleted_result(const JobId& job) {
+// Stays for good, so that a deleted job differs from one that the ledger has lost.
+inline std::string deleted(const JobId& job) {
   return "jobs/deleted/" + job.value;
 }
 

@@ -1,6 +1,7 @@
 #include "ledger/jobs/lifecycle.h"
 
 #include "base/random.h"
+#include "ledger/archive/keys.h"
 #include "ledger/jobs/keys.h"
 
 namespace harrow {
@@ -8,11 +9,25 @@ namespace {
 
 // Ids once began with the time in milliseconds. Starting here keeps their length and their order.
 constexpr Revision kFirstIdPrefix = 0x200'0000'0000;
+constexpr int kIdPrefixDigits = 11;
+// What is added to the revision in a ledger that has gone back. It leaps, so that it is not raised
+// for each of the jobs that are restored.
+constexpr char kIdOffsetKey[] = "jobs/id-offset";
+constexpr Revision kIdLeap = 1 << 20;
 
-struct KeyOfJob {
-  std::string key;
-  Fingerprints fingerprints;
+struct IdClock {
+  Revision now = 0;
+  Revision offset = 0;
+  Revision set_at = 0;  // The offset.
 };
+
+// Only a page's revision has witnesses.
+IdClock read_id_clock(Ledger& ledger) {
+  const Page page = ledger.read_page({.prefix = kIdOffsetKey, .limit = 1});
+  if (page.entries.empty()) return {kFirstIdPrefix + page.revision};
+  const auto offset = decode<Revision>(page.entries.front().value);
+  return {kFirstIdPrefix + page.revision + offset, offset, page.entries.front().modified};
+}
 
 QueueEntry queue_entry_of(const JobRecord& record) {
   const JobShape& shape = record.shape;
@@ -29,9 +44,16 @@ QueueEntry queue_entry_of(const JobRecord& record) {
 }  // namespace
 
 JobId new_job_id(Ledger& ledger) {
-  // Only a page's revision has witnesses. This one is empty, since every id begins with a j.
-  const Revision now = ledger.read_page({.prefix = job_keys::kRecords + "-", .limit = 1}).revision;
-  return {fmt::format("j{:011x}{}", kFirstIdPrefix + now, random_hex(4))};
+  return {fmt::format("j{:0{}x}{}", read_id_clock(ledger).now, kIdPrefixDigits, random_hex(4))};
+}
+
+void keep_new_ids_above(Ledger& ledger, const JobId& job) {
+  const Revision taken = std::stoull(job.value.substr(1, kIdPrefixDigits), nullptr, 16);
+  for (IdClock clock = read_id_clock(ledger); clock.now <= taken; clock = read_id_clock(ledger)) {
+    const Revision offset = clock.offset + (taken - clock.now) + kIdLeap;
+    ledger.commit_or_throw({.conditions = {modified_at(kIdOffsetKey, clock.set_at)},
+                            .puts = {{kIdOffsetKey, encode(offset)}}});
+  }
 }
 
 JobId create_job(Ledger& ledger, const NewJob& job, Transaction with) {
@@ -45,8 +67,8 @@ std::optional<JobId> try_to_create_job(Ledger& ledger, const NewJob& job, Transa
   transaction.conditions.push_back(absent(job_keys::record(id)));
   transaction.puts.push_back({job_keys::record(id), encode(job.record)});
   transaction.puts.push_back({job_keys::jobs_of(job.record.owner) + id.value, ""});
-  transaction.puts.push_back({job_keys::queue(id), encode(queue_entry_of(job.record))});
-  transaction.puts.push_back({job_keys::unfinished(id), id.value});
+  std::ranges::move(queueing(job.record), std::back_inserter(transaction.puts));
+  transaction.puts.push_back(archive::due_mark(archive::subject_of(id)));
   transaction.puts.push_back({job_keys::storage(id), encode(job.storage)});
   transaction.puts.push_back({job_keys::plan_hash(id), job.plan.digest.hex()});
   const auto put_blobs = [&](const BlobRecord& leaves, const BlobRecord& plan) {
@@ -117,21 +139,15 @@ void cancel_job(Ledger& ledger, const JobId& job) {
 }
 
 bool delete_job(Ledger& ledger, const JobId& job) {
-  const auto entries = ledger.get_all({job_keys::end(job), job_keys::idempotency_of(job),
-                                       job_keys::record(job), job_keys::result_blob(job)});
+  const auto entries =
+      ledger.get_all({job_keys::end(job), job_keys::idempotency_of(job), job_keys::record(job)});
   if (!entries[0]) return false;
-  Transaction transaction{
-      .conditions = {created_at(entries[0]->key, entries[0]->created)},
-      .deletes = {job_keys::record(job), job_keys::end(job), job_keys::progress(job),
-                  job_keys::result_blob(job), job_keys::idempotency_of(job)}};
-  if (entries[1]) transaction.deletes.push_back(decode<KeyOfJob>(entries[1]->value).key);
-  const auto record = decode_entry<JobRecord>(entries[2]);
-  if (record) transaction.deletes.push_back(job_keys::jobs_of(record->owner) + job.value);
-  // Nodes may also hold a result that came too late, or that a fallback was to replace.
-  if (entries[3] || (record && record->shape.share_of_disks > 0)) {
-    transaction.puts.push_back({job_keys::deleted_result(job), ""});
-  }
-  ledger.commit_or_throw(transaction);
+  ledger.commit_or_throw(
+      {.conditions = {created_at(entries[0]->key, entries[0]->created)},
+       .puts = {{job_keys::deleted(job), ""}, archive::due_mark(archive::subject_of(job))},
+       .deletes =
+           lasting_keys_of(job, decode_entry<JobRecord>(entries[2]).value_or(JobRecord{}).owner,
+                           decode_entry<KeyOfJob>(entries[1]))});
   return true;
 }
 
@@ -148,14 +164,33 @@ Transaction falling_back(const Fallback& fallback) {
 }
 
 Transaction ending(const JobId& job, const JobEnd& end) {
-  Transaction transaction{.conditions = {value_is(job_keys::unfinished(job), job.value)},
-                          .puts = {{job_keys::end(job), encode(end)}},
-                          .deletes = {job_keys::queue(job), job_keys::gangs(job)},
-                          .prefix_deletes = {job_keys::work(job), job_keys::work_blobs(job)}};
+  Transaction transaction = dropping_work(job);
+  transaction.conditions = {value_is(job_keys::unfinished(job), job.value)};
+  transaction.puts = {{job_keys::end(job), encode(end)},
+                      archive::due_mark(archive::subject_of(job))};
   if (end.result && end.result->mantissa.blob) {
     transaction.puts.push_back({job_keys::result_blob(job), encode(*end.result->mantissa.blob)});
   }
   return transaction;
+}
+
+std::vector<Put> queueing(const JobRecord& record) {
+  return {{job_keys::queue(record.id), encode(queue_entry_of(record))},
+          {job_keys::unfinished(record.id), record.id.value}};
+}
+
+Transaction dropping_work(const JobId& job) {
+  return {.deletes = {job_keys::queue(job), job_keys::gangs(job)},
+          .prefix_deletes = {job_keys::work(job), job_keys::work_blobs(job)}};
+}
+
+std::vector<std::string> lasting_keys_of(const JobId& job, const std::string& owner,
+                                         const std::optional<KeyOfJob>& key) {
+  std::vector keys{job_keys::record(job),         job_keys::end(job),
+                   job_keys::progress(job),       job_keys::result_blob(job),
+                   job_keys::idempotency_of(job), job_keys::jobs_of(owner) + job.value};
+  if (key) keys.push_back(key->key);
+  return keys;
 }
 
 }  // namespace harrow

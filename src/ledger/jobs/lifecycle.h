@@ -20,6 +20,11 @@ struct Fingerprints {
   Checksum request = 0;  // Of their meaning: see node/accept/fingerprint.h.
 };
 
+struct KeyOfJob {
+  std::string key;  // In the ledger.
+  Fingerprints fingerprints;
+};
+
 struct NewJob {
   JobRecord record;
   BlobRecord leaves;  // As in StoredPlan.
@@ -35,6 +40,8 @@ struct NewJob {
 // Ids rise with the ledger's revision, so a job that is submitted after another has been accepted
 // has the greater id, whatever the nodes' clocks say. Keys, and so lists, are in that order.
 JobId new_job_id(Ledger& ledger);
+// Keeps that so for a job from a ledger whose revisions had come further.
+void keep_new_ids_above(Ledger& ledger, const JobId& job);
 
 // Returns the job's id, or that of the job that the key or the call already made.
 // `with` is the caller's part
@@ -70,5 +77,11 @@ Transaction falling_back(const Fallback& fallback);
 // Ends a job that has not ended, and drops all that only served to run it. No coordinator can
 // write after this.
 Transaction ending(const JobId& job, const JobEnd& end);
+
+// The parts of creating, ending and deleting a job that restoring one shares: ledger/archive/.
+std::vector<Put> queueing(const JobRecord& record);
+Transaction dropping_work(const JobId& job);
+std::vector<std::string> lasting_keys_of(const JobId& job, const std::string& owner,
+                                         const std::optional<KeyOfJob>& key);
 
 }  // namespace harrow

@@ -78,7 +78,7 @@ TEST_F(JobLifecycle, AJobEndsOnceAndThenNeedsOnlyItsResult) {
   EXPECT_TRUE(delete_job(ledger_, job));
   std::vector<std::string> left;
   ledger_.scan("jobs/", [&](Entry entry) { left.push_back(entry.key + entry.value); });
-  EXPECT_EQ(left, std::vector{job_keys::deleted_result(job)});
+  EXPECT_EQ(left, std::vector{job_keys::deleted(job)});
 }
 
 TEST_F(JobLifecycle, AGangIsShownOnlyWhileTheJobHasAllItsMembers) {

@@ -2,13 +2,14 @@
 
 #include <algorithm>
 
+#include "ledger/archive/keys.h"
 #include "ledger/jobs/keys.h"
 
 namespace harrow {
 namespace {
 
 // The order of a job's keys in a read.
-enum Part { kRecord, kEnd, kProgress, kGangs, kLoan, kResultBlob, kParts };
+enum Part { kRecord, kEnd, kProgress, kGangs, kLoan, kResultBlob, kDue, kParts };
 
 constexpr std::size_t kJobsPerRead = 16;
 constexpr std::size_t kRecordsPerPage = 128;
@@ -63,6 +64,7 @@ void describe_unfinished(JobStatus& status, Parts parts) {
 JobStatus status_of(Parts parts, Revision revision) {
   JobStatus status{.record = decode<JobRecord>(parts[kRecord]->value), .revision = revision};
   status.progress = decode_entry<Progress>(parts[kProgress]).value_or(Progress{});
+  status.is_archived = !parts[kDue];
   if (parts[kEnd]) {
     describe_ended(status, decode<JobEnd>(parts[kEnd]->value), parts);
   } else {
@@ -76,7 +78,8 @@ Transaction reading_of(std::span<const JobId> jobs) {
   for (const JobId& job : jobs) {
     reading.reads.insert(reading.reads.end(),
                          {job_keys::record(job), job_keys::end(job), job_keys::progress(job),
-                          job_keys::gangs(job), job_keys::loan(job), job_keys::result_blob(job)});
+                          job_keys::gangs(job), job_keys::loan(job), job_keys::result_blob(job),
+                          archive::kDue + archive::subject_of(job)});
   }
   return reading;
 }

@@ -21,6 +21,7 @@ struct JobStatus {
   std::optional<WallTime> ended_at;
   std::optional<JobResult> result;  // When done. Its blob names the present holders.
   Revision revision = 0;
+  bool is_archived = true;  // Until its acceptance or its end is, no client may be told of that.
 
   // With the runs that have been added since its acceptance, so its totals can grow.
   JobShape shape() const { return record.shape.with_further_runs(progress.further_runs.size()); }

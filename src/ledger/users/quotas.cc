@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "ledger/archive/keys.h"
 #include "ledger/calls.h"
 #include "ledger/entries.h"
 #include "ledger/jobs/keys.h"
@@ -34,6 +35,10 @@ std::string quota_key(const std::string& user) {
   return "users/quota/" + user;
 }
 
+std::string quota_version_key(const std::string& user) {
+  return "users/quota-version/" + user;
+}
+
 Quota quota_in(const std::optional<Entry>& entry) {
   return decode_entry<Quota>(entry).value_or(Quota{});
 }
@@ -46,11 +51,17 @@ Quota change_quota(Ledger& ledger, const std::string& user,
                    const std::function<void(Quota&)>& change, const std::string& call) {
   const std::string key = quota_key(user);
   while (!was_served(ledger, call)) {
-    const std::optional<Entry> entry = ledger.get(key);
+    const Reads reads = ledger.get_all({key, quota_version_key(user)});
+    const std::optional<Entry>& entry = reads[0];
+    const auto version = std::max(decode_entry<std::uint64_t>(reads[1]).value_or(1) + 1,
+                                  static_cast<std::uint64_t>(wall_now().count() * 1000));
     Quota quota = quota_in(entry);
     change(quota);
     const Transaction update{.conditions = {unchanged(key, entry)},
-                             .puts = {{key, encode(quota)}, {fence_key(user), ""}}};
+                             .puts = {{key, encode(quota)},
+                                      {fence_key(user), ""},
+                                      {quota_version_key(user), encode(version)},
+                                      archive::due_mark(archive::kQuotaKind + user)}};
     if (ledger.commit_or_throw(claiming(call, update)).committed()) return quota;
   }
   return read_quota(ledger, user);

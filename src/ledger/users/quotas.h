@@ -14,6 +14,9 @@ struct Quota {
 };
 
 std::string quota_key(const std::string& user);
+// Rises with each change. It is at least the time in milliseconds, so that a change which is made
+// after the ledger has gone back outranks the earlier ones that it has lost.
+std::string quota_version_key(const std::string& user);
 Quota quota_in(const std::optional<Entry>& entry);  // The default, if there is none.
 
 Quota read_quota(Ledger& ledger, const std::string& user);

@@ -52,11 +52,19 @@ std::map<std::string, Bytes> count_holdings(Ledger& ledger) {
   return held;
 }
 
+std::string bound_key(const std::string& user) {
+  return "users/storage/" + user;
+}
+
 }  // namespace
+
+Put recounting_storage(const std::string& user) {
+  return {bound_key(user), encode(std::numeric_limits<Bytes>::max() / 2)};
+}
 
 Put claim_storage(Ledger& ledger, const NewJob& job, Bytes capacity) {
   const std::string& user = job.record.owner;
-  const std::string key = "users/storage/" + user;
+  const std::string key = bound_key(user);
   const Bytes bound = decode_entry<Bytes>(ledger.get(key)).value_or(0) + job.storage;
   if (bound <= capacity / kUsersOfUncountedStorage) return {key, encode(bound)};
 

@@ -19,4 +19,7 @@ namespace harrow {
 // other job in between: see create_users_job().
 Put claim_storage(Ledger& ledger, const NewJob& job, Bytes capacity);
 
+// Has the user counted afresh at their next job.
+Put recounting_storage(const std::string& user);
+
 }  // namespace harrow

@@ -1,12 +1,17 @@
 #include "ledger/users/tokens.h"
 
 #include "base/codec.h"
+#include "ledger/archive/keys.h"
 
 namespace harrow {
 namespace {
 
 const std::string kTokens = "users/token/";
 constexpr std::size_t kIdDigits = 16;
+
+Put due_mark(const TokenId& id) {
+  return archive::due_mark(archive::kTokenKind + id.value);
+}
 
 }  // namespace
 
@@ -24,8 +29,10 @@ std::string token_key(const TokenId& id) {
 
 void add_token(Ledger& ledger, const TokenRecord& token) {
   const std::string key = token_key(token.id());
-  const Outcome outcome = ledger.commit_or_throw(
-      {.conditions = {absent(key)}, .puts = {{key, encode(token)}}, .reads = {key}});
+  const Outcome outcome =
+      ledger.commit_or_throw({.conditions = {absent(key)},
+                              .puts = {{key, encode(token)}, due_mark(token.id())},
+                              .reads = {key}});
   if (decode<TokenRecord>(outcome.reads.front().value().value).digest != token.digest) {
     throw Unavailable("another token has the id {}; ask again", token.id());
   }
@@ -37,7 +44,7 @@ std::optional<TokenRecord> revoke_token(Ledger& ledger, const TokenId& id) {
     if (token.revoked_at) return token;
     token.revoked_at = wall_now();
     ledger.commit_or_throw({.conditions = {modified_at(entry->key, entry->modified)},
-                            .puts = {{entry->key, encode(token)}}});
+                            .puts = {{entry->key, encode(token)}, due_mark(id)}});
   }
   return std::nullopt;
 }

@@ -132,6 +132,15 @@ struct StartMember {
   Members members;               // To found or join.
   std::optional<Roster> roster;  // To join: the proof that the data discarded is obsolete.
   LogMarks marks;                // To resume.
+  // To recover where no log is left: the cluster for which an empty ledger is begun.
+  std::optional<std::uint64_t> anew_for;
+};
+
+// From a recovery, which waits until the nodes have put back what their disks hold.
+struct AskRestored {
+  static constexpr char kName[] = "ledger-restored";
+  using Reply = bool;
+  Era era = 0;
 };
 
 struct TellRoster {

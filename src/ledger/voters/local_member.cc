@@ -30,15 +30,15 @@ void check_records(MemberClient member) {
 
 // No order from before the recovery can arrive, and one against the survivor would take it from
 // four voters back to three. So the last removal is forgotten.
-void mark_as_growing(Gateway& gateway, const Address& node,
-                     const std::optional<MemberStatus>& own) {
+void mark_as_growing(Gateway& gateway, const Address& node, const std::optional<MemberStatus>& own,
+                     bool has_archive) {
   if (own && own->out_of_space) {
     MemberClient member(gateway, node);
     member.defragment();
     member.end_space_alarms();
   }
-  const Transaction mark{.puts = {{kGrowingKey, encode<std::uint32_t>(1)}},
-                         .deletes = {kRemovalKey}};
+  Transaction mark{.puts = {{kGrowingKey, encode<std::uint32_t>(1)}}, .deletes = {kRemovalKey}};
+  if (has_archive) mark.puts.push_back({kRestoringKey, ""});
   // A slow write must not condemn the disk.
   for (const auto deadline = Clock::now() + kRecoveryCheckTime;; rest(kRetryInterval, {})) {
     const Outcome outcome = EtcdLedger(gateway, {node}).commit(mark);
@@ -154,7 +154,7 @@ void LocalMember::start(const StartMember& order) {
   // This stays set if the disk is full, so that another node is chosen next time.
   failed_at_ = Clock::now();
   try {
-    if (order.mode == Mode::kAlone) begin_recovery();
+    if (order.mode == Mode::kAlone) begin_recovery(order);
     if (order.mode != Mode::kResume) folder_.begin_era(order.era);
     if (log) {
       const LogMarks& marks = order.marks;
@@ -252,9 +252,16 @@ void LocalMember::launch(Mode mode, const Members& members) {
 
 // etcd changes the data beyond return, so it is tried on a copy. That may be thrown away, so it has
 // credentials of its own, and nobody else can write to it.
-void LocalMember::begin_recovery() {
+void LocalMember::begin_recovery(const StartMember& order) {
   recovering_ = true;
   trial_gateway_ = std::make_shared<Gateway>(ledger_credentials(random_hex(32), config_.node.ip));
+  if (order.anew_for) {
+    folder_.set_aside();
+    folder_.begin_trial_anew();
+    folder_.begin_era(order.era);
+    const Member owner{.id = {random_word()}, .node = config_.node, .tag = random_word()};
+    return create_lone_log(folder_.data(), owner, *order.anew_for);
+  }
   folder_.begin_trial();
   if (has_moved(config_.node, summarize_log(folder_.data()).value())) {
     move_owner(folder_.data(), config_.node);
@@ -275,7 +282,7 @@ void LocalMember::judge_recovery(Ballot ballot, Gateway& trial) {
   try {
     member.entry(kRosterKey);
     if (strict) check_records(member);
-    mark_as_growing(trial, config_.node, status);
+    mark_as_growing(trial, config_.node, status, config_.has_archive);
     members = member.members();
   } catch (const Error& error) {
     spdlog::error("the ledger cannot be recovered from this disk: {}", error.what());

@@ -23,6 +23,7 @@ struct LocalMemberConfig {
   bool may_found = false;
   Seconds election_allowance = kElectionAllowance;
   Seconds unreadable_allowance = kUnreadableAllowance;
+  bool has_archive = false;  // As in LedgerConfig.
 };
 
 // A member that is running and has a leader.
@@ -91,7 +92,7 @@ class LocalMember {
   // These need the mutex held.
   void check_ballot(Ballot ballot) const;
   void launch(EtcdLaunch::Mode mode, const Members& members);
-  void begin_recovery();
+  void begin_recovery(const StartMember& order);
   void give_up_data(const Roster& roster, Purpose purpose);
   VoterReport make_report();
   VoterReport::State state() const;

@@ -12,6 +12,7 @@ namespace fs = std::filesystem;
 
 constexpr char kEraFile[] = "era";
 constexpr char kClaimFile[] = "claimed-era";
+constexpr char kNothing[] = "nothing";  // In place of the data from before a trial.
 
 // etcd syncs its files, but not the names of the folders above them.
 void create_folder_durably(const Path& folder) {
@@ -112,7 +113,15 @@ void MemberFolder::begin_trial() {
   }
 }
 
+void MemberFolder::begin_trial_anew() {
+  create_folder_durably(original() / kNothing);
+}
+
 void MemberFolder::end_trial() {
+  if (fs::exists(original() / kNothing)) {
+    fs::remove_all(original());
+    return sync_folder(folder_);
+  }
   const Path place = new_place_aside();
   create_folder_durably(place.parent_path());
   rename_durably(original(), place);
@@ -120,6 +129,7 @@ void MemberFolder::end_trial() {
 
 void MemberFolder::undo_trial() {
   if (!fs::exists(original())) return;
+  if (fs::exists(original() / kNothing)) discard();
   if (fs::exists(etcd_data_in(original()))) {
     discard();
     write_file_durably(folder_ / kEraFile, read_file(original() / kEraFile));

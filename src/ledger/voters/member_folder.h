@@ -34,6 +34,8 @@ class MemberFolder {
   // A trial works on a copy of the data. Ending it sets the original aside. Undoing it, which does
   // nothing if there is none, brings back the original and its era.
   void begin_trial();
+  // The same, in a folder without data. Undoing it leaves none.
+  void begin_trial_anew();
   void end_trial();
   void undo_trial();
 

@@ -418,19 +418,21 @@ void MembershipManager::note_failure() {
 }
 
 Roster MembershipManager::publish_roster(const Nodes& nodes) {
-  const Reads entries = context_.ledger.get_all({kRosterKey, kGrowingKey});
+  const Reads entries = context_.ledger.get_all({kRosterKey, kGrowingKey, kRestoringKey});
   const std::optional<Entry>& entry = entries[0];
   // Read before the members, so that they are at least as new as the index claims.
   const auto status = own_.probe().status;
   if (!status || !status->leads()) throw Unavailable("this node's member no longer leads");
   Roster roster{era_,          status->applied,        own_.members(),
                 context_.node, choose_contacts(nodes), status->term};
+  const std::uint32_t voters = voters_among(roster.members).size();
+  const bool durable = voters >= kDurableVoters && !entries[2];
   if (entry) {
     Roster stored = decode<Roster>(entry->value);
     if (stored.newer_than(roster)) throw Unavailable("this node's member is behind the roster");
     // Every node writes each new roster to its disk, so the index alone is no reason for one.
     const LogIndex index = std::exchange(roster.index, stored.index);
-    if (roster == stored) return *(published_ = roster);
+    if (roster == stored && !(durable && entries[1])) return *(published_ = roster);
     roster.index = index;
   }
   Transaction update{
@@ -438,8 +440,7 @@ Roster MembershipManager::publish_roster(const Nodes& nodes) {
       .puts = {{kRosterKey, encode(roster)}}};
   for (const Member& member : roster.members) update.puts.push_back({member_key(member.id), ""});
   // Our member has applied the fourth promotion, so this write puts all before it on three disks.
-  const std::uint32_t voters = voters_among(roster.members).size();
-  if (voters >= kDurableVoters) {
+  if (durable) {
     update.deletes.push_back(kGrowingKey);
   } else {
     update.puts.push_back({kGrowingKey, encode(voters)});

@@ -51,6 +51,35 @@ std::optional<Roster> wait_until_it_serves(HttpClient& client, const Address& no
       node.text(), kRecoveryTimeout.count());
 }
 
+// The ledger goes on by itself if the operator does not wait.
+void wait_until_restored(HttpClient& client, const std::vector<Address>& nodes, Era era) {
+  for (auto answered_at = Clock::now(); Clock::now() - answered_at < kRecoveryTimeout;
+       rest(kRetryInterval, {})) {
+    for (const auto& answer : call_all(client, nodes, AskRestored{era}, {kOrderTimeout})) {
+      if (answer.reply == true) return;
+      if (answer.reply) answered_at = Clock::now();
+    }
+  }
+  throw Unavailable("the ledger was recovered, but stopped while its jobs were being restored");
+}
+
+// Where no log is left. Nodes that remember the ledger come first, and among them sound ones.
+std::vector<Address> possible_founders(const VoterReports& reports) {
+  const auto answering = std::views::keys(reports);
+  std::vector<Address> nodes(answering.begin(), answering.end());
+  std::ranges::stable_sort(nodes, {}, [&](const Address& node) {
+    const VoterReport& report = reports.at(node);
+    return std::pair(!report.roster, report.damaged || report.failed_recovery);
+  });
+  return nodes;
+}
+
+// Best first. A log that has turned up since the plan was made is not passed over.
+std::vector<Address> choices_for(const RecoveryPlan& plan, const VoterReports& reports) {
+  const std::vector<Address> with_logs = survivors(reports);
+  return plan.anew && with_logs.empty() ? possible_founders(reports) : with_logs;
+}
+
 // Returns why not, or nothing if the ledger now serves.
 std::optional<std::string> recover_among(HttpClient& client, const VoterReports& reports,
                                          const Address& survivor, const RecoveryPlan& plan) {
@@ -64,19 +93,23 @@ std::optional<std::string> recover_among(HttpClient& client, const VoterReports&
   } catch (const Unavailable& error) {
     throw Interrupted(error.what());
   }
-  if (std::ranges::count(survivors(frozen), survivor) == 0) return "no longer has its log";
-  if (const auto source = source_for(survivor, frozen)) {
-    copy_log(client, *source, survivor, ballot, frozen);
-  }
-  const VoterReport& own = frozen.at(survivor);
-  if (!own.log || std::pair(own.era, own.log->end) < std::pair(plan.era, plan.end)) {
-    return "has an older log";
+  if (std::ranges::count(choices_for(plan, frozen), survivor) == 0) return "no longer has its log";
+  const bool anew = survivors(frozen).empty();
+  if (!anew) {
+    if (const auto source = source_for(survivor, frozen)) {
+      copy_log(client, *source, survivor, ballot, frozen);
+    }
+    const VoterReport& own = frozen.at(survivor);
+    if (!own.log || std::pair(own.era, own.log->end) < std::pair(plan.era, plan.end)) {
+      return "has an older log";
+    }
   }
   const Era era = next_era(frozen, std::chrono::system_clock::now());
   for (const auto& answer : call_all(client, nodes, ClaimEra{ballot, era}, {kDiskOrderTimeout})) {
     if (!answer.reply) throw Interrupted(answer.error);
   }
-  const StartMember order{ballot, EtcdLaunch::Mode::kAlone, era};
+  StartMember order{ballot, EtcdLaunch::Mode::kAlone, era};
+  if (anew) order.anew_for = plan.cluster.value;
   try {
     call(client, survivor, order, {kRecoveryTimeout});
   } catch (const Error& error) {
@@ -86,6 +119,7 @@ std::optional<std::string> recover_among(HttpClient& client, const VoterReports&
   if (!roster) return "has a database that is damaged, or that etcd could not start on";
   // They may know neither the survivor, nor any node that does.
   call_all(client, nodes, TellRoster{*roster}, {kOrderTimeout});
+  wait_until_restored(client, nodes, era);
   return std::nullopt;
 }
 
@@ -166,9 +200,11 @@ RecoveryPlan plan_recovery(const std::vector<std::string>& addresses,
   HttpClient client(keeping_to(cluster, access));
   const VoterReports reports = survey_without_quorum(client, addresses);
   const std::vector<Address> choices = survivors(reports);
-  if (choices.empty()) {
+  const std::vector<Address> founders = possible_founders(reports);
+  if (choices.empty() && (founders.empty() || cluster == ClusterId{})) {
     throw Refused(
-        "none of the {} nodes of this cluster that answered has a usable copy of the ledger",
+        "none of the {} nodes of this cluster that answered has a usable copy of the ledger, or "
+        "remembers one; name a node that has kept its disk, with --address",
         reports.size());
   }
   // A node without a stamp answers anybody.
@@ -176,28 +212,35 @@ RecoveryPlan plan_recovery(const std::vector<std::string>& addresses,
     if (reports.at(node).log->cluster == cluster.value) continue;
     throw Refused("the log at {} is of another cluster; stop that node first", node.text());
   }
-  const VoterReport& best = reports.at(choices[0]);
-  RecoveryPlan plan{.survivor = choices[0].text(), .era = best.era, .end = best.log->end};
-  plan.cluster = cluster;
+  RecoveryPlan plan{.cluster = cluster, .anew = choices.empty()};
+  plan.survivor = (plan.anew ? founders : choices).front().text();
   for (const auto& [node, report] : reports) plan.nodes.push_back(node.text());
   std::set<Address> concerned = members_mentioned(reports);
   concerned.insert(choices.begin(), choices.end());
   for (const Address& node : concerned) {
     plan.findings += fmt::format("{} {}\n", node.text(), describe(node, reports));
   }
-  plan.risk = fmt::format(
-      "The ledger will go on from the log at {}, which ends at entry {}. Whatever only the other "
-      "voters knew is lost for good: accepted jobs may vanish, progress may go back, and epochs "
-      "may be given out twice, so restart every node that is computing first. If the voters that "
-      "do not answer are only cut off, there will be two clusters: make sure that they are off.",
-      plan.survivor, plan.end.index);
+  if (plan.anew) {
+    plan.risk = fmt::format("No log is left, so an empty ledger will begin at {}.", plan.survivor);
+  } else {
+    plan.era = reports.at(choices[0]).era;
+    plan.end = reports.at(choices[0]).log->end;
+    plan.risk = fmt::format("The ledger will go on from the log at {}, which ends at entry {}.",
+                            plan.survivor, plan.end.index);
+  }
+  plan.risk +=
+      " The jobs, results, tokens and quotas that it lacks are restored from the disks of the "
+      "nodes that are on, so start all that you can. Whatever else only the other voters knew is "
+      "lost for good: progress may go back, and epochs may be given out twice, so restart every "
+      "node that is computing first. If the voters that do not answer are only cut off, there will "
+      "be two clusters: make sure that they are off.";
   return plan;
 }
 
 std::string force_recovery(const RecoveryPlan& plan, const HttpClientOptions& access) {
   HttpClient client(keeping_to(plan.cluster, access));
   std::string failures;
-  for (const Address& survivor : survivors(survey_without_quorum(client, plan.nodes))) {
+  for (const Address& survivor : choices_for(plan, survey_without_quorum(client, plan.nodes))) {
     const auto failure = recover_at(client, survivor, plan);
     if (!failure) return survivor.text();
     failures += fmt::format("{} {}; ", survivor.text(), *failure);

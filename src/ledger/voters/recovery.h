@@ -18,6 +18,7 @@ struct RecoveryPlan {
   std::uint32_t era = 0;           // Of the survivor's log,
   LogPosition end;                 // and where that ends.
   ClusterId cluster;               // No other cluster's node is asked or told anything.
+  bool anew = false;               // No log is left, so the survivor begins an empty one.
 };
 
 // What a node's configuration file says of the cluster, if the operator has given one.
@@ -28,13 +29,14 @@ struct MeantCluster {
 };
 
 // Asks the nodes at `addresses`, and the voters that they know of. Changes nothing. Throws Refused
-// if the ledger has a quorum, if no log is found, or if it is in doubt which cluster is meant.
+// if the ledger has a quorum, if no node knows it, or if it is in doubt which cluster is meant.
 RecoveryPlan plan_recovery(const std::vector<std::string>& addresses,
                            const HttpClientOptions& access, const MeantCluster& meant = {});
 
-// Makes the survivor's log the ledger, and five voters are appointed anew. If its disk does not
-// serve, it is left as it was, and any other that can be given the same log is tried. Returns the
-// address of the one that serves, or throws Unavailable. No log is deleted.
+// Makes the survivor's log the ledger, has what that lacks restored from the nodes' disks, and five
+// voters are appointed anew. If its disk does not serve, it is left as it was, and any other that
+// can be given the same log is tried. Returns the address of the one that serves, or throws
+// Unavailable. No log is deleted.
 std::string force_recovery(const RecoveryPlan& plan, const HttpClientOptions& access);
 
 }  // namespace harrow

@@ -30,21 +30,18 @@ HttpError busy() {
   return HttpError(429, "this node is planning another job; try another node");
 }
 
-HttpResponse job_response(const JobId& id, const std::optional<JobStatus>& job) {
-  if (!job) throw no_such_job(id);
-  return json_response(job_json(*job));
+HttpResponse job_response(const JobStatus& job) {
+  return json_response(job_json(job));
 }
 
 // Whether the job has nodes to spare changes with the cluster, so its record does not say.
-HttpResponse acceptance_response(Ledger& ledger, const JobId& id) {
-  const std::optional<JobStatus> job = read_job_status(ledger, id);
-  if (!job) throw no_such_job(id);
-  nlohmann::json reply = job_json(*job);
+HttpResponse acceptance_response(Ledger& ledger, const JobStatus& job) {
+  nlohmann::json reply = job_json(job);
   std::vector<Bytes> caps;
   for (const NodeStatus& node : read_census(ledger)) {
     if (node.alive) caps.push_back(node.profile.memory_cap);
   }
-  if (const auto lack = spare_nodes_warning(job->record.shape, caps); lack && !job->ended_at) {
+  if (const auto lack = spare_nodes_warning(job.record.shape, caps); lack && !job.ended_at) {
     nlohmann::json& warning = reply.at("plan").at("warning");
     warning = warning.is_null() ? *lack : warning.get<std::string>() + "; and " + *lack;
   }
@@ -89,10 +86,13 @@ void check_state_filter(const std::string& given) {
 }  // namespace
 
 ClientApi::ClientApi(const NodeConfig& config, const NodeParts& parts,
-                     const LedgerService& ledger_service, Callers& callers)
+                     const LedgerService& ledger_service, Callers& callers,
+                     const archive::Writer& archive)
     : parts_(parts),
       ledger_service_(ledger_service),
       callers_(callers),
+      archive_(archive),
+      fetch_notes_(config.data),
       admission_(parts),
       acceptance_(config, parts),
       waiters_(parts.ledger, parts.cluster_size),
@@ -141,11 +141,11 @@ void ClientApi::add_routes(Bytes largest_upload) {
   for (const char* method : {"GET", "POST", "DELETE"}) {
     add({method, "/v1/nodes/{id}/drain"}, &ClientApi::at_once<answer_drain_request>);
   }
-  add({"POST", "/v1/tokens"}, &ClientApi::at_once<answer_issue_token>);
+  add({"POST", "/v1/tokens"}, &ClientApi::archived<answer_issue_token>);
   add({"GET", "/v1/tokens"}, &ClientApi::at_once<answer_list_tokens>);
-  add({"DELETE", "/v1/tokens/{id}"}, &ClientApi::at_once<answer_revoke_token>);
-  add({"GET", "/v1/quotas/{user}"}, &ClientApi::at_once<answer_quota_request>);
-  add({"PUT", "/v1/quotas/{user}"}, &ClientApi::at_once<answer_quota_request>);
+  add({"DELETE", "/v1/tokens/{id}"}, &ClientApi::archived<answer_revoke_token>);
+  add({"GET", "/v1/quotas/{user}"}, &ClientApi::archived<answer_quota_request>);
+  add({"PUT", "/v1/quotas/{user}"}, &ClientApi::archived<answer_quota_request>);
   add({"GET", "/v1"}, &ClientApi::list_routes);
   add({"GET", "/v1/health"}, &ClientApi::health);
 }
@@ -174,11 +174,34 @@ void ClientApi::require_ledger() const {
   if (!parts_.self()) throw Unavailable("this node has not yet joined the cluster; try another");
 }
 
+// A growing ledger takes no write, and clients may read it all the same.
+void ClientApi::secure_if_durable(const JobId& job) const {
+  const archive::Subject subject = archive::subject_of(job);
+  const Reads marks = parts_.ledger.get_all({archive::kDue + subject, kGrowingKey});
+  if (marks[0] && !marks[1]) archive_.secure(subject, stop_.get_token());
+}
+
+void ClientApi::secure(const JobStatus& job) const try {
+  if (!job.is_archived) secure_if_durable(job.record.id);
+} catch (const Unavailable&) {
+  // Broken disks may be why it failed, and its owner must learn of that.
+  if (job.state != JobState::kFailed) throw;
+}
+
+// Every answer about a job leads through here, or through secure(). That there is no such job may
+// confirm a deletion.
+JobStatus ClientApi::secured(const JobId& id, std::optional<JobStatus> job) const {
+  if (!job) {
+    secure_if_durable(id);
+    throw no_such_job(id);
+  }
+  secure(*job);
+  return std::move(*job);
+}
+
 JobStatus ClientApi::visible_job(const HttpRequest& request) const {
   const JobId id{request.parameter("id")};
-  std::optional<JobStatus> job = callers_.read_job_for(request.caller, id);
-  if (!job) throw no_such_job(id);
-  return std::move(*job);
+  return secured(id, callers_.read_job_for(request.caller, id));
 }
 
 File ClientApi::open_upload(const HttpRequest& request) const {
@@ -218,7 +241,8 @@ void ClientApi::submit(const HttpRequest& request, const HttpReply& reply) {
       const std::stop_callback at_shutdown(stop_.get_token(), request_stop);
       const std::stop_callback when_abandoned(abandoned, request_stop);
       const JobId id = acceptance_.accept(upload, stop.get_token());
-      return acceptance_response(parts_.ledger, id);
+      archive_.secure(archive::subject_of(id), stop.get_token());
+      return acceptance_response(parts_.ledger, secured(id, read_job_status(parts_.ledger, id)));
     };
     HttpResponse response =
         answer([&] { return may_queue ? accept() : admission_.admit(upload.caller, accept); });
@@ -232,14 +256,15 @@ void ClientApi::get_job(const HttpRequest& request, const HttpReply& reply) {
   const Seconds wait = std::min(seconds_or_zero(request, "wait"), kMaxWait);
   const JobStatus job = visible_job(request);
   const JobId id = job.record.id;
-  if (job.ended_at || wait == Seconds::zero()) return reply(job_response(id, job));
+  if (job.ended_at || wait == Seconds::zero()) return reply(job_response(job));
   waiters_.wait(
       id, job.revision, wait,
       [this, id, reply, caller = request.caller](const auto& read) {
         reply(answer([&] {
           const std::optional<JobStatus> now = read();
           callers_.confirm(caller);
-          return job_response(id, now);
+          ledger_service_.require_present();
+          return job_response(secured(id, now));
         }));
       },
       request.recalled);
@@ -251,7 +276,10 @@ void ClientApi::get_result(const HttpRequest& request, const HttpReply& reply) {
     throw HttpError(409, "job {} has no result: it is {}", job.record.id, name_of(job.state));
   }
   const Content& mantissa = job.result->mantissa;
-  if (!mantissa.blob) return reply({.content_type = kBinaryType, .body = mantissa.bytes});
+  if (!mantissa.blob) {
+    fetch_notes_.note(job.record.id);
+    return reply({.content_type = kBinaryType, .body = mantissa.bytes});
+  }
   const wire::Party party{wire::Party::kUser, request.caller.owner};
   fetchers_.post(party, [this, reply, caller = request.caller,
                          result = stored_blob(job.record.id, *mantissa.blob)] {
@@ -282,19 +310,21 @@ HttpResponse ClientApi::fetch_result(const Caller& caller, const StoredBlob& res
     }
   }
   response.file_digest = result.blob.digest;
+  fetch_notes_.note(result.blob.job);
   return response;
 }
 
 void ClientApi::cancel(const HttpRequest& request, const HttpReply& reply) {
   const JobId id = visible_job(request).record.id;
   cancel_job(parts_.ledger, id);
-  reply(job_response(id, read_job_status(parts_.ledger, id)));
+  reply(job_response(secured(id, read_job_status(parts_.ledger, id))));
 }
 
 void ClientApi::remove(const HttpRequest& request, const HttpReply& reply) {
   const JobId id = visible_job(request).record.id;
   cancel_job(parts_.ledger, id);
   delete_job(parts_.ledger, id);
+  archive_.secure(archive::subject_of(id), stop_.get_token());
   spdlog::info("job {}: deleted by {}", id, request.caller.owner);
   reply(json_response(nlohmann::json::object()));
 }
@@ -319,7 +349,9 @@ void ClientApi::list_jobs(const HttpRequest& request, const HttpReply& reply) {
   const JobDetail detail =
       parameter_or_empty(request, "brief") == "true" ? JobDetail::kBrief : JobDetail::kWithGangs;
   const auto add = [&](const JobStatus& job) {
-    if (passes("state", name_of(job.state))) list.add(to_text(job_json(job, detail)));
+    if (!passes("state", name_of(job.state))) return;
+    secure(job);
+    list.add(to_text(job_json(job, detail)));
   };
   const bool paged = parameter_or_empty(request, "paged") == "true";
   const auto began = Clock::now();

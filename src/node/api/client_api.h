@@ -10,9 +10,11 @@
 #include "node/accept/acceptance.h"
 #include "node/api/admission_control.h"
 #include "node/api/callers.h"
+#include "node/api/fetch_notes.h"
 #include "node/api/job_waiters.h"
 #include "node/api/result_copies.h"
 #include "node/api/turned_away.h"
+#include "node/archive/writer.h"
 
 namespace harrow {
 
@@ -20,7 +22,7 @@ class ClientApi {
  public:
   // Adds its routes, so before server.start(). Stop the server before destroying this.
   ClientApi(const NodeConfig& config, const NodeParts& parts, const LedgerService& ledger_service,
-            Callers& callers);
+            Callers& callers, const archive::Writer& archive);
   ~ClientApi();
 
  private:
@@ -28,6 +30,9 @@ class ClientApi {
   HttpResponse failure(const std::exception& error) const;
   HttpResponse answer(const std::function<HttpResponse()>& work) const;
   void require_ledger() const;
+  void secure(const JobStatus& job) const;
+  void secure_if_durable(const JobId& job) const;
+  JobStatus secured(const JobId& id, std::optional<JobStatus> job) const;
   JobStatus visible_job(const HttpRequest& request) const;
 
   File open_upload(const HttpRequest& request) const;
@@ -49,9 +54,17 @@ class ClientApi {
     reply(kAnswer(parts_, request));
   }
 
+  // The same, for one that changes what the archive holds.
+  template <HttpResponse (*kAnswer)(const NodeParts&, const archive::Writer&, const HttpRequest&)>
+  void archived(const HttpRequest& request, const HttpReply& reply) {
+    reply(kAnswer(parts_, archive_, request));
+  }
+
   const NodeParts& parts_;
   const LedgerService& ledger_service_;
   Callers& callers_;
+  const archive::Writer& archive_;
+  const FetchNotes fetch_notes_;
   AdmissionControl admission_;
   Acceptance acceptance_;
   std::atomic<unsigned> submissions_ = 0;  // Being planned, or waiting for that.

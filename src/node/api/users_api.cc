@@ -37,7 +37,8 @@ Quota set_quota(Ledger& ledger, const std::string& user, const HttpRequest& requ
 
 }  // namespace
 
-HttpResponse answer_issue_token(const NodeParts& parts, const HttpRequest& request) {
+HttpResponse answer_issue_token(const NodeParts& parts, const archive::Writer& archive,
+                                const HttpRequest& request) {
   require_administrator(request.caller, "issue tokens");
   const std::string& user = request.parameter("user");
   check_user_name(user);
@@ -48,6 +49,7 @@ HttpResponse answer_issue_token(const NodeParts& parts, const HttpRequest& reque
   const std::string token = make_token(user, parts.server.cluster_secret());
   const TokenRecord record{digest(bytes_of(token)), user, note, wall_now()};
   add_token(parts.ledger, record);
+  archive.secure(archive::kTokenKind + record.id().value);
   spdlog::info("token {} was issued to {}", record.id(), user);
   json reply = token_json(record);
   reply["token"] = token;
@@ -56,11 +58,13 @@ HttpResponse answer_issue_token(const NodeParts& parts, const HttpRequest& reque
   return response;
 }
 
-HttpResponse answer_revoke_token(const NodeParts& parts, const HttpRequest& request) {
+HttpResponse answer_revoke_token(const NodeParts& parts, const archive::Writer& archive,
+                                 const HttpRequest& request) {
   require_administrator(request.caller, "revoke tokens");
   const auto token = revoke_token(parts.ledger, {request.parameter("id")});
   // It is not quoted, in case it is the token itself.
   if (!token) throw HttpError(404, "no token has that id; the list of tokens shows their ids");
+  archive.secure(archive::kTokenKind + token->id().value);
   spdlog::info("token {} of {} is revoked", token->id(), token->user);
   return json_response(token_json(*token));
 }
@@ -75,7 +79,8 @@ HttpResponse answer_list_tokens(const NodeParts& parts, const HttpRequest& reque
   return list.finish();
 }
 
-HttpResponse answer_quota_request(const NodeParts& parts, const HttpRequest& request) {
+HttpResponse answer_quota_request(const NodeParts& parts, const archive::Writer& archive,
+                                  const HttpRequest& request) {
   const std::string& user = request.parameter("user");
   const bool sets = request.method == "PUT";
   if (sets) require_administrator(request.caller, "set quotas");
@@ -83,6 +88,7 @@ HttpResponse answer_quota_request(const NodeParts& parts, const HttpRequest& req
   check_user_name(user);
   const Quota quota =
       sets ? set_quota(parts.ledger, user, request) : read_quota(parts.ledger, user);
+  if (sets) archive.secure(archive::kQuotaKind + user);
   return json_response({{"user", user},
                         {"upload_bytes", quota.upload_bytes},
                         {"jobs", quota.jobs},

@@ -2,9 +2,18 @@
 
 #include <spdlog/spdlog.h>
 
+#include "ledger/durable_ledger.h"
 #include "ledger/jobs/keys.h"
 
 namespace harrow {
+namespace {
+
+bool has_heard_of(Ledger& ledger, const JobId& job) {
+  const Reads entries = ledger.get_all({job_keys::record(job), job_keys::deleted(job)});
+  return entries[0] || entries[1];
+}
+
+}  // namespace
 
 ForgottenJobs::ForgottenJobs(Ledger& ledger, const BlobStore& blobs, const Path& store)
     : ledger_(ledger), blobs_(blobs), file_(store / "forgotten") {
@@ -17,9 +26,10 @@ ForgottenJobs::ForgottenJobs(Ledger& ledger, const BlobStore& blobs, const Path&
 
 void ForgottenJobs::note_era(Era era) {
   if (era <= list_.era) return;
+  require_durable(ledger_);  // By then it has been restored.
   List list{era};
   for (const JobId& job : blobs_.jobs()) {
-    if (!ledger_.get(job_keys::record(job))) list.jobs.insert(job);
+    if (!has_heard_of(ledger_, job)) list.jobs.insert(job);
   }
   for (const JobId& job : list.jobs) {
     spdlog::warn(
@@ -32,7 +42,7 @@ void ForgottenJobs::note_era(Era era) {
 
 bool ForgottenJobs::keeps(const JobId& job) {
   if (!list_.jobs.contains(job)) return false;
-  if (!ledger_.get(job_keys::record(job))) return true;
+  if (!has_heard_of(ledger_, job)) return true;
   List list = list_;
   list.jobs.erase(job);
   keep(std::move(list));

@@ -1,0 +1,41 @@
+# The archive: jobs, tokens and quotas outlast the voters
+
+## The problem
+
+A job's record, a result of up to 2 KiB, tokens and revocations were on the five voters alone. The documented setups name the first five hosts as voters, so those share a rack.
+With five of 20 destroyed, 0 of 20 results were served, and `harrow recover` refused ([F8](../bugs/F8-records-only-on-the-voters.md)).
+
+## Options
+
+Only the last was built. The others were rejected on paper, so they have no figures.
+
+| design | for | against |
+|---|---|---|
+| Three more nodes mirror the ledger by a watch. | No change to any transaction. | Watches have no witnesses. Each confirmation waits for those very three, so a paused one stalls all clients. They need appointing and replacing: a second voters' layer. Eight disks hold everything. |
+| Each job's record lies beside its files, written *before* the commit. | It rides on the writes that acceptance makes. | A file may tell of a job that was refused, or of an end that lost to a cancellation. Tokens have no files. A deleted job needs a folder and three files for good. |
+| An etcd snapshot every minute. | A few lines. | It loses the last minute, revocations included. |
+| One blob for each job, written after the commit. | Repair, scrub, drains and racks come free. | Twice as many files to repair, and they never get fewer. |
+| **The same, packed into volumes by range.** | One file for dozens of jobs. A deleted job shrinks to its id. An older ledger is simply one whose only volume is stale, so the upgrade has no code of its own. | A packer. |
+
+## What made it small
+
+- **The mark is in the transaction.** `archive/due/SUBJECT` commits with the change. It is the work queue and the test for "may I tell the client", which a status reads at no further cost. Neither acceptance nor the coordinator knows of the archive.
+- **Stages, not revisions.** Revisions of two histories cannot be compared, but accepted < ended < deleted holds in all. So putting back is a join, which any node may do at any time, and `recover` need not know the nodes: a roster names only 16.
+- **No clock decides what is garbage.** A file carries the condition of the transaction that would name it. Once that has failed, an unnamed file can never be named.
+- **A ledger with no log is an ordinary recovery** from a log of one entry, written by hand, that has the old cluster's id. So the nodes' stamps stay valid, and the trial and the eras are unchanged.
+- **Restoring counts as growing,** which already stops all writes and all collection.
+
+## What had to be added
+
+- A job's inputs were collected at its end. If that end is lost the job must run again, so they now stay until it is archived.
+- A new ledger's revisions begin at 1, and ids follow revisions. `jobs/id-offset` keeps new jobs after restored ones.
+- A snapshot names the holders of its time. Writing volumes again after each repair would tie the two together, so after a restoration each node reports the copies that the ledger misses.
+- Deleting is how a full disk gets room, and it now needs a file. So small archive files ignore the disk's budget.
+- Every deletion leaves a key for good, where only those with large results did.
+
+## What is left
+
+- If a ledger goes back with no `recover`, a job may end a second time before its first end is put back. The ledger's end then stays, also against a cancellation.
+- The keys of `Harrow-Call` are not archived. An attempt that was on its way during the loss of all voters could submit a deleted job anew.
+- Checkpoints' manifests and drains are not archived.
+- Putting back takes a transaction for each subject.

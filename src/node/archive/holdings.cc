@@ -1,0 +1,160 @@
+#include "node/archive/holdings.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "ledger/durable_ledger.h"
+#include "ledger/jobs/keys.h"
+#include "node/archive/tunables.h"
+#include "node/archive/writer.h"
+#include "node/care/policy.h"
+#include "node/tunables.h"
+
+namespace harrow::archive {
+namespace {
+
+// One bad disk must not hold up a restoration, since each file has two other copies. So these two
+// take what they cannot read as missing.
+std::vector<LocalBlob> readable_files(const BlobStore& blobs) try {
+  return blobs.list_archive();
+} catch (const Unavailable& error) {
+  spdlog::debug("the archive's files are not reviewed: {}", error.what());
+  return {};
+}
+
+std::optional<ArchiveFile> read_archive_file(BlobStore& blobs, const Blob& blob) try {
+  const std::optional<Path> path = blobs.find(blob);
+  if (!path) return std::nullopt;
+  return decode<ArchiveFile>(read_file(*path));
+} catch (const Error& error) {
+  spdlog::warn("{} cannot be read: {}", blob.job, error.what());
+  return std::nullopt;
+}
+
+template <typename Item, typename Visit>
+void in_batches(const std::vector<Item>& items, Visit visit) {
+  for (std::span<const Item> rest = items; !rest.empty();) {
+    const auto batch = rest.first(std::min(rest.size(), kSubjectsPerRead));
+    visit(batch);
+    rest = rest.subspan(batch.size());
+  }
+}
+
+}  // namespace
+
+Holdings::Holdings(const NodeParts& parts, Ledger& unguarded)
+    : parts_(parts), unguarded_(unguarded) {
+  serve<JobsWereRestored>(parts.server, Lane::kQuick, [this](const JobsWereRestored&) {
+    must_claim_ = true;
+    return Done{};
+  });
+}
+
+void Holdings::review(const std::stop_token& stop) {
+  const std::optional<LiveNode> self = parts_.self();
+  if (!self) return;
+  const auto began = Clock::now();
+  const Seconds gap = std::max(kFirstCollectionAge, parts_.cluster_size() * kCollectionGapPerNode);
+  if (self->lease != reviewed_under_) {
+    review_all(*self);
+    reviewed_under_ = self->lease;
+    reviewed_at_ = began;
+  } else if (began - reviewed_at_ >= gap) {
+    review_files(self->profile.id,
+                 [&](Seconds age) { return collection_is_due(age, Clock::now() - reviewed_at_); });
+    reviewed_at_ = began;
+  }
+  if (!must_claim_.exchange(false)) return;
+  try {
+    claim_copies(self->profile.id, stop);
+  } catch (const Unavailable&) {
+    must_claim_ = true;
+    throw;
+  }
+}
+
+void Holdings::review_all(const LiveNode& self) {
+  const Reads before = parts_.ledger.get_all({kRestoringKey, kRestoredKey});
+  review_files(self.profile.id, [](Seconds) { return true; });
+  if (before[0]) {
+    unguarded_.commit_or_throw({.conditions = {unchanged(kRestoringKey, before[0])},
+                                .puts = {{kHeard + self.profile.id.value, "", self.lease}}});
+  }
+  if (before[1]) must_claim_ = true;
+}
+
+void Holdings::review_files(const NodeId& self, const std::function<bool(Seconds age)>& is_due) {
+  std::vector<LocalBlob> files = readable_files(parts_.blobs);
+  std::erase_if(files, [&](const LocalBlob& file) { return !is_due(file.age); });
+  in_batches(files, [&](std::span<const LocalBlob> batch) {
+    std::vector<std::string> keys;
+    for (const LocalBlob& file : batch) keys.push_back(blob_key(file.blob.job));
+    const Reads entries = parts_.ledger.get_all(std::move(keys));
+    for (std::size_t i = 0; i < batch.size(); ++i) {
+      const auto named = decode_entry<BlobRecord>(entries[i]);
+      if (!named || named->digest != batch[i].blob.digest) {
+        review_unnamed(batch[i].blob);
+      } else if (std::ranges::count(named->holders, self) == 0) {
+        parts_.blobs.remove_if_older(batch[i].blob, kSurplusCopyAge);
+      }
+    }
+  });
+}
+
+void Holdings::review_unnamed(const Blob& blob) {
+  const std::optional<ArchiveFile> file = read_archive_file(parts_.blobs, blob);
+  if (!file) return;
+  bool superseded = true;
+  std::size_t restored = 0;
+  in_batches(file->snapshots, [&](std::span<const Snapshot> batch) {
+    std::vector<Subject> subjects;
+    for (const Snapshot& snapshot : batch) subjects.push_back(snapshot.subject);
+    const std::vector<Standing> standings = read_standings(parts_.ledger, subjects);
+    for (std::size_t i = 0; i < batch.size(); ++i) {
+      const bool is_ahead = batch[i].stage > standings[i].snapshot.stage;
+      if (is_ahead && put_back(unguarded_, batch[i])) ++restored;
+      if (is_ahead || standings[i].due != 0 || standings[i].stale != 0) superseded = false;
+    }
+  });
+  if (restored > 0) {
+    spdlog::warn("the ledger has gone back: {} jobs, tokens or quotas were restored from {}",
+                 restored, blob.job);
+  }
+  if (!superseded) return;
+  const Reads now = parts_.ledger.get_all({file->guard, blob_key(blob.job), kGrowingKey});
+  const auto named = decode_entry<BlobRecord>(now[1]);
+  const bool may_be_named = revision_of(now[0]) == file->guard_revision;
+  if (may_be_named || (named && named->digest == blob.digest) || now[2]) return;
+  parts_.blobs.remove(blob);
+}
+
+void Holdings::claim_copies(const NodeId& self, const std::stop_token& stop) {
+  for (const JobId& job : parts_.blobs.jobs()) {
+    if (stop.stop_requested()) return;
+    for (const BlobEntry& entry : read_blobs_of(parts_.ledger, job)) claim_copy(self, entry, stop);
+  }
+}
+
+// One listed holder is enough for repair to go on from.
+void Holdings::claim_copy(const NodeId& self, const BlobEntry& entry, const std::stop_token& stop) {
+  const StoredBlob stored = stored_blob(entry.job, entry.blob);
+  std::vector<NodeId> holders = stored.holders;
+  if (std::ranges::count(holders, self) > 0) return;
+  if (std::ranges::count(parts_.blobs.list(entry.job), stored.blob, &LocalBlob::blob) == 0) return;
+  for (const Peer& peer :
+       peers_of(find_live_nodes(parts_.ledger, {holders.begin(), holders.end()}))) {
+    const MissingCopies missing = parts_.blobs.look_for_copies({stored}, {peer}, stop);
+    if (missing.blobs.empty() && missing.silent.empty()) return;
+  }
+  // Asking itself has the copy checked and synced.
+  const auto own = peers_of(find_live_nodes(parts_.ledger, {self}));
+  if (parts_.blobs.ask_holders({stored.blob, {self}}, own, stop).confirmed.empty()) return;
+  holders.insert(holders.begin(), self);
+  holders.resize(std::min(holders.size(), kBlobCopies));
+  if (replace_holders(unguarded_, entry, std::move(holders), {})) {
+    spdlog::info("job {}: a file of it has been found on this node", entry.job);
+  }
+}
+
+}  // namespace harrow::archive

@@ -1,0 +1,46 @@
+// The archive files on this node's disk (docs/archive.md). A file that the ledger names holds
+// nothing that the ledger lacks. Any other is compared with the ledger: what is ahead is put back,
+// and the file is removed only once all its subjects are in volumes that the ledger names.
+#pragma once
+
+#include <atomic>
+
+#include "ledger/archive/snapshot.h"
+#include "ledger/jobs/blobs.h"
+#include "schedule/node_parts.h"
+#include "wire/call.h"
+
+namespace harrow::archive {
+
+// From the archivist. A restored job names the holders that its blobs had when it was archived, and
+// repair may have replaced them all since. So each node looks which of them it has.
+struct JobsWereRestored {
+  static constexpr char kName[] = "jobs-were-restored";
+  using Reply = Done;
+};
+
+class Holdings {
+ public:
+  // Adds its route, so before server.start(). `unguarded` takes writes while the ledger is growing,
+  // too, which is safe because the files stay until it has grown.
+  Holdings(const NodeParts& parts, Ledger& unguarded);
+
+  // Looks at all files if this node has registered anew, and otherwise at those whose turn it is.
+  // Call it every second or so, from one thread. Throws Unavailable.
+  void review(const std::stop_token& stop);
+
+ private:
+  void review_all(const LiveNode& self);
+  void review_files(const NodeId& self, const std::function<bool(Seconds age)>& is_due);
+  void review_unnamed(const Blob& blob);
+  void claim_copies(const NodeId& self, const std::stop_token& stop);
+  void claim_copy(const NodeId& self, const BlobEntry& entry, const std::stop_token& stop);
+
+  const NodeParts& parts_;
+  Ledger& unguarded_;
+  LeaseId reviewed_under_;
+  Clock::time_point reviewed_at_;
+  std::atomic<bool> must_claim_ = false;
+};
+
+}  // namespace harrow::archive

@@ -1,0 +1,29 @@
+// The archive's sizes and periods.
+#pragma once
+
+#include "ledger/tunables.h"
+
+namespace harrow::archive {
+
+// A volume ends with the snapshot that fills it, or at so many subjects. It is built in memory, on
+// nodes of 64 MiB too, and one deleted job has it written again.
+inline constexpr Bytes kVolumeBytes = 64 * KiB;
+inline constexpr std::size_t kVolumeSubjects = 512;
+
+// Keeps a read under about 128 KiB.
+inline constexpr std::size_t kSubjectsPerRead = 32;
+
+// How often single files are packed into volumes. Until then each needs a repair of its own.
+inline constexpr Seconds kPackingPeriod{10};
+
+// With so many subjects due, writing their volumes is cheaper than a file for each.
+inline constexpr std::size_t kManyDue = 16;
+
+// The archivist shares its thread with the node's other chores.
+inline constexpr Seconds kArchivistsTurn{1};
+
+// A restoration ends when no node has joined for this long. A node that is on looks for the ledger
+// at least once in each renewal interval. One that is later still puts back what it holds.
+inline constexpr Seconds kRestorationQuiet = 2 * kRenewalInterval;
+
+}  // namespace harrow::archive

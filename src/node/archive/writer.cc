@@ -1,0 +1,122 @@
+#include "node/archive/writer.h"
+
+#include <algorithm>
+
+#include "ledger/jobs/keys.h"
+#include "node/archive/tunables.h"
+
+namespace harrow::archive {
+namespace {
+
+JobId name_for(const std::string& key) {
+  return {kArchiveName + digest(bytes_of(key)).hex().substr(0, 32)};
+}
+
+JobId single_name(const Subject& subject) {
+  return name_for(kDue + subject);
+}
+
+// As many of `subjects`, from the first on, as one volume takes.
+std::vector<Standing> read_volume(Ledger& ledger, std::span<const Subject> subjects) {
+  std::vector<Standing> volume;
+  Bytes size = 0;
+  while (volume.size() < subjects.size()) {
+    const auto rest = subjects.subspan(volume.size());
+    const auto batch = rest.first(std::min(rest.size(), kSubjectsPerRead));
+    for (Standing& standing : read_standings(ledger, {batch.begin(), batch.end()})) {
+      size += encode(standing.snapshot).size();
+      volume.push_back(std::move(standing));
+      if (size >= kVolumeBytes) return volume;
+    }
+  }
+  return volume;
+}
+
+std::vector<Peer> staying(std::vector<Peer> peers) {
+  std::erase_if(peers, std::mem_fn(&Peer::draining));
+  return peers;
+}
+
+}  // namespace
+
+std::string blob_key(const JobId& name) {
+  return fmt::format("{}{}/file", job_keys::kBlobs, name);
+}
+
+JobId Writer::volume_name(const Subject& last) {
+  return name_for(kVolumes + last);
+}
+
+void Writer::secure(const Subject& subject, const std::stop_token& stop) const {
+  while (true) {
+    const Standing now = read_standings(parts_.ledger, {subject}).front();
+    if (now.due == 0) return;
+    const Transaction marks{.puts = {{kStale + subject, ""}}, .deletes = {kDue + subject}};
+    if (publish(single_name(subject), {kDue + subject, now.due, {now.snapshot}}, marks, stop))
+      return;
+  }
+}
+
+void Writer::write_volume(const Subject& subject, const std::stop_token& stop) const {
+  Ledger& ledger = parts_.ledger;
+  const Page page = ledger.read_page({kVolumes, kVolumes + subject, 1});
+  const Entry range =
+      page.entries.empty() ? Entry{kVolumes + Subject(kLastSubject)} : page.entries.front();
+  const Subject last = range.key.substr(std::string_view(kVolumes).size());
+  std::vector<Subject> subjects = list_subjects(ledger, range.value, kVolumeSubjects);
+  std::erase_if(subjects, [&](const Subject& each) { return each >= last; });
+  if (subjects.size() < kVolumeSubjects) subjects.push_back(last);
+
+  std::vector<Standing> packed = read_volume(ledger, subjects);
+  ArchiveFile file{range.key, range.modified};
+  for (const Standing& standing : packed) {
+    if (standing.snapshot.stage != kUnknown) file.snapshots.push_back(standing.snapshot);
+  }
+  const Subject end = packed.back().snapshot.subject;
+  Transaction ranges{.puts = {{kVolumes + end, range.value}}};
+  if (end != last) ranges.puts.insert(ranges.puts.end(), {{range.key, end}, {kStale + last, ""}});
+  if (!publish(volume_name(end), file, std::move(ranges), stop)) return;
+  std::erase_if(packed, [](const Standing& each) { return each.due == 0 && each.stale == 0; });
+  clear_marks(packed);
+}
+
+// False if the file's guard has changed, or one of its holders is being drained.
+bool Writer::publish(const JobId& name, const ArchiveFile& file, Transaction with,
+                     const std::stop_token& stop) const {
+  Ledger& ledger = parts_.ledger;
+  with.conditions.push_back(modified_at(file.guard, file.guard_revision));
+  if (file.snapshots.empty()) {
+    with.deletes.push_back(blob_key(name));
+    return ledger.commit_or_throw(with).committed();
+  }
+  std::vector<Peer> first_choice = staying(sample_peers(ledger));
+  const std::vector<Address> voters = voters_();
+  std::erase_if(first_choice,
+                [&](const Peer& peer) { return std::ranges::count(voters, peer.address) > 0; });
+  const auto anybody = [&] { return staying(peers_of(read_live_nodes(ledger))); };
+  const StoredBlob stored = parts_.blobs.put_bytes(name, encode(file), first_choice, anybody, stop);
+  const auto holders_stay =
+      while_none_is_drained(ledger, {stored.holders.begin(), stored.holders.end()});
+  if (!holders_stay) return false;
+  with.conditions.push_back(*holders_stay);
+  with.puts.push_back({blob_key(name), encode(record_of(stored))});
+  return ledger.commit_or_throw(with).committed();
+}
+
+// A subject that has changed since it was packed keeps its marks, and its single file.
+void Writer::clear_marks(std::span<const Standing> packed) const {
+  Transaction clearing;
+  for (const Standing& standing : packed) {
+    const Subject& subject = standing.snapshot.subject;
+    clearing.conditions.push_back(modified_at(kDue + subject, standing.due));
+    clearing.conditions.push_back(modified_at(kStale + subject, standing.stale));
+    clearing.deletes.insert(clearing.deletes.end(),
+                            {kDue + subject, kStale + subject, blob_key(single_name(subject))});
+  }
+  if (packed.empty() || parts_.ledger.commit_or_throw(clearing).committed()) return;
+  if (packed.size() == 1) return;
+  clear_marks(packed.first(packed.size() / 2));
+  clear_marks(packed.subspan(packed.size() / 2));
+}
+
+}  // namespace harrow::archive

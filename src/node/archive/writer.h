@@ -1,0 +1,42 @@
+// Writes the archive's files (docs/archive.md). Each is a blob like any other, so repair keeps it
+// at three copies.
+//
+// A change goes first to a *single* file of its own, which is quick. Later it is packed into the
+// *volume* for its range of subjects, so that a million jobs are not a million files.
+#pragma once
+
+#include "ledger/archive/snapshot.h"
+#include "schedule/node_parts.h"
+
+namespace harrow::archive {
+
+// Where the ledger names the holders of the archive file that the store knows as `name`.
+std::string blob_key(const JobId& name);
+
+// For any number of threads, on any number of nodes. All throw Unavailable.
+class Writer {
+ public:
+  Writer(const NodeParts& parts, std::function<std::vector<Address>()> voters)
+      : parts_(parts), voters_(std::move(voters)) {}
+
+  // Returns once all that the ledger had of `subject` when this was called is on three disks, of
+  // nodes that do not vote if there are such. Call it before telling a client.
+  void secure(const Subject& subject, const std::stop_token& stop = {}) const;
+
+  // Writes afresh the volume in whose range `subject` lies. If that has outgrown one file, writes
+  // its first part, and leaves the rest stale.
+  void write_volume(const Subject& subject, const std::stop_token& stop = {}) const;
+
+  // Of the volume that ends with `last`.
+  static JobId volume_name(const Subject& last);
+
+ private:
+  bool publish(const JobId& name, const ArchiveFile& file, Transaction with,
+               const std::stop_token& stop) const;
+  void clear_marks(std::span<const Standing> packed) const;
+
+  const NodeParts& parts_;
+  const std::function<std::vector<Address>()> voters_;
+};
+
+}  // namespace harrow::archive

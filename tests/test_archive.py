@@ -1,0 +1,123 @@
+"""Whatever was confirmed to a client outlasts all five voters."""
+
+import shutil
+from pathlib import Path
+
+import httpx
+import numpy as np
+import pytest
+
+import harrow
+
+from .support import (
+    PATIENCE_SECONDS,
+    assert_right,
+    eventually,
+    processes_naming,
+    request,
+    run_command,
+    strip,
+    submit,
+    submit_endless_job,
+)
+from .test_care import kill, restart
+
+VECTOR = np.arange(1.0, 41.0)
+
+
+@pytest.fixture
+def cluster():
+    with harrow.LocalCluster(nodes=10, memory="64MiB") as cluster:
+        yield cluster
+
+
+def product(client: harrow.Client, output: str, **options) -> harrow.Job:
+    return client.submit([VECTOR, VECTOR], ["a", "b"], output, **options)
+
+
+def destroy(nodes: list[dict]) -> None:
+    for node in nodes:
+        kill(node)
+    for node in nodes:
+        eventually(lambda node=node: not processes_naming(Path(node["data"])))
+        shutil.rmtree(node["data"])
+
+
+def status_for(cluster: harrow.LocalCluster, token: str, path: str = "/v1/jobs") -> int | None:
+    try:
+        headers = {"Authorization": f"Bearer {token}"}
+        return request(cluster, "GET", path, node=-1, headers=headers).status_code
+    except httpx.TransportError:
+        return None
+
+
+def test_recover_rebuilds_all_that_was_confirmed_after_the_five_voters_are_destroyed(cluster):
+    client = cluster.client()
+    alice, bob = client.issue_token("alice"), client.issue_token("bob")
+    scalar, tensor = product(client, "", idempotency_key="once"), product(client, "ab")
+    deleted = product(client, "ab")
+    for job in scalar, tensor, deleted:
+        job.result(PATIENCE_SECONDS)
+    path = f"/v1/jobs/{scalar.id}"
+    before = request(cluster, "GET", path).json()
+    cancelled, problem = submit_endless_job(client), strip(8, 40)
+    client.set_quota("alice", jobs=3)
+    client.set_quota("alice", jobs=7)
+    client.revoke_token(bob.id)
+    deleted.delete()
+    cancelled.cancel()
+    unfinished = submit(client, problem)
+    destroy([node for node in cluster.layout["nodes"] if node["voter"]])
+
+    asked = run_command("recover", "--dir", cluster.directory)
+    assert asked.returncode == 2 and "No log is left" in asked.stdout
+    done = run_command("recover", "--dir", cluster.directory, "--accept-the-risk")
+    assert done.returncode == 0, done.stderr
+
+    assert request(cluster, "GET", path, node=-1).json() == before
+    assert status_for(cluster, cluster.token, f"/v1/jobs/{deleted.id}") == 404
+    assert (status_for(cluster, alice.token), status_for(cluster, bob.token)) == (200, 401)
+    assert request(cluster, "GET", "/v1/quotas/alice", node=-1).json()["jobs"] == 7
+    assert cancelled.status().state == "cancelled"
+    assert scalar.result(PATIENCE_SECONDS).value == VECTOR.sum() ** 2
+    np.testing.assert_array_equal(tensor.result(PATIENCE_SECONDS).value, np.outer(VECTOR, VECTOR))
+    assert_right(problem, unfinished.result(PATIENCE_SECONDS))
+    assert product(client, "", idempotency_key="once").id == scalar.id
+    assert product(client, "").id > unfinished.id
+
+
+def test_voters_that_are_all_restored_from_backups_get_the_rest_from_the_others(cluster, tmp_path):
+    client, nodes = cluster.client(), cluster.layout["nodes"]
+    voters = [node for node in nodes if node["voter"]]
+    revoked, deleted = client.issue_token("bob"), product(client, "")
+    deleted.result(PATIENCE_SECONDS)
+
+    def cut_power() -> None:
+        for node in nodes:
+            kill(node)
+        eventually(lambda: not processes_naming(cluster.directory / "nodes"))
+
+    cut_power()
+    for node in voters:
+        shutil.copytree(node["data"], tmp_path / node["id"])
+    for node in nodes:
+        restart(node)
+    later = product(client, "")
+    later.result(PATIENCE_SECONDS)
+    client.revoke_token(revoked.id)
+    deleted.delete()
+    cut_power()
+    for node in voters:
+        shutil.rmtree(node["data"])
+        shutil.move(tmp_path / node["id"], node["data"])
+    # A later roster would give the backups away, and have the ledger wait for `harrow recover`.
+    for node in nodes:
+        if not node["voter"]:
+            shutil.copy(Path(voters[0]["data"], "ledger", "roster"), Path(node["data"], "ledger"))
+    for node in nodes:
+        restart(node)
+
+    eventually(lambda: status_for(cluster, cluster.token, f"/v1/jobs/{later.id}") == 200)
+    eventually(lambda: status_for(cluster, cluster.token, f"/v1/jobs/{deleted.id}") == 404)
+    eventually(lambda: status_for(cluster, revoked.token) == 401)
+    assert later.result(PATIENCE_SECONDS).value == VECTOR.sum() ** 2

@@ -1,0 +1,42 @@
+"""`harrow down` removes no work that nobody has, unless it is told to."""
+
+import harrow
+
+from .support import PATIENCE_SECONDS, eventually, processes_naming, run_command, submit_endless_job
+from .test_archive import VECTOR, product
+
+
+def down(cluster: harrow.LocalCluster, *flags: str) -> str:
+    done = run_command("down", "--dir", cluster.directory, *flags)
+    assert done.returncode == 0, done.stderr
+    assert not processes_naming(cluster.directory)
+    return done.stdout
+
+
+def test_down_keeps_unfinished_jobs_and_unfetched_results_and_nothing_else():
+    cluster = harrow.LocalCluster(memory="64MiB")
+    client = cluster.client()
+    try:
+        fetched, unfetched, deleted = (product(client, output) for output in ("ab", "", ""))
+        fetched.result(PATIENCE_SECONDS)
+        eventually(lambda: unfetched.status().state == deleted.status().state == "done")
+        deleted.delete()
+        unfinished = submit_endless_job(client)
+        for _ in "running", "stopped":
+            said = down(cluster)
+            assert f"1 unfinished job ({unfinished.id})" in said and "--discard" in said
+            assert f"1 unfetched result ({unfetched.id})" in said
+
+        assert run_command("up", "--dir", cluster.directory).returncode == 0
+        unfinished.cancel()
+        assert unfetched.result(PATIENCE_SECONDS).value == VECTOR.sum() ** 2
+        assert down(cluster) == ""
+        assert not cluster.directory.exists()
+    finally:
+        cluster.close()
+
+
+def test_closing_a_local_cluster_removes_unfetched_work_too(tmp_path):
+    with harrow.LocalCluster(memory="64MiB", directory=tmp_path / "cluster") as cluster:
+        product(cluster.client(), "")
+    assert not cluster.directory.exists()
