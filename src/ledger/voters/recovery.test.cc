@@ -42,6 +42,7 @@ class ActedVoter {
       report_.roster = {.era = report_.era, .index = 1};
       return Done{};
     });
+    act<AskRestored>([](const AskRestored&) { return true; });
     server_.start();
   }
 
