@@ -1,5 +1,6 @@
 """Accepting a job takes bounded memory, and no running job or kept result can prevent it."""
 
+import io
 import json
 import struct
 import zlib
@@ -10,6 +11,7 @@ import pytest
 
 import harrow
 from bench.memory import MemoryWatch
+from harrow.network import as_network
 
 from . import hostile
 from .support import (
@@ -17,6 +19,7 @@ from .support import (
     SANITIZED,
     assert_within_caps,
     eventually,
+    for_each_seed,
     real_strip,
     request,
     solve,
@@ -120,6 +123,26 @@ def test_a_job_on_every_node_gives_one_up_to_plan_anothers(cluster):
     steps = endless.status().steps_done
     eventually(lambda: endless.status().steps_done > steps)
     endless.cancel()
+
+
+def test_large_networks_sent_to_one_node_of_a_full_cluster_are_all_accepted(cluster):
+    client = cluster.client()
+    endless = submit(
+        client, real_strip(10, 60), min_slices=1 << 10, gang_size=NODES, planning_seconds=0.1
+    )
+    eventually(lambda: endless.status().steps_done)
+    problem = strip(4, 160)
+    as_network(problem.arrays, problem.inputs, problem.output, None).write(npz := io.BytesIO())
+    body = hostile.with_options({"environments": True, "planning_seconds": 0.1}, npz.getvalue())
+
+    def post(_: int) -> int:
+        return request(cluster, "POST", "/v1/jobs", content=body).status_code
+
+    try:
+        assert for_each_seed(post, range(4), threads=4) == [200] * 4
+    finally:
+        for job in client.jobs():
+            client.job(job.id).cancel()
 
 
 def test_one_users_results_leave_room_for_anothers_job():

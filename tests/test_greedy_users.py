@@ -3,7 +3,9 @@
 import contextlib
 import io
 import json
+import os
 import select
+import signal
 import socket
 from collections.abc import Iterator
 from pathlib import Path
@@ -16,7 +18,7 @@ from harrow.network import as_network
 from harrow.tls import verify_without_tls
 
 from . import hostile
-from .support import PATIENCE_SECONDS, eventually, request, run_command, strip
+from .support import PATIENCE_SECONDS, eventually, for_each_seed, request, strip
 
 NODES = 5
 DISK_BYTES = 64 << 20
@@ -38,13 +40,19 @@ def hour_of_planning() -> bytes:
 
 @contextlib.contextmanager
 def upload(
-    cluster: harrow.LocalCluster, node: int, token: str, sent: bytes, announced: int | None = None
+    cluster: harrow.LocalCluster,
+    node: int,
+    token: str,
+    sent: bytes,
+    announced: int | None = None,
+    key: str = "",
 ) -> Iterator[socket.socket]:
     """Holds a submission open, and hangs up at the end."""
     host, port = cluster.addresses[node].split(":")
     head = (
         f"POST /v1/jobs HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {token}\r\n"
-        f"Content-Length: {announced or len(sent)}\r\n\r\n"
+        + (f"Idempotency-Key: {key}\r\n" if key else "")
+        + f"Content-Length: {announced or len(sent)}\r\n\r\n"
     )
     with socket.create_connection((host, int(port)), PATIENCE_SECONDS) as connection:
         verify_without_tls(connection, token, PATIENCE_SECONDS)
@@ -68,20 +76,31 @@ def is_planning(cluster: harrow.LocalCluster, node: int) -> bool:
     return any(scratch_of(cluster, node).glob("harrow-*/leaves"))
 
 
+def count_planning(cluster: harrow.LocalCluster) -> int:
+    return sum(is_planning(cluster, node) for node in range(NODES))
+
+
 def occupy(
     held: contextlib.ExitStack, cluster: harrow.LocalCluster, node: int, token: str, body: bytes
 ) -> socket.socket:
-    def attempt() -> socket.socket | None:
-        connection = held.enter_context(upload(cluster, node, token, body))
-        eventually(lambda: is_planning(cluster, node) or is_answered(connection))
-        if not is_answered(connection):
-            return connection
-        assert status_of(connection) == 429  # It drops the last job's files before it is free.
-        connection.close()
-        return None
-
     eventually(lambda: not is_planning(cluster, node))
-    return eventually(attempt)
+    before = count_planning(cluster)
+    connection = held.enter_context(upload(cluster, node, token, body))
+    eventually(lambda: count_planning(cluster) > before)
+    return connection
+
+
+def wait_in_queue(
+    held: contextlib.ExitStack, cluster: harrow.LocalCluster, node: int, *request, **more
+) -> socket.socket:
+    connection = held.enter_context(upload(cluster, node, *request, **more))
+    eventually(lambda: any(scratch_of(cluster, node).glob("[0-9]*")) or is_answered(connection))
+    return connection
+
+
+@pytest.fixture(autouse=True)
+def free_planners(cluster):
+    eventually(lambda: not any(any(scratch_of(cluster, n).iterdir()) for n in range(NODES)))
 
 
 def assert_serves(cluster: harrow.LocalCluster, addresses: list[str]) -> None:
@@ -93,7 +112,7 @@ def assert_serves(cluster: harrow.LocalCluster, addresses: list[str]) -> None:
 def test_planning_stops_when_its_client_hangs_up(cluster, hour_of_planning):
     with contextlib.ExitStack() as held:
         occupy(held, cluster, 0, cluster.token, hour_of_planning)
-    eventually(lambda: not is_planning(cluster, 0))
+    eventually(lambda: count_planning(cluster) == 0)
     assert_serves(cluster, cluster.addresses[:1])
 
 
@@ -102,65 +121,80 @@ def test_planning_stops_when_its_token_is_revoked(cluster, client, hour_of_plann
     with contextlib.ExitStack() as held:
         occupy(held, cluster, 1, token.token, hour_of_planning)
         client.revoke_token(token.id)
-        eventually(lambda: not is_planning(cluster, 1))
+        eventually(lambda: count_planning(cluster) == 0)
     assert not client.jobs(owner="revoked")
+
+
+def test_planning_on_another_node_stops_when_its_client_hangs_up(cluster, hour_of_planning):
+    with contextlib.ExitStack() as held:
+        occupy(held, cluster, 0, cluster.token, hour_of_planning)
+        with upload(cluster, 0, cluster.token, hour_of_planning):
+            eventually(lambda: count_planning(cluster) == 2)
+        eventually(lambda: count_planning(cluster) == 1)
 
 
 def test_a_user_who_stays_connected_cannot_take_every_planner(cluster, client, hour_of_planning):
     token = client.issue_token("greedy").token
-    eventually(lambda: not any(is_planning(cluster, node) for node in range(NODES)))
     with contextlib.ExitStack() as held:
         for node in range(3):
             occupy(held, cluster, node, token, hour_of_planning)
-        for node in range(3, NODES):
-            assert (
-                status_of(held.enter_context(upload(cluster, node, token, hour_of_planning))) == 429
-            )
+        further = [wait_in_queue(held, cluster, node, token, hour_of_planning) for node in (3, 4)]
         assert_serves(cluster, cluster.addresses)
+        assert count_planning(cluster) == 3
+        assert not any(map(is_answered, further))
 
 
 def test_nor_can_one_who_has_a_key_compared_with_other_networks(cluster, client, hour_of_planning):
     token = client.issue_token("repeater").token
     with harrow.connect(cluster.addresses, token) as own:
         own.submit([np.ones(2)], ["a"], "", idempotency_key="k").result(PATIENCE_SECONDS)
-    eventually(lambda: not any(is_planning(cluster, node) for node in range(NODES)))
-    headers = {"Authorization": f"Bearer {token}", "Idempotency-Key": "k"}
     with contextlib.ExitStack() as held:
-        for node in range(3):
-            occupy(held, cluster, node, token, hour_of_planning)
-        answer = request(cluster, "POST", "/v1/jobs", -1, content=hostile.ring(), headers=headers)
-        assert answer.status_code == 429
-        assert "kept for other users" in answer.text
-        # The share is asked for before anything else is done with a submission.
-        options = b'{"x":1}\n' + hostile.ring()
-        answer = request(cluster, "POST", "/v1/jobs", -1, content=options, headers=headers)
-        assert answer.status_code == 429
-        assert "kept for other users" in answer.text
+        first = [occupy(held, cluster, node, token, hour_of_planning) for node in range(3)]
+        # Nothing at all is done with a submission before its turn.
+        further = [
+            wait_in_queue(held, cluster, node, token, options + hostile.ring(), key="k")
+            for node, options in ((3, b""), (4, b'{"x":1}\n'))
+        ]
+        assert_serves(cluster, cluster.addresses)
+        assert not any(map(is_answered, further))
+        first[0].close()
+        assert list(map(status_of, further)) == [400, 400]
 
 
-@pytest.mark.xfail(strict=True, raises=harrow.Unavailable, reason="a known issue: see N872")
-def test_a_submission_is_taken_while_every_node_plans_for_others(cluster, client, hour_of_planning):
-    eventually(lambda: not any(is_planning(cluster, node) for node in range(NODES)))
+def test_a_submission_is_taken_while_every_node_is_asked_for_an_hour_of_planning(
+    cluster, client, hour_of_planning
+):
     with contextlib.ExitStack() as held:
         for node in range(NODES):
-            occupy(held, cluster, node, client.issue_token(f"early{node}").token, hour_of_planning)
+            token = client.issue_token(f"early{node}").token
+            wait_in_queue(held, cluster, node, token, hour_of_planning)
+        eventually(lambda: count_planning(cluster) >= 3)
         with harrow.connect(cluster.addresses, cluster.token, patience=1) as late:
             late.submit([np.ones(2)], ["a"], "")
 
 
-def test_patience_runs_out_while_every_node_is_busy(cluster, hour_of_planning, tmp_path):
-    (network := tmp_path / "ring.npz").write_bytes(hostile.ring())
+def test_a_node_that_is_planning_has_others_plan_what_it_is_sent(cluster, hour_of_planning):
+    def post(_: int) -> int:
+        return request(cluster, "POST", "/v1/jobs", 2, content=hostile.ring()).status_code
+
     with contextlib.ExitStack() as held:
         occupy(held, cluster, 2, cluster.token, hour_of_planning)
-        with (
-            harrow.connect(cluster.addresses[2], cluster.token, patience=1, pinned=True) as client,
-            pytest.raises(harrow.Unavailable, match=r"in 1 s.*planning another job"),
-        ):
-            client.submit([np.ones(2)], ["a"], "")
-        for node in (0, 1, 3, 4):
-            occupy(held, cluster, node, cluster.token, hour_of_planning)
-        done = run_command("submit", network, "--dir", cluster.directory, "--patience", 1)
-        assert done.returncode == 3 and "planning another job" in done.stderr
+        assert for_each_seed(post, range(12), threads=12) == [200] * 12
+
+
+def test_a_submission_outlives_the_node_that_was_planning_it(hour_of_planning):
+    with harrow.LocalCluster(7, memory="64MiB") as cluster, contextlib.ExitStack() as held:
+
+        def other_planners() -> set[int]:
+            return {node for node in range(1, 7) if is_planning(cluster, node)}
+
+        held.enter_context(upload(cluster, 0, cluster.token, hour_of_planning))
+        eventually(lambda: is_planning(cluster, 0))
+        second = held.enter_context(upload(cluster, 0, cluster.token, hour_of_planning, key="k"))
+        [planner] = eventually(other_planners)
+        os.kill(cluster.layout["nodes"][planner]["pid"], signal.SIGKILL)
+        eventually(lambda: other_planners() - {planner} or is_answered(second))
+        assert not is_answered(second)
 
 
 def test_uploads_that_announce_much_and_trickle_hold_only_what_they_have_sent(cluster, client):

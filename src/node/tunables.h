@@ -65,21 +65,15 @@ inline constexpr double kLeastLeafRate = 1e6;
 inline constexpr Bytes kDiskPerRoomLeftByUnpacking = 4;
 // Planning that outgrows its memory borrows one part in so many more than it needs.
 inline constexpr Bytes kPlanningGrowthSteps = 4;
-// A node that cannot plan beside its gang is recalled from its job, unless one node in so many is
-// idle and large enough. It waits at most so long for its gang to leave, and looks so often.
-inline constexpr std::size_t kNodesPerIdlePlanner = 4;
-inline constexpr Seconds kRecallPatience{400}, kRecallPollInterval{0.1};
-// That job may be waiting meanwhile, so the search is kept short, whatever the user asked for.
-inline constexpr Seconds kLongestRecalledSearch{45};
-// The same user has no other node recalled for as long as that one was away, within these limits.
-// The longer is half of a client's usual patience.
-inline constexpr Seconds kLeastRestAfterRecall{3}, kMostRestAfterRecall{60};
+// A longer search waits for a planner that others can spare. On a node that is kept from jobs for
+// it, it is cut to this.
+inline constexpr Seconds kBriefSearch{45};
+// A node takes no further upload of a user whose waiting ones hold one part in so many of its room.
+inline constexpr Bytes kDiskPerWaitingUploads = 16;
 // A node that crashes while it accepts a job takes at most this long to say so before it ends. No
 // node then takes the same upload for the second time, which is longer than any client retries.
 inline constexpr std::chrono::seconds kCrashReportTime{5};
 inline constexpr std::chrono::seconds kQuarantineTime{3600};
-// One node in so many is kept for planning the jobs of users who have none being planned.
-inline constexpr std::size_t kNodesPerReservedPlanner = 4;
 // Where caps differ, a shorter job is not worth a second search with their memory pooled.
 inline constexpr Seconds kLeastTimeToPool{1};
 
@@ -157,16 +151,7 @@ inline constexpr Seconds kTokenTrustInOutage{900};
 // Tokens that a node remembers, at about 300 bytes each.
 inline constexpr std::size_t kKnownTokens = 512;
 
-// A smaller upload that finds the node planning is sent elsewhere; a larger one waits its turn,
-// since sending it again would cost more.
-inline constexpr Bytes kQueuedUploadBytes = 64 * MiB;
-// See api/turned_away.h.
-inline constexpr Seconds kRefusalLife{1};
-
-// Submissions and lists of nodes that a large cluster begins at once. A permit lapses, since a
-// submission that takes longer is being planned, and does not load the ledger meanwhile.
-inline constexpr std::size_t kPermits = 16;
-inline constexpr Seconds kPermitLifetime{2};
+// Lists of nodes need permits: see schedule::kPermits.
 inline constexpr Seconds kPermitTimeout{2};
 // How long a node goes on asking the same node for permits.
 inline constexpr Seconds kKeeperMemory{60};

@@ -22,7 +22,9 @@ struct Scheduler::Roles {
   schedule::Member member{parts};
   schedule::Coordinators coordinators{parts};
   schedule::Allocator allocator{
-      parts.ledger, {parts.ledger, schedule::kAllocatorRole, parts.self, parts.may_allocate}};
+      parts.ledger,
+      parts.server,
+      {parts.ledger, schedule::kAllocatorRole, parts.self, parts.may_allocate}};
 };
 
 Scheduler::Scheduler(NodeParts parts) : roles_(std::make_unique<Roles>(std::move(parts))) {}

@@ -66,6 +66,18 @@ inline constexpr Seconds kRecallLimitForAStruckJob{15};
 // For any other job it has this long, beyond what a checkpoint should take.
 inline constexpr Seconds kRecallLimit{20};
 
+// --- Submissions: see allocator/submission_queue.h
+
+// The cluster begins this many submissions at once, and a large one as many lists of nodes. A
+// permit lapses, since a submission that takes longer is being planned, and does not load the
+// ledger.
+inline constexpr std::size_t kPermits = 16;
+inline constexpr Seconds kPermitLifetime{2};
+// One node in so many is kept for the brief searches of users who have none being planned.
+inline constexpr std::size_t kNodesPerKeptPlanner = 4;
+// A node asks for its submissions' turns again after this long for each place in the queue.
+inline constexpr Seconds kPollPerPlace{0.02};
+
 // --- Noticing failures. Their sum must leave room for a restore within the promised 60 s.
 
 inline constexpr Seconds kTickInterval{0.05};

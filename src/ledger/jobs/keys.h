@@ -11,8 +11,6 @@
 namespace harrow::job_keys {
 
 inline const std::string kAccepting = "jobs/accepting/";
-inline const std::string kPlanning = "jobs/planning/";
-inline const std::string kWanted = "jobs/wanted/";
 inline const std::string kRecords = "jobs/record/";
 inline const std::string kEnds = "jobs/end/";
 inline const std::string kQueue = "jobs/queue/";
@@ -20,11 +18,6 @@ inline const std::string kLoans = "jobs/loan/";
 inline const std::string kDuties = "jobs/duty/";
 inline const std::string kGangs = "jobs/gangs/";
 inline const std::string kBlobs = "jobs/blob/";
-
-// Stands, under its lease, while a node plans a job for a cluster that has few.
-inline std::string planning(const NodeId& node) {
-  return kPlanning + node.value;
-}
 
 // Stands, under the accepting node's lease, while a job's first blobs are stored.
 inline std::string accepting(const JobId& job) {

@@ -14,7 +14,6 @@
 #include "ledger/users/quotas.h"
 #include "ledger/voters/space_keeper.h"
 #include "network/leaf_file.h"
-#include "node/accept/planning_mark.h"
 #include "node/accept/prepare_job.h"
 #include "node/accept/quarantine.h"
 #include "node/tunables.h"
@@ -26,20 +25,21 @@ namespace harrow {
 namespace {
 
 // Returns if there is none. One that is away may be back before the client gives up.
-void refer_to_larger_node(Ledger& ledger, Bytes own_cap, const Refused& refusal) {
+void refer_to_larger_node(Ledger& ledger, const Upload& upload, Bytes own_cap,
+                          const Refused& refusal) {
   const std::vector<NodeStatus> nodes = read_census(ledger);
+  const auto could_plan = [&](const NodeStatus& node) {
+    return node.alive && !node.profile.draining && node.profile.memory_cap > own_cap;
+  };
+  if (!upload.turn.last_resort && std::ranges::any_of(nodes, could_plan)) {
+    throw Unsuited(Unsuited::Reason::kTooSmall);
+  }
   const auto largest = std::ranges::max_element(nodes, {}, [](const NodeStatus& node) {
     return std::pair(node.profile.memory_cap, node.alive);
   });
   if (largest == nodes.end() || largest->profile.memory_cap <= own_cap) return;
   throw Unavailable("{}; try a larger node, such as {} with {}", refusal.what(),
                     largest->profile.address, format_bytes(largest->profile.memory_cap));
-}
-
-std::size_t count_staying_nodes(Ledger& ledger) {
-  return std::ranges::count_if(read_census(ledger), [](const NodeStatus& node) {
-    return node.alive && !node.profile.draining;
-  });
 }
 
 // The allocator holds every unfinished job in its memory. Nodes that plan at the same moment may
@@ -90,13 +90,9 @@ class AcceptanceMark {
 }  // namespace
 
 Acceptance::Acceptance(const NodeConfig& config, const NodeParts& parts)
-    : config_(config), parts_(parts), marks_(parts.ledger), planner_(config, parts, marks_) {}
+    : config_(config), parts_(parts), marks_(parts.ledger), planner_(config, parts) {}
 
 JobId Acceptance::accept(const Upload& upload, std::stop_token stop) {
-  // It outlasts the mark, so that the node is free as soon as its files are gone.
-  std::optional<TemporaryFolder> folder;
-  const PlanningMark mark(marks_, parts_.self(), upload.caller);
-  if (!upload.caller.administrator) mark.require_fair_share(count_staying_nodes(parts_.ledger));
   // A large upload takes minutes to check.
   Confinement until_stopped([](Bytes needed) { return needed; }, stop);
   {
@@ -110,6 +106,9 @@ JobId Acceptance::accept(const Upload& upload, std::stop_token stop) {
   const auto rule_out_damage = [&] {
     check_as_it_arrived(upload, upload.body->size() < whole ? options + '\n' : "");
   };
+  const auto restore = [&] {
+    if (upload.body->size() < whole) put_back_options(*upload.body, options);
+  };
   try {
     {
       const Confined confined(&until_stopped);
@@ -120,10 +119,14 @@ JobId Acceptance::accept(const Upload& upload, std::stop_token stop) {
     const Submission submission = read_submission(upload, options);
     Upload rest = upload;
     if (upload.body->size() < whole) rest.options = options;
-    return find_or_create(rest, submission, folder, stop);
+    return find_or_create(rest, submission, stop);
+  } catch (const Unsuited&) {
+    restore();
+    throw;
   } catch (const TooLarge& refusal) {
     rule_out_damage();
-    refer_to_larger_node(parts_.ledger, cap, refusal);
+    restore();
+    refer_to_larger_node(parts_.ledger, upload, cap, refusal);
     throw;
   } catch (const Refused&) {
     rule_out_damage();
@@ -132,7 +135,7 @@ JobId Acceptance::accept(const Upload& upload, std::stop_token stop) {
 }
 
 JobId Acceptance::find_or_create(const Upload& upload, const Submission& submission,
-                                 std::optional<TemporaryFolder>& scratch, std::stop_token stop) {
+                                 std::stop_token stop) {
   if (!upload.call.empty()) {
     const auto earlier = find_job_by_call(parts_.ledger, submission.owner, upload.call);
     if (earlier) return repeat(*earlier, upload, submission, stop);
@@ -149,7 +152,7 @@ JobId Acceptance::find_or_create(const Upload& upload, const Submission& submiss
   require_room_in_queue(parts_.ledger, config_.queue_limit);
   require_room_in_ledger(parts_.ledger);
   if (!upload.caller.administrator) require_share_for_job(parts_.ledger, submission.owner);
-  const TemporaryFolder& folder = scratch.emplace(parts_.disk.scratch_path().parent_path());
+  const TemporaryFolder folder(parts_.disk.scratch_path().parent_path());
   PlannedJob planned = planner_.prepare(upload, submission, folder.path(), stop);
   if (!upload.caller.administrator) {  // To spare the disks. Again the commit decides.
     const auto earlier = require_storage_for_job(parts_.ledger, planned.job, planned.capacity);

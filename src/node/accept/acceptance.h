@@ -9,6 +9,7 @@
 #include <stop_token>
 
 #include "node/accept/job_planner.h"
+#include "node/accept/marks.h"
 
 namespace harrow {
 
@@ -18,12 +19,12 @@ class Acceptance {
   Acceptance(const NodeConfig& config, const NodeParts& parts);
 
   // The new job, or the one that the upload's key or call has already made. Throws Refused if the
-  // key's job is of another network.
+  // key's job is of another network; and Unsuited, with the upload as it was, if it needs another
+  // turn.
   JobId accept(const Upload& upload, std::stop_token stop);
 
  private:
-  JobId find_or_create(const Upload& upload, const Submission& submission,
-                       std::optional<TemporaryFolder>& scratch, std::stop_token stop);
+  JobId find_or_create(const Upload& upload, const Submission& submission, std::stop_token stop);
   JobId repeat(const JobId& earlier, const Upload& upload, const Submission& submission,
                std::stop_token stop) const;
   JobId store_and_commit(PlannedJob planned, const Caller& caller, const Path& folder,

@@ -1,12 +1,12 @@
 #include "node/accept/job_planner.h"
 
 #include "base/codec.h"
+#include "base/deadline.h"
 #include "base/hang_detection/watched_thread.h"
+#include "base/rest.h"
 #include "execute/sum_file.h"
 #include "network/network_file.h"
 #include "node/accept/fingerprint.h"
-#include "node/accept/node_recall.h"
-#include "node/accept/planning_mark.h"
 #include "node/accept/prepare_job.h"
 #include "node/accept/profile.h"
 #include "node/tunables.h"
@@ -86,46 +86,41 @@ StoredPlan write_plan(const Plan& plan, const Path& file, JobRecord record,
 
 }  // namespace
 
-JobPlanner::JobPlanner(const NodeConfig& config, const NodeParts& parts, Marks& marks)
+JobPlanner::JobPlanner(const NodeConfig& config, const NodeParts& parts)
     : config_(config),
       parts_(parts),
-      marks_(marks),
       plans_(parts.ledger, parts.disk, parts.server, parts.client) {}
 
 PlannedJob JobPlanner::prepare(const Upload& upload, const Submission& submission,
                                const Path& folder, std::stop_token stop) {
+  const bool is_long = submission.plan.planning_seconds > kBriefSearch.count();
+  if (is_long && !upload.turn.long_search) throw Unsuited(Unsuited::Reason::kLongSearch);
   const JobId id = new_job_id(parts_.ledger);
   const ClusterCensus census = std::exchange(awaited_rates_, true)
                                    ? take_census(parts_, config_.id)
                                    : take_measured_census(parts_, config_.id, stop);
-  const double share = expected_share(count_rivals(parts_.ledger));
+  // A night's jobs may all arrive before the first has been planned.
+  const double share = expected_share(count_unfinished_jobs(parts_.ledger) + upload.turn.others);
   PlannedJob job;
-  with_memory(upload, stop, [&](PlanningMemory& memory, bool recalled) {
+  with_memory(upload, stop, [&](PlanningMemory& memory) {
     std::optional<Submission> brief;
-    if (recalled && submission.plan.planning_seconds > kLongestRecalledSearch.count()) {
-      brief.emplace(submission).plan.planning_seconds = kLongestRecalledSearch.count();
+    if (is_long && upload.turn.reserved) {
+      brief.emplace(submission).plan.planning_seconds = kBriefSearch.count();
     }
     job = prepare_in(memory, {id, upload, brief ? *brief : submission, folder, census, share});
   });
   return job;
 }
 
-// Most nodes can plan beside their gangs. One that cannot is recalled from its job, unless the
-// client will soon find one that is idle.
+// A node that is reserved belongs to no job, but its last gang may not have left yet.
 void JobPlanner::with_memory(const Upload& upload, std::stop_token stop, const Work& work) const {
-  std::optional<NodeRecall> recall;
-  while (true) {
-    try {
-      PlanningMemory memory(config_, parts_.gang_memory, stop);
-      return memory.confine([&] { work(memory, recall.has_value()); });
-    } catch (const MemoryInUse& shortage) {
-      if (!recall) {
-        if (many_could_plan(parts_.ledger, shortage.needed)) throw;
-        recall.emplace(marks_, parts_.self(), upload.caller);
-      }
-      if (!recall->wait_for(parts_.gang_memory, stop)) throw;
-    }
+  const auto deadline = deadline_after(schedule::kWindDownLimit);
+  while (upload.turn.reserved && parts_.gang_memory.has_gang() && Clock::now() < deadline &&
+         rest(schedule::kTickInterval, stop)) {
+    hang_detection::beat();
   }
+  PlanningMemory memory(config_, parts_.gang_memory, stop);
+  memory.confine([&] { work(memory); });
 }
 
 PlannedJob JobPlanner::prepare_in(PlanningMemory& memory, const Task& task) {
@@ -201,7 +196,7 @@ Checksum JobPlanner::fingerprint(const Upload& upload, const Submission& submiss
   const ClusterCensus census = take_census(parts_, config_.id);
   const LeafFile leaf_file = LeafFile::fresh(folder / kLeafFile);
   Checksum found = 0;
-  with_memory(upload, stop, [&](PlanningMemory& memory, bool) {
+  with_memory(upload, stop, [&](PlanningMemory& memory) {
     found = fingerprint_of(unpack(upload, leaf_file, census, memory), leaf_file, submission);
   });
   return found;

@@ -7,7 +7,6 @@
 #include "ledger/jobs/lifecycle.h"
 #include "network/leaf_file.h"
 #include "node/accept/cluster_census.h"
-#include "node/accept/marks.h"
 #include "node/accept/plan_cache.h"
 #include "node/accept/planning_memory.h"
 #include "node/accept/upload.h"
@@ -30,7 +29,7 @@ struct PlannedJob {
 class JobPlanner {
  public:
   // Adds the plan cache's routes, so before server.start().
-  JobPlanner(const NodeConfig& config, const NodeParts& parts, Marks& marks);
+  JobPlanner(const NodeConfig& config, const NodeParts& parts);
 
   // The upload's options must have been taken. The job's blobs have no holders yet.
   PlannedJob prepare(const Upload& upload, const Submission& submission, const Path& folder,
@@ -49,9 +48,8 @@ class JobPlanner {
     const ClusterCensus& census;
     double share = 1;  // As in PlanOptions.
   };
-  // It is confined, and may be begun again. `recalled` says that a job has given up this node for
-  // it.
-  using Work = std::function<void(PlanningMemory&, bool recalled)>;
+  // It is confined.
+  using Work = std::function<void(PlanningMemory&)>;
 
   void with_memory(const Upload& upload, std::stop_token stop, const Work& work) const;
   PlannedJob prepare_in(PlanningMemory& memory, const Task& task);
@@ -66,7 +64,6 @@ class JobPlanner {
 
   const NodeConfig& config_;
   const NodeParts& parts_;
-  Marks& marks_;
   PlanCache plans_;
   bool awaited_rates_ = false;  // Only once, since some clusters can never be measured.
 };

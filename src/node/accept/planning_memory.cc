@@ -30,11 +30,6 @@ Bytes most_planning_memory(Bytes cap) {
   return cap - fixed_overhead(1);
 }
 
-MemoryInUse::MemoryInUse(Bytes needed)
-    : HttpError(429, "this node is computing, and cannot spare {} to plan in; try another node",
-                format_bytes(needed)),
-      needed(needed) {}
-
 PlanningMemory::PlanningMemory(const NodeConfig& config, GangMemory& gang_memory,
                                std::stop_token stop)
     : cap_(config.memory_cap),
@@ -51,7 +46,7 @@ PlanningMemory::~PlanningMemory() {
 }
 
 void PlanningMemory::enlarge(Bytes least, Bytes most) {
-  if (!try_to_enlarge(least, most)) throw MemoryInUse(least);
+  if (!try_to_enlarge(least, most)) throw Unsuited(Unsuited::Reason::kMemoryInUse);
 }
 
 bool PlanningMemory::try_to_enlarge(Bytes least, Bytes most) {
@@ -92,7 +87,7 @@ void PlanningMemory::allow(Seconds time) {
 
 void PlanningMemory::explain(const Breach& breach) const {
   if (client_stop_.stop_requested()) {
-    throw HttpError(429, "this node had to stop planning; try another node");
+    throw Unavailable("this node had to stop planning; try another node");
   }
   if (breach.kind == Breach::Kind::kTime) {
     throw Refused(
@@ -105,7 +100,7 @@ void PlanningMemory::explain(const Breach& breach) const {
                    format_bytes(confinement_.peak()), format_bytes(cap_),
                    format_bytes(largest_size_));
   }
-  throw MemoryInUse(std::max<Bytes>(size_, confinement_.peak()));
+  throw Unsuited(Unsuited::Reason::kMemoryInUse);
 }
 
 }  // namespace harrow

@@ -7,9 +7,9 @@
 #include "base/confinement.h"
 #include "base/units.h"
 #include "network/network.h"
+#include "node/accept/unsuited.h"
 #include "node/config.h"
 #include "schedule/gang_memory.h"
-#include "wire/http.h"
 
 namespace harrow {
 
@@ -19,15 +19,6 @@ Bytes planning_need(const Network& network);
 
 // On a node that has no gang.
 Bytes most_planning_memory(Bytes cap);
-
-// A gang has the memory that planning needs, or has asked for it back. Another node may have more
-// to spare, so this is a 429.
-class MemoryInUse : public HttpError {
- public:
-  explicit MemoryInUse(Bytes needed);
-
-  Bytes needed;
-};
 
 class PlanningMemory {
  public:
@@ -39,15 +30,15 @@ class PlanningMemory {
   Bytes largest_size() const { return largest_size_; }
 
   // Borrows from the gang's part until it has at least `least`, and up to `most` if that is free.
-  // Otherwise throws MemoryInUse.
+  // Otherwise throws Unsuited.
   void enlarge(Bytes least, Bytes most);
 
   // Stops with the constructor's, and when a gang needs what was borrowed.
   std::stop_token stop() const { return stop_.get_token(); }
 
   // Runs `work` within this memory, which it enlarges as needed, and ends it wherever it is once it
-  // is stopped or out of time: see base/confinement.h. Then throws MemoryInUse, TooLarge, a 429 if
-  // its client has gone, or Refused if it took too long.
+  // is stopped or out of time: see base/confinement.h. Then throws Unsuited, TooLarge, Unavailable
+  // if its client has gone, or Refused if it took too long.
   void confine(const std::function<void()>& work);
 
   // Gives the next stage of that work so much processor time.

@@ -47,7 +47,7 @@ TEST_F(ConfinedPlanning, BorrowsAsItGrowsUpToTheCap) {
 
 TEST_F(ConfinedPlanning, TakesNothingThatAGangHas) {
   const GangMemory::Hold gang = gang_memory_.take(50 * MiB, {});
-  EXPECT_THROW(memory_->confine([] { hold(20 * MiB); }), MemoryInUse);
+  EXPECT_THROW(memory_->confine([] { hold(20 * MiB); }), Unsuited);
 }
 
 TEST_F(ConfinedPlanning, LeavesRoomForTheTlsOfPeersAndOfACrowdOfClients) {
@@ -63,14 +63,14 @@ TEST_F(ConfinedPlanning, LeavesRoomForTheTlsOfPeersAndOfACrowdOfClients) {
 TEST_F(ConfinedPlanning, GivesBackWhatAGangNeedsWhateverItIsDoing) {
   memory_->enlarge(30 * MiB, 30 * MiB);
   const std::jthread gang([&] { EXPECT_TRUE(gang_memory_.take(50 * MiB, {})); });
-  EXPECT_THROW(memory_->confine(lay_out_for_ever), MemoryInUse);
+  EXPECT_THROW(memory_->confine(lay_out_for_ever), Unsuited);
   memory_.reset();
 }
 
 TEST_F(ConfinedPlanning, EndsALayoutWhenItsClientHasGone) {
   const std::jthread client([&] { client_.request_stop(); });
   EXPECT_THAT([&] { memory_->confine(lay_out_for_ever); },
-              ThrowsMessage<HttpError>(HasSubstr("had to stop planning")));
+              ThrowsMessage<Unavailable>(HasSubstr("had to stop planning")));
 }
 
 TEST_F(ConfinedPlanning, EndsALayoutThatHasUsedUpItsTime) {
@@ -86,7 +86,7 @@ TEST_F(ConfinedPlanning, EndsUnpackingWhenItsClientHasGone) {
   write_archive(folder.path() / "npz", matrix_times_vector());
   client_.request_stop();
   const auto unpack = [&] { unpack_network(folder.path() / "npz", folder.path() / "leaves"); };
-  EXPECT_THROW(memory_->confine(unpack), HttpError);
+  EXPECT_THROW(memory_->confine(unpack), Unavailable);
   EXPECT_FALSE(std::filesystem::exists(folder.path() / "leaves"));
 }
 

@@ -55,6 +55,18 @@ std::string take_options(File& body, Bytes limit) {
   return line;
 }
 
+void put_back_options(File& body, const std::string& options) {
+  const std::string line = options + '\n';
+  std::vector<std::byte> buffer(64 * KiB);
+  for (Bytes end = body.size(); end > 0;) {
+    const auto chunk = std::span(buffer).first(std::min<Bytes>(buffer.size(), end));
+    end -= chunk.size();
+    body.read(end, chunk);
+    body.write(end + line.size(), chunk);
+  }
+  body.write(0, bytes_of(line));
+}
+
 Network unpack_upload(const Upload& upload, const LeafFile& leaf_file,
                       const NetworkLimits& limits) {
   Network network = unpack_network(upload.body->path(), leaf_file, limits);

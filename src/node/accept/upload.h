@@ -8,6 +8,7 @@
 #include "ledger/jobs/records.h"
 #include "network/network_file.h"
 #include "node/accept/submission.h"
+#include "schedule/planning_turns.h"
 #include "wire/http_server.h"
 
 namespace harrow {
@@ -20,6 +21,7 @@ struct Upload {
   std::string call;             // Likewise. See NewJob.
   std::string sha256;           // Likewise.
   WallTime arrived_at{};
+  schedule::PlanningTurn turn;
   std::string_view options;  // Their line, once it has been cut from `body`.
 };
 
@@ -33,6 +35,9 @@ void check_as_it_was_sent(const Upload& upload);
 // Returns the options ("{}" if there are none), and leaves the .npz alone in `body`.
 // Throws Refused if their line is longer than `limit`.
 std::string take_options(File& body, Bytes limit);
+
+// Undoes that, given the options that it has cut.
+void put_back_options(File& body, const std::string& options);
 
 // As unpack_network(). The archive's own checksums would pass an earlier job's upload, which the
 // disk may give in place of this one, so the body is checked again once it has been read. Throws

@@ -6,10 +6,14 @@
 #include "base/random.h"
 #include "ledger/nodes/census.h"
 #include "node/tunables.h"
+#include "schedule/tunables.h"
 #include "wire/call.h"
 
 namespace harrow {
 namespace {
+
+using schedule::kPermitLifetime;
+using schedule::kPermits;
 
 constexpr int kUserShift = 32;
 

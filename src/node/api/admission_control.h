@@ -1,6 +1,5 @@
-// Cluster-wide admission control for expensive requests (submitting a job, listing the nodes), so
-// that a burst cannot overload etcd. Each node accepts only one job at a time, but 1,000 nodes that
-// do so together would stall the ledger, and then lose their leases.
+// Cluster-wide admission control for listing the nodes, so that a burst cannot overload etcd: 1,000
+// nodes that did so together would stall the ledger, and then lose their leases.
 //
 // One elected node, the repairer, grants permits from its memory. It is found through the census
 // that it keeps. This is best effort: a small cluster has no census and admits everything, and

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "node/tunables.h"
+#include "schedule/tunables.h"
 
 namespace harrow {
 namespace {
@@ -15,8 +15,8 @@ std::size_t take_all(Permits& permits, const std::string& user, Clock::time_poin
 
 TEST(Permits, AGreedyUserLeavesSomeForOthers) {
   Permits permits;
-  EXPECT_EQ(take_all(permits, "mallory"), kPermits / 2);
-  EXPECT_EQ(take_all(permits, "eve"), kPermits / 4);
+  EXPECT_EQ(take_all(permits, "mallory"), schedule::kPermits / 2);
+  EXPECT_EQ(take_all(permits, "eve"), schedule::kPermits / 4);
   EXPECT_GT(take_all(permits, "alice"), 0);
 }
 
@@ -24,7 +24,7 @@ TEST(Permits, ManyUsersShareNoMoreThanThereAreUntilTheyLapse) {
   Permits permits;
   std::size_t taken = 0;
   for (int user = 0; user < 40; ++user) taken += take_all(permits, std::to_string(user));
-  EXPECT_EQ(taken, kPermits);
+  EXPECT_EQ(taken, schedule::kPermits);
   EXPECT_GT(take_all(permits, "alice", Clock::time_point{} + std::chrono::minutes{1}), 0);
 }
 

@@ -26,10 +26,6 @@ HttpError no_such_job(const JobId& job) {
   return HttpError(404, "there is no job {:.64}", job.value);
 }
 
-HttpError busy() {
-  return HttpError(429, "this node is planning another job; try another node");
-}
-
 HttpResponse job_response(const JobStatus& job) {
   return json_response(job_json(job));
 }
@@ -97,7 +93,9 @@ ClientApi::ClientApi(const NodeConfig& config, const NodeParts& parts,
       acceptance_(config, parts),
       waiters_(parts.ledger, parts.cluster_size),
       copies_(parts.blobs, parts.disk),
-      planner_("planner", 1),
+      submissions_(
+          parts, config.id, config.memory_cap,
+          {std::bind_front(&ClientApi::accept, this), std::bind_front(&ClientApi::failure, this)}),
       fetchers_("results", kResultFetches) {
   add_routes(config.disk_budget);
 }
@@ -213,13 +211,11 @@ File ClientApi::open_upload(const HttpRequest& request) const {
     throw Refused("a submission with the header Harrow-Call needs an Idempotency-Key too");
   }
   require_ledger();
-  if (submissions_ > 0) throw busy();
+  submissions_.require_room(request.caller);
   return parts_.disk.create_upload(request.content_length.value_or(0));
 }
 
 void ClientApi::submit(const HttpRequest& request, const HttpReply& reply) {
-  if (auto refusal = turned_away_.again(request.caller, Clock::now()))
-    return reply(std::move(*refusal));
   const Upload upload{.body = request.upload,
                       .checksum = request.upload_checksum,
                       .caller = request.caller,
@@ -227,29 +223,14 @@ void ClientApi::submit(const HttpRequest& request, const HttpReply& reply) {
                       .call = header_or_empty(request, "harrow-call"),
                       .sha256 = header_or_empty(request, "harrow-sha256"),
                       .arrived_at = wall_now()};
-  const bool may_queue = upload.body->size() >= kQueuedUploadBytes;
-  if (submissions_++ > 0 && !may_queue) {
-    --submissions_;
-    throw busy();
-  }
-  planner_.post([this, upload, reply, may_queue, abandoned = request.abandoned] {
-    step_back_to(Priority::kPlanning);
-    const hang_detection::WatchedThread watched;
-    const auto accept = [&] {
-      std::stop_source stop;
-      const auto request_stop = [&] { stop.request_stop(); };
-      const std::stop_callback at_shutdown(stop_.get_token(), request_stop);
-      const std::stop_callback when_abandoned(abandoned, request_stop);
-      const JobId id = acceptance_.accept(upload, stop.get_token());
-      archive_.secure(archive::subject_of(id), stop.get_token());
-      return acceptance_response(parts_.ledger, secured(id, read_job_status(parts_.ledger, id)));
-    };
-    HttpResponse response =
-        answer([&] { return may_queue ? accept() : admission_.admit(upload.caller, accept); });
-    turned_away_.note(upload.caller, response, Clock::now());
-    --submissions_;  // Before the reply, so that the same client's next job finds us free.
-    reply(std::move(response));
-  });
+  submissions_.add(upload, request.abandoned, reply);
+}
+
+HttpResponse ClientApi::accept(const Upload& upload, std::stop_token stop) {
+  require_ledger();
+  const JobId id = acceptance_.accept(upload, stop);
+  archive_.secure(archive::subject_of(id), stop);
+  return acceptance_response(parts_.ledger, secured(id, read_job_status(parts_.ledger, id)));
 }
 
 void ClientApi::get_job(const HttpRequest& request, const HttpReply& reply) {

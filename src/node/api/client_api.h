@@ -4,16 +4,14 @@
 // is a 503 that says why there can be none. So a node with an old disk has nothing stale to say.
 #pragma once
 
-#include <atomic>
-
 #include "ledger/ledger_service.h"
 #include "node/accept/acceptance.h"
+#include "node/accept/waiting_room.h"
 #include "node/api/admission_control.h"
 #include "node/api/callers.h"
 #include "node/api/fetch_notes.h"
 #include "node/api/job_waiters.h"
 #include "node/api/result_copies.h"
-#include "node/api/turned_away.h"
 #include "node/archive/writer.h"
 
 namespace harrow {
@@ -37,6 +35,7 @@ class ClientApi {
 
   File open_upload(const HttpRequest& request) const;
   void submit(const HttpRequest& request, const HttpReply& reply);
+  HttpResponse accept(const Upload& upload, std::stop_token stop);
   void get_job(const HttpRequest& request, const HttpReply& reply);
   void get_result(const HttpRequest& request, const HttpReply& reply);
   HttpResponse fetch_result(const Caller& caller, const StoredBlob& result);
@@ -67,12 +66,10 @@ class ClientApi {
   const FetchNotes fetch_notes_;
   AdmissionControl admission_;
   Acceptance acceptance_;
-  std::atomic<unsigned> submissions_ = 0;  // Being planned, or waiting for that.
-  TurnedAway turned_away_;
   std::stop_source stop_;
   JobWaiters waiters_;
   ResultCopies copies_;
-  wire::ThreadLane planner_;
+  WaitingRoom submissions_;
   wire::ThreadLane fetchers_;
 };
 

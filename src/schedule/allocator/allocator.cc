@@ -13,6 +13,7 @@
 #include "schedule/allocator/wanted_nodes.h"
 #include "schedule/follower.h"
 #include "schedule/tunables.h"
+#include "wire/call.h"
 
 namespace harrow::schedule {
 namespace {
@@ -51,13 +52,11 @@ class Inputs {
                     announce(std::move(queue));
                   }),
         full_disks_(ledger, kFullDiskPrefix),
-        voters_(ledger, kVoterPrefix),
-        wanted_(ledger, job_keys::kWanted) {}
+        voters_(ledger, kVoterPrefix) {}
 
   bool queue_is_stale() const { return follower_.failing(); }
   FullDisks full_disks() { return full_disks_.get(); }
   std::set<NodeId> voters() { return voters_.get(); }
-  std::set<NodeId> wanted_for_planning() { return wanted_.get(); }
 
   // Returns at a change, or after a while, since jobs age. Either part is null until it is read.
   std::pair<std::shared_ptr<const Queue>, std::shared_ptr<const Nodes>> next(std::stop_token stop) {
@@ -83,15 +82,25 @@ class Inputs {
   Follower<QueueEntry> follower_;
   MarkedNodes<Bytes> full_disks_;
   MarkedNodes<std::uint32_t> voters_;
-  MarkedNodes<std::string> wanted_;
 };
 
 }  // namespace
 
-Allocator::Allocator(Ledger& ledger, Office office)
+Allocator::Allocator(Ledger& ledger, HttpServer& server, Office office)
     : ledger_(ledger),
       office_(std::move(office)),
-      thread_([this](std::stop_token stop) { stand(stop); }) {}
+      thread_([this](std::stop_token stop) { stand(stop); }) {
+  harrow::serve<AskForPlanners>(server, Lane::kQuick, [this](const AskForPlanners& request) {
+    const std::lock_guard lock(mutex_);
+    if (!submissions_) throw Unavailable("this node is not the allocator");
+    return submissions_->answer(request, Clock::now().time_since_epoch());
+  });
+}
+
+std::set<NodeId> Allocator::wanted_for_planning() {
+  const std::lock_guard lock(mutex_);
+  return submissions_ ? submissions_->wanted() : std::set<NodeId>{};
+}
 
 void Allocator::stand(std::stop_token stop) {
   pthread_setname_np(pthread_self(), "allocator");
@@ -109,6 +118,8 @@ void Allocator::stand(std::stop_token stop) {
     } catch (const Error& error) {
       spdlog::debug("allocator: {}", error.what());
     }
+    const std::lock_guard lock(mutex_);
+    submissions_.reset();
   } while (rest(kCampaignInterval, stop));
 }
 
@@ -137,14 +148,17 @@ void Allocator::serve(std::stop_token stop) {
       return allocate(*queue, book.loans(), some, inputs.full_disks(), tenure.holder, wall_now(),
                       silent, past);
     };
-    const Loans loans =
-        spare_wanted_nodes(inputs.wanted_for_planning(), *queue, fewer ? *fewer : *nodes,
-                           book.loans(), wall_now(), allocate_among);
-    const auto change = book.change_to(loans, Clock::now().time_since_epoch());
-    if (!change) continue;
-    const Outcome outcome = ledger_.commit_or_throw(*change);
-    if (!outcome.committed()) return;
-    book.committed(outcome.revision);
+    const Loans loans = spare_wanted_nodes(wanted_for_planning(), *queue, fewer ? *fewer : *nodes,
+                                           book.loans(), wall_now(), allocate_among);
+    if (const auto change = book.change_to(loans, Clock::now().time_since_epoch())) {
+      const Outcome outcome = ledger_.commit_or_throw(*change);
+      if (!outcome.committed()) return;
+      book.committed(outcome.revision);
+    }
+    const std::lock_guard lock(mutex_);
+    if (!submissions_) submissions_.emplace();
+    submissions_->observe(*nodes, *queue, loans, inputs.full_disks(),
+                          Clock::now().time_since_epoch());
   }
 }
 

@@ -1,4 +1,4 @@
-// A node that needs its gang's memory to plan a submission (node/accept/node_recall.h) leaves its
+// A node that needs its gang's memory to plan a submission (submission_queue.h) leaves its
 // job as one that is being drained does, and is not lent again while it is wanted.
 #pragma once
 
