@@ -192,7 +192,7 @@ def test_a_submission_outlives_the_node_that_was_planning_it(hour_of_planning):
         eventually(lambda: is_planning(cluster, 0))
         second = held.enter_context(upload(cluster, 0, cluster.token, hour_of_planning, key="k"))
         [planner] = eventually(other_planners)
-        os.kill(cluster.layout["nodes"][planner]["pid"], signal.SIGKILL)
+        os.kill(cluster.client().nodes()[planner].pid, signal.SIGKILL)
         eventually(lambda: other_planners() - {planner} or is_answered(second))
         assert not is_answered(second)
 

@@ -118,6 +118,11 @@ void CaptureImage::start(Pool& pool, unsigned spillers) {
   for (unsigned i = 0; i < spillers; ++i) spillers_.emplace_back([this] { spill_when_urged(); });
 }
 
+void CaptureImage::pace_spills(std::shared_ptr<SpillPacer> pacer) {
+  const std::lock_guard lock(mutex_);
+  pacer_ = std::move(pacer);
+}
+
 CaptureImage::Section& CaptureImage::section_with_room() {
   while (filled_ == sections_.at(filling_).size) {
     flush_written();
@@ -143,14 +148,18 @@ void CaptureImage::spill_when_urged() {
   // The gang waits for this thread, so a slow disk must show as it would under the gang's own work.
   const hang_detection::WatchedThread watched;
   const hang_detection::Allowance allowance(kLeastAllowance);
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<SpillPacer> pacer = pacer_;
+  lock.unlock();
+  while (pacer && pins_->urge() != Pins::Urge::kGiveUp && !pacer->admit()) hang_detection::beat();
   Appender appender;
   for (std::size_t i = next_to_spill_++; i < sections_.size(); i = next_to_spill_++) {
-    while (spill_some(sections_[i], appender)) hang_detection::beat();
+    while (spill_some(sections_[i], appender, pacer.get())) hang_detection::beat();
   }
 }
 
 // Returns whether there may be more.
-bool CaptureImage::spill_some(Section& section, Appender& appender) {
+bool CaptureImage::spill_some(Section& section, Appender& appender, SpillPacer* pacer) {
   const std::lock_guard writing(section.writing);
   if (section.next == section.end) return false;
   if (pins_->urge() == Pins::Urge::kGiveUp) {
@@ -163,6 +172,7 @@ bool CaptureImage::spill_some(Section& section, Appender& appender) {
       records_[end++].visit_bytes([&](auto bytes) { appender.append(section, bytes); });
     }
     const BlockChecksums::Mark spilled = appender.flush(section);
+    if (pacer) pacer->written(section.file, section.spilled.end, spilled.end - section.spilled.end);
     const std::lock_guard reading(section.reading);
     section.spilled = spilled;
     release(section, end);
@@ -170,7 +180,7 @@ bool CaptureImage::spill_some(Section& section, Appender& appender) {
   } catch (const Unavailable& error) {
     appender.reset();
     give_up(section, error.what());
-    const std::lock_guard lock(failure_mutex_);
+    const std::lock_guard lock(mutex_);
     write_failure_ = error.what();
     return false;
   }
@@ -232,7 +242,7 @@ void CaptureImage::finish(std::size_t number) {
 }
 
 std::string CaptureImage::write_failure() {
-  const std::lock_guard lock(failure_mutex_);
+  const std::lock_guard lock(mutex_);
   return write_failure_;
 }
 

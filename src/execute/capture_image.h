@@ -20,6 +20,17 @@
 
 namespace harrow {
 
+// Keeps spills from flooding a slow disk. For any number of threads.
+class SpillPacer {
+ public:
+  virtual ~SpillPacer() = default;
+
+  // Waits a moment, and returns false, if it is better that the gang should wait for the sending.
+  virtual bool admit() = 0;
+  // Returns once the disk can take more. Throws Unavailable if it has failed.
+  virtual void written(const File& file, Bytes offset, Bytes size) = 0;
+};
+
 class CaptureImage {
  public:
   using Buffers = std::span<const std::span<std::byte>>;
@@ -39,6 +50,7 @@ class CaptureImage {
 
   // --- For any thread after that.
 
+  void pace_spills(std::shared_ptr<SpillPacer> pacer);
   std::size_t sections() const { return sections_.size(); }
   Bytes size(std::size_t section) const { return sections_[section].size; }
   // Throws Unavailable if the section could not be spilled, or its pool has ended; and Corrupt if
@@ -79,7 +91,7 @@ class CaptureImage {
   Section& section_with_room();
   void flush_written();
   void spill_when_urged();
-  bool spill_some(Section& section, Appender& appender);
+  bool spill_some(Section& section, Appender& appender, SpillPacer* pacer);
   void release(Section& section, std::size_t end);
   void give_up(Section& section, std::string reason);
   void read_pinned(const Section& section, Bytes offset, std::span<std::byte> into) const;
@@ -88,8 +100,9 @@ class CaptureImage {
   std::vector<Record> records_;  // By pin.
   std::shared_ptr<Pins> pins_;
   std::atomic<std::size_t> next_to_spill_ = 0;
-  std::mutex failure_mutex_;
+  std::mutex mutex_;  // Guards the next two.
   std::string write_failure_;
+  std::shared_ptr<SpillPacer> pacer_;
   std::vector<std::jthread> spillers_;
 
   // Until start().

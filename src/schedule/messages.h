@@ -104,6 +104,7 @@ struct Capture {
   // None if it was not taken. One that could not be protected has no holders.
   std::vector<CapturePlacement> sections;
   Seconds cost{};
+  Seconds held_up{};        // The part of that in which its work stood still for a slow disk.
   bool unwritten = false;   // The member's own disk would not take it.
   std::string trouble;      // Why it is not saved, unless that was another member's doing.
   double steps_within = 0;  // Beyond `step`: an unfinished operation's, counted in proportion.

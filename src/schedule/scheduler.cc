@@ -5,6 +5,7 @@
 #include "schedule/allocator/allocator.h"
 #include "schedule/coordinator/shell/coordinators.h"
 #include "schedule/member/member.h"
+#include "wire/call.h"
 
 namespace harrow {
 namespace {
@@ -16,14 +17,18 @@ std::vector<GangStatus> gangs_in(const std::optional<Entry>& entry) {
 }  // namespace
 
 struct Scheduler::Roles {
-  explicit Roles(NodeParts node_parts) : parts(std::move(node_parts)) {}
+  explicit Roles(NodeParts node_parts) : parts(std::move(node_parts)) {
+    serve<schedule::AskForPlanners>(parts.server, Lane::kQuick, [this](const auto& request) {
+      return allocator.answer(request);
+    });
+  }
 
   const NodeParts parts;
   schedule::Member member{parts};
   schedule::Coordinators coordinators{parts};
   schedule::Allocator allocator{
       parts.ledger,
-      parts.server,
+
       {parts.ledger, schedule::kAllocatorRole, parts.self, parts.may_allocate}};
 };
 

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "base/units.h"
+#include "store/disk_queue.h"
 
 namespace harrow::store {
 
@@ -115,6 +116,15 @@ inline constexpr std::size_t kMostWaitingScrubs = 1024;
 inline constexpr std::size_t kMostDataShards = 6;
 // Below this a shard costs more in syncs than it saves in bytes.
 inline constexpr Bytes kLeastShardSize = 256 * KiB;
+
+// Members that share a disk take turns at sending their captures, so that each is saved well within
+// its holders' patience. One under a mebibyte counts as that, for its syncs.
+inline constexpr DiskPace kSavingPace{kShardPatience / 2, kShardPatience, 32 * MiB, 512 * MiB};
+static_assert(kSavingPace.least_window < kSlowDiskRate * kSavingPace.target.count());
+// Holders take turns at writing shards to it. A sync of the ledger's waits for two or three turns.
+inline constexpr DiskPace kWritingPace{Seconds{0.05}, Seconds{1}, 2 * MiB, 64 * MiB};
+// From this rate (bytes/s) on, all that the kernel queues for a disk is written within a second.
+inline constexpr double kQuickDiskRate = 250e6;
 
 // A reader's buffer, filled ahead when reads are consecutive. Larger reads bypass it.
 inline constexpr Bytes kReadWindow = 768 * KiB;

@@ -38,7 +38,7 @@ WaitingRoom::~WaitingRoom() {
   stop_.request_stop();
 }
 
-void WaitingRoom::require_room(const Caller& caller) {
+void WaitingRoom::require_room(const Caller& caller) const {
   std::unique_lock lock(mutex_);
   const auto found = bytes_by_user_.find(caller.owner);
   if (caller.administrator || found == bytes_by_user_.end()) return;

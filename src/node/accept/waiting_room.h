@@ -23,7 +23,7 @@ class WaitingRoom {
   ~WaitingRoom();
 
   // Before an upload is read. Throws a 429 if this user's others here take too much of the disk.
-  void require_room(const Caller& caller);
+  void require_room(const Caller& caller) const;
 
   void add(Upload upload, std::stop_token abandoned, HttpReply reply);
 
@@ -63,7 +63,7 @@ class WaitingRoom {
   const NodeId self_;
   std::stop_source stop_;
 
-  std::mutex mutex_;  // Guards this group.
+  mutable std::mutex mutex_;  // Guards this group.
   std::condition_variable_any news_;
   std::vector<Submission> arrivals_;
   std::vector<Outcome> outcomes_;  // Of this node's own planner.

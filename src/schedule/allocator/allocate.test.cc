@@ -884,6 +884,19 @@ TEST_F(Allocate, AJobAloneOnFewCoresGetsItsWholeGangButNoMoreGangs) {
   EXPECT_EQ(held("a"), 100u);
 }
 
+TEST_F(Allocate, ARunningGangDoesNotGrowBeyondTheProcessors) {
+  add_nodes(512, 64 * MiB, "host", 32);
+  submit("other", "bob", 8, 8, 100);
+  Demand& demand = submit("wide", "ann", 128, 456).demand;
+  submit("waiting", "cat", 128, 128, 2000);
+  settle();
+  ASSERT_EQ(held("wide"), 128u);
+  for (const Borrowed& one : loan("wide").nodes) demand.in_use.push_back(one.node.id);
+  std::erase_if(queue_, [](const auto& job) { return job.first.value != "wide"; });
+  settle();
+  EXPECT_EQ(held("wide"), 128u);
+}
+
 TEST_F(Allocate, CoordinatorsAreSpreadAndKeptOffTheAllocatorsNode) {
   add_nodes(20);
   for (int i = 0; i < 10; ++i) submit(fmt::format("job{}", i), "ann", 2, 2);

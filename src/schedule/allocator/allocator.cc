@@ -13,7 +13,6 @@
 #include "schedule/allocator/wanted_nodes.h"
 #include "schedule/follower.h"
 #include "schedule/tunables.h"
-#include "wire/call.h"
 
 namespace harrow::schedule {
 namespace {
@@ -86,15 +85,15 @@ class Inputs {
 
 }  // namespace
 
-Allocator::Allocator(Ledger& ledger, HttpServer& server, Office office)
+Allocator::Allocator(Ledger& ledger, Office office)
     : ledger_(ledger),
       office_(std::move(office)),
-      thread_([this](std::stop_token stop) { stand(stop); }) {
-  harrow::serve<AskForPlanners>(server, Lane::kQuick, [this](const AskForPlanners& request) {
-    const std::lock_guard lock(mutex_);
-    if (!submissions_) throw Unavailable("this node is not the allocator");
-    return submissions_->answer(request, Clock::now().time_since_epoch());
-  });
+      thread_([this](std::stop_token stop) { stand(stop); }) {}
+
+PlanningTurns Allocator::answer(const AskForPlanners& request) {
+  const std::lock_guard lock(mutex_);
+  if (!submissions_) throw Unavailable("this node is not the allocator");
+  return submissions_->answer(request, Clock::now().time_since_epoch());
 }
 
 std::set<NodeId> Allocator::wanted_for_planning() {

@@ -9,7 +9,6 @@
 
 #include "ledger/roles/office.h"
 #include "schedule/allocator/submission_queue.h"
-#include "wire/http_server.h"
 
 namespace harrow::schedule {
 
@@ -17,8 +16,11 @@ inline constexpr char kAllocatorRole[] = "allocator";
 
 class Allocator {
  public:
-  // `office` is that of kAllocatorRole. Adds its route, so before server.start().
-  Allocator(Ledger& ledger, HttpServer& server, Office office);
+  // `office` is that of kAllocatorRole.
+  Allocator(Ledger& ledger, Office office);
+
+  // For any thread. Throws Unavailable unless this node is in office.
+  PlanningTurns answer(const AskForPlanners& request);
 
  private:
   void stand(std::stop_token stop);

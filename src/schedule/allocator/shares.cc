@@ -166,11 +166,15 @@ class Admission {
 };
 
 // While no job waits, one may have the whole gang that its plan found best on these processors.
+// But a gang that runs does not grow beyond them: it would compute no faster, and save and send
+// more.
 std::size_t nodes_worth_filling(const std::vector<Applicant>& jobs, const Capacity& capacity) {
   std::size_t nodes = capacity.busy_limit();
   for (const Applicant& job : jobs) {
     if (job.target > 0) {
-      nodes = std::max<std::size_t>(nodes, job.entry->shape.gang_size);
+      const std::size_t planned = job.entry->shape.gang_size, in_use = job.demand().in_use.size();
+      nodes =
+          std::max(nodes, in_use == 0 ? planned : std::min(planned, std::max(in_use, job.held())));
     } else if (!job.stranded()) {
       return capacity.busy_limit();
     }

@@ -7,6 +7,7 @@
 #include "ledger/jobs/lifecycle.h"
 #include "ledger/jobs/status.h"
 #include "ledger/memory_ledger.h"
+#include "schedule/tunables.h"
 
 namespace harrow::schedule {
 namespace {
@@ -27,6 +28,29 @@ TEST(Coordinator, AGangIsNotRetiredOntoACheckpointThatWasLongDelayed) {
   };
   EXPECT_FALSE(dismissed_by(1, 100, Seconds{7}));
   EXPECT_TRUE(dismissed_by(2, 900, Seconds{7})) << "that is what checkpoints cost here";
+}
+
+// The last `late` of a gang's eight members say nothing, and the last four are on `second_host`.
+Seconds life_of_gang(Rank late, const std::string& second_host) {
+  Loan loan;
+  for (Rank rank = 0; rank < 8; ++rank) {
+    loan.nodes.push_back({{{fmt::format("n{}", rank)}}, rank < 4 ? "first" : second_host});
+  }
+  const JobShape shape{.slice_steps = 1000, .min_nodes = 8, .gang_size = 8};
+  Coordinator coordinator({.epoch = {1}, .entry = {.shape = shape}}, {loan.nodes[0].node}, {});
+  coordinator.on_loan(loan, 1, {});
+  const Epoch gang = coordinator.take_actions().messages.at(0).join_request.gang;
+  for (Seconds now{};; coordinator.on_tick(now += Seconds{1})) {
+    for (Rank rank = 0; rank + late < 8; ++rank) {
+      if (coordinator.on_report({.gang = gang, .rank = rank}, now).dismissed) return now;
+    }
+  }
+}
+
+TEST(Coordinator, ManyLateMembersOfAHostThatStillReportsAreTakenForStarved) {
+  EXPECT_EQ(life_of_gang(4, "first"), kSilenceLimit + kGraceWhilePeersHear);
+  EXPECT_EQ(life_of_gang(2, "first"), kSilenceLimit);
+  EXPECT_EQ(life_of_gang(4, "second"), kSilenceLimit);
 }
 
 // Two gangs of one node each. The first saves the invariant work, from which the second starts.

@@ -124,7 +124,13 @@ bool Gang::all_wait(Seconds longest) const {
   return least > Seconds{} && most >= longest;
 }
 
+bool Gang::is_saving() const {
+  return std::ranges::any_of(members,
+                             [](const GangMember& one) { return one.capture.has_value(); });
+}
+
 std::optional<Rank> Gang::holdout(Seconds limit) const {
+  limit += held_up;  // The last in the queue for a disk is waited for by all the others.
   const auto is_busy = [&](const GangMember& member) { return member.waiting < limit; };
   const auto found = std::ranges::find_if(members, is_busy);
   if (found == members.begin() || std::ranges::count_if(members, is_busy) != 1) return std::nullopt;
@@ -161,6 +167,7 @@ std::vector<std::uint64_t> Gang::sums_out_of_reach() const {
 // unless all can. So only the captures of one checkpoint are ever outstanding.
 std::vector<Capture> Gang::add_capture(Rank rank, const Capture& capture) {
   if (capture.number != checkpoints + 1) return {};
+  held_up = std::max(is_saving() ? held_up : Seconds{}, capture.held_up);
   members[rank].capture = capture;
   if (!std::ranges::all_of(members,
                            [](const GangMember& member) { return member.capture.has_value(); })) {

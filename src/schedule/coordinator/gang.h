@@ -89,6 +89,7 @@ struct Gang {
   Seconds retiring_since{};
   std::optional<Seconds> broken_at;
   Seconds saved_at{};  // Of its last checkpoint, or else when it was given its assignment.
+  Seconds held_up{};   // The longest Capture::held_up of its latest checkpoint.
   std::optional<Seconds> awaited_since;  // By another job, for its recalled members.
   Health health;
 
@@ -146,6 +147,8 @@ struct Gang {
   std::optional<Rank> overrunner(double limit) const;
   // Whether every member has said how it failed, or cannot.
   bool all_accounted_for() const;
+  // Some members have saved their parts of a checkpoint, and others not yet.
+  bool is_saving() const;
 
   // Of an assembly that has failed: see Failure.
   std::vector<std::uint64_t> sums_out_of_reach() const;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "base/counters.h"
 #include "plan/tunables.h"
@@ -26,6 +27,30 @@ void log_silence(const JobId& job, const Gang& gang, Seconds now) {
                job, lost.borrowed.node.id, lost.nonce ? "last reported" : "was asked to join",
                (now - lost.heard_at).count(), std::ranges::count_if(gang.members, is_late),
                gang.size(), kSilenceLimit.count());
+}
+
+// Nodes fail in ones and twos, or a whole host at once. So if more than two members of a host are
+// late while others there still report, that host is starved of processors, and vouches for them.
+void excuse_starved_hosts(Gang& gang, const NodeRef& self, Seconds now, Seconds late_after) {
+  struct Host {
+    std::vector<GangMember*> late;
+    bool reports = false;
+  };
+  const auto is_late = [&](const GangMember& one) { return now - one.heard_at > late_after; };
+  if (std::cmp_less_equal(std::ranges::count_if(gang.members, is_late), kFaultyNodes)) return;
+  std::map<std::string_view, Host> hosts;
+  for (GangMember& member : gang.members) {
+    Host& host = hosts[member.borrowed.host];
+    if (is_late(member)) {
+      host.late.push_back(&member);
+    } else {
+      host.reports |= member.nonce && member.borrowed.node != self;
+    }
+  }
+  for (const auto& [name, host] : hosts) {
+    if (!host.reports || host.late.size() <= kFaultyNodes) continue;
+    for (GangMember* member : host.late) member->heard_by_peer_at = now;
+  }
 }
 
 bool could_not_read(const Finding& finding) {
@@ -78,6 +103,7 @@ void Coordinator::check_members(Gang& gang) {
                          kTimeoutScaling.stretch(kJoinRequestInterval, settings_.cluster_size);
   const Seconds silence_limit = kTimeoutScaling.stretch(kSilenceLimit, settings_.cluster_size);
   if (ask_again) gang.asked_to_join_at = now_;
+  excuse_starved_hosts(gang, settings_.self, now_, silence_limit / 2);
   for (Rank rank = 0; rank < gang.size(); ++rank) {
     GangMember& member = gang.members[rank];
     const Seconds among_peers = now_ - member.heard_by_peer_at.value_or(member.heard_at);

@@ -208,10 +208,11 @@ Order Coordinator::order_for(const Gang& gang, const Report& report) const {
   return order;
 }
 
+// The interval bounds the work that is unsaved, and a gang that waits for its disk adds none.
 Seconds Coordinator::checkpoint_interval(const Gang& gang) const {
   const JobCosts& costs = progress_.costs;
   const Seconds gang_time = (costs.computing + costs.waiting + costs.checkpointing) / gang.size();
-  return checkpoints_.interval(gang_time, progress_.recoveries);
+  return checkpoints_.interval(gang_time, progress_.recoveries) + gang.held_up;
 }
 
 // The members of all gangs, in the order of their join requests, form a tree whose roots go to the

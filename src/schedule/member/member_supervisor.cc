@@ -299,9 +299,11 @@ void MemberSupervisor::captured(const Position& position, std::unique_ptr<Captur
   mailbox_.update(Mailbox::Urgency::kRoutine, [&](Report& report) { report.step = capture.step; });
   const std::stop_source abandon;
   abandon_ = position.invariant() ? std::stop_source(std::nostopstate) : abandon;
+  auto saving = std::make_shared<SavingTurn>(parts_.disk);
+  if (image) image->pace_spills(saving);
   service_.run([&] {
     protector_ = std::jthread(&MemberSupervisor::protect, this, capture, std::move(image),
-                              saved_at_, abandon);
+                              std::move(saving), saved_at_, abandon);
   });
 }
 
@@ -321,11 +323,12 @@ double MemberSupervisor::work_at(const Position& position) const {
 }
 
 void MemberSupervisor::protect(Capture capture, std::unique_ptr<CaptureImage> image,
-                               Clock::time_point began, std::stop_source abandon) {
+                               std::shared_ptr<SavingTurn> saving, Clock::time_point began,
+                               std::stop_source abandon) {
   const hang_detection::WatchedThread watched;
   const std::stop_callback with_the_gang(stop_, [&] { abandon.request_stop(); });
   try {
-    if (image) send_sections(capture, *image, abandon.get_token());
+    if (image) send_sections(capture, *image, *saving, abandon.get_token());
   } catch (const std::exception& error) {
     capture.trouble = image->write_failure();
     capture.unwritten |= !capture.trouble.empty();
@@ -338,15 +341,19 @@ void MemberSupervisor::protect(Capture capture, std::unique_ptr<CaptureImage> im
     }
   }
   image.reset();
+  capture.held_up = std::exchange(saving, nullptr)->held_up();
   capture.cost = Clock::now() - began;
   earlier_cost_ = last_cost_.exchange(capture.saved() ? capture.cost : Seconds{});
   mailbox_.update(Mailbox::Urgency::kUrgent, [&](Report& report) { report.capture = capture; });
 }
 
-void MemberSupervisor::send_sections(Capture& capture, CaptureImage& image,
+void MemberSupervisor::send_sections(Capture& capture, CaptureImage& image, SavingTurn& saving,
                                      std::stop_token stop) const {
   const std::size_t sections = image.sections();
   capture.sections.resize(sections);
+  Bytes size = 0;
+  for (std::size_t section = 0; section < sections; ++section) size += image.size(section);
+  store::DiskQueue::Turn& disk_turn = saving.take(size, stop);
   JobFiles files(parts_, join_request_.job, setup_.members, stop);
   const std::vector<Peer> outsiders = outside_holders(files);
   const BlockShare block_share = BlockMap(setup_.weights).block_share(join_request_.rank);
@@ -356,8 +363,10 @@ void MemberSupervisor::send_sections(Capture& capture, CaptureImage& image,
       .for_each(sections, [&](std::uint64_t turn) {
         if (failed) return;
         const std::size_t section = sections - 1 - turn;
-        const BodySource bytes{image.size(section),
-                               std::bind_front(&CaptureImage::read, &image, section)};
+        const BodySource bytes{image.size(section), [&](Bytes offset, std::span<std::byte> into) {
+                                 disk_turn.renew();
+                                 image.read(section, offset, into);
+                               }};
         try {
           CapturePlacement placement = files.protect(
               {join_request_.job, join_request_.gang, capture.number},
@@ -369,6 +378,7 @@ void MemberSupervisor::send_sections(Capture& capture, CaptureImage& image,
           throw;
         }
       });
+  disk_turn.finish();
 }
 
 // Where it can, a gang keeps its checkpoints to itself, and disturbs no other job. One on few hosts

@@ -12,6 +12,7 @@
 #include "schedule/member/core_waits.h"
 #include "schedule/member/job_files.h"
 #include "schedule/member/mailbox.h"
+#include "schedule/member/saving_turn.h"
 #include "schedule/node_parts.h"
 #include "schedule/tunables.h"
 #include "store/folders.h"
@@ -54,11 +55,13 @@ class MemberSupervisor : public Supervisor {
   bool is_small_enough(const Position& position);
   bool is_worth_saving(const Position& position);
   Bytes room_wanted(Bytes shards) const;
-  void protect(Capture capture, std::unique_ptr<CaptureImage> image, Clock::time_point began,
+  void protect(Capture capture, std::unique_ptr<CaptureImage> image,
+               std::shared_ptr<SavingTurn> saving, Clock::time_point began,
                std::stop_source abandon);
   Bytes surplus_of_shards() const;
   std::vector<File> files_without_room(std::span<const Bytes> section_sizes);
-  void send_sections(Capture& capture, CaptureImage& image, std::stop_token stop) const;
+  void send_sections(Capture& capture, CaptureImage& image, SavingTurn& saving,
+                     std::stop_token stop) const;
   std::vector<Peer> outside_holders(JobFiles& files) const;
   std::vector<Peer> shard_holders(std::size_t section, const std::vector<Peer>& outsiders) const;
 
