@@ -1,6 +1,6 @@
-# N872. Submissions do not queue while every node is planning (open)
+# N872. Submissions do not queue while every node is planning
 
-Found by a tester.
+Found by a tester. Since mended: see [F14](F14-a-valid-job-was-never-accepted.md).
 
 ## How it showed
 
@@ -10,7 +10,7 @@ In [the check of the promises](../measurements/promises-checked-again.md), under
 
 A node plans one job at a time, and turns further small submissions away. Whoever asks first after it is free goes next. That this was the cause in that run is likely, by the 429's text, but the run was not repeated.
 
-## Why it is open
+## Why it stayed open
 
 A queue was tried, in two forms, and undone. A user's submission that found the node planning waited there for its turn: either without limit, or for 10 s before it got its 429.
 Forty users then submitted at once to nine nodes of 64 MiB on three cores, each one of four strips of width 8 and length 100 to 700. Each form ran once, on a host whose load was about 210.

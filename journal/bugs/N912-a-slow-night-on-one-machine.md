@@ -1,6 +1,6 @@
-# N912. On one machine the small night took several times as long (open)
+# N912. On one machine the small night took several times as long
 
-Found by timing the fixes.
+Found by timing the fixes. Since mended: see [F15](F15-a-gang-broke-with-no-fault.md).
 
 ## How it showed
 
@@ -15,6 +15,6 @@ That disk is also etcd's. The ledger then times out, nodes find themselves hung 
 
 `6b9627d` did the same in one of three runs, and the new code in two of three. It probably passes the 30 s more often because its check is in doubles ([N51](N51-hidden-bias-of-short-sums.md)). More free disk alone did not bring it on.
 
-## Why it is open
+## Why it stayed open
 
 It takes hundreds of nodes and all the voters on one disk. No fix was tried: giving up those checkpoints would break a promise, and the nodes are right to report a disk that does not answer. No test shows it, since it takes a whole machine, and then shows only in some runs.

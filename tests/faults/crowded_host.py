@@ -22,6 +22,7 @@ from .host.slow_disk import slow_disk
 TROUBLES = {
     "gangs_broken": " broke at ",
     "saves_failed": "going on without a checkpoint",
+    "outages": "none of the ledger's",
     "hangs": "waited for a disk",
 }
 

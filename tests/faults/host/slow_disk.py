@@ -1,6 +1,8 @@
 """A file system on a block device that really is slow: all writers share one queue and one rate."""
 
 import contextlib
+import os
+import shutil
 import subprocess
 import time
 from collections.abc import Iterator
@@ -9,9 +11,16 @@ from pathlib import Path
 from .namespaces import require_isolation, run
 
 
+def why_unavailable() -> str | None:
+    devices = all(os.access(path, os.W_OK) for path in ("/dev/fuse", "/dev/loop-control"))
+    if os.geteuid() == 0 and devices and shutil.which("nbdkit") and shutil.which("nbdfuse"):
+        return None
+    return "a slow disk needs root, FUSE, loop devices, nbdkit and nbdfuse"
+
+
 @contextlib.contextmanager
 def slow_disk(folder: Path, megabytes_a_second: float) -> Iterator[Path]:
-    """Mounts it under `folder`. Its blocks are kept in memory. It needs root and /dev/fuse."""
+    """Mounts it under `folder`. Its blocks are kept in memory."""
     require_isolation()
     image, mount, ready = folder / "device" / "image", folder / "disk", folder / "ready"
     image.parent.mkdir()

@@ -1,0 +1,58 @@
+# F15. A gang broke again and again with no fault
+
+Also closes [N912](N912-a-slow-night-on-one-machine.md). There were two candidates for the cause. Each was brought about by `tests/faults/crowded_host.py`, and each is real.
+All figures are single runs, on five cores of a machine that was shared.
+
+## A slow disk that all share
+
+The disk is ext4 on a loop device over `nbdkit`'s rate filter, so that it has one real queue, which the kernel's own write-back shares. Delaying system calls would not show that.
+A gang of 96, among 100 nodes, saves 1 GiB to a disk of 30 MB/s.
+
+| | checkpoints that counted | members' failed saves | slowest write and status |
+|---|---|---|---|
+| `e27441a8`, in 135 s | 0 | 130 | 123 s: the ledger lost its quorum |
+| members and holders take turns; ended after 79 s | 0 | 8 | 33 s |
+| **and spills wait too,** in 131 s | 1, in 53 s | 0 | 1.6 s |
+
+The shards are 1.43 GB, so the disk's limit is 48 s.
+
+**Two queues, of one class.** Holders alone taking turns would protect the ledger, but senders would take the wait for silence, send second copies, and give up. Senders alone taking turns would leave 2 s of writes ahead of each of etcd's.
+So members queue for about 2 s of the disk, and holders for 50 ms. No timeout changed. Each window follows from Little's law: the bytes that were under way, over the time that a turn took.
+
+| option, only reasoned about | why not |
+|---|---|
+| A rate from the survey | It is minutes old, and knows nothing of other writers. |
+| A token bucket in shared memory | Hundreds would reserve a minute ahead, at a rate that is then found wrong. A window clocks itself. |
+| File locks as slots | A paused process would hold one for good. |
+| The coordinator hands out turns | It knows only its own job, and hears a member every 2 s. |
+| I/O priorities | They need a scheduler that heeds them, and do not pass a virtual disk's queue. |
+
+**A wrong guess: spills are never synced, so they cost the disk nothing.** The ledger stalled 25 s into the job, though dirty pages expired only after 600 s there. Probably Linux gives a slow device only a small share of its dirty memory.
+So on a disk of under 250 MB/s a member that had to queue does not spill, and its gang waits for the sending. Spilling in turns would write 2.33 times the capture for 1.33, and put 96 spills ahead of each shard.
+A member still spills, in turns, if it did not have to queue, or once its own sending has taken 4 s. So a paused holder cannot hold a gang for long.
+
+A gang that waits adds no unsaved work, so that time is added to the interval. Otherwise a save that outlasts the interval would be followed at once by the next, with one phase between.
+It is also added to the 45 s after which the one member that all wait for is dropped, since the last in the queue is just that.
+
+## A starved host
+
+A gang of 480, among 500 nodes on five cores, broke 7 times in 124 s at `e27441a8`, each time before its first step. Up to 231 members "were asked to join 10 s ago".
+The first to join each dial hundreds of links, and the others get no processor.
+
+The failure model already says that nodes fail in ones and twos, or by hosts. So when more than two members of one host are late while others there report, they get the grace that a member has whose peers hear it.
+Leases still end, so three nodes that are really paused are found in 10 s, and one or two in 5 s, as before.
+
+## Growth
+
+When the queue emptied, the last wide job grew from its fewest nodes to its plan's, such as from 128 to 456, on cores that 64 keep busy. That cost a save and a restore of 4 GiB, and a mesh of 100,000 links.
+A running gang now grows only up to the host's busy limit.
+
+## Tests
+
+`tests/faults/test_crowded_host.py`, `DiskTurns.*`, `Coordinator.ManyLateMembersOfAHostThatStillReportsAreTakenForStarved` and `Allocate.ARunningGangDoesNotGrowBeyondTheProcessors`.
+
+## Left
+
+- Inputs, sums, results and snapshots are not paced. `store::write_back_in_turns` would serve them.
+- Nodes in containers with separate `/dev/shm`, or on two partitions of one disk, have separate queues.
+- The queue is first come, first served, so a small job's save waits behind a wide gang's.
