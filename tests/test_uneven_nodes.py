@@ -1,5 +1,6 @@
 """Nodes whose caps, threads and speeds differ. We assert who does what, never how fast."""
 
+import io
 import json
 import os
 import signal
@@ -12,6 +13,7 @@ import pytest
 import harrow
 from bench.memory import MemoryWatch
 from bench.throttle import throttled
+from harrow.network import as_network
 
 from .networks import BULKY, random_network
 from .support import (
@@ -78,14 +80,13 @@ def test_a_network_too_large_for_a_small_node_to_plan_is_passed_on_and_not_refus
         for node in mixed.client().nodes()
         if node.address == address and node.alive and node.memory == SMALL
     )
-    options = json.dumps({"name": "x"}) + " " * MIB + "\n"
-    reply = request(mixed, "POST", "/v1/jobs", node=small, content=options)
-    assert reply.status_code == 503, reply.text
-    assert "a larger node" in reply.text
-
     count = 45_000
     inputs = [(i, (i + 1) % count) for i in range(count)]
-    job = mixed.client().submit([np.eye(2)] * count, inputs, (), planning_seconds=0.1)
+    as_network([np.eye(2)] * count, inputs, (), None).write(npz := io.BytesIO())
+    body = json.dumps({"planning_seconds": 0.1}).encode() + b"\n" + npz.getvalue()
+    reply = request(mixed, "POST", "/v1/jobs", node=small, content=body)
+    assert reply.status_code == 200, reply.text
+    job = mixed.client().job(reply.json()["id"])
     assert job.result(PATIENCE_SECONDS).value == pytest.approx(2)
 
 
