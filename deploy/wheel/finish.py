@@ -21,7 +21,9 @@ OTHER_CONTENTS = [
     "/usr/include/boost/version.hpp",
     "/usr/include/CLI/CLI.hpp",
     "/usr/include/nlohmann/json.hpp",
+    "/usr/include/protozero/pbf_reader.hpp",
     "/usr/include/spdlog/spdlog.h",
+    "/usr/include/toml++/toml.h",
 ]
 # Debian's copyright files refer to this folder for the full text of the common licences.
 COMMON_LICENCES = Path("/usr/share/common-licenses")

@@ -6,7 +6,7 @@
 
 #include "base/error.h"
 #include "base/file.h"
-#include "cli/arguments/toml.h"
+#include "cli/arguments/settings.h"
 
 namespace harrow {
 namespace {
@@ -27,11 +27,7 @@ void add_config_option(CLI::App& flags, SettingReader read_setting) {
 }
 
 void add_values(CLI::Option& option, const Setting& item, const std::string& suffix) {
-  const std::string type = option.get_type_name();
-  const bool is_number = type.starts_with("INT") || type.starts_with("UINT") ||
-                         type.starts_with("FLOAT") || type.starts_with("SIZE");
-  for (const std::string& value : is_number ? item.values : item.texts)
-    option.add_result(value + suffix);
+  for (const std::string& value : item.values) option.add_result(value + suffix);
 }
 
 void fill_in(CLI::Option& option, const Setting& item, const std::string& suffix = "") {

@@ -1,56 +1,42 @@
 #include "ledger/etcd/protobuf.h"
 
+#include <protozero/pbf_reader.hpp>
+#include <protozero/pbf_writer.hpp>
+
 #include "base/error.h"
 
 namespace harrow::protobuf {
-namespace {
 
-enum WireType { kVarint = 0, kBytes = 2 };
-
-std::uint64_t take_varint(std::string_view& text) {
-  std::uint64_t value = 0;
-  for (int shift = 0; shift < 64 && !text.empty(); shift += 7) {
-    const std::uint64_t byte = static_cast<unsigned char>(text.front());
-    text.remove_prefix(1);
-    value |= (byte & 0x7f) << shift;
-    if (byte < 0x80) return value;
-  }
-  throw Corrupt("a number in one of etcd's records does not end");
-}
-
-std::string varint(std::uint64_t value) {
-  std::string text;
-  for (; value >= 0x80; value >>= 7) text.push_back(static_cast<char>(value | 0x80));
-  text.push_back(static_cast<char>(value));
-  return text;
-}
-
-}  // namespace
-
-Message parse(std::string_view text) {
+Message parse(std::string_view text) try {
   Message message;
-  while (!text.empty()) {
-    const std::uint64_t key = take_varint(text);
-    const std::uint64_t value = take_varint(text);
-    const std::uint64_t field = key / 8 < message.number.size() ? key / 8 : 0;
-    if (key % 8 == kVarint) {
-      message.number[field] = value;
-    } else if (key % 8 == kBytes && value <= text.size()) {
-      message.bytes[field] = text.substr(0, value);
-      text.remove_prefix(value);
+  for (protozero::pbf_reader reader(text.data(), text.size()); reader.next();) {
+    const std::size_t field = reader.tag() < message.number.size() ? reader.tag() : 0;
+    if (reader.has_wire_type(protozero::pbf_wire_type::varint)) {
+      message.number[field] = reader.get_uint64();
+    } else if (reader.has_wire_type(protozero::pbf_wire_type::length_delimited)) {
+      const protozero::data_view bytes = reader.get_view();
+      message.bytes[field] = {bytes.data(), bytes.size()};
     } else {
-      throw Corrupt("field {} of one of etcd's records cannot be read", key / 8);
+      throw Corrupt("field {} of one of etcd's records cannot be read", reader.tag());
     }
   }
   return message;
+} catch (const protozero::exception& error) {
+  throw Corrupt("one of etcd's records cannot be read: {}", error.what());
 }
 
 std::string number_field(int field, std::uint64_t value) {
-  return varint(field * 8 + kVarint) + varint(value);
+  std::string text;
+  protozero::pbf_writer(text).add_uint64(field, value);
+  return text;
 }
 
 std::string start_of_bytes_field(int field, std::uint64_t size) {
-  return varint(field * 8 + kBytes) + varint(size);
+  std::string text;
+  protozero::add_varint_to_buffer(
+      &text, protozero::tag_and_type(field, protozero::pbf_wire_type::length_delimited));
+  protozero::add_varint_to_buffer(&text, size);
+  return text;
 }
 
 std::string bytes_field(int field, std::string_view value) {

@@ -1,4 +1,4 @@
-// Just enough of the Protocol Buffers encoding for etcd's log: numbers and byte strings.
+// The Protocol Buffers in etcd's log, which hold only numbers and byte strings, through protozero.
 #pragma once
 
 #include <array>
