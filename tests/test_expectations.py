@@ -168,7 +168,7 @@ def test_jobs_that_barely_meet_their_tolerance_raise_no_alarm(terms, monkeypatch
         ]
         return mock.Mock(environments=environments, stats=result.stats)
 
-    monkeypatch.setattr(sys.modules["harrow.expectations"], "contract", barely)
+    monkeypatch.setattr(sys.modules["harrow.observables.jobs"], "contract", barely)
     state = qtn.MPS_computational_state("0000")
     assert harrow.expectations(state, terms).value == pytest.approx(dense_values(state, terms))
 

@@ -12,9 +12,10 @@ from .completion import as_completed
 from .embedded import Plan, contract, plan
 from .equation import einsum
 from .errors import HarrowError, Inexact, JobFailed, NotFound, Refused, Unauthorized, Unavailable
-from .expectations import expectations
 from .job import Job
 from .network import Network
+from .observables.correlations import correlations
+from .observables.expectations import expectations
 from .optimizer import Optimizer
 from .records import GangStatus, IssuedToken, JobPlan, JobStatus, Node, Quota, Token
 from .result import Result, Stats
@@ -49,6 +50,7 @@ __all__ = [
     "as_completed",
     "connect",
     "contract",
+    "correlations",
     "einsum",
     "expectations",
     "plan",

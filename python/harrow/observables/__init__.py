@@ -1,0 +1,1 @@
+"""What is measured on a state or a circuit. Each call builds networks, and the engine runs them."""

@@ -1,0 +1,113 @@
+"""`harrow.expectations`: chooses a method for each term, and judges the values."""
+
+import math
+from typing import Any
+
+import numpy as np
+
+from ..circuit_formats import as_circuit
+from ..client import Client
+from ..errors import Inexact, Refused
+from ..result import Result, weakest_assurance
+from ..symmetry.arrays import has_charges
+from ..symmetry.states import SymmetricState
+from .densities import from_densities
+from .jobs import ROUNDING, Estimate, Jobs, jobs_of_call
+from .light_cones import from_light_cones, state_of
+from .overlaps import OperatorNetwork, Overlaps, is_operator_network
+from .states import Array, State, is_state, neighbours_in
+from .sweeps import SHORT_RANGE, are_within
+from .terms import Term, read_terms
+
+_LARGEST_DENSITY = 16  # States. A product on more than two sites and so many takes its own job.
+
+
+def expectations(state: Any, terms: Any, client: Client | None = None, **options: Any) -> Result:
+    """The normalised expectation value of each term, in the order of `terms`.
+
+    Args:
+        state: A quimb PEPS, MPS or any other of its vector networks; or a circuit in any form that
+            `amplitude` reads, whose sites are its qubits. It need not be normalised.
+        terms: As for quimb's `compute_local_expectation`: from a site, or a tuple of sites, to an
+            operator on them. That is a dense or a sparse matrix, a list with a matrix for each
+            site, or a string such as "XZZ". In place of the dict, give an MPO, a PEPO or a Pauli
+            sum, and the result is one number. A Pauli sum is qiskit's, or a dict such as
+            {"XXI": 0.5, "IZZ": 1}, with the first site first.
+        client: By default the jobs run on this machine.
+        **options: Those of `contract`. `tolerance` is relative to each operator's norm, so a term
+            that vanishes raises no alarm.
+
+    Raises Inexact, which carries the result, if a value may be off by more than that.
+    """
+    with jobs_of_call(client, options) as jobs:
+        if is_operator_network(terms):
+            plain = plain_state(state, "an MPO or a PEPO")
+            operator = OperatorNetwork(terms, plain.dimensions)
+            return judged_number(*Overlaps(plain, jobs).of_network(operator), jobs)
+        if is_state(state):
+            wanted, coefficients, found = _of_state(state, terms, jobs)
+        else:
+            circuit = as_circuit(state)
+            wanted, coefficients = read_terms(terms, dict.fromkeys(range(circuit.qubits), 2))
+            found = from_light_cones(circuit, wanted, jobs)
+    if coefficients is not None:
+        return judged_number(*_total(found, wanted, coefficients), jobs)
+    result = jobs.result(found, (len(found),))
+    doubtful = [
+        f"that on {term.sites} may be off by {one.error:.1e}"
+        for one, term in zip(found, wanted, strict=True)
+        if not one.error <= jobs.tolerance * term.norm
+    ]
+    if doubtful:
+        raise Inexact(result, "cancellation", f"{len(doubtful)} terms are in doubt: {doubtful[0]}")
+    return result
+
+
+def plain_state(state: Any, purpose: str) -> State:
+    """Of a quimb state or a circuit."""
+    if not is_state(state):
+        return state_of(as_circuit(state))
+    if any(map(has_charges, state.arrays)):
+        raise Refused(
+            f"{purpose} needs a state of plain arrays; for one of symmray's, give `expectations` a "
+            "dict of symmray operators"
+        )
+    return State.from_quimb(state)
+
+
+def judged_number(found: Estimate, scale: float, jobs: Jobs) -> Result:
+    result = jobs.result([found], ())
+    if not found.error <= jobs.tolerance * scale:
+        raise Inexact(result, "cancellation", f"the value may be off by {found.error:.1e}")
+    return result
+
+
+def _of_state(
+    state: Any, terms: Any, jobs: Jobs
+) -> tuple[list[Term], Array | None, list[Estimate]]:
+    symmetric = SymmetricState(state) if any(map(has_charges, state.arrays)) else None
+    fermions = symmetric if symmetric and symmetric.fermionic else None
+    plain = State.from_quimb(symmetric.with_dense_arrays() if symmetric and not fermions else state)
+    wanted, coefficients = read_terms(terms, plain.dimensions, symmetric)
+    neighbours = neighbours_in(state)
+
+    def is_long(term: Term) -> bool:
+        return len(term.factors) > 2 and (
+            math.prod(plain.shape(term.sites)) > _LARGEST_DENSITY
+            or not are_within(SHORT_RANGE, term.sites, neighbours)
+        )
+
+    short, long = [term for term in wanted if not is_long(term)], list(filter(is_long, wanted))
+    of_short = iter(from_densities(plain, short, neighbours, fermions, jobs) if short else [])
+    of_long = iter(Overlaps(plain, jobs).of_terms(long) if long else [])
+    return wanted, coefficients, [next(of_long if is_long(term) else of_short) for term in wanted]
+
+
+def _total(found: list[Estimate], terms: list[Term], coefficients: Array) -> tuple[Estimate, float]:
+    """With the sum of the terms' norms."""
+    parts = coefficients * [one.value for one in found]
+    value = complex(math.fsum(parts.real), math.fsum(parts.imag))
+    scale = float(np.abs(coefficients) @ [term.norm for term in terms])
+    error = float(np.abs(coefficients) @ [one.error for one in found]) + ROUNDING * scale
+    assurance = weakest_assurance(one.assurance for one in found)
+    return Estimate(value if np.iscomplexobj(parts) else value.real, error, assurance), scale

@@ -1,0 +1,104 @@
+"""Runs the networks of one call, on this machine or a cluster, and makes one Result of them."""
+
+import contextlib
+import math
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+
+from ..client import Client
+from ..embedded import contract
+from ..errors import Inexact, JobFailed, Refused
+from ..job import Job
+from ..options import DEFAULT_TOLERANCE
+from ..parts import as_parts, key_of_part
+from ..result import Result, Stats, weakest_assurance
+from ..scaled import largest
+from .states import Tensor
+
+ROUNDING = 2.0**-50  # Of the small sums that are taken outside the engine.
+_MOST_AT_ONCE = 64  # Unfinished jobs of one call. A user's quota is 200 by default.
+
+Task = tuple[list[Tensor], dict[str, Any]]  # A closed network, and options of its own.
+
+
+@dataclass(frozen=True)
+class Estimate:
+    value: Any
+    error: float  # Absolute, of any entry.
+    assurance: str
+
+    @classmethod
+    def of(cls, result: Result) -> "Estimate":
+        """For a result of about the size of an operator, beside which underflow loses nothing."""
+        own = result._scaled()
+        scale = math.ldexp(1, own.exp2)
+        return cls(own.mantissa[()] * scale, own.error * scale, result.assurance)
+
+
+class Jobs:
+    def __init__(self, client: Client | None, options: dict[str, Any]):
+        self._client, self._options = client, dict(options)
+        tolerance = self._options.pop("tolerance", None)
+        self.tolerance: float = DEFAULT_TOLERANCE if tolerance is None else tolerance
+        self._progress = self._options.pop("progress", None)
+        self._stats: list[Stats] = []
+        self._submitted = 0
+        self.unfinished: deque[Job] = deque()
+
+    def run(self, tasks: Iterable[Task]) -> Iterator[Result]:
+        """In order. Inexact results are given too: the caller judges the parts that it uses."""
+        for network, own in tasks:
+            arrays, inputs = zip(*network, strict=True)
+            options = self._options | own
+            if self._client is None:
+                yield self._noted(contract, arrays, inputs, (), **options)
+                continue
+            options["idempotency_key"] = key_of_part(options["idempotency_key"], self._submitted)
+            self.unfinished.append(self._client.submit(arrays, inputs, (), **options))
+            self._submitted += 1
+            yield from self._collect(leaving=_MOST_AT_ONCE - 1)
+        yield from self._collect(leaving=0)
+
+    def result(self, estimates: list[Estimate], shape: tuple[int, ...]) -> Result:
+        """Of those values, with what all jobs so far have cost."""
+        values = np.reshape([one.value for one in estimates], shape)
+        error = max(math.inf if math.isnan(one.error) else one.error for one in estimates)
+        stats = Stats({name: sum(one[name] for one in self._stats) for name in self._stats[0]})
+        stats["peak_node_bytes"] = max(one.peak_node_bytes for one in self._stats)
+        return Result(
+            values,
+            0,
+            error / largest(values) if values.any() else math.inf if error else 0,
+            stats,
+            weakest_assurance(one.assurance for one in estimates),
+            _log2_error=math.log2(error) if 0 < error < math.inf else None,
+        )
+
+    def _collect(self, leaving: int) -> Iterator[Result]:
+        while len(self.unfinished) > leaving:
+            yield self._noted(self.unfinished.popleft().result, progress=self._progress)
+
+    def _noted(self, compute: Callable[..., Result], *arguments: Any, **options: Any) -> Result:
+        try:
+            result = compute(*arguments, **options)
+        except Inexact as alarm:
+            result = alarm.result
+        self._stats.append(result.stats)
+        return result
+
+
+@contextlib.contextmanager
+def jobs_of_call(client: Client | None, options: dict[str, Any]) -> Iterator[Jobs]:
+    with contextlib.nullcontext(options) if client is None else as_parts(options) as own:
+        jobs = Jobs(client, own)
+        try:
+            yield jobs
+        except (Refused, JobFailed):
+            # Without a key, nobody could collect them.
+            for job in [] if options.get("idempotency_key") else jobs.unfinished:
+                job.cancel()
+            raise

@@ -1,0 +1,90 @@
+"""Packs groups of sites into few jobs, each of which gives its groups' density matrices.
+
+Put an identity between the ket and the bra of some sites, and the norm stays as it is. The
+environment of that identity is those sites' reduced density matrix. So one job gives the matrices
+of any number of groups, provided that no two overlap: all single sites take one job, all bonds of a
+square lattice take four, and its diagonals four more.
+
+Many identities that join distant sites would make the network wider. Pairs of those are grouped by
+their first site instead. Its ket's and its bra's index are then left on the identity of each
+partner, which costs the square of its dimension however many partners there are. That does not hold
+for fermions, whose signs depend on the partner: each distant pair of those takes a job.
+"""
+
+from collections import Counter
+from collections.abc import Hashable, Mapping
+from dataclasses import dataclass, field
+from typing import Any
+
+from .states import Sites
+
+Neighbours = Mapping[Hashable, set[Hashable]]
+
+# In bonds. It covers the third neighbours of a honeycomb and a knight's move on a square lattice.
+SHORT_RANGE = 3
+
+
+@dataclass
+class Sweep:
+    """One job, which gives the density matrix of each group, joined by `anchor` if it has one."""
+
+    groups: list[Sites] = field(default_factory=list)
+    anchor: Sites = ()  # One site, or none.
+
+
+def plan_sweeps(wanted: list[Sites], neighbours: Neighbours, *, anchors: bool) -> list[Sweep]:
+    """Short-range groups are packed like bonds, unless anchors take fewer jobs."""
+    ordered = sorted(((_place(sites), sites) for sites in wanted), key=lambda one: one[0])
+    plans = (_pack(ordered, neighbours, reach, anchors) for reach in (1, SHORT_RANGE))
+    return min(plans, key=len)
+
+
+def are_within(reach: int, sites: Sites, neighbours: Neighbours) -> bool:
+    """Whether paths of up to `reach` bonds join them all."""
+    reached, rest = {sites[0]}, set(sites[1:])
+    while reached and rest:
+        for _ in range(reach):
+            reached = reached.union(*(neighbours[site] for site in reached))
+        reached, rest = reached & rest, rest - reached
+    return not rest
+
+
+def _pack(
+    ordered: list[tuple[Any, Sites]], neighbours: Neighbours, reach: int, anchors: bool
+) -> list[Sweep]:
+    """Groups share a sweep only if they are parallel: a ragged pattern widens the network."""
+    near: list[tuple[Sweep, set[Hashable], Any]] = []  # With the sites taken, and their shape.
+    far: dict[Hashable, Sweep] = {}
+    covered: set[frozenset[Hashable]] = set()
+    uses = Counter(site for _, sites in ordered for site in sites)
+    for (shape, _), sites in ordered:
+        if frozenset(sites) in covered:
+            continue
+        covered |= {frozenset(sites), *(frozenset([site]) for site in sites)}
+        if are_within(reach, sites, neighbours):
+            fitting = (one for one in near if len(sites) == 1 or one[2] == shape)
+            place = next((one for one in fitting if one[1].isdisjoint(sites)), None)
+            if place is None:
+                near.append(place := (Sweep(), set(), shape))
+            place[0].groups.append(sites)
+            place[1].update(sites)
+        elif len(sites) == 2 and anchors:
+            anchor, partner = sorted(sites, key=uses.__getitem__, reverse=True)
+            far.setdefault(anchor, Sweep(anchor=(anchor,))).groups.append((partner,))
+        else:
+            far[frozenset(sites)] = Sweep([sites])
+    return [sweep for sweep, *_ in near] + list(far.values())
+
+
+def coordinates(sites: Sites) -> list[tuple[int, ...]] | None:
+    """If they are points of a lattice."""
+    points: list[Any] = [site if isinstance(site, tuple) else (site,) for site in sites]
+    are_whole = all(isinstance(number, int) for point in points for number in point)
+    return points if are_whole and len(set(map(len, points))) == 1 else None
+
+
+def _place(sites: Sites) -> tuple[Any, Any]:
+    """A shape and a position. Sorted by it, large groups come first, and parallel ones together."""
+    points = sorted(coordinates(sites) or [])
+    offsets = [a - b for point in points for a, b in zip(point, points[0], strict=True)]
+    return (-len(sites), offsets), points

@@ -1,0 +1,137 @@
+"""Reads operators in the forms that users have, and refuses any that does not fit the state."""
+
+import functools
+import math
+import numbers
+from collections.abc import Hashable, Mapping
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+
+from ..errors import Refused
+from ..network import as_doubles
+from ..symmetry.states import SymmetricState
+from .states import Array, Sites
+
+Dimensions = Mapping[Hashable, int]  # Of each site, in the state's order.
+
+PAULIS: dict[str, Array] = {
+    "I": np.eye(2),
+    "X": np.array([[0.0, 1], [1, 0]]),
+    "Y": np.array([[0, -1j], [1j, 0]]),
+    "Z": np.diag([1.0, -1]),
+}
+
+
+@dataclass(frozen=True)
+class Term:
+    """A product of matrices, each on sites of its own."""
+
+    factors: list[tuple[Sites, Array]]
+
+    @functools.cached_property
+    def sites(self) -> Sites:
+        return tuple(site for sites, _ in self.factors for site in sites)
+
+    @functools.cached_property
+    def matrix(self) -> Array:
+        """Its size is exponential in the number of sites."""
+        return functools.reduce(np.kron, [matrix for _, matrix in self.factors])
+
+    @functools.cached_property
+    def norm(self) -> float:
+        return math.prod(float(np.linalg.norm(matrix, 2)) for _, matrix in self.factors)
+
+
+def read_terms(
+    terms: Any, dimensions: Dimensions, symmetric: SymmetricState | None = None
+) -> tuple[list[Term], Array | None]:
+    """With their coefficients if they are a Pauli sum, whose total is wanted."""
+    if (strings := _pauli_sum(terms)) is not None:
+        sites = tuple(dimensions)
+        read = [_read_term(sites, string, dimensions, symmetric) for string, _ in strings]
+        coefficients = _finite([coefficient for _, coefficient in strings], "the Pauli sum")
+    elif isinstance(terms, Mapping):
+        read = [_read_term(where, one, dimensions, symmetric) for where, one in terms.items()]
+        coefficients = None
+    else:
+        raise TypeError(f"give a dict of terms, a Pauli sum, an MPO or a PEPO, not {terms!r:.80}")
+    if not read:
+        raise Refused("there are no terms")
+    return read, coefficients
+
+
+def read_matrix(operator: Any, dimension: int, what: str) -> Array:
+    """From a dense or a sparse array, or the letter of a Pauli matrix."""
+    if isinstance(operator, str):
+        if operator.upper() not in PAULIS:
+            raise Refused(f"{what} has {operator!r:.20}, but Pauli matrices are I, X, Y and Z")
+        operator = PAULIS[operator.upper()]
+    is_sparse = hasattr(operator, "nnz") and hasattr(operator, "toarray")
+    if not is_sparse:
+        operator = as_doubles(operator, what)
+    if math.prod(operator.shape) != dimension**2:
+        raise Refused(
+            f"{what} has shape {operator.shape}, but must be an operator on {dimension} states"
+        )
+    return _finite(operator.toarray() if is_sparse else operator, what).reshape(dimension, -1)
+
+
+def _finite(values: Any, what: str) -> Array:
+    array = as_doubles(values, what)
+    if not np.isfinite(array).all():
+        raise Refused(f"{what} is not finite")
+    return array.astype(np.result_type(array, float))
+
+
+def _read_term(
+    where: Any, operator: Any, dimensions: Dimensions, symmetric: SymmetricState | None
+) -> Term:
+    what = f"the term on {where!r:.80}"
+    sites = (where,) if where in dimensions else where
+    if not isinstance(sites, tuple) or not sites or not all(one in dimensions for one in sites):
+        raise Refused(f"{what} names a site that the state lacks")
+    if len(set(sites)) < len(sites):
+        raise Refused(f"{what} must be on distinct sites")
+    if symmetric:
+        operator = symmetric.matrix(operator, sites, what)
+    if not _is_product(operator, sites):
+        return Term(
+            [(sites, read_matrix(operator, math.prod(map(dimensions.__getitem__, sites)), what))]
+        )
+    if len(operator) != len(sites):
+        raise Refused(f"{what} has {len(operator)} factors for {len(sites)} sites")
+    given = list(zip(sites, operator, strict=True))
+    acting = [
+        (site, one) for site, one in given if not (isinstance(one, str) and one in ("I", "i"))
+    ]
+    return Term(
+        [((site,), read_matrix(one, dimensions[site], what)) for site, one in acting or given[:1]]
+    )
+
+
+def _is_product(operator: Any, sites: Sites) -> bool:
+    """A list of rows is one matrix, and a list of matrices is their product."""
+    if isinstance(operator, list | tuple) and len(operator) == len(sites):
+        return all(isinstance(one, str) or np.ndim(one) == 2 for one in operator)
+    return isinstance(operator, str)
+
+
+def _pauli_sum(terms: Any) -> list[tuple[str, Any]] | None:
+    """Strings, with the first site first, and their coefficients."""
+    if hasattr(terms, "to_list") and hasattr(terms, "paulis"):  # qiskit writes qubit 0 last.
+        return [(label[::-1], coefficient) for label, coefficient in terms.to_list()]
+    if hasattr(terms, "to_label") and hasattr(terms, "phase"):
+        return [(terms.to_label().lstrip("-i")[::-1], [1, -1j, -1, 1j][terms.phase])]
+    if isinstance(terms, str):
+        return [(terms, 1)]
+    pairs = list(terms.items()) if isinstance(terms, Mapping) else terms
+    if not isinstance(pairs, list | tuple):
+        return None
+    for pair in pairs:
+        match pair:
+            case (str(), numbers.Number()):
+                continue
+        return None
+    return list(pairs)

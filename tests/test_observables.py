@@ -1,0 +1,203 @@
+"""Every form of operator, on states and on circuits, against plain state vectors."""
+
+import functools
+import itertools
+
+import numpy as np
+import pytest
+import quimb
+import quimb.tensor as qtn
+from qiskit import QuantumCircuit
+from qiskit.circuit.random import random_circuit
+from qiskit.quantum_info import Pauli, SparsePauliOp, Statevector
+
+import harrow
+from bench.workloads.disguise import gaussian
+
+PAULI = {letter: np.array(quimb.pauli(letter)) for letter in "IXYZ"}
+
+
+def in_vector(vector, axes, matrix):
+    moved = np.moveaxis(vector, axes, range(len(axes))).reshape(len(matrix), -1)
+    return np.vdot(moved, matrix @ moved) / np.vdot(moved, moved)
+
+
+def in_state(state, sites, matrix):
+    order = list(state.sites)
+    vector = np.array(state.to_dense()).reshape([state.phys_dim(site) for site in order])
+    return in_vector(vector, [order.index(site) for site in sites], matrix)
+
+
+def kron(factors):
+    return functools.reduce(
+        np.kron, [PAULI[one] if isinstance(one, str) else one for one in factors]
+    )
+
+
+def placed(shape, rows, columns):
+    """Every translation of `shape` that fits."""
+    moved = (
+        tuple((row + down, column + right) for down, right in shape)
+        for row, column in itertools.product(range(rows), range(columns))
+    )
+    return [sites for sites in moved if all(r < rows and c < columns for r, c in sites)]
+
+
+J1_J2 = [((0, 0), (0, 1)), ((0, 0), (1, 0)), ((0, 0), (1, 1)), ((0, 1), (1, 0))]
+PLAQUETTE = ((0, 0), (0, 1), (1, 1), (1, 0))
+STATES = [
+    qtn.PEPS.rand(3, 3, 2, seed=1, dtype="complex128"),
+    qtn.MPS_rand_state(7, 3, seed=2, cyclic=True),
+    qtn.TN_from_edges_rand(list(itertools.combinations("abcdef", 2))[::2], 2, 2, seed=3),
+]
+
+
+@pytest.mark.parametrize(
+    ("shapes", "most"), [(J1_J2, 8), ([PLAQUETTE], 4), ([((0, 0), (0, 2))], 2)]
+)
+def test_short_range_terms_take_a_number_of_jobs_that_does_not_grow(shapes, most):
+    rng = np.random.default_rng(0)
+    for rows, columns in [(4, 9), (3, 5)]:
+        state = qtn.PEPS.rand(rows, columns, 2, seed=0, dtype="complex128")
+        terms = {
+            sites: gaussian(rng, 2 ** len(sites), 2 ** len(sites))
+            for shape in shapes
+            for sites in placed(shape, rows, columns)
+        }
+        found = harrow.expectations(state, terms, verify=False)
+        assert found.stats.runs <= most
+    expected = [in_state(state, *term) for term in terms.items()]
+    np.testing.assert_allclose(found.value, expected, atol=1e-10)
+
+
+@pytest.mark.parametrize("state", STATES)
+def test_sparse_matrices_products_and_pauli_sums(state):
+    rng, sites = np.random.default_rng(1), tuple(state.sites)
+    product = [gaussian(rng, 2, 2) for _ in sites]
+    strings = ["".join(rng.choice(list("IIXYZ"), len(sites))) for _ in range(5)] + [
+        "I" * len(sites)
+    ]
+    terms = {
+        sites[:2]: quimb.ham_heis(2, b=(0, 1, 0), sparse=True),
+        sites[::-1]: product,
+        sites[1:4]: product[:3],
+        sites: strings[0],
+    }
+    matrices = [terms[sites[:2]].toarray(), *map(kron, list(terms.values())[1:])]
+    expected = [in_state(state, *term) for term in zip(terms, matrices, strict=True)]
+    np.testing.assert_allclose(harrow.expectations(state, terms).value, expected, atol=1e-10)
+
+    weights = dict(zip(strings, gaussian(rng, 6), strict=True))
+    total = sum(weight * in_state(state, sites, kron(one)) for one, weight in weights.items())
+    assert harrow.expectations(state, weights).value == pytest.approx(total, abs=1e-10)
+
+
+def test_mpos_and_pepos_also_on_a_cluster_and_when_they_vanish(client):
+    chain = qtn.MPS_rand_state(6, 3, seed=0, dtype=complex) * 7
+    mpo = qtn.MPO_rand(6, 3, seed=1, dtype=complex)
+    mpo.exponent = 1.5
+    pepo = qtn.PEPO.rand(3, 3, 2, seed=2, dtype=complex)
+    for state, operator in [(chain, mpo), (STATES[0], pepo)]:
+        expected = in_state(state, list(state.sites), np.array(operator.to_dense()))
+        assert harrow.expectations(state, operator, client).value == pytest.approx(expected, 1e-10)
+    real = qtn.MPS_rand_state(6, 3, seed=0)
+    total_y = qtn.SpinHam1D()
+    total_y += 1, "Y"
+    assert abs(harrow.expectations(real, total_y.build_mpo(6)).value) < 1e-10
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_terms_in_a_random_circuit_agree_with_its_state_vector(seed):
+    rng, circuit = np.random.default_rng(seed), random_circuit(6, 2, max_operands=3, seed=seed)
+    if seed % 4 == 0:
+        prepared = QuantumCircuit(6)
+        prepared.initialize([0.6, 0, 0, 0.8j], [1, 4])
+        circuit = prepared.compose(circuit)
+    for _ in range(25):  # Many of these commute.
+        name = rng.choice(["rzz", "rxx", "ryy", "rzx", "crz", "crx", "cry", "rx", "ry", "rz"])
+        qubits = rng.choice(6, len(name) - 1, replace=False).tolist()
+        getattr(circuit, name)(rng.normal(), *qubits)
+    vector = Statevector(circuit).data.reshape([2] * 6).T
+    terms = {(0,): "Z", (1,): "X", (2,): "Y", (5, 3): "XZ", (4, 0): gaussian(rng, 4, 4)}
+    expected = [
+        in_vector(vector, sites, kron(one) if isinstance(one, str) else one)
+        for sites, one in terms.items()
+    ]
+    np.testing.assert_allclose(harrow.expectations(circuit, terms).value, expected, atol=1e-10)
+
+
+def test_qiskits_paulis_keep_its_order_of_qubits_also_on_a_cluster(client):
+    circuit = random_circuit(4, 5, seed=1)
+    for operator in SparsePauliOp(["IXYZ", "ZZII", "IIII"], [0.5, -2, 1j]), Pauli("-iIIZX"):
+        found = harrow.expectations(circuit, operator, client).value
+        assert found == pytest.approx(Statevector(circuit).expectation_value(operator), abs=1e-10)
+
+
+def test_a_circuit_far_too_wide_is_cut_to_its_light_cone_past_commuting_gates():
+    qubits, kick, angle = 60, 0.4, 0.1
+    circuit = QuantumCircuit(qubits)
+    circuit.ry(kick, range(qubits))
+    for pair in reversed(list(itertools.combinations(range(qubits), 2))):
+        circuit.rzz(angle, *pair)
+    each = np.cos(angle) + 1j * np.cos(kick) * np.sin(angle)
+    found = harrow.expectations(circuit, {0: "X"}, memory="256MiB")
+    assert found.value[0] == pytest.approx(np.sin(kick) * (each ** (qubits - 1)).real, abs=1e-10)
+
+
+@pytest.mark.parametrize("excess", [0.5, 1e-7])
+def test_a_gate_that_is_not_unitary_does_not_cancel(excess):
+    circuit = qtn.Circuit(3, gate_contract=False)
+    circuit.h(0)
+    circuit.cx(0, 1)
+    circuit.apply_gate_raw(np.diag([1 + excess, 1]), [1])
+    circuit.h(2)
+    weight = (1 + excess) ** 2
+    found = harrow.expectations(circuit, {0: "Z"}).value[0]
+    assert found == pytest.approx((weight - 1) / (weight + 1), abs=1e-12)
+
+
+@pytest.mark.parametrize("state", STATES)
+def test_correlations_of_all_pairs_or_from_chosen_sites(state, client):
+    rng, sites = np.random.default_rng(2), list(state.sites)
+    a, b = gaussian(rng, 2, 2), gaussian(rng, 2, 2)
+    expected = [
+        [in_state(state, *(([i], a @ b) if i == j else ([i, j], np.kron(a, b)))) for j in sites]
+        for i in sites
+    ]
+    np.testing.assert_allclose(harrow.correlations(state, a, b).value, expected, atol=1e-10)
+    found = harrow.correlations(state, a, b, client, sites=sites[2:0:-1])
+    np.testing.assert_allclose(found.value, expected[2:0:-1], atol=1e-10)
+
+
+def test_correlations_that_vanish_raise_no_alarm_but_lost_digits_do():
+    ghz = qtn.MPS_ghz_state(5)
+    np.testing.assert_allclose(harrow.correlations(ghz, "X", "X").value, np.eye(5), atol=1e-10)
+    state = qtn.MPS_rand_state(6, 3, seed=0)
+    remainder = state - state * (1 - 1e-6)
+    with pytest.raises(harrow.Inexact):
+        harrow.correlations(remainder, "Z", "Z", sites=[0])
+    for operator in "ZZZZZZ", qtn.MPO_ham_heis(6):
+        with pytest.raises(harrow.Inexact):
+            harrow.expectations(remainder, operator)
+
+
+@pytest.mark.parametrize("state", [qtn.MPS_rand_state(3, 2, seed=0), QuantumCircuit(3)])
+def test_an_operator_that_does_not_fit_is_refused_before_any_job(state):
+    no_cluster = object()
+    for terms in [
+        {3: "Z"},
+        {0: "Q"},
+        {(0, 1): "Z"},
+        {(0, 1): [np.eye(2), np.eye(3)]},
+        {(0, 1): quimb.ham_heis(3, sparse=True)},
+        {0: np.full((2, 2), np.nan)},
+        {"ZZ": 1.0},
+        qtn.MPO_ham_heis(4),
+        qtn.MPO_ham_heis(3, S=1),
+    ]:
+        with pytest.raises(harrow.Refused):
+            harrow.expectations(state, terms, no_cluster)
+    with pytest.raises(harrow.Refused):
+        harrow.correlations(state, np.eye(3), "Z", no_cluster)
+    with pytest.raises(harrow.Refused):
+        harrow.correlations(state, "Z", "Z", no_cluster, sites=[3])
