@@ -201,3 +201,56 @@ def test_an_operator_that_does_not_fit_is_refused_before_any_job(state):
         harrow.correlations(state, np.eye(3), "Z", no_cluster)
     with pytest.raises(harrow.Refused):
         harrow.correlations(state, "Z", "Z", no_cluster, sites=[3])
+
+
+def assert_is_gradient(state, terms, matrices, client=None):
+    """Along a random direction for each site, against the derivative of the dense vector."""
+    energy, gradient = harrow.energy_and_gradient(state, terms, client)
+    order, rng = list(state.sites), np.random.default_rng(4)
+    vector = np.array(state.to_dense()).reshape([2] * len(order))
+    acted = 0
+    for sites, matrix in matrices.items():
+        axes, front = [order.index(site) for site in sites], range(len(sites))
+        moved = matrix @ np.moveaxis(vector, axes, front).reshape(len(matrix), -1)
+        acted += np.moveaxis(moved.reshape(vector.shape), front, axes)
+    expected = np.vdot(vector, acted) / np.vdot(vector, vector)
+    assert energy.value == pytest.approx(expected, abs=1e-10)
+    for site in order:
+        direction, moved = gaussian(rng, *state[site].shape), state.copy()
+        moved[site].modify(data=direction)
+        slope = np.vdot(np.array(moved.to_dense()), acted - expected * vector) / np.vdot(
+            vector, vector
+        )
+        assert np.vdot(direction, gradient[site].value) == pytest.approx(slope, abs=1e-9)
+    return energy
+
+
+@pytest.mark.parametrize("state", STATES)
+def test_the_gradient_of_any_terms(state):
+    rng, sites = np.random.default_rng(3), tuple(state.sites)
+    places = [*itertools.pairwise(sites), (sites[-1], sites[0]), sites[:1], sites[1:4]]
+    matrices = {one: gaussian(rng, 2 ** len(one), 2 ** len(one)) for one in places}
+    assert_is_gradient(
+        state, matrices | {sites[:5]: "XYZZX"}, matrices | {sites[:5]: kron("XYZZX")}
+    )
+
+
+def test_a_heisenberg_gradient_takes_five_jobs_and_that_of_an_mpo_or_a_pauli_sum_agrees(client):
+    state = qtn.PEPS.rand(3, 4, 2, seed=5, dtype="complex128")
+    terms = dict.fromkeys(state.gen_bond_coos(), np.array(quimb.ham_heis(2)))
+    assert assert_is_gradient(state, terms, terms, client).stats.runs <= 5 * 3
+    chain, whole = (
+        qtn.MPS_rand_state(3, 2, seed=6),
+        {(0, 1, 2): np.array(quimb.ham_heis(3, cyclic=False))},
+    )
+    paulis = {string: 0.25 for p in "XYZ" for string in (f"{p}{p}I", f"I{p}{p}")}
+    for terms in qtn.MPO_ham_heis(3), paulis:
+        assert_is_gradient(chain, terms, whole)
+
+
+def test_the_gradient_of_an_eigenstate_raises_no_alarm_but_lost_digits_do():
+    terms = dict.fromkeys(itertools.pairwise(range(6)), kron("ZZ"))
+    assert_is_gradient(qtn.MPS_ghz_state(6), terms, terms)
+    state = qtn.MPS_rand_state(6, 3, seed=0)
+    with pytest.raises(harrow.Inexact):
+        harrow.energy_and_gradient(state - state * (1 - 1e-6), terms)

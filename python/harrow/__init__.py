@@ -16,6 +16,7 @@ from .job import Job
 from .network import Network
 from .observables.correlations import correlations
 from .observables.expectations import expectations
+from .observables.gradients import energy_and_gradient
 from .optimizer import Optimizer
 from .records import GangStatus, IssuedToken, JobPlan, JobStatus, Node, Quota, Token
 from .result import Result, Stats
@@ -52,6 +53,7 @@ __all__ = [
     "contract",
     "correlations",
     "einsum",
+    "energy_and_gradient",
     "expectations",
     "plan",
 ]

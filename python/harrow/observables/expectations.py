@@ -1,6 +1,8 @@
 """`harrow.expectations`: chooses a method for each term, and judges the values."""
 
+import itertools
 import math
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -12,11 +14,11 @@ from ..result import Result, weakest_assurance
 from ..symmetry.arrays import has_charges
 from ..symmetry.states import SymmetricState
 from .densities import from_densities
-from .jobs import ROUNDING, Estimate, Jobs, jobs_of_call
+from .jobs import ROUNDING, Estimate, Jobs, is_within, jobs_of_call
 from .light_cones import from_light_cones, state_of
 from .overlaps import OperatorNetwork, Overlaps, is_operator_network
 from .states import Array, State, is_state, neighbours_in
-from .sweeps import SHORT_RANGE, are_within
+from .sweeps import SHORT_RANGE, Neighbours, are_within
 from .terms import Term, read_terms
 
 _LARGEST_DENSITY = 16  # States. A product on more than two sites and so many takes its own job.
@@ -51,7 +53,8 @@ def expectations(state: Any, terms: Any, client: Client | None = None, **options
             wanted, coefficients = read_terms(terms, dict.fromkeys(range(circuit.qubits), 2))
             found = from_light_cones(circuit, wanted, jobs)
     if coefficients is not None:
-        return judged_number(*_total(found, wanted, coefficients), jobs)
+        total, scale = _total(found, wanted, coefficients)
+        return judged_number(jobs.result([total], ()), scale, jobs)
     result = jobs.result(found, (len(found),))
     doubtful = [
         f"that on {term.sites} may be off by {one.error:.1e}"
@@ -75,11 +78,20 @@ def plain_state(state: Any, purpose: str) -> State:
     return State.from_quimb(state)
 
 
-def judged_number(found: Estimate, scale: float, jobs: Jobs) -> Result:
-    result = jobs.result([found], ())
-    if not found.error <= jobs.tolerance * scale:
-        raise Inexact(result, "cancellation", f"the value may be off by {found.error:.1e}")
+def judged_number(found: Result, scale: Result | float, jobs: Jobs) -> Result:
+    result = replace(found, stats=jobs.stats())
+    if not is_within(result, scale, jobs.tolerance):
+        reason = f"the value may be off by {result.error_estimate:.1e} of itself"
+        raise Inexact(result, "cancellation", reason)
     return result
+
+
+def is_long(term: Term, state: State, neighbours: Neighbours) -> bool:
+    """Whether it is a product that takes a job of its own."""
+    return len(term.factors) > 2 and (
+        math.prod(state.shape(term.sites)) > _LARGEST_DENSITY
+        or not are_within(SHORT_RANGE, term.sites, neighbours)
+    )
 
 
 def _of_state(
@@ -90,17 +102,12 @@ def _of_state(
     plain = State.from_quimb(symmetric.with_dense_arrays() if symmetric and not fermions else state)
     wanted, coefficients = read_terms(terms, plain.dimensions, symmetric)
     neighbours = neighbours_in(state)
-
-    def is_long(term: Term) -> bool:
-        return len(term.factors) > 2 and (
-            math.prod(plain.shape(term.sites)) > _LARGEST_DENSITY
-            or not are_within(SHORT_RANGE, term.sites, neighbours)
-        )
-
-    short, long = [term for term in wanted if not is_long(term)], list(filter(is_long, wanted))
+    kinds = [is_long(term, plain, neighbours) for term in wanted]
+    long = list(itertools.compress(wanted, kinds))
+    short = list(itertools.compress(wanted, np.logical_not(kinds)))
     of_short = iter(from_densities(plain, short, neighbours, fermions, jobs) if short else [])
     of_long = iter(Overlaps(plain, jobs).of_terms(long) if long else [])
-    return wanted, coefficients, [next(of_long if is_long(term) else of_short) for term in wanted]
+    return wanted, coefficients, [next(of_long if kind else of_short) for kind in kinds]
 
 
 def _total(found: list[Estimate], terms: list[Term], coefficients: Array) -> tuple[Estimate, float]:

@@ -39,6 +39,15 @@ class Estimate:
         return cls(own.mantissa[()] * scale, own.error * scale, result.assurance)
 
 
+def is_within(result: Result, scale: Result | float, tolerance: float) -> bool:
+    """Whether its error is within `tolerance` of its largest entry, or of `scale`."""
+    if result.error_estimate <= tolerance:
+        return True
+    own = result._scaled()
+    with np.errstate(divide="ignore"):
+        return bool(np.log2(own.error) + own.exp2 <= np.log2(scale) + np.log2(tolerance))
+
+
 class Jobs:
     def __init__(self, client: Client | None, options: dict[str, Any]):
         self._client, self._options = client, dict(options)
@@ -67,16 +76,19 @@ class Jobs:
         """Of those values, with what all jobs so far have cost."""
         values = np.reshape([one.value for one in estimates], shape)
         error = max(math.inf if math.isnan(one.error) else one.error for one in estimates)
-        stats = Stats({name: sum(one[name] for one in self._stats) for name in self._stats[0]})
-        stats["peak_node_bytes"] = max(one.peak_node_bytes for one in self._stats)
         return Result(
             values,
             0,
             error / largest(values) if values.any() else math.inf if error else 0,
-            stats,
+            self.stats(),
             weakest_assurance(one.assurance for one in estimates),
             _log2_error=math.log2(error) if 0 < error < math.inf else None,
         )
+
+    def stats(self) -> Stats:
+        total = Stats({name: sum(one[name] for one in self._stats) for name in self._stats[0]})
+        total["peak_node_bytes"] = max(one.peak_node_bytes for one in self._stats)
+        return total
 
     def _collect(self, leaving: int) -> Iterator[Result]:
         while len(self.unfinished) > leaving:

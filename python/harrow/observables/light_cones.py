@@ -77,7 +77,8 @@ def _light_cone(gates: list[Gate], tail: list[_Traits], term: Term) -> list[Gate
 def _alone(gates: list[Gate], term: Term, tolerance: float) -> Task:
     """The term in the state that these gates make of zeros, without the qubits that stay so."""
     used: set[Any] = {qubit for g in gates for qubit in (*g.qubits, *g.controls, *g.selectors)}
-    numbers = {qubit: number for number, qubit in enumerate(sorted(used.union(term.sites)))}
+    used.update(term.sites)
+    numbers = {qubit: number for number, qubit in enumerate(sorted(used))}
     part = Circuit(len(numbers))
     for gate in gates:
         qubits, controls, selectors = (
@@ -93,11 +94,9 @@ def _alone(gates: list[Gate], term: Term, tolerance: float) -> Task:
 def _starts_from_zeros(circuit: Circuit) -> bool:
     if (initial := circuit.initial) is None:
         return True
-    labels = [label for _, own in initial.tensors for label in own]
+    # Each qubit's index has size 2, so these tensors have one each.
     are_zeros = all(np.array_equal(array.ravel(), [1, 0]) for array, _ in initial.tensors)
-    return are_zeros and len(initial.tensors) == circuit.qubits == sum(
-        map(set(initial.wires).__contains__, labels)
-    )
+    return are_zeros and len(initial.tensors) == circuit.qubits
 
 
 def _unitary_tail(gates: list[Gate], most_defect: float) -> list[_Traits]:

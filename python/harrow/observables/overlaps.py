@@ -1,13 +1,12 @@
 """Expectation values of operators on many sites: one network for each, divided by the norm."""
 
-import math
 from collections.abc import Hashable, Iterable
 from typing import Any
 
 import numpy as np
 
 from ..errors import Refused
-from ..network import as_doubles, real_exponent
+from ..network import as_doubles, factors_of_power_of_ten, real_exponent
 from ..result import Result
 from .jobs import Estimate, Jobs
 from .states import State, Tensor
@@ -28,26 +27,27 @@ class Overlaps:
             raise Refused("the state's norm is zero")
 
     def of_terms(self, terms: list[Term]) -> list[Estimate]:
-        return self._run((tensors_of(term, self._state), term.norm) for term in terms)
+        found = self._run((tensors_of(term, self._state), term.norm) for term in terms)
+        return list(map(Estimate.of, found))
 
-    def of_network(self, operator: "OperatorNetwork") -> tuple[Estimate, float]:
+    def of_network(self, operator: "OperatorNetwork") -> tuple[Result, Result | float]:
         """With a lower bound on the operator's norm, against which to judge its error."""
         tensors = operator.tensors(self._state)
         [found] = self._run([(tensors, 0)])
-        if found.error <= self._jobs.tolerance * abs(found.value):
-            return found, abs(found.value)
+        if found.error_estimate <= self._jobs.tolerance:
+            return found, 0
         [square] = self._jobs.run([(operator.mean_square(), {"tolerance": 0.01})])
         if not square.error_estimate < 1:
-            return found, abs(found.value)
-        scale = float((abs(square) * (1 - square.error_estimate)) ** 0.5)
-        return self._run([(tensors, scale)])[0], max(scale, abs(found.value))
+            return found, 0
+        scale = (abs(square) * (1 - square.error_estimate)) ** 0.5
+        return self._run([(tensors, scale)])[0], scale
 
-    def _run(self, operators: Iterable[tuple[list[Tensor], float]]) -> list[Estimate]:
+    def _run(self, operators: Iterable[tuple[list[Tensor], Result | float]]) -> list[Result]:
         tasks = (
             (self._state.around(tensors), accuracy(self._tolerance, abs(self._norm) * scale))
             for tensors, scale in operators
         )
-        return [Estimate.of(value / self._norm) for value in self._jobs.run(tasks)]
+        return [value / self._norm for value in self._jobs.run(tasks)]
 
 
 def accuracy(tolerance: float, scale: Result | float) -> dict[str, Any]:
@@ -79,10 +79,8 @@ class OperatorNetwork:
             raise Refused(f"the operator has the open index {min(loose)!r}, which is no site's")
         self._states = [dimensions[site] for site in sites]
         self._given = [(as_doubles(one.data, "the operator"), one.inds) for one in network.tensors]
-        if exponent := real_exponent(network.exponent):
-            count = math.ceil(abs(exponent) / 256)
-            steps = np.diff(np.clip(256.0 * np.arange(count + 1), 0, abs(exponent)))
-            self._given += [(np.array(10 ** math.copysign(step, exponent)), ()) for step in steps]
+        factors = factors_of_power_of_ten(real_exponent(network.exponent))
+        self._given += [(np.array(factor), ()) for factor in factors]
 
     def tensors(self, state: State) -> list[Tensor]:
         def label(index: Hashable) -> Hashable:

@@ -34,7 +34,7 @@ class Sweep:
 
 def plan_sweeps(wanted: list[Sites], neighbours: Neighbours, *, anchors: bool) -> list[Sweep]:
     """Short-range groups are packed like bonds, unless anchors take fewer jobs."""
-    ordered = sorted(((_place(sites), sites) for sites in wanted), key=lambda one: one[0])
+    ordered = sorted(((place_of(sites), sites) for sites in wanted), key=lambda one: one[0])
     plans = (_pack(ordered, neighbours, reach, anchors) for reach in (1, SHORT_RANGE))
     return min(plans, key=len)
 
@@ -83,8 +83,8 @@ def coordinates(sites: Sites) -> list[tuple[int, ...]] | None:
     return points if are_whole and len(set(map(len, points))) == 1 else None
 
 
-def _place(sites: Sites) -> tuple[Any, Any]:
+def place_of(sites: Sites) -> tuple[Any, Any]:
     """A shape and a position. Sorted by it, large groups come first, and parallel ones together."""
     points = sorted(coordinates(sites) or [])
     offsets = [a - b for point in points for a, b in zip(point, points[0], strict=True)]
-    return (-len(sites), offsets), points
+    return (-len(sites), tuple(offsets)), points

@@ -16,6 +16,8 @@ from .states import Array, Sites
 
 Dimensions = Mapping[Hashable, int]  # Of each site, in the state's order.
 
+_LARGEST_NORM = 1e290  # Of a product. Its value and its error are kept in doubles.
+
 PAULIS: dict[str, Array] = {
     "I": np.eye(2),
     "X": np.array([[0.0, 1], [1, 0]]),
@@ -106,9 +108,16 @@ def _read_term(
     acting = [
         (site, one) for site, one in given if not (isinstance(one, str) and one in ("I", "i"))
     ]
-    return Term(
+    term = Term(
         [((site,), read_matrix(one, dimensions[site], what)) for site, one in acting or given[:1]]
     )
+    if not 1 / _LARGEST_NORM < term.norm < _LARGEST_NORM and all(
+        one.any() for _, one in term.factors
+    ):
+        raise Refused(
+            f"{what} has a norm beyond the range of doubles; scale its factors to about 1"
+        )
+    return term
 
 
 def _is_product(operator: Any, sites: Sites) -> bool:

@@ -1,0 +1,139 @@
+"""`harrow.energy_and_gradient`, from the environments of the norm and of a few sums of terms.
+
+Terms on disjoint sites add up in one network. A thread, an index of size 2, runs through them all,
+and says whether a term has acted yet. Each term's tensor is the identity where the thread keeps its
+value, and the term where it goes from 0 to 1. With N = <psi|psi> and S = <psi|H|psi>, the energy
+is S / N, and its derivative by a conjugate tensor is (S' - energy * N') / N.
+"""
+
+import functools
+import operator
+from collections.abc import Hashable
+from dataclasses import replace
+from typing import Any
+
+import numpy as np
+
+from ..client import Client
+from ..errors import Inexact, Refused
+from ..result import Result
+from .expectations import is_long, judged_number, plain_state
+from .jobs import is_within, jobs_of_call
+from .overlaps import OperatorNetwork, is_operator_network, tensors_of
+from .states import State, Tensor, is_state, neighbours_in
+from .sweeps import Neighbours, coordinates, place_of
+from .terms import Term, read_terms
+
+_SHARE_OF_TOLERANCE = 0.125  # The norm's error enters the gradient three times.
+
+
+def energy_and_gradient(
+    state: Any, terms: Any, client: Client | None = None, **options: Any
+) -> tuple[Result, dict[Hashable, Result]]:
+    """The sum of the terms' expectation values, and for each site dE / d conj(its tensor).
+
+    The arguments are those of `expectations`, and the state must have one tensor for each site.
+    Each derivative has its tensor's shape and order of axes. For a real state, the derivative by
+    the tensor itself is twice the real part of that.
+
+    Raises Inexact, which carries the energy, if that may be off by more than `tolerance` times the
+    sum of the terms' norms; or a derivative by more than that times the one of log <psi|psi>.
+    """
+    if not is_state(state):
+        raise TypeError(f"give a quimb state, not {state!r:.80}")
+    plain, numbers = plain_state(state, "`energy_and_gradient`"), _tensor_numbers(state)
+    if is_operator_network(terms):
+        sums, scale = [OperatorNetwork(terms, plain.dimensions).tensors(plain)], 0.0
+    else:
+        sums, scale = _sums_of_terms(terms, plain, neighbours_in(state))
+    with jobs_of_call(client, options) as jobs:
+        own = {"environments": True, "tolerance": jobs.tolerance * _SHARE_OF_TOLERANCE}
+        norm, *parts = jobs.run((plain.around(tensors), own) for tensors in [[], *sums])
+    if not norm:
+        raise Refused("the state's norm is zero")
+    total = functools.reduce(operator.add, parts) / norm
+    scale = max(scale, float(abs(total)))
+    energy = judged_number(total, scale, jobs)
+
+    def derivative(site: Hashable) -> Result:
+        bra = 2 * (numbers[site] - len(numbers)) + 1  # Counted from the end.
+        _, labels = plain.tensors[numbers[site]]
+        of_norm, *of_parts = (
+            replace((result.environments or ())[bra], labels=labels) for result in (norm, *parts)
+        )
+        found: Result = (functools.reduce(operator.add, of_parts) - total * of_norm) / norm
+        largest = np.unravel_index(np.argmax(np.abs(of_norm.mantissa)), of_norm.shape)
+        if not is_within(found, abs(of_norm[largest] / norm) * scale, jobs.tolerance):
+            raise Inexact(energy, "cancellation", f"the derivative on site {site!r} is in doubt")
+        return found
+
+    return energy, {site: derivative(site) for site in numbers}
+
+
+def _tensor_numbers(state: Any) -> dict[Hashable, int]:
+    """Each site's place among the state's tensors."""
+    places = {tensor: place for place, tensor in enumerate(state.tensor_map)}
+    tagged = {site: list(state.tag_map.get(state.site_tag(site), ())) for site in state.sites}
+    if sorted(tagged.values()) != sorted([tensor] for tensor in places):
+        raise Refused("the state must have one tensor for each site; contract each site's first")
+    return {site: places[own[0]] for site, own in tagged.items()}
+
+
+def _sums_of_terms(
+    terms: Any, state: State, neighbours: Neighbours
+) -> tuple[list[list[Tensor]], float]:
+    """Operators that add up to all terms, and the sum of the terms' norms."""
+    wanted, coefficients = read_terms(terms, state.dimensions)
+    if coefficients is not None:
+        wanted = [
+            Term([(sites, coefficient * matrix), *rest])
+            for coefficient, term in zip(coefficients, wanted, strict=True)
+            for (sites, matrix), *rest in [term.factors]
+        ]
+    sums = []
+    layers: dict[Any, list[tuple[list[Term], set[Hashable]]]] = {}  # By shape, with their sites.
+    for term in sorted(_merged(wanted, state, neighbours), key=lambda term: place_of(term.sites)):
+        if is_long(term, state, neighbours):
+            sums.append(tensors_of(term, state))
+            continue
+        parallel = layers.setdefault(place_of(term.sites)[0], [])
+        layer = next((one for one in parallel if one[1].isdisjoint(term.sites)), None)
+        if layer is None:
+            parallel.append(layer := ([], set()))
+        layer[0].append(term)
+        layer[1].update(term.sites)
+    sums += [_threaded(own, state) for parallel in layers.values() for own, _ in parallel]
+    return sums, sum(term.norm for term in wanted)
+
+
+def _merged(terms: list[Term], state: State, neighbours: Neighbours) -> list[Term]:
+    """Short terms on the same sites, such as XX, YY and ZZ, become one."""
+    long, short = [], dict[Any, Any]()
+    for term in terms:
+        if is_long(term, state, neighbours):
+            long.append(term)
+        else:
+            short[term.sites] = short.get(term.sites, 0) + term.matrix
+    return long + [Term([factor]) for factor in short.items()]
+
+
+def _threaded(terms: list[Term], state: State) -> list[Tensor]:
+    tensors: list[Tensor] = [(np.eye(2)[0], (("thread", 0),))]
+    for number, term in enumerate(_along_a_snake(terms, state)):
+        identity = np.eye(len(term.matrix))
+        steps = np.array([[identity, term.matrix], [0 * identity, identity]])
+        array, labels = state.operator(term.sites, identity)
+        ends = ("thread", number), ("thread", number + 1)
+        tensors.append((steps.reshape(2, 2, *array.shape), (*ends, *labels)))
+    return [*tensors, (np.eye(2)[1], (("thread", len(terms)),))]
+
+
+def _along_a_snake(terms: list[Term], state: State) -> list[Term]:
+    """Back and forth across a lattice's width, so that a sweep along it cuts the thread once."""
+    if (points := coordinates(tuple(state.dimensions))) is None:
+        return terms
+    longest = int(np.argmax(np.ptp(points, axis=0)))
+    rows: dict[int, list[Term]] = {}
+    for term in terms:
+        rows.setdefault(min(coordinates(term.sites) or [])[longest], []).append(term)
+    return [term for turn, row in enumerate(sorted(rows)) for term in rows[row][:: (-1) ** turn]]
