@@ -76,11 +76,13 @@ bool prepare(HttpClient& client, const Restart& restart, Ballot ballot, VoterRep
 VoterReports survey(HttpClient& client, std::set<Address> nodes, std::stop_token stop) {
   VoterReports reports;
   std::set<Address> asked;
+  std::optional<Address> incompatible;
   while (!nodes.empty()) {
     const std::vector<Address> list(nodes.begin(), nodes.end());
     const auto answers = call_all(client, list, AskReport{}, {kProbeTimeout, stop});
     for (std::size_t i = 0; i < list.size(); ++i) {
       if (answers[i].reply) reports[list[i]] = *answers[i].reply;
+      if (is_format_complaint(answers[i].error)) incompatible = list[i];
     }
     asked.merge(nodes);
     nodes = members_mentioned(reports);
@@ -88,6 +90,13 @@ VoterReports survey(HttpClient& client, std::set<Address> nodes, std::stop_token
       nodes.insert(roster->contacts.begin(), roster->contacts.end());
     }
     std::erase_if(nodes, [&](const Address& node) { return asked.contains(node); });
+  }
+  // It is up, and may be serving the true ledger, so it must not be taken for a lost node.
+  if (incompatible && !has_quorum(reports)) {
+    throw Unavailable(
+        "incompatible versions: the node at {} runs a release that cannot work with this one; "
+        "restart all nodes with the newer",
+        incompatible->text());
   }
   return reports;
 }

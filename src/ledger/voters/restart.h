@@ -8,6 +8,7 @@ namespace harrow {
 
 // Asks `nodes`, and then whoever their answers take for a member. Unless that finds a quorum, it
 // asks the newest roster's other nodes too.
+// Throws Unavailable if there is no quorum, and a node refuses this build's format.
 VoterReports survey(HttpClient& client, std::set<Address> nodes, std::stop_token stop = {});
 
 // Stops the members of `nodes`, and returns their exact reports. Throws Unavailable unless there

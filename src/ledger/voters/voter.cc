@@ -99,7 +99,13 @@ void Voter::seek_quorum(std::stop_token stop) {
   std::set<Address> nodes(context_.founders.begin(), context_.founders.end());
   nodes.insert(context_.node);
   if (own.roster) nodes.merge(context_.relocations.new_addresses(own.roster->contacts));
-  const VoterReports reports = survey(context_.peers, nodes, stop);
+  VoterReports reports;
+  try {
+    reports = survey(context_.peers, nodes, stop);
+  } catch (const Unavailable& error) {
+    set_diagnosis(error.what());
+    throw;
+  }
   for (const auto& [node, report] : reports) {
     if (report.roster) context_.rosters.hear(*report.roster);
   }
