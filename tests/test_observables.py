@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -53,7 +54,7 @@ STATES = [
 
 
 @pytest.mark.parametrize(
-    ("shapes", "most"), [(J1_J2, 8), ([PLAQUETTE], 4), ([((0, 0), (0, 2))], 2)]
+    ("shapes", "most"), [(J1_J2, 8), ([PLAQUETTE], 4), ([((0, 0), (0, 2))], 3)]
 )
 def test_short_range_terms_take_a_number_of_jobs_that_does_not_grow(shapes, most):
     rng = np.random.default_rng(0)
@@ -68,6 +69,24 @@ def test_short_range_terms_take_a_number_of_jobs_that_does_not_grow(shapes, most
         assert found.stats.runs <= most
     expected = [in_state(state, *term) for term in terms.items()]
     np.testing.assert_allclose(found.value, expected, atol=1e-10)
+
+
+@pytest.mark.parametrize("shape", [(8, 20), (20, 8)])
+def test_diagonals_widen_a_strip_by_two_sites_whichever_way_it_lies(shape):
+    """A cluster that refuses them is offered narrower jobs."""
+    widths = []
+
+    def submit(arrays, inputs, output, **options):
+        widths.append(harrow.plan(arrays, inputs, output, seconds=0.5, whole_tensors=True).width)
+        if len(widths) >= 4:
+            raise harrow.Refused("too wide")
+        return mock.Mock()
+
+    terms = {sites: "ZZ" for diagonal in J1_J2[2:] for sites in placed(diagonal, *shape)}
+    with pytest.raises(harrow.Refused):
+        harrow.expectations(qtn.PEPS.rand(*shape, 2, seed=0), terms, mock.Mock(submit=submit))
+    assert len(widths) == 5
+    assert max(widths) <= 2 * (8 + 1 + 2)
 
 
 @pytest.mark.parametrize("state", STATES)

@@ -50,7 +50,22 @@ def from_densities(
     fermions: SymmetricState | None,
     jobs: Jobs,
 ) -> list[Estimate]:
-    sweeps = plan_sweeps([term.sites for term in terms], neighbours, anchors=not fermions)
+    few, narrow = plan_sweeps([term.sites for term in terms], neighbours, anchors=not fermions)
+    if few is not narrow:
+        try:
+            return _from_sweeps(few, state, terms, fermions, jobs)
+        except Refused:  # They may be too wide. Any other refusal comes again at once.
+            jobs.cancel()
+    return _from_sweeps(narrow, state, terms, fermions, jobs)
+
+
+def _from_sweeps(
+    sweeps: list[Sweep],
+    state: State,
+    terms: list[Term],
+    fermions: SymmetricState | None,
+    jobs: Jobs,
+) -> list[Estimate]:
     holders = _holders(sweeps, terms)
 
     def network(sweep: Sweep) -> Any:

@@ -19,9 +19,10 @@ from ..errors import Inexact, Refused
 from ..result import Result
 from .expectations import is_long, judged_number, plain_state
 from .jobs import is_within, jobs_of_call
+from .lattice import Lattice
 from .overlaps import OperatorNetwork, is_operator_network, tensors_of
 from .states import State, Tensor, is_state, neighbours_in
-from .sweeps import Neighbours, coordinates, place_of
+from .sweeps import Neighbours
 from .terms import Term, read_terms
 
 _SHARE_OF_TOLERANCE = 0.125  # The norm's error enters the gradient three times.
@@ -90,19 +91,25 @@ def _sums_of_terms(
             for coefficient, term in zip(coefficients, wanted, strict=True)
             for (sites, matrix), *rest in [term.factors]
         ]
-    sums = []
+    sums, lattice = [], Lattice(tuple(neighbours))
     layers: dict[Any, list[tuple[list[Term], set[Hashable]]]] = {}  # By shape, with their sites.
-    for term in sorted(_merged(wanted, state, neighbours), key=lambda term: place_of(term.sites)):
+    for term in sorted(
+        _merged(wanted, state, neighbours), key=lambda term: lattice.place_of(term.sites)
+    ):
         if is_long(term, state, neighbours):
             sums.append(tensors_of(term, state))
             continue
-        parallel = layers.setdefault(place_of(term.sites)[0], [])
+        parallel = layers.setdefault(lattice.place_of(term.sites)[0], [])
         layer = next((one for one in parallel if one[1].isdisjoint(term.sites)), None)
         if layer is None:
             parallel.append(layer := ([], set()))
         layer[0].append(term)
         layer[1].update(term.sites)
-    sums += [_threaded(own, state) for parallel in layers.values() for own, _ in parallel]
+    sums += [
+        _threaded(_along_a_snake(own, lattice), state)
+        for parallel in layers.values()
+        for own, _ in parallel
+    ]
     return sums, sum(term.norm for term in wanted)
 
 
@@ -119,7 +126,7 @@ def _merged(terms: list[Term], state: State, neighbours: Neighbours) -> list[Ter
 
 def _threaded(terms: list[Term], state: State) -> list[Tensor]:
     tensors: list[Tensor] = [(np.eye(2)[0], (("thread", 0),))]
-    for number, term in enumerate(_along_a_snake(terms, state)):
+    for number, term in enumerate(terms):
         identity = np.eye(len(term.matrix))
         steps = np.array([[identity, term.matrix], [0 * identity, identity]])
         array, labels = state.operator(term.sites, identity)
@@ -128,12 +135,9 @@ def _threaded(terms: list[Term], state: State) -> list[Tensor]:
     return [*tensors, (np.eye(2)[1], (("thread", len(terms)),))]
 
 
-def _along_a_snake(terms: list[Term], state: State) -> list[Term]:
+def _along_a_snake(terms: list[Term], lattice: Lattice) -> list[Term]:
     """Back and forth across a lattice's width, so that a sweep along it cuts the thread once."""
-    if (points := coordinates(tuple(state.dimensions))) is None:
-        return terms
-    longest = int(np.argmax(np.ptp(points, axis=0)))
     rows: dict[int, list[Term]] = {}
     for term in terms:
-        rows.setdefault(min(coordinates(term.sites) or [])[longest], []).append(term)
+        rows.setdefault(lattice.first_layer(term.sites), []).append(term)
     return [term for turn, row in enumerate(sorted(rows)) for term in rows[row][:: (-1) ** turn]]

@@ -56,7 +56,7 @@ class Jobs:
         self._progress = self._options.pop("progress", None)
         self._stats: list[Stats] = []
         self._submitted = 0
-        self.unfinished: deque[Job] = deque()
+        self._unfinished: deque[Job] = deque()
 
     def run(self, tasks: Iterable[Task]) -> Iterator[Result]:
         """In order. Inexact results are given too: the caller judges the parts that it uses."""
@@ -67,7 +67,7 @@ class Jobs:
                 yield self._noted(contract, arrays, inputs, (), **options)
                 continue
             options["idempotency_key"] = key_of_part(options["idempotency_key"], self._submitted)
-            self.unfinished.append(self._client.submit(arrays, inputs, (), **options))
+            self._unfinished.append(self._client.submit(arrays, inputs, (), **options))
             self._submitted += 1
             yield from self._collect(leaving=_MOST_AT_ONCE - 1)
         yield from self._collect(leaving=0)
@@ -85,14 +85,18 @@ class Jobs:
             _log2_error=math.log2(error) if 0 < error < math.inf else None,
         )
 
+    def cancel(self) -> None:
+        while self._unfinished:
+            self._unfinished.pop().cancel()
+
     def stats(self) -> Stats:
         total = Stats({name: sum(one[name] for one in self._stats) for name in self._stats[0]})
         total["peak_node_bytes"] = max(one.peak_node_bytes for one in self._stats)
         return total
 
     def _collect(self, leaving: int) -> Iterator[Result]:
-        while len(self.unfinished) > leaving:
-            yield self._noted(self.unfinished.popleft().result, progress=self._progress)
+        while len(self._unfinished) > leaving:
+            yield self._noted(self._unfinished.popleft().result, progress=self._progress)
 
     def _noted(self, compute: Callable[..., Result], *arguments: Any, **options: Any) -> Result:
         try:
@@ -110,7 +114,6 @@ def jobs_of_call(client: Client | None, options: dict[str, Any]) -> Iterator[Job
         try:
             yield jobs
         except (Refused, JobFailed):
-            # Without a key, nobody could collect them.
-            for job in [] if options.get("idempotency_key") else jobs.unfinished:
-                job.cancel()
+            if not options.get("idempotency_key"):  # Then nobody could collect them.
+                jobs.cancel()
             raise

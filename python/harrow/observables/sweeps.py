@@ -16,6 +16,7 @@ from collections.abc import Hashable, Mapping
 from dataclasses import dataclass, field
 from typing import Any
 
+from .lattice import Lattice
 from .states import Sites
 
 Neighbours = Mapping[Hashable, set[Hashable]]
@@ -32,11 +33,14 @@ class Sweep:
     anchor: Sites = ()  # One site, or none.
 
 
-def plan_sweeps(wanted: list[Sites], neighbours: Neighbours, *, anchors: bool) -> list[Sweep]:
-    """Short-range groups are packed like bonds, unless anchors take fewer jobs."""
-    ordered = sorted(((place_of(sites), sites) for sites in wanted), key=lambda one: one[0])
-    plans = (_pack(ordered, neighbours, reach, anchors) for reach in (1, SHORT_RANGE))
-    return min(plans, key=len)
+def plan_sweeps(
+    wanted: list[Sites], neighbours: Neighbours, *, anchors: bool
+) -> tuple[list[Sweep], list[Sweep]]:
+    """The plan with the fewest jobs, and the narrowest, which packs only groups of neighbours."""
+    lattice = Lattice(tuple(neighbours))
+    ordered = sorted(((lattice.place_of(sites), sites) for sites in wanted), key=lambda one: one[0])
+    narrow, packed = (_pack(ordered, neighbours, reach, anchors) for reach in (1, SHORT_RANGE))
+    return min(narrow, packed, key=len), narrow
 
 
 def are_within(reach: int, sites: Sites, neighbours: Neighbours) -> bool:
@@ -74,17 +78,3 @@ def _pack(
         else:
             far[frozenset(sites)] = Sweep([sites])
     return [sweep for sweep, *_ in near] + list(far.values())
-
-
-def coordinates(sites: Sites) -> list[tuple[int, ...]] | None:
-    """If they are points of a lattice."""
-    points: list[Any] = [site if isinstance(site, tuple) else (site,) for site in sites]
-    are_whole = all(isinstance(number, int) for point in points for number in point)
-    return points if are_whole and len(set(map(len, points))) == 1 else None
-
-
-def place_of(sites: Sites) -> tuple[Any, Any]:
-    """A shape and a position. Sorted by it, large groups come first, and parallel ones together."""
-    points = sorted(coordinates(sites) or [])
-    offsets = [a - b for point in points for a, b in zip(point, points[0], strict=True)]
-    return (-len(sites), tuple(offsets)), points
