@@ -33,3 +33,8 @@ That build differs only in its number, so skipping of fields is shown by the cod
 
 Recording the fixture took eleven tries. Jobs ended while later ones were being planned, or during `harrow down`, which stops the voters last; and random states gave an archive of 20 MB.
 States of two particles are dense work for that release, and compress to almost nothing.
+
+## Checked independently of the code
+
+Rolling from e27441a8 host by host, against the guide, lost nothing. But the upgraded nodes called the old ones "missing", and suggested `harrow recover`, which could have started a second ledger.
+Without a quorum, a node that refuses our format now stops both the restart and the recovery, and is named.

@@ -38,7 +38,6 @@ ACCEPTANCE_SECONDS = 600
 UPLOAD_CHUNK_BYTES = 1 << 20
 
 _JOB_ID = re.compile("j2[0-9a-f]{18}")  # No job may have such a name.
-_OLDER_JOB_ID = re.compile("j[0-9a-f]{15,}")  # An earlier release's, unless it is a name.
 
 
 class Client:
@@ -152,7 +151,7 @@ class Client:
                     f"the jobs of {id_or_name!r} give only parts of its answer: repeat the call "
                     "of `amplitudes` or `expectations`, with its idempotency_key if it had one"
                 )
-        if not found and _OLDER_JOB_ID.fullmatch(id_or_name):
+        if not found and _JOB_ID.fullmatch(id_or_name):
             found = [self._connection.call("GET", f"/v1/jobs/{id_or_name}")]
         if not found:
             raise NotFound(f"there is no job named {id_or_name!r} of {owner or 'yours'}")

@@ -1,0 +1,48 @@
+# Observables: short-range terms, light cones, correlations and gradients
+
+At e27441a8 the diagonal terms of a 12 × 167 lattice became 1,654 jobs, a circuit or an MPO raised `AttributeError`, and a gradient took a job for each term.
+Times below are single runs of checked calls, on three cores of a busy Zen 5, without a cluster. Flops of large lattices are the planner's, and were not run.
+
+## Short-range terms
+
+Groups whose sites are within three bonds of each other are now packed like bonds, if that takes fewer jobs than anchors do. J1-J2 on 12 × 167 is 8 jobs, built in 0.7 s.
+
+- The first version packed them row by row, whichever way the strip lay. Every cut then crossed six identities, and the best order needed a tensor of 2 TiB. Bands across the longest side give widths of 28 to 30.
+- The eight jobs cost 1.1 PFlop, or 330 norms: 43 for the bonds, and 61 to 82 for each of the four diagonal jobs. The aim was 50.
+- Packed jobs can be wider than anchored ones, so a refusal falls back to anchors.
+
+Not built: four jobs of plaquettes, which cover both kinds of term but merge four sites. To reach 50 norms, a sweep would carry at most one open operator at a time, as 1 + 3 × width copies of the boundary,
+and close them against the plain norm's backward sweep. That needs the engine to know that a tensor is zero in all but one copy.
+
+## Light cones
+
+A gate is left out if, on each qubit, it and the evolved operator commute with the same Pauli matrix. Testing only for diagonal gates would miss RXX layers and the targets of CX.
+Equality is exact, so only the distance from unitarity is an error; it is summed over all gates, in long doubles. Gates before the last one that is not unitary are all kept, and the norm is then computed too.
+The same happens to the earlier gates once that sum would pass an eighth of the tolerance.
+
+⟨Z⟩ on qubit 62 of the 127-qubit kicked Ising circuit, with a kick of 0.7, in seconds. quimb's `local_expectation` had its defaults, and no kahypar. The values agreed in the six digits printed.
+
+| steps | 3 | 4 | 5 | 6 | 7 | in all |
+|---|---|---|---|---|---|---|
+| Harrow | 0.13 | 0.86 | 0.45 | 0.74 | 2.8 | 5.0 |
+| quimb | 1.3 | 2.1 | 2.4 | 16 | 74 | 96 |
+
+Left to try: terms whose cones coincide, as in a deep narrow circuit, still take a job each. Phases are not moved past SWAPs, and an RZZ written as CX, RZ, CX commutes only on its control.
+
+## Correlations
+
+An anchor costs d² times the width. With s + a on the site instead, the same environments give a whole row at the norm's width. The shift keeps the value from vanishing, and costs a factor of about 8 in the error.
+All pairs of 8 × 8 take 65 jobs and 15 s. Rows share their structure, so they should become one job of many samples.
+
+## Gradients
+
+Terms on disjoint sites are added by a thread of size 2, which snakes across the lattice. Products of (1 + εh) need no thread, but their derivative by ε is a difference, and is not exact.
+
+| Heisenberg, D = 2 | energy alone | with the gradient |
+|---|---|---|
+| 5 × 5 | 0.30 s | 0.45 s (the aim was 0.3) |
+| 6 × 20 | 1.4 s | 3.0 s |
+| 10 × 200, planned | 8.6 TFlop | 170 TFlop (the aim was 3 times) |
+
+The factor of 20 has two likely causes. The real form does not take an operator network between ket and bra, which costs 4. And a threaded term is no product, so its sites are not absorbed apart.
+Next: let the real form pass real indices through, and split each term into a sum of products on a wider thread.
