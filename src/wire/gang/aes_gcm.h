@@ -16,9 +16,20 @@ struct GcmRecord {
   std::array<std::uint8_t, 8> head{};  // Authenticated, but not encrypted.
 };
 
-Tag gcm_encrypt(const GcmRecord& record, Stretches content, std::span<std::byte> into);
+class AesGcm {
+ public:
+  // They give the same bytes. OpenSSL's runs anywhere, but before its version 3.1 it uses none of
+  // the wide AES instructions. Intel's IPsec library does, on any x86-64 processor that has them.
+  static const AesGcm& portable();
+  static const AesGcm& fastest();
 
-// In place. Returns whether the tag fits.
-[[nodiscard]] bool gcm_decrypt(const GcmRecord& record, Stretches content, Tag tag);
+  virtual Tag encrypt(const GcmRecord& record, Stretches content,
+                      std::span<std::byte> into) const = 0;
+  // In place. Returns whether the tag fits.
+  [[nodiscard]] virtual bool decrypt(const GcmRecord& record, Stretches content, Tag tag) const = 0;
+
+ protected:
+  ~AesGcm() = default;
+};
 
 }  // namespace harrow::wire

@@ -14,11 +14,13 @@ void Seal::begin_record(std::uint64_t head) {
 }
 
 Tag Seal::close(Stretches content, std::span<std::byte> encrypted) const {
-  return encrypts() ? gcm_encrypt(for_gcm(), content, encrypted) : checksum_of(content);
+  return encrypts() ? AesGcm::fastest().encrypt(for_gcm(), content, encrypted)
+                    : checksum_of(content);
 }
 
 bool Seal::open(Stretches content, const Tag& tag) const {
-  return encrypts() ? gcm_decrypt(for_gcm(), content, tag) : checksum_of(content) == tag;
+  return encrypts() ? AesGcm::fastest().decrypt(for_gcm(), content, tag)
+                    : checksum_of(content) == tag;
 }
 
 Tag Seal::checksum_of(Stretches content) const {
