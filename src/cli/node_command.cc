@@ -137,6 +137,7 @@ NodeConfig make_config(const NodeCommand& command) {
       .host = command.host,
       .address = address,
       .listen = command.listen.empty() ? address : parse_node_address(command.listen, address.port),
+      .tcp_only = resources.tcp_only,
       .may_found = !command.rejoin,
       .data = std::filesystem::absolute(command.data),
       .disk_budget = resources.disk.value_or(UINT64_MAX),

@@ -1,6 +1,8 @@
 // Times one network on one gang of processes, with no cluster around it: the engine alone.
 //
 //   execute_executor_perf NETWORK.npz NODES MEMORY [SSA_PATH.json]
+//
+// $LINKS may be host, which is the default, tcp or encrypted.
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -20,7 +22,8 @@ Path sum_path(const Path& folder, std::uint64_t range) {
 
 void run_member(const Plan& plan, const Path& folder, const GangSpec& spec) {
   HttpServer server({.address = spec.members[spec.rank], .cluster_secret = "benchmark"});
-  GangPort port(server);
+  const std::string links = std::getenv("LINKS") ? std::getenv("LINKS") : "host";
+  GangPort port(server, {.encrypted = links == "encrypted", .host = links == "host" ? links : ""});
   server.start();
   sleep(1);  // A member whose port is not yet open counts as dead.
   const std::unique_ptr<Transport> transport = port.form(spec, Seconds(30));

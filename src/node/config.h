@@ -28,6 +28,7 @@ struct NodeConfig {
   std::string host;  // Nodes with the same one fail together.
   Address address;   // As others reach it.
   Address listen;
+  bool tcp_only = false;          // Even to the nodes of its own host.
   std::vector<Address> founders;  // The first voters.
   std::vector<Address> contacts;  // Other nodes that know who the voters are.
   bool may_found = true;

@@ -187,7 +187,8 @@ struct Node::Parts {
                      if (trouble.empty()) ledger_service.require_present();
                      return trouble;
                    }}};
-  GangPort gang_port{server, {.encrypted = config.trust != nullptr}};
+  GangPort gang_port{
+      server, {.encrypted = config.trust != nullptr, .host = config.tcp_only ? "" : config.host}};
   GangMemory gang_memory{gang_allowance(config.memory_cap)};
   Disk disk{config.data / "store", config.disk_budget};
   BlobStore blobs{self, disk, server, client, [this] { return ledger_service.voters(); }};

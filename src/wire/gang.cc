@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "wire/gang/tcp_transport.h"
+#include "wire/gang/member_transport.h"
 #include "wire/tunables.h"
 
 namespace harrow {
@@ -25,6 +25,7 @@ GangPort::GangPort(HttpServer& server, LinkPolicy policy)
           wire::Signer(server.cluster_secret(), policy.encrypted || server.speaks_only_tls()
                                                     ? wire::Protection::kEncryption
                                                     : wire::Protection::kChecksum))) {
+  if (!policy.host.empty()) host_ = wire::host_identity(policy.host);
   server.divert(wire::kGangFirstByte, [this](Socket socket) { lobby_->admit(std::move(socket)); });
 }
 
@@ -32,7 +33,9 @@ GangPort::~GangPort() = default;
 
 std::unique_ptr<Transport> GangPort::form(const GangSpec& spec, Seconds timeout,
                                           std::stop_token stop) {
-  return wire::make_tcp_transport(spec, wire::link_up(spec, own_ip_, *lobby_, timeout, stop), stop);
+  auto presence = host_ ? std::make_unique<wire::HostPresence>(*host_) : nullptr;
+  auto links = wire::link_up(spec, own_ip_, *lobby_, timeout, stop, presence.get());
+  return wire::make_transport(spec, std::move(links), stop, std::move(presence));
 }
 
 }  // namespace harrow

@@ -41,6 +41,9 @@ Bytes gang_socket_bytes(Rank gang_size, Bytes memory_cap);
 // How a node's links carry their messages.
 struct LinkPolicy {
   bool encrypted = false;  // They always are if the server speaks only TLS.
+  // Members that name the same host copy from each other's memory, where the system permits it.
+  // Without a name, all links are TCP.
+  std::string host;
 };
 
 // One for each node. Gangs share the server's port.
@@ -58,6 +61,7 @@ class GangPort {
 
  private:
   const std::string own_ip_;
+  std::optional<Digest> host_;
   std::unique_ptr<wire::Lobby> lobby_;
 };
 

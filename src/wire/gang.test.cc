@@ -6,7 +6,7 @@
 #include <random>
 #include <thread>
 
-#include "wire/gang/tcp_transport.h"
+#include "wire/gang/member_transport.h"
 #include "wire/http_client.h"
 #include "wire/testing/local_gang.h"
 #include "wire/tunables.h"
@@ -93,8 +93,20 @@ Socket send_raw(const Address& to, std::span<const std::byte> bytes) {
   return socket;
 }
 
-TEST(Gang, MessagesArriveInOrderHoweverTheyAreCut) {
-  LocalGang gang(5);
+using Hosts = std::vector<std::string>;
+class AnyLinks : public testing::TestWithParam<Hosts> {};
+INSTANTIATE_TEST_SUITE_P(Gang, AnyLinks,
+                         testing::Values(Hosts{}, Hosts{"one"}, Hosts{"one", "other"}));
+
+TEST_P(AnyLinks, ThousandsOfMessagesMayBePostedBeforeAnyIsReceived) {
+  LocalGang gang(9, {}, GetParam());
+  std::vector<Bytes> sizes(700);
+  for (std::size_t i = 0; i < sizes.size(); ++i) sizes[i] = i < 400 ? 1 + i % 8 : i % 50 + 1;
+  exchange_everywhere(gang, sizes);
+}
+
+TEST_P(AnyLinks, MessagesArriveInOrderHoweverTheyAreCut) {
+  LocalGang gang(5, {}, GetParam());
   for (const unsigned threads : {1, 2, 16}) {
     gang.set_threads(threads);
     exchange_everywhere(gang, {1, 8, 16 * KiB, 256 * KiB, 256 * KiB + 9, 3, 4 * MiB + 1, 100});
@@ -116,7 +128,7 @@ TEST(Gang, ALinkHasAsManyStreamsAsItsSmallerEndHasThreads) {
 
     const std::vector<Bytes> sizes{5, 9 * MiB + 1, 600 * KiB, 1, 2 * MiB};
     std::jthread other([&] { exchange(*forming.get(), sizes); });
-    exchange(*wire::make_tcp_transport(spec(0), std::move(links), {}), sizes);
+    exchange(*wire::make_transport(spec(0), std::move(links), {}), sizes);
   }
 }
 
@@ -128,7 +140,7 @@ TEST(Gang, StripesThatChangeStreamsBreakTheGang) {
   auto links = wire::link_up(gang.spec(0, Epoch{1}), "127.0.0.1", lobby, 60s, {});
   std::swap(links[1].at(0), links[1].at(1));
   std::swap(links[1][0].socket, links[1][1].socket);
-  const auto sender = wire::make_tcp_transport(gang.spec(0, Epoch{1}), std::move(links), {});
+  const auto sender = wire::make_transport(gang.spec(0, Epoch{1}), std::move(links), {});
   const auto receiver = forming.get();
   Message out = random_message(1, MiB), in(MiB);
   sender->send(1, {out}, 0);
@@ -169,8 +181,8 @@ TEST(Gang, APeerIsHeardBeforeItsMessageIsWhole) {
   EXPECT_LT(members[0]->heard_at(2), began);
 }
 
-TEST(Gang, PollingIsEnoughToReceiveASmallMessage) {
-  LocalGang gang(2);
+TEST_P(AnyLinks, PollingIsEnoughToReceiveASmallMessage) {
+  LocalGang gang(2, {}, GetParam());
   Message out = random_message(1, 100), in(out.size());
   const auto members = gang.form();
   members[1]->receive(0, {in}, 0);
@@ -179,15 +191,15 @@ TEST(Gang, PollingIsEnoughToReceiveASmallMessage) {
   EXPECT_EQ(in, out);
 }
 
-TEST(Gang, AGangOfOneOrOfManyForms) {
+TEST_P(AnyLinks, AGangOfOneOrOfManyForms) {
   for (const Rank size : {1, 24}) {
-    LocalGang gang(size);
+    LocalGang gang(size, {}, GetParam());
     exchange_everywhere(gang, {100});
   }
 }
 
-TEST(Gang, AnUnreceivedMessageHoldsUpNothingElse) {
-  LocalGang gang(3);
+TEST_P(AnyLinks, AnUnreceivedMessageHoldsUpNothingElse) {
+  LocalGang gang(3, {}, GetParam());
   Message large(64 * MiB), small(8), reply(8);
   const auto members = gang.form();
   members[0]->send(1, {large}, 1);
@@ -198,8 +210,8 @@ TEST(Gang, AnUnreceivedMessageHoldsUpNothingElse) {
   EXPECT_THAT(members[0]->wait(), testing::ElementsAre(3));
 }
 
-TEST(Gang, AbortFreesAMemberWaitingOnASilentPeerAndItsBuffers) {
-  LocalGang gang(2);
+TEST_P(AnyLinks, AbortFreesAMemberWaitingOnASilentPeerAndItsBuffers) {
+  LocalGang gang(2, {}, GetParam());
   const auto members = gang.form();
   Message in(8), out = random_message(1, 8);
   members[0]->receive(1, {in}, 0);
@@ -210,8 +222,8 @@ TEST(Gang, AbortFreesAMemberWaitingOnASilentPeerAndItsBuffers) {
   EXPECT_EQ(in, Message(8));
 }
 
-TEST(Gang, ALostMemberIsNamed) {
-  LocalGang gang(3);
+TEST_P(AnyLinks, ALostMemberIsNamed) {
+  LocalGang gang(3, {}, GetParam());
   Message in(8);
   auto members = gang.form();
   members[0]->receive(2, {in}, 0);
@@ -278,7 +290,8 @@ TEST(Gang, ARecordedHelloCannotFinishTheHandshake) {
   std::jthread replayer([&] {
     Socket socket = send_raw(spec.members[1], std::as_bytes(std::span(&recorded, 1)));
     socket.wait(Direction::kIn, 30s);
-    socket.write(std::as_bytes(std::span(recorded.signature.bytes)));
+    const wire::Proof proof{.signature = recorded.signature};
+    socket.write(std::as_bytes(std::span(&proof, 1)));
     std::this_thread::sleep_for(300ms);
   });
   EXPECT_THROW(gang.port(1).form(spec, 300ms), GangNotFormed);
@@ -396,11 +409,11 @@ TEST(Gang, CopiesOfARecordedHelloAreNotKept) {
   EXPECT_TRUE(copy.wait(Direction::kIn, 30s) || first.wait(Direction::kIn, 0s));
 }
 
-TEST(Gang, ThousandsOfGangsLeaveNoDescriptorBehind) {
-  LocalGang gang(3);
+TEST_P(AnyLinks, ThousandsOfGangsLeaveNoDescriptorBehind) {
+  LocalGang gang(3, {}, GetParam());
   Message out(MiB);
   const std::size_t before = open_descriptors();
-  for (std::uint64_t round = 0; round < 1000; ++round) {
+  for (std::uint64_t round = 0; round < (GetParam().empty() ? 1000 : 100); ++round) {
     EXPECT_THROW(gang.port(0).form(gang.spec(0, Epoch{~round}), 100us), GangBroken);
     const auto members = gang.form();
     members[0]->send(1, {out}, 0);

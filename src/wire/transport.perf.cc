@@ -1,6 +1,6 @@
 // All-to-all between processes on this host.
 //
-//   wire_transport_perf MEMBERS MESSAGE_SIZE STRETCHES THREADS [encrypted|plain]
+//   wire_transport_perf MEMBERS MESSAGE_SIZE STRETCHES THREADS [host|encrypted|plain]
 //
 // `plain` is the yardstick: the same bytes between two processes through bare sockets, with no
 // seal. It has THREADS connections, and a thread for each direction of each.
@@ -95,7 +95,7 @@ void run_member(Processes& processes, Rank rank, const Settings& settings) {
   if (settings.kind == "encrypted")
     options.credentials = http_credentials("secret", processes.own_ip());
   HttpServer server(options);
-  GangPort port(server);
+  GangPort port(server, {.host = settings.kind == "host" ? "host" : ""});
   server.start();
   const GangSpec spec{JobId{"job"},    Epoch{1}, rank, processes.share(server.address()), 0,
                       settings.threads};
@@ -114,7 +114,7 @@ void run_member(Processes& processes, Rank rank, const Settings& settings) {
 int main(int count, char** arguments) {
   using namespace harrow;
   if (count < 5) {
-    fmt::print("usage: {} MEMBERS MESSAGE_SIZE STRETCHES THREADS [encrypted|plain]\n",
+    fmt::print("usage: {} MEMBERS MESSAGE_SIZE STRETCHES THREADS [host|encrypted|plain]\n",
                arguments[0]);
     return 2;
   }

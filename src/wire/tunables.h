@@ -158,6 +158,19 @@ inline constexpr Bytes kTinyMessage = 16 * KiB;
 // waking another. It holds an exchange's gathered 128 KiB, and fits the least buffer.
 inline constexpr Bytes kSmallMessage = 160 * KiB;
 
+// ---- Links within a host ----
+
+// The offers that a member may have to remember, at 64 bytes each, and one link's share of them.
+inline constexpr std::size_t kOffersToAMember = 4096;
+inline constexpr std::size_t kLeastOffers = 4, kMostOffers = 256;
+// A large message is pulled in parts of this size, so that threads can share it.
+inline constexpr Bytes kLargestPull = 1 * MiB;
+// A link goes on for at most this long once its connection is cut. A beat costs as much as pulling
+// 64 KiB, and in a wide gang that is all that a link carries in this time.
+inline constexpr Seconds kBeatInterval{1};
+
+// ---- Forming ----
+
 // Links that arrived before their gang's member asked for them: two gangs of the largest size.
 inline constexpr std::size_t kLobbySize = 2048;
 

@@ -24,7 +24,9 @@ class ExecutorTest : public testing::Test {
     ~Host() { server.stop(); }
 
     HttpServer server{{.address = {"127.0.0.1", 0}, .cluster_secret = "secret"}};
-    GangPort port{server};
+    // Two machines, so that gangs have both kinds of link.
+    static inline unsigned made = 0;
+    GangPort port{server, {.host = made++ % 4 < 2 ? "one" : "other"}};
   };
 
   // Runs the tasks on a new gang. Rethrows the failure that broke it, if any.

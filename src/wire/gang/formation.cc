@@ -11,6 +11,8 @@
 namespace harrow::wire {
 namespace {
 
+constexpr std::uint8_t kReached = 0xC3, kNotReached = 0x3C;
+
 // One side of a handshake under way.
 struct Attempt {
   Attempt(boost::asio::io_context& loop, Rank peer, Socket connected, const Hello& hello)
@@ -24,11 +26,13 @@ struct Attempt {
     }
   }
 
-  // Whether all of it has come. Each side hears one message.
+  // Whether all of it has come.
   template <typename Message>
   bool hear(Message& message) {
     heard += socket.read(std::as_writable_bytes(std::span(&message, 1)).subspan(heard));
-    return heard == sizeof message;
+    if (heard < sizeof message) return false;
+    heard = 0;
+    return true;
   }
 
   Rank peer;
@@ -37,13 +41,16 @@ struct Attempt {
   Hello hello;
   Answer answer;
   Proof proof;
+  std::optional<Neighbour> neighbour;
   std::size_t heard = 0;
 };
 
 class Formation {
  public:
-  Formation(const GangSpec& spec, const std::string& own_ip, Lobby& lobby)
+  Formation(const GangSpec& spec, const std::string& own_ip, Lobby& lobby,
+            const HostPresence* presence)
       : spec_(spec),
+        presence_(presence),
         own_ip_(own_ip),
         lobby_(lobby),
         signer_(lobby.signer()),
@@ -72,13 +79,14 @@ class Formation {
   using Step = void (Formation::*)(Attempt&);
 
   void dial(Rank peer, std::uint8_t stream) {
+    const Digest host = presence_ && stream == 0 ? presence_->host() : Digest{};
     try {
-      Attempt& attempt =
-          begin(peer, Socket::connect(own_ip_, spec_.members[peer]),
-                signer_.hello(member_.first, spec_.rank, peer, stream, streams_wanted(spec_)));
+      Attempt& attempt = begin(
+          peer, Socket::connect(own_ip_, spec_.members[peer]),
+          signer_.hello(member_.first, spec_.rank, peer, stream, streams_wanted(spec_), host));
       when_ready(attempt, Direction::kOut, &Formation::say_hello);
     } catch (const Unavailable& error) {
-      throw lost_link(peer, spec_.members[peer], error.what());
+      throw lost_link(peer, spec_.members[peer], error);
     }
   }
 
@@ -92,7 +100,24 @@ class Formation {
       return when_ready(attempt, Direction::kIn, &Formation::hear_answer);
     }
     if (!signer_.genuine(attempt.hello, attempt.answer)) throw Unavailable("its answer is false");
-    attempt.say(signer_.proof(attempt.hello, attempt.answer));
+    if (attempt.answer.card) attempt.neighbour = Neighbour::reach(attempt.answer.card);
+    const HostCard card = attempt.neighbour ? presence_->card() : HostCard{};
+    attempt.say(signer_.proof(attempt.hello, attempt.answer, card));
+    card ? when_ready(attempt, Direction::kIn, &Formation::hear_whether_reached)
+         : complete_dialled(attempt);
+  }
+
+  void hear_whether_reached(Attempt& attempt) {
+    std::uint8_t reached = 0;
+    if (!attempt.hear(reached)) {
+      return when_ready(attempt, Direction::kIn, &Formation::hear_whether_reached);
+    }
+    if (reached != kReached && reached != kNotReached) throw Unavailable("its answer is damaged");
+    if (reached == kNotReached) attempt.neighbour.reset();
+    complete_dialled(attempt);
+  }
+
+  void complete_dialled(Attempt& attempt) {
     complete(attempt);
     if (attempt.hello.stream > 0) return;
     for (std::uint8_t next = 1; next < attempt.answer.streams; ++next) dial(attempt.peer, next);
@@ -114,7 +139,9 @@ class Formation {
   void say_answer(Attempt& attempt) {
     const unsigned streams =
         std::min<unsigned>(attempt.hello.streams_wanted, streams_wanted(spec_));
-    attempt.answer = signer_.answer(attempt.hello, streams);
+    const bool shares_host = presence_ && attempt.hello.host == presence_->host();
+    attempt.answer =
+        signer_.answer(attempt.hello, streams, shares_host ? presence_->card() : HostCard{});
     attempt.say(attempt.answer);
     when_ready(attempt, Direction::kIn, &Formation::hear_proof);
   }
@@ -125,6 +152,10 @@ class Formation {
     }
     if (!signer_.genuine(attempt.hello, attempt.answer, attempt.proof)) {
       throw Unavailable("its proof is false");
+    }
+    if (attempt.proof.card) {
+      attempt.neighbour = Neighbour::reach(attempt.proof.card);
+      attempt.say(attempt.neighbour ? kReached : kNotReached);
     }
     complete(attempt);
   }
@@ -145,7 +176,7 @@ class Formation {
       (this->*step)(attempt);
     } catch (const Unavailable& error) {
       const Rank peer = attempt.peer;
-      if (peer > spec_.rank) throw lost_link(peer, spec_.members[peer], error.what());
+      if (peer > spec_.rank) throw lost_link(peer, spec_.members[peer], error);
       attempts_.remove_if([&](const Attempt& other) { return &other == &attempt; });
     }
   }
@@ -158,7 +189,8 @@ class Formation {
     attempt.watcher.stop();
     link[stream] = {std::move(attempt.socket),
                     signer_.seal_key(attempt.hello, attempt.answer, spec_.rank),
-                    signer_.seal_key(attempt.hello, attempt.answer, attempt.peer)};
+                    signer_.seal_key(attempt.hello, attempt.answer, attempt.peer),
+                    std::move(attempt.neighbour)};
     if (linked(attempt.peer)) --unlinked_;
     linked_at_ = Clock::now();
   }
@@ -182,6 +214,7 @@ class Formation {
   }
 
   const GangSpec& spec_;
+  const HostPresence* const presence_;
   const std::string& own_ip_;
   Lobby& lobby_;
   const Signer& signer_;
@@ -198,17 +231,19 @@ class Formation {
 }  // namespace
 
 std::vector<ProvenLink> link_up(const GangSpec& spec, const std::string& own_ip, Lobby& lobby,
-                                Seconds timeout, std::stop_token stop) {
+                                Seconds timeout, std::stop_token stop,
+                                const HostPresence* presence) {
   HARROW_CHECK(spec.rank < spec.members.size());
   try {
-    return Formation(spec, own_ip, lobby).run(timeout, std::move(stop));
+    return Formation(spec, own_ip, lobby, presence).run(timeout, std::move(stop));
   } catch (const boost::system::system_error& error) {
     throw GangBroken("this node cannot join a gang: {}", error.what());
   }
 }
 
-GangBroken lost_link(Rank peer, const Address& address, std::string_view cause) {
-  GangBroken error("the link to member {} at {} failed: {}", peer, address.text(), cause);
+GangBroken lost_link(Rank peer, const Address& address, const std::exception& cause) {
+  GangBroken error("the link to member {} at {} failed: {}", peer, address.text(), cause.what());
+  error.damaged = dynamic_cast<const Corrupt*>(&cause) != nullptr;
   error.peer = peer;
   return error;
 }

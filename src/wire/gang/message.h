@@ -8,6 +8,16 @@
 
 namespace harrow::wire {
 
+inline Bytes size_of(const Transport::Buffers& buffers) {
+  Bytes size = 0;
+  for (const std::span<std::byte> buffer : buffers) size += buffer.size();
+  return size;
+}
+
+inline Corrupt wrong_length(Bytes size, Bytes expected) {
+  return Corrupt("a message has {} bytes where {} were expected", size, expected);
+}
+
 struct Message {
   Transport::Buffers buffers;
   Transport::Ticket ticket = 0;
@@ -40,6 +50,13 @@ class BufferCursor {
       rest_ = rest_.subspan(count);
       size -= count;
     }
+  }
+
+  // How many of the next `size` bytes lie in so many stretches.
+  Bytes size_within(Bytes size, std::size_t stretches) const {
+    Bytes found = rest_.size();
+    for (std::size_t i = 0; i + 1 < stretches && found < size; ++i) found += next_[i].size();
+    return std::min(found, size);
   }
 
   Transport::Buffers take(Bytes size) {

@@ -85,6 +85,7 @@ void Epoll::watch(StreamNumber stream, int descriptor, Directions wanted) {
   epoll_event event{.events = EPOLLONESHOT, .data = {.u32 = stream}};
   if (wanted.in) event.events |= EPOLLIN;
   if (wanted.out) event.events |= EPOLLOUT;
+  if (wanted.end) event.events |= EPOLLRDHUP;
   if (::epoll_ctl(descriptor_, EPOLL_CTL_MOD, descriptor, &event) == 0) return;
   checked(::epoll_ctl(descriptor_, EPOLL_CTL_ADD, descriptor, &event), "watch a socket");
 }

@@ -49,6 +49,7 @@ class PollSet {
 struct Directions {
   bool in = false;
   bool out = false;
+  bool end = false;  // The other end's closing, even behind unread bytes.
 
   bool operator==(const Directions&) const = default;
 };
@@ -73,6 +74,8 @@ class Epoll {
   // Returns nothing once dismissed, and no alerts if `patience` runs out.
   std::optional<std::vector<Alert>> sleep(std::size_t most_alerts, std::optional<Seconds> patience);
   void dismiss() { wakeup_.notify(); }
+  // It can be read while there are alerts.
+  int descriptor() const { return descriptor_; }
 
  private:
   EventFd wakeup_;

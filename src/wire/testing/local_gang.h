@@ -12,9 +12,12 @@ class LocalGang {
  public:
   static constexpr char kSecret[] = "a secret for tests";
 
-  explicit LocalGang(Rank size, const std::optional<Credentials>& credentials = {}) {
+  // The nodes are dealt to `hosts` in turn. Without any, all links are TCP.
+  explicit LocalGang(Rank size, const std::optional<Credentials>& credentials = {},
+                     const std::vector<std::string>& hosts = {}) {
     for (Rank rank = 0; rank < size; ++rank) {
-      addresses_.push_back(nodes_.emplace_back(credentials).address());
+      const LinkPolicy policy{.host = hosts.empty() ? "" : hosts[rank % hosts.size()]};
+      addresses_.push_back(nodes_.emplace_back(credentials, policy).address());
     }
   }
 
@@ -42,15 +45,15 @@ class LocalGang {
 
  private:
   struct Node {
-    explicit Node(const std::optional<Credentials>& credentials)
-        : server({{"127.0.0.1", 0}, kSecret, {}, credentials}) {
+    Node(const std::optional<Credentials>& credentials, const LinkPolicy& policy)
+        : server({{"127.0.0.1", 0}, kSecret, {}, credentials}), port(server, policy) {
       server.start();
     }
     ~Node() { server.stop(); }
     Address address() const { return server.address(); }
 
     HttpServer server;
-    GangPort port{server};
+    GangPort port;
   };
 
   std::deque<Node> nodes_;

@@ -1,4 +1,4 @@
-#include "wire/gang/tcp_transport.h"
+#include "wire/gang/member_transport.h"
 
 #include <pthread.h>
 #include <sched.h>
@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/hang_detection/watched_thread.h"
+#include "wire/gang/host/host_links.h"
 #include "wire/gang/link_stream.h"
 #include "wire/gang/sizing.h"
 #include "wire/pacing/send_limiter.h"
@@ -39,10 +40,20 @@ std::vector<int> descriptors_of(const std::vector<ProvenLink>& links) {
   return descriptors;
 }
 
-class TcpTransport : public Transport {
+std::unique_ptr<HostLinks> take_host_links(const GangSpec& spec,
+                                           std::unique_ptr<HostPresence> presence,
+                                           std::vector<ProvenLink>& links) {
+  if (std::ranges::none_of(links, leads_to_neighbour)) return nullptr;
+  return std::make_unique<HostLinks>(spec, std::move(presence), links);
+}
+
+class MemberTransport : public Transport {
  public:
-  TcpTransport(const GangSpec& spec, std::vector<ProvenLink> links, std::stop_token stop)
-      : spec_(spec), limiter_(descriptors_of(links), stream_buffer_bytes(spec)) {
+  MemberTransport(const GangSpec& spec, std::vector<ProvenLink> links, std::stop_token stop,
+                  std::unique_ptr<HostPresence> presence)
+      : spec_(spec),
+        host_links_(take_host_links(spec_, std::move(presence), links)),
+        limiter_(descriptors_of(links), stream_buffer_bytes(spec)) {
     for (Rank peer = 0; peer < size(); ++peer) {
       links_.push_back({.first = streams_.size(), .streams = links[peer].size()});
       for (ProvenStream& proven : links[peer]) {
@@ -62,7 +73,7 @@ class TcpTransport : public Transport {
     on_stop_.emplace(std::move(stop), [this] { abort(); });
   }
 
-  ~TcpTransport() override {
+  ~MemberTransport() override {
     on_stop_.reset();
     epoll_.dismiss();
   }
@@ -79,7 +90,7 @@ class TcpTransport : public Transport {
   }
 
   std::vector<Ticket> poll() override {
-    read_small_messages(PollSet::Patience::kNone);
+    serve_callers_links(PollSet::Patience::kNone);
     const std::lock_guard lock(mutex_);
     return take_completed();
   }
@@ -89,12 +100,12 @@ class TcpTransport : public Transport {
       if (broken_ || !completed_.empty()) return take_completed();
       caller_sleeps_ = true;
       lock.unlock();
-      read_small_messages(PollSet::Patience::kUntilReady);
+      serve_callers_links(PollSet::Patience::kUntilReady);
     }
   }
 
   Clock::time_point heard_at(Rank peer) const override {
-    Clock::time_point last;
+    Clock::time_point last = host_links_ ? host_links_->heard_at(peer) : Clock::time_point();
     for (std::size_t i = 0; i < links_[peer].streams; ++i) {
       last = std::max(last, streams_[links_[peer].first + i].heard_at());
     }
@@ -114,8 +125,11 @@ class TcpTransport : public Transport {
   void post(Direction direction, Rank peer, Buffers buffers, Ticket ticket) {
     HARROW_CHECK(peer < size() && peer != rank());
     Link& link = links_[peer];
-    Bytes size = 0;
-    for (const std::span<std::byte> buffer : buffers) size += buffer.size();
+    if (link.streams == 0) {
+      return attend_host(
+          [&] { return host_links_->post(direction, peer, std::move(buffers), ticket); });
+    }
+    const Bytes size = size_of(buffers);
     const std::size_t stripes = std::clamp<Bytes>(size / kLeastStripe, 1, link.streams);
     const auto message = std::make_shared<Message>();
     message->buffers = std::move(buffers);
@@ -133,13 +147,23 @@ class TcpTransport : public Transport {
     }
   }
 
-  void read_small_messages(PollSet::Patience patience) {
+  void serve_callers_links(PollSet::Patience patience) {
+    const StreamNumber notes = streams_.size(), alerts = notes + 1;
     for (std::size_t number = 0; number < streams_.size(); ++number) {
       const LinkStream& stream = streams_[number];
       if (stream.caller_reads()) poll_set_.add(number, stream.descriptor());
     }
-    const std::vector<StreamNumber> ready = poll_set_.take_ready(patience);
+    if (host_links_) {
+      poll_set_.add(notes, host_links_->notes_descriptor());
+      poll_set_.add(alerts, host_links_->alerts_descriptor());
+      if (host_links_->can_advance_without_news()) patience = PollSet::Patience::kNone;
+    }
+    std::vector<StreamNumber> ready = poll_set_.take_ready(patience);
     caller_sleeps_ = false;
+    if (host_links_) {
+      const HostLinks::News news{std::erase(ready, notes) > 0, std::erase(ready, alerts) > 0};
+      attend_host([&] { return host_links_->advance(news); });
+    }
     for (const StreamNumber number : ready) attend(number, std::mem_fn(&LinkStream::read));
   }
 
@@ -175,8 +199,18 @@ class TcpTransport : public Transport {
       if (caller_sleeps_.exchange(false)) poll_set_.interrupt();
     } catch (const std::exception& error) {
       const Rank peer = peers_[number];
-      GangBroken reason = lost_link(peer, spec_.members[peer], error.what());
-      reason.damaged = dynamic_cast<const Corrupt*>(&error) != nullptr;
+      break_up(lost_link(peer, spec_.members[peer], error));
+    }
+  }
+
+  // Only the caller does, so nobody has to be woken.
+  template <typename Action>
+  void attend_host(Action action) {
+    try {
+      const std::vector<Ticket> completed = action();
+      const std::lock_guard lock(mutex_);
+      completed_.insert(completed_.end(), completed.begin(), completed.end());
+    } catch (const GangBroken& reason) {
       break_up(reason);
     }
   }
@@ -186,6 +220,7 @@ class TcpTransport : public Transport {
   void break_up(const GangBroken& reason) {
     const std::lock_guard only_one(breaking_);
     closed_ = true;
+    if (host_links_) host_links_->close();
     for (LinkStream& stream : streams_) stream.close();
     const std::lock_guard lock(mutex_);
     if (!broken_) broken_ = reason;
@@ -193,13 +228,14 @@ class TcpTransport : public Transport {
   }
 
   std::vector<Ticket> take_completed() {
-    if (broken_) throw *broken_;
+    if (broken_) throw GangBroken(*broken_);
     return std::exchange(completed_, {});
   }
 
   const GangSpec spec_;
-  PollSet poll_set_;  // The caller's.
-  Epoll epoll_;       // The threads'.
+  const std::unique_ptr<HostLinks> host_links_;  // If it has any. They have no streams.
+  PollSet poll_set_;                             // The caller's.
+  Epoll epoll_;                                  // The threads'.
   std::deque<LinkStream> streams_;
   std::vector<Rank> peers_;  // By stream.
   std::vector<Link> links_;  // By rank.
@@ -219,10 +255,12 @@ class TcpTransport : public Transport {
 
 }  // namespace
 
-std::unique_ptr<Transport> make_tcp_transport(const GangSpec& spec, std::vector<ProvenLink> links,
-                                              std::stop_token stop) {
+std::unique_ptr<Transport> make_transport(const GangSpec& spec, std::vector<ProvenLink> links,
+                                          std::stop_token stop,
+                                          std::unique_ptr<HostPresence> presence) {
   try {
-    return std::make_unique<TcpTransport>(spec, std::move(links), std::move(stop));
+    return std::make_unique<MemberTransport>(spec, std::move(links), std::move(stop),
+                                             std::move(presence));
   } catch (const std::runtime_error& error) {
     throw GangBroken("this node is out of threads or descriptors: {}", error.what());
   }

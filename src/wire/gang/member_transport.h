@@ -1,5 +1,6 @@
-// The gang's transport over TCP. A link between two members is one or more connections, its
-// *streams*, and each member has as many threads to move their bytes as it has to compute.
+// A member's transport. For its links within a host, see host/host_links.h. Any other link is one
+// or more TCP connections, its *streams*, and each member has as many threads to move their bytes
+// as it has to compute.
 //
 // One thread copies and authenticates 1 to 3 GB/s, and a large node's link carries ten times that.
 // So a large message is cut into stripes, which take the link's streams in turn, and any idle
@@ -17,7 +18,8 @@
 
 namespace harrow::wire {
 
-std::unique_ptr<Transport> make_tcp_transport(const GangSpec& spec, std::vector<ProvenLink> links,
-                                              std::stop_token stop);
+std::unique_ptr<Transport> make_transport(const GangSpec& spec, std::vector<ProvenLink> links,
+                                          std::stop_token stop,
+                                          std::unique_ptr<HostPresence> presence = nullptr);
 
 }  // namespace harrow::wire
