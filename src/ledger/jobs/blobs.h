@@ -26,7 +26,8 @@ struct BlobNeed {
   bool all = false;  // The job is being accepted, or has not ended as far as the archive knows.
   std::optional<BlobRecord> result;
   bool result_was_deleted = false;
-  bool has_ended = false;  // And has not been deleted.
+  bool has_ended = false;      // And has not been deleted.
+  bool is_unfinished = false;  // And has been accepted.
 };
 
 // For jobs of which some blob has been seen, in their order and in one read.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <fstream>
 
 #include "base/codec.h"
 
@@ -24,10 +25,19 @@ void write_note(const Path& file, const Digest& result) try {
   spdlog::warn("{} is not written: {}", file.string(), error.what());
 }
 
+bool is_known(const BlobNeed& need) {
+  return need.all || need.has_ended || need.result_was_deleted;
+}
+
 }  // namespace
 
 bool KnownResults::is_lost_from_ledger(const JobId& job, const std::vector<LocalBlob>& copies,
                                        const BlobNeed& need) {
+  const Path folder = store_ / "blobs" / job.value;
+  if (was_accepted_and_is_unknown(job, need)) {
+    report(job, folder);
+    return true;
+  }
   const Path file = store_ / "results" / job.value;
   const auto is_here = [&](const Digest& result) {
     return std::ranges::any_of(copies, [&](const auto& one) { return one.blob.digest == result; });
@@ -38,24 +48,37 @@ bool KnownResults::is_lost_from_ledger(const JobId& job, const std::vector<Local
     if (known != result && is_here(result)) write_note(file, result);
     return false;
   }
-  const Path folder = store_ / "blobs" / job.value;
   if (known && is_here(*known)) {
     report(job, folder / known->hex());
     return true;
   }
   std::error_code ignored;
   std::filesystem::remove(file, ignored);
-  const bool ledger_knows_job = need.all || need.has_ended || need.result_was_deleted;
-  if (ledger_knows_job || copies.empty() || !blobs_.was_sent_result(job)) return false;
+  if (is_known(need) || copies.empty() || !blobs_.was_sent_result(job)) return false;
   report(job, folder);
   return true;
+}
+
+// The note is not synced, since every member of every gang writes one.
+bool KnownResults::was_accepted_and_is_unknown(const JobId& job, const BlobNeed& need) const {
+  const Path note = store_ / "accepted" / job.value;
+  std::error_code ignored;
+  const bool is_noted = std::filesystem::exists(note, ignored);
+  if (!is_known(need)) return is_noted;
+  if (need.is_unfinished && !is_noted) {
+    std::filesystem::create_directory(note.parent_path(), ignored);
+    const std::ofstream file(note);
+  } else if (is_noted && !need.all) {
+    std::filesystem::remove(note, ignored);
+  }
+  return false;
 }
 
 void KnownResults::report(const JobId& job, const Path& kept) {
   if (!reported_.insert(job).second) return;
   spdlog::warn(
-      "job {}: the ledger has gone back to before its end, so its result stays in {} until you "
-      "remove it",
+      "job {}: the ledger has gone back to before its end, so its files stay in {} until you "
+      "remove them",
       job, kept.string());
 }
 

@@ -3,7 +3,8 @@
 // are then all that is left of it. So they go only when the ledger says that they were deleted.
 //
 // A copy that is too new for that was noted as it came. It stays if the ledger knows nothing at all
-// of its job.
+// of its job. So do the files of a job that was once seen unfinished, which the archive will bring
+// back.
 #pragma once
 
 #include <set>
@@ -13,16 +14,17 @@
 
 namespace harrow {
 
-// For one thread. It keeps a file for each job in store/results.
+// For one thread. It keeps a file for each job in store/results, or store/accepted.
 class KnownResults {
  public:
   KnownResults(const BlobStore& blobs, Path store) : blobs_(blobs), store_(std::move(store)) {}
 
-  // Takes note of what the ledger says. True if it has lost a result that is among these copies.
+  // Takes note of what the ledger says. True if it has lost their job, or a result among them.
   bool is_lost_from_ledger(const JobId& job, const std::vector<LocalBlob>& copies,
                            const BlobNeed& need);
 
  private:
+  bool was_accepted_and_is_unknown(const JobId& job, const BlobNeed& need) const;
   void report(const JobId& job, const Path& kept);
 
   const BlobStore& blobs_;

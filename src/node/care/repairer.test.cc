@@ -353,6 +353,18 @@ TEST_F(WithAResultOnItsWay, ItStaysIfTheLedgerHasLostItsJobBeforeTheFirstCollect
   EXPECT_THAT(nodes_[0].blobs.jobs(), testing::UnorderedElementsAre(own, sent));
 }
 
+TEST_F(WithAResultOnItsWay, AnUnfinishedJobThatTheLedgerHasLostKeepsItsInputsUntilItEnds) {
+  const JobId job = send("accepted", 1, BlobKind::kOther);
+  ledger_.commit({.puts = {{job_keys::plan_hash(job), ""}}});
+  collect(0);
+  ledger_.commit({.deletes = {job_keys::plan_hash(job)}});
+  collect(0);
+  EXPECT_THAT(nodes_[0].blobs.jobs(), testing::ElementsAre(job));
+  cancel(job);
+  collect(0);
+  EXPECT_THAT(nodes_[0].blobs.jobs(), testing::IsEmpty());
+}
+
 TEST_F(WithAResultOnItsWay, ItGoesIfItsJobWasCancelledFirstOrThenDeleted) {
   const JobId cancelled = send("cancelled", 1, BlobKind::kResult);
   const JobId deleted = send("deleted", 1, BlobKind::kResult);
