@@ -407,6 +407,45 @@ def test_a_node_refuses_a_version_of_etcd_that_was_not_tested(configure, tmp_pat
     assert "is etcd 3.6.4" in fault
 
 
+def test_a_later_patch_release_of_etcd_is_taken_only_if_it_passes_a_trial(configure, tmp_path):
+    etcd, log = tmp_path / "etcd", tmp_path / "log"
+    environment = os.environ | {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
+    command = [find_program(), "node", "--config", configure(log=str(log))]
+
+    def install(flags: str) -> None:
+        version = '[ "$1" = --version ] && exec echo etcd Version: 3.5.100'
+        etcd.write_text(f'#!/bin/sh\n{version}\nexec {shutil.which("etcd")} "$@" {flags}\n')
+        etcd.chmod(0o755)
+
+    install("--quota-backend-bytes=0")
+    done = run(*command, env=environment)
+    assert done.returncode == 3 and "failed a trial: its quota" in done.stderr
+    install("")
+    assert not diagnose(command[-1], env=environment)
+    log.touch()
+    with subprocess.Popen(command, env=environment) as node:
+        try:
+            eventually(lambda: node.poll() or "started at" in log.read_text())
+            assert node.poll() is None
+        finally:
+            node.terminate()
+
+
+def test_the_slurm_script_counts_its_tasks_itself(tmp_path):
+    (tmp_path / "srun").write_text("#!/bin/sh\nseq 4\n")
+    (tmp_path / "squeue").write_text("#!/bin/sh\n")
+    for name in "srun", "squeue":
+        (tmp_path / name).chmod(0o755)
+    environment = {
+        "PATH": f"{tmp_path}:{os.environ['PATH']}",
+        "SLURM_JOB_ID": "7",
+        "HARROW_PROGRAM": str(find_program()),
+    }
+    script = Path(__file__).parent.parent / "deploy/slurm/harrow.sbatch"
+    done = run("bash", script, env=environment, cwd=tmp_path)
+    assert done.returncode == 2 and "five tasks, not 4" in done.stderr
+
+
 def test_etcd_is_asked_for_its_version_again_if_it_is_killed(configure, tmp_path):
     etcd = tmp_path / "etcd"
     killed_once = f"/bin/mkdir {tmp_path}/once 2>&- && kill -9 $$"

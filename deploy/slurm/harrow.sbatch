@@ -91,16 +91,17 @@ take_down() {
   [[ -z ${nodes:-} ]] || wait "$nodes" || true
 }
 
-if (( SLURM_NTASKS < 5 )); then
-  echo "Harrow needs five tasks, not $SLURM_NTASKS; raise --nodes or --ntasks-per-node" >&2
-  exit 2
-fi
 mkdir -p "$folder/logs"
 trap take_down EXIT
 trap 'exit 143' TERM
 rm -rf "$folder/certificates"  # A job that was requeued has the same folder.
 "$HARROW_PROGRAM" certificates "$folder/certificates" > /dev/null
 in_each_task introduce | sort -n > "$folder/tasks"
+task_count=$(wc -l < "$folder/tasks")  # Some releases of Slurm leave SLURM_NTASKS unset.
+if (( task_count < 5 )); then
+  echo "Harrow needs five tasks, not $task_count; raise --nodes or --ntasks-per-node" >&2
+  exit 2
+fi
 cat > "$folder/env" <<END
 export HARROW_ADDRESS=$(head -5 "$folder/tasks" | cut -d' ' -f3 | paste -sd,)
 export HARROW_TOKEN_FILE="$folder/certificates/admin.token"

@@ -18,6 +18,7 @@
 #include "cli/own_folder.h"
 #include "cli/tunables.h"
 #include "ledger/etcd/etcd_process.h"
+#include "ledger/etcd/etcd_trial.h"
 #include "ledger/etcd/member.h"
 #include "node/folder_format.h"
 #include "node/machine.h"
@@ -240,6 +241,7 @@ ExitCode NodeCommand::run() const {
   NodeConfig config = make_config(*this);
   find_etcd();  // Any node may be made a voter, and by then a refusal would harm the cluster.
   const File lock = lock_folder(config.data);
+  require_fit_etcd(config.address, config.data);
   if (!log.empty()) redirect_output(log);
   if (!pid_file.empty()) std::ofstream(pid_file) << ::getpid() << '\n';
   start_log(config.id, log_format);

@@ -117,7 +117,12 @@ Finding check_descriptors() {
 }
 
 Finding check_etcd() try {
-  return {"etcd", Health::kOk, find_etcd().string()};
+  const EtcdProgram etcd = find_etcd();
+  if (etcd.is_tested) return {"etcd", Health::kOk, etcd.path.string()};
+  return {"etcd", Health::kWarning,
+          fmt::format("{} is {}, a later patch release than was tested", etcd.path.string(),
+                      etcd.version),
+          "a node tries it at its first start, and refuses it if it fails; start one node first"};
 } catch (const Unavailable& error) {
   return {"etcd", Health::kFault, error.what(),
           "every node needs it, since any may be made a voter"};

@@ -8,7 +8,9 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 #include <cstring>
+#include <functional>
 #include <future>
 #include <sstream>
 
@@ -65,7 +67,7 @@ Strings tls_flags(const Path& folder, const Credentials& credentials) {
 
 Strings command_line(const EtcdLaunch& launch, const Credentials& credentials) {
   Strings words = {
-      find_etcd(),
+      find_etcd().path,
       "--name=" + launch.node.text(),
       "--data-dir=" + etcd_data_in(launch.folder).string(),
       "--listen-client-urls=" + client_url(launch.node),
@@ -169,18 +171,29 @@ std::string version_of(const Path& etcd, int tries = kVersionTries) {
   return line.substr(kPrefix.size());
 }
 
+bool is_patch_from(std::string_view version, std::string_view tested) {
+  const std::size_t series = tested.rfind('.') + 1;
+  const auto patch_of = [&](std::string_view text) {
+    int patch = -1;
+    const char* end = text.data() + text.size();
+    return std::from_chars(text.data() + series, end, patch).ptr == end ? patch : -1;
+  };
+  return version.starts_with(tested.substr(0, series)) && patch_of(version) >= patch_of(tested);
+}
+
 }  // namespace
 
-Path find_etcd() {
+EtcdProgram find_etcd() {
   const Path etcd = locate_etcd();
   const std::string version = version_of(etcd);
-  if (std::ranges::find(kTestedEtcdVersions, version) == kTestedEtcdVersions.end()) {
+  if (std::ranges::none_of(kTestedEtcdVersions, std::bind_front(is_patch_from, version))) {
     throw Unavailable(
         "{} is etcd {}, but Harrow reads etcd's log files and was tested only with {}; put one of "
-        "those first on the PATH, or install Harrow's wheel, which holds one",
+        "those, or a later patch release of one, first on the PATH, or install Harrow's wheel, "
+        "which holds one",
         etcd.string(), version, fmt::join(kTestedEtcdVersions, " and "));
   }
-  return etcd;
+  return {etcd, version, std::ranges::count(kTestedEtcdVersions, version) > 0};
 }
 
 EtcdProcess::EtcdProcess(const EtcdLaunch& launch, const Credentials& credentials)

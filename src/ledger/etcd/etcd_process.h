@@ -32,9 +32,15 @@ inline Path etcd_data_in(const Path& folder) {
   return folder / "data";
 }
 
+struct EtcdProgram {
+  Path path;
+  std::string version;
+  bool is_tested = false;  // Or else it is a later patch of a release that is: see etcd_trial.h.
+};
+
 // The program: the one beside ours, as in the wheel, or else the first on the PATH. Throws
-// Unavailable if there is none, or if Harrow was not tested with its version.
-Path find_etcd();
+// Unavailable if there is none, or if its version is neither.
+EtcdProgram find_etcd();
 
 class EtcdProcess {
  public:

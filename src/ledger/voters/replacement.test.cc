@@ -42,8 +42,8 @@ class ReplacementTest : public testing::Test {
   // The flag overrides Harrow's own.
   void run_etcd_with(const std::string& flag) {
     const Path wrapper = programs_.path() / "etcd";
-    std::ofstream(wrapper) << fmt::format("#!/bin/sh\nexec {} \"$@\" {}\n", find_etcd().string(),
-                                          flag);
+    std::ofstream(wrapper) << fmt::format("#!/bin/sh\nexec {} \"$@\" {}\n",
+                                          find_etcd().path.string(), flag);
     std::filesystem::permissions(wrapper, std::filesystem::perms::owner_all);
     setenv("PATH", (programs_.path().string() + ":" + path_).c_str(), 1);
   }
