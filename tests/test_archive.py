@@ -20,7 +20,7 @@ from .support import (
     submit,
     submit_endless_job,
 )
-from .test_care import kill, restart
+from .test_care import kill, logging, restart
 
 VECTOR = np.arange(1.0, 41.0)
 
@@ -73,6 +73,7 @@ def test_recover_rebuilds_all_that_was_confirmed_after_the_five_voters_are_destr
     assert asked.returncode == 2 and "No log is left" in asked.stdout
     done = run_command("recover", "--dir", cluster.directory, "--accept-the-risk")
     assert done.returncode == 0, done.stderr
+    assert logging(cluster, "restored from the disks of 5 nodes")
 
     assert request(cluster, "GET", path, node=-1).json() == before
     assert status_for(cluster, cluster.token, f"/v1/jobs/{deleted.id}") == 404

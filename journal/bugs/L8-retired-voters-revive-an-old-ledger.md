@@ -55,3 +55,13 @@ On real processes, clusters of 5, 8 and 12 came back from power cuts with two vo
 The waiting caused [N320](N320-ledger-waits-for-retired-nodes.md) and [N321](N321-ledger-waits-at-old-addresses.md).
 
 In both cases the true logs are kept, and so are [the results](N126-revived-ledger-deletes-results.md). `RestartRulesTest.RetiredVotersDoNotWaitForSuccessorsThatTheyNeverHeardOf` and `NorForGoodForFewerThanFiveIfNoDiskShowsALoss` expect these failures.
+
+## With the archive
+
+[The archive](../decisions/archive.md) does not cure this. On ten real nodes, the five founders were drained, a job was finished and a token revoked, and the founders were restored from backups and booted first.
+They denied both changes, and still did 75 s after their five successors had booted. The successors answered 503. It is the same at e27441a8.
+
+A node puts its files back only into a ledger that it has joined, and the successors never join the revived one. Nor do they restart their own, since `has_quorum` takes any member that serves in their era for their quorum.
+
+Left to try: count a serving member only if its ledger has the keys of the newest roster's members, and stop one that lacks them. It was not built, because a revived ledger that has since replaced a voter makes the test fail both ways,
+and its logs may have the later term. Both need a rule for which history wins, and `voters/search.test.cc` to check it.

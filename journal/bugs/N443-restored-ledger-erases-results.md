@@ -43,3 +43,13 @@ Nor can the ledger be sure to notice, and so to wait instead of denying them. Ta
 Every node has the same disk in both, and a power cut can last any time. The first must restart, so the second does too.
 Where another node has stored a later roster, a restart does notice, and waits for the operator. Storing one more often would widen that, but would bring no record back: the only way on is `harrow recover`, from the same old logs.
 `RestartTest.ButAWriteIsLostIfAllFiveDisksGoBackTogether` expects this failure.
+
+## With the archive
+
+The first paragraph under "What is left" no longer holds: those records are also in [the archive](../decisions/archive.md), and each node puts back what the ledger lacks as soon as it has registered.
+`test_voters_that_are_all_restored_from_backups_get_the_rest_from_the_others` gets a later job, a deletion and a revocation back with no command.
+
+That opened a race, found by reading: the holders of a lost, unfinished job's network took it for garbage, perhaps before another node had put the job back. So the collector notes each job that it sees unfinished, in `store/accepted`,
+and keeps its files while the ledger knows nothing of it. The note is not synced, and a job is first seen after 2 s or more, so one that was accepted just before the power cut can still come back without its network. It then pauses, and says so.
+
+The proof still holds for the time before a holder has booted, when the ledger denies what it has lost; and for a cluster of only five whose whole disks are restored.

@@ -44,3 +44,10 @@ Node A has the log from before any recovery. Recovery X is run at A alone, and r
 The nodes that are on have the same disks and get the same messages in both; only the clocks could have told the order. In the second, X must grow and confirm changes, since `harrow recover` is the way out. So it does in the first too.
 When Y's voters then boot, both ledgers have confirmed changes, and one must lose them. A rule could only favour some orders of booting. Recording each era's parent would not help, as both have the same one.
 `RestartRulesTest.ButNotIfTwoRecoveriesShareNoNodeAndTheClockHasGoneBack` expects this failure.
+
+## With the archive
+
+The first recovery's ledger still wins, but the nodes that join it put back all that the other had confirmed ([the archive](../decisions/archive.md)). Progress within jobs is lost.
+
+On eight real nodes, with the second history above and Y's voters booting after all: at e27441a8 all eight denied Y's job and took its revoked token 75 s later. Now all were right 4 s after they were started.
+One run each. While A is alone it still answers as of its old log.

@@ -41,3 +41,9 @@ Nodes on empty disks may join the restored one while all that know better are of
 
 The nodes that are on have the same disks and get the same messages in both. The first is how a cluster is founded or recovered, and must go on, so the second does too, as in [L8](L8-retired-voters-revive-an-old-ledger.md).
 `RestartRulesTest.ButItDoesNotWaitForGoodForNodesThatItNeverHeardOf` expects this failure.
+
+## With the archive
+
+The restored voter still grows a ledger of its own on new nodes. But when the others boot and join it, they put back what it lacks ([the archive](../decisions/archive.md)).
+
+On seven real nodes and three new ones: at e27441a8 all ten denied a finished job 75 s after the others had booted. Now all served it after 5 s. One run each. Until those nodes boot, it is denied as before.

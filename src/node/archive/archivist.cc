@@ -8,7 +8,6 @@
 #include "ledger/entries.h"
 #include "ledger/jobs/blobs.h"
 #include "node/archive/holdings.h"
-#include "node/archive/tunables.h"
 
 namespace harrow::archive {
 
@@ -48,7 +47,7 @@ void Archivist::end_restoration(const Entry& restoring) {
     // An older registration is left from the recovered log. Its node registers again if it is on.
     if (node.incarnation.value > restoring.modified) all_heard &= heard.contains(node.lease);
   }
-  if (!all_heard || heard.empty() || Clock::now() - joined_at_ < kRestorationQuiet) return;
+  if (!all_heard || heard.empty() || Clock::now() - joined_at_ < quiet_) return;
   unguarded_.commit_or_throw({.conditions = {unchanged(kRestoringKey, restoring)},
                               .deletes = {kRestoringKey},
                               .prefix_deletes = {kHeard}});

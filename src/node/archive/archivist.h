@@ -4,6 +4,7 @@
 // The node of etcd's leader does it. Two at once would only waste time, so it needs no election.
 #pragma once
 
+#include "node/archive/tunables.h"
 #include "node/archive/writer.h"
 
 namespace harrow::archive {
@@ -12,8 +13,9 @@ namespace harrow::archive {
 class Archivist {
  public:
   // `unguarded` takes writes while the ledger is growing, too.
-  Archivist(const NodeParts& parts, Ledger& unguarded, const Writer& writer)
-      : parts_(parts), unguarded_(unguarded), writer_(writer) {}
+  Archivist(const NodeParts& parts, Ledger& unguarded, const Writer& writer,
+            Seconds quiet = kRestorationQuiet)
+      : parts_(parts), unguarded_(unguarded), writer_(writer), quiet_(quiet) {}
 
   // Call it every second or so. Throws Unavailable.
   void tend(const std::stop_token& stop);
@@ -28,6 +30,7 @@ class Archivist {
   const NodeParts& parts_;
   Ledger& unguarded_;
   const Writer& writer_;
+  const Seconds quiet_;
   Revision announced_ = 0;
   Revision last_turn_ = 0;
   Clock::time_point packed_at_;

@@ -4,7 +4,6 @@
 #include "ledger/jobs/lifecycle.h"
 #include "ledger/jobs/status.h"
 #include "node/archive/holdings.h"
-#include "node/archive/tunables.h"
 #include "node/care/testing/care.h"
 
 namespace harrow::archive {
@@ -59,7 +58,7 @@ class Archive : public Care {
                            voters.push_back(nodes_[i].peer.address);
                          return voters;
                        }};
-  Archivist archivist_{parts_, ledger_, writer_};
+  Archivist archivist_{parts_, ledger_, writer_, Seconds{0}};
 };
 
 TEST_F(Archive, JobsThatAreOlderThanTheArchiveArePackedIntoItAndComeBack) {
@@ -141,8 +140,6 @@ TEST_F(Archive, ARestorationWaitsForEveryLiveNode) {
     return !ledger_.get(kRestoringKey);
   };
   for (std::size_t node = 1; node < kNodes; ++node) review_on(node);
-  EXPECT_FALSE(ends());
-  std::this_thread::sleep_for(kRestorationQuiet);
   EXPECT_FALSE(ends());
   review_on(0);
   EXPECT_TRUE(ends());

@@ -22,8 +22,9 @@ inline constexpr std::size_t kManyDue = 16;
 // The archivist shares its thread with the node's other chores.
 inline constexpr Seconds kArchivistsTurn{1};
 
-// A restoration ends when no node has joined for this long. A node that is on looks for the ledger
-// at least once in each renewal interval. One that is later still puts back what it holds.
-inline constexpr Seconds kRestorationQuiet = 2 * kRenewalInterval;
+// A restoration ends when no node has joined for this long. A node that is on may just have begun
+// to wait for the former voters, and then rests and asks its peers for a roster. One that is later
+// still puts back what it holds.
+inline constexpr Seconds kRestorationQuiet = kLedgerPatience + 2 * kRenewalInterval + kProbeTimeout;
 
 }  // namespace harrow::archive
