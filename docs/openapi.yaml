@@ -441,6 +441,7 @@ components:
         atol: {type: number, minimum: 0, default: 0, description: "Unless its absolute error is within atol * 2^atol_exp2."}
         atol_exp2: {type: integer, default: 0}
         verify: {type: boolean, description: "Left out, the error is bounded or measured, whichever is cheaper. True always measures it in doubles; false runs once, unchecked (accuracy.md)."}
+        probe: {type: boolean, default: false, description: "Checks in single precision first, which is faster but less safe (accuracy.md)."}
         environments: {type: boolean, default: false, description: "Also gives the value's derivative by every tensor (environments.md). No index may be open."}
         whole_tensors: {type: boolean, default: false, description: "Never splits tensors of low rank in two, joins the indices of diagonal ones, or writes a norm in real numbers (accuracy.md)."}
         path:

@@ -15,7 +15,7 @@ import harrow
 from ..workloads import lossy, low_rank, sectors
 from ..workloads.disguise import shuffle
 from ..workloads.problem import Labels, Problem
-from . import blind_spots, circuits, classical, dynamics, states
+from . import biases, blind_spots, circuits, classical, dynamics, states
 from .exact import exactly
 from .plain_numpy import in_double, in_long_double, sweep_path
 
@@ -78,7 +78,10 @@ def _families() -> dict[str, Family]:
         for name, make in families.items()
     }
     physical |= {name: Family(make, ()) for name, make in circuits.FAMILIES.items()}
-    contrived = {"contrived": lossy.FAMILIES | sectors.FAMILIES, "split": low_rank.FAMILIES}
+    contrived = {
+        "contrived": lossy.FAMILIES | sectors.FAMILIES | biases.FAMILIES,
+        "split": low_rank.FAMILIES,
+    }
     contrived["blind spot"] = blind_spots.FAMILIES
     return dict(sorted(physical.items())) | {
         f"{kind}: {name}": Family(make, ("real", "complex"))
@@ -98,6 +101,7 @@ class Setting:
     addresses: tuple[str, ...]  # Of the cluster for distributed trials.
     token: str
     verify: bool | None = None
+    probe: bool = False
 
 
 @dataclass(frozen=True)
@@ -133,6 +137,8 @@ def run_trial(setting: Setting, family: str, number: int) -> Outcome:
             exact, tolerance = exactly(problem), float(rng.choice(BLIND_SPOT_TOLERANCES))
             own_order = way.own_order or len(problem.arrays) > MOST_TENSORS_TO_PLAN
             way = way._replace(own_order=own_order, widened=False)
+        if make in biases.FAMILIES.values():
+            way = Way(own_order=True, distributed=way.distributed)
         problem, sliced, contract = _as_network(problem, way, rng)
     else:
         amplitude, way, sliced = make(rng, digits), Way(distributed=way.distributed), ()
@@ -195,7 +201,7 @@ def _result_and_alarm(contract: Callable, setting: Setting, way: Way) -> tuple[h
     else:
         where = {"threads": 2 if way.widened else 1}
     try:
-        return contract(verify=setting.verify, progress=False, **where), False
+        return contract(verify=setting.verify, probe=setting.probe, progress=False, **where), False
     except harrow.Inexact as alarm:
         return alarm.result, True
 

@@ -24,6 +24,7 @@ _PLANNER_OPTIONS = {
     "path",
     "planning_seconds",
     "seed",
+    "probe",
     "sliced_indices",
     "verify",
     "whole_tensors",

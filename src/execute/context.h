@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/pages.h"
+#include "execute/accuracy/auditing.h"
 #include "execute/array_map.h"
 #include "execute/executor.h"
 #include "execute/values.h"
@@ -39,6 +40,7 @@ struct Context {
   Values values;
   const ModesByIndex modes_by_index;
   ExecutionStats stats;
+  Auditing auditing = Auditing::kNone;  // Of the run in hand.
   // An operation calls this with each further share of itself that is done. They add up to 1.
   std::function<void(double share)> count_done = [](double) {};
   // The share of the operation that those are shares of.

@@ -46,7 +46,9 @@ class Executor::Member {
     // most the pool's content, in memory or through a file.
     const hang_detection::Allowance allowance(
         allowance_for(0, context_.values.pool().size() / context_.values.bytes(1)));
-    const RoundingMode mode(context_.plan.checks.runs.at(task.run), task.run);
+    const RoundingMode mode(context_.plan.checks.runs.at(task.run), task.run,
+                            samples_care(context_.plan.checks, task.run));
+    choose_auditing(task);
     counted_until_ = Clock::now();
     if (context_.rank == 0) sum_.emplace(sum_layout_, task.slices, File::create(task.sum_file));
 
@@ -86,6 +88,11 @@ class Executor::Member {
 
  private:
   enum class Place { kMarked, kOther };
+
+  void choose_auditing(const RangeTask& task) {
+    const Auditing kind = task.strict_audits ? Auditing::kStrict : Auditing::kLenient;
+    context_.auditing = context_.plan.checks.audited && task.run == 0 ? kind : Auditing::kNone;
+  }
 
   // Of a slice that follows another: the values of the operations before it are still good.
   std::uint32_t first_operation(std::uint64_t slice) const {
@@ -131,6 +138,7 @@ class Executor::Member {
   // It reports no progress, since the slices before it may not be done.
   void compute_stretch(const RangeTask& task, SliceRange stretch) {
     const std::vector<Operation>& operations = context_.program.operations;
+    choose_auditing(task);
     in_hand_ = {.operations = 0};
     std::uint32_t first = context_.program.invariant_operations;
     for (std::uint64_t slice = stretch.begin; slice < stretch.end;

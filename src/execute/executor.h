@@ -96,6 +96,7 @@ struct RangeTask {
   std::uint32_t run = 0;  // Its place in Checks::runs.
   // Needed if the program keeps snapshots on disk: layout::place_on_disk() gives its size.
   Path snapshot_file;
+  bool strict_audits = false;  // See accuracy/auditing.h.
 };
 
 class Executor {

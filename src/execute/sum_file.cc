@@ -215,7 +215,8 @@ double largest_difference(const ResultSummary& output, const Path& first_file,
     std::vector<Wide> differences(read.begin(), read.end());
     for (std::size_t other = 0; other < others.size(); ++other) {
       const WideFactor& factor = others[other].factor;
-      const long double scale = shifted(factor.mantissa / others.size(), factor.exp2);
+      const Wide scale =
+          others[other].phase * shifted(factor.mantissa / others.size(), factor.exp2);
       read_elements(files[other], output.element, output.first_element + done, read);
       for (std::size_t i = 0; i < read.size(); ++i) differences[i] -= scale * Wide(read[i]);
     }

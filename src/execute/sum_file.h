@@ -80,6 +80,7 @@ struct WideFactor {
 struct ScaledResult {
   Path file;
   WideFactor factor;
+  std::complex<long double> phase = 1;
 };
 
 // Is told the square of each element's distance.

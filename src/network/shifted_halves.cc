@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numbers>
 
 #include "network/norms/wide_numbers.h"
 #include "network/tunables.h"
@@ -32,9 +33,10 @@ Complex relative_residual(Complex entry, const Factors& factors, std::size_t row
 
 // Of either sign, and between 1/2 and 2 in size. With signs alone, the noise of a few gates would
 // have only a few values, and one of them might hide the error.
-double draw_weight(std::mt19937_64& random) {
+Complex draw_weight(std::mt19937_64& random, ElementType element) {
   const std::uint64_t bits = random();
   const double size = std::exp2(static_cast<std::int64_t>(bits) * 0x1p-63);
+  if (!is_real(element)) return std::polar(size, std::numbers::pi * 0x1p-63 * random());
   return bits & 1 ? size : -size;
 }
 
@@ -59,7 +61,8 @@ std::optional<ShiftedHalves> ShiftedHalves::of(std::span<const Complex> matrix,
 // With a random w[i,k] and the relative residual e[i,j]:
 //   A[i,k] = |L[i,k]| w[i,k],   B[k,j] = |R[k,j]| * the sum over i of e[i,j] / w[i,k].
 // The terms of A B with one w in both add up to the residual, and the others have no mean.
-std::pair<Factors, Factors> ShiftedHalves::draw(std::mt19937_64& random) const {
+std::pair<Factors, Factors> ShiftedHalves::draw(std::mt19937_64& random,
+                                                ElementType element) const {
   const std::size_t rank = factors_.rank, columns = factors_.right.size() / rank;
   std::vector<Complex> left(factors_.left.size()), right(factors_.right.size());
   for (std::size_t row = 0; row < left.size() / rank; ++row) {
@@ -68,7 +71,7 @@ std::pair<Factors, Factors> ShiftedHalves::draw(std::mt19937_64& random) const {
     for (const Complex entry : residual) largest = std::max(largest, std::abs(entry));
     for (std::size_t k = 0; k < rank && largest > 0; ++k) {
       if (factors_.left[row * rank + k] == Complex()) continue;
-      const double weight = std::sqrt(largest) * draw_weight(random);
+      const Complex weight = std::sqrt(largest) * draw_weight(random, element);
       left[row * rank + k] = weight;
       for (std::size_t j = 0; j < columns; ++j) right[k * columns + j] += residual[j] / weight;
     }

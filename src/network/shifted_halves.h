@@ -16,6 +16,7 @@
 #include <optional>
 #include <random>
 
+#include "base/element.h"
 #include "network/low_rank.h"
 
 namespace harrow {
@@ -26,7 +27,9 @@ class ShiftedHalves {
   static std::optional<ShiftedHalves> of(std::span<const Complex> matrix, const Factors& factors);
 
   // The factors plus a draw of the shifts, and minus the same. Zeros stay zeros.
-  std::pair<Factors, Factors> draw(std::mt19937_64& random) const;
+  // In a complex network the shifts have random phases, so that their noise has one too.
+  std::pair<Factors, Factors> draw(std::mt19937_64& random,
+                                   ElementType element = ElementType::kFloat64) const;
 
  private:
   Factors factors_;

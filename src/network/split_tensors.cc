@@ -135,7 +135,7 @@ class Splitter {
     split.right_axes.insert(split.right_axes.begin(), bond);
     std::vector copies{split.factors};
     for (std::uint32_t pair = 0; split.shifts && pair < rules_.shifted_pairs; ++pair) {
-      const auto [plus, minus] = split.shifts->draw(random_);
+      const auto [plus, minus] = split.shifts->draw(random_, network_.element);
       copies.insert(copies.end(), {plus, minus});
       has_shifted_copies_ = true;
     }

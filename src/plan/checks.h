@@ -23,6 +23,14 @@ struct AccuracyGoal {
   // The absolute limit is atol * 2^atol_exp2, since results can be far beyond the doubles' range.
   double atol = 0;
   std::int64_t atol_exp2 = 0;
+  // Checks first by a probe in single precision, and in doubles only if that leaves a doubt. It
+  // saves a tenth to a quarter of the time of a checked lattice. It is off because a network can be
+  // built that the probe passes wrongly, and since its audits do not cover memory
+  // (journal/decisions/cheaper-checks.md). Turn it on for families of networks that have passed the
+  // usual check before.
+  bool probe = false;
+
+  static constexpr std::size_t kFirstFields = 4;
 };
 
 enum class Assurance {
@@ -41,6 +49,9 @@ enum class Rounding {
   // Perturbed, and from the copy of each leaf that has the run's number, if it has several: see
   // network/shifted_halves.h. Runs 1 and 2 are a pair, whose mean counts as one check, and so on.
   kShifted,
+  // In place of kPlain: the answer, from leaves in a random gauge (execute/accuracy/gauges.h).
+  kGauged,
+  kProbe,  // In another such gauge, and in single precision.
 };
 
 // A job with shifted runs has at most so many pairs. Its margin is then 8 (accuracy/tunables.h),
@@ -63,6 +74,9 @@ struct Checks {
   double rounding_bound = 0;  // If it is bounded: relative, and provided that nothing underflows.
   // The result's axes that run over problems, each of which is judged by itself too.
   std::vector<std::uint32_t> problem_axes;
+  // Perturbed leaves get a random phase too, so that a check's noise has no preferred direction.
+  bool turned = false;
+  bool audited = false;  // The answer's arithmetic carries checksums: see tensor/audit.h.
 
   static constexpr std::size_t kFirstFields = 5;
 };

@@ -14,7 +14,9 @@ constexpr char kPlanVersion = 12;
 
 ElementType element_of_run(const Plan& plan, std::uint32_t run) {
   const ElementType element = plan.program.element;
-  return plan.checks.runs.at(run) == Rounding::kSingle ? in_single(element) : element;
+  const Rounding rounding = plan.checks.runs.at(run);
+  return rounding == Rounding::kSingle || rounding == Rounding::kProbe ? in_single(element)
+                                                                       : element;
 }
 
 double work_of_run(const Plan& plan, std::uint32_t run) {

@@ -81,6 +81,7 @@ struct Assignment {
   std::optional<std::uint64_t> resumed_at;  // Its first step, if a failure had cut the task short.
   bool saves_invariants = false;  // All gangs compute them, but one checkpoint serves a run.
   bool holds_invariants = false;  // From its last assignment.
+  bool strict_audits = false;     // See FaultPolicy::trusts_audits().
 };
 
 struct Order {
@@ -150,7 +151,8 @@ struct Failure {
   std::vector<Rank> unlinked;
   // With kSum: that sum's task, and then those whose sums have no other holders that live.
   std::vector<std::uint64_t> sums_out_of_reach;
-  std::string missing_input;  // With kInput: the key of its record.
+  std::string missing_input;   // With kInput: the key of its record.
+  bool miscalculated = false;  // With kOwn: its work failed an audit.
 };
 
 // How long a link took for a test's bytes, or would have at its pace. See link_test.h.

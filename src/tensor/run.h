@@ -31,6 +31,7 @@ struct RunShape {
   Modes output;                      // The modes that remain, in any order.
   std::size_t output_part_modes = 0;
   ElementType element = ElementType::kComplex128;  // Of the input, the operands and the output.
+  bool stages_input = true;                        // Whether the workspace has room for the input.
 };
 
 struct RunCost {

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/error.h"
+#include "execute/accuracy/auditing.h"
 #include "execute/accuracy/bound.h"
 #include "execute/accuracy/perturbation.h"
 #include "execute/accuracy/problems.h"
@@ -27,6 +28,37 @@ WideFactor inverse_of_leaf_factors(const Plan& plan, std::uint32_t run) {
     inverse.exp2 += shift;
   }
   return inverse;
+}
+
+std::complex<long double> inverse_of_leaf_phases(const Plan& plan, std::uint32_t run) {
+  std::complex<long double> product = 1;
+  if (!plan.checks.turned || !is_perturbed(plan.checks.runs[run])) return product;
+  for (std::size_t leaf = 0; leaf < plan.network.inputs.size(); ++leaf)
+    product *= leaf_phase(run, leaf);
+  return 1.0L / product;
+}
+
+bool can_turn(const Plan& plan) {
+  return !is_real(plan.program.element) && plan.program.environments.empty() &&
+         plan.prediction.flops >= kLeastFlopsToTurn;
+}
+
+bool can_audit(const Plan& plan) {
+  if (!plan.program.environments.empty()) return false;
+  const double work = work_of_audits(plan.program);
+  return work <= kMostWorkOfAudits || work * plan.prediction.flops < kFlopsOfFreeAudits;
+}
+
+bool can_gauge(const Plan& plan, const std::optional<LeafFile>& leaf_file) {
+  const auto is_long = [](std::uint64_t size) { return size > kLongestGaugedIndex; };
+  const auto is_in_range = [](Complex entry) {
+    return std::ranges::all_of(
+        std::array{std::abs(entry.real()), std::abs(entry.imag())}, [](double size) {
+          return size == 0 || (1 / kLargestGaugedEntry < size && size < kLargestGaugedEntry);
+        });
+  };
+  return std::ranges::none_of(plan.network.sizes, is_long) &&
+         (!leaf_file || all_entries(*leaf_file, is_in_range));
 }
 
 // Makes a run's result as the user would get it.
@@ -74,7 +106,7 @@ std::vector<double> compare_outputs(const Plan& plan, const ResultSummary& first
       // An environment does not contain its own leaf.
       if (i > 0 && is_perturbed(plan.checks.runs[run]))
         factor.mantissa *= leaf_factor(run, ours.leaf);
-      others.push_back({file, factor});
+      others.push_back({file, factor, inverse_of_leaf_phases(plan, run)});
     }
     distances[i] = largest_difference(ours, first_file, others, observe);
   }
@@ -109,20 +141,25 @@ Checks choose_checks(const Plan& plan, const std::optional<LeafFile>& leaf_file,
   const bool monotonic =
       leaf_file && plan.complex_result == ComplexResult::kNone && all_non_negative(*leaf_file);
   const double bound = monotonic ? rounding_bound(plan) : INFINITY;
+  checks.audited = goal.probe && goal.verify != true && can_audit(plan);
   if (goal.verify != true && std::isfinite(bound) && bound <= goal.tolerance) {
     checks.assurance = Assurance::kBounded;
     checks.rounding_bound = bound;
   } else {
     checks.assurance = Assurance::kMeasured;
     checks.first_runs = 2;
+    checks.turned = goal.verify != true && can_turn(plan);
+    if (checks.audited && can_gauge(plan, leaf_file))
+      checks.runs = {Rounding::kGauged, Rounding::kProbe};
     checks.runs.insert(checks.runs.end(), kMargins.size(), Rounding::kPerturbed);
   }
   if (monotonic) checks.runs.insert(checks.runs.end(), {Rounding::kUpward, Rounding::kDownward});
   return checks;
 }
 
-Checks shifted_checks(const AccuracyGoal& goal) {
+Checks shifted_checks(const Plan& plan, const AccuracyGoal& goal) {
   Checks checks{.goal = goal, .assurance = Assurance::kMeasured, .first_runs = 3};
+  checks.turned = can_turn(plan);
   checks.runs.insert(checks.runs.end(), 2 * kShiftedPairs, Rounding::kShifted);
   return checks;
 }
@@ -164,6 +201,10 @@ Conclusion conclude(const Plan& plan, const std::vector<std::uint32_t>& further_
   for (std::size_t i = 0; i < evidence.size(); ++i) {
     const ResultSummary& output = answer.output(i);
     evidence[i] = {.runs = runs, .largest = output.largest, .running = output.running};
+  }
+  for (const std::uint32_t run : made(Rounding::kProbe)) {
+    const LaterRun probe{run, scratch_file, add_up(run, scratch_file)};
+    evidence.front().probe = compare_outputs(plan, answer, result_file, {probe}, nullptr).front();
   }
   if (auto downward = made(Rounding::kDownward); !downward.empty()) {
     const std::vector<double> above = compare(made(Rounding::kUpward).front());

@@ -37,7 +37,7 @@ Checks choose_checks(const Plan& plan, const std::optional<LeafFile>& leaf_file,
                      const AccuracyGoal& goal);
 
 // For a plan whose leaf file has shifted copies.
-Checks shifted_checks(const AccuracyGoal& goal);
+Checks shifted_checks(const Plan& plan, const AccuracyGoal& goal);
 
 // For a job whose disks cannot hold the sums of all its runs. With fewer, a doubt ends sooner in an
 // alarm. At least least_runs() must be kept.

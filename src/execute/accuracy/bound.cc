@@ -28,17 +28,21 @@ double roundings_in(const Program& program, const Operation& operation) {
 
 }  // namespace
 
-bool all_non_negative(const LeafFile& leaf_file) {
+bool all_entries(const LeafFile& leaf_file, bool (*holds)(Complex entry)) {
   LeafReader leaves(leaf_file);
-  const auto non_negative = [](Complex value) { return value.real() >= 0 && value.imag() == 0; };
   for (std::size_t tensor = 0; tensor < leaves.tensors(); ++tensor) {
     for (std::uint64_t done = 0; done < leaves.elements(tensor);) {
       const std::span<const Complex> values = leaves.read(tensor, done);
-      if (!std::ranges::all_of(values, non_negative)) return false;
+      if (!std::ranges::all_of(values, holds)) return false;
       done += values.size();
     }
   }
   return true;
+}
+
+bool all_non_negative(const LeafFile& leaf_file) {
+  return all_entries(leaf_file,
+                     [](Complex entry) { return entry.real() >= 0 && entry.imag() == 0; });
 }
 
 double rounding_bound(const Plan& plan) {

@@ -1,5 +1,6 @@
 #include "execute/accuracy/perturbation.h"
 
+#include <cmath>
 #include <initializer_list>
 
 #include "base/checksum.h"
@@ -37,6 +38,13 @@ double leaf_factor(std::uint32_t run, std::uint64_t leaf) {
   return 1.5 + Draws({run, leaf}).next() / 2;
 }
 
+Complex leaf_phase(std::uint32_t run, std::uint64_t leaf) {
+  Draws draws({run, leaf, 0});
+  // The squares of floats are exact, so it does not matter whether they are fused with their sum.
+  const double real = static_cast<float>(draws.next()), imag = static_cast<float>(draws.next());
+  return Complex(real, imag) / std::sqrt(real * real + imag * imag);
+}
+
 void perturb_leaf(std::span<std::byte> values, Rounding rounding, std::uint32_t run,
                   const LeafPlace& place) {
   const std::span numbers(reinterpret_cast<double*>(values.data()), values.size() / sizeof(double));
@@ -44,6 +52,18 @@ void perturb_leaf(std::span<std::byte> values, Rounding rounding, std::uint32_t 
   Draws draws({run, place.leaf, place.offset, place.block});
   const bool single = rounding == Rounding::kSingle;
   const double move = factor * kPerturbation * (single ? kSingleRoundoffRatio : 1);
+  if (place.turned) {
+    // Each part is moved while it has spare digits, so that its one rounding has no bias.
+    const std::complex<long double> phase = leaf_phase(run, place.leaf);
+    for (std::size_t i = 0; i < numbers.size(); i += 2) {
+      hang_detection::tick();
+      const long double real = numbers[i] * phase.real() - numbers[i + 1] * phase.imag();
+      const long double imag = numbers[i] * phase.imag() + numbers[i + 1] * phase.real();
+      numbers[i] = real * factor + real * (move * draws.next());
+      numbers[i + 1] = imag * factor + imag * (move * draws.next());
+    }
+    return;
+  }
   for (double& number : numbers) {
     hang_detection::tick();
     number = (single ? shortened(number) : number) * (factor + move * draws.next());

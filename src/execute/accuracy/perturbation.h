@@ -15,6 +15,7 @@
 #include <cstdint>
 #include <span>
 
+#include "base/element.h"
 #include "plan/checks.h"
 
 namespace harrow {
@@ -24,10 +25,13 @@ struct LeafPlace {
   std::uint64_t leaf = 0;
   std::uint64_t offset = 0;  // Of the slice.
   std::uint64_t block = 0;
-  bool scaled = true;  // By the leaf's factor: see Load::scaled.
+  bool scaled = true;   // By the leaf's factor: see Load::scaled.
+  bool turned = false;  // By the leaf's phase: see Checks::turned.
 };
 
 double leaf_factor(std::uint32_t run, std::uint64_t leaf);
+// Its modulus is 1 but for rounding, and it has the same bits on every machine.
+Complex leaf_phase(std::uint32_t run, std::uint64_t leaf);
 
 // The values must be doubles, and far from overflowing.
 void perturb_leaf(std::span<std::byte> values, Rounding rounding, std::uint32_t run,

@@ -102,6 +102,7 @@ AccuracyVerdict ProblemEvidence::weigh_each(const Evidence& of_whole, Accuracy w
   const double relative_rounding = of_whole.largest == 0 ? 0 : running.rounding / of_whole.largest;
   const double log2_root_of_samples = std::log2(static_cast<double>(of_whole.distances.size())) / 2;
   Evidence evidence = of_whole;
+  evidence.probe.reset();  // It was compared only as a whole.
   Problems found{.axes = checks_.problem_axes};
   for (std::uint64_t problem = 0; problem < problems_; ++problem) {
     const Record own = record(problem);

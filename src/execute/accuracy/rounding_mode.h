@@ -10,14 +10,21 @@ namespace harrow {
 
 constexpr Role role_of(Rounding rounding) {
   if (rounding == Rounding::kPlain) return Role::kAnswer;
-  if (rounding == Rounding::kSingle) return Role::kSingleCheck;
+  if (rounding == Rounding::kSingle || rounding == Rounding::kProbe) return Role::kSingleCheck;
+  if (rounding == Rounding::kGauged) return Role::kDoubleCheck;  // Its sums must have no bias.
   return is_perturbed(rounding) ? Role::kDoubleCheck : Role::kEnclosure;
+}
+
+// Only the first check has the margin for it.
+inline bool samples_care(const Checks& checks, std::uint32_t run) {
+  return checks.goal.probe && checks.turned && run == 1 &&
+         checks.runs.at(run) == Rounding::kPerturbed;
 }
 
 class RoundingMode {
  public:
-  explicit RoundingMode(Rounding rounding, std::uint32_t run = 0)
-      : dither_(Dither{role_of(rounding)}.at(run)) {
+  explicit RoundingMode(Rounding rounding, std::uint32_t run = 0, bool samples_care = false)
+      : dither_(Dither{.role = role_of(rounding), .samples_care = samples_care}.at(run)) {
     std::fesetround(rounding == Rounding::kUpward     ? FE_UPWARD
                     : rounding == Rounding::kDownward ? FE_DOWNWARD
                                                       : FE_TONEAREST);

@@ -26,6 +26,23 @@ inline constexpr int kCoherentBits = 26;
 // sound networks of 4,000 tensors differ by 1e-14 and should pass a tolerance of 1e-10 at once.
 inline constexpr std::array<double, 8> kMargins{1024, 64, 16, 8, 5, 4, 3.2, 2.7};
 
+// Noise with a random phase is that small by luck only 0.4 / margin^2 of the time. So the first
+// pair of turned, shifted runs needs only this margin, even if its noise is twenty times as wide as
+// high.
+inline constexpr double kMarginOfTurnedPair = 128;
+
+// Smaller jobs take no time anyway, so their checks are not turned, and take care everywhere.
+inline constexpr double kLeastFlopsToTurn = 1e7;
+
+// A probe's distance, over kSingleRoundoffRatio, stands for the answer's error only in size. So it
+// gets twice the first margin. Beyond the second figure, relative to the result, it says nothing.
+inline constexpr double kProbeMargin = 2 * kMargins[0], kFarthestProbe = 1e-3;
+// Audits that take more than this share of the answer's work, and these flops, undo a probe's gain.
+inline constexpr double kMostWorkOfAudits = 0.35, kFlopsOfFreeAudits = 1e10;
+// A gauge has a table for each index, and must not push an entry out of the doubles' range.
+inline constexpr std::uint64_t kLongestGaugedIndex = 1 << 16;
+inline constexpr double kLargestGaugedEntry = 0x1p900;
+
 // The running estimate can be thousands of times too high, so measurements overrule it, but only
 // this many together. Where terms cancel to the last bit, one run in four gives the same zero
 // again.

@@ -35,9 +35,19 @@ class Judge {
     return accuracy(0, distance / std::max(0.5, 1 - distance / evidence_.largest - 0x1p-50));
   }
 
+  // An audit that failed has left the note of an underflow.
+  AccuracyVerdict probed() const {
+    const double distance = evidence_.probe.value_or(INFINITY);
+    if (!underflowed() && distance <= kFarthestProbe * evidence_.largest) {
+      const double error = kProbeMargin * distance / kSingleRoundoffRatio;
+      const Accuracy found = accuracy(std::max(error, evidence_.running.rounding), 0);
+      if (found.inexactness == Inexactness::kNone) return found;
+    }
+    return unmade(Rounding::kPerturbed).value();
+  }
+
   AccuracyVerdict measured() const {
-    // A plan that was accepted earlier may begin with a run in single precision.
-    if (evidence_.distances.empty()) return unmade(Rounding::kPerturbed).value();
+    if (evidence_.distances.empty()) return probed();
     const double error = measured_error();
     if (evidence_.enclosure && *evidence_.enclosure < error) return enclosed();
     const Accuracy so_far = blames_underflow() ? accuracy(0, error) : accuracy(error, 0);
@@ -54,7 +64,10 @@ class Judge {
   // Whether underflow, and not cancellation, is the likely cause of the checks' distances.
   bool blames_underflow() const {
     const double distance = std::ranges::max(evidence_.distances);
-    return underflowed() && distance > kMargins[0] * evidence_.running.rounding;
+    // A failed audit leaves the least note that there is.
+    const double of_audits = checks_.audited ? std::numeric_limits<double>::min() : 0;
+    return evidence_.running.underflow > of_audits &&
+           distance > kMargins[0] * evidence_.running.rounding;
   }
 
   std::optional<NextRun> unmade(Rounding rounding) const {
@@ -83,6 +96,7 @@ class Judge {
   double with_margin(std::size_t samples) const {
     double norm = 0;
     for (const double distance : evidence_.distances) norm = std::hypot(norm, distance);
+    if (samples == 1 && checks_.turned && is_shifted()) return kMarginOfTurnedPair * norm;
     return kMargins[std::min(samples, kMargins.size()) - 1] * norm / std::sqrt(samples);
   }
 

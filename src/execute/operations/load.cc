@@ -75,8 +75,9 @@ struct Target {
 class LeafScan {
  public:
   LeafScan(LeafReader& reader, std::uint32_t leaf, const ArrayMap& map, const Modes& layout,
-           const Modes& summed)
+           const Modes& summed, std::optional<LeafGauge> gauge)
       : reader_(reader),
+        gauge_(std::move(gauge)),
         leaf_(leaf),
         map_(map),
         terms_(volume(summed)),
@@ -118,9 +119,13 @@ class LeafScan {
     std::uint64_t target = 0;
   };
 
+  Complex gauged(Complex value, const Place& start, const Element& element) const {
+    return gauge_ ? gauge_->apply(value, start.offset + element.source.offset) : value;
+  }
+
   void copy_row(const Place& start, const Target& target, std::uint64_t offset) {
     for (const Element& element : row_) {
-      target.store(offset + element.target, read(start, element));
+      target.store(offset + element.target, gauged(read(start, element), start, element));
     }
   }
 
@@ -131,7 +136,7 @@ class LeafScan {
       const Complex sum(sums[i].first.scaled_down(shift, dither.at(0)),
                         sums[i].second.scaled_down(shift, dither.at(1)));
       if (!std::isfinite(sum.real()) || !std::isfinite(sum.imag())) return false;
-      target.store(offset + row_[i].target, sum);
+      target.store(offset + row_[i].target, gauged(sum, start, row_[i]));
     }
     return true;
   }
@@ -162,6 +167,7 @@ class LeafScan {
   }
 
   LeafReader& reader_;
+  std::optional<LeafGauge> gauge_;
   std::uint32_t leaf_;
   const ArrayMap& map_;
   std::uint64_t terms_;
@@ -242,7 +248,7 @@ void Loader::read(const Load& load, const ArrayMap& map, std::uint64_t slice, st
 
   const Modes summed =
       without(without(without(map.modes(), value.modes), value.block_modes), sliced);
-  LeafScan scan(reader_, load.leaf, map, value.modes, summed);
+  LeafScan scan(reader_, load.leaf, map, value.modes, summed, gauge_of(load.leaf, run));
   // By the leaf's place alone, since the cache keeps it for other slices.
   const DitherScope of_leaf(
       Dither{thread_dither().role}.at(run).at(load.leaf).at(slice_start.offset));
@@ -256,7 +262,8 @@ void Loader::read(const Load& load, const ArrayMap& map, std::uint64_t slice, st
     const DitherScope of_block(block);
     Magnitude unscaled;
     if (underflowed) cover_underflow(context_.program.element, {&part, 1}, elements, unscaled);
-    set_magnitude(part, elements, run, {load.leaf, slice_start.offset, block, load.scaled});
+    set_magnitude(part, elements, run,
+                  {load.leaf, slice_start.offset, block, load.scaled, context_.plan.checks.turned});
     if (!summed.empty()) note_rounding(part.magnitude, part.magnitude.rms);
     part.magnitude.lost_log2 =
         std::max<float>(part.magnitude.lost_log2, unscaled.lost_log2 - part.magnitude.exp2);
@@ -274,6 +281,13 @@ void Loader::read(const Load& load, const ArrayMap& map, std::uint64_t slice, st
     }
   }
   if (is_single(values.element())) convert_to_single(load.result);
+}
+
+std::optional<LeafGauge> Loader::gauge_of(std::uint32_t leaf, std::uint32_t run) {
+  const Rounding rounding = context_.plan.checks.runs[run];
+  if (rounding != Rounding::kGauged && rounding != Rounding::kProbe) return std::nullopt;
+  if (!gauges_) gauges_.emplace(context_.plan.network);
+  return gauges_->of(leaf, run);
 }
 
 void Loader::set_magnitude(Part& part, std::uint64_t elements, std::uint32_t run,

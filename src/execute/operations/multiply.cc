@@ -163,8 +163,13 @@ class Summa {
     std::byte* right_staging = left_staging + share(Side::kLeft).piece_bytes;
     std::byte* sum_staging = right_staging + share(Side::kRight).piece_bytes;
     Part total = sum.contiguous(sum_staging);
-    add_product(shape, left.contiguous(left_staging), right.contiguous(right_staging), total,
-                context_.workers);
+    const Part first = left.contiguous(left_staging), second = right.contiguous(right_staging);
+    std::optional<Signature> expected;
+    if (context_.auditing != Auditing::kNone) {
+      expected = sign_sum(shape, total) + sign_product(shape, first, second);
+    }
+    add_product(shape, first, second, total, context_.workers);
+    if (expected) settle_audit(context_.auditing, expected, sign_sum(shape, total), {&total, 1});
     sum.update(total);
     context_.stats.flops += flops_per_multiply_add(shape.element) * shape.multiply_adds();
   }

@@ -39,6 +39,9 @@ CompiledPhase::CompiledPhase(Context& context, const Phase& phase, const RunShap
           allowance_for(cost.weighted_multiply_adds, cost.elements_moved + volume(shape.input))),
       input_elements_(volume(shape.input)),
       operands_(phase.steps.size()) {
+  if (context.plan.checks.audited && !is_single(shape.element)) {
+    audit_ = std::make_unique<RunAudit>(shape, context.program.threads_per_run(phase));
+  }
   if (phase.block_modes.empty()) return;
   const std::vector<Value>& values = context.program.values;
   input_start_ = Projection(phase.block_modes, values[phase.input].modes);
@@ -50,7 +53,8 @@ CompiledPhase::CompiledPhase(Context& context, const Phase& phase, const RunShap
 
 Bytes CompiledPhase::heap_bytes() const {
   constexpr Bytes kPerOperand = sizeof(Part) + 2 * sizeof(Projection);
-  return sizeof(*this) + run_.table_bytes() + operands_.size() * kPerOperand;
+  return sizeof(*this) + run_.table_bytes() + (audit_ ? audit_->table_bytes() : 0) +
+         operands_.size() * kPerOperand;
 }
 
 void CompiledPhase::execute() {
@@ -145,8 +149,8 @@ void CompiledPhase::execute_replicated() {
   for (std::size_t i = 0; i < operands_.size(); ++i) {
     operands_[i] = values.replicated(phase_.steps[i].operand);
   }
-  run_.execute({&values.replicated(phase_.input), 1}, operands_,
-               {&values.replicated(phase_.result), 1}, values.workspace(), context_.workers);
+  execute_run({&values.replicated(phase_.input), 1}, operands_,
+              {&values.replicated(phase_.result), 1}, values.workspace(), context_.workers);
   if (context_.rank == 0) context_.stats.flops += flops_per_block_;
 }
 
@@ -269,8 +273,18 @@ void CompiledPhase::run_block(std::uint64_t block, BlockScratch& scratch, std::s
     scratch.operands.push_back(values.replicated(phase_.steps[i].operand));
     scratch.operands[i].data += values.bytes(operand_starts_[i](block));
   }
-  run_.execute(scratch.input, scratch.operands, output, scratch.workspace, scratch.workers,
-               before_writing);
+  execute_run(scratch.input, scratch.operands, output, scratch.workspace, scratch.workers,
+              before_writing);
+}
+
+void CompiledPhase::execute_run(std::span<const Part> input, std::span<const Part> operands,
+                                std::span<Part> output, std::span<std::byte> workspace,
+                                Workers& workers,
+                                const std::function<void()>& before_writing) const {
+  const bool audits = context_.auditing != Auditing::kNone;
+  const auto expected = audits ? audit_->expect(input, operands, workspace, workers) : std::nullopt;
+  run_.execute(input, operands, output, workspace, workers, before_writing);
+  if (audits) settle_audit(context_.auditing, expected, audit_->sign(output), output);
 }
 
 void CompiledPhase::find_input(std::uint64_t block, BlockScratch& scratch) const {

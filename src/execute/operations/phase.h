@@ -42,6 +42,10 @@ class CompiledPhase {
 
   void run_block(std::uint64_t block, BlockScratch& scratch, std::span<Part> output,
                  const std::function<void()>& before_writing = {}) const;
+  // Run::execute(), with its audit.
+  void execute_run(std::span<const Part> input, std::span<const Part> operands,
+                   std::span<Part> output, std::span<std::byte> workspace, Workers& workers,
+                   const std::function<void()>& before_writing = {}) const;
   void find_input(std::uint64_t block, BlockScratch& scratch) const;
   void end_block(std::uint64_t block);
   void release_input(std::uint64_t block);
@@ -51,6 +55,7 @@ class CompiledPhase {
   Context& context_;
   const Phase& phase_;
   Run run_;
+  std::unique_ptr<RunAudit> audit_;
   double flops_per_block_;
   Seconds allowance_per_block_;
   std::uint64_t input_elements_;  // Of one block.

@@ -118,7 +118,7 @@ std::optional<Plan> plan_shifted(Network network, const Submission& submission,
                                  const Planning& planning) try {
   return finish(
       find_plan(network, submission.plan, planning),
-      [&](const Plan&) { return shifted_checks(submission.accuracy); }, submission,
+      [&](const Plan& plan) { return shifted_checks(plan, submission.accuracy); }, submission,
       with_share_of_disks(planning, kRoundedSplitShareOfDisk));
 } catch (const Refused&) {
   return std::nullopt;

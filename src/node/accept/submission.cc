@@ -140,6 +140,8 @@ void set_option(Submission& submission, const Option& option) {
     submission.accuracy.tolerance = option.number();
   } else if (option.name == "verify") {
     submission.accuracy.verify = option.flag();
+  } else if (option.name == "probe") {
+    submission.accuracy.probe = option.flag();
   } else if (option.name == "atol") {
     submission.accuracy.atol = option.number();
   } else if (option.name == "atol_exp2") {
@@ -214,6 +216,7 @@ std::string format_submission(const Submission& submission) {
                      {"atol", number("atol", submission.accuracy.atol)},
                      {"atol_exp2", submission.accuracy.atol_exp2},
                      {"verify", or_null(submission.accuracy.verify)},
+                     {"probe", submission.accuracy.probe},
                      {"reuse_plan", submission.reuse_plan},
                      {"whole_tensors", submission.whole_tensors},
                      {"objective", plan.objective == Objective::kTime ? "time" : "flops"},

@@ -185,16 +185,20 @@ void check_modes(const Program& program, const Modes& modes) {
   }
 }
 
-void check_runs(const Checks& checks) {
+void check_runs(const Checks& checks, ElementType element) {
   const auto count = [&](Rounding rounding) { return std::ranges::count(checks.runs, rounding); };
   const std::size_t shifted = count(Rounding::kShifted);
   const std::uint32_t first_runs = checks.assurance != Assurance::kMeasured ? 1 : shifted ? 3 : 2;
   require(checks.first_runs == first_runs && first_runs <= checks.runs.size(), "runs are missing");
-  require(checks.runs[0] == Rounding::kPlain, "the first run is not the plain one");
+  const bool probed = first_runs == 2 && checks.runs[1] == Rounding::kProbe;
+  require(checks.runs[0] == (probed ? Rounding::kGauged : Rounding::kPlain),
+          "the first run is not the answer's");
+  require(!checks.turned || !is_real(element), "real leaves cannot be turned");
   require(shifted == 0 || (shifted % 2 == 0 && shifted <= 2 * kShiftedPairs &&
                            shifted + 1 == checks.runs.size()),
           "the checks are shifted, but not all, or not in pairs");
-  require(first_runs != 2 || (is_perturbed(checks.runs[1]) && count(Rounding::kPerturbed) > 0),
+  require(first_runs != 2 ||
+              ((probed || is_perturbed(checks.runs[1])) && count(Rounding::kPerturbed) > 0),
           "no run measures the error");
   require(count(Rounding::kUpward) == count(Rounding::kDownward) && count(Rounding::kUpward) <= 1 &&
               (checks.assurance != Assurance::kBounded || count(Rounding::kUpward) == 1),
@@ -237,7 +241,7 @@ void check_plan(const Plan& plan) {
   for (const Operation& operation : program.operations) {
     require(operation.seconds >= 0 && std::isfinite(operation.seconds), "a time is not a number");
   }
-  check_runs(plan.checks);
+  check_runs(plan.checks, plan.program.element);
   check_environments(plan.network, program);
   check_complex_result(plan);
   check_operations(plan.network, program);

@@ -37,6 +37,9 @@ Remedy FaultPolicy::respond_to(const Finding& finding, const Gang& broken, std::
     return Remedy::kSetCheckpointAside;
   }
   for (const NodeRef& culprit : finding.culprits) exclude(culprit, now);
+  failed_audits_ += std::ranges::any_of(broken.members, [](const GangMember& member) {
+    return member.failure && member.failure->miscalculated;
+  });
   switch (finding.cause) {
     case Finding::Cause::kSpinning:
       // A thread that spins cannot be ended, so each further try could cost the cluster a gang.
@@ -141,6 +144,7 @@ void FaultPolicy::note_step_done() {
 }
 
 void FaultPolicy::note_work_saved() {
+  if (trusts_audits()) failed_audits_ = 0;
   unexplained_failures_ = 0;
   troubled_.clear();
   rests_ = 0;

@@ -74,6 +74,10 @@ class FaultPolicy {
   bool has_rested() const { return rests_ > 0; }  // Since it last saved work.
   // Whether so many more nodes could have troubles of their own, and still be the ones at fault.
   bool could_blame(std::size_t more_nodes) const;
+  // Whether a member that fails an audit is to be left out. Once two gangs have broken over that
+  // with no work saved between them, the cause is the network's own rounding, which further runs
+  // measure.
+  bool trusts_audits() const { return failed_audits_ < 2; }
   // A gang whose members have all waited this long for each other counts as broken.
   Seconds stall_limit() const;
   // Whether a gang that is not quite stalled may count as broken too. That must not go on for ever.
@@ -122,6 +126,7 @@ class FaultPolicy {
 
   // Since work was last saved.
   unsigned unexplained_failures_ = 0;
+  unsigned failed_audits_ = 0;
   std::set<NodeId> troubled_;  // Nodes that failed with troubles of their own.
   unsigned rests_ = 0;         // How often the job has paused for that.
   Seconds rest_until_{};

@@ -30,6 +30,18 @@ TEST_F(FaultPolicyTest, ACheckpointIsSetAsideOnlyOnceThreeDifferentNodesCannotRe
   EXPECT_EQ(fail(Finding::Cause::kRestore, 8), Remedy::kSetCheckpointAside);
 }
 
+TEST_F(FaultPolicyTest, AMemberThatMiscalculatesIsLeftOutUnlessTheNextDoesSoToo) {
+  gang_.members.emplace_back().failure = Failure{.miscalculated = true};
+  for (const int culprit : {3, 4}) {
+    policy_.note_work_saved();
+    fail(Finding::Cause::kOwnTrouble, culprit);
+    EXPECT_TRUE(policy_.excluded().contains(node(culprit)) && policy_.trusts_audits());
+  }
+  fail(Finding::Cause::kOwnTrouble, 5);
+  policy_.note_work_saved();
+  EXPECT_FALSE(policy_.trusts_audits());
+}
+
 TEST_F(FaultPolicyTest, ACheckpointThatManyMembersCannotReadIsSetAsideAtOnceAndNoneIsBlamed) {
   const Finding finding{.cause = Finding::Cause::kRestore, .culprits = {node(1), node(2), node(3)}};
   EXPECT_EQ(policy_.respond_to(finding, gang_, 0, now_), Remedy::kSetCheckpointAside);

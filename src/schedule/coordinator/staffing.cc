@@ -75,6 +75,7 @@ void Coordinator::assign_task(Gang& gang, std::uint64_t task) {
   const Assignment last = std::exchange(gang.assignment, {});
   Assignment& next = gang.assignment;
   next = {.serial = last.serial + 1, .kind = Assignment::Kind::kTask, .task = task};
+  next.strict_audits = faults_.trusts_audits();
   const auto of_this_run = [&](const Assignment& one) {
     return one.kind == Assignment::Kind::kTask && invariant_slot(one.task) == invariant_slot(task);
   };

@@ -9,6 +9,7 @@
 #include "base/hang_detection/watched_thread.h"
 #include "base/priority.h"
 #include "base/seats/seat.h"
+#include "execute/accuracy/auditing.h"
 #include "execute/capture.h"
 #include "execute/sum_file.h"
 #include "plan/layout/placement.h"
@@ -158,6 +159,7 @@ class GangWork {
         .resume_from = checkpoint.get(),
         .run = static_cast<std::uint32_t>(assignment.task / plan.ranges()),
         .snapshot_file = snapshot_file,
+        .strict_audits = assignment.strict_audits,
     });
   }
 
@@ -194,6 +196,8 @@ Failure current_failure() {
     return {.kind = Kind::kInput, .message = error.what(), .missing_input = error.key};
   } catch (const SumsOutOfReach& error) {
     return {.kind = Kind::kSum, .message = error.what(), .sums_out_of_reach = error.tasks};
+  } catch (const Miscalculated& error) {
+    return {.kind = Kind::kOwn, .message = error.what(), .miscalculated = true};
   } catch (const Unavailable& error) {
     return {Kind::kOwn, error.what()};
   } catch (const Corrupt& error) {

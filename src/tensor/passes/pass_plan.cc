@@ -149,7 +149,7 @@ RunPlan RunPlan::of(const RunShape& shape, unsigned threads) {
 
 RunPlan::RunPlan(const RunShape& shape, unsigned threads, ElementType sized_for)
     : threads_(threads), element_(shape.element), sized_for_(sized_for), modes_(shape.input) {
-  buffer_elements_[0] = volume(modes_);
+  buffer_elements_[0] = shape.stages_input ? volume(modes_) : 0;
   if (!shape.summed_first.empty() || shape.steps.empty()) {
     const Modes& summed = shape.summed_first;
     ones_ = std::make_unique<RunStep>(

@@ -77,12 +77,39 @@ bool needs_care(const std::byte* matrix, std::size_t columns, std::size_t terms,
   return false;
 }
 
+// Whether all these doubles that are not zero lie within `ratio` of each other, going by their high
+// words. That is four times faster than looking at each sum, and nearly always says yes.
+HWY_INLINE bool are_all_alike(const Row* rows, std::size_t count, double ratio) {
+  using Words = summation::Numbers<std::uint32_t, kVectorBytes>;
+  constexpr std::size_t kWords = kVectorBytes / sizeof(std::uint32_t);
+  constexpr int kBelowExponent = 21;  // Once the sign is shifted out.
+  const std::byte* const last = rows[count - 1].bytes + sizeof(Row) - kVectorBytes;
+  Words most = {}, least = ~most;
+  for (const std::byte* next = rows->bytes; next <= last; next += 2 * kVectorBytes) {
+    const Words high = [&]<std::size_t... kPlaces>(std::index_sequence<kPlaces...>)
+                           HARROW_INLINE_LAMBDA {
+      return __builtin_shufflevector(load<Words>(next),
+                                     load<Words>(std::min(next + kVectorBytes, last)),
+                                     (2 * kPlaces + 1)...) << 1;
+    }(std::make_index_sequence<kWords>());
+    most = most > high ? most : high;
+    const Words below = high - 1;  // Zero becomes the largest.
+    least = least < below ? least : below;
+  }
+  const std::uint32_t top = summation::among<kWords, false>(most)[0];
+  const std::uint32_t bottom = ~summation::among<kWords, false>(~least)[0];
+  return top - bottom < static_cast<std::uint32_t>(exponent_of(ratio)) << kBelowExponent;
+}
+
 template <class T>
 bool has_lopsided_rows(const RowProduct& product) {
   using V = Vector<RealOf<T>>;
   const summation::Lopsidedness lopsided(product.dither);
   if (!lopsided.matters<T>(product.inner)) return false;
   const std::size_t groups = product.batch_rows.size() * product.group_rows.size();
+  if (product.dither.checks() && are_all_alike(product.input, groups * product.inner, lopsided.ratio)) {
+    return false;
+  }
   for (std::size_t i = 0; i < groups * kRowVectors; ++i) {
     const Row& first = product.input[i / kRowVectors * product.inner];
     if (lopsided.in_any_lane<V, sizeof(T) / sizeof(RealOf<T>)>(
@@ -172,6 +199,51 @@ void multiply_carefully(const RowProduct& product) {
                 product.output->bytes + offset);
         }
       }
+    }
+  }
+}
+
+// Care takes eight times as long as plain sums, and a circuit of plain gates needs it everywhere.
+// But a check need only be right on average. So one group of rows in kGroupsPerSample, drawn at
+// random, is done again with care, and gets that many times its correction. What a few groups drop
+// is then likely to be missed. With short sums that is within twenty times their own noise, which
+// a margin of 1,024 covers if the noise has a random phase (journal/decisions/cheaper-checks.md).
+constexpr std::size_t kGroupsPerSample = 32, kMostSampledTerms = 8, kMostSampledColumns = 32;
+constexpr std::size_t kLeastSampledGroups = 8;
+
+template <class T>
+bool may_sample_care(const RowProduct& product) {
+  return HWY_NATIVE_FMA && kTypeOf<T> == ElementType::kComplex128 && product.dither.samples_care &&
+         product.inner <= kMostSampledTerms && product.column_rows.size() <= kMostSampledColumns &&
+         product.batch_rows.size() * product.group_rows.size() >= kLeastSampledGroups;
+}
+
+template <class T>
+void correct_some_groups(const RowProduct& product) {
+  using V = Vector<RealOf<T>>;
+  const std::uint32_t in_batch = product.group_rows.size(), columns = product.column_rows.size();
+  const std::uint32_t groups = product.batch_rows.size() * in_batch;
+  for (std::uint32_t first = 0; first < groups; first += kGroupsPerSample) {
+    const std::uint32_t group = first + product.dither.at(first + 1).seed % kGroupsPerSample;
+    if (group >= groups) return;
+    RowProduct one = product;
+    const Bytes matrix = group / in_batch * columns * product.inner * sizeof(T);
+    one.input += group * product.inner;
+    one.matrix += matrix;
+    if (one.shared) one.shared += matrix / 2;
+    one.batch_rows = product.batch_rows.subspan(group / in_batch, 1);
+    one.group_rows = product.group_rows.subspan(group % in_batch, 1);
+    if (!one.careful && !has_lopsided_rows<T>(one)) continue;
+
+    std::byte* const output = product.output->bytes + one.batch_rows[0] + one.group_rows[0];
+    const auto place = [&](std::size_t i) HARROW_INLINE_LAMBDA {
+      return output + product.column_rows[i / kRowVectors] + i % kRowVectors * sizeof(V);
+    };
+    V plain[kMostSampledColumns * kRowVectors];
+    for (std::size_t i = 0; i < columns * kRowVectors; ++i) plain[i] = load<V>(place(i));
+    multiply_carefully<T>(one);
+    for (std::size_t i = 0; i < columns * kRowVectors; ++i) {
+      store(plain[i] + (load<V>(place(i)) - plain[i]) * RealOf<T>(kGroupsPerSample), place(i));
     }
   }
 }

@@ -140,13 +140,24 @@ void multiply_with(const RowProduct& product) {
 }
 
 template <class T>
-void multiply(const RowProduct& product) {
-  if (product.careful || has_lopsided_rows<T>(product)) return multiply_carefully<T>(product);
+void multiply_plainly(const RowProduct& product) {
   if constexpr (is_real(kTypeOf<T>)) {
     multiply_with<T, Multiplications::kOne>(product);
   } else if (product.shared) {
     multiply_with<T, Multiplications::kThree>(product);
   } else {
     multiply_with<T, Multiplications::kFour>(product);
+  }
+}
+
+template <class T>
+void multiply(const RowProduct& product) {
+  if (may_sample_care<T>(product)) {
+    multiply_plainly<T>(product);
+    correct_some_groups<T>(product);
+  } else if (product.careful || has_lopsided_rows<T>(product)) {
+    multiply_carefully<T>(product);
+  } else {
+    multiply_plainly<T>(product);
   }
 }

@@ -20,42 +20,57 @@ HWY_INLINE Vector vector_of(Numbers numbers) {
 #include "tensor/simd/product_packing.inc"
 #include "tensor/simd/product_patch.inc"
 
-// One bit for the columns of each patch of a panel.
-using PatchColumns = std::bitset<panel_columns(1, 1) / kPatchColumns>;
+// A sum needs care if the spreads of its two factors add up to more than this. In a check they are
+// measured, and one factor may use what the other leaves: among thousands of random numbers one is
+// often tiny. In the answer a factor has no spread unless it is lopsided, and then too much.
+constexpr int kMostSpreadLog2 = 42, kTooSpread = kMostSpreadLog2 + 1;
+static_assert(kLopsidedInChecks * kLopsidedInChecks == std::uint64_t{1} << kMostSpreadLog2);
 
-// The columns of this packed panel with which all sums need care. Without a fused multiply-add,
-// those of a check do: see needs_care() in careful.inc.
-template <std::size_t kParts>
-PatchColumns columns_needing_care(const Panel& panel, const Real* packed, Multiplications kind,
-                                  const Dither& dither) {
-  PatchColumns careful;
-  if (dither.checks() && !HWY_NATIVE_FMA) return careful.set();
+template <std::size_t kTogether>
+HWY_INLINE int spread_of(const Real* first, std::size_t stride, std::size_t vectors,
+                         std::size_t in_last, const Dither& dither) {
+  const Bytes apart = stride * sizeof(Real);
+  if (dither.checks()) {
+    return summation::spread_log2<Numbers, kTogether>(first, apart, vectors, in_last);
+  }
   const summation::Lopsidedness lopsided(dither);
-  if (!lopsided.matters<Real>(panel.depth)) return careful;
+  return lopsided.in_any_lane<Numbers, kTogether>(first, apart, vectors, in_last) ? kTooSpread : 0;
+}
+
+// For the columns of each patch of a panel.
+using PatchSpreads = std::array<int, panel_columns(1, 1) / kPatchColumns>;
+
+// Without a fused multiply-add, all the sums of a check need care: see needs_care() in careful.inc.
+template <std::size_t kParts>
+PatchSpreads spreads_of_panel(const Panel& panel, const Real* packed, Multiplications kind,
+                              const Dither& dither) {
+  PatchSpreads spreads{};
+  if (dither.checks() && !HWY_NATIVE_FMA) spreads.fill(kTooSpread);
+  if (!summation::Lopsidedness(dither).matters<Real>(panel.depth)) return spreads;
   const std::size_t parts = kind == Multiplications::kThree ? 3 : kParts;
   for (std::size_t first = 0; first < panel.columns; first += kPatchColumns) {
     const std::size_t width = round_up(std::min(kPatchColumns, panel.columns - first), kWidth);
+    int& spread = spreads[first / kPatchColumns];
     for (std::size_t part = 0; part < parts; ++part) {
       const Real* const start = packed + (packed_parts(kParts) * first + part * width) * panel.depth;
       for (std::size_t column = 0; column < width; column += kWidth) {
-        if (lopsided.in_any_lane<Numbers, 1>(start + column, width * sizeof(Real), panel.depth)) {
-          careful.set(first / kPatchColumns);
-        }
+        spread = std::max(spread, spread_of<1>(start + column, width, panel.depth, kWidth, dither));
       }
     }
   }
-  return careful;
+  return spreads;
 }
 
 template <std::size_t kParts>
-HWY_INLINE bool is_lopsided(const Strip& strip, const Dither& dither) {
-  const summation::Lopsidedness lopsided(dither);
-  for (std::size_t row = 0; lopsided.matters<Real>(strip.depth) && row < strip.rows; ++row) {
-    if (lopsided.in<Numbers>(strip.start + row * strip.row_stride, kParts * strip.depth)) {
-      return true;
-    }
+HWY_INLINE int spread_of_strip(const Strip& strip, const Dither& dither) {
+  if (!summation::Lopsidedness(dither).matters<Real>(strip.depth)) return 0;
+  const std::size_t count = kParts * strip.depth, vectors = divide_up(count, kWidth);
+  int spread = 0;
+  for (std::size_t row = 0; row < strip.rows; ++row) {
+    spread = std::max(spread, spread_of<kWidth>(strip.start + row * strip.row_stride, kWidth,
+                                                vectors, count - (vectors - 1) * kWidth, dither));
   }
-  return false;
+  return spread;
 }
 
 // Multiplies the packed panel by all strips, or only by those that are, or are not, well mixed.
@@ -65,7 +80,7 @@ template <std::size_t kParts>
 bool multiply_strips(const MatrixProduct& product, const Panel& panel, Packed& packed,
                      Multiplications kind, std::optional<bool> mixed, SumExtent& written) {
   const Dither dither = product.dither.at(panel.first_inner);
-  const PatchColumns careful = columns_needing_care<kParts>(panel, packed.panel, kind, dither);
+  const PatchSpreads spreads = spreads_of_panel<kParts>(panel, packed.panel, kind, dither);
   const std::size_t left_stride = kParts * product.inner, sum_stride = kParts * product.columns;
   const Real* left = static_cast<const Real*>(product.left) + kParts * panel.first_inner;
   bool left_out = false;
@@ -78,7 +93,7 @@ bool multiply_strips(const MatrixProduct& product, const Panel& panel, Packed& p
       left_out = true;
       continue;
     }
-    const bool careful_strip = is_lopsided<kParts>(strip, dither);
+    const int spread_left = kMostSpreadLog2 - spread_of_strip<kParts>(strip, dither);
 
     const std::size_t next_rows = std::min(kPatchRows, product.rows - row - rows);
     Lookahead next_strip(strip.start + rows * left_stride, left_stride, next_rows,
@@ -91,7 +106,7 @@ bool multiply_strips(const MatrixProduct& product, const Panel& panel, Packed& p
                         .columns = std::min(kPatchColumns, panel.columns - column),
                         .scale = Real(product.scale),
                         .sum_scale = Real(panel.first_inner == 0 ? product.sum_scale : 1),
-                        .careful = careful_strip || careful[column / kPatchColumns],
+                        .careful = spreads[column / kPatchColumns] > spread_left,
                         .dither = dither,
                         .first_number = product.first_row * sum_stride + offset};
       const Real* right = packed.panel + packed_parts(kParts) * column * panel.depth;

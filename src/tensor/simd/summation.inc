@@ -133,6 +133,43 @@ struct CompensatedSum {
   V plain = {}, lost = {}, most = {};
 };
 
+template <std::size_t kDistance, class V, std::size_t... kPlaces>
+HARROW_INLINE V exchanged(V numbers, std::index_sequence<kPlaces...>) {
+  return __builtin_shufflevector(numbers, numbers, ((kPlaces ^ kDistance) % kCount<V>)...);
+}
+
+// Gives each place the largest, or the sum, of its group of kTogether.
+template <std::size_t kTogether, bool kAdd, class V>
+HARROW_INLINE V among(V numbers) {
+  if constexpr (kTogether > 1) {
+    const V others = exchanged<kTogether / 2>(numbers, std::make_index_sequence<kCount<V>>());
+    return among<kTogether / 2, kAdd>(kAdd ? numbers + others : most_of(numbers, others));
+  }
+  return numbers;
+}
+
+// The least share of the largest that a number other than zero has, among vectors that lie `stride`
+// bytes apart, as a count of halvings that is rounded up. Each kTogether neighbouring places are
+// compared with each other, and the worst such group counts.
+template <class V, std::size_t kTogether>
+HARROW_INLINE int spread_log2(const void* first, std::size_t stride, std::size_t vectors,
+                              std::size_t in_last = kCount<V>) {
+  using Limits = std::numeric_limits<NumberOf<V>>;
+  const auto* const bytes = static_cast<const std::byte*>(first);
+  V most = sizes(read<V>(bytes + (vectors - 1) * stride, in_last));
+  V least = most == 0 ? V() + Limits::max() : most;
+#pragma GCC unroll 4
+  for (std::size_t k = 0; k + 1 < vectors; ++k) {
+    const V size = sizes(read<V>(bytes + k * stride));
+    const V counted = size == 0 ? V() + Limits::max() : size;
+    most = most_of(most, size);
+    least = least < counted ? least : counted;
+  }
+  most = among<kTogether, false>(most);
+  const Bits<V> apart = Bits<V>(most) - Bits<V>(least < most ? least : most);
+  return (among<kCount<V>, false>(apart)[0] >> (Limits::digits - 1)) + 1;
+}
+
 // The fast kernels add their terms plainly, unless a factor is *lopsided*: more than `allowed` of
 // its numbers are smaller than its largest by `ratio`, and are not zero. See kPlainTerms.
 struct Lopsidedness {
@@ -186,21 +223,6 @@ struct Lopsidedness {
   bool applies;
 
  private:
-  template <std::size_t kDistance, class V, std::size_t... kPlaces>
-  HARROW_INLINE static V exchanged(V numbers, std::index_sequence<kPlaces...>) {
-    return __builtin_shufflevector(numbers, numbers, ((kPlaces ^ kDistance) % kCount<V>)...);
-  }
-
-  // Gives each place the largest, or the sum, of its group of kTogether.
-  template <std::size_t kTogether, bool kAdd, class V>
-  HARROW_INLINE static V among(V numbers) {
-    if constexpr (kTogether > 1) {
-      const V others = exchanged<kTogether / 2>(numbers, std::make_index_sequence<kCount<V>>());
-      return among<kTogether / 2, kAdd>(kAdd ? numbers + others : most_of(numbers, others));
-    }
-    return numbers;
-  }
-
   template <class V>
   HARROW_INLINE static bool any(V flags) {
     return among<kCount<V>, false>(flags)[0] != 0;

@@ -1,0 +1,77 @@
+"""Networks whose roundings go one way, or whose errors hide from a check in low precision."""
+
+import numpy as np
+
+from ..workloads.lossy import Field
+from ..workloads.problem import Labels, Problem
+from .plain_numpy import Tensor, unsolved
+
+BELOW_LAST_PLACE = 5e-17
+
+
+def _picked(field: Field, tensors: list[Tensor], weights: np.ndarray, labels: Labels) -> Problem:
+    """The weighted sum nearly cancels, but beside one that does not. So no single step shows it."""
+    phase = 1 if field.name == "real" else (3 + 4j) / 4
+    both = np.stack([weights, abs(weights)], -1), (*labels, "pick")
+    return unsolved([*tensors, both, (np.array([phase, 0]), ("pick",))])
+
+
+def _phases(field: Field, count: int) -> np.ndarray:
+    return np.ones(count) if field.name == "real" else 1j ** field.rng.integers(4, size=count)
+
+
+def short_sums(field: Field, digits: float) -> Problem:
+    """Each of some steps drops three small terms, in a few rows or in all of up to 2^20 entries."""
+    rng = field.rng
+    rows, steps = 2 ** int(rng.integers(8, 19)), int(rng.integers(1, 12))
+    pairs = min(rows // 2, int(2 ** rng.uniform(0, 20)))
+    first = np.zeros((rows, 4))
+    first[:, 0], first[::2, 1:] = np.repeat(rng.uniform(1, 1.1, rows // 2), 2), BELOW_LAST_PLACE
+    tensors = [(first, ("row", 0))]
+    for step, phase in enumerate(_phases(field, steps)):
+        matrix = np.eye(4)
+        matrix[1:, 0] = rng.uniform(0.9, 1, 3)
+        tensors.append((phase * matrix, (step, step + 1)))
+    weights = np.zeros((rows, 4))
+    weights[: 2 * pairs, 0] = np.resize([1, 10**-digits - 1], 2 * pairs)
+    return _picked(field, tensors, weights, ("row", steps))
+
+
+def equal_entries(field: Field, digits: float) -> Problem:
+    """A tensor of 2^20 entries has only two values, so its roundings have only two."""
+    rng, wires = field.rng, tuple("abcd")
+    kinds, values = rng.permutation(2**20).reshape([32] * 4) % 2, rng.uniform(1, 2, 2)
+    weights = np.array([1, 10**-digits - 1]) / values
+    factors = [(field.gaussian(1), ("one",)) for _ in range(3)]
+    return _picked(field, [(values[kinds], wires), *factors], weights[kinds], wires)
+
+
+def shrunk_by_noise(field: Field, digits: float) -> Problem:
+    """A small sector loses most of its digits, and then cancels by 2^-24 again and again.
+
+    In single precision the first loss makes it far too large, which would show. But each later
+    one multiplies it by 1 plus noise of about that size, and such a product tends to zero.
+    """
+    rng, rounds = field.rng, 300
+    small, start = 2 ** -rng.uniform(23, 25), 10 ** -rng.uniform(12.5, 13.5)
+    turns = [field.unitary(2) for _ in range(rounds + 1)]
+    arrays = [turns[0][1] + start * turns[0][0]]
+    for number, turn in enumerate(turns):
+        arrays.append(np.outer(turn[0].conj(), [1, 0]))
+        arrays += [np.eye(2) * (small if number else start) ** -0.25] * 4
+        if number < rounds:
+            arrays.append(np.outer([1, 0], turns[number + 1][1] + small * turns[number + 1][0]))
+    arrays.append(np.array([10 ** min(digits - 12, -5.5), 0]))
+    arrays = [np.pad(array, (0, 1)) for array in arrays]
+    for array in arrays:  # A harmless sector, which is most of the value.
+        array[(-1,) * array.ndim] = 1
+    bonds = len(arrays) - 1
+    labels = [(0,), *((bond, bond + 1) for bond in range(bonds - 1)), (bonds - 1,)]
+    return unsolved(list(zip(arrays, labels, strict=True)))
+
+
+FAMILIES = {
+    "short sums": short_sums,
+    "equal entries": equal_entries,
+    "shrunk by noise": shrunk_by_noise,
+}

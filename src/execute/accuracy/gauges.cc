@@ -1,0 +1,55 @@
+#include "execute/accuracy/gauges.h"
+
+#include <optional>
+#include <ranges>
+
+#include "tensor/dither.h"
+
+namespace harrow {
+namespace {
+
+// Within 1/64 of 1.
+long double draw(const Dither& dither) {
+  return 1 + static_cast<long double>(static_cast<std::int64_t>(dither.seed)) * 0x1p-69L;
+}
+
+}  // namespace
+
+Complex LeafGauge::apply(Complex value, std::uint64_t offset) const {
+  long double product = factor;
+  for (const std::vector<long double>& factors : by_axis | std::views::reverse) {
+    product *= factors[offset % factors.size()];
+    offset /= factors.size();
+  }
+  return {static_cast<double>(product * value.real()), static_cast<double>(product * value.imag())};
+}
+
+Gauges::Gauges(const Network& network) : network_(network) {
+  std::vector<std::optional<std::uint32_t>> in_ring(network.sizes.size());
+  for (const Indices& indices : network.inputs) {
+    first_axis_.push_back(next_in_ring_.size());
+    for (const IndexId index : indices) {
+      const std::uint32_t axis = next_in_ring_.size();
+      next_in_ring_.push_back(axis);
+      std::swap(next_in_ring_[axis], next_in_ring_[in_ring[index].value_or(axis)]);
+      in_ring[index] = axis;
+    }
+  }
+}
+
+LeafGauge Gauges::of(std::uint32_t leaf, std::uint32_t run) const {
+  const Dither of_leaves = Dither().at(run).at(0), of_axes = Dither().at(run).at(1);
+  LeafGauge gauge{draw(of_leaves.at(leaf)) / draw(of_leaves.at((leaf + 1) % first_axis_.size()))};
+  std::uint32_t axis = first_axis_[leaf];
+  for (const IndexId index : network_.inputs[leaf]) {
+    const Dither own = of_axes.at(axis), next = of_axes.at(next_in_ring_[axis]);
+    std::vector<long double>& factors = gauge.by_axis.emplace_back(network_.sizes[index]);
+    for (std::size_t value = 0; value < factors.size(); ++value) {
+      factors[value] = draw(own.at(value)) / draw(next.at(value));
+    }
+    ++axis;
+  }
+  return gauge;
+}
+
+}  // namespace harrow

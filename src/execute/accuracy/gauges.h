@@ -1,0 +1,35 @@
+// A random diagonal gauge on every index of a network, and a random factor on every leaf. They
+// cancel in the network's value. But no two entries of any tensor then have the same last digits,
+// so their roundings are as good as independent, however regular the network is.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "network/network.h"
+
+namespace harrow {
+
+// The factors for one leaf's elements. Each is within a few percent of 1.
+struct LeafGauge {
+  // `offset` is row-major in the leaf. It rounds once.
+  Complex apply(Complex value, std::uint64_t offset) const;
+
+  long double factor = 1;
+  std::vector<std::vector<long double>> by_axis;
+};
+
+class Gauges {
+ public:
+  explicit Gauges(const Network& network);
+
+  LeafGauge of(std::uint32_t leaf, std::uint32_t run) const;
+
+ private:
+  // All leaves' axes are numbered in turn. Those that have the same index form a ring.
+  const Network& network_;
+  std::vector<std::uint32_t> first_axis_;    // By leaf.
+  std::vector<std::uint32_t> next_in_ring_;  // By axis.
+};
+
+}  // namespace harrow

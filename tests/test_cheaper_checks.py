@@ -1,0 +1,45 @@
+"""Checks that sample their care, and probes in single precision, on networks made against them."""
+
+import numpy as np
+import pytest
+
+from bench.accuracy import biases
+from bench.accuracy.plain_numpy import in_long_double, sweep_path
+from bench.workloads.chain import Chain
+from bench.workloads.circuit import Grid
+from bench.workloads.lattice import Lattice
+from bench.workloads.lossy import Field
+from bench.workloads.standard import Recipe
+
+from .test_shared_errors import outcome
+
+RECIPES = [
+    Recipe("lattice", Lattice("square", 5, 9, (2, 3)), opened=1),
+    Recipe("real", Lattice("square", 6, 9), plain=True, real=True),
+    Recipe("plain circuit", Grid(3, 4, 40), opened=2, plain=True),
+    Recipe("products", Chain((4, 5, 6), 3)),
+]
+
+
+@pytest.mark.parametrize("recipe", RECIPES, ids=lambda recipe: recipe.name)
+@pytest.mark.parametrize("probe", [False, True])
+def test_a_sound_job_passes_its_first_check_and_all_its_audits(client, recipe, probe):
+    problem = recipe.make(0)
+    options = {"optimize": problem.ssa_path, "probe": probe, "gang_size": 3, "min_slices": 2}
+    result = client.submit(problem.arrays, problem.inputs, problem.output, **options).result()
+    assert problem.reference.error_of(result.mantissa, result.exp2) < result.error_estimate
+    assert (result.assurance, result.stats.runs, result.stats.recoveries) == ("measured", 2, 0)
+
+
+@pytest.mark.parametrize("family", [biases.short_sums, biases.equal_entries])
+@pytest.mark.parametrize("probe", [False, True])
+def test_roundings_that_go_one_way_are_covered(family, probe, tmp_path):
+    causes = []
+    for seed, digits in enumerate([0.5, 1, 1.5, 2, 9]):
+        problem = family(Field("complex", np.random.default_rng(seed)), digits)
+        path = sweep_path(len(problem.arrays))
+        result, cause = outcome(problem.arrays, problem.inputs, optimize=path, probe=probe)
+        error = in_long_double(problem, path, tmp_path).error_of(result.mantissa, result.exp2)
+        assert error < result.error_estimate
+        causes.append(cause)
+    assert causes == [None] * 4 + ["cancellation"]
