@@ -138,7 +138,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 
 One file for each bug that was found at or after `6b9627d`: who found it, how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
 L is lost data, V a ledger that stops or lies, W a wrong number, C a crash, a security hole or a valid job turned away, S a job that stands still, and T a fault of the tests.
-N marks one that was found while the others were being fixed. Those that are still open are in [the README](../README.md#known-issues).
+N marks one that was found while the others were being fixed. Those that are still open are in [the known issues](../docs/known-issues.md).
 
 | bug | what happened |
 |---|---|
