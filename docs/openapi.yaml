@@ -140,12 +140,20 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [nodes, cluster]
+                required: [nodes, cluster, files]
                 properties:
                   cluster:
                     type: string
                     description: Its name. A client that goes on to these nodes should send it in the header Harrow-Cluster. A host that has since joined another cluster then answers 503.
                   nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+                  files:
+                    type: object
+                    description: How many stored files need repair, as last counted.
+                    required: [under_copied, lost, misplaced]
+                    properties:
+                      under_copied: {type: integer, description: With one or two good copies on live nodes.}
+                      lost: {type: integer, description: With none. A node that comes back may bring one.}
+                      misplaced: {type: integer, description: With three that could be further apart.}
         "401": {$ref: "#/components/responses/Unknown"}
         "429": {$ref: "#/components/responses/Busy"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -597,12 +605,13 @@ components:
 
     Node:
       type: object
-      required: [id, address, host, pid, alive, draining, voter, etcd_pid, memory, threads, host_cores, rates, pinned,
+      required: [id, address, host, rack, pid, alive, draining, voter, etcd_pid, memory, threads, host_cores, rates, pinned,
                  disk_size, disk_room, disk_full, busy, jobs]
       properties:
         id: {type: string}
         address: {type: string}
         host: {type: string}
+        rack: {type: [string, "null"]}
         pid: {type: integer}
         alive: {type: boolean}
         draining: {type: boolean}

@@ -3,12 +3,19 @@
 `python -m tests.test_repair 5000` times it at that size.
 """
 
+import base64
 import collections
+import ctypes
+import itertools
+import shutil
+import ssl
 import sys
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import httpx
 import numpy as np
 
 import harrow
@@ -34,51 +41,94 @@ def check_results(jobs: list[harrow.Job]) -> None:
         np.testing.assert_array_equal(value, np.outer(vector(i), vector(i)))
 
 
-def lose_nodes(results: int, further_losses: int, gap_seconds: float) -> None:
-    """Of six nodes, the one that does not vote has a copy of every file. Four more join, and it is
-    lost. Once that is repaired, others are lost and replaced without waiting for any repair."""
-    with harrow.LocalCluster(6, "128MiB") as cluster, ThreadPoolExecutor(6) as pool:
-        client, homes = cluster.client(), cluster.directory / "nodes"
+def clone_results(cluster: harrow.LocalCluster, jobs: list[harrow.Job], times: int) -> list[str]:
+    """Stores each result again under new names, on its holders and in the ledger, far sooner than
+    so many jobs could run. Returns those names."""
+    voter = cluster.layout["nodes"][0]
+    member = next(Path(voter["data"]).rglob("cert.pem")).parent
+    tls = ssl.create_default_context(cafile=member / "trusted-ca.pem")
+    tls.load_cert_chain(member / "cert.pem", member / "key.pem")
+    ip, port = voter["address"].split(":")
 
-        def copies() -> collections.Counter:
-            files = homes.glob("*/data/store/blobs/*/*")
-            return collections.Counter(file.name for file in files if file.name in digests)
+    xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
+    xxh3.argtypes, xxh3.restype = [ctypes.c_char_p, *2 * [ctypes.c_uint64]], ctypes.c_uint64
+
+    def entry(name: str, record: bytes = b"") -> dict[str, str]:
+        """With the checksum that ends each of the ledger's values."""
+        key = f"jobs/blob/{name}/result".encode()
+        value = record + xxh3(record, len(record), xxh3(key, len(key), 0)).to_bytes(8, "little")
+        return {"key": base64.b64encode(key).decode(), "value": base64.b64encode(value).decode()}
+
+    names = []
+    url = f"https://{ip}:{int(port) + 1000}/v3/kv"
+    with httpx.Client(base_url=url, verify=tls, trust_env=False, timeout=60) as etcd:
+        for job in jobs:
+            clones = [f"{job.id}-{i}" for i in range(times)]
+            for folder in cluster.directory.glob(f"nodes/*/data/store/blobs/{job.id}"):
+                for clone in clones:
+                    shutil.copytree(folder, folder.with_name(clone))
+            (found,) = etcd.post("range", json={"key": entry(job.id)["key"]}).json()["kvs"]
+            record = base64.b64decode(found["value"])[:-8]
+            puts = [{"requestPut": entry(clone, record)} for clone in clones]
+            etcd.post("txn", json={"success": puts}).raise_for_status()
+            names += clones
+    return names
+
+
+def lose_nodes(files: int, further_losses: int, gap_seconds: float) -> None:
+    """One node of ten is lost with so many files, and then one is drained. After that others are
+    lost without waiting for any repair. Each is replaced at once."""
+    with harrow.LocalCluster(10, "64MiB") as cluster, ThreadPoolExecutor(6) as pool:
+        client, homes = cluster.client(), cluster.directory / "nodes"
+        host, numbers = client.nodes()[0].host, itertools.count(1)
+        victims = [node.id for node in client.nodes() if not node.voter]
+        jobs = list(pool.map(lambda i: store_result(client, i), range(40)))
+        names = {job.id for job in jobs}
+
+        def held_by(node: str) -> list[str]:
+            found = (file.parent.name for file in homes.glob(f"{node}/data/store/blobs/*/*"))
+            return [name for name in found if name in names]
 
         def is_repaired() -> bool:
-            return all(found[digest] >= 3 for found in [copies()] for digest in digests)
+            copies = collections.Counter(held_by("*"))
+            return all(copies[name] >= 3 for name in names)
 
         def recorded_moves() -> int:
             return sum(log.read_text().count("result is now held") for log in homes.glob("n?/log"))
 
-        def lose(name: str) -> None:
-            kill({"pid_file": homes / name / "pid"})
-            Path(homes, name, "data").rename(homes / name / "lost")
+        def replace_next() -> None:
+            home, number = homes / victims.pop(0), next(numbers)
+            kill({"pid_file": home / "pid"})
+            (home / "data").rename(home / "lost")
+            victims.append(f"new{number}")
+            join(cluster, victims[-1], host, number)
 
-        jobs = list(pool.map(lambda i: store_result(client, i), range(results)))
-        statuses = pool.map(lambda job: request(cluster, "GET", f"/v1/jobs/{job.id}"), jobs)
-        digests = {status.json()["result"]["sha256"] for status in statuses}
-        host = client.nodes()[0].host
-        for number in range(1, 5):
-            join(cluster, f"new{number}", host, number)
-        eventually(lambda: count_alive(client) == 10)
+        def time_moves(what: str, cause: Callable[[], object]) -> None:
+            count, before, began = len(held_by(victims[0])), recorded_moves(), time.monotonic()
+            cause()
+            eventually(lambda: recorded_moves() - before >= count)
+            print(f"{what}: {count} files in {time.monotonic() - began:.1f} s")
 
-        before, began = recorded_moves(), time.monotonic()
-        lose("n5")
-        eventually(lambda: recorded_moves() - before >= results)
-        print(f"{results} results had three copies again after {time.monotonic() - began:.1f} s")
-        eventually(is_repaired)
+        eventually(lambda: len(held_by("*")) == 3 * len(jobs))  # Their inputs are collected.
+        victims.sort(key=lambda node: -len(held_by(node)))
+        names.update(clone_results(cluster, jobs, files // len(held_by(victims[0]))))
 
-        for number in range(1, 1 + further_losses):
-            lose(f"new{number}")
-            join(cluster, f"new{number + 4}", host, number + 4)
+        time_moves("a loss", replace_next)
+        assert is_repaired()
+        time_moves("a drain", lambda: request(cluster, "POST", f"/v1/nodes/{victims[0]}/drain"))
+        replace_next()
+        assert is_repaired()
+
+        for _ in range(further_losses):
+            replace_next()
             time.sleep(gap_seconds)
         eventually(is_repaired)
         check_results(jobs)
-        print(f"all are right after {further_losses} more losses, {gap_seconds} s apart")
+        print(f"all {len(names)} are there after {further_losses} losses, {gap_seconds} s apart")
 
 
 def test_all_results_of_a_lost_node_are_copied_anew_and_outlive_two_more_losses():
-    lose_nodes(results=80, further_losses=2, gap_seconds=0)
+    lose_nodes(files=300, further_losses=2, gap_seconds=0)
 
 
 if __name__ == "__main__":

@@ -26,6 +26,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} has {{ $value | humanize1024 }}B of disk left."
+      - alert: HarrowFilesUnderCopied
+        expr: harrow_cluster_files{state="under_copied"} > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} files have too few copies. See whether the disks have room."
+      - alert: HarrowFilesLost
+        expr: harrow_cluster_files{state="lost"} > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} files have no good copy on any live node. Start the nodes that are down."
       - alert: HarrowJobsPaused
         expr: harrow_cluster_jobs{state="paused"} > 0
         for: 1h

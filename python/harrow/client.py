@@ -169,7 +169,7 @@ class Client:
     def nodes(self) -> list[Node]:
         """Every node that the cluster knows of, alive or not."""
         reply = self._connection.call("GET", "/v1/nodes")
-        nodes = [from_json(Node, node) for node in reply["nodes"]]
+        nodes = [from_json(Node, {"rack": None} | node) for node in reply["nodes"]]
         if not self._pinned:
             self._learn_from(reply)
             self._nodes_listed_at = time.monotonic()

@@ -23,6 +23,7 @@ class LocalCluster:
         nodes: At least five.
         memory: Each node's cap, such as "128MiB", or in bytes.
         checkpoint_seconds: By default the interval follows from the cost of a checkpoint.
+        racks: Divides the nodes, in their order, into this many racks, to try the loss of one.
         threads: For computing, on each node.
         cores: That the nodes share, which limits how many work at once. By default this host's.
         disk: Each node's disk budget, such as "10GiB".
@@ -40,6 +41,7 @@ class LocalCluster:
         memory: str | int = "256MiB",
         *,
         checkpoint_seconds: float | None = None,
+        racks: int | None = None,
         threads: int | None = None,
         cores: int | None = None,
         disk: str | int | None = None,
@@ -62,6 +64,7 @@ class LocalCluster:
             nodes=nodes,
             memory=memory,
             checkpoint_seconds=checkpoint_seconds,
+            racks=racks,
             threads=threads,
             cores=cores,
             disk=disk,

@@ -103,6 +103,7 @@ class Node:
     threads: int
     rates: dict[str, float]  # As measured on its host, or pinned. Empty until then.
     jobs: list[str]  # The ids of those that it is computing for.
+    rack: str | None = None  # If its operator has named one.
 
 
 @dataclass(frozen=True)

@@ -136,6 +136,7 @@ NodeConfig make_config(const NodeCommand& command) {
   NodeConfig config{
       .id = {command.id},
       .host = command.host,
+      .rack = command.rack,
       .address = address,
       .listen = command.listen.empty() ? address : parse_node_address(command.listen, address.port),
       .tcp_only = resources.tcp_only,

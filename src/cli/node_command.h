@@ -13,6 +13,7 @@ namespace harrow {
 struct NodeCommand {
   std::string id;
   std::string host;
+  std::string rack;
   std::string address;
   std::string listen;  // Empty for `address`. Without a port, takes that of `address`.
   std::vector<std::string> voters;

@@ -26,6 +26,7 @@ inline constexpr unsigned kDefaultQueueLimit = 1000;
 struct NodeConfig {
   NodeId id;
   std::string host;  // Nodes with the same one fail together.
+  std::string rack;  // So do those with the same one of these, unless it is empty.
   Address address;   // As others reach it.
   Address listen;
   bool tcp_only = false;          // Even to the nodes of its own host.

@@ -106,7 +106,8 @@ LedgerConfig ledger_config(const NodeConfig& config, const HangWatch& hang_watch
                    .disk_size = disk_size(config),
                    .pinned = config.pinned,
                    .disk_room = measure_room(made_store(config), config.disk_budget),
-                   .format = own_version().format},
+                   .format = own_version().format,
+                   .rack = config.rack},
           .folder = config.data / "ledger",
           .stamp = config.data / "cluster",
           .secret = config.secret,
@@ -172,7 +173,8 @@ struct StepBack {
 // Each part uses only those before it.
 struct Node::Parts {
   const NodeConfig config;
-  const Peer self{config.id, config.host, config.address};
+  const Peer self{
+      .id = config.id, .host = config.host, .address = config.address, .rack = config.rack};
   // These two ask later parts only once started.
   HttpServer server{server_options(config, callers, ledger_service)};
   HttpClient client{client_options(config, ledger_service)};

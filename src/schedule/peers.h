@@ -14,7 +14,10 @@ inline Peer peer_of(const NodeProfile& node) {
 }
 
 inline Peer peer_of(const Borrowed& member) {
-  return {member.node.id, member.host, Address::parse(member.address)};
+  return {.id = member.node.id,
+          .host = member.host,
+          .address = Address::parse(member.address),
+          .rack = member.rack};
 }
 
 // Enough live nodes to choose holders from.

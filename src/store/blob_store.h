@@ -96,7 +96,7 @@ class BlobStore {
   ~BlobStore();
 
   // Takes over `file`, which is on the store's disk (Disk::scratch_path). Returns once three nodes
-  // have synced it, placed as placement.h says. Otherwise throws Unavailable. If `live` is
+  // have synced it, placed as wire/placement.h says. Otherwise throws Unavailable. If `live` is
   // only a sample, `all_live` lists the nodes to go on to when too few of those take it.
   StoredBlob put(const JobId& job, const Path& file, const std::vector<Peer>& live,
                  std::stop_token stop = {}, const WritersCheck& check = {},

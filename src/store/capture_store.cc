@@ -16,11 +16,13 @@
 #include "store/transfer/spread.h"
 #include "store/tunables.h"
 #include "wire/call.h"
+#include "wire/placement.h"
 
 namespace harrow {
 namespace {
 
 using store::kParityShards;
+static_assert(kParityShards == kSpareParts);
 
 struct RemoveCheckpoint {
   static constexpr char kName[] = "remove-checkpoint";
@@ -94,18 +96,12 @@ ShardState state_of(std::optional<bool> has_it) {
   return *has_it ? ShardState::kThere : ShardState::kLacking;
 }
 
-// Where there are several hosts, none gets more shards than may be lost, if that leaves three.
+// Few racks or hosts take a narrower code, so that none gets more shards than may be lost.
 std::size_t choose_shard_count(Bytes size, const std::vector<Peer>& candidates) {
-  std::map<std::string_view, std::size_t> nodes_by_host;
-  for (const Peer& peer : candidates) {
-    if (!peer.draining) ++nodes_by_host[peer.host];
-  }
-  std::size_t places = 0;
-  for (const auto& [host, nodes] : nodes_by_host) {
-    places += nodes_by_host.size() == 1 ? nodes : std::min(nodes, kParityShards);
-  }
   const std::size_t worthwhile = std::min(size / store::kLeastShardSize, store::kMostDataShards);
-  return std::max(std::min(worthwhile + kParityShards, places), 1 + kParityShards);
+  const std::vector<Peer> places =
+      PlacementLimit(candidates).places_beside({}, candidates, worthwhile + kParityShards);
+  return std::max(places.size(), 1 + kParityShards);
 }
 
 // A request to a silent node can be hedged only if there is a spare node. Without one, a silent
@@ -117,20 +113,22 @@ void leave_out_silent(HttpClient& client, Bytes size, std::vector<Peer>& candida
   if (present.size() > kParityShards) candidates = std::move(present);
 }
 
-// The nodes that may take a further shard, beside those that stay on the nodes `kept`.
-std::vector<Peer> places_beside(const std::set<NodeId>& kept, const std::vector<Peer>& live) {
-  std::map<std::string, std::size_t> shards_by_host;
+// The nodes that may take a further shard, beside those that stay on the nodes `kept`. None if
+// there is no room for as many as are `wanted`.
+std::vector<Peer> places_beside(const std::set<NodeId>& kept, const std::vector<Peer>& live,
+                                std::size_t wanted) {
+  std::vector<const Peer*> placed;
   for (const Peer& peer : live) {
-    if (!peer.draining) shards_by_host[peer.host] += kept.contains(peer.id);
+    if (kept.contains(peer.id)) placed.push_back(&peer);
   }
-  std::vector<Peer> places;
-  for (const Peer& peer : store::in_random_order(live)) {
-    if (peer.draining || kept.contains(peer.id)) continue;
-    if (shards_by_host.size() == 1 || ++shards_by_host[peer.host] <= kParityShards) {
-      places.push_back(peer);
-    }
-  }
-  return places;
+  const PlacementLimit limit(live);
+  std::vector<Peer> places = store::in_random_order(live);
+  std::erase_if(places, [&](const Peer& place) {
+    return limit.places_beside(placed, {&place, 1}, 1).empty();
+  });
+  // Those that also fit beside each other come first. The rest are for when one of them fails.
+  const std::vector<Peer> first = limit.places_beside(placed, places, wanted);
+  return first.size() < wanted ? std::vector<Peer>() : store::in_random_order(places, first);
 }
 
 std::vector<std::size_t> all_shards(const store::ShardCode& code) {
@@ -405,7 +403,7 @@ CapturePlacement CaptureStore::mend(const CheckpointId& checkpoint, Rank rank,
     }
   }
   const BodySource capture = rebuild(checkpoint, rank, placement, live, stop);
-  const std::vector<Peer> places = places_beside(kept, live);
+  const std::vector<Peer> places = places_beside(kept, live, wanted.size());
   if (!wanted.empty() && places.size() >= wanted.size()) {
     const store::ShardCode code(checkpoint, rank, placement.size, states.size());
     const auto holders =

@@ -329,6 +329,22 @@ TEST(Captures, NoHostHoldsMoreShardsThanMayBeLost) {
   for (const NodeId& id : protect(nodes).holders) EXPECT_LE(++shards[nodes[id].peer.host], 2);
 }
 
+TEST(Captures, NoRackHoldsMoreShardsThanMayBeLostEvenAfterARepair) {
+  LocalStores nodes(12);
+  for (std::size_t node = 4; node < 12; ++node) nodes[node].peer.rack = node < 8 ? "b" : "c";
+  const auto expect_two_in_each_rack = [&](const CapturePlacement& placement) {
+    for (const char* rack : {"", "b", "c"}) {
+      EXPECT_EQ(std::ranges::count(nodes.peers(placement.holders), rack, &Peer::rack), 2);
+    }
+  };
+  const CapturePlacement first = protect(nodes);
+  expect_two_in_each_rack(first);
+  for (const std::size_t shard : {1, 2}) nodes[first.holders[shard]].wipe();
+  CaptureStore& store = nodes[0].captures;
+  const ShardStates states = store.check_shards(kCheckpoint, 0, first, nodes.peers());
+  expect_two_in_each_rack(store.mend(kCheckpoint, 0, first, states, nodes.peers()));
+}
+
 TEST(Captures, ProtectingCanBeStoppedWhileAHolderIsPaused) {
   LocalStores nodes(3);
   nodes[2].pause();

@@ -7,6 +7,7 @@
 #include "cli/local/local_cluster.h"
 #include "cli/node_command.h"
 #include "cli/recover_command.h"
+#include "cli/slurm_rack.h"
 #include "node/machine.h"
 
 namespace harrow {
@@ -31,6 +32,8 @@ void add_up(CLI::App& app, ExitCode& exit_code) {
   flags
       .add_option("--nodes", up.nodes, "How many nodes; leave out to restart the folder's cluster")
       ->check(CLI::Range(1, 10000));
+  add_positive(flags, "--racks", up.racks,
+               "Divide the nodes, in their order, into this many racks");
   add_node_resources(flags, up.resources);
   add_positive(flags, "--cores", up.cores, "Cores that the nodes share; by default this host's");
   flags.add_flag("--no-bind", up.unbound, "Never give nodes cores of their own");
@@ -87,6 +90,9 @@ void add_node_settings(CLI::App& flags, NodeCommand& node) {
   flags.add_option("--data", node.data, "Its folder");
   add_node_resources(flags, node.resources);
   flags.add_option("--host", node.host, "Nodes with the same host fail together");
+  node.rack = slurm_rack();
+  flags.add_option("--rack", node.rack,
+                   "Hosts in the same rack fail together; by default Slurm's switch");
   add_positive(flags, "--cores", node.cores, "Cores that the nodes of its host share");
   flags
       .add_option("--bind", node.bind, "The cores that it computes on, such as 4,5; by default any")

@@ -274,6 +274,9 @@ ExitCode ListCommand::nodes() const {
   const json reply = ClusterClient(access).request("GET", "/v1/nodes");
   std::vector<Row> rows{{"NODE", "ADDRESS", "HOST", "PID", "STATE", "MEMORY", "THREADS", "GFLOP/S",
                          "LINK MB/S", "DISK MB/S", "JOBS"}};
+  constexpr int kRackColumn = 3;
+  const bool has_racks = std::ranges::any_of(
+      reply.at("nodes"), [](const json& node) { return !node.at("rack").is_null(); });
   for (const json& node : reply.at("nodes")) {
     std::string state = node.at("alive") != true ? "gone" : node.at("voter") ? "voter" : "alive";
     if (node.at("draining") == true) state += ",draining";
@@ -283,8 +286,15 @@ ExitCode ListCommand::nodes() const {
                     rate(node, "network_bytes_per_node", 1e6),
                     rate(node, "disk_bytes_per_node", 1e6),
                     fmt::format("{}", fmt::join(node.at("jobs").get<Row>(), ","))});
+    if (has_racks) rows.back().insert(rows.back().begin() + kRackColumn, text(node, "rack"));
   }
+  if (has_racks) rows.front().insert(rows.front().begin() + kRackColumn, "RACK");
   format == Format::kJson ? fmt::print("{}\n", reply.dump()) : print_table(rows);
+  const json& files = reply.at("files");
+  if (format != Format::kJson && (files.at("under_copied") != 0 || files.at("lost") != 0)) {
+    fmt::print(stderr, "{} files have too few copies, and {} have none on any live node\n",
+               text(files, "under_copied"), text(files, "lost"));
+  }
   return ExitCode::kSuccess;
 }
 

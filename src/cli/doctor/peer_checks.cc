@@ -4,6 +4,7 @@
 #include <set>
 
 #include "cli/certificates.h"
+#include "cli/doctor/protection_checks.h"
 #include "cli/tunables.h"
 #include "ledger/voters/calls.h"
 #include "node/config.h"
@@ -14,6 +15,7 @@ namespace {
 struct Listing {
   std::set<Address> nodes;  // But for those that were drained and have stopped.
   std::vector<Address> voters;
+  Findings protection;
 };
 
 // Throws Unavailable with a node's own account of the trouble, if any gave one.
@@ -34,6 +36,7 @@ Listing list_nodes(HttpClient& client, const std::vector<Address>& known) {
       if (node.at("alive") == true || node.at("draining") == false) listing.nodes.insert(address);
       if (node.at("voter") == true) listing.voters.push_back(address);
     }
+    listing.protection = check_protection(reply);
     return listing;
   }
   throw Unavailable("{}", trouble);
@@ -112,15 +115,18 @@ Findings check_peers(const HttpClientOptions& access, const std::vector<Address>
   HttpClient client(keeping_to(stamp, access));
   std::vector<Address> nodes = known;
   Finding ledger;
+  Findings protection;
   try {
     const Listing listing = list_nodes(client, known);
     nodes.assign(listing.nodes.begin(), listing.nodes.end());
     ledger = check_voters(listing.voters);
+    protection = listing.protection;
   } catch (const Unavailable& error) {
     ledger = {"ledger", Health::kFault, error.what(), "start all the voters' nodes"};
   }
   Findings findings = call_on(client, nodes);
   findings.push_back(ledger);
+  findings.insert(findings.end(), protection.begin(), protection.end());
   return findings;
 }
 

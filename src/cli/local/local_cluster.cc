@@ -68,6 +68,7 @@ std::vector<LocalNode> create_cluster(const UpCommand& up, const ClusterFolder& 
                   folder.path().string());
   }
   check_memory_cap(up.resources.memory);
+  if (up.racks > up.nodes) throw Refused("{} nodes cannot fill {} racks", *up.nodes, *up.racks);
   std::vector<LocalNode> nodes = describe_nodes(up, folder);
   folder.create(nodes, up.allow_http ? Scheme::kPlain : Scheme::kTls);
   for (LocalNode& node : nodes) std::erase(node.command, kRejoinFlag);
@@ -77,6 +78,7 @@ std::vector<LocalNode> create_cluster(const UpCommand& up, const ClusterFolder& 
 std::vector<LocalNode> reopen_cluster(const UpCommand& up, const ClusterFolder& folder) {
   check_not_planted(folder.description_file());  // We are about to run the commands in it.
   std::vector<LocalNode> nodes = folder.read_nodes();
+  check_racks_of_kept_nodes(up, nodes);
   for (const LocalNode& node : nodes) {
     check_flags_of_kept_node(up, folder, node);
     if (!is_free(Address::parse(node.address))) {

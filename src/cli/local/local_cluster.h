@@ -15,6 +15,7 @@ namespace harrow {
 struct UpCommand {
   Path folder;
   std::optional<unsigned> nodes;  // None starts the cluster that the folder holds.
+  std::optional<unsigned> racks;
   NodeResources resources{.memory = 128 * MiB};
   std::optional<unsigned> cores;
   // Leaves the nodes free to use any core. That gain was not measured. It is off because nodes are

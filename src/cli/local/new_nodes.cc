@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <random>
+#include <set>
 
 #include "base/cores.h"
 #include "base/error.h"
@@ -91,7 +92,31 @@ std::optional<std::string> value_of(const std::string& flag, const CommandLine& 
   return found + 1 == command.end() || found[1].starts_with("--") ? "" : found[1];
 }
 
+std::size_t rack_of(std::size_t node, const UpCommand& up) {
+  return node * up.racks.value_or(1) / *up.nodes;
+}
+
+// The first node of each rack, then the second of each, and so on.
+std::vector<std::string> choose_voters(const UpCommand& up,
+                                       const std::vector<std::string>& addresses) {
+  const std::size_t racks = up.racks.value_or(1);
+  std::vector<std::string> voters;
+  for (std::size_t turn = 0; voters.size() < std::min(addresses.size(), kLeastNodes); ++turn) {
+    const std::size_t node = divide_up(turn % racks * addresses.size(), racks) + turn / racks;
+    if (rack_of(node, up) == turn % racks) voters.push_back(addresses[node]);
+  }
+  return voters;
+}
+
 }  // namespace
+
+void check_racks_of_kept_nodes(const UpCommand& up, const std::vector<LocalNode>& nodes) {
+  std::set<std::optional<std::string>> racks;
+  for (const LocalNode& node : nodes) racks.insert(value_of("--rack", node.command));
+  if (up.racks.value_or(racks.size()) == racks.size()) return;
+  throw Refused("the cluster keeps the racks that it was made with; leave out --racks {}",
+                *up.racks);
+}
 
 void check_flags_of_kept_node(const UpCommand& up, const ClusterFolder& folder,
                               const LocalNode& node) {
@@ -120,14 +145,19 @@ bool is_free(const Address& address) {
 
 std::vector<LocalNode> describe_nodes(const UpCommand& up, const ClusterFolder& folder) {
   const std::vector<std::string> addresses = choose_addresses(*up.nodes);
-  const auto voters = std::span(addresses).first(std::min(addresses.size(), kLeastNodes));
+  const std::vector<std::string> voters = choose_voters(up, addresses);
   const std::size_t digits = std::to_string(addresses.size() - 1).size();
   std::vector<LocalNode> nodes;
   for (std::size_t i = 0; i < addresses.size(); ++i) {
     const std::string id = fmt::format("n{:0{}}", i, digits);
     const Path home = folder.nodes_folder() / id;
-    LocalNode node{id, addresses[i], i < voters.size(), home / "data", home / "pid", home / "log"};
+    const bool votes = std::ranges::count(voters, addresses[i]) > 0;
+    LocalNode node{id, addresses[i], votes, home / "data", home / "pid", home / "log"};
     node.command = node_command(up, folder, node, voters);
+    if (up.racks) {
+      node.command.insert(std::ranges::find(node.command, kRejoinFlag),
+                          {"--rack", fmt::format("rack{}", rack_of(i, up))});
+    }
     nodes.push_back(std::move(node));
   }
   bind_to_cores(up, nodes);

@@ -21,5 +21,6 @@ std::vector<LocalNode> describe_nodes(const UpCommand& up, const ClusterFolder& 
 // Throws Refused if `up` was given a flag that the node's kept command does not agree with.
 void check_flags_of_kept_node(const UpCommand& up, const ClusterFolder& folder,
                               const LocalNode& node);
+void check_racks_of_kept_nodes(const UpCommand& up, const std::vector<LocalNode>& nodes);
 
 }  // namespace harrow

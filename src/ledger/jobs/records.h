@@ -285,10 +285,13 @@ struct QueueEntry {
 };
 
 struct Borrowed {
+  static constexpr std::size_t kFirstFields = 4;
+
   NodeRef node;
   std::string host;
   std::string address;
   Bytes memory_cap = 0;
+  std::string rack;
 
   bool operator==(const Borrowed&) const = default;
 };

@@ -157,6 +157,7 @@ MembershipManager::Views MembershipManager::examine(const Members& members, cons
     const Member& member = view.member;
     if (const LiveNode* node = node_at(member.node, nodes)) {
       view.host = node->profile.host;
+      view.rack = node->profile.rack;
       view.draining = node->profile.draining;
       view.absent = silent_nodes_.includes(member.id);
     } else if (view.health == Health::kSound) {
@@ -266,7 +267,8 @@ std::vector<Candidate> MembershipManager::candidates(const Nodes& nodes) {
     const auto failure = std::ranges::find(failed, address);
     candidates.push_back({address, node.profile.host,
                           std::ranges::count(context_.founders, address) > 0, node.profile.draining,
-                          failure == failed.end() ? 0 : std::size_t(failure - failed.begin() + 1)});
+                          failure == failed.end() ? 0 : std::size_t(failure - failed.begin() + 1),
+                          node.profile.rack});
   }
   return candidates;
 }

@@ -4,6 +4,7 @@
 
 #include "ledger/durable_ledger.h"
 #include "ledger/tunables.h"
+#include "wire/placement.h"
 
 namespace harrow {
 namespace {
@@ -28,10 +29,20 @@ bool should_leave(const MemberView& view) {
   return view.draining || view.absent || view.rotten;
 }
 
-std::size_t voters_on(const std::string& host, const Views& voters) {
-  return std::ranges::count_if(voters, [&](auto& view) {
-    return view.host == host && !must_go(view) && !should_leave(view);
-  });
+// Of a member or a candidate.
+Peer place_of(const auto& node) {
+  return {.host = node.host, .rack = node.rack};
+}
+
+// By the voters that stay, apart from `leaving`.
+Crowding crowding_at(const Peer& place, const Views& voters, const MemberView* leaving = nullptr) {
+  std::vector<Peer> places;
+  for (const MemberView& view : voters) {
+    if (&view != leaving && !must_go(view) && !should_leave(view)) places.push_back(place_of(view));
+  }
+  std::vector<const Peer*> others;
+  for (const Peer& other : places) others.push_back(&other);
+  return crowding_of(place, others, voters.size());
 }
 
 Views voters_in(Views members) {
@@ -50,17 +61,16 @@ Move hand_over(const Views& members) {
   return fit.empty() ? Move{} : Move{.hand_over = fit.front()};
 }
 
-// The voter of a full set whose place should go to a node on `host`, if any.
-const MemberView* voter_to_replace(const Views& voters, const std::string& host) {
+// The voter of a full set whose vote should go to a node at `place`, if any.
+const MemberView* voter_to_replace(const Views& voters, const Peer& place) {
   const bool all_sound = are_all_sound(voters);
   const MemberView* crowded = nullptr;
-  std::size_t crowd = voters_on(host, voters) + 1;
   for (const MemberView& view : voters) {
     if (view.leads) continue;
     if (must_go(view) || view.absent || (all_sound && should_leave(view))) return &view;
-    if (all_sound && !view.host.empty() && voters_on(view.host, voters) > crowd) {
+    if (all_sound && !view.host.empty() &&
+        crowding_at(place, voters, &view) < crowding_at(place_of(view), voters, &view)) {
       crowded = &view;
-      crowd = voters_on(view.host, voters);
     }
   }
   return crowded;
@@ -80,8 +90,8 @@ const Candidate* best_candidate(const std::vector<Candidate>& candidates, const 
   const auto cost = [&](const Candidate& each) {
     const MemberView* own = view_at(each.node, voters);
     // A member that has diverged casts doubt on its node's disk.
-    return std::tuple(each.failure, own && !own->ended, each.draining, voters_on(each.host, voters),
-                      !own, !each.founder);
+    return std::tuple(each.failure, own && !own->ended, each.draining,
+                      crowding_at(place_of(each), voters), !own, !each.founder);
   };
   const Candidate* best = nullptr;
   for (const Candidate& candidate : candidates) {
@@ -96,7 +106,7 @@ Move settle_learner(const MemberView& learner, const Views& voters, std::size_t 
   const MemberId id = learner.member.id;
   if (must_go(learner) || learner.host.empty()) return {.remove = id};
   if (learner.health == Health::kDoubtful) return {};
-  const bool needed = voters.size() < wanted || voter_to_replace(voters, learner.host);
+  const bool needed = voters.size() < wanted || voter_to_replace(voters, place_of(learner));
   return needed ? Move{.promote = id} : Move{.remove = id};
 }
 
@@ -109,7 +119,7 @@ Move remove_voter(const MemberView& leaving, const Views& voters) {
 const MemberView& least_useful(const Views& voters) {
   return *std::ranges::max_element(voters, {}, [&](const MemberView& view) {
     return std::tuple(view.ended, must_go(view), view.health != Health::kSound, should_leave(view),
-                      view.host.empty(), voters_on(view.host, voters), !view.leads);
+                      view.host.empty(), crowding_at(place_of(view), voters), !view.leads);
   });
 }
 
@@ -127,7 +137,7 @@ Move change_of_members(const Views& members, const std::vector<Candidate>& candi
     return own->ended ? Move{.remove = own->member.id, .add = candidate->node}
                       : Move{.stop = own->member.id};
   }
-  return voter_to_replace(voters, candidate->host) ? Move{.add = candidate->node} : Move{};
+  return voter_to_replace(voters, place_of(*candidate)) ? Move{.add = candidate->node} : Move{};
 }
 
 // Finishes the removal that was decided on, before any other. But a member that had ended, and now

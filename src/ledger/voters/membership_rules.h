@@ -33,6 +33,7 @@ struct MemberView {
   bool ended = false;     // Its port refuses.
   bool absent = false;    // Its node has failed, whether or not the member has.
   bool rotten = false;    // It runs, but could not be started again from its disk.
+  std::string rack;
 };
 
 inline bool must_go(const MemberView& view) {
@@ -52,6 +53,7 @@ struct Candidate {
   bool draining = false;
   std::size_t failure =
       0;  // Its place among those that have failed to join: the latest is highest.
+  std::string rack;
 };
 
 // The last removal that any manager decided on. etcd cannot make a removal conditional, so one may

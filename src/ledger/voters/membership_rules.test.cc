@@ -38,8 +38,9 @@ class MembershipRulesTest : public testing::Test {
   void make(const Move& move) {
     std::erase_if(views_, [&](auto& view) { return view.member.id == move.remove; });
     if (move.add) {
-      const std::string host = std::ranges::find(candidates_, *move.add, &Candidate::node)->host;
-      views_.push_back({{{next_id_++}, *move.add, 0, true}, Health::kSound, host});
+      const Candidate& chosen = *std::ranges::find(candidates_, *move.add, &Candidate::node);
+      views_.push_back({{{next_id_++}, *move.add, 0, true}, Health::kSound, chosen.host});
+      views_.back().rack = chosen.rack;
     }
     for (MemberView& view : views_) {
       if (view.member.id == move.stop) end(view);
@@ -132,6 +133,17 @@ TEST_F(MembershipRulesTest, ASoundVoterLeavesACrowdedHostOnlyWhenNothingElseIsWr
   EXPECT_EQ(next(), Move{.remove = MemberId{100}});
   views_[2].health = Health::kSound;
   expect_moves({{.promote = MemberId{100}}, {.remove = MemberId{1}}, {}});
+}
+
+TEST_F(MembershipRulesTest, VotersThatBeganInOneRackComeToRestWithTwoAtMostInEachOfThree) {
+  for (MemberView& view : views_) view.rack = "a";
+  for (std::uint16_t i = 5; i < 14; ++i) {
+    candidates_.push_back({.node = node(i), .host = std::to_string(i), .rack = {"abc"[i % 3]}});
+  }
+  for (int moves = 0; next() != Move{}; make(next())) ASSERT_LT(moves++, 9);
+  for (const char* rack : {"a", "b", "c"}) {
+    EXPECT_LE(std::ranges::count(views_, rack, &MemberView::rack), 2);
+  }
 }
 
 TEST_F(MembershipRulesTest, ADrainingLeaderHandsOverAndGoesOnlyOnceItsSuccessorVotes) {

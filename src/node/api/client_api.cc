@@ -7,6 +7,7 @@
 #include "base/priority.h"
 #include "ledger/cluster_stamp.h"
 #include "ledger/durable_ledger.h"
+#include "ledger/jobs/blobs.h"
 #include "ledger/nodes/census.h"
 #include "ledger/nodes/full_disks.h"
 #include "ledger/nodes/host_rates.h"
@@ -360,6 +361,10 @@ HttpResponse ClientApi::node_list(const HttpRequest& request) const {
   const std::set<NodeId> full_disks = read_full_disks(parts_.ledger);
   JsonList list("nodes", parts_.disk);
   list.add_field("cluster", to_text(ledger_service_.stamp().text()));
+  const FileCounts files = read_file_counts(parts_.ledger);
+  list.add_field("files", to_text({{"under_copied", files.under_copied},
+                                   {"lost", files.lost},
+                                   {"misplaced", files.misplaced}}));
   for (const NodeStatus& node : read_all_nodes(parts_.ledger)) {
     const NodeId& id = node.profile.id;
     NodeLoad load{.busy = jobs.contains(id), .disk_full = full_disks.contains(id)};

@@ -199,6 +199,7 @@ json node_json(const NodeStatus& node, const Rates& rates, const NodeLoad& load)
   return {{"id", profile.id.value},
           {"address", profile.address},
           {"host", profile.host},
+          {"rack", profile.rack.empty() ? json() : json(profile.rack)},
           {"pid", profile.pid},
           {"alive", node.alive},
           {"draining", profile.draining},

@@ -1,41 +1,32 @@
 #include "node/care/placement.h"
 
-#include <algorithm>
-#include <set>
-
-#include "store/blob_store.h"
-#include "store/shards/shard_code.h"
-
 namespace harrow {
+namespace {
 
-Placement::Placement(const LiveNodes::Snapshot& live) : live_(live) {
-  std::set<std::string_view> hosts;
-  for (const auto& [id, node] : live) {
-    if (node.profile.draining) continue;
-    ++staying_;
-    hosts.insert(node.profile.host);
-  }
-  hosts_ = hosts.size();
+Peer place_of(const NodeProfile& node) {
+  return {.id = node.id, .host = node.host, .draining = node.draining, .rack = node.rack};
+}
+
+std::vector<Peer> places_of(const LiveNodes::Snapshot& live) {
+  std::vector<Peer> places;
+  for (const auto& [id, node] : live) places.push_back(place_of(node.profile));
+  return places;
+}
+
+}  // namespace
+
+Placement::Placement(const LiveNodes::Snapshot& live) : live_(live), limit_(places_of(live)) {
+  for (const auto& [id, node] : live) staying_ += !node.profile.draining;
 }
 
 bool Placement::should_move_shards(const std::vector<NodeId>& holders) const {
-  return some_can_be_relieved(holders) ||
-         (hosts_ > 1 && most_on_one_host(holders) > store::kParityShards);
-}
-
-bool Placement::some_can_be_relieved(const std::vector<NodeId>& holders) const {
-  return staying_ >= kBlobCopies && std::ranges::any_of(holders, [&](const NodeId& holder) {
-           return live_.contains(holder) && live_.at(holder).profile.draining;
-         });
-}
-
-std::size_t Placement::most_on_one_host(const std::vector<NodeId>& holders) const {
-  std::map<std::string_view, std::size_t> on_host;
-  std::size_t most = 0;
+  std::vector<Peer> places;
   for (const NodeId& holder : holders) {
-    if (live_.contains(holder)) most = std::max(most, ++on_host[live_.at(holder).profile.host]);
+    if (live_.contains(holder)) places.push_back(place_of(live_.at(holder).profile));
   }
-  return most;
+  const bool some_drain = std::erase_if(places, std::mem_fn(&Peer::draining)) > 0;
+  return (some_drain && staying_ > kSpareParts) ||
+         limit_.places_beside({}, places, places.size()).size() < places.size();
 }
 
 }  // namespace harrow

@@ -115,6 +115,11 @@ HttpResponse cluster_page(const NodeConfig& config, Ledger& ledger) {
   Exposition page;
   add_nodes(page, ledger);
   add_jobs(page, ledger);
+  const FileCounts files = read_file_counts(ledger);
+  page.add(
+      "cluster_files",
+      "Files with one or two good copies, with none, or with three too close together.", "state",
+      {{"under_copied", files.under_copied}, {"lost", files.lost}, {"misplaced", files.misplaced}});
   page.add("cluster_job_limit", "Unfinished jobs at which more are refused.", config.queue_limit);
   return page.finish();
 }

@@ -864,6 +864,19 @@ TEST_F(Allocate, WhenMostDisksAreFullAllNodesAreLent) {
   EXPECT_EQ(held("a"), 4u);
 }
 
+TEST_F(Allocate, GangsKeepToOneRackEachWhereTheyFit) {
+  add_nodes(25);
+  std::size_t count = 0;
+  for (auto& [id, node] : nodes_) node.profile.rack = std::to_string(count++ % 3);
+  for (const char* job : {"a", "b", "c"}) submit(job, job, 8, 8);
+  settle();
+  for (const char* job : {"a", "b", "c"}) {
+    const std::vector<Borrowed>& gang = loan(job).nodes;
+    EXPECT_EQ(std::ranges::count(gang, nodes_.at(gang.at(0).node.id).profile.rack, &Borrowed::rack),
+              8);
+  }
+}
+
 TEST_F(Allocate, OnASharedHostLargeJobsWaitForProcessorsButSmallOnesDoNot) {
   add_nodes(512, 64 * MiB, "host", 32);
   for (int i = 0; i < 40; ++i) {

@@ -1,5 +1,6 @@
 #include "schedule/allocator/idle_nodes.h"
 
+#include <algorithm>
 #include <set>
 #include <tuple>
 
@@ -17,21 +18,32 @@ IdleNodes::IdleNodes(const Nodes& nodes, const FullDisks& full, const std::vecto
     excluded.insert(job.demand().suspects.begin(), job.demand().suspects.end());
   }
   std::map<std::string_view, double> threads_on_host;
+  std::map<std::string_view, std::size_t> idle_in_rack;
+  std::vector<const LiveNode*> idle;
   for (const auto& [id, node] : nodes) {
-    if (lent.contains(id.value)) threads_on_host[node.profile.host] += node.profile.threads;
+    if (lent.contains(id.value)) {
+      threads_on_host[node.profile.host] += node.profile.threads;
+    } else {
+      ++idle_in_rack[node.profile.rack];
+      idle.push_back(&node);
+    }
   }
+  // Nodes that are equally good go rack by rack, the emptiest first, so that a gang spans few.
+  std::ranges::stable_sort(idle, std::greater(), [&](const LiveNode* node) {
+    return std::pair(idle_in_rack[node->profile.rack], std::string_view(node->profile.rack));
+  });
 
   // Last come nodes with full disks; before them those that failed some job, the allocator's, those
   // on crowded hosts, and those with much memory.
   std::multimap<std::tuple<bool, bool, bool, double, Bytes>, const LiveNode*> ranked;
-  for (const auto& [id, node] : nodes) {
-    if (lent.contains(id.value)) continue;
-    const NodeProfile& profile = node.profile;
+  for (const LiveNode* node : idle) {
+    const NodeProfile& profile = node->profile;
+    const NodeId& id = profile.id;
     const double threads = threads_on_host[profile.host] += profile.threads;
     const double crowding = threads / std::max(profile.host_cores, 1u);
-    ranked.emplace(std::tuple(full.contains(id), excluded.contains(ref_of(node)), id == allocator,
+    ranked.emplace(std::tuple(full.contains(id), excluded.contains(ref_of(*node)), id == allocator,
                               crowding, profile.memory_cap),
-                   &node);
+                   node);
   }
   for (const auto& [rank, node] : ranked) nodes_.push_back(node);
 }
@@ -68,7 +80,8 @@ std::vector<Borrowed> IdleNodes::take_until(const Applicant& job, Suspects suspe
       const NodeProfile& profile = node->profile;
       if (done || !wanted(*node) || !job.can_use(*node)) return false;
       if (full_.contains(profile.id) && !job.takes_full_nodes) return false;
-      taken.push_back({ref_of(*node), profile.host, profile.address, profile.memory_cap});
+      taken.push_back(
+          {ref_of(*node), profile.host, profile.address, profile.memory_cap, profile.rack});
       done = satisfied(taken);
       return true;
     });

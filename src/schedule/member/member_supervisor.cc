@@ -11,6 +11,7 @@
 #include "plan/liveness.h"
 #include "plan/memory_bound.h"
 #include "schedule/member/saving_pace.h"
+#include "schedule/member/shard_holders.h"
 #include "schedule/tunables.h"
 #include "store/shards/shard_code.h"
 #include "store/transfer/spread.h"
@@ -355,7 +356,9 @@ void MemberSupervisor::send_sections(Capture& capture, CaptureImage& image, Savi
   for (std::size_t section = 0; section < sections; ++section) size += image.size(section);
   store::DiskQueue::Turn& disk_turn = saving.take(size, stop);
   JobFiles files(parts_, join_request_.job, setup_.members, stop);
-  const std::vector<Peer> outsiders = outside_holders(files);
+  std::vector<Peer> members, sample;
+  for (const Borrowed& member : setup_.members) members.push_back(peer_of(member));
+  if (borrows_disks(members)) sample = store::in_random_order(files.sample_staying_peers());
   const BlockShare block_share = BlockMap(setup_.weights).block_share(join_request_.rank);
   const unsigned streams = bound_memory(plan_.program, block_share).large_streams;
   std::atomic<bool> failed = false;
@@ -368,9 +371,10 @@ void MemberSupervisor::send_sections(Capture& capture, CaptureImage& image, Savi
                                  image.read(section, offset, into);
                                }};
         try {
-          CapturePlacement placement = files.protect(
-              {join_request_.job, join_request_.gang, capture.number},
-              join_request_.rank * sections + section, bytes, shard_holders(section, outsiders));
+          CapturePlacement placement =
+              files.protect({join_request_.job, join_request_.gang, capture.number},
+                            join_request_.rank * sections + section, bytes,
+                            with_room(shard_holders(members, join_request_.rank, section, sample)));
           image.finish(section);
           capture.sections[section] = std::move(placement);
         } catch (...) {
@@ -381,31 +385,7 @@ void MemberSupervisor::send_sections(Capture& capture, CaptureImage& image, Savi
   disk_turn.finish();
 }
 
-// Where it can, a gang keeps its checkpoints to itself, and disturbs no other job. One on few hosts
-// borrows disks on the others, so that its checkpoints outlive a host.
-std::vector<Peer> MemberSupervisor::outside_holders(JobFiles& files) const {
-  std::set<std::string_view> hosts;
-  for (const Borrowed& member : setup_.members) hosts.insert(member.host);
-  const bool large = setup_.members.size() >= kSelfSufficientGang;
-  if (large && hosts.size() >= kSelfSufficientHosts) return {};
-  std::vector<Peer> peers = store::in_random_order(files.sample_staying_peers());
-  std::erase_if(peers, [&](const Peer& peer) { return large && hosts.contains(peer.host); });
-  return peers;
-}
-
-// Every member sends a section to the members at the same distances from itself, and the next
-// section to the next ones. So all get equally many shards, at every moment; with holders drawn at
-// random, some would get twice the mean, and the gang would wait for their links.
-std::vector<Peer> MemberSupervisor::shard_holders(std::size_t section,
-                                                  const std::vector<Peer>& outsiders) const {
-  const std::size_t size = setup_.members.size();
-  const std::size_t first = section * (store::kMostDataShards + store::kParityShards - 1);
-  std::vector<Peer> peers;
-  for (std::size_t i = 0; i + 1 < size; ++i) {
-    const std::size_t distance = 1 + (first + i) % (size - 1);
-    peers.push_back(peer_of(setup_.members[(join_request_.rank + distance) % size]));
-  }
-  peers.insert(peers.end(), outsiders.begin(), outsiders.end());
+std::vector<Peer> MemberSupervisor::with_room(std::vector<Peer> peers) const {
   for (const Rank full : mailbox_.without_disk()) {
     std::erase_if(peers,
                   [&](const Peer& peer) { return peer.id == setup_.members.at(full).node.id; });

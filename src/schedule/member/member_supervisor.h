@@ -62,8 +62,7 @@ class MemberSupervisor : public Supervisor {
   std::vector<File> files_without_room(std::span<const Bytes> section_sizes);
   void send_sections(Capture& capture, CaptureImage& image, SavingTurn& saving,
                      std::stop_token stop) const;
-  std::vector<Peer> outside_holders(JobFiles& files) const;
-  std::vector<Peer> shard_holders(std::size_t section, const std::vector<Peer>& outsiders) const;
+  std::vector<Peer> with_room(std::vector<Peer> peers) const;
 
   const NodeParts& parts_;
   const JoinRequest& join_request_;

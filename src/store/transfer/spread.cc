@@ -5,10 +5,10 @@
 #include <random>
 #include <ranges>
 
-#include "store/placement.h"
 #include "store/roll_call.h"
 #include "store/transfer/lag.h"
 #include "store/tunables.h"
+#include "wire/placement.h"
 
 namespace harrow::store {
 namespace {
@@ -88,9 +88,12 @@ class Spreader {
     const auto crowd = [&](Candidate candidate) {
       const Peer& place = peer(candidate);
       const Crowding silences = crowding_of(place, silent, 0);
+      Crowding crowding = crowding_of(place, others, parts_.size());
+      // Of many parts a rack takes two as readily as one, or a small rack would get one of each
+      // whole.
+      if (parts_.size() > 1 + kSpareParts) crowding.in_rack /= kSpareParts;
       return std::tuple(place.draining, silences.in_rack >= kSilencesOfALostHost,
-                        silences.on_host >= kSilencesOfALostHost,
-                        crowding_of(place, others, parts_.size()));
+                        silences.on_host >= kSilencesOfALostHost, crowding);
     };
     const Candidate chosen = std::ranges::min(unused_, {}, crowd);
     if (!part.trying.empty()) {

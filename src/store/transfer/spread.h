@@ -1,5 +1,5 @@
 // Puts several parts (the copies of a blob, the shards of a capture) each on a node of its own, as
-// far apart as store/placement.h can among those that answer. A node that fails is replaced at
+// far apart as wire/placement.h can among those that answer. A node that fails is replaced at
 // once. If one lags, the request is hedged: the part is also sent to a *rival* node, and the first
 // to finish holds it. Nodes that are being drained come last.
 #pragma once

@@ -5,8 +5,8 @@
 
 #include "node/care/repair/tunables.h"
 #include "store/blob_store.h"
-#include "store/placement.h"
 #include "store/tunables.h"
+#include "wire/placement.h"
 
 namespace harrow::repair {
 namespace {
@@ -28,9 +28,7 @@ struct Planner::Want {
   std::vector<const Peer*> kept;  // The holders whose good copies stay.
   const Peer* leaving = nullptr;  // One whose good copy moves.
 
-  store::Crowding crowding(const Peer& place) const {
-    return store::crowding_of(place, kept, kBlobCopies);
-  }
+  Crowding crowding(const Peer& place) const { return crowding_of(place, kept, kBlobCopies); }
 
   bool is_met_by(const Peer& place) const {
     const auto is_there = [&](const Peer* holder) { return holder && holder->id == place.id; };
@@ -145,11 +143,11 @@ Planner::Target* Planner::choose_target(const Want& want, std::vector<Target>& t
   const Bytes weight = file.entry.blob.size + kWeightOfAFile;
   const bool any_will_do = file.failures >= kFailuresToLowerDemands;
   Target* best = nullptr;
-  std::tuple<bool, store::Crowding, bool, Bytes> least;
+  std::tuple<bool, Crowding, bool, Bytes> least;
   for (Target& target : targets) {
     if (!want.is_met_by(*target.peer)) continue;
     const std::tuple cost(has(file.failed_on, target.peer->id),
-                          any_will_do ? store::Crowding{} : want.crowding(*target.peer),
+                          any_will_do ? Crowding{} : want.crowding(*target.peer),
                           !target.has_room(weight), target.weight);
     if (best && cost >= least) continue;
     best = &target;

@@ -42,7 +42,7 @@ enum class Need {
   kSecondCopy,
   kThirdCopy,
   kRelief,       // A holder is being drained.
-  kBetterPlace,  // By store/placement.h.
+  kBetterPlace,  // By wire/placement.h.
   kSearch,       // No good copy is known. Some node may once have fetched one.
   kNothing,
 };

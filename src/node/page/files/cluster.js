@@ -12,6 +12,7 @@ export class ApiError extends Error {
 export class Cluster {
   health = null; // Has the node's clock, which is used in place of the browser's.
   nodes = [];
+  files = {}; // How many need repair.
   jobs = new Map(); // By id. Only the chosen job has its gangs.
   usage = new Map(); // By node: its last reading, and when it was asked.
   #token;
@@ -30,11 +31,12 @@ export class Cluster {
   async refresh(view) {
     const health = await this.#get("v1/health");
     const list = this.health ? this.#getUnlessBusy("v1/nodes") : this.#get("v1/nodes");
-    const nodes = (await list)?.nodes ?? this.nodes;
+    const { nodes, files } = (await list) ?? this;
     const read = await this.#readJobs(health.time, view.span);
     if (view.job) await this.#readJob(view.job);
     this.health = health;
     this.nodes = nodes;
+    this.files = files;
     await this.#readUsage(view);
     return nodes.length + read;
   }

@@ -14,7 +14,7 @@ function tile(label, value, note, tone) {
   );
 }
 
-function nodesTile(nodes) {
+function nodesTile(nodes, files) {
   // One that was drained and then stopped is not missed.
   const expected = nodes.filter((node) => node.alive || !node.draining);
   const live = nodes.filter((node) => node.alive);
@@ -24,12 +24,14 @@ function nodesTile(nodes) {
   const voters = live.filter((node) => node.voter).length;
   const notes = [
     down && `${number(down)} down`,
+    files.lost && `${count(files.lost, "file")} lost`,
+    files.under_copied && `${count(files.under_copied, "file")} short of copies`,
     full && count(full, "full disk"),
     draining && `${number(draining)} draining`,
     voters < VOTERS && `only ${count(voters, "voter")}`,
   ];
   const value = `${number(live.length)} / ${number(expected.length)}`;
-  const tone = (down || full || voters < VOTERS) && "bad";
+  const tone = (down || full || files.lost || voters < VOTERS) && "bad";
   return tile(
     "Nodes alive",
     value,
@@ -68,7 +70,7 @@ export function summary(cluster) {
   const waiting = number(queued.length + paused.length);
   const failures = failed.length > 0 && `${number(failed.length)} failed`;
   return [
-    nodesTile(cluster.nodes),
+    nodesTile(cluster.nodes, cluster.files),
     busyTile(cluster.nodes),
     tile(
       "Running",
