@@ -7,6 +7,7 @@ import base64
 import collections
 import ctypes
 import itertools
+import os
 import shutil
 import ssl
 import sys
@@ -64,9 +65,9 @@ def clone_results(cluster: harrow.LocalCluster, jobs: list[harrow.Job], times: i
     with httpx.Client(base_url=url, verify=tls, trust_env=False, timeout=60) as etcd:
         for job in jobs:
             clones = [f"{job.id}-{i}" for i in range(times)]
-            for folder in cluster.directory.glob(f"nodes/*/data/store/blobs/{job.id}"):
+            for file in cluster.directory.glob(f"nodes/*/data/store/blobs/{job.id}/*"):
                 for clone in clones:
-                    shutil.copytree(folder, folder.with_name(clone))
+                    shutil.copytree(file.parent, file.parent.with_name(clone))
             (found,) = etcd.post("range", json={"key": entry(job.id)["key"]}).json()["kvs"]
             record = base64.b64decode(found["value"])[:-8]
             puts = [{"requestPut": entry(clone, record)} for clone in clones]
@@ -86,14 +87,19 @@ def lose_nodes(files: int, further_losses: int, gap_seconds: float) -> None:
         names = {job.id for job in jobs}
 
         def held_by(node: str) -> list[str]:
-            found = (file.parent.name for file in homes.glob(f"{node}/data/store/blobs/*/*"))
-            return [name for name in found if name in names]
+            return [
+                name
+                for blobs in homes.glob(f"{node}/data/store/blobs")
+                for name in names.intersection(os.listdir(blobs))
+                if os.listdir(f"{blobs}/{name}")
+            ]
 
         def is_repaired() -> bool:
             copies = collections.Counter(held_by("*"))
             return all(copies[name] >= 3 for name in names)
 
         def recorded_moves() -> int:
+            time.sleep(0.2)  # The nodes need the processors.
             return sum(log.read_text().count("result is now held") for log in homes.glob("n?/log"))
 
         def replace_next() -> None:
@@ -109,7 +115,9 @@ def lose_nodes(files: int, further_losses: int, gap_seconds: float) -> None:
             eventually(lambda: recorded_moves() - before >= count)
             print(f"{what}: {count} files in {time.monotonic() - began:.1f} s")
 
-        eventually(lambda: len(held_by("*")) == 3 * len(jobs))  # Their inputs are collected.
+        for job in jobs:  # Until its inputs are collected.
+            pattern = f"*/data/store/blobs/{job.id}/*"
+            eventually(lambda pattern=pattern: len({f.name for f in homes.glob(pattern)}) == 1)
         victims.sort(key=lambda node: -len(held_by(node)))
         names.update(clone_results(cluster, jobs, files // len(held_by(victims[0]))))
 

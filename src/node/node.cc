@@ -142,9 +142,17 @@ struct Archive {
   archive::Holdings holdings;
 };
 
+// Apart from the other chores, since a round of collection on a large store may take many seconds.
+void keep_repairing(std::stop_token stop, const NodeParts& parts) {
+  Repairer repairer(parts);
+  do {
+    attempt("repair", [&] { repairer.tend(stop); });
+  } while (rest(kRepairPeriod, stop));
+}
+
 void do_chores(const NodeParts& parts, const NodeConfig& config, const LedgerService& ledger,
                Archive& archive, std::stop_token stop) {
-  Repairer repairer(parts);
+  std::jthread repairs;  // Only a node that has voted needs it.
   Collector collector(parts, config.id, stop, [&] { return ledger.era(); });
   bool store_is_marked = false;
   Upgrade upgrade(config.data);
@@ -156,7 +164,9 @@ void do_chores(const NodeParts& parts, const NodeConfig& config, const LedgerSer
     attempt("watching the disk", [&] { disk_watch.look(); });
     attempt("reviewing the archive", [&] { archive.holdings.review(stop); });
     if (ledger.leads()) attempt("archiving", [&] { archive.archivist.tend(stop); });
-    attempt("repair", [&] { repairer.tend(stop); });
+    if (ledger.is_voter() && !repairs.joinable()) {
+      attempt("repair", [&] { repairs = std::jthread(keep_repairing, std::cref(parts)); });
+    }
     attempt("collection", [&] { collector.collect(); });
     release_free_memory();
   }

@@ -7,6 +7,7 @@
 
 #include "base/file_chunks.h"
 #include "store/folders.h"
+#include "store/paced_writes.h"
 #include "store/roll_call.h"
 #include "store/scrubber.h"
 #include "store/transfer/blob_download.h"
@@ -416,6 +417,9 @@ TakeCopies::Reply BlobStore::take_copies(const std::vector<TakeCopies::Copy>& co
     std::string& why_not = errors.emplace_back();
     try {
       if (!verify(blob) || scrubber_->failed_last_read(blob)) download_copy(blob, {sources}, stop);
+      if (blob.size >= store::kLeastShardSize) {  // Or many nodes' copies could stall the ledger.
+        store::write_back_in_turns(disk_, File::open(path_of(blob)), 0, blob.size);
+      }
       if (!check_on_disk(blob)) throw Corrupt("its disk has damaged a copy of {} bytes", blob.size);
       taken.push_back(blob);
     } catch (const Error& error) {

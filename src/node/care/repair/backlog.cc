@@ -35,8 +35,9 @@ bool Backlog::trim() {
   for (auto item = items_.begin(); item != items_.end(); ++item) {
     if (!item->second.moving) idle.push_back(item);
   }
-  std::ranges::stable_sort(idle, {}, [](auto item) {
-    return std::pair(item->second.file.failures >= kFailuresToLowerDemands, item->second.need);
+  std::ranges::sort(idle, {}, [](auto item) {
+    return std::tuple(item->second.file.failures >= kFailuresToLowerDemands, item->second.need,
+                      std::string_view(item->first));
   });
   for (; items_.size() > capacity_ && !idle.empty(); idle.pop_back()) items_.erase(idle.back());
   return false;

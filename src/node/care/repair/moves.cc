@@ -118,7 +118,7 @@ std::vector<Batch> Planner::plan(const std::vector<const FileState*>& files,
   std::vector<Want> wants;
   wants.reserve(files.size());
   for (const FileState* file : files) wants.push_back(want_of(*file));
-  std::ranges::stable_sort(wants, {}, [](const Want& want) {
+  std::ranges::sort(wants, {}, [](const Want& want) {
     return std::pair(want.need, want.file->failures >= kFailuresToLowerDemands);
   });
   for (const Want& want : wants) {
@@ -165,8 +165,7 @@ std::vector<Peer> Planner::sources_for(const Want& want, std::uint64_t seed) con
     }
   }
   std::ranges::shuffle(sources, random);
-  std::ranges::stable_sort(sources, {},
-                           [&](const Peer& source) { return health_.at(source.id).fitness; });
+  std::ranges::sort(sources, {}, [&](const Peer& source) { return health_.at(source.id).fitness; });
   if (want.need != Need::kSearch) return sources;
   std::vector<Health::value_type> others;
   std::sample(health_.begin(), health_.end(), std::back_inserter(others), store::kHintsInAll,
