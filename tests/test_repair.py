@@ -22,7 +22,7 @@ import numpy as np
 import harrow
 
 from .support import PATIENCE_SECONDS, eventually, request
-from .test_care import count_alive, kill
+from .test_care import kill
 from .test_joining_and_draining import join
 
 

@@ -119,7 +119,8 @@ std::vector<Batch> Planner::plan(const std::vector<const FileState*>& files,
   wants.reserve(files.size());
   for (const FileState* file : files) wants.push_back(want_of(*file));
   std::ranges::sort(wants, {}, [](const Want& want) {
-    return std::pair(want.need, want.file->failures >= kFailuresToLowerDemands);
+    return std::tuple(want.need, want.file->failures >= kFailuresToLowerDemands,
+                      std::string_view(want.file->entry.key));
   });
   for (const Want& want : wants) {
     Target* target = want.need == Need::kNothing ? nullptr : choose_target(want, targets);
