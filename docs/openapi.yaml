@@ -84,6 +84,10 @@ paths:
           in: query
           description: Answers as soon as the job has ended, or after this many seconds; 60 at most. A node that needs the room for another user answers sooner.
           schema: {type: number, minimum: 0}
+        - name: fetched
+          in: query
+          description: Says that the caller has saved the result, so that `harrow down` may remove it.
+          schema: {type: boolean, default: false}
       responses:
         "200": {$ref: "#/components/responses/Job"}
         "400": {$ref: "#/components/responses/Refused"}
@@ -108,6 +112,11 @@ paths:
     get:
       operationId: getResult
       summary: The mantissa of a job that is done.
+      parameters:
+        - name: fetched
+          in: query
+          description: With false, `harrow down` goes on keeping the result after this download.
+          schema: {type: boolean, default: true}
       responses:
         "200":
           description: Row-major and little-endian, of the type result.dtype. Check them against the job's result.sha256.

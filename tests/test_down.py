@@ -3,7 +3,7 @@
 import harrow
 
 from .support import PATIENCE_SECONDS, eventually, processes_naming, run_command, submit_endless_job
-from .test_archive import VECTOR, product
+from .test_archive import product
 
 
 def down(cluster: harrow.LocalCluster, *flags: str) -> str:
@@ -13,14 +13,16 @@ def down(cluster: harrow.LocalCluster, *flags: str) -> str:
     return done.stdout
 
 
-def test_down_keeps_unfinished_jobs_and_unfetched_results_and_nothing_else():
+def test_down_keeps_unfinished_jobs_and_unfetched_results_and_nothing_else(tmp_path):
     cluster = harrow.LocalCluster(memory="64MiB")
     client = cluster.client()
     try:
-        fetched, unfetched, deleted = (product(client, output) for output in ("ab", "", ""))
+        fetched, unfetched, deleted = (product(client, output) for output in ("", "ab", ""))
         fetched.result(PATIENCE_SECONDS)
         eventually(lambda: unfetched.status().state == deleted.status().state == "done")
         deleted.delete()
+        command = ("result", "--dir", cluster.directory, unfetched.id)
+        assert "too many entries" in run_command(*command).stdout
         unfinished = submit_endless_job(client)
         for _ in "running", "stopped":
             said = down(cluster)
@@ -29,7 +31,7 @@ def test_down_keeps_unfinished_jobs_and_unfetched_results_and_nothing_else():
 
         assert run_command("up", "--dir", cluster.directory).returncode == 0
         unfinished.cancel()
-        assert unfetched.result(PATIENCE_SECONDS).value == VECTOR.sum() ** 2
+        assert run_command(*command, "--out", tmp_path / "result.npy").returncode == 0
         assert down(cluster) == ""
         assert not cluster.directory.exists()
     finally:

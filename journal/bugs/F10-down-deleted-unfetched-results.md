@@ -17,10 +17,13 @@
 
 A result is fetched once `GET /v1/jobs/ID/result` has been answered, which both clients do for scalars too. Every doubt keeps the data: a lost note, an archive file with no readable copy, a folder of the release before.
 
+That fell short, as a check made independently of the code showed: `harrow result` downloads a tensor even if it only says "too many entries to print", or then fails to save it.
+So the command downloads with `fetched=false`, and tells the cluster once the user has every entry.
+
 ## Test
 
 `tests/test_down.py`. At e27441a8 its first `down` says nothing and removes the folder.
 
 ## What is left
 
-A download that breaks off counts as a fetch. A folder that e27441a8 made always needs `--discard`.
+A download by Python or curl that breaks off counts as a fetch. A folder that e27441a8 made always needs `--discard`.

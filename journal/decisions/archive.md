@@ -33,6 +33,24 @@ Only the last was built. The others were rejected on paper, so they have no figu
 - Deleting is how a full disk gets room, and it now needs a file. So small archive files ignore the disk's budget.
 - Every deletion leaves a key for good, where only those with large results did.
 
+## A wrong guess
+
+A restoration first ended after 4 s in which no node had joined, since nodes look for the ledger every 2 s. But one that has just begun to wait for the dead voters takes 5 s. In a run on 15 nodes, clients were let in when one node of ten had been heard.
+The quiet time now follows from that patience, and is 10 s.
+
+## Figures
+
+All on three cores of a shared machine whose load average was over 300.
+
+| | |
+|---|---|
+| Results served after the five voters of 20 nodes are destroyed | 20 of 20; none at e27441a8 |
+| 60 jobs stored by e27441a8 on 15 nodes, upgraded, one deleted, voters destroyed 15 s later | 58 of 59 served at once, and the last was found 2 s later. That was with the 4 s above. |
+| The same cluster, another deleted, and its new voters destroyed too | 58 of 58; the deletion and a revocation held |
+| A trivial job on eight nodes, from submission to its end; medians of 40, in three alternating runs | 357, 430 and 331 ms, against 358, 247 and 317 at e27441a8 |
+
+The timing is too noisy to give more than its order, a few tens of milliseconds, and it includes all other changes since e27441a8. By count, a job costs two more files of 1 to 4 KiB on three disks, two more writes of the ledger and about ten more reads.
+
 ## What is left
 
 - If a ledger goes back with no `recover`, a job may end a second time before its first end is put back. The ledger's end then stays, also against a cancellation.

@@ -173,6 +173,11 @@ ExitCode report_result(json summary, const Path& mantissa_file, const ResultOutp
   return ExitCode::kInexact;
 }
 
+bool reports_whole_result(const json& summary, const ResultOutput& output) {
+  if (summary.at("environments") != 0) return !output.environments_file.empty();
+  return !output.npy_file().empty() || count_elements(summary) <= kMaxPrintedElements;
+}
+
 std::string format_scaled(double mantissa, std::int64_t exp2) {
   if (mantissa == 0) return "0";
   // Whole powers of ten move into the exponent; long double keeps the digits while they do.

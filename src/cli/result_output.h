@@ -13,6 +13,9 @@ namespace harrow {
 ExitCode report_result(nlohmann::json summary, const Path& mantissa_file,
                        const ResultOutput& output);
 
+// Whether report_result() gives the user all of it, printed or saved.
+bool reports_whole_result(const nlohmann::json& summary, const ResultOutput& output);
+
 // mantissa * 2^exp2 in decimal, however large or small: "3.14159265359e+1737".
 std::string format_scaled(double mantissa, std::int64_t exp2);
 

@@ -147,12 +147,21 @@ json await_done(ClusterClient& client, const std::string& id, Seconds period,
   }
 }
 
+// For `harrow down`. The user has the result whether or not this succeeds.
+void note_fetched(ClusterClient& client, const std::string& id) try {
+  client.request("GET", job_path(id) + "?fetched=true");
+} catch (const Error& error) {
+  print_failure(
+      fmt::format("the cluster has not noted that you have the result: {}", error.what()));
+}
+
 ExitCode await_result(ClusterClient& client, const std::string& id, const ResultOutput& output) {
   const json summary = await_done(client, id, kLongPoll, [](const json&) {}).at("result");
   const ScratchFolder scratch(output.npy_file());
   const Path mantissa = scratch.path() / "mantissa";
   const auto download = [&] {
-    return HttpCall{.target = job_path(id) + "/result", .sink = sink_to_file(mantissa)};
+    return HttpCall{.target = job_path(id) + "/result?fetched=false",
+                    .sink = sink_to_file(mantissa)};
   };
   const Seconds fetch{summary.at("bytes").get<double>() / kSlowestFetchBytesPerSecond};
   client.send(download, fetch, [&] {
@@ -160,7 +169,10 @@ ExitCode await_result(ClusterClient& client, const std::string& id, const Result
       throw Corrupt("the result of job {} was damaged on its way", id);
     }
   });
-  return report_result(summary, mantissa, output);
+  const ExitCode code = report_result(summary, mantissa, output);
+  const bool is_printed = std::fflush(stdout) == 0 && std::ferror(stdout) == 0;
+  if (is_printed && reports_whole_result(summary, output)) note_fetched(client, id);
+  return code;
 }
 
 // It travels in a header, which would change it.

@@ -238,6 +238,7 @@ void ClientApi::get_job(const HttpRequest& request, const HttpReply& reply) {
   const Seconds wait = std::min(seconds_or_zero(request, "wait"), kMaxWait);
   const JobStatus job = visible_job(request);
   const JobId id = job.record.id;
+  if (job.result && parameter_or_empty(request, "fetched") == "true") fetch_notes_.note(id);
   if (job.ended_at || wait == Seconds::zero()) return reply(job_response(job));
   waiters_.wait(
       id, job.revision, wait,
@@ -258,14 +259,19 @@ void ClientApi::get_result(const HttpRequest& request, const HttpReply& reply) {
     throw HttpError(409, "job {} has no result: it is {}", job.record.id, name_of(job.state));
   }
   const Content& mantissa = job.result->mantissa;
+  const bool is_fetched = parameter_or_empty(request, "fetched") != "false";
   if (!mantissa.blob) {
-    fetch_notes_.note(job.record.id);
+    if (is_fetched) fetch_notes_.note(job.record.id);
     return reply({.content_type = kBinaryType, .body = mantissa.bytes});
   }
   const wire::Party party{wire::Party::kUser, request.caller.owner};
-  fetchers_.post(party, [this, reply, caller = request.caller,
+  fetchers_.post(party, [this, reply, is_fetched, caller = request.caller,
                          result = stored_blob(job.record.id, *mantissa.blob)] {
-    reply(answer([&] { return fetch_result(caller, result); }));
+    reply(answer([&] {
+      HttpResponse response = fetch_result(caller, result);
+      if (is_fetched) fetch_notes_.note(result.blob.job);
+      return response;
+    }));
   });
 }
 
@@ -292,7 +298,6 @@ HttpResponse ClientApi::fetch_result(const Caller& caller, const StoredBlob& res
     }
   }
   response.file_digest = result.blob.digest;
-  fetch_notes_.note(result.blob.job);
   return response;
 }
 
