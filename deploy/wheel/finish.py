@@ -6,6 +6,7 @@ contents allow. Then we add the licence of everything that came from a Debian pa
 
 import json
 import os
+import platform
 import re
 import shutil
 import subprocess
@@ -24,6 +25,7 @@ OTHER_CONTENTS = [
     "/usr/include/protozero/pbf_reader.hpp",
     "/usr/include/spdlog/spdlog.h",
     "/usr/include/toml++/toml.h",
+    *(["/usr/include/xbyak/xbyak.h"] if platform.machine() == "x86_64" else []),
 ]
 # Debian's copyright files refer to this folder for the full text of the common licences.
 COMMON_LICENCES = Path("/usr/share/common-licenses")

@@ -8,6 +8,7 @@
 #include "plan/multiply_geometry.h"
 #include "plan/tunables.h"
 #include "tensor/simd/product.h"
+#include "tensor/tunables.h"
 
 namespace harrow {
 namespace {
@@ -231,6 +232,7 @@ std::vector<BlockedBytes> blocked_memory_over_time(const Program& program, Rank 
 }
 
 Bytes fixed_overhead(unsigned threads) {
+  static_assert(kThreadBytes > kKernelBytesPerThread);
   return kProcessBytes + kRunTableBytes + kFileBufferBytes + threads * kThreadBytes;
 }
 

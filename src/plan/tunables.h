@@ -37,8 +37,8 @@ inline constexpr Bytes kBlockBytesPerPin = 32 * KiB;
 inline constexpr Bytes kPinRecordBytes = 160;
 // Slices that run side by side each keep this much of their results until it is their turn to add.
 inline constexpr Bytes kHeldResultBytes = 256 * KiB;
-// A compute thread's stack, as far as it is touched.
-inline constexpr Bytes kThreadBytes = 64 * KiB;
+// A compute thread's stack, as far as it is touched, and its generated kernels.
+inline constexpr Bytes kThreadBytes = 352 * KiB;
 // The executor's and the transport's records of one piece.
 inline constexpr Bytes kPieceRecordBytes = 128;
 // A send that waits for its receive takes as much as so many of those.

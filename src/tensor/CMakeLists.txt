@@ -1,4 +1,7 @@
 find_package(hwy REQUIRED)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  find_path(XBYAK_HEADERS xbyak/xbyak.h REQUIRED)
+endif()
 
 harrow_layer(tensor harrow_base hwy::hwy ${CMAKE_DL_LIBS})
 

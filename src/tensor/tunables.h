@@ -103,6 +103,15 @@ inline constexpr std::uint64_t kLeastRowTermsForThree = 6, kMostRowTermsForThree
 inline constexpr std::size_t kPlainTerms = 16;
 inline constexpr double kLopsided = 0x1p12, kLopsidedInChecks = 0x1p21;
 
+// A step of at least so many multiply-adds gets generated kernels. Each thread keeps them in this
+// much memory.
+inline constexpr double kLeastGeneratedMultiplyAdds = 1 << 15;
+inline constexpr std::uint64_t kKernelBytesPerThread = 256 * 1024;
+
+// Those kernels read and write a tensor themselves if it has at most so many parts, whose addresses
+// are on the stack.
+inline constexpr std::size_t kMostAddressedParts = 512;
+
 // The cost model, in multiply-adds of complex doubles at zgemm's speed. Fitted to tensor_run_perf
 // and to the phases of real plans, with AVX-512.
 inline constexpr double kCostOfRowTerm = 2;    // A row times a real number; a complex one is two.

@@ -180,9 +180,19 @@ TileTables::TileTables(const PassPlan& plan, const Layout& input, const Layout& 
           .columns = steps[i].column_rows.size(),
           .element = type};
       if (three_would_pay(shape)) steps[i].seed_for_three = rounding_seed(step.operand);
+      steps[i].is_large =
+          shape.multiply_adds() * iterations(steps[i].matrices) >= kLeastGeneratedMultiplyAdds;
+      if (steps[i].is_large && i + 1 == steps.size()) {
+        output_chunks.groups = offsets_of<Location>(followed_by(modes.batch, modes.rest), output);
+        output_chunks.within = offsets_of<Location>(shared_with(next.modes, modes.fresh), output);
+      }
       next = Layout::dense(order_before(modes));
+      if (i == 0) input_chunks = chunks_of(across, next, input, type);
+      if (steps[i].is_large && i == 0) {
+        input_chunks.groups = offsets_of<Location>(followed_by(modes.batch, modes.rest), input);
+        input_chunks.within = offsets_of<Location>(modes.summed, input);
+      }
     }
-    if (s == 0) input_chunks = chunks_of(across, next, input, type);
     next = Layout::dense(followed_by(across, next.modes));
   }
 }
@@ -190,7 +200,8 @@ TileTables::TileTables(const PassPlan& plan, const Layout& input, const Layout& 
 Bytes TileTables::table_bytes() const {
   Bytes bytes = heap_bytes(spectators) + heap_bytes(stages) + heap_bytes(steps);
   for (const Chunks* chunks : {&input_chunks, &output_chunks}) {
-    bytes += heap_bytes(chunks->starts) + heap_bytes(chunks->rows) + heap_bytes(chunks->lines);
+    bytes += heap_bytes(chunks->starts) + heap_bytes(chunks->rows) + heap_bytes(chunks->lines) +
+             heap_bytes(chunks->groups) + heap_bytes(chunks->within);
   }
   for (const TileStage& stage : stages) bytes += heap_bytes(stage.chunk_rows);
   for (const TileStep& step : steps) {

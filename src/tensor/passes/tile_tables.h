@@ -29,6 +29,8 @@ struct Chunks {
   std::vector<Location> lines;   // One of those rows for each cache line, if worth requesting.
   bool like_rows = false;        // Whether a chunk lies there just as it would in a buffer.
   bool ragged = false;           // Whether rows may start within cache lines.
+  // The same rows as the first or the last step sees them: by group, and by term or column.
+  std::vector<Location> groups, within;
 };
 
 struct TileStep {
@@ -43,6 +45,7 @@ struct TileStep {
   // The operand has a matrix for each choice of its batch modes. Each chunk's start at this one.
   std::vector<std::uint16_t> first_matrices;
   std::optional<std::uint64_t> seed_for_three;  // If three multiplications would pay.
+  bool is_large = false;                        // Whether generating its kernels would.
   // Where the operand's elements are.
   Loops matrices;
   std::vector<Location> column_offsets, inner_offsets;

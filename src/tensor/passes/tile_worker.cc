@@ -18,11 +18,6 @@ LinesAhead share_of(LinesAhead lines, std::uint32_t step, std::uint32_t steps) {
   return {lines.addresses.subspan(first, end - first), lines.offset};
 }
 
-bool is_one_line(const LaneLocations& lanes, ElementType type) {
-  const auto apart = [](Location first, Location second) { return second != first + 1; };
-  return lanes.size() == lanes_of(type) && std::ranges::adjacent_find(lanes, apart) == lanes.end();
-}
-
 TilePlaces places_of(const LaneLocations& lanes, const Chunks& chunks, std::size_t chunk) {
   return {{lanes.data(), lanes.size()}, chunks.starts[chunk], chunks.rows, chunks.stretch};
 }
@@ -55,6 +50,7 @@ TileWorker::TileWorker(const TileTables& tables, const PassData& data,
       weigh_(weigh),
       weighing_(weigh != Weigh::kNoTiles) {
   tally.before.resize(operands.size() + 1);
+  generated_.resize(operands.size());
 }
 
 void TileWorker::process(std::uint64_t first_spectator, std::uint64_t end) {
@@ -103,7 +99,7 @@ void TileWorker::apply_stages(const Tile& tile, const Tile& next) {
 }
 
 // While it multiplies, the first stage requests the lines of its next chunk, and the last stage
-// those that this chunk will be written to.
+// those that its next chunk will be written to.
 void TileWorker::apply_stage(std::size_t index, std::size_t chunk, const Tile& tile,
                              const Tile& next) {
   const auto& [begin, end, chunk_rows] = tables_.stages[index];
@@ -111,88 +107,136 @@ void TileWorker::apply_stage(std::size_t index, std::size_t chunk, const Tile& t
   const bool more = chunk + 1 < chunk_rows.size();
   if (first && !more) reading_.move_to(next.input);
   const LinesAhead to_read = first ? reading_.lines_of(more ? chunk + 1 : 0) : LinesAhead();
-  const LinesAhead to_write = last ? writing_.lines_of(chunk) : LinesAhead();
+  if (last && !more) writing_.move_to(next.output);
+  const LinesAhead to_write = last ? writing_.lines_of(more ? chunk + 1 : 0) : LinesAhead();
 
   const Dither dither = dither_.at(tile.input.front()).at(chunk);
-  Row* rows = first ? gather(tile, chunk)
-                    : tiles_[(index + 1) % 2] + chunk * tables_.steps[begin].input_rows();
+  Row* rows = first ? nullptr : tiles_[(index + 1) % 2] + chunk * tables_.steps[begin].input_rows();
   for (std::size_t step = begin; step < end; ++step) {
     // The last stage has no use for its tile, which so can hold a chunk that is too large.
     const bool to_tile =
         step + 1 == end && (!last || tables_.steps[step].output_rows() > kChunkRows);
-    Row* const output =
+    if (step > 0)
+      boost(data_.element, {rows, tables_.steps[step].input_rows()},
+            operands_[step - 1].boost_log2);
+    RowProduct product = product_of(step, chunk);
+    product.input = rows;
+    product.output =
         to_tile ? tiles_[index % 2] + chunk_rows[chunk] : chunks_[(step - begin + 1) % 2];
-    apply_step(step, chunk, rows, output, dither.at(step),
-               share_of(to_read, step - begin, end - begin),
-               share_of(to_write, step - begin, end - begin));
-    rows = output;
+    product.dither = dither.at(step);
+    product.to_read = share_of(to_read, step - begin, end - begin);
+    product.to_write = share_of(to_write, step - begin, end - begin);
+    apply_step(step, tile, chunk, product);
+    rows = product.output;
   }
-  if (last) scatter(tile, chunk, rows);
 }
 
-void TileWorker::apply_step(std::size_t index, std::size_t chunk, Row* input, Row* output,
-                            const Dither& dither, const LinesAhead& to_read,
-                            const LinesAhead& to_write) {
+RowProduct TileWorker::product_of(std::size_t index, std::size_t chunk) const {
   const TileStep& step = tables_.steps[index];
   const PackedOperand& operand = operands_[index];
-  const std::size_t first_term = step.first_matrices[chunk] * step.inner;
-  if (index > 0) boost(data_.element, {input, step.input_rows()}, operands_[index - 1].boost_log2);
-  for (std::size_t batch = 0; weighing_ && batch < step.batch_rows.size(); ++batch) {
-    const std::size_t groups = step.group_rows.size();
-    const WeighedRows weighed =
-        simd_.weigh(input + batch * groups * step.inner, groups,
-                    {operand.weights + first_term + batch * step.inner, step.inner});
-    tally.before[index].squares += weighed.squares;
-    tally.before[index].weighted_squares += weighed.weighted_squares;
-  }
-  const Bytes matrix = first_term * step.column_rows.size() * size_of(operand.type);
-  const RowProduct product{.input = input,
-                           .matrix = operand.elements + matrix,
-                           .shared = operand.shared ? operand.shared + matrix / 2 : nullptr,
-                           .output = output,
-                           .inner = step.inner,
-                           .batch_rows = step.batch_rows,
-                           .group_rows = step.group_rows,
-                           .column_rows = step.column_rows,
-                           .careful = operand.careful,
-                           .dither = dither,
-                           .to_read = to_read,
-                           .to_write = to_write};
-  operand.multiply(product);
-  if (dither.checks() && (take_underflow_flag() || operand.underflowed)) {
-    tally.underflowed = true;
-    simd_.add_floor_to_output(product,
-                              range_of(data_.element).floor * power_of_two(operand.level_log2));
-  }
-  if (index == 0 && weigh_ == Weigh::kHeavyTiles && !weighing_) {
-    const double weight = 1;
-    read_squares_ += simd_.weigh(input, step.input_rows(), {&weight, 1}).squares;
-  }
+  const Bytes matrix =
+      step.first_matrices[chunk] * step.inner * step.column_rows.size() * size_of(operand.type);
+  return {.matrix = operand.elements + matrix,
+          .shared = operand.shared ? operand.shared + matrix / 2 : nullptr,
+          .inner = step.inner,
+          .batch_rows = step.batch_rows,
+          .group_rows = step.group_rows,
+          .column_rows = step.column_rows,
+          .careful = operand.careful};
 }
 
-// Copies the chunk only if the first step cannot read it where it is.
-Row* TileWorker::gather(const Tile& tile, std::size_t chunk) {
+// The first step also reads the chunk, and the last writes it. A generated kernel does as much of
+// that as it can, and the portable ones do the rest.
+void TileWorker::apply_step(std::size_t index, const Tile& tile, std::size_t chunk,
+                            RowProduct& product) {
+  const TileStep& step = tables_.steps[index];
+  const PackedOperand& operand = operands_[index];
+  const bool first = index == 0, last = index + 1 == operands_.size();
+  generated::FusedProduct* const fused = generated_for(index, product);
+  generated::Extras extras{.measures = last && fused && operand.boost_log2 == 0};
+  if (first) extras.source = find_input(tile, chunk, fused != nullptr, product);
+  if (extras.measures) extras.target = targets_.rows_of(tile.output, tables_.output_chunks, chunk);
+  if (weighing_ || (first && weigh_ == Weigh::kHeavyTiles)) {
+    extras.weights = operand.weights + step.first_matrices[chunk] * step.inner;
+  }
+
+  generated::Findings found;
+  if (fused) {
+    found = fused->multiply(product, extras);
+  } else if (extras.weights) {
+    found.input = weigh(product, extras.weights);
+  }
+  if (first) read_squares_ += found.input.squares;
+  if (weighing_) {
+    tally.before[index].squares += found.input.squares;
+    tally.before[index].weighted_squares += found.input.weighted_squares;
+  }
+
+  if (!fused || found.may_be_lopsided) {
+    operand.multiply(product);
+    extras = {};
+  }
+  if (product.dither.checks() && (take_underflow_flag() || operand.underflowed)) {
+    tally.underflowed = true;
+    if (extras.target.parts) {
+      fused->multiply(product, {});
+      take_underflow_flag();
+    }
+    simd_.add_floor_to_output(product,
+                              range_of(data_.element).floor * power_of_two(operand.level_log2));
+    extras = {};
+  }
+  if (!last) return;
+
+  const std::span written(product.output, step.output_rows());
+  boost(data_.element, written, operand.boost_log2);
+  written_.include(extras.measures ? found.output : simd_.measure(std::as_bytes(written)));
+  if (extras.target.parts) return;
+  simd_.scatter(product.output, places_of(tile.output, tables_.output_chunks, chunk), data_.output);
+}
+
+// Null if the step is left to the portable kernels.
+generated::FusedProduct* TileWorker::generated_for(std::size_t step, const RowProduct& product) {
+  std::optional<generated::FusedProduct>& fused = generated_[step];
+  if (!fused && tables_.steps[step].is_large && !product.careful &&
+      generated::FusedProduct::serves(product.inner)) {
+    fused.emplace(data_.element, operands_[step].type, product);
+  }
+  return fused ? &*fused : nullptr;
+}
+
+// Sets the product's input. The chunk is read where it lies if it can be. Otherwise it is copied,
+// here or by the kernel, for which its rows are returned.
+generated::TensorRows TileWorker::find_input(const Tile& tile, std::size_t chunk, bool can_fetch,
+                                             RowProduct& product) {
   const TilePlaces places = places_of(tile.input, tables_.input_chunks, chunk);
   if (tables_.input_chunks.like_rows && is_one_line(tile.input, data_.element)) {
     const Location start = places.start + places.lanes.front();
     const Part& part = data_.input.parts[part_of(start)];
-    std::byte* const memory = part.data + offset_of(start) * size_of(data_.element);
+    const std::byte* const memory = part.data + offset_of(start) * size_of(data_.element);
     if (part.magnitude.exp2 == data_.input.exp2 &&
         reinterpret_cast<std::uintptr_t>(memory) % alignof(Row) == 0) {
-      return reinterpret_cast<Row*>(memory);
+      product.input = reinterpret_cast<const Row*>(memory);
+      return {};
     }
   }
   Row* const rows = places.rows.size() > kChunkRows ? tiles_[1] : chunks_[0];
+  product.input = rows;
+  const generated::TensorRows source = sources_.rows_of(tile.input, tables_.input_chunks, chunk);
+  if (can_fetch && source.parts) return source;
   simd_.gather(data_.input, places, rows);
-  return rows;
+  return {};
 }
 
-void TileWorker::scatter(const Tile& tile, std::size_t chunk, Row* rows) {
-  const TilePlaces places = places_of(tile.output, tables_.output_chunks, chunk);
-  const std::span written(rows, places.rows.size());
-  boost(data_.element, written, operands_.back().boost_log2);
-  simd_.scatter(rows, places, data_.output);
-  written_.include(simd_.measure(std::as_bytes(written)));
+WeighedRows TileWorker::weigh(const RowProduct& product, const double* weights) const {
+  const std::size_t groups = product.group_rows.size(), inner = product.inner;
+  WeighedRows all;
+  for (std::size_t batch = 0; batch < product.batch_rows.size(); ++batch) {
+    const WeighedRows one = simd_.weigh(product.input + batch * groups * inner, groups,
+                                        {weights + batch * inner, inner});
+    all = {all.squares + one.squares, all.weighted_squares + one.weighted_squares};
+  }
+  return all;
 }
 
 }  // namespace harrow

@@ -4,7 +4,9 @@
 #include <array>
 #include <boost/container/static_vector.hpp>
 
+#include "tensor/generated/fused_product.h"
 #include "tensor/passes/lookahead.h"
+#include "tensor/passes/part_addresses.h"
 
 namespace harrow {
 
@@ -60,10 +62,12 @@ class TileWorker {
   void process(const Tile& tile, const Tile& next);
   void apply_stages(const Tile& tile, const Tile& next);
   void apply_stage(std::size_t stage, std::size_t chunk, const Tile& tile, const Tile& next);
-  void apply_step(std::size_t step, std::size_t chunk, Row* input, Row* output,
-                  const Dither& dither, const LinesAhead& to_read, const LinesAhead& to_write);
-  Row* gather(const Tile& tile, std::size_t chunk);
-  void scatter(const Tile& tile, std::size_t chunk, Row* rows);
+  RowProduct product_of(std::size_t step, std::size_t chunk) const;
+  void apply_step(std::size_t step, const Tile& tile, std::size_t chunk, RowProduct& product);
+  generated::FusedProduct* generated_for(std::size_t step, const RowProduct& product);
+  generated::TensorRows find_input(const Tile& tile, std::size_t chunk, bool can_fetch,
+                                   RowProduct& product);
+  WeighedRows weigh(const RowProduct& product, const double* weights) const;
 
   const SimdKernels& simd_;
   const TileTables& tables_;
@@ -73,6 +77,8 @@ class TileWorker {
   std::array<Row*, 2> tiles_, chunks_;
   Lookahead reading_{data_.element, data_.input.parts, tables_.input_chunks};
   Lookahead writing_{data_.element, data_.output, tables_.output_chunks};
+  const PartAddresses sources_{data_.element, data_.input}, targets_{data_.element, data_.output};
+  boost::container::static_vector<std::optional<generated::FusedProduct>, kStepsPerPass> generated_;
   const Dither dither_ = thread_dither();
   Weigh weigh_;
   bool weighing_;

@@ -5,6 +5,7 @@
 // lane, so it is plain multiply-adds of whole rows by single numbers of the operand.
 #pragma once
 
+#include <limits>
 #include <span>
 
 #include "tensor/dither.h"
@@ -83,6 +84,12 @@ struct RowProduct {
   // Requested a few at a time, so that they arrive while the arithmetic goes on.
   LinesAhead to_read = {}, to_write = {};
 };
+
+// A sum of squares starts from this, and is relieved of it at the end. A fused multiply-add then
+// never underflows, however small the square is, and the flag speaks of the tensors alone.
+template <class Real>
+constexpr Real kSquaresFloor =
+    std::numeric_limits<Real>::min() / std::numeric_limits<Real>::epsilon();
 
 struct WeighedRows {
   double squares = 0;

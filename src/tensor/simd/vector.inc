@@ -179,9 +179,3 @@ HWY_INLINE void transpose(V (&lines)[kSide]) {
   }
   if constexpr (2 * kDistance < kSide) transpose<2 * kDistance>(lines);
 }
-
-// A sum of squares starts from this, and is relieved of it at the end. A fused multiply-add then
-// never underflows, however small the square is, and the flag speaks of the tensors alone.
-template <class Real>
-constexpr Real kSquaresFloor =
-    std::numeric_limits<Real>::min() / std::numeric_limits<Real>::epsilon();

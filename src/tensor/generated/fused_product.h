@@ -1,0 +1,55 @@
+// A RowProduct by generated kernels, together with the copies and the measurements around it.
+#pragma once
+
+#include "tensor/generated/kernel_cache.h"
+
+namespace harrow::generated {
+
+// What is done along with the product.
+struct Extras {
+  // If it has parts, the rows are first copied from there to the product's input.
+  TensorRows source;
+  // If it has parts, the sums go there, and not to the product's output.
+  TensorRows target;
+  const double* weights = nullptr;  // For each batch and term, if the input is to be weighed.
+  bool measures = false;
+};
+
+struct Findings {
+  WeighedRows input;
+  Extent output;
+  // In a check, that the rows may need careful sums. The portable kernel must then do it again.
+  bool may_be_lopsided = false;
+};
+
+// For one thread, and for products of one size.
+class FusedProduct {
+ public:
+  // Whether this thread can run kernels for sums of so many terms.
+  static bool serves(std::size_t inner);
+
+  // `factors` is the matrix's type, which is that of the rows or the real one.
+  FusedProduct(ElementType rows, ElementType factors, const RowProduct& like);
+
+  // The product must not be `careful`.
+  Findings multiply(const RowProduct& product, const Extras& extras);
+
+ private:
+  // Some turns of one height, and the kernel that they last had.
+  struct Turns {
+    std::uint32_t count = 0;
+    KernelSpec spec;
+    Kernel kernel = nullptr;
+    std::uint64_t clearings = 0;
+  };
+
+  template <class Real>
+  Findings multiply_in(const RowProduct& product, const Extras& extras);
+  void run(Turns& turns, Duties duties, KernelCall& call);
+
+  KernelCache* cache_;
+  std::array<Turns, 2> turns_;
+  std::uint32_t terms_ = 0;  // Of all blocks, turns and batches. Each can request lines.
+};
+
+}  // namespace harrow::generated
