@@ -108,8 +108,11 @@ inline constexpr double kLopsided = 0x1p12, kLopsidedInChecks = 0x1p21;
 inline constexpr double kLeastGeneratedMultiplyAdds = 1 << 15;
 inline constexpr std::uint64_t kKernelBytesPerThread = 256 * 1024;
 
-// Those kernels read and write a tensor themselves if it has at most so many parts, whose addresses
-// are on the stack.
+// From here on, leaving out half of a step's terms repays generating a kernel for it alone.
+inline constexpr double kLeastSparseMultiplyAdds = 1 << 18;
+
+// Generated kernels read and write a tensor themselves if it has at most so many parts, whose
+// addresses are on the stack.
 inline constexpr std::size_t kMostAddressedParts = 512;
 
 // The cost model, in multiply-adds of complex doubles at zgemm's speed. Fitted to tensor_run_perf

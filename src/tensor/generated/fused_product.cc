@@ -35,6 +35,10 @@ double cost_of_turn(KernelSpec spec, std::uint32_t groups) {
 
 // The groups in each turn but the last.
 std::uint32_t best_height(KernelSpec spec, std::uint32_t groups) {
+  spec.groups = 2;
+  if (groups > 1 && spec.holds_rows() &&
+      (spec.zeros != Zeros() || spec.multiplications == Multiplications::kThree))
+    return 2;
   // More than four groups whose rows are a power of two apart would crowd the L1 cache's sets.
   const std::uint32_t most = groups % 4 == 0 && spec.columns >= 4 ? 4 : groups;
   std::uint32_t best = 1;
@@ -93,17 +97,45 @@ double largest_in(const Row& row) {
   return std::ranges::max(std::bit_cast<Numbers<Real>>(row));
 }
 
+int spread_log2(const KernelCall& call) {
+  constexpr int kBelowExponent = 21;
+  const auto most = std::ranges::max(std::bit_cast<Numbers<std::uint32_t>>(call.most));
+  const auto least = std::ranges::min(std::bit_cast<Numbers<std::uint32_t>>(call.least));
+  return most == 0 ? 0 : static_cast<int>((most - least) >> kBelowExponent) + 1;
+}
+
 }  // namespace
+
+Zeros zeros_of(ElementType type, const std::byte* elements, std::size_t matrices,
+               std::size_t in_matrix) {
+  constexpr std::size_t kBits = 64;
+  if (in_matrix > kBits) return {};
+  const std::uint64_t all = ~std::uint64_t{0} >> (kBits - in_matrix);
+  Zeros zeros{all, is_real(type) ? 0 : all};
+  visit_element(type, [&]<class T>(T) {
+    const auto* next = reinterpret_cast<const T*>(elements);
+    for (std::size_t matrix = 0; matrix < matrices; ++matrix) {
+      for (std::size_t i = 0; i < in_matrix; ++i, ++next) {
+        zeros.real &= ~(std::uint64_t{std::real(*next) != 0} << i);
+        zeros.imaginary &= ~(std::uint64_t{std::imag(*next) != 0} << i);
+      }
+    }
+  });
+  const std::size_t count = std::popcount(zeros.real) + std::popcount(zeros.imaginary);
+  return 2 * count >= (is_real(type) ? 1 : 2) * in_matrix ? zeros : Zeros();
+}
 
 bool FusedProduct::serves(std::size_t inner) {
   return inner <= kPlainTerms * kPlainTerms && KernelCache::of_this_thread();
 }
 
-FusedProduct::FusedProduct(ElementType rows, ElementType factors, const RowProduct& like)
+FusedProduct::FusedProduct(ElementType rows, ElementType factors, const RowProduct& like,
+                           Zeros zeros)
     : cache_(KernelCache::of_this_thread()) {
   using enum Multiplications;
-  KernelSpec spec{.inner = static_cast<std::uint16_t>(like.inner),
-                  .columns = static_cast<std::uint16_t>(like.column_rows.size()),
+  KernelSpec spec{.zeros = zeros,
+                  .inner = static_cast<int>(like.inner),
+                  .columns = static_cast<int>(like.column_rows.size()),
                   .stretch = terms_in_stretch(like),
                   .vector_bytes = static_cast<std::uint8_t>(simd().vector_width * sizeof(double)),
                   .element = rows,
@@ -115,7 +147,8 @@ FusedProduct::FusedProduct(ElementType rows, ElementType factors, const RowProdu
   turns_[0] = {groups / height, spec};
   spec.groups = groups % height;
   turns_[1] = {spec.groups > 0, spec};
-  for (const Turns& turns : turns_) {
+  for (Turns& turns : turns_) {
+    if (!turns.spec.holds_rows()) turns.spec.zeros = {};
     if (turns.count > 0)
       terms_ += like.batch_rows.size() * turns.count * blocks_of(turns.spec) * like.inner;
   }
@@ -145,13 +178,12 @@ Findings FusedProduct::multiply_in(const RowProduct& product, const Extras& extr
   call.target = extras.target;
   if (extras.weights) call.floor = call.read_squares = call.weighted_squares = filled_with(kFloor);
   if (duties.measures) {
-    call.squares = filled_with(kFloor);
+    std::ranges::fill(call.squares, filled_with(kFloor));
     call.largest = {};
   }
   if (duties.screens) {
-    call.infinity = filled_with(std::numeric_limits<Real>::infinity());
-    call.ratio = filled_with<Real>(kLopsidedInChecks);
-    call.excess = {};
+    call.most = {};
+    call.least = filled_with(~std::uint32_t{0});
   }
 
   const Bytes real_matrix = product.inner * spec.columns * sizeof(Real);
@@ -166,13 +198,16 @@ Findings FusedProduct::multiply_in(const RowProduct& product, const Extras& extr
     for (Turns& turns : turns_) run(turns, duties, call);
   }
 
-  Findings found{.may_be_lopsided = duties.screens && largest_in<Real>(call.excess) > 0};
+  Findings found;
+  if (duties.screens) found.spread_log2 = spread_log2(call);
   if (extras.weights) {
     found.input = {total_above(call.read_squares, kFloor),
                    total_above(call.weighted_squares, kFloor)};
   }
-  if (duties.measures)
-    found.output = {largest_in<Real>(call.largest), total_above(call.squares, kFloor)};
+  if (duties.measures) {
+    found.output.largest = largest_in<Real>(call.largest);
+    for (const Row& squares : call.squares) found.output.squares += total_above(squares, kFloor);
+  }
   return found;
 }
 

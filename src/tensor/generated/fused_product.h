@@ -18,9 +18,13 @@ struct Extras {
 struct Findings {
   WeighedRows input;
   Extent output;
-  // In a check, that the rows may need careful sums. The portable kernel must then do it again.
-  bool may_be_lopsided = false;
+  // In a check in doubles: the input's numbers, but for zeros, lie within this power of two.
+  int spread_log2 = 0;
 };
+
+// Those that all of some packed matrices share. None, unless they are worth a kernel of their own.
+Zeros zeros_of(ElementType type, const std::byte* elements, std::size_t matrices,
+               std::size_t in_matrix);
 
 // For one thread, and for products of one size.
 class FusedProduct {
@@ -29,7 +33,7 @@ class FusedProduct {
   static bool serves(std::size_t inner);
 
   // `factors` is the matrix's type, which is that of the rows or the real one.
-  FusedProduct(ElementType rows, ElementType factors, const RowProduct& like);
+  FusedProduct(ElementType rows, ElementType factors, const RowProduct& like, Zeros zeros = {});
 
   // The product must not be `careful`.
   Findings multiply(const RowProduct& product, const Extras& extras);

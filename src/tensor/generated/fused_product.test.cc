@@ -15,13 +15,14 @@ namespace {
 using harrow::testing::Elements;
 using harrow::testing::Random;
 using harrow::testing::random_values;
+using harrow::testing::stored_value;
 
 // A product of random numbers, whose output rows are in the order [column, batch, group].
 struct RandomProduct {
   RandomProduct(ElementType type, std::size_t inner, Random& random)
       : batches(1 + random() % 2),
         groups(1 + random() % 19),
-        columns(1 + random() % 30),
+        columns(1 + random() % (random() % 2 == 0 ? 30 : 8)),
         input(type, random_values(batches.size() * groups.size() * inner * lanes_of(type), random)),
         matrix(type,
                random_values(2 * batches.size() * columns.size() * inner + kMostLanes, random)),
@@ -39,12 +40,23 @@ struct RandomProduct {
                .batch_rows = batches,
                .group_rows = groups,
                .column_rows = columns};
+    if (random() % 2 == 0) thin_out(type, random);
+    zeros = zeros_of(type, matrix.at(0), batches.size(), columns.size() * inner);
     if (inner <= kMostRowTermsForThree && random() % 2 == 0) {
       product.shared =
           simd(type).prepare_three(matrix.at(0), batches.size() * columns.size(), inner, 1);
     }
   }
 
+  // Makes most elements zero, or most of their parts.
+  void thin_out(ElementType type, Random& random) {
+    const Bytes size = size_of(type) / (is_real(type) ? 1 : 1 + random() % 2);
+    for (Bytes place = 0; place < matrix.bytes().size(); place += size) {
+      if (random() % 8 > 2) std::memset(matrix.at(0) + place, 0, size);
+    }
+  }
+
+  Zeros zeros;
   std::vector<RowOffset> batches, groups, columns;
   Elements input, matrix;
   std::vector<double> weights;
@@ -65,12 +77,14 @@ void expect_portable_bits(ElementType type, Random& random) {
   RandomProduct made(type, 1 + random() % (random() % 4 == 0 ? 256 : 16), random);
   if (made.product.inner > kPlainTerms) made.product.dither.role = Role::kEnclosure;  // Plain sums.
   const Findings found =
-      FusedProduct(type, type, made.product)
+      FusedProduct(type, type, made.product, made.zeros)
           .multiply(made.product,
                     {.weights = is_single(type) ? nullptr : made.weights.data(), .measures = true});
   const std::vector<Row> sums = made.output;
   simd(type).multiply(made.product);
-  ASSERT_EQ(std::memcmp(sums.data(), made.output.data(), sums.size() * sizeof(Row)), 0);
+  for (std::size_t i = 0; i < sums.size() * lanes_of(type); ++i) {
+    ASSERT_EQ(stored_value(type, sums[0].bytes, i), stored_value(type, made.output[0].bytes, i));
+  }
 
   const Extent extent = simd(type).measure(std::as_bytes(std::span(sums)));
   EXPECT_EQ(found.output.largest, extent.largest);
@@ -105,8 +119,8 @@ TEST(FusedProduct, InACheckItFindsOneTinyNumberButPassesOverZeros) {
       double& chosen = numbers[random() % numbers.size()];
       for (const double number : {1e-5, 0.0, 1e-7, -1e-300}) {
         chosen = number;
-        EXPECT_EQ(FusedProduct(type, type, made.product).multiply(made.product, {}).may_be_lopsided,
-                  number != 0 && std::abs(number) * kLopsidedInChecks < 1);
+        EXPECT_EQ(FusedProduct(type, type, made.product).multiply(made.product, {}).spread_log2,
+                  number == 0 ? 1 : -std::ilogb(number));
       }
     }
   });

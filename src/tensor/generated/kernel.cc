@@ -4,22 +4,17 @@
 
 #ifdef __x86_64__
 
-#include <bit>
-#include <cstddef>
+#include <bitset>
 
-#include "tensor/generated/vector_assembler.h"
-
-// The place of a member of the KernelCall.
-#define HARROW_FIELD(member) (call_ + offsetof(KernelCall, member))
+#include "tensor/generated/row_assembler.h"
 
 namespace harrow::generated {
 namespace {
 
-constexpr int kRow = kRowBytes;
-
-class KernelAssembler : VectorAssembler {
+// Lays out a turn, and makes its sums.
+class KernelAssembler : RowAssembler {
  public:
-  explicit KernelAssembler(std::span<std::byte> buffer) : VectorAssembler(buffer) {}
+  explicit KernelAssembler(std::span<std::byte> buffer) : RowAssembler(buffer) {}
 
   std::span<const std::byte> assemble(const KernelSpec& spec) {
     spec_ = spec;
@@ -30,12 +25,12 @@ class KernelAssembler : VectorAssembler {
         {requests_[0], HARROW_FIELD(requests[0].place)},
         {requests_[1], HARROW_FIELD(requests[1].place)}};
     for (const Xbyak::Reg64& saved : {rbx, rbp, r12, r13, r14, r15}) push(saved);
-    for (const auto& [held, field] : advancing) mov(held, ptr[field]);
+    for (const auto& [kept, field] : advancing) mov(kept, ptr[field]);
     repeat_until_equal([&] {
       turn();
       dec(qword[HARROW_FIELD(turns)]);
     });
-    for (const auto& [held, field] : advancing) mov(ptr[field], held);
+    for (const auto& [kept, field] : advancing) mov(ptr[field], kept);
     for (const Xbyak::Reg64& saved : {r15, r14, r13, r12, rbp, rbx}) pop(saved);
     vzeroupper();
     ret();
@@ -47,41 +42,30 @@ class KernelAssembler : VectorAssembler {
   enum class Factors : std::uint8_t { kReal, kImaginary, kShared, kPairs };
 
   // What a term does with the sum so far.
-  enum class Sum : std::uint8_t { kStarted, kContinued, kTurned };
-
-  bool takes(Multiplications kind) const { return spec_.multiplications == kind; }
-  int factor_numbers() const { return takes(Multiplications::kOne) ? 1 : 2; }
-  int row_vectors() const { return kRow / spec_.vector_bytes; }
-  int table_entry_bytes() const {
-    return spec_.duties.delivers ? sizeof(Location) : sizeof(RowOffset);
-  }
-
-  Vector sum(int column, int v) const { return vector(column * spec_.vectors() + v); }
-  Vector spare(int number) const { return vector(spec_.registers() - 1 - number); }
-
-  // Of the current term.
-  Place value(int v) const {
-    return rows_ + term_row_ +
-           (v / row_vectors() * spec_.inner * kRow + v % row_vectors() * spec_.vector_bytes);
-  }
-  Place difference(int half) const {
-    return HARROW_FIELD(differences) + term_row_ + half * spec_.inner * kRow;
-  }
+  enum class Sum : std::uint8_t { kStarted, kContinued, kTurned, kNegated };
 
   void turn() {
+    const auto read = [&](bool weighs) {
+      started_.reset();
+      read_rows(weighs, [&] {
+        if (!spec_.holds_rows() || !takes(Multiplications::kThree)) return;
+        add_to_held_sums(0, work(), Factors::kShared, spec_.zeros.imaginary);
+      });
+    };
+    mov(matrix_, ptr[HARROW_FIELD(matrix)]);
+    mov(shared_, ptr[HARROW_FIELD(shared)]);
     cmp(qword[HARROW_FIELD(weights)], 0);
     if (!is_single(spec_.element)) {
       unless_equal([&] {
-        read_rows(true);
+        read(true);
         test(call_, call_);  // Not equal, so that the other way is skipped.
       });
     }
-    if (spec_.duties.fetches || spec_.duties.screens || takes(Multiplications::kThree)) {
-      if_equal([&] { read_rows(false); });
+    if (spec_.holds_rows() || spec_.duties.fetches || spec_.duties.screens ||
+        takes(Multiplications::kThree)) {
+      if_equal([&] { read(false); });
     }
 
-    mov(matrix_, ptr[HARROW_FIELD(matrix)]);
-    mov(shared_, ptr[HARROW_FIELD(shared)]);
     mov(columns_,
         ptr[spec_.duties.delivers ? HARROW_FIELD(target.within) : HARROW_FIELD(column_rows)]);
     const int count = (spec_.columns - 1) / spec_.widest_block() + 1;
@@ -94,134 +78,66 @@ class KernelAssembler : VectorAssembler {
       add(qword[HARROW_FIELD(source.groups)], spec_.groups * sizeof(Location));
   }
 
-  void first_term() {
-    xor_(term_, term_);
-    xor_(term_row_, term_row_);
-  }
-
-  void next_term() {
-    add(term_, number_bytes());
-    add(term_row_, kRow);
-  }
-
-  // Turns the location in `address_` into an address, and leaves `part_` at its PartAddress.
-  void locate(const Place& parts) {
-    mov(part_, address_);
-    shr(part_, kOffsetBits);
-    shl(part_, std::countr_zero(sizeof(PartAddress)));
-    add(part_, ptr[parts]);
-    shl(address_, std::countr_zero(size_of(spec_.element)));
-    add(address_, ptr[part_ + offsetof(PartAddress, origin)]);
-  }
-
-  // While the rows are read, no sum needs a register.
-  Vector most(int v) const { return vector(2 * v); }
-  Vector least(int v) const { return vector(2 * v + 1); }
-  Vector size_mask() const { return spare(3); }
-  Vector minus_one() const { return spare(4); }
-  Vector term_squares() const { return spare(5); }
-  Vector read_squares() const { return spare(6); }
-  Vector weighted_squares() const { return spare(7); }
-
-  void read_rows(bool weighs) {
-    if (spec_.duties.screens) begin_screen();
-    if (spec_.duties.fetches) mov(columns_, ptr[HARROW_FIELD(source.groups)]);
-    if (weighs) {
-      load(read_squares(), HARROW_FIELD(read_squares));
-      load(weighted_squares(), HARROW_FIELD(weighted_squares));
-    }
-    first_term();
-    repeat_until_equal([&] {
-      read_term(weighs);
-      next_term();
-      cmp(term_, spec_.inner * number_bytes());
-    });
-    if (weighs) {
-      store(HARROW_FIELD(read_squares), read_squares());
-      store(HARROW_FIELD(weighted_squares), weighted_squares());
-    }
-    if (spec_.duties.screens) end_screen();
-  }
-
-  void read_term(bool weighs) {
-    const Vector work = spare(2);
-    if (spec_.duties.fetches) {
-      mov(base_, ptr[HARROW_FIELD(source.within)]);
-      mov(base_, ptr[base_ + term_ * (int{sizeof(Location)} / number_bytes())]);
-      add(base_, ptr[HARROW_FIELD(source.start)]);
-    }
-    if (weighs) load(term_squares(), HARROW_FIELD(floor));
-    for (int v = 0; v < spec_.vectors(); ++v) {
-      const Vector numbers = spare(v % 2);
-      spec_.duties.fetches ? fetch(numbers, v) : load(numbers, value(v));
-      if (weighs) add_product(term_squares(), numbers, numbers);
-      if (spec_.duties.screens) {
-        vandps(work, numbers, size_mask());
-        larger(most(v), most(v), work);
-        add_as_integers(work, minus_one());  // A zero is then not a number, and is passed over.
-        smaller(least(v), work, least(v));
-      }
-      if (takes(Multiplications::kThree) && (v % 2 == 1 || v + 1 == spec_.vectors())) {
-        parts_of(work, spare(0), numbers, 0);
-        parts_of(numbers, spare(0), numbers, 1);
-        minus(work, work, numbers);
-        store(difference(v / 2), work);
-      }
-    }
-    if (!weighs) return;
-    minus(term_squares(), term_squares(), ptr[HARROW_FIELD(floor)]);
-    plus(read_squares(), read_squares(), term_squares());
-    mov(address_, ptr[HARROW_FIELD(weights)]);
-    broadcast(work, address_ + term_);
-    add_product(weighted_squares(), term_squares(), work);
-  }
-
-  void fetch(const Vector& to, int v) {
-    if (v % row_vectors() == 0) {
-      mov(address_, ptr[columns_ + v / row_vectors() * sizeof(Location)]);
-      add(address_, base_);
-      locate(HARROW_FIELD(source.parts));
-    }
-    broadcast(to, part_ + offsetof(PartAddress, scale));
-    times(to, to, ptr[address_ + v % row_vectors() * spec_.vector_bytes]);
-    store(value(v), to);
-  }
-
-  void begin_screen() {
-    set_size_mask(size_mask());
-    set_all_bits(minus_one());
-    for (int v = 0; v < spec_.vectors(); ++v) {
-      clear(most(v));
-      load(least(v), HARROW_FIELD(infinity));
-    }
-  }
-
-  void end_screen() {
-    const Vector excess = spare(0), other_part = spare(1);
-    load(excess, HARROW_FIELD(excess));
-    for (int v = 0; v < spec_.vectors(); ++v) {
-      if (!takes(Multiplications::kOne)) {
-        swap_parts(other_part, most(v));
-        larger(most(v), most(v), other_part);
-      }
-      subtract_product(most(v), least(v), ptr[HARROW_FIELD(ratio)]);
-      larger(excess, excess, most(v));
-    }
-    store(HARROW_FIELD(excess), excess);
-  }
-
   void blocks(int count, int width) {
-    if (count == 0) return;
-    mov(qword[HARROW_FIELD(blocks_left)], count);
-    repeat_until_equal([&] {
-      sum_block(width);
+    const auto block = [&] {
+      spec_.holds_rows() ? sum_held_rows() : sum_block(width);
       write_block(width);
       if (spec_.duties.measures) measure_block(width);
+    };
+    if (count == 0) return;
+    if (width == spec_.columns) return block();
+    mov(qword[HARROW_FIELD(blocks_left)], count);
+    repeat_until_equal([&] {
+      block();
       add(matrix_, width * spec_.inner * factor_numbers() * number_bytes());
       add(shared_, width * spec_.inner * number_bytes());
       add(columns_, width * table_entry_bytes());
       dec(qword[HARROW_FIELD(blocks_left)]);
     });
+  }
+
+  // Each multiply-add reads its own factor, and those that are `skipped` are left out.
+  void add_to_held_sums(int v, const Vector& numbers, Factors factors, std::uint64_t skipped,
+                        Sum how = Sum::kContinued) {
+    for (int c = 0; c < spec_.columns; ++c) {
+      if ((skipped >> (c * spec_.inner + held_term_) & 1) != 0) continue;
+      const Xbyak::Address number = ptr_b[factor(factors, c)];
+      if (how == Sum::kNegated) {
+        if (!started_[2 * c + v]) clear(sum(c, v));
+        subtract_product(sum(c, v), numbers, number);
+      } else if (started_[2 * c + v]) {
+        add_product(sum(c, v), numbers, number);
+      } else {
+        times(sum(c, v), numbers, number);
+      }
+      started_.set(2 * c + v);
+    }
+  }
+
+  // The two held vectors of a term are the real and the imaginary parts of two groups, or with real
+  // factors the groups themselves. What both parts share was summed while the rows were read.
+  void sum_held_rows() {
+    const Zeros zeros = spec_.zeros;
+    const bool three = takes(Multiplications::kThree);
+    for (int c = 0; three && c < spec_.columns; ++c) {
+      vmovaps(sum(c, 1), sum(c, 0));
+      started_[2 * c + 1] = started_[2 * c];
+    }
+    if (takes(Multiplications::kFour)) {
+      for_all_terms([&] {
+        add_to_held_sums(0, held(1), Factors::kImaginary, zeros.imaginary, Sum::kNegated);
+        add_to_held_sums(1, held(0), Factors::kImaginary, zeros.imaginary);
+      });
+    }
+    const std::uint64_t skipped = three ? zeros.real & zeros.imaginary : zeros.real;
+    for_all_terms([&] {
+      add_to_held_sums(0, held(0), Factors::kReal, skipped);
+      add_to_held_sums(1, held(1), three ? Factors::kImaginary : Factors::kReal, skipped);
+      request_lines();
+    });
+    for (int i = 0; i < 2 * spec_.columns; ++i) {
+      if (!started_[i]) clear(vector(i));
+    }
   }
 
   void sum_block(int width) {
@@ -260,7 +176,8 @@ class KernelAssembler : VectorAssembler {
       case Multiplications::kThree:
         add_terms(width, Factors::kShared, Sum::kStarted);
         for (int c = 0; c < width; ++c) {
-          for (int v = spec_.vectors(); v-- > 0;) in_both_parts(sum(c, v), sum(c, v / 2), v % 2);
+          for (int v = spec_.vectors(); v-- > 0;)
+            interleave(sum(c, v), sum(c, v / 2), sum(c, v / 2), v % 2);
         }
         return add_terms(width, Factors::kPairs, Sum::kContinued);
     }
@@ -289,97 +206,26 @@ class KernelAssembler : VectorAssembler {
       const int v = holds_values ? i % height : i / width;
       const int c = holds_values ? i / height : i % width;
       const Vector numbers = spare(holds_values ? 1 + v : 0);
-      const Vector factor = spare(holds_values ? 0 : 1 + c);
+      const Vector repeated = spare(holds_values ? 0 : 1 + c);
       if (c == 0) load(numbers, factors == Factors::kShared ? difference(v) : value(v));
-      if (v == 0) load_factor(factor, factors, c);
-      if (how == Sum::kStarted) times(sum(c, v), numbers, factor);
-      if (how == Sum::kContinued) add_product(sum(c, v), numbers, factor);
+      if (v == 0) broadcast(repeated, factor(factors, c), factors == Factors::kPairs ? 2 : 1);
+      if (how == Sum::kStarted) times(sum(c, v), numbers, repeated);
+      if (how == Sum::kContinued) add_product(sum(c, v), numbers, repeated);
       if (how == Sum::kTurned) {
         swap_parts(sum(c, v), sum(c, v));
-        alternate_product(sum(c, v), numbers, factor);
+        alternate_product(sum(c, v), numbers, repeated);
       }
     }
   }
 
-  void load_factor(const Vector& to, Factors factors, int column) {
+  Place factor(Factors factors, int column) const {
     const int before = column * spec_.inner * number_bytes();
-    if (factors == Factors::kShared) return broadcast(to, shared_ + term_ + before);
+    if (factors == Factors::kShared) return shared_ + term() + before;
     const int part = factors == Factors::kImaginary ? number_bytes() : 0;
-    broadcast(to, matrix_ + term_ * factor_numbers() + (before * factor_numbers() + part),
-              factors == Factors::kPairs ? 2 : 1);
+    return matrix_ + term(factor_numbers()) + (before * factor_numbers() + part);
   }
 
-  void request_lines() {
-    const int counts[] = {spec_.duties.read_requests, spec_.duties.write_requests};
-    for (std::size_t list = 0; list < std::size(counts); ++list) {
-      const Place cursor = HARROW_FIELD(requests) + list * sizeof(RequestCursor);
-      for (int i = 0; i < counts[list]; ++i) {
-        mov(address_, requests_[list]);
-        shr(address_, RequestCursor::kFractionBits);
-        mov(address_, ptr[address_ * sizeof(void*)]);
-        add(address_, ptr[cursor + offsetof(RequestCursor, offset)]);
-        prefetcht1(ptr[address_]);
-        add(requests_[list], ptr[cursor + offsetof(RequestCursor, pace)]);
-      }
-    }
-  }
-
-  // Calls `visit(row, column, group)` with the place of each row of the block.
-  void for_output_rows(int width, const auto& visit) {
-    const bool delivers = spec_.duties.delivers;
-    const auto read_entry = [&](const Xbyak::Reg64& to, const Xbyak::Reg64& table, int entry) {
-      const Place place = table + entry * table_entry_bytes();
-      delivers ? mov(to, ptr[place]) : mov(to.cvt32(), ptr[place]);
-    };
-    constexpr int kHeld = 4;
-    const Xbyak::Reg64 offsets[kHeld] = {begin_, end_, term_, term_row_};
-    for (int first = 0; first < width; first += kHeld) {
-      const int count = std::min(kHeld, width - first);
-      for (int c = 0; c < count; ++c) read_entry(offsets[c], columns_, first + c);
-      for (int g = 0; g < spec_.groups; ++g) {
-        read_entry(base_, groups_, g);
-        add(base_, ptr[delivers ? HARROW_FIELD(target.start) : HARROW_FIELD(output)]);
-        for (int c = 0; c < count; ++c) {
-          if (delivers) {
-            lea(address_, ptr[base_ + offsets[c]]);
-            locate(HARROW_FIELD(target.parts));
-          }
-          visit(delivers ? Place(address_) : base_ + offsets[c], first + c, g);
-        }
-      }
-    }
-  }
-
-  void write_block(int width) {
-    for_output_rows(width, [&](const Place& row, int column, int group) {
-      for (int v = 0; v < row_vectors(); ++v) {
-        store(row + v * spec_.vector_bytes, sum(column, group * row_vectors() + v));
-      }
-    });
-  }
-
-  void measure_block(int width) {
-    const Vector squares = spare(0), largest = spare(1);
-    load(squares, HARROW_FIELD(squares));
-    load(largest, HARROW_FIELD(largest));
-    set_size_mask(size_mask());
-    for (int i = 0; i < width * spec_.vectors(); ++i) {
-      add_product(squares, vector(i), vector(i));
-      vandps(vector(i), vector(i), size_mask());
-      larger(largest, largest, vector(i));
-    }
-    store(HARROW_FIELD(squares), squares);
-    store(HARROW_FIELD(largest), largest);
-  }
-
-  KernelSpec spec_;
-  const Xbyak::Reg64 call_ = rdi;
-  const Xbyak::Reg64 rows_ = rsi, groups_ = rdx;                    // Of the turn.
-  const Xbyak::Reg64 matrix_ = r10, shared_ = rbx, columns_ = r11;  // Of the block.
-  // Terms count in the bytes of one number each, but for `term_row_`, which counts in rows' bytes.
-  const Xbyak::Reg64 begin_ = rbp, end_ = r9, term_ = rcx, term_row_ = r8;
-  const Xbyak::Reg64 requests_[2] = {r12, r13};
-  const Xbyak::Reg64 address_ = rax, part_ = r14, base_ = r15;  // For brief use.
+  std::bitset<2 * KernelSpec::kMostHeld> started_;  // The held sums that have had a term.
 };
 
 std::byte buffer[16 * KiB];

@@ -27,9 +27,22 @@ struct Duties {
   std::uint16_t measures : 1;  // It finds the extent of its output.
 };
 
+// The parts of a small matrix that are zero. Bit [column][term] stands for one element.
+struct Zeros {
+  bool operator==(const Zeros&) const = default;
+
+  std::uint64_t real = 0, imaginary = 0;
+};
+
 // All that decides a kernel's code.
 struct KernelSpec {
   bool operator==(const KernelSpec&) const = default;
+
+  // With AVX-512, all the rows and sums of two groups fit the registers, up to so many of each.
+  static constexpr int kMostHeld = 8;
+  bool holds_rows() const {
+    return vector_bytes == kRowBytes && groups == 2 && inner <= kMostHeld && columns <= kMostHeld;
+  }
 
   int registers() const { return vector_bytes == kRowBytes ? 32 : 16; }
   int vectors() const { return groups * static_cast<int>(kRowBytes) / vector_bytes; }  // In a term.
@@ -43,7 +56,8 @@ struct KernelSpec {
     return width;
   }
 
-  std::uint16_t inner = 0, columns = 0;
+  Zeros zeros;  // Heeded only if it holds its rows.
+  std::int32_t inner = 0, columns = 0;
   std::uint16_t stretch = 0;  // Terms that are summed from zero, before they join the total.
   std::uint8_t groups = 0;    // In a turn.
   std::uint8_t vector_bytes = 0;
@@ -77,7 +91,7 @@ struct RequestCursor {
 // A kernel's arguments and its scratch memory. It leaves the rows, the groups and the requests
 // advanced, so that another kernel can go on from there.
 struct KernelCall {
-  static constexpr int kDifferenceRows = 2 * kMostRowTermsForThree;
+  static constexpr int kDifferenceRows = 2 * kMostRowTermsForThree, kChains = 3;
 
   const Row* rows;
   const std::byte *matrix, *shared;
@@ -89,9 +103,9 @@ struct KernelCall {
   RequestCursor requests[2];
 
   // Each is a vector, with a figure for each of its places. Sums of squares start from `floor`.
-  Row floor, read_squares, weighted_squares, squares, largest;
-  Row infinity, ratio;
-  Row excess;  // The most by which a group's largest exceeds `ratio` times its least.
+  Row floor, read_squares, weighted_squares, squares[kChains], largest;
+  // Of the doubles that were read, but for zeros: their high words, with the sign shifted out.
+  Row most, least;
 
   Row differences[kDifferenceRows], earlier_sums[32];
 };

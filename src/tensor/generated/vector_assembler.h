@@ -36,7 +36,6 @@ class VectorAssembler : protected Xbyak::CodeGenerator {
   HARROW_IN_EITHER_PRECISION(minus, vsub)
   HARROW_IN_EITHER_PRECISION(times, vmul)
   HARROW_IN_EITHER_PRECISION(larger, vmax)
-  HARROW_IN_EITHER_PRECISION(smaller, vmin)  // It gives b if a is not a number.
   HARROW_IN_EITHER_PRECISION(add_product, vfmadd231)
   HARROW_IN_EITHER_PRECISION(subtract_product, vfnmadd231)
   HARROW_IN_EITHER_PRECISION(alternate_product, vfmaddsub231)  // ab - to, ab + to, and so on.
@@ -62,10 +61,6 @@ class VectorAssembler : protected Xbyak::CodeGenerator {
     single_ ? vpsrld(to, to, 1) : vpsrlq(to, to, 1);
   }
 
-  void add_as_integers(const Vector& to, const Vector& other) {
-    single_ ? vpaddd(to, to, other) : vpaddq(to, to, other);
-  }
-
   // Repeats one number, or two.
   void broadcast(const Vector& to, const Place& from, int numbers = 1) {
     const int bytes = numbers * number_bytes();
@@ -74,7 +69,7 @@ class VectorAssembler : protected Xbyak::CodeGenerator {
     wide_ ? vbroadcastf32x4(to, ptr[from]) : vbroadcastf128(to, ptr[from]);
   }
 
-  // These three are as in simd/vector.inc.
+  // These two are as in simd/vector.inc.
   void swap_parts(const Vector& to, const Vector& from) {
     single_ ? vshufps(to, from, from, 0xb1) : vshufpd(to, from, from, 0x55);
   }
@@ -84,9 +79,10 @@ class VectorAssembler : protected Xbyak::CodeGenerator {
     part == 0 ? vunpcklpd(to, a, b) : vunpckhpd(to, a, b);
   }
 
-  void in_both_parts(const Vector& to, const Vector& from, int which) {
-    if (!single_) return parts_of(to, from, from, which);
-    which == 0 ? vunpcklps(to, from, from) : vunpckhps(to, from, from);
+  // The way back from parts_of(), to the first or the second of its vectors.
+  void interleave(const Vector& to, const Vector& real, const Vector& imaginary, int which) {
+    if (!single_) return parts_of(to, real, imaginary, which);
+    which == 0 ? vunpcklps(to, real, imaginary) : vunpckhps(to, real, imaginary);
   }
 
   // Xbyak's labels allocate, which executing a run must not. So these two jump by addresses.

@@ -180,15 +180,14 @@ TileTables::TileTables(const PassPlan& plan, const Layout& input, const Layout& 
           .columns = steps[i].column_rows.size(),
           .element = type};
       if (three_would_pay(shape)) steps[i].seed_for_three = rounding_seed(step.operand);
-      steps[i].is_large =
-          shape.multiply_adds() * iterations(steps[i].matrices) >= kLeastGeneratedMultiplyAdds;
-      if (steps[i].is_large && i + 1 == steps.size()) {
+      steps[i].multiply_adds = shape.multiply_adds() * iterations(steps[i].matrices);
+      if (steps[i].is_large() && i + 1 == steps.size()) {
         output_chunks.groups = offsets_of<Location>(followed_by(modes.batch, modes.rest), output);
         output_chunks.within = offsets_of<Location>(shared_with(next.modes, modes.fresh), output);
       }
       next = Layout::dense(order_before(modes));
       if (i == 0) input_chunks = chunks_of(across, next, input, type);
-      if (steps[i].is_large && i == 0) {
+      if (steps[i].is_large() && i == 0) {
         input_chunks.groups = offsets_of<Location>(followed_by(modes.batch, modes.rest), input);
         input_chunks.within = offsets_of<Location>(modes.summed, input);
       }

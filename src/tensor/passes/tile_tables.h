@@ -34,6 +34,7 @@ struct Chunks {
 };
 
 struct TileStep {
+  bool is_large() const { return multiply_adds >= kLeastGeneratedMultiplyAdds; }
   std::uint64_t input_rows() const { return batch_rows.size() * group_rows.size() * inner; }
   std::uint64_t output_rows() const {
     return batch_rows.size() * group_rows.size() * column_rows.size();
@@ -45,7 +46,7 @@ struct TileStep {
   // The operand has a matrix for each choice of its batch modes. Each chunk's start at this one.
   std::vector<std::uint16_t> first_matrices;
   std::optional<std::uint64_t> seed_for_three;  // If three multiplications would pay.
-  bool is_large = false;                        // Whether generating its kernels would.
+  double multiply_adds = 0;                     // In the whole pass.
   // Where the operand's elements are.
   Loops matrices;
   std::vector<Location> column_offsets, inner_offsets;

@@ -172,7 +172,9 @@ void TileWorker::apply_step(std::size_t index, const Tile& tile, std::size_t chu
     tally.before[index].weighted_squares += found.input.weighted_squares;
   }
 
-  if (!fused || found.may_be_lopsided) {
+  // The portable kernel looks at each sum by itself, and takes care where that is needed.
+  const int spread_log2 = found.spread_log2 + operand.spread_log2;
+  if (!fused || spread_log2 > 2 * exponent_of(kLopsidedInChecks)) {
     operand.multiply(product);
     extras = {};
   }
@@ -198,9 +200,9 @@ void TileWorker::apply_step(std::size_t index, const Tile& tile, std::size_t chu
 // Null if the step is left to the portable kernels.
 generated::FusedProduct* TileWorker::generated_for(std::size_t step, const RowProduct& product) {
   std::optional<generated::FusedProduct>& fused = generated_[step];
-  if (!fused && tables_.steps[step].is_large && !product.careful &&
+  if (!fused && tables_.steps[step].is_large() && !product.careful &&
       generated::FusedProduct::serves(product.inner)) {
-    fused.emplace(data_.element, operands_[step].type, product);
+    fused.emplace(data_.element, operands_[step].type, product, operands_[step].zeros);
   }
   return fused ? &*fused : nullptr;
 }
