@@ -5,6 +5,7 @@
 
 #include "plan/layout/tunables.h"
 #include "plan/tunables.h"
+#include "tensor/tunables.h"
 
 namespace harrow::layout {
 namespace {
@@ -75,6 +76,7 @@ Limits limits_for(const Problem& problem, Rank gang_size, double block, double k
       .pieces = problem.widest / kSmallPieceElements,
       .spare = std::min(problem.widest, spare_elements(problem, gang_size)),
       .kept = kept,
+      .lanes = static_cast<unsigned>(kRowBytes / size_of(in_single(problem.network.element))),
       .threads = problem.profile.threads,
       .valleys = restores_slowly(problem) ? Limits::Valleys::kSome : Limits::Valleys::kNone};
   if (!problem.environments.empty()) limits.valleys = Limits::Valleys::kAll;

@@ -8,6 +8,7 @@
 #include "plan/layout/block_modes.h"
 #include "plan/layout/reorder.h"
 #include "plan/layout/tunables.h"
+#include "tensor/tunables.h"
 
 namespace harrow::layout {
 namespace {
@@ -98,8 +99,20 @@ void fit_pieces_to_holes(std::span<Value> values) {
   }
 }
 
+// Next to the lanes go the modes that are summed first. A tile then reads long stretches of each
+// piece, and not single lines that are a power of two apart, and so crowd each other out of caches.
+void put_tile_beside_lanes(Value& value, std::uint64_t lanes) {
+  const auto piece = value.modes.begin() + value.piece_modes;
+  auto in_lanes = value.modes.end();
+  for (std::uint64_t taken = 1;
+       in_lanes != piece && taken % lanes != 0 && taken < kRaggedLaneRows * lanes / 2;) {
+    taken *= (--in_lanes)->size;
+  }
+  std::reverse(piece, in_lanes);
+}
+
 std::vector<Value> lay_out_results(const Stem& stem, const std::vector<Segment>& segments,
-                                   const Demand& demand) {
+                                   const Demand& demand, const Limits& limits) {
   StemCursor cursor(stem);
   std::vector<Value> results;
   for (std::size_t i = 0; i < segments.size(); ++i) {
@@ -111,6 +124,9 @@ std::vector<Value> lay_out_results(const Stem& stem, const std::vector<Segment>&
   }
   const bool exact = demand.kind == Demand::Kind::kExact;
   fit_pieces_to_holes(std::span(results).first(results.size() - exact));
+  for (Value& result : results) {
+    if (result.blocked()) put_tile_beside_lanes(result, limits.lanes);
+  }
   if (exact) results.back().modes = demand.modes;
   return results;
 }
@@ -139,7 +155,7 @@ Route find_route(Stem& stem, const std::optional<Modes>& start, const Demand& de
     route.segments.push_back(std::move(phase));
   }
   add_delivery(route.segments, demand, limits);
-  route.results = lay_out_results(stem, route.segments, demand);
+  route.results = lay_out_results(stem, route.segments, demand, limits);
   return route;
 }
 
