@@ -106,22 +106,8 @@ class IpsecGcm : public AesGcm {
     gcm_context_data context;
     expand_key_(record.key.data(), &key);
     begin_(&key, &context, record.nonce.data(), record.head.data(), sizeof record.head);
-    static const std::size_t kStep = getenv("STEP") ? atoi(getenv("STEP")) : 0;
-    Stretches ahead = content; std::size_t within = 0;
-    const auto fetch = [&](std::size_t n) {
-      for (std::size_t i = 0; i < n && !ahead.empty(); i += 64) {
-        __builtin_prefetch(ahead[0].data() + within, 0, 2);
-        if ((within += 64) >= ahead[0].size()) within = 0, ahead = ahead.subspan(1);
-      }
-    };
-    if (kStep && into) fetch(4096);
     for_each_stretch(content, into, [&](std::uint8_t* to, const std::uint8_t* from, auto size) {
-      if (!kStep || !into) return way.update(&key, &context, to, from, size);
-      for (std::size_t done = 0; done < size; done += kStep) {
-        const auto n = std::min(kStep, size - done);
-        fetch(n);
-        way.update(&key, &context, to + done, from + done, n);
-      }
+      way.update(&key, &context, to, from, size);
     });
     Tag tag{};
     way.finish(&key, &context, tag.data(), sizeof tag);
