@@ -326,7 +326,7 @@ TEST(Gang, DamageToAnyByteOnTheWireBreaksTheGang) {
     frame[0] = std::byte{kContent};
     wire::Seal seal(links[1][0].send_key);
     seal.begin_record(kContent);
-    const wire::Tag tag = seal.close(Transport::Buffers{in}, {});
+    const wire::Tag tag = seal.close(0, Transport::Buffers{in}, {});
     std::memcpy(&frame[8 + kContent], &tag, sizeof tag);
     frame[damaged] ^= std::byte{0x10};
     links[1][0].socket.write(frame);
@@ -361,7 +361,7 @@ TEST(Gang, WithTlsALinkTakesOnlyMessagesWithItsOwnTagInTheirOwnPlace) {
     for (const bool second : {false, true}) {
       if (!second || trick != kRepeated) {
         seal.begin_record(8);
-        const wire::Tag tag = seal.close({&content, 1}, content);
+        const wire::Tag tag = seal.close(0, {&content, 1}, content);
         std::memcpy(&frame[2], &tag, sizeof tag);
       }
       if (second && trick == kChanged) ++frame[1];

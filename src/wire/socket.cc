@@ -1,5 +1,6 @@
 #include "wire/socket.h"
 
+#include <linux/sock_diag.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
@@ -165,6 +166,15 @@ void Socket::limit_buffers(Bytes size) {
   // The kernel doubles what it is asked for.
   set_option(SOL_SOCKET, SO_SNDBUF, size / 2);
   set_option(SOL_SOCKET, SO_RCVBUF, size / 2);
+}
+
+Bytes Socket::send_room() const {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
+  socklen_t size = sizeof memory;
+  if (::getsockopt(descriptor_, SOL_SOCKET, SO_MEMINFO, memory.data(), &size) != 0)
+    return UINT32_MAX;
+  const Bytes buffer = memory[SK_MEMINFO_SNDBUF];
+  return buffer - std::min<Bytes>(buffer, memory[SK_MEMINFO_WMEM_QUEUED]);
 }
 
 void Socket::limit_backoff(Seconds longest) {

@@ -51,6 +51,8 @@ class Socket {
   void acknowledge();
   // Bounds the kernel's memory for this socket, in each direction.
   void limit_buffers(Bytes size);
+  // About how much a write would take now.
+  Bytes send_room() const;
   // Bounds TCP's wait before it sends a packet again. Kernels before 6.15 ignore this.
   void limit_backoff(Seconds longest);
 

@@ -32,6 +32,8 @@ inline constexpr std::size_t kHandshakesPerAddress = 4;
 inline constexpr Seconds kHandshakePatience{1};
 // How often the server looks for such a handshake, while any client waits.
 inline constexpr Seconds kHandshakeQueuePeriod{0.05};
+// Those that nodes accept, and that our own clients offer.
+inline constexpr char kKeyExchanges[] = "X25519:P-256";
 // All that a client may send in a handshake. A hello with post-quantum keys has 2 KiB.
 inline constexpr Bytes kHandshakeLimit = 8 * KiB;
 // Users' sessions that are kept between requests. For peers', see HttpServerOptions.
@@ -143,6 +145,8 @@ inline constexpr Bytes kLeastStripe = 256 * KiB;
 // A record has at most this much content, so that it is sealed and opened while in cache. A thread
 // that encrypts has one on its stack.
 inline constexpr Bytes kLinkRecord = 160 * KiB;
+// A record is encrypted in segments of this size, and only as far as its socket has room.
+inline constexpr Bytes kEncryptedSegment = 33 * KiB;
 // A stream's key is replaced after so many records, well within what TLS 1.3 allows AES-GCM.
 inline constexpr std::uint64_t kRecordsPerKey = 1 << 20;
 

@@ -1,9 +1,9 @@
 // One direction of a stream: a queue of stripes, moved between the caller's memory and the socket.
 //
 // A stripe travels as *records*, which are small enough to be sealed and opened in cache. Each is
-// the whole message's length, its own content, and a tag on both. Nothing is read until a receive
-// is posted, so TCP's own window holds the sender back, and nothing is ever written outside the
-// posted buffers.
+// the whole message's length, and its own content in *segments* that each end with a tag. Nothing
+// is read until a receive is posted, so TCP's own window holds the sender back, and nothing is ever
+// written outside the posted buffers.
 #pragma once
 
 #include <atomic>
@@ -36,6 +36,15 @@ class Channel {
   void clear() { queue_.clear(); }
 
  private:
+  struct Segment {
+    Transport::Buffers content;
+    Bytes size = 0;
+    Tag tag{};
+  };
+
+  Bytes record_size() const {
+    return sizeof head_ + content_size_ + segments_.size() * sizeof(Tag);
+  }
   void begin_record();
   // These return whether the socket may take, or have, more at once.
   bool send_some(Socket& socket);
@@ -51,9 +60,8 @@ class Channel {
   // Of the present record, once begun.
   bool begun_ = false;
   std::uint64_t head_ = 0;
-  Transport::Buffers content_;
+  std::vector<Segment> segments_;
   Bytes content_size_ = 0;
-  Tag tag_{};
   Bytes moved_ = 0;  // Through the socket.
 };
 

@@ -60,7 +60,10 @@ class BufferCursor {
   }
 
   Transport::Buffers take(Bytes size) {
+    std::size_t count = 0;
+    BufferCursor(*this).walk(size, [&](std::span<std::byte>) { ++count; });
     Transport::Buffers taken;
+    taken.reserve(count);
     walk(size, [&](std::span<std::byte> stretch) { taken.push_back(stretch); });
     return taken;
   }

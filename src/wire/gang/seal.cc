@@ -6,6 +6,10 @@
 
 namespace harrow::wire {
 
+Bytes Seal::segment_size() const {
+  return encrypts() ? kEncryptedSegment : kLinkRecord;
+}
+
 void Seal::begin_record(std::uint64_t head) {
   head_ = head;
   if (++number_ % kRecordsPerKey == 0) {
@@ -13,13 +17,13 @@ void Seal::begin_record(std::uint64_t head) {
   }
 }
 
-Tag Seal::close(Stretches content, std::span<std::byte> encrypted) const {
-  return encrypts() ? AesGcm::fastest().encrypt(for_gcm(), content, encrypted)
+Tag Seal::close(std::uint8_t segment, Stretches content, std::span<std::byte> encrypted) const {
+  return encrypts() ? AesGcm::fastest().encrypt(for_gcm(segment), content, encrypted)
                     : checksum_of(content);
 }
 
-bool Seal::open(Stretches content, const Tag& tag) const {
-  return encrypts() ? AesGcm::fastest().decrypt(for_gcm(), content, tag)
+bool Seal::open(std::uint8_t segment, Stretches content, const Tag& tag) const {
+  return encrypts() ? AesGcm::fastest().decrypt(for_gcm(segment), content, tag)
                     : checksum_of(content) == tag;
 }
 
@@ -33,12 +37,13 @@ Tag Seal::checksum_of(Stretches content) const {
   return tag;
 }
 
-// No nonce is used for two records with one key, since each direction of each stream has its own.
-GcmRecord Seal::for_gcm() const {
+// No nonce is used for two segments with one key, since each direction of each stream has its own.
+GcmRecord Seal::for_gcm(std::uint8_t segment) const {
   GcmRecord record;
   std::memcpy(record.key.data(), key_.secret.bytes.data(), record.key.size());
   std::memcpy(record.nonce.data(), &number_, sizeof number_);
   std::memcpy(record.head.data(), &head_, sizeof head_);
+  record.nonce[sizeof number_] = segment;
   return record;
 }
 

@@ -43,12 +43,12 @@ TEST(Seal, BothEndsChangeTheirKeyAtTheSameRecord) {
     receiver.begin_record(8);
   }
   std::array<std::byte, 8> plain{}, sent{};
-  const Tag tag = sender.close(Transport::Buffers{plain}, sent);
+  const Tag tag = sender.close(0, Transport::Buffers{plain}, sent);
   GcmRecord under_first_key{.nonce = {0, 0, kRecordsPerKey >> 16}, .head = {8}};
   std::copy_n(key.secret.bytes.begin(), under_first_key.key.size(), under_first_key.key.begin());
   auto copy = sent;
   EXPECT_FALSE(AesGcm::portable().decrypt(under_first_key, Transport::Buffers{copy}, tag));
-  EXPECT_TRUE(receiver.open(Transport::Buffers{sent}, tag));
+  EXPECT_TRUE(receiver.open(0, Transport::Buffers{sent}, tag));
   EXPECT_EQ(sent, plain);
 }
 
