@@ -23,6 +23,7 @@
 #include "node/folder_format.h"
 #include "node/machine.h"
 #include "node/node.h"
+#include "wire/distance.h"
 
 namespace harrow {
 namespace {
@@ -56,10 +57,11 @@ std::vector<std::string> aliases_of(const NodeCommand& command, Reach reach) {
 
 void set_up_tls(const NodeCommand& command, NodeConfig& config) {
   const CertificateFolder folder{command.certificates};
-  config.trust = read_trust(folder.authority_file());
+  read_trust(folder.authority_file());  // For its complaint, which is the clearest.
   folder.check_privacy();
   config.secret = read_secret(folder.secret_file());
   config.admin_token = read_secret(folder.token_file());
+  config.trust = std::make_shared<Trust>(read_file(folder.authority_file()), config.secret);
   const Reach reach = config.trust->reach();
   config.credentials =
       http_credentials(config.secret, config.address.ip, aliases_of(command, reach));
@@ -93,7 +95,7 @@ void set_up_plain(const NodeCommand& command, NodeConfig& config) {
       http_credentials(config.secret, config.address.ip, aliases_of(command, Reach::kLoopback));
   config.plain_http = PlainHttp::kAfterHello;
   if (command.resources.tcp_only) {
-    config.trust = std::make_shared<Trust>(config.credentials->authority);
+    config.trust = std::make_shared<Trust>(config.credentials->authority, config.secret);
   }
 }
 
@@ -240,6 +242,7 @@ ExitCode NodeCommand::run() const {
   tame_allocator();
   const sigset_t stop_signals = block_stop_signals();
   NodeConfig config = make_config(*this);
+  wire::loopback_counts_as_far = resources.tcp_only;
   find_etcd();  // Any node may be made a voter, and by then a refusal would harm the cluster.
   const File lock = lock_folder(config.data);
   require_fit_etcd(config.address, config.data);

@@ -11,6 +11,7 @@
 #include "execute/executor.h"
 #include "execute/sum_file.h"
 #include "network/network_file.h"
+#include "wire/distance.h"
 #include "wire/gang.h"
 
 namespace harrow {
@@ -23,6 +24,7 @@ Path sum_path(const Path& folder, std::uint64_t range) {
 void run_member(const Plan& plan, const Path& folder, const GangSpec& spec) {
   HttpServer server({.address = spec.members[spec.rank], .cluster_secret = "benchmark"});
   const std::string links = std::getenv("LINKS") ? std::getenv("LINKS") : "host";
+  wire::loopback_counts_as_far = links == "encrypted";
   GangPort port(server, {.encrypted = links == "encrypted", .host = links == "host" ? links : ""});
   server.start();
   sleep(1);  // A member whose port is not yet open counts as dead.

@@ -50,6 +50,12 @@ void CurlRequest::use_tls(TlsSetup setup) {
   set(CURLOPT_SSL_CTX_DATA, this);
 }
 
+const ssl_st* CurlRequest::tls_connection() const {
+  const curl_tlssessioninfo* found = nullptr;
+  curl_easy_getinfo(handle_.get(), CURLINFO_TLS_SSL_PTR, &found);
+  return found ? static_cast<const ssl_st*>(found->internals) : nullptr;
+}
+
 bool CurlRequest::was_refused(CURLcode code) const {
   return code == CURLE_COULDNT_CONNECT && info(CURLINFO_OS_ERRNO) == ECONNREFUSED;
 }

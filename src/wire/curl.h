@@ -14,6 +14,7 @@
 #include "wire/http.h"
 
 struct ssl_ctx_st;
+struct ssl_st;
 
 namespace harrow::wire {
 
@@ -43,6 +44,7 @@ class CurlRequest {
   // Of the reply, or 0 until its head has come.
   int status() const { return info(CURLINFO_RESPONSE_CODE); }
   // Whether it ended with `code` because nothing listens at the address.
+  const ssl_st* tls_connection() const;  // While it has one.
   bool was_refused(CURLcode code) const;
   // What the BodyReader threw, if anything.
   std::exception_ptr take_failure() { return std::exchange(failure_, nullptr); }

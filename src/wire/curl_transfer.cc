@@ -2,12 +2,15 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <openssl/ssl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
 
+#include "wire/distance.h"
 #include "wire/hello.h"
 #include "wire/other_end.h"
+#include "wire/tls/peer_key.h"
 #include "wire/tunables.h"
 
 namespace harrow::wire {
@@ -56,10 +59,27 @@ void CurlTransfer::set_connection(const HttpClientOptions& options) {
 void CurlTransfer::set_tls(const Trust& trust) {
   request_.set(CURLOPT_SSLVERSION, long{CURL_SSLVERSION_TLSv1_3});
   request_.set(CURLOPT_SSL_SESSIONID_CACHE, 0L);
+  if (!trust.secret().empty()) return set_tls_between_nodes(trust);
   request_.use_tls([&trust](ssl_ctx_st* context) {
     trust.apply_to(context);
     return true;
   });
+}
+
+// libcurl would insist on a certificate even from a server that has the key. So OpenSSL itself is
+// told to verify one that has not.
+void CurlTransfer::set_tls_between_nodes(const Trust& trust) {
+  request_.set(CURLOPT_SSL_VERIFYPEER, 0L);
+  request_.set(CURLOPT_SSL_VERIFYHOST, 0L);
+  request_.use_tls([this, &trust](ssl_ctx_st* context) {
+    trust.apply_to(context);
+    peer_key_ = peer_key(trust.secret(), call_.to.ip);
+    offer_peer_key(context, peer_key_);
+    SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
+    return X509_VERIFY_PARAM_set1_ip_asc(SSL_CTX_get0_param(context), call_.to.ip.c_str()) == 1;
+  });
+  request_.set(CURLOPT_PREREQFUNCTION, on_connected_to_peer);
+  request_.set(CURLOPT_PREREQDATA, this);
 }
 
 void CurlTransfer::set_hello(const std::string& token) {
@@ -97,7 +117,7 @@ void CurlTransfer::set_bodies() {
     request_.set(CURLOPT_SEEKFUNCTION, on_seek);
     request_.set(CURLOPT_SEEKDATA, this);
     // Its bytes in flight must be limited, and libcurl shows only the socket of a new connection.
-    const long is_bulk = call_.source->size > kFirstSendWindow && !call_.to.is_loopback();
+    const long is_bulk = call_.source->size > kFirstSendWindow && !is_near(call_.to);
     request_.set(CURLOPT_FRESH_CONNECT, is_bulk);
     request_.set(CURLOPT_FORBID_REUSE, is_bulk);
   } else if (call_.method != "GET") {
@@ -188,6 +208,13 @@ std::size_t CurlTransfer::on_head_line(char* line, std::size_t, std::size_t size
 int CurlTransfer::on_connected(void* self, char*, char*, int, int) {
   return static_cast<CurlTransfer*>(self)->awaits_answer_ ? CURL_PREREQFUNC_ABORT
                                                           : CURL_PREREQFUNC_OK;
+}
+
+// In case libcurl should ever turn that verification off again.
+int CurlTransfer::on_connected_to_peer(void* self, char*, char*, int, int) {
+  const SSL* connection = static_cast<CurlTransfer*>(self)->request_.tls_connection();
+  const bool is_verified = connection && SSL_get_verify_mode(connection) == SSL_VERIFY_PEER;
+  return is_verified ? CURL_PREREQFUNC_OK : CURL_PREREQFUNC_ABORT;
 }
 
 void CurlTransfer::reject_server(std::string_view status_line) {

@@ -1,6 +1,7 @@
 // One HttpCall on its way: its options for libcurl, its two bodies, and what became of it.
 #pragma once
 
+#include "base/checksum.h"
 #include "wire/curl.h"
 #include "wire/http_client.h"
 #include "wire/pacing/send_limiter.h"
@@ -24,6 +25,7 @@ class CurlTransfer {
  private:
   void set_connection(const HttpClientOptions& options);
   void set_tls(const Trust& trust);
+  void set_tls_between_nodes(const Trust& trust);
   void set_hello(const std::string& token);
   void set_headers(const HttpClientOptions& options);
   void set_bodies();
@@ -34,6 +36,7 @@ class CurlTransfer {
   static int on_seek(void* self, curl_off_t offset, int origin);
   static std::size_t on_head_line(char* line, std::size_t, std::size_t size, void* self);
   static int on_connected(void* self, char*, char*, int, int);
+  static int on_connected_to_peer(void* self, char*, char*, int, int);
   void reject_server(std::string_view status_line);
   bool receive(std::string_view bytes);
 
@@ -43,6 +46,7 @@ class CurlTransfer {
   std::string due_answer_;      // To its hello, if it has one.
   std::string tunnel_answer_;   // Which will do too, if the tunnel is ours.
   bool awaits_answer_ = false;  // It has made a new connection, which is not verified yet.
+  Digest peer_key_;
   std::optional<SendLimiter> limiter_;
   Bytes sent_ = 0;
   Bytes received_ = 0;

@@ -33,7 +33,8 @@ class HttpServer::Listener {
   explicit Listener(HttpServerOptions options)
       : core{.options = std::move(options)}, socket_(Socket::listen(core.options.address)) {
     core.options.address.port = socket_.local_port();
-    if (core.options.credentials) core.tls.emplace(*core.options.credentials);
+    if (core.options.credentials)
+      core.tls.emplace(*core.options.credentials, core.options.cluster_secret);
   }
 
   void start() {

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/hang_detection/watched_thread.h"
+#include "wire/distance.h"
 #include "wire/gang/host/host_links.h"
 #include "wire/gang/link_stream.h"
 #include "wire/gang/sizing.h"
@@ -29,7 +30,7 @@ void wake_without_interrupting() {
 // wait while it does. And TCP acknowledges unread bytes late, which stalls a link that has a queue
 // or small packets on its way.
 Bytes callers_limit(const GangSpec& spec, Rank peer) {
-  return spec.threads == 1 && spec.members[peer].is_loopback() ? kSmallMessage : 0;
+  return spec.threads == 1 && is_near(spec.members[peer]) ? kSmallMessage : 0;
 }
 
 std::vector<int> descriptors_of(const std::vector<ProvenLink>& links) {

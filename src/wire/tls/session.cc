@@ -19,21 +19,23 @@ namespace {
 
 }  // namespace
 
-TlsContext::TlsContext(const Credentials& credentials)
-    : context_(SSL_CTX_new(TLS_server_method()), SSL_CTX_free) {
+TlsContext::TlsContext(const Credentials& credentials, const std::string& cluster_secret)
+    : peer_key_(peer_key(cluster_secret, credentials.ip)),
+      context_(SSL_CTX_new(TLS_server_method()), SSL_CTX_free) {
   SSL_CTX* context = context_.get();
   const Certificate certificate = read_certificate(credentials.certificate);
   const Key key = read_key(credentials.key);
   HARROW_CHECK(SSL_CTX_use_cert_and_key(context, certificate.get(), key.get(), nullptr, 1) == 1);
   HARROW_CHECK(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1);
   // Otherwise a stranger could choose a group that costs a hundred times as much.
-  HARROW_CHECK(SSL_CTX_set1_groups_list(context, "X25519:P-256") == 1);
+  HARROW_CHECK(SSL_CTX_set1_groups_list(context, kKeyExchanges) == 1);
   HARROW_CHECK(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
   // Otherwise a stream of records without data would keep one read from ever returning.
   SSL_CTX_clear_mode(context, SSL_MODE_AUTO_RETRY);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(context, 0);
+  accept_peer_key(context, peer_key_);
 }
 
 TlsSession::TlsSession(const TlsContext& context, Socket& socket)

@@ -9,6 +9,7 @@
 #include "wire/socket.h"
 #include "wire/tls/credentials.h"
 #include "wire/tls/hello_guard.h"
+#include "wire/tls/peer_key.h"
 
 struct bio_st;
 struct ssl_st;
@@ -22,10 +23,12 @@ inline constexpr std::byte kTlsFirstByte{0x16};
 // A server's certificate, key and settings.
 class TlsContext {
  public:
-  explicit TlsContext(const Credentials& credentials);
+  TlsContext(const Credentials& credentials, const std::string& cluster_secret);
+  TlsContext(const TlsContext&) = delete;
 
  private:
   friend class TlsSession;
+  const Digest peer_key_;
   std::unique_ptr<ssl_ctx_st, void (*)(ssl_ctx_st*)> context_;
 };
 

@@ -70,6 +70,23 @@ TEST_F(Tls, AClientTellsNothingToAnotherClustersNodeOrAnotherAddress) {
   EXPECT_EQ(served, 0);
 }
 
+HttpClientOptions as_node(const std::string& authoritys_secret, const std::string& secret) {
+  return {.token = "secret",
+          .trust = std::make_shared<Trust>(http_authority(authoritys_secret), secret)};
+}
+
+TEST_F(Tls, ANodeVerifiesAnotherByItsKeyOrElseByItsCertificate) {
+  EXPECT_EQ(HttpClient(as_node("another", "secret")).send(echo("key")).body, "key");
+  EXPECT_EQ(HttpClient(as_node("secret", "another")).send(echo("signed")).body, "signed");
+  EXPECT_THROW(HttpClient(as_node("another", "another")).send(echo("")), Untrusted);
+  HttpServer misplaced({{"127.0.0.2", 0}, "secret", {}, http_credentials("secret", "127.0.0.1")});
+  misplaced.start();
+  EXPECT_THROW(
+      HttpClient(as_node("secret", "secret")).send({.to = misplaced.address(), .target = "/"}),
+      Untrusted);
+  EXPECT_EQ(served, 2);
+}
+
 TEST_F(Tls, PlainHttpIsToldWhatToDoAndNotServed) {
   const HttpResult result = HttpClient({.token = "secret"}).send(echo(""));
   EXPECT_THAT(result.error_message(), testing::HasSubstr("only TLS"));

@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "wire/tls/pem.h"
+#include "wire/tunables.h"
 
 namespace harrow {
 namespace {
@@ -19,7 +20,8 @@ wire::Certificate require_certificate(const std::string& pem) {
 
 }  // namespace
 
-Trust::Trust(const std::string& authority) : store_(X509_STORE_new(), X509_STORE_free) {
+Trust::Trust(const std::string& authority, std::string secret)
+    : store_(X509_STORE_new(), X509_STORE_free), secret_(std::move(secret)) {
   const wire::Certificate certificate = require_certificate(authority);
   HARROW_CHECK(X509_STORE_add_cert(store_.get(), certificate.get()) == 1);
   if (X509_get_ext_by_NID(certificate.get(), NID_name_constraints, -1) >= 0) {
@@ -37,6 +39,8 @@ bool Trust::vouches_for(const Credentials& credentials) const {
 
 void Trust::apply_to(SSL_CTX* context) const {
   SSL_CTX_set1_cert_store(context, store_.get());
+  // Some systems would first offer P-384, which takes longer than all the rest of a handshake.
+  SSL_CTX_set1_groups_list(context, wire::kKeyExchanges);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
 }
 

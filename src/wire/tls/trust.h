@@ -16,8 +16,11 @@ namespace harrow {
 // Read once, and shared by all connections on any thread.
 class Trust {
  public:
-  // Throws Refused unless `authority` is a certificate in PEM.
-  explicit Trust(const std::string& authority);
+  // Throws Refused unless `authority` is a certificate in PEM. A node also gives the cluster's
+  // secret, which spares it most of a handshake: see peer_key.h.
+  explicit Trust(const std::string& authority, std::string secret = "");
+
+  const std::string& secret() const { return secret_; }
 
   Reach reach() const { return reach_; }
   bool vouches_for(const Credentials& credentials) const;
@@ -27,6 +30,7 @@ class Trust {
 
  private:
   std::unique_ptr<x509_store_st, void (*)(x509_store_st*)> store_;
+  std::string secret_;
   Reach reach_ = Reach::kAnywhere;
 };
 
