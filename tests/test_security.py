@@ -1,6 +1,7 @@
 """What docs/security.md promises, on a cluster that speaks TLS and is busy with a job."""
 
 import json
+import re
 import resource
 import ssl
 import subprocess
@@ -185,3 +186,23 @@ def test_secrets_are_in_no_log_listing_or_other_file_and_their_files_are_private
     for place in places:
         content = place.read_bytes()
         assert not any(secret in content for secret in secrets), place
+
+
+def bytes_read_from_sockets(cluster: harrow.LocalCluster) -> int:
+    """The most that any connection to a node's own port has brought."""
+    listing = ["ss", "-tinH", "sport", "=", f":{endpoint(cluster)[1]}"]
+    found = re.findall(r"bytes_received:(\d+)", subprocess.check_output(listing, text=True))
+    return max(map(int, found))
+
+
+@pytest.mark.parametrize("tcp_only", [False, True])
+def test_tensors_cross_a_hosts_sockets_only_if_that_is_asked_for(tcp_only):
+    scope = Path("/proc/sys/kernel/yama/ptrace_scope")
+    if not tcp_only and scope.exists() and int(scope.read_text()):
+        pytest.skip("processes may not read each other here")
+    with harrow.LocalCluster(5, "64MiB", checkpoint_seconds=1000, tcp_only=tcp_only) as cluster:
+        client = harrow.connect(cluster.addresses, cluster.token)
+        solve(client, strip(8, 12), gang_size=3, planning_seconds=0.1)
+        job = submit(client, strip(9, 400), gang_size=2, verify=False, planning_seconds=0.1)
+        eventually(lambda: job.status().steps_done > 500)
+        assert (bytes_read_from_sockets(cluster) > 20 << 20) == tcp_only
