@@ -22,17 +22,26 @@ class Place(NamedTuple):
     across: float
 
 
-def draw(inputs: Sequence[Labels], tags: Sequence[Collection[Hashable]]) -> list[Place]:
-    """A place for each tensor: by the coordinates in its site's tag, or else by the graph."""
+def draw(
+    inputs: Sequence[Labels], tags: Sequence[Collection[Hashable]], marks: Sequence[Hashable]
+) -> list[Place]:
+    """A place for each tensor: by the coordinates in its site's tag, or else by the graph.
+
+    A ket and its bra have equal `marks`, by which they are kept together if they have no tags.
+    """
     holders = defaultdict(list)
     for number, labels in enumerate(inputs):
         for label in labels:
             holders[label].append(number)
     neighbours = [[other for label in labels for other in holders[label]] for labels in inputs]
     tagged = [[_site(tag) for tag in map(str, own) if _SITE_TAG.match(tag)] for own in tags]
+    alike = [
+        {other for other in near if marks[other] == marks[n]} for n, near in enumerate(neighbours)
+    ]
+    leaders = [min(own) if len(own) == 2 else number for number, own in enumerate(alike)]
     sites = [
-        min(own or [site for other in near for site in tagged[other]] or [(-1 - number,)])
-        for number, (own, near) in enumerate(zip(tagged, neighbours, strict=True))
+        min(own or [site for other in near for site in tagged[other]] or [(-1 - leader,)])
+        for own, near, leader in zip(tagged, neighbours, leaders, strict=True)
     ]
     members: dict[Site, list[int]] = defaultdict(list)
     graph: dict[Site, set[Site]] = defaultdict(set)

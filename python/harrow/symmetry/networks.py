@@ -44,5 +44,9 @@ def plain_network(
                     f"the fermionic index {label!r} of tensor {number} has no defined sign: it "
                     "must either join two tensors, or be in the output once"
                 )
-    pairs = exchanges(legs, draw(inputs, tags), open_legs(arrays, output))
+    marks = [
+        abs(array).max(initial=0) if own else None
+        for (array, _), own in zip(tensors, legs, strict=True)
+    ]
+    pairs = exchanges(legs, draw(inputs, tags, marks), open_legs(arrays, output))
     return with_signs(tensors, pairs, parities, unchanged)
