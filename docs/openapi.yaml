@@ -460,6 +460,8 @@ components:
         verify: {type: boolean, description: "Left out, the error is bounded or measured, whichever is cheaper. True always measures it in doubles; false runs once, unchecked (accuracy.md)."}
         probe: {type: boolean, default: false, description: "Checks in single precision first, which is faster but less safe (accuracy.md)."}
         environments: {type: boolean, default: false, description: "Also gives the value's derivative by every tensor (environments.md). No index may be open."}
+        symmetry: {type: boolean, description: "By default an abelian symmetry is found from the exact zeros, and used if that is faster.
+          False looks for none, and true uses it wherever it can. See symmetry.md."}
         whole_tensors: {type: boolean, default: false, description: "Never splits tensors of low rank in two, joins the indices of diagonal ones, or writes a norm in real numbers (accuracy.md)."}
         path:
           description: Your own order, as an SSA path.

@@ -34,6 +34,7 @@ class Plan:
     # Other than "given" if the values let a cheaper network run. The figures are then that one's,
     # `sliced_indices` is empty, and `ssa_path` is only a rough order.
     form: Literal["given", "real", "split", "joined"]
+    symmetry: str | None  # The group that it uses, such as "U(1) x Z2".
     ssa_path: list[tuple[int, int]] = field(repr=False)  # Always over the given tensors.
     sliced_indices: list[Hashable]
     slices: int
@@ -175,8 +176,7 @@ def _report(*arguments: str | IO[bytes], options: dict[str, Any]) -> Any:
     for name in options.pop("sliced_indices", []):
         # A label may begin with a dash; but with nothing after its "=", a flag takes the next word.
         flags += [f"--slice={name}"] if name else ["--slice", ""]
-    if options.get("verify") is False:
-        flags.append("--no-verify")
+    flags += [f"--no-{name}" for name in ("verify", "symmetry") if options.get(name) is False]
     with TemporaryFile() as path_file:
         if "path" in options:
             path_file.write(json.dumps(options.pop("path")).encode())

@@ -26,6 +26,7 @@ _PLANNER_OPTIONS = {
     "seed",
     "probe",
     "sliced_indices",
+    "symmetry",
     "verify",
     "whole_tensors",
 }

@@ -17,6 +17,24 @@ std::vector<std::uint64_t> strides_in(const Modes& modes, const Modes& layout) {
   return strides;
 }
 
+std::vector<std::pair<IndexId, std::uint32_t>> index_strides(const Modes& layout, std::span<const ModeOrigin> origins) {
+  std::vector<std::pair<IndexId, std::uint32_t>> strides;
+  std::uint64_t stride = volume(layout);
+  for (const Mode mode : layout) {
+    stride /= mode.size;
+    if (origins[mode.id].stride == 1) strides.emplace_back(origins[mode.id].index, stride);
+  }
+  return strides;
+}
+
+std::vector<std::uint32_t> strides_of(const SectorLegs& legs, const Modes& layout, std::span<const ModeOrigin> origins) {
+  std::vector<std::uint32_t> strides(legs.size());
+  for (const auto& [index, stride] : index_strides(layout, origins)) {
+    strides.at(std::ranges::find(legs, index, &SectorLeg::index) - legs.begin()) = stride;
+  }
+  return strides;
+}
+
 Projection::Projection(const Modes& from, const std::vector<std::uint64_t>& strides) {
   for (std::size_t i = from.size(); i-- > 0;) {
     if (!digits_.empty() && digits_.back().size * digits_.back().stride == strides[i]) {

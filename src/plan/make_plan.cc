@@ -16,6 +16,9 @@
 #include "plan/order/slicing.h"
 #include "plan/order/tunables.h"
 #include "plan/plan.h"
+#include "plan/sectors/lay_out.h"
+#include "plan/sectors/orders.h"
+#include "plan/sectors/tunables.h"
 #include "plan/tunables.h"
 
 namespace harrow {
@@ -82,6 +85,7 @@ class Planner {
   Planner(const Network& network, const ClusterProfile& profile, const PlanOptions& options,
           const std::stop_token& stop)
       : search_deadline_(ordinary_search_time(options), stop),
+        stop_(stop),
         network_(network),
         cluster_(profile),
         profile_(share_of(profile, options.share)),
@@ -115,6 +119,27 @@ class Planner {
     return plan;
   }
 
+  // The faster of a plan in sectors and a dense one.
+  Plan plan_with_symmetry() {
+    const RoughPlan rough = harrow::rough_plan(network_, cluster_, options_, stop_);
+    if (rough.flops < sectors::kLeastDenseFlops && !options_.insists_on_symmetry) return plan();
+    std::optional<Plan> sparse = plan_in_sectors(rough.path);
+    if (!sparse) return plan();
+    if (options_.insists_on_symmetry) return std::move(*sparse);
+    const Seconds time = sparse->prediction.time;
+    if (options_.share < 1) size_for_whole_cluster(*sparse);
+    const double cost = cost_of(*sparse);
+    const std::string encoded = encode(*std::exchange(sparse, std::nullopt));
+    try {
+      if (rough.excess == 0 && rough.time < sectors::kClearGain * time) {
+        if (Plan dense = plan(); cost_of(dense) < cost) return dense;
+      }
+    } catch (const Refused&) {
+      // It fits only in sectors.
+    }
+    return decode<Plan>(encoded);
+  }
+
   RoughPlan rough_plan() const {
     std::vector<Candidate> finalists = (options_.path ? follow_path() : search(0)).finalists;
     if (finalists.empty()) return {};
@@ -129,6 +154,14 @@ class Planner {
   }
 
  private:
+  std::optional<Plan> plan_in_sectors(const SsaPath& dense_order) const {
+    std::vector paths = options_.path ? std::vector<SsaPath>{*options_.path} : plain_sweeps(network_, options_.seed, search_deadline_);
+    if (!options_.path && !dense_order.empty()) paths.push_back(dense_order);
+    std::optional<Plan> plan = lay_out_in_sectors(network_, paths, profile_, options_);
+    if (plan && scoring_.limits_time() && plan->prediction.time > kAbsurdTime) return std::nullopt;
+    return plan;
+  }
+
   Findings follow_path() const {
     const SsaPath& path = *options_.path;
     if (const auto [step, width] = widest_step(graph_, path); width > kHopelessWidth) {
@@ -343,6 +376,7 @@ class Planner {
   }
 
   const Deadline search_deadline_;  // For an ordinary job.
+  const std::stop_token stop_;
   Deadline layout_deadline_;
   const Network& network_;
   const ClusterProfile& cluster_;
@@ -367,7 +401,8 @@ class Planner {
 Plan make_plan(const Network& network, const ClusterProfile& profile, const PlanOptions& options,
                std::stop_token stop) {
   check_request(network, profile, options);
-  return Planner(network, profile, options, stop).plan();
+  Planner planner(network, profile, options, stop);
+  return options.symmetry ? planner.plan_with_symmetry() : planner.plan();
 }
 
 RoughPlan rough_plan(const Network& network, const ClusterProfile& profile, PlanOptions options,

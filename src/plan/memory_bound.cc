@@ -168,6 +168,15 @@ Bytes heap_bytes(const Phase& phase) {
   return bytes;
 }
 
+Bytes heap_bytes(const SectorPhase& phase) {
+  Bytes bytes = 2 * sizeof phase + heap_bytes(phase.shape.input.legs) + heap_bytes(phase.shape.passes);
+  for (const SectorPassShape& pass : phase.shape.passes) {
+    bytes += heap_bytes(pass.steps) + heap_bytes(pass.order);
+    for (const SectorStep& step : pass.steps) bytes += heap_bytes(step.operand);
+  }
+  return bytes;
+}
+
 // The decoded plan, and the executor's record of each value. A leaf's axes take no more than its
 // modes do, and the path no more than the loads.
 Bytes plan_bytes(const Program& program) {
@@ -188,7 +197,13 @@ Bytes plan_bytes(const Program& program) {
     }
   }
   for (const Indices& axes : program.environments) bytes += 2 * sizeof axes + heap_bytes(axes);
-  return bytes;
+  for (const Basis& basis : program.charges.bases) bytes += sizeof(Basis) + heap_bytes(basis);
+  Bytes tables = 0;
+  for (const auto& [result, phase] : program.sector_phases) {
+    bytes += heap_bytes(phase);
+    tables = std::max(tables, phase.table_bytes);
+  }
+  return bytes + tables;
 }
 
 }  // namespace
@@ -251,7 +266,7 @@ std::uint64_t needed_workspace(const Program& program, RunCosts& runs) {
   for (const Operation& operation : program.operations) {
     std::uint64_t needed = 0;
     if (const auto* phase = std::get_if<Phase>(&operation.action)) {
-      const RunCost cost = runs.of(run_shape(program, *phase), program.threads_per_run(*phase));
+      const RunCost cost = runs.of(program, *phase, program.threads_per_run(*phase));
       needed = phase->blocks_at_once * round_up(cost.workspace_elements, kGrainElements);
     } else if (const auto* multiply = std::get_if<Multiply>(&operation.action)) {
       needed = block(multiply->left) + block(multiply->right) + block(multiply->result);

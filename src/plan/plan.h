@@ -13,6 +13,7 @@
 #include "base/ids.h"
 #include "base/units.h"
 #include "network/network.h"
+#include "network/symmetry/symmetry.h"
 #include "plan/checks.h"
 #include "plan/program.h"
 #include "plan/rates.h"
@@ -31,6 +32,8 @@ struct ClusterProfile {
 enum class Objective { kTime, kFlops };
 
 struct PlanOptions {
+  static constexpr std::size_t kFirstFields = 15;
+
   Objective objective = Objective::kTime;
   std::optional<Seconds> budget;  // By default a tenth of the predicted run time, within limits.
   // By the clock, on all of planning; a minute of it unless the job would run for far longer.
@@ -51,6 +54,8 @@ struct PlanOptions {
   std::vector<Indices> environments;  // If they are wanted: see Program::environments.
   std::vector<std::uint32_t> outer_products;  // Leaves: see backward/factoring.h.
   Bytes snapshot_disk = 0;                    // What snapshots may take of each member's disk.
+  std::optional<Symmetry> symmetry;  // That the values have. The plan may use it,
+  bool insists_on_symmetry = false;  // or does so wherever it can, even at a loss.
 };
 
 struct SliceRange {
@@ -61,6 +66,8 @@ struct SliceRange {
 };
 
 struct Prediction {
+  static constexpr std::size_t kFirstFields = 14;
+
   double flops = 0;             // Of the tree over all slices: see flops_per_multiply_add().
   double unsliced_flops = 0;    // Of the same tree without slicing.
   double width = 0;             // log2 of a slice's largest tensor.
@@ -75,6 +82,7 @@ struct Prediction {
   Seconds remake_time{};   // To compute again what a checkpoint leaves out, at worst.
   Seconds resume_time{};   // From a failure to the next step done, on a gang of `min_nodes`.
   std::string disk_warning;  // Empty unless its checkpoints cannot be made to fit the disks.
+  double dense_flops = 0, dense_width = 0;  // If it uses a symmetry: of the same order without.
 };
 
 // What a real network gives of a complex result, if it stands for a complex network.

@@ -3,12 +3,15 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <variant>
 #include <vector>
 
 #include "network/network.h"
 #include "tensor/modes.h"
+#include "tensor/run.h"
+#include "tensor/sectors/shape.h"
 
 namespace harrow {
 
@@ -149,7 +152,18 @@ struct Operation {
   float seconds = 0;
 };
 
+// What a Phase does if its running tensor is symmetric, and stores only its allowed entries. The
+// modes of such a value stand for no index: they only count its blocks, its pieces and their elements.
+struct SectorPhase {
+  SectorRunShape shape;
+  RunCost cost;                       // Of a block, on one thread.
+  std::uint64_t thread_elements = 0;  // Of workspace, for each further one.
+  Bytes table_bytes = 0;
+};
+
 struct Program {
+  static constexpr std::size_t kFirstFields = 14;
+
   std::vector<ModeOrigin> origins;  // By mode id.
   Modes modes;                      // By mode id.
   Modes sliced;                     // A slice's number is their digits, row-major. Open ones lead.
@@ -180,6 +194,15 @@ struct Program {
   unsigned slices_at_once = 1;
   // For compiled phases and sliced leaves, which are kept from one slice to the next.
   std::uint64_t cache_bytes = 0;
+
+  ChargeTable charges;
+  std::map<ValueId, SectorPhase> sector_phases;  // By the value that the phase makes.
+
+  // Null unless such a phase makes the value.
+  const SectorPhase* sectors_of(ValueId value) const {
+    const auto found = sector_phases.find(value);
+    return found == sector_phases.end() ? nullptr : &found->second;
+  }
 
   // That share each of a phase's runs.
   unsigned threads_per_run(const Phase& phase) const {

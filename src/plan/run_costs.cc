@@ -1,8 +1,17 @@
 #include "plan/run_costs.h"
 
+#include "plan/geometry.h"
 #include "plan/tunables.h"
 
 namespace harrow {
+
+RunCost RunCosts::of(const Program& program, const Phase& phase, unsigned threads) {
+  const SectorPhase* sectors = program.sectors_of(phase.result);
+  if (!sectors) return of(run_shape(program, phase), threads);
+  RunCost cost = sectors->cost;
+  cost.workspace_elements += (threads - 1) * sectors->thread_elements;
+  return cost;
+}
 
 RunCost RunCosts::of(const RunShape& shape, unsigned threads) {
   if (known_.size() == kMostKnownRuns) known_.clear();

@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "base/checksum.h"
-#include "tensor/run.h"
+#include "plan/program.h"
 
 namespace harrow {
 
@@ -20,6 +20,8 @@ class RunCosts {
  public:
   // The same as run_cost().
   RunCost of(const RunShape& shape, unsigned threads);
+  // Of one block of a phase.
+  RunCost of(const Program& program, const Phase& phase, unsigned threads);
 
  private:
   Checksum key_of(const RunShape& shape, unsigned threads);

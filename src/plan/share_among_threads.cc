@@ -11,13 +11,14 @@ namespace harrow {
 namespace {
 
 // A phase that took one block at once would have its run shared. So each takes at least two, even
-// if it has only one.
+// if it has only one. But no bit of a run in sectors depends on how it is shared.
 void give_threads(Program& program, unsigned threads, RunCosts& runs) {
   program.threads = threads;
   for (Operation& operation : program.operations) {
     if (auto* phase = std::get_if<Phase>(&operation.action)) {
       const std::uint64_t blocks = std::max<std::uint64_t>(volume(phase->block_modes), 2);
       phase->blocks_at_once = std::min<std::uint64_t>(threads, blocks);
+      if (program.sectors_of(phase->result) && volume(phase->block_modes) < threads) phase->blocks_at_once = 1;
     }
   }
   program.workspace_elements = needed_workspace(program, runs);

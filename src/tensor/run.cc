@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "base/hang_detection/tick.h"
+#include "tensor/compiled_run.h"
 #include "tensor/passes/arrangement.h"
 #include "tensor/passes/direct_pass.h"
 #include "tensor/passes/panel_pass.h"
@@ -64,34 +65,22 @@ Row* aligned_rows(std::byte* memory) {
 
 }  // namespace
 
-struct Run::Compiled {
-  struct Entry {
-    std::unique_ptr<Pass> pass;
-    std::size_t operands = 0;  // With none, it multiplies by ones.
-  };
-
-  std::uint64_t buffer(std::size_t passes_done) const { return passes_done % 2 * second_buffer; }
-
-  boost::container::small_vector<Entry, 1> passes;
-  ElementType element = ElementType::kComplex128;
-  std::uint64_t input_parts = 0, output_parts = 0, output_elements = 0, operands = 0;
-  std::uint64_t second_buffer = 0, scratch = 0, workspace_elements = 0;
-};
+Run::Compiled::Compiled(const RunShape& shape)
+    : element(shape.element),
+      input_parts(count_parts(shape.input, shape.input_part_modes)),
+      output_parts(count_parts(shape.output, shape.output_part_modes)),
+      output_elements(volume(shape.output)),
+      operands(shape.steps.size()) {}
 
 RunCost run_cost(const RunShape& shape, unsigned threads) {
   hang_detection::tick();
   return RunPlan::of(shape, threads).cost();
 }
 
-Run::Run(const RunShape& shape, unsigned threads) : compiled_(std::make_unique<Compiled>()) {
+Run::Run(const RunShape& shape, unsigned threads) : compiled_(std::make_unique<Compiled>(shape)) {
   check(shape);
   const RunPlan plan = RunPlan::of(shape, threads);
   Compiled& run = *compiled_;
-  run.element = shape.element;
-  run.input_parts = count_parts(shape.input, shape.input_part_modes);
-  run.output_parts = count_parts(shape.output, shape.output_part_modes);
-  run.output_elements = volume(shape.output);
-  run.operands = shape.steps.size();
   run.second_buffer = plan.second_buffer();
   run.scratch = plan.scratch();
   run.workspace_elements = plan.cost().workspace_elements;
@@ -111,6 +100,7 @@ Run::Run(const RunShape& shape, unsigned threads) : compiled_(std::make_unique<C
   }
 }
 
+Run::Run(std::unique_ptr<Compiled> compiled) : compiled_(std::move(compiled)) {}
 Run::Run(Run&&) noexcept = default;
 Run::~Run() = default;
 

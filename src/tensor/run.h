@@ -51,7 +51,10 @@ RunCost run_cost(const RunShape& shape, unsigned threads);
 
 class Run {
  public:
+  struct Compiled;
+
   Run(const RunShape& shape, unsigned threads);
+  explicit Run(std::unique_ptr<Compiled> compiled);
   Run(Run&&) noexcept;
   ~Run();
 
@@ -75,7 +78,6 @@ class Run {
                const std::function<void()>& before_writing = {}) const;
 
  private:
-  struct Compiled;
   std::unique_ptr<Compiled> compiled_;
 };
 

@@ -133,6 +133,13 @@ std::string time_and_nodes_text(const Plan& plan, Seconds planning_time) {
                                    plan.gang_size, plan.min_nodes, format_bytes(on_fewest)));
 }
 
+std::string symmetry_text(const Plan& plan) {
+  if (plan.program.sector_phases.empty()) return "";
+  const Prediction& predicted = plan.prediction;
+  return line("symmetry", fmt::format("{}; dense tensors would take {:.3g} times the flops, and be {:.3g} times as large",
+     plan.program.charges.group.name(), predicted.dense_flops / predicted.flops, std::exp2(predicted.dense_width - predicted.width)));
+}
+
 std::string work_text(const Plan& plan, const Network& network) {
   const Prediction& predicted = plan.prediction;
   const Form form = form_of(plan, network);
@@ -143,7 +150,7 @@ std::string work_text(const Plan& plan, const Network& network) {
     if (form.is_given())
       slices += fmt::format(", over {}", fmt::join(sliced_labels(plan, network), " "));
   }
-  return (form.is_given() ? "" : line("form", form.meaning)) +
+  return (form.is_given() ? "" : line("form", form.meaning)) + symmetry_text(plan) +
          line("tensors", fmt::format("{}; the largest in a slice has 2^{:.1f} elements, or {}",
                                      plan.network.inputs.size(), predicted.width,
                                      format_bytes(std::exp2(predicted.width) *
@@ -222,6 +229,7 @@ std::string PlanReport::json() const {
   const MemoryBound bound = reported_bound(plan, plan.gang_size);
   const std::optional<std::string> warning = warning_of(*this);
   return to_text({{"form", form_of(plan, network).key},
+                  {"symmetry", plan.program.sector_phases.empty() ? nlohmann::json() : nlohmann::json(plan.program.charges.group.name())},
                   {"ssa_path", path_over(network, plan)},
                   {"sliced_indices", sliced_labels(plan, network)},
                   {"slices", plan.slices},

@@ -9,6 +9,7 @@
 #include "execute/operations/exchange.h"
 #include "execute/stages.h"
 #include "execute/transfers.h"
+#include "tensor/sectors/sector_run.h"
 
 namespace harrow {
 namespace {
@@ -16,6 +17,17 @@ namespace {
 RunShape in_type(RunShape shape, ElementType element) {
   shape.element = element;
   return shape;
+}
+
+RunCost cost_of(const Program& program, const Phase& phase, const RunShape& shape) {
+  const SectorPhase* sectors = program.sectors_of(phase.result);
+  return sectors ? sectors->cost : run_cost(shape, program.threads_per_run(phase));
+}
+
+Run compile(const Program& program, const Phase& phase, const RunShape& shape) {
+  const unsigned threads = program.threads_per_run(phase);
+  const SectorPhase* sectors = program.sectors_of(phase.result);
+  return sectors ? sector_run(program.charges, sectors->shape, shape, threads).run : Run(shape, threads);
 }
 
 }  // namespace
@@ -27,13 +39,13 @@ CompiledPhase::CompiledPhase(Context& context, const Phase& phase)
 // Runs are compiled for the plan's threads, since that is what the workspace was sized for.
 CompiledPhase::CompiledPhase(Context& context, const Phase& phase, const RunShape& shape)
     : CompiledPhase(context, phase, shape,
-                    run_cost(shape, context.program.threads_per_run(phase))) {}
+                    cost_of(context.program, phase, shape)) {}
 
 CompiledPhase::CompiledPhase(Context& context, const Phase& phase, const RunShape& shape,
                              const RunCost& cost)
     : context_(context),
       phase_(phase),
-      run_(shape, context.program.threads_per_run(phase)),
+      run_(compile(context.program, phase, shape)),
       flops_per_block_(flops_per_multiply_add(shape.element) * cost.multiply_adds),
       allowance_per_block_(
           allowance_for(cost.weighted_multiply_adds, cost.elements_moved + volume(shape.input))),

@@ -43,6 +43,15 @@ Plan find_plan(const Network& network, PlanRequest request, const Planning& plan
   return decode_plan(first);
 }
 
+// Sectors serve neither slices nor environments.
+PlanRequest with_symmetry(PlanRequest request, const Network& network, const std::optional<LeafFile>& leaf_file) {
+  const bool sliced = !request.sliced_indices.empty() || request.min_slices > 1 || request.max_width;
+  if (leaf_file && request.symmetry != false && !sliced && !request.environments && !request.found_symmetry) {
+    request.found_symmetry = find_symmetry(network, *leaf_file);
+  }
+  return request;
+}
+
 // Gives a plan its checks, its ranges and its times.
 Plan finish(Plan plan, const std::function<Checks(const Plan&)>& checks_for,
             const Submission& submission, const Planning& planning) {
@@ -69,7 +78,7 @@ Plan plan_as_given(const Network& network, const std::optional<LeafFile>& leaf_f
   const auto checks_for = [&](const Plan& plan) {
     return choose_checks(plan, leaf_file, submission.accuracy);
   };
-  return finish(find_plan(network, submission.plan, planning), checks_for, submission, planning);
+  return finish(find_plan(network, with_symmetry(submission.plan, network, leaf_file), planning), checks_for, submission, planning);
 }
 
 Plan plan_real_or_as_given(Network network, LeafFile& leaf_file, const Submission& submission,
@@ -80,7 +89,7 @@ Plan plan_real_or_as_given(Network network, LeafFile& leaf_file, const Submissio
   network.labels.clear();
   const std::string given = submission.plan.environments ? encode(network) : "";
   network = {};
-  PlanRequest request = submission.plan;
+  PlanRequest request = with_symmetry(submission.plan, real->network, leaf_file);
   request.path = std::move(real->path);
   if (request.environments) request.outer_products = find_outer_products(real->network, leaf_file);
   Plan plan = find_plan(real->network, request, planning);
@@ -167,9 +176,25 @@ std::optional<PreparedJob> prepare_rounded(const Network& given, Network split,
   return PreparedJob{decode_plan(encoded), std::move(fallback)};
 }
 
+// The real form keeps only the factors Z2 of a symmetry, and a split may keep nothing. Any other
+// factor gains more than those forms do.
+std::optional<Plan> plan_if_highly_symmetric(const Network& network, const LeafFile& leaf_file, Submission submission, const Planning& planning) {
+  submission.plan = with_symmetry(std::move(submission.plan), network, leaf_file);
+  const std::optional<Symmetry>& found = submission.plan.found_symmetry;
+  if (!found || (std::ranges::max(found->charges.group.orders) == 2 && !is_real(network.element))) return std::nullopt;
+  try {
+    Plan plan = plan_as_given(network, leaf_file, submission, planning);
+    if (!plan.program.sector_phases.empty()) return plan;
+  } catch (const Refused&) {
+    // Another form may fit.
+  }
+  return std::nullopt;
+}
+
 PreparedJob prepare_with_values(Network network, LeafFile& leaf_file, const Submission& submission,
                                 const Planning& planning) {
   network = with_diagonals_joined(std::move(network), leaf_file, submission);
+  if (auto plan = plan_if_highly_symmetric(network, leaf_file, submission, planning)) return {std::move(*plan)};
   const TemporaryFolder scratch(leaf_file.path.parent_path());
   const LeafFile split_file = LeafFile::fresh(scratch.path() / "split");
   std::optional<SplitNetwork> split =

@@ -123,6 +123,8 @@ void set_plan_option(PlanRequest& plan, const Option& option) {
     plan.gang_size = option.integer<Rank>(1);
   } else if (option.name == "environments") {
     plan.environments = option.flag();
+  } else if (option.name == "symmetry") {
+    plan.symmetry = option.flag();
   } else {
     throw Refused("there is no option '{:.60}'; docs/openapi.yaml lists them", option.name);
   }
@@ -189,7 +191,9 @@ PlanOptions plan_options(const PlanRequest& request, const Network& network) {
                       .path = request.path,
                       .min_slices = request.min_slices,
                       .max_width = request.max_width,
-                      .gang_size = request.gang_size};
+                      .gang_size = request.gang_size,
+.symmetry = request.found_symmetry,
+.insists_on_symmetry = request.symmetry == true};
   if (request.planning_seconds) options.budget = Seconds(*request.planning_seconds);
   for (const std::string& label : request.sliced_indices) {
     const auto found = std::ranges::find(network.labels, label);
@@ -227,7 +231,8 @@ std::string format_submission(const Submission& submission) {
                      {"min_slices", plan.min_slices},
                      {"max_width", number("max_width", plan.max_width)},
                      {"gang_size", or_null(plan.gang_size)},
-                     {"environments", plan.environments}};
+                     {"symmetry", or_null(plan.symmetry)},
+{"environments", plan.environments}};
   return options.dump();
 }
 

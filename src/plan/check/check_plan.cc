@@ -81,9 +81,10 @@ void check_slices(const Plan& plan) {
 }
 
 void check_values(const Program& program) {
-  for (const Value& value : program.values) {
+  for (ValueId id = 0; id < program.values.size(); ++id) {
+    const Value& value = program.values[id];
     const Modes all = followed_by(value.block_modes, value.modes);
-    check_modes(program, all);
+    if (!program.sectors_of(id)) check_modes(program, all);
     require(shared_with(all, program.sliced).empty(), "a value has a sliced mode");
     require(value.piece_modes <= (value.blocked() ? value.modes.size() : 0),
             "a value has too many piece modes");

@@ -120,13 +120,21 @@ class Walk {
   }
 
   std::size_t check(const Phase& phase) {
-    check_exchange(phase, check_steps(phase));
+    Modes running = check_steps(phase);
+    if (program_.sectors_of(phase.result)) {
+      make(phase.result);
+      check_sector_phase(network_, program_, phase, [this](const Indices& axes) { return modes_on(axes); });
+      in_sectors_ = {phase.result, std::move(running)};
+    } else {
+      check_exchange(phase, running);
+    }
     return phase.steps.size();
   }
 
   // Returns the modes that remain.
   Modes check_steps(const Phase& phase) {
-    check_modes(program_, phase.block_modes);
+    const bool is_dense = !program_.sectors_of(phase.result);
+    if (is_dense) check_modes(program_, phase.block_modes);
     // Two keep the threads from sharing the run of a lone block: see share_among_threads.h.
     require(phase.blocks_at_once >= 1 && phase.blocks_at_once <= program_.threads &&
                 phase.blocks_at_once <= std::max<std::uint64_t>(volume(phase.block_modes), 2),
@@ -135,17 +143,20 @@ class Walk {
     require(!input.blocked() || input.block_modes == phase.block_modes,
             "a phase has other block modes than its input");
     require(shared_with(phase.summed_first, phase.block_modes).empty(), "a block mode is summed");
-    Modes running = sum(all_modes(input), phase.summed_first);
+    const bool goes_on = !is_dense && in_sectors_.first == phase.input;
+    Modes running = goes_on ? in_sectors_.second : all_modes(input);
+    if (program_.sectors_of(phase.input)) check_modes(program_, running);
+    running = sum(running, phase.summed_first);
     for (const Absorb& step : phase.steps) {
       const Value& operand = use(step.operand);
-      require(!operand.blocked(), "an operand is blocked");
+      require(!operand.blocked() && !program_.sectors_of(step.operand), "an operand is blocked");
       require(shared_with(step.summed, phase.block_modes).empty(), "a block mode is summed");
       require(shared_with(shared_with(step.summed, operand.modes), running) == step.summed,
               "a summed mode is not on both sides");
       running = sum(join(running, operand.modes), step.summed);
       check_modes(program_, running);
     }
-    require(without(phase.block_modes, running).empty(), "a block mode is on no tensor");
+    require(!is_dense || without(phase.block_modes, running).empty(), "a block mode is on no tensor");
     return running;
   }
 
@@ -254,6 +265,8 @@ class Walk {
   std::vector<bool> loaded_;
   std::vector<bool> collected_;
   std::vector<State> states_;
+  // The last value that was made in sectors, and the modes that it would have if it were dense.
+  std::pair<std::optional<ValueId>, Modes> in_sectors_;
   const bool is_tree_;
   bool invariant_ = false;
   bool copies_ = false;  // Whether the operation in hand is a Copy.

@@ -110,7 +110,7 @@ std::vector<double> time_blocks(const Program& program, const ClusterProfile& pr
   const auto seconds_of = [&]<typename Action>(const Action& action) {
     if constexpr (std::is_same_v<Action, Phase>) {
       const unsigned threads = program.threads_per_run(action);
-      return rates.run(runs.of(run_shape(program, action), threads), action.steps.size(), threads);
+      return rates.run(runs.of(program, action, threads), action.steps.size(), threads);
     } else {
       return block_seconds(program, action, rates);
     }

@@ -63,6 +63,12 @@ class Builder {
     return std::move(program_);
   }
 
+  Program make_each(std::span<const TreeId> nodes) {
+    for (const TreeId node : nodes) add_value({.modes = tree_[node].modes});
+    for (ValueId value = 0; value < nodes.size(); ++value) carry_out({nodes[value], value, Demand::Kind::kExact});
+    return std::move(program_);
+  }
+
  private:
   void carry_out(const Request& first) {
     Tasks waiting{first};
@@ -267,6 +273,12 @@ class Builder {
 Program build_program(const ModeTable& table, const ModeTree& tree, const Limits& limits,
                       const GangRates& rates) {
   return Builder(table, tree, limits, rates).run();
+}
+
+Program build_small_values(const ModeTable& table, const ModeTree& tree, std::span<const TreeId> nodes, const GangRates& rates) {
+  const double any = kMostElements;
+  const Limits limits{.block = any, .whole = any, .small_block = any, .operand = any, .pieces = any};
+  return Builder(table, tree, limits, rates).make_each(nodes);
 }
 
 }  // namespace harrow::layout

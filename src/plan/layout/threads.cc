@@ -34,7 +34,7 @@ unsigned choose_blocks_at_once(const Program& program, const Phase& phase, const
   if (at_once == 1) return 1;
 
   const RunShape shape = run_shape(program, phase);
-  const RunCost cost = problem.runs.of(shape, 1);
+  const RunCost cost = problem.runs.of(program, phase, 1);
   const double elements = cost.workspace_elements + volume(shape.output);
   if (at_once * elements > kThreadsShareOfPool * pool_of_slice(program, problem)) return 1;
 

@@ -1,0 +1,91 @@
+// The charges of an abelian symmetry, and the counting of states by charge.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+namespace harrow {
+
+// Sixteen bits for each factor of the group, the first factor's lowest.
+using Charge = std::uint64_t;
+
+// A product of cyclic groups.
+struct ChargeGroup {
+  static constexpr unsigned kBits = 16;
+  static constexpr std::size_t kMostFactors = 4;
+  // U(1) is taken modulo this. Charges that wrap around only make sectors coarser, never wrong.
+  static constexpr std::uint32_t kU1 = 1 << kBits;
+
+  Charge add(Charge first, Charge second) const {
+    return by_factor(first, second, [](auto a, auto b, auto) { return a + b; });
+  }
+  Charge subtract(Charge first, Charge second) const {
+    return by_factor(first, second, [](auto a, auto b, auto order) { return a + order - b; });
+  }
+
+  // Such as "U(1) x Z2".
+  std::string name() const;
+
+  // `sum` gives less than twice the order.
+  Charge by_factor(Charge first, Charge second, auto sum) const {
+    Charge result = 0;
+    for (unsigned shift = 0; const Charge order : orders) {
+      const Charge own = sum(first >> shift & (kU1 - 1), second >> shift & (kU1 - 1), order);
+      result |= (own < order ? own : own - order) << shift;
+      shift += kBits;
+    }
+    return result;
+  }
+
+  std::vector<std::uint32_t> orders;
+};
+
+// The charge of each value of an index, at one of its ends.
+using Basis = std::vector<Charge>;
+using BasisId = std::uint32_t;
+
+struct ChargeTable {
+  ChargeGroup group;
+  std::vector<Basis> bases;  // By BasisId.
+};
+
+// Adds bases to a table, each only once. The table must outlive it.
+class BasisNumbering {
+ public:
+  explicit BasisNumbering(ChargeTable& table);
+
+  BasisId id_of(const Basis& basis);
+  // Of the basis in which each value has the sum of its two charges.
+  BasisId sum_of(BasisId first, BasisId second);
+
+ private:
+  ChargeTable& table_;
+  std::map<Basis, BasisId> ids_;
+};
+
+// The states of some indices that have one charge.
+struct Sector {
+  Charge charge = 0;
+  std::uint64_t states = 1;
+};
+
+// Sorted by charge, and each charge once.
+using Sectors = std::vector<Sector>;
+
+// One for each value, in the order of the values.
+std::vector<Sector> values_of(const Basis& basis);
+
+// Those of the pairs of a state from each side.
+Sectors combined(const ChargeGroup& group, std::span<const Sector> first, std::span<const Sector> second);
+
+// Null if no state has that charge.
+const Sector* find_sector(const Sectors& sectors, Charge charge);
+std::uint64_t count_states(const Sectors& sectors, Charge charge);
+
+// The pairs of a state from each side whose charges add up to `total`.
+std::uint64_t count_pairs(const ChargeGroup& group, const Sectors& first, const Sectors& second, Charge total);
+
+}  // namespace harrow

@@ -1,0 +1,215 @@
+#include "plan/sectors/passes.h"
+
+#include <set>
+
+#include "base/hang_detection/tick.h"
+#include "plan/sectors/tunables.h"
+#include "tensor/sectors/trellis.h"
+#include "tensor/simd/simd.h"
+
+namespace harrow::sectors {
+namespace {
+
+using Steps = std::vector<std::uint32_t>;
+
+// It goes by dense sizes alone.
+class Scheduler {
+ public:
+  Scheduler(const Network& network, const Stem& stem) : tasks_(stem.steps.size()) {
+    std::vector<std::optional<std::uint32_t>> last(network.sizes.size());
+    double elements = 1, widest = 1;
+    for (std::uint32_t step = 0; step < tasks_.size(); ++step) {
+      Task& task = tasks_[step];
+      for (const OperandLeg& leg : stem.steps[step].operand) {
+        const auto size = static_cast<double>(network.sizes[leg.index]);
+        if (const auto earlier = std::exchange(last[leg.index], step)) {
+          task.needs.emplace_back(*earlier, size);
+          tasks_[*earlier].feeds.push_back(step);
+          task.read *= size;
+        }
+        if (leg.after != OperandLeg::kSummed) task.written *= size;
+      }
+      task.waiting = task.needs.size();
+      if (task.waiting == 0) ready_.insert(step);
+      widest = std::max(widest, elements *= task.written / task.read);
+    }
+    tile_states_ = std::min(kTileStates, std::max(widest / kSpectatorStates, std::sqrt(widest)));
+    take(0);
+  }
+
+  bool finished() const { return ready_.empty(); }
+
+  // It ends where it has done the most for the size of what it reads and writes.
+  Steps next_pass() {
+    ++pass_;
+    Steps steps;
+    Tile tile;
+    std::pair<double, std::size_t> best;
+    for (std::optional step = *ready_.begin(); step && steps.size() < kStepsPerPass; step = cheapest_step(tile)) {
+      tile = with(tile, *step);
+      take(*step);
+      steps.push_back(*step);
+      best = std::max(best, {tile.sum / (tile.first + 3 * tile.last), steps.size()});
+    }
+    for (; steps.size() > best.second; steps.pop_back()) put_back(steps.back());
+    return steps;
+  }
+
+ private:
+  struct Task {
+    std::vector<std::pair<std::uint32_t, float>> needs;  // Who last had a leg, and its size.
+    Steps feeds;
+    double read = 1, written = 1;  // The states of its legs on the running tensor.
+    std::uint32_t waiting = 0;
+    std::uint32_t pass = 0;
+  };
+
+  // The states of the active legs: before the first step, after the last, at most, and in all.
+  struct Tile {
+    double first = 1, last = 1, most = 1, sum = 0;
+  };
+
+  Tile with(const Tile& tile, std::uint32_t step) const {
+    const Task& task = tasks_[step];
+    double more = 1;
+    for (const auto& [earlier, size] : task.needs) more *= tasks_[earlier].pass == pass_ ? 1 : size;
+    const double before = tile.last * more, after = before * task.written / task.read;
+    return {tile.first * more, after, std::max(tile.most * more, after), tile.sum * more + (before + after) / 2};
+  }
+
+  std::optional<std::uint32_t> cheapest_step(const Tile& tile) const {
+    std::optional<std::uint32_t> best;
+    double least = tile_states_ + 1;
+    for (std::size_t seen = 0; const std::uint32_t step : ready_) {
+      if (seen == kStepsInView) break;
+      if (seen++ > 0 && tasks_[step].written > tasks_[step].read) continue;
+      if (const Tile next = with(tile, step); next.most < least && next.sum <= kPhaseStates) {
+        least = next.most;
+        best = step;
+      }
+    }
+    return best;
+  }
+
+  void take(std::uint32_t step) {
+    ready_.erase(step);
+    tasks_[step].pass = pass_;
+    for (const std::uint32_t later : tasks_[step].feeds) {
+      if (--tasks_[later].waiting == 0) ready_.insert(later);
+    }
+  }
+
+  void put_back(std::uint32_t step) {
+    ready_.insert(step);
+    for (const std::uint32_t later : tasks_[step].feeds) {
+      if (tasks_[later].waiting++ == 0) ready_.erase(later);
+    }
+  }
+
+  std::vector<Task> tasks_;
+  std::set<std::uint32_t> ready_;
+  std::uint32_t pass_ = 0;
+  double tile_states_ = 0;
+};
+
+bool is_on(const SectorStep& step, SectorLeg leg) {
+  return std::ranges::count(step.operand, leg.index, &OperandLeg::index) > 0;
+}
+
+// The allowed entries of an operand, by the charge that their states have on the running tensor.
+Sectors entries_of(const ChargeTable& charges, const SectorLegs& running, const SectorStep& step) {
+  const ChargeGroup& group = charges.group;
+  SectorLegs summed, made;
+  std::vector<std::pair<Charge, Charge>> kept{{0, step.total}};  // And what is left of the total.
+  for (const OperandLeg& leg : step.operand) {
+    const auto own = std::ranges::find(running, leg.index, &SectorLeg::index);
+    if (own == running.end()) {
+      made.push_back({leg.index, leg.basis});
+    } else if (leg.after == OperandLeg::kSummed) {
+      summed.push_back(*own);
+    } else {
+      const Basis &before = charges.bases[own->basis], &in_operand = charges.bases[leg.basis];
+      for (const auto& [charge, left] : std::exchange(kept, {})) {
+        for (std::size_t value = 0; value < before.size(); ++value) {
+          kept.emplace_back(group.add(charge, before[value]), group.subtract(left, in_operand[value]));
+        }
+      }
+    }
+  }
+  const Sectors columns = sectors_of(charges, made);
+  std::vector<Sector> entries;
+  for (const Sector& terms : sectors_of(charges, summed)) {
+    for (const auto& [charge, left] : kept) {
+      entries.push_back({group.add(charge, terms.charge), terms.states * count_states(columns, group.add(left, terms.charge))});
+    }
+  }
+  return combined(group, entries, Sectors(1));
+}
+
+// Takes `tensor` through the pass. Returns whether a tile can hold it.
+bool count(const Stem& stem, ElementType element, SectorTensor& tensor, PlannedPass& pass) {
+  const ChargeTable& charges = stem.charges;
+  const ChargeGroup& group = charges.group;
+  SectorTensor active{.total = tensor.total};
+  for (const std::uint32_t step : pass.steps) {
+    const auto touched = [&](SectorLeg leg) { return is_on(stem.steps[step], leg); };
+    std::ranges::copy_if(tensor.legs, std::back_inserter(active.legs), touched);
+    std::erase_if(tensor.legs, touched);
+  }
+  const Sectors spectators = sectors_of(charges, tensor.legs);
+  const auto with_spectators = [&](const Sectors& own) {
+    double states = 0;
+    for (const Sector& one : own) states += 1.0 * one.states * count_states(spectators, group.subtract(active.total, one.charge));
+    return states;
+  };
+  pass.elements = with_spectators(sectors_of(charges, active.legs));
+  pass.work = kCostOfPassRow * pass.elements / 2;
+  for (const std::uint32_t number : pass.steps) {
+    hang_detection::tick();
+    const SectorStep& step = stem.steps[number];
+    SectorLegs rest = active.legs;
+    std::erase_if(rest, [&](SectorLeg leg) { return is_on(step, leg); });
+    const Sectors of_rest = sectors_of(charges, rest);
+    pass.multiply_adds += with_spectators(combined(group, entries_of(charges, active.legs, step), of_rest));
+    const double states = dense_volume(charges, active.legs), read = pass.elements;
+    active = after_step(group, std::move(active), step);
+    if (std::max<double>(states, dense_volume(charges, active.legs)) > kMostTileStates) return false;
+    pass.elements = with_spectators(combined(group, sectors_of(charges, std::span(active.legs).subspan(rest.size())), of_rest));
+    pass.work += kCostOfStepRow * (read + pass.elements);
+    pass.states += states;
+    double operand = 1;
+    for (const OperandLeg& leg : step.operand) operand *= charges.bases[leg.basis].size();
+    pass.operand_elements += operand;
+  }
+  for (const SectorLeg leg : active.legs) {
+    pass.made.push_back({leg});
+    tensor.legs.push_back(leg);
+  }
+  pass.work += kCostOfPassRow * pass.elements / 2 + kCostOfRowTerm * (is_real(element) ? 1 : 2) * pass.multiply_adds;
+  pass.work /= lanes_of(element);
+  pass.total = tensor.total = active.total;
+  return true;
+}
+
+}  // namespace
+
+std::optional<std::vector<PlannedPass>> plan_passes(const Network& network, const Stem& stem) {
+  std::vector<PlannedPass> passes{{.steps = {0}}};
+  for (Scheduler scheduler(network, stem); !scheduler.finished();) passes.push_back({scheduler.next_pass()});
+  SectorTensor tensor;
+  for (PlannedPass& pass : passes) {
+    if (!count(stem, network.element, tensor, pass) || pass.elements == 0) return std::nullopt;
+  }
+  std::vector<std::uint32_t> next_pass(network.sizes.size(), passes.size());
+  for (std::uint32_t number = passes.size(); number-- > 0;) {
+    PlannedPass& pass = passes[number];
+    for (LiveLeg& live : pass.made) live.next_pass = next_pass[live.leg.index];
+    std::ranges::stable_sort(pass.made, {}, &LiveLeg::next_pass);
+    for (const std::uint32_t step : pass.steps) {
+      for (const OperandLeg& leg : stem.steps[step].operand) next_pass[leg.index] = number;
+    }
+  }
+  return passes;
+}
+
+}  // namespace harrow::sectors

@@ -1,0 +1,33 @@
+// Groups the steps of a stem into passes, and counts what each pass stores and multiplies.
+//
+// A pass takes the next step, and then whichever further ones bring the fewest new legs into its
+// tile. A step may overtake those with which it shares no index, unless it enlarges the tensor.
+#pragma once
+
+#include "plan/sectors/stem.h"
+
+namespace harrow::sectors {
+
+// A leg of the running tensor, with the next pass that touches it.
+struct LiveLeg {
+  SectorLeg leg;
+  std::uint32_t next_pass = 0;
+};
+
+// The figures are of the whole tensor, with no padding.
+struct PlannedPass {
+  std::vector<std::uint32_t> steps;  // Of the stem.
+  std::vector<LiveLeg> made;         // The legs that it touches and leaves, the next needed first.
+  Charge total = 0;                  // Of its output, as are:
+  double elements = 0;
+  double multiply_adds = 0;
+  double work = 0;  // As RunCost::weighted_multiply_adds.
+  double states = 0;         // Of the legs that it touches, summed over its steps.
+  double operand_elements = 0;
+};
+
+// The first has only the stem's first step, and is not executed. None if a step is too wide for a
+// tile, or if the charges allow no entry at all.
+std::optional<std::vector<PlannedPass>> plan_passes(const Network& network, const Stem& stem);
+
+}  // namespace harrow::sectors

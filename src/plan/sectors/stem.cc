@@ -1,0 +1,101 @@
+#include "plan/sectors/stem.h"
+
+#include <unordered_set>
+
+#include "plan/geometry.h"
+#include "plan/sectors/tunables.h"
+
+namespace harrow::sectors {
+namespace {
+
+using layout::ModeTree;
+using layout::TreeId;
+
+// A product's charges are the sums of those of its leaves.
+void add_charges(const Symmetry& symmetry, const ModeTree& tree, TreeId top, BasisNumbering& numbering, SectorStep& step) {
+  for (std::vector<TreeId> left{top}; !left.empty();) {
+    const TreeId id = left.back();
+    left.pop_back();
+    if (!tree[id].is_leaf()) {
+      left.insert(left.end(), {tree[id].main, tree[id].operand});
+      continue;
+    }
+    step.total = symmetry.charges.group.add(step.total, symmetry.tensors[id].total);
+    for (const auto& [index, basis] : symmetry.tensors[id].axes) {
+      const auto leg = std::ranges::find(step.operand, index, &OperandLeg::index);
+      if (leg != step.operand.end()) leg->basis = numbering.sum_of(leg->basis, basis);
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<TreeId> operands_in_turn(const ModeTree& tree, double most_elements) {
+  std::vector<TreeId> left, operands;  // The next to be absorbed is at the back.
+  std::unordered_set<std::uint32_t> met;
+  const auto new_elements = [&](TreeId id) {
+    double elements = 1;
+    for (const Mode mode : tree[id].modes) elements *= met.contains(mode.id) ? 1 : mode.size;
+    return elements;
+  };
+  // The child with more work in it, and then the other.
+  const auto children = [&](TreeId id) {
+    const TreeId main = tree[id].main, operand = tree[id].operand;
+    const bool swapped = tree[operand].multiply_adds > tree[main].multiply_adds;
+    return swapped ? std::pair(operand, main) : std::pair(main, operand);
+  };
+  TreeId foot = tree.root();
+  for (; !tree[foot].is_leaf(); foot = children(foot).first) left.push_back(children(foot).second);
+  for (left.push_back(foot); !left.empty();) {
+    const TreeId id = left.back();
+    left.pop_back();
+    const layout::TreeNode& node = tree[id];
+    if (node.is_leaf() || (node.elements <= most_elements && node.peak <= kOperandPeak * most_elements &&
+                           node.multiply_adds <= kOperandWork * most_elements)) {
+      operands.push_back(id);
+      for (const Mode mode : node.modes) met.insert(mode.id);
+    } else {
+      auto [second, first] = children(id);
+      if (node.leaves <= kLeavesOfSite && new_elements(second) < new_elements(first)) std::swap(first, second);
+      left.insert(left.end(), {second, first});
+    }
+  }
+  return operands;
+}
+
+std::optional<Stem> make_stem(const Network& network, const Symmetry& symmetry, const ModeTree& tree,
+                              std::span<const ModeOrigin> origins, std::vector<TreeId> operands) {
+  Stem stem{symmetry.charges, std::move(operands)};
+  BasisNumbering numbering(stem.charges);
+  std::vector<std::uint32_t> holders(network.sizes.size());
+  for (const IndexId index : network.output) ++holders[index];
+  stem.steps.reserve(stem.operands.size());
+  for (const TreeId id : stem.operands) {
+    SectorStep& step = stem.steps.emplace_back();
+    for (const auto& [index, stride] : index_strides(tree[id].modes, origins)) {
+      step.operand.push_back({index, numbering.id_of(Basis(network.sizes[index])), stride});
+      ++holders[index];
+    }
+    step.operand.shrink_to_fit();
+    add_charges(symmetry, tree, id, numbering, step);
+  }
+
+  std::vector<std::optional<BasisId>> running(network.sizes.size());
+  double elements = 1;
+  for (SectorStep& step : stem.steps) {
+    for (OperandLeg& leg : step.operand) {
+      std::optional<BasisId>& basis = running[leg.index];
+      const auto size = static_cast<double>(network.sizes[leg.index]);
+      if (!basis) elements *= size;
+      if (--holders[leg.index] == 0) {
+        elements /= size;
+      } else {
+        basis = leg.after = basis ? numbering.sum_of(*basis, leg.basis) : leg.basis;
+      }
+    }
+    if (elements > kMostDenseElements) return std::nullopt;
+  }
+  return stem;
+}
+
+}  // namespace harrow::sectors

@@ -1,0 +1,26 @@
+// Turns a contraction tree into one stem, in which a symmetric tensor absorbs small dense operands.
+//
+// A branch that is too large for an operand is absorbed piece by piece, from its top down. So two
+// sweeps that would have met in the middle of a lattice become one that goes on to the far end.
+#pragma once
+
+#include "network/symmetry/symmetry.h"
+#include "plan/layout/mode_tree.h"
+#include "tensor/sectors/shape.h"
+
+namespace harrow::sectors {
+
+struct Stem {
+  ChargeTable charges;
+  // The first operand is the tensor with which it starts, as if that were absorbed by the number 1.
+  std::vector<layout::TreeId> operands;
+  std::vector<SectorStep> steps;
+};
+
+std::vector<layout::TreeId> operands_in_turn(const layout::ModeTree& tree, double most_elements);
+
+// Each operand has the layout of its node's modes. None if a tensor is too large to count.
+std::optional<Stem> make_stem(const Network& network, const Symmetry& symmetry, const layout::ModeTree& tree,
+                              std::span<const ModeOrigin> origins, std::vector<layout::TreeId> operands);
+
+}  // namespace harrow::sectors

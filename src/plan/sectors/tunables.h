@@ -1,0 +1,54 @@
+// The tunables of plans for symmetric networks. See journal/decisions/sector-tiles.md.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <cstdlib>
+
+namespace harrow::sectors {
+
+inline double tune(const char* name, double usual) { const char* text = getenv(name); return text ? atof(text) : usual; }
+
+// A job of fewer dense flops is left dense.
+inline constexpr double kLeastDenseFlops = 1e9;
+// A plan in sectors that beats the rough estimate of the dense one by this factor is taken at once.
+inline constexpr double kClearGain = 1.5;
+
+// Besides the dense order, so many sweeps are tried, each with up to so many rounds of repairs.
+inline constexpr std::size_t kSweeps = 2, kRepairsOfSweep = 2;
+
+// An operand is dense. It has at most so many elements, and making it takes at most so much memory
+// and so many multiply-adds.
+inline constexpr double kOperandElements = 1 << 16, kOperandPeak = 1 << 18, kOperandWork = 1 << 22;
+// Of a branch with at most so many leaves, the half that adds fewer legs is absorbed first.
+inline constexpr std::uint32_t kLeavesOfSite = 4;
+// The result is dense too, and every member holds it.
+inline constexpr double kMostResultElements = 1 << 20;
+// Sizes are counted in 64 bits, and offsets within a block in 32.
+inline constexpr double kMostDenseElements = 0x1p60, kMostBlockElements = 0x1p30;
+
+// The dense states of the legs that one pass touches, and those that one step may have at worst.
+inline const double kTileStates = tune("SY_TILE", 1 << 14), kMostTileStates = 1 << 19;
+// A smaller tensor has smaller tiles, so that so many states are left for their lanes.
+inline constexpr double kSpectatorStates = 512;
+// The sum of the former over the steps of a phase, whose tables take two bytes for each.
+inline const double kPhaseStates = tune("SY_PHASE", 1 << 19);
+// The elements of a phase's operands, which are all held at once.
+inline constexpr double kPhaseOperandElements = 1 << 19;
+// A pass looks for further steps among so many that are ready.
+inline constexpr std::size_t kStepsInView = 64;
+
+// A tensor is not cut into blocks smaller than this to keep a gang busy.
+inline constexpr double kSmallBlockElements = 1 << 13;
+// An exchange has the square of so many pieces.
+inline constexpr std::uint32_t kMostBlocks = 1 << 14;
+// The dense states of the legs of one cut.
+inline constexpr double kMostCutStates = 1 << 22;
+
+// The cost model, in the units of tensor/tunables.h: for each row that a step reads or writes, and
+// that a pass moves; for each state of a step in each block, which stands for building the tables and
+// for the lanes that are left over; and for each row and each stretch of a piece that is copied.
+inline const double kCostOfStepRow = 5, kCostOfPassRow = 60, kCostOfState = 20;
+inline const double kCostOfCopiedRow = 30, kCostOfCopiedStretch = 25;
+
+}  // namespace harrow::sectors

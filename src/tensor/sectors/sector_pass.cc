@@ -1,0 +1,217 @@
+#include "tensor/sectors/sector_pass.h"
+
+#include <utility>
+
+#include "base/hang_detection/tick.h"
+#include "tensor/noise.h"
+#include "tensor/sectors/tile_moves.h"
+#include "tensor/simd/three.h"
+
+namespace harrow::sectors {
+namespace {
+
+constexpr auto kConsecutiveRows = [] {
+  std::array<RowOffset, kMostTileExtent> offsets{};
+  for (std::size_t i = 0; i < offsets.size(); ++i) offsets[i] = i * sizeof(Row);
+  return offsets;
+}();
+
+// One thread's work in a pass: one tile after another, each through all the steps.
+class Worker {
+ public:
+  Worker(const PassTables& tables, const PassData& data, const PackedOperands& operands, Row* scratch, Weigh weigh)
+      : tables_(tables),
+        data_(data),
+        operands_(operands),
+        tiles_{scratch, scratch + tables.tile_rows},
+        chunk_(tiles_[1] + tables.tile_rows),
+        weigh_(weigh) {
+    *tiles_[0] = *tiles_[1] = Row{};
+    tally.before.resize(operands.size() + 1);
+  }
+
+  // The tile whose first lane has that state of the sector.
+  void process(std::uint32_t sector, std::uint32_t first) {
+    hang_detection::tick();
+    find_lanes(sector, first);
+    const Dither dither = dither_.at(sector).at(first);
+    weighing_ = weigh_ == Weigh::kAllTiles || (weigh_ == Weigh::kHeavyTiles && weighed_input_ == 0);
+    apply_steps(dither);
+    double& weighed_output = tally.before.back().squares;
+    if (weigh_ == Weigh::kHeavyTiles && !weighing_ &&
+        (read_squares_ > kHeavierTile * weighed_input_ || written_.squares > kHeavierTile * weighed_output)) {
+      weighing_ = true;
+      apply_steps(dither);
+    }
+    if (weighing_) {
+      weighed_input_ += read_squares_;
+      weighed_output += written_.squares;
+    }
+    // Only a product of normal numbers is sure not to raise the underflow flag.
+    if (written_.squares > 0x1p-1000) written_.squares *= 1.0 * lanes_.count / width_;
+    tally.output.include(written_);
+    moves_.scatter(tables_.output, lanes_, tiles_[operands_.size() % 2],
+                   &tables_.output_rows[tables_.output_starts[sector]], data_.output.front().data);
+  }
+
+  TileTally tally;
+
+ private:
+  // Neighbouring lanes share their first digits, so each search begins at the last lane's edge.
+  void find_lanes(std::uint32_t sector, std::uint32_t first) {
+    const Trellis& trellis = tables_.lanes;
+    lanes_.sector = sector;
+    lanes_.count = std::min(width_, trellis.nodes[sector].states - first);
+    std::uint32_t nodes[kMostLanes];
+    for (std::uint32_t i = 0; i < width_; ++i) {
+      nodes[i] = sector;
+      lanes_.digits[0][i].offset = first + std::min(i, lanes_.count - 1);
+    }
+    const std::size_t levels = std::max(tables_.input.spectators, tables_.output.spectators);
+    for (std::size_t level = 0; level < levels; ++level) {
+      const Trellis::Edge* edge = nullptr;
+      for (std::uint32_t i = 0, last_node = UINT32_MAX; i < width_; ++i) {
+        TileLanes::Digit& digit = lanes_.digits[level][i];
+        const std::span edges = trellis.edges_of(nodes[i]);
+        if (std::exchange(last_node, nodes[i]) != nodes[i] || edge->offset > digit.offset) edge = edges.data();
+        while (edge != &edges.back() && edge[1].offset <= digit.offset) ++edge;
+        const std::uint32_t within = digit.offset - edge->offset, states = trellis.nodes[edge->next].states;
+        digit.value = edge->value;
+        digit.state = within < states ? 0 : within / states;
+        lanes_.digits[level + 1][i].offset = within - digit.state * states;
+        nodes[i] = edge->next;
+      }
+    }
+  }
+
+  void apply_steps(const Dither& dither) {
+    std::size_t rows = tables_.input.tile.nodes[lanes_.sector].states;
+    if (rows > 0) moves_.gather(tables_.input, lanes_, data_.input, tiles_[0] + 1);
+    const double weight = 1;
+    if (weigh_ != Weigh::kNoTiles) read_squares_ = simd_.weigh(tiles_[0] + 1, rows, {&weight, 1}).squares;
+    for (std::size_t step = 0; step < operands_.size(); ++step) {
+      Row* const output = tiles_[(step + 1) % 2] + 1;
+      rows = apply_step(step, tiles_[step % 2], output, dither.at(step)) - output;
+      const std::span written = std::as_writable_bytes(std::span(output, rows));
+      if (const std::int64_t boost = operands_[step].boost_log2) {
+        multiply_by(data_.element, written, Scale<>::of_log2(boost));
+      }
+      if (step + 1 == operands_.size()) written_ = simd_.measure(written);
+    }
+  }
+
+  // Returns the end of what it wrote.
+  Row* apply_step(std::size_t index, const Row* input, Row* const output, const Dither& dither) {
+    const StepTables& step = tables_.steps[index];
+    const PackedOperand& operand = operands_[index];
+    const StepTables::Start start = step.starts[lanes_.sector];
+    const RowNumber* sources = step.sources.data() + start.source;
+    RowProduct call{.input = chunk_,
+                    .output = output,
+                    .batch_rows = std::span(kConsecutiveRows).first(1),
+                    .careful = operand.careful,
+                    .dither = dither};
+    for (std::uint32_t number = start.product; number < step.starts[lanes_.sector + 1].product; ++number) {
+      const Product product = step.products[number];
+      const Matrix& matrix = step.matrices[product.matrix];
+      call.matrix = operand.elements + matrix.first_element * size_of(operand.type);
+      call.inner = matrix.terms.size();
+      call.column_rows = std::span(kConsecutiveRows).first(matrix.columns.size());
+      for (std::size_t left = product.groups; left > 0;) {
+        const std::size_t groups = std::min(left, matrix.group_rows.size());
+        moves_.pick(input, {sources, groups * call.inner}, chunk_);
+        if (weighing_) {
+          const WeighedRows weighed = simd_.weigh(chunk_, groups, {operand.weights + matrix.first_term, call.inner});
+          tally.before[index].squares += weighed.squares;
+          tally.before[index].weighted_squares += weighed.weighted_squares;
+        }
+        call.group_rows = std::span(matrix.group_rows).first(groups);
+        call.dither = call.dither.at(0);
+        operand.multiply(call);
+        sources += groups * call.inner;
+        call.output += groups * matrix.columns.size();
+        left -= groups;
+      }
+    }
+    if (dither.checks() && (take_underflow_flag() || operand.underflowed)) {
+      tally.underflowed = true;
+      simd_.add_floor(std::as_writable_bytes(std::span(output, call.output)),
+                      range_of(data_.element).floor * power_of_two(operand.level_log2), dither);
+    }
+    return call.output;
+  }
+
+  const PassTables& tables_;
+  const PassData& data_;
+  const PackedOperands& operands_;
+  const SimdKernels& simd_ = simd(data_.element);
+  const TileMoves& moves_ = tile_moves(data_.element);
+  const std::uint32_t width_ = lanes_of(data_.element);
+  const Dither dither_ = thread_dither();
+  std::array<Row*, 2> tiles_;  // Steps write them in turn.
+  Row* chunk_;
+  TileLanes lanes_;
+  Weigh weigh_;
+  bool weighing_ = false;
+  double weighed_input_ = 0;
+  double read_squares_ = 0;  // Of the current tile, as is the next.
+  Extent written_;
+};
+
+}  // namespace
+
+SectorPass::SectorPass(PassTables tables, unsigned threads)
+    : FusedPass(tables.output.tensor.nodes[0].states), tables_(std::move(tables)), threads_(threads) {}
+
+std::uint64_t SectorPass::rows_of_threads() const {
+  return threads_ * tables_.thread_rows();
+}
+
+std::uint64_t SectorPass::scratch_rows(ElementType type) const {
+  Bytes bytes = 0;
+  for (const StepTables& step : tables_.steps) {
+    bytes += step.dense.batch * step.dense.inner * sizeof(double) +
+             round_up(room_for_matrix(type, step.packed_elements), sizeof(double));
+  }
+  return rows_of_threads() + divide_up(bytes, sizeof(Row));
+}
+
+double SectorPass::pack(ElementType type, std::size_t index, const Part& operand, PackedOperand& packed) const {
+  const StepTables& step = tables_.steps[index];
+  const UnderflowWatch watch(type);
+  for (const Matrix& matrix : step.matrices) {
+    double* const weights = packed.weights + matrix.first_term;
+    simd(type).pack({{&operand, 1}, packed.magnitude.exp2}, {0, matrix.columns, matrix.terms},
+                    packed.elements + matrix.first_element * size_of(type), weights);
+    for (const double weight : std::span(weights, matrix.terms.size())) packed.squares += weight;
+  }
+  packed.type = drop_zero_parts(type, packed.elements, step.packed_elements);
+  const SimdKernels& kernels = simd(packed.type);
+  packed.multiply = kernels.multiply;
+  packed.careful = std::ranges::any_of(step.matrices, [&](const Matrix& matrix) {
+    return kernels.needs_care(packed.elements + matrix.first_element * size_of(packed.type),
+                              matrix.columns.size(), matrix.terms.size(), thread_dither());
+  });
+  packed.underflowed = watch.underflowed();
+  return packed.squares;
+}
+
+// Each thread takes an equal stretch of every sector's tiles. Who gets the odd ones goes round.
+TileTally SectorPass::process_tiles(const PassData& data, const PackedOperands& operands, Weigh weigh, Workers& workers) const {
+  const std::uint64_t width = lanes_of(data.element);
+  return tally_tasks<TileTally>(workers, threads_, [&](std::uint64_t task) {
+    Worker worker(tables_, data, operands, data.scratch + task * tables_.thread_rows(), weigh);
+    const UnderflowWatch watch(data.element);
+    for (std::uint32_t sector = 0; sector < tables_.sectors; ++sector) {
+      const std::uint64_t tiles = divide_up(tables_.lanes.nodes[sector].states, width);
+      const std::uint64_t turn = (task + sector) % threads_;
+      for (std::uint64_t tile = tiles * turn / threads_; tile < tiles * (turn + 1) / threads_; ++tile) {
+        worker.process(sector, tile * width);
+      }
+    }
+    worker.tally.underflowed |= watch.underflowed();
+    return worker.tally;
+  });
+}
+
+}  // namespace harrow::sectors

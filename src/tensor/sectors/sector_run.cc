@@ -1,0 +1,52 @@
+#include "tensor/sectors/sector_run.h"
+
+#include "tensor/compiled_run.h"
+#include "tensor/sectors/piece_pass.h"
+#include "tensor/sectors/sector_pass.h"
+
+namespace harrow {
+
+SectorRun sector_run(const ChargeTable& charges, const SectorRunShape& shape, const RunShape& stored, unsigned threads) {
+  using namespace sectors;
+  auto run = std::make_unique<Run::Compiled>(stored);
+  std::array<std::uint64_t, 2> buffers{volume(stored.input), 0};
+  const auto add = [&](std::unique_ptr<Pass> pass, std::size_t operands, std::uint64_t written) {
+    run->passes.push_back({std::move(pass), operands});
+    std::uint64_t& buffer = buffers[run->passes.size() % 2];
+    buffer = std::max(buffer, written);
+  };
+  SectorTensor tensor = shape.input;
+  std::uint64_t elements = count_stored(charges, tensor, {shape.block_cut});
+  const auto useful_threads = [&](std::uint64_t steps) {
+    return static_cast<unsigned>(std::clamp<std::uint64_t>(elements * steps / (kRowsPerThread * kMostLanes), 1, threads));
+  };
+  const auto copying = [&](const Cut& cut, const auto& strides, const Modes& modes, Direction direction) -> std::unique_ptr<Pass> {
+    if (strides) return std::make_unique<DensePass>(charges, tensor, *strides, direction, volume(modes));
+    return std::make_unique<PiecePass>(charges, tensor, shape.block_cut, cut, direction, volume(modes) / cut.parts, useful_threads(1));
+  };
+
+  add(copying(shape.input_cut, shape.dense_input, stored.input, Direction::kToBlock), 0, elements);
+  std::uint64_t scratch_rows = 0, thread_rows = 0;
+  Bytes building_bytes = 0;
+  for (const SectorPassShape& own : shape.passes) {
+    PassTables tables(charges, tensor, shape.block_cut, own);
+    tensor = after_pass(charges.group, std::move(tensor), own);
+    elements = tables.output.tensor.nodes[0].states;
+    building_bytes = std::max(building_bytes, tables.building_bytes);
+    thread_rows = std::max(thread_rows, tables.thread_rows());
+    auto pass = std::make_unique<SectorPass>(std::move(tables), useful_threads(own.steps.size()));
+    scratch_rows = std::max(scratch_rows, pass->scratch_rows(stored.element));
+    add(std::move(pass), own.steps.size(), elements);
+  }
+  add(copying(shape.output_cut, shape.dense_output, stored.output, Direction::kFromBlock), 0, volume(stored.output));
+
+  run->second_buffer = round_up(buffers[0], kMostLanes);
+  run->scratch = run->second_buffer + round_up(buffers[1], kMostLanes);
+  run->workspace_elements = run->scratch + (scratch_rows + 1) * lanes_of(stored.element);
+  const std::uint64_t workspace = run->workspace_elements;
+  SectorRun result{Run(std::move(run)), workspace, thread_rows * lanes_of(stored.element)};
+  result.heap_bytes = result.run.table_bytes() + building_bytes;
+  return result;
+}
+
+}  // namespace harrow

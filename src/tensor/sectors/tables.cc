@@ -1,0 +1,278 @@
+#include "tensor/sectors/tables.h"
+
+#include "base/error.h"
+#include "tensor/passes/pass.h"
+#include "tensor/sectors/tunables.h"
+
+namespace harrow::sectors {
+namespace {
+
+using Axes = std::vector<StatesByCharge::Axis>;
+
+bool touches(const SectorPassShape& pass, std::uint32_t index) {
+  return std::ranges::any_of(pass.steps, [&](const SectorStep& step) {
+    return std::ranges::count(step.operand, index, &OperandLeg::index) > 0;
+  });
+}
+
+SectorTensor active_part(SectorTensor tensor, const SectorPassShape& pass) {
+  std::erase_if(tensor.legs, [&](SectorLeg leg) { return !touches(pass, leg.index); });
+  return tensor;
+}
+
+std::vector<Sector> fused(const ChargeGroup& group, const Level& outer, const Level& inner) {
+  std::vector<Sector> values;
+  for (const Sector& first : outer.values) {
+    for (const Sector& second : inner.values) values.push_back({group.add(first.charge, second.charge)});
+  }
+  return values;
+}
+
+Walk walk_of(const ChargeTable& charges, const SectorTensor& tensor, const Cut& block_cut,
+             const SectorPassShape& pass, std::vector<Charge> lane_charges) {
+  Levels all = levels_of(charges, tensor.legs, {block_cut}), active;
+  for (std::size_t i = all.size(); i-- > 1;) {
+    if (touches(pass, all[i].index) && touches(pass, all[i - 1].index) &&
+        all[i].values.size() * all[i - 1].values.size() <= kMostFusedValues) {
+      all[i - 1].values = fused(charges.group, all[i - 1], all[i]);
+      all.erase(all.begin() + static_cast<std::ptrdiff_t>(i));
+    }
+  }
+  Walk walk{.levels = {Walk::kActive}};
+  for (std::uint8_t spectators = 0; const Level& level : all) {
+    walk.levels.push_back(touches(pass, level.index) ? Walk::kActive : spectators++);
+    if (walk.levels.back() != Walk::kActive) walk.first_contiguous = walk.levels.size();
+  }
+  all.insert(all.begin(), {.values = {Sector{}}});
+  while (walk.levels.back() != Walk::kActive) walk.levels.pop_back();
+  for (std::size_t i = 0; i < walk.levels.size(); ++i) {
+    if (walk.levels[i] == Walk::kActive) active.push_back(all[i]);
+  }
+  walk.spectators = walk.levels.size() - active.size();
+  for (Charge& charge : lane_charges) charge = charges.group.subtract(tensor.total, charge);
+  walk.tensor = Trellis(charges.group, all, {&tensor.total, 1}, Trellis::Edges::kByValue);
+  walk.tile = Trellis(charges.group, active, lane_charges, Trellis::Edges::kAllowed);
+  return walk;
+}
+
+// The legs of one step, by what becomes of them, in each of the arrays that has them.
+struct StepAxes {
+  StepAxes(const ChargeTable& charges, const SectorLegs& before, const SectorStep& step, const SectorLegs& after) {
+    const Axes in = dense_axes(charges, before), out = dense_axes(charges, after);
+    const auto place = [](const SectorLegs& legs, std::uint32_t index) -> std::size_t {
+      return std::ranges::find(legs, index, &SectorLeg::index) - legs.begin();
+    };
+    for (std::size_t i = 0; i < before.size(); ++i) {
+      if (std::ranges::count(step.operand, before[i].index, &OperandLeg::index) > 0) continue;
+      rest_in.push_back(in[i]);
+      rest_out.push_back(out[place(after, before[i].index)]);
+    }
+    for (const OperandLeg& leg : step.operand) {
+      const std::size_t from = place(before, leg.index), to = place(after, leg.index);
+      const StatesByCharge::Axis own{&charges.bases[leg.basis], leg.stride};
+      if (to == after.size()) {
+        summed_in.push_back(in.at(from));
+        summed_operand.push_back({in[from].basis, leg.stride});
+      } else if (from == before.size()) {
+        made_operand.push_back(own);
+        made_out.push_back(out[to]);
+      } else {
+        keep(charges.group, in[from], own, out[to].stride);
+      }
+    }
+  }
+
+  // A state of the legs that are on both tensors and not summed.
+  struct Kept {
+    Charge charge_in = 0, charge_in_operand = 0;
+    std::uint32_t in = 0, operand = 0, out = 0;
+  };
+
+  void keep(const ChargeGroup& group, StatesByCharge::Axis in, StatesByCharge::Axis own, std::uint32_t stride_out) {
+    std::vector<Kept> more;
+    for (const Kept& one : kept) {
+      for (std::uint32_t value = 0; value < in.basis->size(); ++value) {
+        more.push_back({group.add(one.charge_in, (*in.basis)[value]),
+                        group.add(one.charge_in_operand, (*own.basis)[value]), one.in + value * in.stride,
+                        one.operand + value * own.stride, one.out + value * stride_out});
+      }
+    }
+    kept = std::move(more);
+  }
+
+  Axes rest_in, rest_out, summed_in, summed_operand, made_operand, made_out;
+  std::vector<Kept> kept{Kept{}};
+};
+
+// Follows the active legs through the steps, and knows the row of each of their states.
+class RowTracker {
+ public:
+  RowTracker(const ChargeTable& charges, SectorTensor active, std::span<const Charge> lane_charges, PassTables& tables)
+      : charges_(charges),
+        group_(charges.group),
+        lane_charges_(lane_charges),
+        tables_(tables),
+        active_(std::move(active)),
+        rows_(new_rows(active_.legs)) {
+    for_each_tile(dense_axes(charges, active_.legs), [&](std::span<const std::uint32_t> states) {
+      note_rows(states.size() + 1);
+      for (RowNumber row = 1; const std::uint32_t state : states) rows_[state] = row++;
+    });
+  }
+
+  void add(const SectorStep& step) {
+    SectorTensor after = after_step(group_, active_, step);
+    const StepAxes axes(charges_, active_.legs, step, after.legs);
+    const StatesByCharge rest_in(group_, axes.rest_in), rest_out(group_, axes.rest_out);
+    const StatesByCharge summed(group_, axes.summed_in), made(group_, axes.made_out);
+    StepTables& tables = tables_.steps.emplace_back();
+    const std::vector<Block> blocks = add_matrices(step, axes, summed, made, tables);
+
+    std::vector<RowNumber> next_rows = new_rows(after.legs);
+    tables.sources.resize(rows_.size());
+    std::uint32_t sources = 0;
+    for (const Charge lanes : lane_charges_) {
+      tables.starts.push_back({static_cast<std::uint32_t>(tables.products.size()), sources});
+      const Charge tile = group_.subtract(active_.total, lanes);
+      std::uint32_t row = 1;
+      for (std::uint32_t matrix = 0; matrix < blocks.size(); ++matrix) {
+        const Block& block = blocks[matrix];
+        const Charge rest = group_.subtract(tile, block.charge);
+        const std::span groups = rest_in.with_charge(rest);
+        if (groups.empty()) continue;
+        tables.products.push_back({matrix, static_cast<std::uint32_t>(groups.size())});
+        for (const std::uint32_t group : groups) {
+          for (const std::uint32_t term : block.terms) tables.sources[sources++] = rows_[block.in + group + term];
+        }
+        for (const std::uint32_t group : rest_out.with_charge(rest)) {
+          for (const std::uint32_t column : block.columns) next_rows[block.out + group + column] = row++;
+        }
+      }
+      note_rows(row);
+    }
+    tables.starts.push_back({static_cast<std::uint32_t>(tables.products.size()), sources});
+    tables.sources.resize(sources);
+    tables.sources.shrink_to_fit();
+    tables.products.shrink_to_fit();
+    rows_ = std::move(next_rows);
+    active_ = std::move(after);
+  }
+
+  void finish(const SectorLegs& order) {
+    const Axes own = dense_axes(charges_, active_.legs);
+    Axes axes;
+    for (const SectorLeg leg : order) axes.push_back(own[std::ranges::find(active_.legs, leg) - active_.legs.begin()]);
+    tables_.output_rows.reserve(rows_.size());
+    for_each_tile(axes, [&](std::span<const std::uint32_t> states) {
+      tables_.output_starts.push_back(tables_.output_rows.size());
+      for (const std::uint32_t state : states) tables_.output_rows.push_back(rows_[state]);
+    });
+  }
+
+ private:
+  // Where a matrix's terms and columns lie among the states.
+  struct Block {
+    Charge charge = 0;  // Of the legs that the operand has, before the step.
+    std::uint32_t in = 0, out = 0;
+    std::span<const std::uint32_t> terms, columns;
+  };
+
+  std::vector<Block> add_matrices(const SectorStep& step, const StepAxes& axes, const StatesByCharge& summed,
+                                  const StatesByCharge& made, StepTables& tables) {
+    const StatesByCharge all_terms(group_, axes.summed_operand), all_columns(group_, axes.made_operand);
+    tables.dense = {.batch = axes.kept.size(), .inner = 0, .columns = 0};
+    for (const Sector& sector : summed.sectors()) tables.dense.inner += sector.states;
+    for (const Sector& sector : made.sectors()) tables.dense.columns += sector.states;
+    std::vector<Block> blocks;
+    std::uint32_t first_term = 0;
+    for (const StepAxes::Kept& kept : axes.kept) {
+      for (const Sector& sector : summed.sectors()) {
+        const Charge left = group_.subtract(group_.add(step.total, sector.charge), kept.charge_in_operand);
+        const std::span terms = all_terms.with_charge(sector.charge), columns = all_columns.with_charge(left);
+        if (columns.empty()) continue;
+        if (std::max(terms.size(), columns.size()) > kMostTileExtent) throw TooWideForTiles();
+        Matrix matrix{{columns.begin(), columns.end()}, {terms.begin(), terms.end()}, tables.packed_elements, first_term};
+        for (Location& column : matrix.columns) column += kept.operand;
+        const std::size_t groups = round_up(divide_up(kRowsAtOnce, terms.size() + 1), kChunkGroups);
+        matrix.group_rows.resize(groups);
+        for (std::size_t i = 0; i < groups; ++i) matrix.group_rows[i] = i * columns.size() * sizeof(Row);
+        tables_.chunk_rows = std::max<std::uint32_t>(tables_.chunk_rows, groups * terms.size());
+        tables.matrices.push_back(std::move(matrix));
+        tables.packed_elements += terms.size() * columns.size();
+        first_term += terms.size();
+        blocks.push_back({group_.add(kept.charge_in, sector.charge), kept.in, kept.out,
+                          summed.with_charge(sector.charge), made.with_charge(left)});
+      }
+    }
+    return blocks;
+  }
+
+  void for_each_tile(const Axes& axes, auto visit) const {
+    const StatesByCharge states(group_, axes);
+    for (const Charge lanes : lane_charges_) visit(states.with_charge(group_.subtract(active_.total, lanes)));
+  }
+
+  std::vector<RowNumber> new_rows(const SectorLegs& legs) {
+    const std::uint64_t states = dense_volume(charges_, legs);
+    constexpr Bytes kPerState = 3 * sizeof(RowNumber) + 3 * sizeof(std::uint32_t);
+    tables_.building_bytes = std::max(tables_.building_bytes, states * kPerState);
+    return std::vector<RowNumber>(states);
+  }
+
+  void note_rows(std::uint64_t rows) {
+    if (rows > std::numeric_limits<RowNumber>::max()) throw TooWideForTiles();
+    tables_.tile_rows = std::max<std::uint32_t>(tables_.tile_rows, rows);
+  }
+
+  const ChargeTable& charges_;
+  const ChargeGroup& group_;
+  std::span<const Charge> lane_charges_;
+  PassTables& tables_;
+  SectorTensor active_;  // With the total of the whole tensor.
+  std::vector<RowNumber> rows_;
+};
+
+}  // namespace
+
+PassTables::PassTables(const ChargeTable& charges, const SectorTensor& before, const Cut& block_cut, const SectorPassShape& shape) {
+  const ChargeGroup& group = charges.group;
+  const SectorTensor after = after_pass(group, before, shape);
+  const SectorLegs active_after = active_part(after, shape).legs;
+  Levels lane_levels = levels_of(charges, before.legs, {block_cut});
+  std::erase_if(lane_levels, [&](const Level& level) { return touches(shape, level.index); });
+  spectators = lane_levels.size();
+  HARROW_CHECK(spectators <= kMostLegs);
+
+  const Sectors rows = sectors_of(charges, active_after);
+  Sectors by_size = sectors_of(group, lane_levels);
+  for (Sector& one : by_size) one.states *= count_states(rows, group.subtract(after.total, one.charge));
+  std::ranges::stable_sort(by_size, std::greater(), &Sector::states);
+  std::vector<Charge> lane_charges;
+  for (const Sector& one : by_size) {
+    if (one.states > 0) lane_charges.push_back(one.charge);
+  }
+  sectors = lane_charges.size();
+  lanes = Trellis(group, lane_levels, lane_charges, Trellis::Edges::kAllowed);
+  input = walk_of(charges, before, block_cut, shape, lane_charges);
+  output = walk_of(charges, after, block_cut, shape, lane_charges);
+
+  RowTracker tracker(charges, active_part(before, shape), lane_charges, *this);
+  steps.reserve(shape.steps.size());
+  for (const SectorStep& step : shape.steps) tracker.add(step);
+  tracker.finish(active_after);
+}
+
+Bytes PassTables::heap_bytes() const {
+  using harrow::heap_bytes;
+  Bytes bytes = lanes.heap_bytes() + heap_bytes(steps) + heap_bytes(output_starts) + heap_bytes(output_rows);
+  for (const Walk* walk : {&input, &output}) bytes += walk->tensor.heap_bytes() + walk->tile.heap_bytes();
+  for (const StepTables& step : steps) {
+    bytes += heap_bytes(step.matrices) + heap_bytes(step.starts) + heap_bytes(step.products) + heap_bytes(step.sources);
+    for (const Matrix& matrix : step.matrices) {
+      bytes += sizeof(matrix) + heap_bytes(matrix.columns) + heap_bytes(matrix.terms) + heap_bytes(matrix.group_rows);
+    }
+  }
+  return bytes;
+}
+
+}  // namespace harrow::sectors

@@ -1,0 +1,196 @@
+#include "tensor/sectors/tile_moves.h"
+
+#include <cstring>
+#include <utility>
+
+// As in simd/simd.cc.
+#define HWY_DISABLED_TARGETS \
+  (HWY_SSSE3 | HWY_SSE4 | HWY_SVE | HWY_SVE2 | HWY_SVE_256 | HWY_SVE2_128 | HWY_RVV)
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "tensor/sectors/tile_moves.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace harrow::sectors::HWY_NAMESPACE {
+namespace {
+
+#include "tensor/simd/vector.inc"
+
+// Walks the allowed states of the active levels in order, and follows each lane through the tensor's
+// trellis meanwhile. At the end either some rows are neighbours in the tensor, and are transposed, or
+// the lanes may be.
+template <class T, bool kGather>
+class Walker {
+ public:
+  Walker(const Walk& walk, const TileLanes& lanes, std::byte* tensor, Row* rows, const RowNumber* order, Scale<RealOf<T>> scale)
+      : walk_(walk), lanes_(lanes), tensor_(tensor), rows_(rows), order_(order), scale_(scale) {
+    Places start{};
+    for (std::size_t i = 0; i < kLanes; ++i) start.offsets[i] = lanes.digits[walk.spectators][i].offset;
+    visit(0, lanes.sector, start);
+  }
+
+ private:
+  static constexpr std::size_t kLanes = lanes_of(kTypeOf<T>);
+
+  struct Places {
+    std::uint32_t nodes[kLanes], offsets[kLanes];
+  };
+
+  // A copy in local variables, which the compiler knows that no store changes.
+  struct Ends {
+    HWY_INLINE std::byte* in_tile(std::size_t row, std::size_t lane) const {
+      return rows[kGather ? row : order[row]].bytes + lane * sizeof(T);
+    }
+    HWY_INLINE std::byte* in_tensor(std::size_t offset) const { return tensor + offset * sizeof(T); }
+
+    template <std::size_t kBytes>
+    HWY_INLINE void move(std::byte* stored, std::byte* buffer) const {
+      using V = Vector<RealOf<T>, std::min(kBytes, kVectorBytes)>;
+#pragma GCC unroll 4
+      for (std::size_t done = 0; done < kBytes; done += sizeof(V)) {
+        if (kGather) store(load<V>(stored + done) * scale.excess * scale.most, buffer + done);
+        if (!kGather) store(load<V>(buffer + done), stored + done);
+      }
+    }
+
+    std::byte* tensor;
+    Row* rows;
+    const RowNumber* order;
+    Scale<RealOf<T>> scale;
+  };
+
+  HWY_INLINE Ends take_rows(std::size_t count) {
+    const Ends ends{tensor_, rows_, order_, scale_};
+    if (kGather) rows_ += count;
+    if (!kGather) order_ += count;
+    return ends;
+  }
+
+  HWY_INLINE const Trellis::Edge* edges_of(std::uint32_t node) const {
+    return walk_.tensor.edges.data() + walk_.tensor.nodes[node].first_edge;
+  }
+
+  void visit(std::size_t level, std::uint32_t tile_node, Places& places) {
+    for (; walk_.levels[level] != Walk::kActive; ++level) {
+      for (std::size_t i = 0; i < kLanes; ++i) {
+        const TileLanes::Digit& digit = lanes_.digits[walk_.levels[level]][i];
+        const Trellis::Edge edge = edges_of(places.nodes[i])[digit.value];
+        places.offsets[i] += edge.offset + digit.state * walk_.tensor.nodes[edge.next].states;
+        places.nodes[i] = edge.next;
+      }
+    }
+    if (level == walk_.first_contiguous) return move_stretch(walk_.tile.nodes[tile_node].states, places);
+    if (level + 1 == walk_.levels.size()) return move_rows(walk_.tile.edges_of(tile_node), places);
+    for (const Trellis::Edge& own : walk_.tile.edges_of(tile_node)) {
+      Places next;
+      for (std::size_t i = 0; i < kLanes; ++i) {
+        const Trellis::Edge edge = edges_of(places.nodes[i])[own.value];
+        next.offsets[i] = places.offsets[i] + edge.offset;
+        next.nodes[i] = edge.next;
+      }
+      visit(level + 1, own.next, next);
+    }
+  }
+
+  HWY_INLINE void move_rows(std::span<const Trellis::Edge> values, const Places& places) {
+    const Ends ends = take_rows(values.size());
+    std::uint32_t apart = 0;
+    for (std::uint32_t i = 0; i < kLanes; ++i) {
+      apart |= (places.nodes[i] ^ places.nodes[0]) | (places.offsets[i] ^ (places.offsets[0] + i));
+    }
+    for (std::size_t lane = 0; lane < (apart ? kLanes : 1); ++lane) {
+      const Trellis::Edge* const edges = edges_of(places.nodes[lane]);
+      const std::size_t start = places.offsets[lane];
+      for (std::size_t row = 0; row < values.size(); ++row) {
+        std::byte* const stored = ends.in_tensor(start + edges[values[row].value].offset);
+        if (apart) {
+          ends.template move<sizeof(T)>(stored, ends.in_tile(row, lane));
+        } else {
+          constexpr int kIntoL2 = 2;
+          __builtin_prefetch(stored + 2 * sizeof(Row) - 1, 0, kIntoL2);  // For the next tile.
+          ends.template move<sizeof(Row)>(stored, ends.in_tile(row, 0));
+        }
+      }
+    }
+  }
+
+  // The last square may overlap the one before.
+  template <std::size_t kSide = kVectorBytes / sizeof(T)>
+  HWY_INLINE void move_stretch(std::size_t rows, const Places& places) {
+    if constexpr (kSide > 1) {
+      if (rows < kSide) return move_stretch<kSide / 2>(rows, places);
+    }
+    using V = Vector<RealOf<T>, kSide * sizeof(T)>;
+    const Ends ends = take_rows(rows);
+    for (std::size_t done = 0; done < rows; done += kSide) {
+      const std::size_t row = std::min(done, rows - kSide);
+      for (std::size_t lane = 0; lane < kLanes; lane += kSide) {
+        V lines[kSide];
+#pragma GCC unroll 16
+        for (std::size_t i = 0; i < kSide; ++i) {
+          lines[i] = kGather ? load<V>(ends.in_tensor(places.offsets[lane + i] + row)) * ends.scale.excess * ends.scale.most
+                             : load<V>(ends.in_tile(row + i, lane));
+        }
+        if constexpr (kSide > 1) transpose(lines);
+#pragma GCC unroll 16
+        for (std::size_t i = 0; i < kSide; ++i) {
+          store(lines[i], kGather ? ends.in_tile(row + i, lane) : ends.in_tensor(places.offsets[lane + i] + row));
+        }
+      }
+    }
+  }
+
+  const Walk& walk_;
+  const TileLanes& lanes_;
+  std::byte* tensor_;
+  Row* rows_;
+  const RowNumber* order_;
+  Scale<RealOf<T>> scale_;
+};
+
+template <class T>
+void gather(const Walk& walk, const TileLanes& lanes, const Source& tensor, Row* rows) {
+  const Part& part = tensor.parts.front();
+  Walker<T, true>(walk, lanes, part.data, rows, nullptr, scale_for<RealOf<T>>(part.magnitude, tensor.exp2));
+}
+
+template <class T>
+void scatter(const Walk& walk, const TileLanes& lanes, const Row* rows, const RowNumber* order, std::byte* tensor) {
+  Walker<T, false>(walk, lanes, tensor, const_cast<Row*>(rows), order, {});
+}
+
+void pick(const Row* rows, std::span<const RowNumber> numbers, Row* picked) {
+#pragma GCC unroll 4
+  for (const RowNumber number : numbers) {
+#pragma GCC unroll 4
+    for (std::size_t done = 0; done < sizeof(Row); done += kVectorBytes) {
+      store(load<Vector<double>>(rows[number].bytes + done), picked->bytes + done);
+    }
+    ++picked;
+  }
+}
+
+template <class T>
+const TileMoves kMoves{gather<T>, scatter<T>, pick};
+
+}  // namespace
+
+const TileMoves& moves(ElementType type) {
+  return *visit_element(type, []<class T>(T) { return &kMoves<T>; });
+}
+
+}  // namespace harrow::sectors::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace harrow::sectors {
+
+HWY_EXPORT(moves);
+
+const TileMoves& tile_moves(ElementType type) {
+  return HWY_DYNAMIC_DISPATCH(moves)(type);
+}
+
+}  // namespace harrow::sectors
+#endif

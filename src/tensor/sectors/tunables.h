@@ -1,0 +1,17 @@
+// The tunables of runs on symmetric tensors. See journal/decisions/sector-tiles.md.
+#pragma once
+
+#include <cstdint>
+
+namespace harrow::sectors {
+
+// Of a tensor. Each has at least two values, and a tensor has fewer than 2^64 dense entries.
+inline constexpr std::size_t kMostLegs = 64;
+
+// Neighbouring legs of a tile are walked as one, up to so many values.
+inline constexpr std::size_t kMostFusedValues = 128;
+
+// One call of the kernel takes groups up to so many rows, which stay in the L1 cache.
+inline constexpr std::uint32_t kRowsAtOnce = 192;
+
+}  // namespace harrow::sectors
