@@ -201,7 +201,7 @@ Bytes plan_bytes(const Program& program) {
   Bytes tables = 0;
   for (const auto& [result, phase] : program.sector_phases) {
     bytes += heap_bytes(phase);
-    tables = std::max(tables, phase.table_bytes);
+    tables = std::max(tables, phase.table_bytes + program.threads * phase.block_bytes);
   }
   return bytes + tables;
 }

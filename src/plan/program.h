@@ -159,6 +159,7 @@ struct SectorPhase {
   RunCost cost;                       // Of a block, on one thread.
   std::uint64_t thread_elements = 0;  // Of workspace, for each further one.
   Bytes table_bytes = 0;
+  Bytes block_bytes = 0;  // Of further tables, for each block in hand.
 };
 
 struct Program {

@@ -124,7 +124,7 @@ Bytes Run::table_bytes() const {
 
 void Run::execute(std::span<const Part> input, std::span<const Part> operands,
                   std::span<Part> output, std::span<std::byte> workspace, Workers& workers,
-                  const std::function<void()>& before_writing) const {
+                  const std::function<void()>& before_writing, std::uint64_t block) const {
   const Compiled& run = *compiled_;
   HARROW_CHECK(input.size() == run.input_parts && output.size() == run.output_parts);
   const Bytes size = size_of(run.element);
@@ -149,7 +149,7 @@ void Run::execute(std::span<const Part> input, std::span<const Part> operands,
         .magnitude = whole,
         .operands = entry.operands == 0 ? std::span(&ones, 1) : operands.first(entry.operands),
         .output = target,
-        .scratch = scratch};
+        .scratch = scratch, .block = block};
     const Magnitude result = entry.pass->execute(data, workers);
     for (Part& part : target) part.magnitude = result;
     input = target;

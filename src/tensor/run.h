@@ -72,10 +72,11 @@ class Run {
   // Input parts may have different exponents. Gives all output parts one magnitude. Leaves the
   // operands unchanged, and the input too unless it is staged. Input and output do not overlap.
   // The output parts need no memory until `before_writing`, if it is given, has returned.
+  // Only the blocks of a symmetric tensor differ in shape, and need their number.
   // It is fastest if the parts and the workspace start on cache lines.
   void execute(std::span<const Part> input, std::span<const Part> operands, std::span<Part> output,
                std::span<std::byte> workspace, Workers& workers,
-               const std::function<void()>& before_writing = {}) const;
+               const std::function<void()>& before_writing = {}, std::uint64_t block = 0) const;
 
  private:
   std::unique_ptr<Compiled> compiled_;

@@ -11,6 +11,7 @@
 #include "plan/layout/tunables.h"
 #include "plan/memory_bound.h"
 #include "plan/sectors/build_program.h"
+#include "plan/sectors/operands.h"
 #include "plan/sectors/tunables.h"
 #include "tensor/sectors/sector_run.h"
 #include <fmt/format.h>
@@ -37,8 +38,9 @@ void offer_schedules(const layout::Problem& problem, const Symmetry& symmetry, s
   std::size_t last_count = 0;
   double leaf = 1;  // With this limit, kets and bras stay apart.
   for (const Indices& axes : problem.network.inputs) leaf = std::max(leaf, count_elements(problem.network, axes));
+  const std::vector<layout::TreeId> sites = sites_in_turn(problem.tree, problem.table.size(), leaf);
   for (const double most : {kOperandElements, std::min(leaf, kOperandElements)}) {
-    std::vector<layout::TreeId> operands = operands_in_turn(problem.tree, most);
+    std::vector<layout::TreeId> operands = operands_of(problem.tree, sites, most);
     if (std::exchange(last_count, operands.size()) == operands.size()) continue;
     std::optional<Stem> stem = make_stem(problem.network, symmetry, problem.tree, origins, std::move(operands));
     if (!stem) continue;
@@ -124,6 +126,7 @@ class Search {
       phase.cost.workspace_elements = compiled.workspace_elements;
       phase.thread_elements = compiled.thread_elements;
       phase.table_bytes = compiled.heap_bytes;
+      phase.block_bytes = compiled.block_bytes;
       multiply_adds += phase.cost.multiply_adds * phase.shape.block_cut.parts;
     }
     for (const layout::TreeId id : schedule_.stem.operands) multiply_adds += problem_.tree[id].multiply_adds;

@@ -76,7 +76,7 @@ class Cutter {
   // Each range grows from its longest-lived leg, towards the neighbour that lives longer.
   Choice best_cut(const std::vector<Range>& within) const {
     Choice best;
-    const double most = std::min(kMostCutStates, std::sqrt(states_of({0, legs_.size()})));
+    const double most = std::min(most_cut_states(), std::sqrt(states_of({0, legs_.size()})));
     for (const Range all : within) {
       if (all.begin == all.end) continue;
       std::size_t seed = all.begin;
@@ -87,7 +87,7 @@ class Cutter {
       for (Range range{seed, seed + 1};;) {
         end = std::min<std::size_t>({end, next_passes_[range.begin], next_passes_[range.end - 1]});
         if (end == next_) break;
-        weigh(range, end, best);
+        if (best.end == 0 || states_of(range) >= blocks_for(peak_of(next_))) weigh(range, end, best);
         const std::uint32_t before = range.begin > all.begin ? next_passes_[range.begin - 1] : 0;
         const std::uint32_t after = range.end < all.end ? next_passes_[range.end] : 0;
         if (std::max(before, after) == 0) break;
@@ -107,7 +107,7 @@ class Cutter {
       if (end < last && blocks_for(peak_of(end)) <= blocks_for(peak)) continue;
       const Cut cut = cut_of(range, blocks_for(peak));
       const double padded = padding({cut}), turns = rates_.turns(cut.parts) / cut.parts;
-      const double seconds = padded * work * turns +
+      const double seconds = (padded * work + 2 * rates_.arithmetic(cost_of_dealing(range))) * turns +
                              exchange_seconds(cut.parts, cut.parts, padded * padded * passes_[end - 1].elements);
       const Choice choice{cut, end, seconds * std::sqrt(padded), work};  // Memory counts too.
       if (choice.waste() < best.waste()) best = choice;
@@ -147,8 +147,10 @@ class Cutter {
     return states;
   }
 
+  double most_cut_states() const { return std::max(kCutStates, kCutStatesPerBlock * blocking_.blocks); }
+
   Range shortened(Range range) const {
-    while (states_of(range) > kMostCutStates) ++range.begin;
+    while (states_of(range) > most_cut_states()) ++range.begin;
     return range;
   }
 
@@ -213,7 +215,7 @@ class Cutter {
     RunCost& cost = planned.phase.cost;
     while (next_ < end) {
       const PlannedPass& pass = passes_[next_];
-      cost.multiply_adds += share * pass.multiply_adds;
+      cost.multiply_adds += pass.multiply_adds / cut.parts;
       cost.weighted_multiply_adds += share * pass.work + kCostOfState * pass.states;
       planned.phase.table_bytes += 2 * pass.states;
       count_memory(share * peak_of(next_));
@@ -236,12 +238,16 @@ class Cutter {
     return planned.piece_elements;
   }
 
+  // Of the whole tensor's pieces, beyond a plain copy.
+  double cost_of_dealing(Range range) const {
+    const double elements = passes_[next_ - 1].elements;
+    if (range.end < legs_.size()) return kCostOfCopiedStretch * std::min(elements, states_of({0, range.end}));
+    return kCostOfCopiedStretch * std::min(elements, states_of({0, range.begin})) + kCostOfDealtElement * elements;
+  }
+
   // Between a block of so many elements and its pieces.
   void count_copy(double elements, const Cut& pieces) {
-    const Range own = range_of(pieces);
-    const double outer = states_of({0, own.begin}) / (range_of(cut_).begin < own.begin ? cut_.parts : 1);
-    const double stretches = outer * (own.end == legs_.size() ? pieces.parts : states_of(own));
-    phases_.back().phase.cost.weighted_multiply_adds += kCostOfCopiedRow * rows(elements) + kCostOfCopiedStretch * stretches;
+    phases_.back().phase.cost.weighted_multiply_adds += kCostOfCopiedRow * rows(elements) + cost_of_dealing(range_of(pieces)) / cut_.parts;
     count_memory(elements);
   }
 

@@ -1,7 +1,5 @@
 #include "plan/sectors/stem.h"
 
-#include <unordered_set>
-
 #include "plan/geometry.h"
 #include "plan/sectors/tunables.h"
 
@@ -29,39 +27,6 @@ void add_charges(const Symmetry& symmetry, const ModeTree& tree, TreeId top, Bas
 }
 
 }  // namespace
-
-std::vector<TreeId> operands_in_turn(const ModeTree& tree, double most_elements) {
-  std::vector<TreeId> left, operands;  // The next to be absorbed is at the back.
-  std::unordered_set<std::uint32_t> met;
-  const auto new_elements = [&](TreeId id) {
-    double elements = 1;
-    for (const Mode mode : tree[id].modes) elements *= met.contains(mode.id) ? 1 : mode.size;
-    return elements;
-  };
-  // The child with more work in it, and then the other.
-  const auto children = [&](TreeId id) {
-    const TreeId main = tree[id].main, operand = tree[id].operand;
-    const bool swapped = tree[operand].multiply_adds > tree[main].multiply_adds;
-    return swapped ? std::pair(operand, main) : std::pair(main, operand);
-  };
-  TreeId foot = tree.root();
-  for (; !tree[foot].is_leaf(); foot = children(foot).first) left.push_back(children(foot).second);
-  for (left.push_back(foot); !left.empty();) {
-    const TreeId id = left.back();
-    left.pop_back();
-    const layout::TreeNode& node = tree[id];
-    if (node.is_leaf() || (node.elements <= most_elements && node.peak <= kOperandPeak * most_elements &&
-                           node.multiply_adds <= kOperandWork * most_elements)) {
-      operands.push_back(id);
-      for (const Mode mode : node.modes) met.insert(mode.id);
-    } else {
-      auto [second, first] = children(id);
-      if (node.leaves <= kLeavesOfSite && new_elements(second) < new_elements(first)) std::swap(first, second);
-      left.insert(left.end(), {second, first});
-    }
-  }
-  return operands;
-}
 
 std::optional<Stem> make_stem(const Network& network, const Symmetry& symmetry, const ModeTree& tree,
                               std::span<const ModeOrigin> origins, std::vector<TreeId> operands) {

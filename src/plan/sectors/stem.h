@@ -1,7 +1,4 @@
-// Turns a contraction tree into one stem, in which a symmetric tensor absorbs small dense operands.
-//
-// A branch that is too large for an operand is absorbed piece by piece, from its top down. So two
-// sweeps that would have met in the middle of a lattice become one that goes on to the far end.
+// A stem in which a symmetric tensor absorbs small dense operands, with the charges of each step.
 #pragma once
 
 #include "network/symmetry/symmetry.h"
@@ -16,8 +13,6 @@ struct Stem {
   std::vector<layout::TreeId> operands;
   std::vector<SectorStep> steps;
 };
-
-std::vector<layout::TreeId> operands_in_turn(const layout::ModeTree& tree, double most_elements);
 
 // Each operand has the layout of its node's modes. None if a tensor is too large to count.
 std::optional<Stem> make_stem(const Network& network, const Symmetry& symmetry, const layout::ModeTree& tree,

@@ -17,11 +17,12 @@ inline constexpr double kClearGain = 1.5;
 // Besides the dense order, so many sweeps are tried, each with up to so many rounds of repairs.
 inline constexpr std::size_t kSweeps = 2, kRepairsOfSweep = 2;
 
-// An operand is dense. It has at most so many elements, and making it takes at most so much memory
-// and so many multiply-adds.
-inline constexpr double kOperandElements = 1 << 16, kOperandPeak = 1 << 18, kOperandWork = 1 << 22;
-// Of a branch with at most so many leaves, the half that adds fewer legs is absorbed first.
-inline constexpr std::uint32_t kLeavesOfSite = 4;
+// An operand is dense. These bound its elements, the memory and the work of making it, and its leaves.
+inline constexpr double kOperandElements = 1 << 16, kOperandPeak = 1 << 18, kWorkPerOperandElement = 16;
+inline constexpr std::uint32_t kMostLeavesOfOperand = 256;
+// The greedy order chooses among so many sites, and must beat the tree's own by this factor.
+inline constexpr std::size_t kSitesInView = 128;
+inline constexpr double kClearlyCheaper = 1.05;
 // The result is dense too, and every member holds it.
 inline constexpr double kMostResultElements = 1 << 20;
 // Sizes are counted in 64 bits, and offsets within a block in 32.
@@ -42,13 +43,13 @@ inline constexpr std::size_t kStepsInView = 64;
 inline constexpr double kSmallBlockElements = 1 << 13;
 // An exchange has the square of so many pieces.
 inline constexpr std::uint32_t kMostBlocks = 1 << 14;
-// The dense states of the legs of one cut.
-inline constexpr double kMostCutStates = 1 << 22;
+// The legs of a cut have at most so many states for each block, or in all if that is more.
+inline constexpr double kCutStatesPerBlock = 16, kCutStates = 1024;
 
 // The cost model, in the units of tensor/tunables.h: for each row that a step reads or writes, and
 // that a pass moves; for each state of a step in each block, which stands for building the tables and
-// for the lanes that are left over; and for each row and each stretch of a piece that is copied.
+// for the lanes that are left over; and for each row, stretch and lone element that is copied to or from a piece.
 inline const double kCostOfStepRow = 5, kCostOfPassRow = 60, kCostOfState = 20;
-inline const double kCostOfCopiedRow = 30, kCostOfCopiedStretch = 25;
+inline const double kCostOfCopiedRow = 30, kCostOfCopiedStretch = 25, kCostOfDealtElement = 3;
 
 }  // namespace harrow::sectors

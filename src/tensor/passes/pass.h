@@ -17,6 +17,7 @@ struct PassData {
   std::span<const Part> operands;  // One for each of its steps.
   std::span<const Part> output;
   Row* scratch = nullptr;
+  std::uint64_t block = 0;
 };
 
 class Pass {

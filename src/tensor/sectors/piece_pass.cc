@@ -1,10 +1,12 @@
 #include "tensor/sectors/piece_pass.h"
 
 #include <cstring>
+#include <numeric>
 
 #include "base/error.h"
 #include "base/hang_detection/tick.h"
 #include "tensor/noise.h"
+#include "tensor/sectors/tunables.h"
 
 namespace harrow::sectors {
 
@@ -28,65 +30,93 @@ PiecePass::PiecePass(const ChargeTable& charges, const SectorTensor& tensor, con
                      Direction direction, std::uint64_t piece_elements, unsigned threads)
     : CopyingPass(direction, count_stored(charges, tensor, {block_cut})),
       parts_(cut.parts),
-      piece_elements_(piece_elements),
-      threads_(threads) {
+      piece_elements_(piece_elements), group_(charges.group), threads_(std::min(threads, parts_)) {
   HARROW_CHECK(count_stored(charges, tensor, {block_cut, cut}) <= piece_elements);
   const ChargeGroup& group = charges.group;
   Levels levels = levels_of(charges, tensor.legs, {block_cut});
   if (cut.legs > 0) outer_levels_ = std::ranges::find(levels, cut.first_index, &Level::index) - levels.begin();
   HARROW_CHECK(outer_levels_ + cut.legs <= levels.size());
-  sectors_ = sectors_of(group, std::span(levels).subspan(outer_levels_, cut.legs));
-  const Sectors inner = sectors_of(group, std::span(levels).subspan(outer_levels_ + cut.legs));
-  levels.resize(outer_levels_);
-  levels.push_back({.values = combined(group, sectors_, inner)});
-  outer_ = Trellis(group, levels, {&tensor.total, 1}, Trellis::Edges::kAllowed);
-
-  for (const Sector& whole : levels.back().values) {
-    Slab& slab = slabs_.emplace_back(Slab{.in_block = whole.states});
-    for (const Sector& sector : sectors_) {
-      const std::uint64_t run = count_states(inner, group.subtract(whole.charge, sector.charge));
-      slab.one_sector |= run * sector.states == whole.states;
-      slab.runs.push_back(run);
-      slab.in_piece += run * divide_up(sector.states, parts_);
-    }
-  }
-  if (std::ranges::all_of(slabs_, &Slab::one_sector)) return;
   const std::span legs(std::ranges::find(tensor.legs, cut.first_index, &SectorLeg::index), cut.legs);
-  if (sectors_.size() > UINT16_MAX) throw TooWideForTiles();
-  const StatesByCharge states(group, dense_axes(charges, legs));
-  sector_of_.resize(dense_volume(charges, legs));
-  for (std::size_t sector = 0; sector < sectors_.size(); ++sector) {
-    for (const std::uint32_t state : states.with_charge(sectors_[sector].charge)) sector_of_[state] = sector;
+  dealt_ = StatesByCharge(group, dense_axes(charges, legs));
+  inner_.emplace_back();
+  for (const Level& level : std::span(levels).subspan(outer_levels_ + cut.legs)) {
+    if (level.parts > 1) inner_cut_ = level;
+    if (level.parts == 1) inner_ = combined(group, level.values, inner_);
   }
+  levels.resize(outer_levels_);
+  const Sectors before = sectors_of(group, levels);
+  slabs_ = combined(group, dealt_.sectors(), combined(group, inner_cut_.values, inner_));
+  std::erase_if(slabs_, [&](const Sector& one) { return !find_sector(before, group.subtract(tensor.total, one.charge)); });
+  levels.push_back({.values = slabs_});
+  for (Sector& slab : levels.back().values) slab.states = 1;
+  outer_ = Trellis(group, levels, {&tensor.total, 1}, Trellis::Edges::kAllowed);
 }
 
-// The list of states that the constructor makes counts too.
+std::vector<PiecePass::Slab> PiecePass::slabs_for(const Sectors& inner, unsigned task) const {
+  std::vector<Slab> slabs;
+  slabs.reserve(slabs_.size());
+  std::vector<std::uint32_t> offsets(dealt_.all().size() + 1);
+  std::vector<Stretch> stretches;
+  const auto [first, end] = pieces_of(task);
+  for (const Sector& whole : slabs_) {
+    hang_detection::tick();
+    for (const std::uint32_t* state = dealt_.all().data(); const Sector& sector : dealt_.sectors()) {
+      const std::uint64_t elements = count_states(inner, group_.subtract(whole.charge, sector.charge));
+      for (std::uint64_t i = 0; i < sector.states; ++i) offsets[*state++ + 1] = elements;
+    }
+    std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
+    stretches.clear();
+    for (std::uint32_t piece = 0; const std::uint32_t state : dealt_.all()) {
+      const Stretch stretch{piece, offsets[state], offsets[state + 1] - offsets[state]};
+      if (stretch.elements > 0 && first <= piece && piece < end) stretches.push_back(stretch);
+      if (++piece == parts_) piece = 0;
+    }
+    slabs.push_back({stretches, offsets.back()});
+  }
+  return slabs;
+}
+
 Bytes PiecePass::table_bytes() const {
-  return sizeof(*this) + heap_bytes(sectors_) + 4 * heap_bytes(sector_of_) + outer_.heap_bytes() +
-         heap_bytes(slabs_) + slabs_.size() * heap_bytes(slabs_.front().runs) +
-         threads_ * (parts_ + sectors_.size()) * 3 * sizeof(double);
+  return sizeof(*this) + outer_.heap_bytes() + heap_bytes(slabs_) + heap_bytes(inner_) + 2 * dealt_.all().size_bytes();
 }
 
-// Each thread walks all the slabs, and copies those that begin in its stretch of the block.
+Bytes PiecePass::block_bytes() const {
+  const Sectors inner = combined(group_, inner_cut_.values, inner_);
+  Bytes bytes = 0;
+  for (unsigned task = 0; task < threads_; ++task) {
+    bytes += outer_.heap_bytes() + parts_ * sizeof(Part) + 3 * dealt_.all().size() * sizeof(Stretch);
+    for (const Slab& slab : slabs_for(inner, task)) bytes += 2 * sizeof(Slab) + heap_bytes(slab.stretches);
+  }
+  return bytes;
+}
+
+// It goes through the block in order, and so through each piece too.
 template <class T, Direction kDirection>
 class PiecePass::Copier {
  public:
   Copier(const PiecePass& pass, const PassData& data, unsigned task)
-      : pass_(pass),
-        block_((kToBlock ? data.output : data.input.parts).front().template as<T>()),
-        begin_(pass.part_elements_ * task / pass.threads_),
-        end_(pass.part_elements_ * (task + 1) / pass.threads_) {
+      : outer_levels_(pass.outer_levels_),
+        outer_(pass.outer_.of_part(data.block)),
+        block_((kToBlock ? data.output : data.input.parts).front().template as<T>()) {
+    Sectors own = pass.inner_cut_.values;
+    const Hand hand = hand_of(own, data.block % pass.inner_cut_.parts, pass.inner_cut_.parts);
+    for (std::size_t i = 0; i < own.size(); ++i) own[i].states = hand[i];
+    std::erase_if(own, [](const Sector& one) { return one.states == 0; });
+    slabs_ = pass.slabs_for(combined(pass.group_, own, pass.inner_), task);
+
     const std::span parts = kToBlock ? data.input.parts : data.output;
     HARROW_CHECK(parts.size() == 1 || parts.size() == pass.parts_);
+    const auto start = [&](std::size_t i) {
+      return parts.size() == 1 ? parts[0].template as<T>() + i * pass.piece_elements_ : parts[i].template as<T>();
+    };
     for (std::size_t i = 0; i < pass.parts_; ++i) {
-      const Part& part = parts[parts.size() == 1 ? 0 : i];
-      pieces_.push_back({part.as<T>() + (parts.size() == 1 ? i * pass.piece_elements_ : 0)});
-      if (kToBlock) pieces_.back().scale = scale_for<Real>(part.magnitude, data.input.exp2);
+      pieces_.push_back({start(i)});
+      if (kToBlock) pieces_[i].scale = scale_for<Real>(parts[i % parts.size()].magnitude, data.input.exp2);
     }
-    for (const Sector& sector : pass.sectors_) cursors_.push_back({divide_up(sector.states, pass.parts_)});
-    visit(0, 0);
-    if (kToBlock || task > 0) return;
-    for (const Piece& piece : pieces_) std::fill(piece.data + in_piece_, piece.data + pass.piece_elements_, T());
+    if (outer_.nodes[0].states > 0) visit(0, 0);
+    for (auto [i, end] = pass.pieces_of(task); !kToBlock && i < end; ++i) {
+      std::fill(pieces_[i].next, start(i) + pass.piece_elements_, T());
+    }
   }
 
  private:
@@ -94,85 +124,59 @@ class PiecePass::Copier {
   static constexpr bool kToBlock = kDirection == Direction::kToBlock;
 
   struct Piece {
-    T* data = nullptr;
+    T* next = nullptr;
     Scale<Real> scale;
-  };
-  // Of one sector of the cut legs.
-  struct Cursor {
-    std::uint64_t share = 0;  // Its states in each piece.
-    std::uint32_t piece = 0, state = 0;
-    std::uint64_t start = 0;  // In a piece.
   };
 
   void visit(std::size_t level, std::uint32_t node) {
-    const Trellis& outer = pass_.outer_;
-    const std::span edges = outer.edges_of(node);
-    if (level == pass_.outer_levels_) return copy_slab(pass_.slabs_[edges.front().value]);
-    const std::uint64_t start = in_block_;
-    for (const Trellis::Edge& edge : edges) {
-      const std::uint64_t end = start + (&edge == &edges.back() ? outer.nodes[node].states : (&edge)[1].offset);
-      while (in_block_ < end) visit(level + 1, edge.next);
-    }
-  }
-
-  void copy_slab(const Slab& slab) {
+    const std::span edges = outer_.edges_of(node);
+    if (level == outer_levels_) return copy_slabs(node, 1);
     hang_detection::tick();
-    if (begin_ <= in_block_ && in_block_ < end_) {
-      slab.one_sector ? copy_sector(slab) : copy_states(slab);
-    }
-    in_block_ += slab.in_block;
-    in_piece_ += slab.in_piece;
-  }
-
-  void copy_sector(const Slab& slab) {
-    std::uint64_t done = 0;
-    for (const Piece& piece : pieces_) {
-      const std::uint64_t count = std::min(slab.in_piece, slab.in_block - done);
-      copy_run(piece, in_piece_, in_block_ + done, count);
-      if (!kToBlock && count < slab.in_piece) std::fill_n(piece.data + in_piece_ + count, slab.in_piece - count, T());
-      done += count;
+    for (const Trellis::Edge& edge : edges) {
+      const std::uint32_t end = &edge == &edges.back() ? outer_.nodes[node].states : (&edge)[1].offset;
+      if (level + 1 == outer_levels_) {
+        copy_slabs(edge.next, end - edge.offset);
+        continue;
+      }
+      for (auto done = edge.offset; done < end; done += outer_.nodes[edge.next].states) visit(level + 1, edge.next);
     }
   }
 
-  void copy_states(const Slab& slab) {
-    if (!kToBlock) {
-      for (const Piece& piece : pieces_) std::fill_n(piece.data + in_piece_, slab.in_piece, T());
-    }
-    std::uint64_t start = in_piece_, done = in_block_;
-    for (std::size_t sector = 0; sector < cursors_.size(); ++sector) {
-      cursors_[sector] = {.share = cursors_[sector].share, .start = start};
-      start += cursors_[sector].share * slab.runs[sector];
-    }
-    for (const std::uint16_t sector : pass_.sector_of_) {
-      const std::uint64_t run = slab.runs[sector];
-      if (run == 0) continue;
-      Cursor& cursor = cursors_[sector];
-      copy_run(pieces_[cursor.piece], cursor.start + cursor.state * run, done, run);
-      done += run;
-      if (++cursor.state < cursor.share) continue;
-      hang_detection::tick();
-      cursor.state = 0;
-      ++cursor.piece;
+  void copy_slabs(std::uint32_t node, std::uint32_t count) {
+    const Slab& slab = slabs_[outer_.edges_of(node).front().value];
+    const std::span stretches(slab.stretches);
+    Piece* const pieces = pieces_.data();
+    for (; count > 0; --count, block_ += slab.elements) {
+      T* const block = block_;
+      if (stretches.size() == slab.elements) {
+        for (const Stretch& one : stretches) copy(pieces[one.piece], block + one.offset, 1);
+        continue;
+      }
+      for (const Stretch& one : stretches) {
+        for (std::uint32_t done = 0; done < one.elements; done += kElementsPerTick) {
+          hang_detection::tick();
+          copy(pieces[one.piece], block + one.offset + done, std::min(kElementsPerTick, one.elements - done));
+        }
+      }
     }
   }
 
-  void copy_run(const Piece& piece, std::uint64_t in_piece, std::uint64_t in_block, std::uint64_t count) const {
+  [[gnu::always_inline]] static void copy(Piece& piece, T* __restrict block, std::size_t count) {
+    T* __restrict const own = piece.next;
+    piece.next += count;
     if constexpr (kToBlock) {
-      const Real* __restrict from = reinterpret_cast<const Real*>(piece.data + in_piece);
-      Real* __restrict to = reinterpret_cast<Real*>(block_ + in_block);
       const Scale<Real> scale = piece.scale;
-      for (std::size_t i = 0; i < count * sizeof(T) / sizeof(Real); ++i) to[i] = from[i] * scale.excess * scale.most;
+      for (std::size_t i = 0; i < count; ++i) block[i] = own[i] * scale.excess * scale.most;
     } else {
-      std::memcpy(piece.data + in_piece, block_ + in_block, count * sizeof(T));
+      std::memcpy(own, block, count * sizeof(T));
     }
   }
 
-  const PiecePass& pass_;
-  T* block_;
-  std::uint64_t begin_, end_;
+  std::size_t outer_levels_;
+  const Trellis outer_;
+  std::vector<Slab> slabs_;
+  T* block_;  // Where the next slab begins.
   std::vector<Piece> pieces_;
-  std::vector<Cursor> cursors_;
-  std::uint64_t in_block_ = 0, in_piece_ = 0;  // Where the next slab begins.
 };
 
 void PiecePass::copy(const PassData& data, unsigned task) const {

@@ -33,29 +33,38 @@ class PiecePass : public CopyingPass {
             Direction direction, std::uint64_t piece_elements, unsigned threads);
 
   Bytes table_bytes() const override;
+  // That it takes besides while it copies a block.
+  Bytes block_bytes() const;
 
  private:
+  // The elements after one state of the cut legs.
+  struct Stretch {
+    std::uint32_t piece = 0, offset = 0, elements = 0;
+  };
   // What follows one state of the levels before the cut. That depends only on its charge.
   struct Slab {
-    std::vector<std::uint32_t> runs;  // By sector of the cut legs: the elements after each state.
-    bool one_sector = false;  // Whether only one of those is not zero.
-    std::uint64_t in_block = 0, in_piece = 0;
+    std::vector<Stretch> stretches;  // In the order in which they are dealt.
+    std::uint64_t elements = 0;
   };
 
   template <class T, Direction kDirection>
   class Copier;
 
+  std::pair<std::uint32_t, std::uint32_t> pieces_of(unsigned task) const { return {parts_ * task / threads_, parts_ * (task + 1) / threads_}; }
+  std::vector<Slab> slabs_for(const Sectors& inner, unsigned task) const;
   unsigned tasks() const override { return threads_; }
   void copy(const PassData& data, unsigned task) const override;
 
   std::uint32_t parts_;
   std::uint64_t piece_elements_;
-  unsigned threads_;
-  Sectors sectors_;                         // Of the cut legs.
-  std::vector<std::uint16_t> sector_of_;    // By their state, if any slab needs it.
-  std::size_t outer_levels_ = 0;
+  std::size_t outer_levels_ = 0;  // Before the cut.
   Trellis outer_;                           // Of those, and then one whose values are the slabs.
-  std::vector<Slab> slabs_;
+  Sectors slabs_;
+  StatesByCharge dealt_;  // The states of the cut legs.
+  Sectors inner_;         // Of the levels after them, but for:
+  Level inner_cut_{.values = Sectors(1)};
+  ChargeGroup group_;
+  unsigned threads_;  // Each has some pieces to itself.
 };
 
 class DensePass : public CopyingPass {

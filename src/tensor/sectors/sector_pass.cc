@@ -19,8 +19,8 @@ constexpr auto kConsecutiveRows = [] {
 // One thread's work in a pass: one tile after another, each through all the steps.
 class Worker {
  public:
-  Worker(const PassTables& tables, const PassData& data, const PackedOperands& operands, Row* scratch, Weigh weigh)
-      : tables_(tables),
+  Worker(const PassTables& tables, const BlockTrellises& block, const PassData& data, const PackedOperands& operands, Row* scratch, Weigh weigh)
+      : tables_(tables), block_(block),
         data_(data),
         operands_(operands),
         tiles_{scratch, scratch + tables.tile_rows},
@@ -50,7 +50,7 @@ class Worker {
     // Only a product of normal numbers is sure not to raise the underflow flag.
     if (written_.squares > 0x1p-1000) written_.squares *= 1.0 * lanes_.count / width_;
     tally.output.include(written_);
-    moves_.scatter(tables_.output, lanes_, tiles_[operands_.size() % 2],
+    moves_.scatter(tables_.output, block_.output, lanes_, tiles_[operands_.size() % 2],
                    &tables_.output_rows[tables_.output_starts[sector]], data_.output.front().data);
   }
 
@@ -59,7 +59,7 @@ class Worker {
  private:
   // Neighbouring lanes share their first digits, so each search begins at the last lane's edge.
   void find_lanes(std::uint32_t sector, std::uint32_t first) {
-    const Trellis& trellis = tables_.lanes;
+    const Trellis& trellis = block_.lanes;
     lanes_.sector = sector;
     lanes_.count = std::min(width_, trellis.nodes[sector].states - first);
     std::uint32_t nodes[kMostLanes];
@@ -86,7 +86,7 @@ class Worker {
 
   void apply_steps(const Dither& dither) {
     std::size_t rows = tables_.input.tile.nodes[lanes_.sector].states;
-    if (rows > 0) moves_.gather(tables_.input, lanes_, data_.input, tiles_[0] + 1);
+    if (rows > 0) moves_.gather(tables_.input, block_.input, lanes_, data_.input, tiles_[0] + 1);
     const double weight = 1;
     if (weigh_ != Weigh::kNoTiles) read_squares_ = simd_.weigh(tiles_[0] + 1, rows, {&weight, 1}).squares;
     for (std::size_t step = 0; step < operands_.size(); ++step) {
@@ -142,6 +142,7 @@ class Worker {
   }
 
   const PassTables& tables_;
+  const BlockTrellises& block_;
   const PassData& data_;
   const PackedOperands& operands_;
   const SimdKernels& simd_ = simd(data_.element);
@@ -161,7 +162,7 @@ class Worker {
 }  // namespace
 
 SectorPass::SectorPass(PassTables tables, unsigned threads)
-    : FusedPass(tables.output.tensor.nodes[0].states), tables_(std::move(tables)), threads_(threads) {}
+    : FusedPass(tables.output_elements), tables_(std::move(tables)), threads_(threads) {}
 
 std::uint64_t SectorPass::rows_of_threads() const {
   return threads_ * tables_.thread_rows();
@@ -199,11 +200,12 @@ double SectorPass::pack(ElementType type, std::size_t index, const Part& operand
 // Each thread takes an equal stretch of every sector's tiles. Who gets the odd ones goes round.
 TileTally SectorPass::process_tiles(const PassData& data, const PackedOperands& operands, Weigh weigh, Workers& workers) const {
   const std::uint64_t width = lanes_of(data.element);
+  const BlockTrellises block = tables_.of_block(data.block);
   return tally_tasks<TileTally>(workers, threads_, [&](std::uint64_t task) {
-    Worker worker(tables_, data, operands, data.scratch + task * tables_.thread_rows(), weigh);
+    Worker worker(tables_, block, data, operands, data.scratch + task * tables_.thread_rows(), weigh);
     const UnderflowWatch watch(data.element);
     for (std::uint32_t sector = 0; sector < tables_.sectors; ++sector) {
-      const std::uint64_t tiles = divide_up(tables_.lanes.nodes[sector].states, width);
+      const std::uint64_t tiles = divide_up(block.lanes.nodes[sector].states, width);
       const std::uint64_t turn = (task + sector) % threads_;
       for (std::uint64_t tile = tiles * turn / threads_; tile < tiles * (turn + 1) / threads_; ++tile) {
         worker.process(sector, tile * width);

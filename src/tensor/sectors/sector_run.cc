@@ -13,6 +13,7 @@ SectorRun sector_run(const ChargeTable& charges, const SectorRunShape& shape, co
   const auto add = [&](std::unique_ptr<Pass> pass, std::size_t operands, std::uint64_t written) {
     run->passes.push_back({std::move(pass), operands});
     std::uint64_t& buffer = buffers[run->passes.size() % 2];
+    if (written > UINT32_MAX) throw TooWideForTiles();
     buffer = std::max(buffer, written);
   };
   SectorTensor tensor = shape.input;
@@ -20,18 +21,21 @@ SectorRun sector_run(const ChargeTable& charges, const SectorRunShape& shape, co
   const auto useful_threads = [&](std::uint64_t steps) {
     return static_cast<unsigned>(std::clamp<std::uint64_t>(elements * steps / (kRowsPerThread * kMostLanes), 1, threads));
   };
+  Bytes building_bytes = 0, block_bytes = 0;
   const auto copying = [&](const Cut& cut, const auto& strides, const Modes& modes, Direction direction) -> std::unique_ptr<Pass> {
     if (strides) return std::make_unique<DensePass>(charges, tensor, *strides, direction, volume(modes));
-    return std::make_unique<PiecePass>(charges, tensor, shape.block_cut, cut, direction, volume(modes) / cut.parts, useful_threads(1));
+    auto pass = std::make_unique<PiecePass>(charges, tensor, shape.block_cut, cut, direction, volume(modes) / cut.parts, useful_threads(1));
+    block_bytes = std::max(block_bytes, pass->block_bytes());
+    return pass;
   };
 
   add(copying(shape.input_cut, shape.dense_input, stored.input, Direction::kToBlock), 0, elements);
   std::uint64_t scratch_rows = 0, thread_rows = 0;
-  Bytes building_bytes = 0;
   for (const SectorPassShape& own : shape.passes) {
     PassTables tables(charges, tensor, shape.block_cut, own);
     tensor = after_pass(charges.group, std::move(tensor), own);
-    elements = tables.output.tensor.nodes[0].states;
+    elements = count_stored(charges, tensor, {shape.block_cut});
+    block_bytes = std::max(block_bytes, tables.block_bytes());
     building_bytes = std::max(building_bytes, tables.building_bytes);
     thread_rows = std::max(thread_rows, tables.thread_rows());
     auto pass = std::make_unique<SectorPass>(std::move(tables), useful_threads(own.steps.size()));
@@ -46,6 +50,7 @@ SectorRun sector_run(const ChargeTable& charges, const SectorRunShape& shape, co
   const std::uint64_t workspace = run->workspace_elements;
   SectorRun result{Run(std::move(run)), workspace, thread_rows * lanes_of(stored.element)};
   result.heap_bytes = result.run.table_bytes() + building_bytes;
+  result.block_bytes = block_bytes;
   return result;
 }
 

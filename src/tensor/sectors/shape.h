@@ -4,9 +4,10 @@
 // ones lie in row-major order, with no gaps. Three legs with charges (0, 1) and a total of 1 are
 // stored as 001, 010, 100.
 //
-// To distribute it, some neighbouring legs are *cut*: they become one leg, and each of B parts gets
-// a B-th of every sector of that, rounded up and padded with zeros. So all parts have the same
-// shape, and the rest of the engine sees equal blocks and pieces as ever. See docs/engine.md.
+// To distribute it, a few neighbouring legs are *cut*: their states are sorted by charge, and dealt
+// to B parts like cards. So each part has about as many of every charge, and all are nearly equal in
+// size. The rest of the engine sees equal blocks and pieces, each with room for the largest, and with
+// zeros after its own entries. See docs/engine.md.
 #pragma once
 
 #include <optional>
@@ -82,22 +83,23 @@ SectorTensor output_of(const ChargeGroup& group, const SectorRunShape& shape);
 
 Sectors sectors_of(const ChargeTable& charges, std::span<const SectorLeg> legs);
 
-// What each of so many parts gets.
-Sectors share_of(Sectors sectors, std::uint64_t parts);
+// By sector: the states that are dealt to one of so many parts.
+using Hand = std::vector<std::uint32_t>;
+Hand hand_of(const Sectors& sectors, std::uint64_t part, std::uint64_t parts);
 
-// One digit of a stored tensor: a leg, or one part of a cut. A value of the latter is a sector, and
-// stands for all its states.
+// One digit of a stored tensor: a leg, or all those of a cut. A value of the latter is a sector,
+// and stands for as many states as the part has of it.
 struct Level {
   std::uint32_t index = 0;  // Of its first leg.
   std::vector<Sector> values;
+  std::uint32_t parts = 1;
 };
 using Levels = std::vector<Level>;
 
-// Of one part of the cuts.
 Levels levels_of(const ChargeTable& charges, const SectorLegs& legs, std::initializer_list<Cut> cuts);
 Sectors sectors_of(const ChargeGroup& group, std::span<const Level> levels);
 
-// The elements that one part of the cuts stores.
+// The elements of the largest part, with up to two cuts.
 std::uint64_t count_stored(const ChargeTable& charges, const SectorTensor& tensor, std::initializer_list<Cut> cuts);
 
 }  // namespace harrow

@@ -50,8 +50,9 @@ Walk walk_of(const ChargeTable& charges, const SectorTensor& tensor, const Cut& 
   }
   walk.spectators = walk.levels.size() - active.size();
   for (Charge& charge : lane_charges) charge = charges.group.subtract(tensor.total, charge);
-  walk.tensor = Trellis(charges.group, all, {&tensor.total, 1}, Trellis::Edges::kByValue);
-  walk.tile = Trellis(charges.group, active, lane_charges, Trellis::Edges::kAllowed);
+  const std::size_t depth = std::min(walk.first_contiguous, walk.levels.size());
+  walk.tensor = Trellis(charges.group, all, {&tensor.total, 1}, Trellis::Edges::kByValue, depth);
+  walk.tile = Trellis(charges.group, active, lane_charges, Trellis::Edges::kAllowed, depth - walk.spectators);
   return walk;
 }
 
@@ -246,6 +247,8 @@ PassTables::PassTables(const ChargeTable& charges, const SectorTensor& before, c
   const Sectors rows = sectors_of(charges, active_after);
   Sectors by_size = sectors_of(group, lane_levels);
   for (Sector& one : by_size) one.states *= count_states(rows, group.subtract(after.total, one.charge));
+  for (const Sector& one : by_size) output_elements += one.states;
+  output_elements = divide_up(output_elements, block_cut.parts);
   std::ranges::stable_sort(by_size, std::greater(), &Sector::states);
   std::vector<Charge> lane_charges;
   for (const Sector& one : by_size) {
@@ -260,6 +263,10 @@ PassTables::PassTables(const ChargeTable& charges, const SectorTensor& before, c
   steps.reserve(shape.steps.size());
   for (const SectorStep& step : shape.steps) tracker.add(step);
   tracker.finish(active_after);
+}
+
+BlockTrellises PassTables::of_block(std::uint64_t block) const {
+  return {lanes.of_part(block), input.tensor.of_part(block), output.tensor.of_part(block)};
 }
 
 Bytes PassTables::heap_bytes() const {

@@ -53,10 +53,18 @@ struct Walk {
   Trellis tile;    // Of the active levels, with a root for each sector of the spectators.
 };
 
+// All that differs from block to block.
+struct BlockTrellises {
+  Trellis lanes, input, output;
+};
+
 struct PassTables {
   PassTables(const ChargeTable& charges, const SectorTensor& before, const Cut& block_cut, const SectorPassShape& shape);
 
+  BlockTrellises of_block(std::uint64_t block) const;
+
   Bytes heap_bytes() const;
+  Bytes block_bytes() const { return lanes.heap_bytes() + input.tensor.heap_bytes() + output.tensor.heap_bytes(); }
   // Two tiles and a chunk.
   std::uint64_t thread_rows() const { return 2 * tile_rows + chunk_rows; }
 
@@ -67,6 +75,7 @@ struct PassTables {
   std::vector<StepTables> steps;
   std::vector<std::uint32_t> output_starts;  // By sector.
   std::vector<RowNumber> output_rows;        // In the order in which the walk meets them.
+  std::uint64_t output_elements = 0;  // Of a block, on average.
   std::uint32_t tile_rows = 1, chunk_rows = 0;
   Bytes building_bytes = 0;  // That the constructor needed besides.
 };

@@ -23,8 +23,8 @@ namespace {
 template <class T, bool kGather>
 class Walker {
  public:
-  Walker(const Walk& walk, const TileLanes& lanes, std::byte* tensor, Row* rows, const RowNumber* order, Scale<RealOf<T>> scale)
-      : walk_(walk), lanes_(lanes), tensor_(tensor), rows_(rows), order_(order), scale_(scale) {
+  Walker(const Walk& walk, const Trellis& block, const TileLanes& lanes, std::byte* tensor, Row* rows, const RowNumber* order, Scale<RealOf<T>> scale)
+      : walk_(walk), block_(block), lanes_(lanes), tensor_(tensor), rows_(rows), order_(order), scale_(scale) {
     Places start{};
     for (std::size_t i = 0; i < kLanes; ++i) start.offsets[i] = lanes.digits[walk.spectators][i].offset;
     visit(0, lanes.sector, start);
@@ -68,7 +68,7 @@ class Walker {
   }
 
   HWY_INLINE const Trellis::Edge* edges_of(std::uint32_t node) const {
-    return walk_.tensor.edges.data() + walk_.tensor.nodes[node].first_edge;
+    return block_.edges.data() + block_.nodes[node].first_edge;
   }
 
   void visit(std::size_t level, std::uint32_t tile_node, Places& places) {
@@ -76,7 +76,7 @@ class Walker {
       for (std::size_t i = 0; i < kLanes; ++i) {
         const TileLanes::Digit& digit = lanes_.digits[walk_.levels[level]][i];
         const Trellis::Edge edge = edges_of(places.nodes[i])[digit.value];
-        places.offsets[i] += edge.offset + digit.state * walk_.tensor.nodes[edge.next].states;
+        places.offsets[i] += edge.offset + digit.state * block_.nodes[edge.next].states;
         places.nodes[i] = edge.next;
       }
     }
@@ -142,6 +142,7 @@ class Walker {
   }
 
   const Walk& walk_;
+  const Trellis& block_;
   const TileLanes& lanes_;
   std::byte* tensor_;
   Row* rows_;
@@ -150,14 +151,14 @@ class Walker {
 };
 
 template <class T>
-void gather(const Walk& walk, const TileLanes& lanes, const Source& tensor, Row* rows) {
+void gather(const Walk& walk, const Trellis& block, const TileLanes& lanes, const Source& tensor, Row* rows) {
   const Part& part = tensor.parts.front();
-  Walker<T, true>(walk, lanes, part.data, rows, nullptr, scale_for<RealOf<T>>(part.magnitude, tensor.exp2));
+  Walker<T, true>(walk, block, lanes, part.data, rows, nullptr, scale_for<RealOf<T>>(part.magnitude, tensor.exp2));
 }
 
 template <class T>
-void scatter(const Walk& walk, const TileLanes& lanes, const Row* rows, const RowNumber* order, std::byte* tensor) {
-  Walker<T, false>(walk, lanes, tensor, const_cast<Row*>(rows), order, {});
+void scatter(const Walk& walk, const Trellis& block, const TileLanes& lanes, const Row* rows, const RowNumber* order, std::byte* tensor) {
+  Walker<T, false>(walk, block, lanes, tensor, const_cast<Row*>(rows), order, {});
 }
 
 void pick(const Row* rows, std::span<const RowNumber> numbers, Row* picked) {

@@ -20,8 +20,8 @@ struct TileLanes {
 };
 
 struct TileMoves {
-  void (*gather)(const Walk& walk, const TileLanes& lanes, const Source& tensor, Row* rows);
-  void (*scatter)(const Walk& walk, const TileLanes& lanes, const Row* rows, const RowNumber* order, std::byte* tensor);
+  void (*gather)(const Walk& walk, const Trellis& block, const TileLanes& lanes, const Source& tensor, Row* rows);
+  void (*scatter)(const Walk& walk, const Trellis& block, const TileLanes& lanes, const Row* rows, const RowNumber* order, std::byte* tensor);
   void (*pick)(const Row* rows, std::span<const RowNumber> numbers, Row* picked);
 };
 

@@ -7,21 +7,26 @@
 
 namespace harrow {
 
-Trellis::Trellis(const ChargeGroup& group, std::span<const Level> levels, std::span<const Charge> totals, Edges kind) {
+Trellis::Trellis(const ChargeGroup& group, std::span<const Level> levels, std::span<const Charge> totals, Edges kind, std::size_t depth) {
   std::vector<Sectors> from(levels.size() + 1, Sectors(1));  // By level: those of it and all later.
   for (std::size_t level = levels.size(); level-- > 0;) {
+    if (levels[level].parts > 1) depth = std::max(depth, level + 1);
     from[level] = combined(group, levels[level].values, from[level + 1]);
   }
   std::vector<Charge> owed;  // By node.
   const auto add_node = [&](Charge charge, std::uint64_t states) {
-    HARROW_CHECK(states <= UINT32_MAX);
     owed.push_back(charge);
     nodes.push_back({.states = static_cast<std::uint32_t>(states)});
     return static_cast<std::uint32_t>(nodes.size() - 1);
   };
   for (const Charge total : totals) add_node(total, count_states(from[0], total));
 
-  for (std::size_t level = 0, node = 0; level < levels.size(); ++level) {
+  for (std::size_t level = 0, node = 0; level < std::min(depth, levels.size()); ++level) {
+    if (levels[level].parts > 1) {
+      cut_ = levels[level];
+      first_cut_node_ = node;
+      end_cut_node_ = nodes.size();
+    }
     hang_detection::tick();
     const Sectors& later = from[level + 1];
     std::vector<std::uint32_t> numbers(later.size());  // Of their nodes. Zero is a root's.
@@ -44,6 +49,23 @@ Trellis::Trellis(const ChargeGroup& group, std::span<const Level> levels, std::s
   }
   nodes.shrink_to_fit();
   edges.shrink_to_fit();
+}
+
+Trellis Trellis::of_part(std::uint64_t part) const {
+  Trellis own = *this;
+  const Hand hand = hand_of(cut_.values, part, cut_.parts);
+  for (std::uint32_t number = end_cut_node_; number-- > 0;) {
+    Node& node = own.nodes[number];
+    std::uint64_t states = 0;
+    for (Edge& edge : std::span(own.edges).subspan(node.first_edge, node.end_edge - node.first_edge)) {
+      edge.offset = states;
+      const std::uint64_t copies = number >= first_cut_node_ ? hand[edge.value] : 1;
+      if (edge.next > 0) states += copies * own.nodes[edge.next].states;
+    }
+    HARROW_CHECK(states <= UINT32_MAX);
+    node.states = states;
+  }
+  return own;
 }
 
 StatesByCharge::StatesByCharge(const ChargeGroup& group, std::span<const Axis> axes) {

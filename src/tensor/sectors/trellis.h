@@ -31,8 +31,11 @@ struct Trellis {
   enum class Edges { kByValue, kAllowed };
 
   Trellis() = default;
-  // The first nodes are the roots, one for each of `totals`.
-  Trellis(const ChargeGroup& group, std::span<const Level> levels, std::span<const Charge> totals, Edges kind);
+  // The first nodes are the roots, one for each of `totals`. Levels from `depth` on may get no edges.
+  Trellis(const ChargeGroup& group, std::span<const Level> levels, std::span<const Charge> totals, Edges kind, std::size_t depth = SIZE_MAX);
+
+  // Of one part, if a level is a cut. Some of its edges may then lead to no entry.
+  Trellis of_part(std::uint64_t part) const;
 
   std::span<const Edge> edges_of(std::uint32_t node) const {
     return {edges.data() + nodes[node].first_edge, edges.data() + nodes[node].end_edge};
@@ -41,6 +44,10 @@ struct Trellis {
 
   std::vector<Node> nodes;
   std::vector<Edge> edges;
+
+ private:
+  Level cut_;
+  std::uint32_t first_cut_node_ = 0, end_cut_node_ = 0;
 };
 
 // The states of some axes of a dense array, by charge and then in row-major order.
@@ -51,10 +58,12 @@ class StatesByCharge {
     std::uint32_t stride = 0;
   };
 
+  StatesByCharge() = default;
   StatesByCharge(const ChargeGroup& group, std::span<const Axis> axes);
 
   const Sectors& sectors() const { return sectors_; }
   // Their offsets in the array.
+  std::span<const std::uint32_t> all() const { return offsets_; }
   std::span<const std::uint32_t> with_charge(Charge charge) const;
 
  private:

@@ -14,4 +14,7 @@ inline constexpr std::size_t kMostFusedValues = 128;
 // One call of the kernel takes groups up to so many rows, which stay in the L1 cache.
 inline constexpr std::uint32_t kRowsAtOnce = 192;
 
+// A long copy shows that it is alive after so many.
+inline constexpr std::uint32_t kElementsPerTick = 1 << 14;
+
 }  // namespace harrow::sectors
