@@ -107,7 +107,7 @@ class Cutter {
       if (end < last && blocks_for(peak_of(end)) <= blocks_for(peak)) continue;
       const Cut cut = cut_of(range, blocks_for(peak));
       const double padded = padding({cut}), turns = rates_.turns(cut.parts) / cut.parts;
-      const double seconds = (padded * work + 2 * rates_.arithmetic(cost_of_dealing(range))) * turns +
+      const double seconds = (padded * work + 2 * rates_.arithmetic(cost_of_dealing(cut))) * turns +
                              exchange_seconds(cut.parts, cut.parts, padded * padded * passes_[end - 1].elements);
       const Choice choice{cut, end, seconds * std::sqrt(padded), work};  // Memory counts too.
       if (choice.waste() < best.waste()) best = choice;
@@ -219,7 +219,10 @@ class Cutter {
       cost.weighted_multiply_adds += share * pass.work + kCostOfState * pass.states;
       planned.phase.table_bytes += 2 * pass.states;
       count_memory(share * peak_of(next_));
+      const auto show = [&](auto act) { Range r = range_of(cut); for (size_t i=0;i<legs_.size();++i) fputc(i>=r.begin&&i<r.end?'X':act(i)?'A':'s', stderr); }; const bool dbg = tune("SY_LOG", 0) == 2 && blocking_.blocks == tune("SY_BLOCKS", 0); // DEBUG
+      if (dbg) { fputs("pass    ", stderr); show([&](size_t i){return next_passes_[i]==next_;}); } // DEBUG
       advance();
+      if (dbg) { fputs(" -> ", stderr); show([&](size_t i){return std::ranges::count(pass.made, legs_[i], &LiveLeg::leg)>0;}); fprintf(stderr, " %zu\n", pass.steps.size()); } // DEBUG
       SectorPassShape& own = shape.passes.emplace_back();
       own.steps.reserve(pass.steps.size());
       own.order.reserve(legs_.size());
@@ -233,21 +236,23 @@ class Cutter {
   std::uint64_t end_phase(const Cut& next) {
     PlannedPhase& planned = phases_.back();
     planned.phase.shape.output_cut = next;
-    planned.piece_elements = round_up(stored({cut_, next}), kGrainElements);
+    // Pieces that lay a power of two apart would all compete for the same places in the cache.
+    planned.piece_elements = round_up(stored({cut_, next}), kGrainElements) | kGrainElements;
     count_copy(1.0 * planned.piece_elements * next.parts, next);
     return planned.piece_elements;
   }
 
   // Of the whole tensor's pieces, beyond a plain copy.
-  double cost_of_dealing(Range range) const {
+  double cost_of_dealing(const Cut& cut) const {
+    const Range range = range_of(cut);
     const double elements = passes_[next_ - 1].elements;
     if (range.end < legs_.size()) return kCostOfCopiedStretch * std::min(elements, states_of({0, range.end}));
-    return kCostOfCopiedStretch * std::min(elements, states_of({0, range.begin})) + kCostOfDealtElement * elements;
+    return kCostOfCopiedStretch * std::min(elements, states_of({0, range.begin}) * (cut.parts + 2));
   }
 
   // Between a block of so many elements and its pieces.
   void count_copy(double elements, const Cut& pieces) {
-    phases_.back().phase.cost.weighted_multiply_adds += kCostOfCopiedRow * rows(elements) + cost_of_dealing(range_of(pieces)) / cut_.parts;
+    phases_.back().phase.cost.weighted_multiply_adds += kCostOfCopiedRow * rows(elements) + cost_of_dealing(pieces) / cut_.parts;
     count_memory(elements);
   }
 

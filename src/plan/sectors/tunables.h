@@ -44,12 +44,12 @@ inline constexpr double kSmallBlockElements = 1 << 13;
 // An exchange has the square of so many pieces.
 inline constexpr std::uint32_t kMostBlocks = 1 << 14;
 // The legs of a cut have at most so many states for each block, or in all if that is more.
-inline constexpr double kCutStatesPerBlock = 16, kCutStates = 1024;
+inline constexpr double kCutStatesPerBlock = 16, kCutStates = 4096;
 
 // The cost model, in the units of tensor/tunables.h: for each row that a step reads or writes, and
 // that a pass moves; for each state of a step in each block, which stands for building the tables and
-// for the lanes that are left over; and for each row, stretch and lone element that is copied to or from a piece.
+// for the lanes that are left over; and for each row and each stretch that is copied to or from a piece.
 inline const double kCostOfStepRow = 5, kCostOfPassRow = 60, kCostOfState = 20;
-inline const double kCostOfCopiedRow = 30, kCostOfCopiedStretch = 25, kCostOfDealtElement = 3;
+inline const double kCostOfCopiedRow = 30, kCostOfCopiedStretch = 15;
 
 }  // namespace harrow::sectors

@@ -6,7 +6,6 @@
 #include "base/error.h"
 #include "base/hang_detection/tick.h"
 #include "tensor/noise.h"
-#include "tensor/sectors/tunables.h"
 
 namespace harrow::sectors {
 
@@ -20,7 +19,7 @@ Magnitude CopyingPass::execute(const PassData& data, Workers& workers) const {
     copy(data, task);
     return Tally{watch.underflowed()};
   });
-  if (direction_ == Direction::kFromBlock) return data.input.parts.front().magnitude;
+  if (!to_block()) return data.input.parts.front().magnitude;
   Magnitude magnitude = data.magnitude;
   if (tally.underflowed) cover_underflow(data.element, data.output, part_elements_, magnitude);
   return magnitude;
@@ -38,6 +37,11 @@ PiecePass::PiecePass(const ChargeTable& charges, const SectorTensor& tensor, con
   HARROW_CHECK(outer_levels_ + cut.legs <= levels.size());
   const std::span legs(std::ranges::find(tensor.legs, cut.first_index, &SectorLeg::index), cut.legs);
   dealt_ = StatesByCharge(group, dense_axes(charges, legs));
+  owners_.reserve(dealt_.all().size());
+  for (const Sector& sector : dealt_.sectors()) {
+    for (std::uint64_t i = 0; i < sector.states; ++i) owners_.push_back(owners_.size() % parts_);
+    std::ranges::sort(std::span(owners_).last(sector.states));  // So that a hand has neighbours.
+  }
   inner_.emplace_back();
   for (const Level& level : std::span(levels).subspan(outer_levels_ + cut.legs)) {
     if (level.parts > 1) inner_cut_ = level;
@@ -52,7 +56,7 @@ PiecePass::PiecePass(const ChargeTable& charges, const SectorTensor& tensor, con
   outer_ = Trellis(group, levels, {&tensor.total, 1}, Trellis::Edges::kAllowed);
 }
 
-std::vector<PiecePass::Slab> PiecePass::slabs_for(const Sectors& inner, unsigned task) const {
+std::vector<Slab> PiecePass::slabs_for(const Sectors& inner, unsigned task) const {
   std::vector<Slab> slabs;
   slabs.reserve(slabs_.size());
   std::vector<std::uint32_t> offsets(dealt_.all().size() + 1);
@@ -66,10 +70,15 @@ std::vector<PiecePass::Slab> PiecePass::slabs_for(const Sectors& inner, unsigned
     }
     std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
     stretches.clear();
-    for (std::uint32_t piece = 0; const std::uint32_t state : dealt_.all()) {
-      const Stretch stretch{piece, offsets[state], offsets[state + 1] - offsets[state]};
-      if (stretch.elements > 0 && first <= piece && piece < end) stretches.push_back(stretch);
-      if (++piece == parts_) piece = 0;
+    for (const std::uint32_t* owner = owners_.data(); const std::uint32_t state : dealt_.all()) {
+      const Stretch stretch{*owner++, offsets[state], offsets[state + 1] - offsets[state]};
+      if (stretch.elements == 0 || stretch.piece < first || stretch.piece >= end) continue;
+      Stretch* const last = stretches.empty() ? nullptr : &stretches.back();
+      if (last && last->piece == stretch.piece && last->offset + last->elements == stretch.offset) {
+        last->elements += stretch.elements;
+      } else {
+        stretches.push_back(stretch);
+      }
     }
     slabs.push_back({stretches, offsets.back()});
   }
@@ -77,7 +86,7 @@ std::vector<PiecePass::Slab> PiecePass::slabs_for(const Sectors& inner, unsigned
 }
 
 Bytes PiecePass::table_bytes() const {
-  return sizeof(*this) + outer_.heap_bytes() + heap_bytes(slabs_) + heap_bytes(inner_) + 2 * dealt_.all().size_bytes();
+  return sizeof(*this) + outer_.heap_bytes() + heap_bytes(slabs_) + heap_bytes(inner_) + 3 * heap_bytes(owners_);
 }
 
 Bytes PiecePass::block_bytes() const {
@@ -91,43 +100,35 @@ Bytes PiecePass::block_bytes() const {
 }
 
 // It goes through the block in order, and so through each piece too.
-template <class T, Direction kDirection>
 class PiecePass::Copier {
  public:
   Copier(const PiecePass& pass, const PassData& data, unsigned task)
-      : outer_levels_(pass.outer_levels_),
+      : size_(size_of(data.element)), copy_(pass.to_block() ? tile_moves(data.element).to_block : tile_moves(data.element).from_block), outer_levels_(pass.outer_levels_),
         outer_(pass.outer_.of_part(data.block)),
-        block_((kToBlock ? data.output : data.input.parts).front().template as<T>()) {
+        block_((pass.to_block() ? data.output : data.input.parts).front().data) {
     Sectors own = pass.inner_cut_.values;
     const Hand hand = hand_of(own, data.block % pass.inner_cut_.parts, pass.inner_cut_.parts);
     for (std::size_t i = 0; i < own.size(); ++i) own[i].states = hand[i];
     std::erase_if(own, [](const Sector& one) { return one.states == 0; });
     slabs_ = pass.slabs_for(combined(pass.group_, own, pass.inner_), task);
 
-    const std::span parts = kToBlock ? data.input.parts : data.output;
+    const std::span parts = pass.to_block() ? data.input.parts : data.output;
     HARROW_CHECK(parts.size() == 1 || parts.size() == pass.parts_);
+    const Bytes piece_bytes = pass.piece_elements_ * size_;
     const auto start = [&](std::size_t i) {
-      return parts.size() == 1 ? parts[0].template as<T>() + i * pass.piece_elements_ : parts[i].template as<T>();
+      return parts.size() == 1 ? parts[0].data + i * piece_bytes : parts[i].data;
     };
     for (std::size_t i = 0; i < pass.parts_; ++i) {
       pieces_.push_back({start(i)});
-      if (kToBlock) pieces_[i].scale = scale_for<Real>(parts[i % parts.size()].magnitude, data.input.exp2);
+      if (pass.to_block()) pieces_[i].scale = scale_for(parts[i % parts.size()].magnitude, data.input.exp2);
     }
     if (outer_.nodes[0].states > 0) visit(0, 0);
-    for (auto [i, end] = pass.pieces_of(task); !kToBlock && i < end; ++i) {
-      std::fill(pieces_[i].next, start(i) + pass.piece_elements_, T());
+    for (auto [i, end] = pass.pieces_of(task); !pass.to_block() && i < end; ++i) {
+      std::fill(pieces_[i].next, start(i) + piece_bytes, std::byte());
     }
   }
 
  private:
-  using Real = RealOf<T>;
-  static constexpr bool kToBlock = kDirection == Direction::kToBlock;
-
-  struct Piece {
-    T* next = nullptr;
-    Scale<Real> scale;
-  };
-
   void visit(std::size_t level, std::uint32_t node) {
     const std::span edges = outer_.edges_of(node);
     if (level == outer_levels_) return copy_slabs(node, 1);
@@ -144,49 +145,21 @@ class PiecePass::Copier {
 
   void copy_slabs(std::uint32_t node, std::uint32_t count) {
     const Slab& slab = slabs_[outer_.edges_of(node).front().value];
-    const std::span stretches(slab.stretches);
-    Piece* const pieces = pieces_.data();
-    for (; count > 0; --count, block_ += slab.elements) {
-      T* const block = block_;
-      if (stretches.size() == slab.elements) {
-        for (const Stretch& one : stretches) copy(pieces[one.piece], block + one.offset, 1);
-        continue;
-      }
-      for (const Stretch& one : stretches) {
-        for (std::uint32_t done = 0; done < one.elements; done += kElementsPerTick) {
-          hang_detection::tick();
-          copy(pieces[one.piece], block + one.offset + done, std::min(kElementsPerTick, one.elements - done));
-        }
-      }
-    }
+    copy_(slab, count, block_, pieces_.data());
+    block_ += count * slab.elements * size_;
   }
 
-  [[gnu::always_inline]] static void copy(Piece& piece, T* __restrict block, std::size_t count) {
-    T* __restrict const own = piece.next;
-    piece.next += count;
-    if constexpr (kToBlock) {
-      const Scale<Real> scale = piece.scale;
-      for (std::size_t i = 0; i < count; ++i) block[i] = own[i] * scale.excess * scale.most;
-    } else {
-      std::memcpy(own, block, count * sizeof(T));
-    }
-  }
-
+  const Bytes size_;
+  decltype(TileMoves::to_block) copy_;
   std::size_t outer_levels_;
   const Trellis outer_;
   std::vector<Slab> slabs_;
-  T* block_;  // Where the next slab begins.
-  std::vector<Piece> pieces_;
+  std::byte* block_;  // Where the next slab begins.
+  std::vector<PieceCursor> pieces_;
 };
 
 void PiecePass::copy(const PassData& data, unsigned task) const {
-  visit_element(data.element, [&]<class T>(T) {
-    if (direction_ == Direction::kToBlock) {
-      Copier<T, Direction::kToBlock>(*this, data, task);
-    } else {
-      Copier<T, Direction::kFromBlock>(*this, data, task);
-    }
-  });
+  Copier(*this, data, task);
 }
 
 DensePass::DensePass(const ChargeTable& charges, const SectorTensor& tensor, std::vector<std::uint32_t> strides,
@@ -198,14 +171,13 @@ DensePass::DensePass(const ChargeTable& charges, const SectorTensor& tensor, std
 void DensePass::copy(const PassData& data, unsigned) const {
   visit_element(data.element, [&]<class T>(T) {
     T* const output = data.output.front().as<T>();
-    const bool to_block = direction_ == Direction::kToBlock;
-    if (!to_block) std::fill_n(output, part_elements_, T());
+    if (!to_block()) std::fill_n(output, part_elements_, T());
     std::uint64_t stored = 0;
     const auto visit = [&](auto& self, std::size_t level, std::uint32_t node, std::uint64_t dense) -> void {
       hang_detection::tick();
       if (level == strides_.size()) {
-        if (to_block) output[stored++] = data.input.at<T>(dense);
-        if (!to_block) output[dense] = data.input.parts.front().as<T>()[stored++];
+        if (to_block()) output[stored++] = data.input.at<T>(dense);
+        if (!to_block()) output[dense] = data.input.parts.front().as<T>()[stored++];
       }
       for (const Trellis::Edge& edge : trellis_.edges_of(node)) {
         self(self, level + 1, edge.next, dense + std::uint64_t{edge.value} * strides_[level]);

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "tensor/passes/pass.h"
-#include "tensor/sectors/trellis.h"
+#include "tensor/sectors/tile_moves.h"
 
 namespace harrow::sectors {
 
@@ -16,6 +16,8 @@ class CopyingPass : public Pass {
  protected:
   // Each of the output's parts has `part_elements`.
   CopyingPass(Direction direction, std::uint64_t part_elements) : direction_(direction), part_elements_(part_elements) {}
+
+  bool to_block() const { return direction_ == Direction::kToBlock; }
 
   const Direction direction_;
   const std::uint64_t part_elements_;
@@ -37,17 +39,6 @@ class PiecePass : public CopyingPass {
   Bytes block_bytes() const;
 
  private:
-  // The elements after one state of the cut legs.
-  struct Stretch {
-    std::uint32_t piece = 0, offset = 0, elements = 0;
-  };
-  // What follows one state of the levels before the cut. That depends only on its charge.
-  struct Slab {
-    std::vector<Stretch> stretches;  // In the order in which they are dealt.
-    std::uint64_t elements = 0;
-  };
-
-  template <class T, Direction kDirection>
   class Copier;
 
   std::pair<std::uint32_t, std::uint32_t> pieces_of(unsigned task) const { return {parts_ * task / threads_, parts_ * (task + 1) / threads_}; }
@@ -61,6 +52,7 @@ class PiecePass : public CopyingPass {
   Trellis outer_;                           // Of those, and then one whose values are the slabs.
   Sectors slabs_;
   StatesByCharge dealt_;  // The states of the cut legs.
+  std::vector<std::uint32_t> owners_;  // The piece of each.
   Sectors inner_;         // Of the levels after them, but for:
   Level inner_cut_{.values = Sectors(1)};
   ChargeGroup group_;

@@ -9,12 +9,12 @@ namespace harrow::sectors {
 inline constexpr std::size_t kMostLegs = 64;
 
 // Neighbouring legs of a tile are walked as one, up to so many values.
-inline constexpr std::size_t kMostFusedValues = 128;
+inline constexpr std::size_t kMostFusedValues = 256;
 
 // One call of the kernel takes groups up to so many rows, which stay in the L1 cache.
 inline constexpr std::uint32_t kRowsAtOnce = 192;
 
 // A long copy shows that it is alive after so many.
-inline constexpr std::uint32_t kElementsPerTick = 1 << 14;
+inline constexpr std::uint32_t kBytesPerTick = 1 << 17;
 
 }  // namespace harrow::sectors
