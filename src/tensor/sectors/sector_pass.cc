@@ -33,12 +33,7 @@ class Worker {
   // The tile whose first lane has that state of the sector.
   void process(std::uint32_t sector, std::uint32_t first) {
     hang_detection::tick();
-    if (next_lanes_->count > 0 && next_lanes_->sector == sector && next_lanes_->digits[0][0].offset == first) {
-      std::swap(lanes_, next_lanes_);
-    } else {
-      find_lanes(sector, first, *lanes_);
-    }
-    list_lines(sector, first + width_);
+    find_lanes(sector, first);
     const Dither dither = dither_.at(sector).at(first);
     weighing_ = weigh_ == Weigh::kAllTiles || (weigh_ == Weigh::kHeavyTiles && weighed_input_ == 0);
     apply_steps(dither);
@@ -53,60 +48,45 @@ class Worker {
       weighed_output += written_.squares;
     }
     // Only a product of normal numbers is sure not to raise the underflow flag.
-    if (written_.squares > 0x1p-1000) written_.squares *= 1.0 * lanes_->count / width_;
+    if (written_.squares > 0x1p-1000) written_.squares *= 1.0 * lanes_.count / width_;
     tally.output.include(written_);
-    moves_.scatter(tables_.output, block_.output, *lanes_, tiles_[operands_.size() % 2],
+    moves_.scatter(tables_.output, block_.output, lanes_, tiles_[operands_.size() % 2],
                    &tables_.output_rows[tables_.output_starts[sector]], data_.output.front().data);
   }
 
   TileTally tally;
 
  private:
-  // Those that this tile will write, and that the next will read.
-  void list_lines(std::uint32_t sector, std::uint32_t next) {
-    const auto room = reinterpret_cast<const std::byte**>(chunk_ + tables_.chunk_rows);
-    WantedLines free{room, room + tables_.tile_rows / 2 * (sizeof(Row) / sizeof(*room))};
-    static const bool off = getenv("SY_NOPF"); if (!off) // DEBUG
-    if (tables_.output_elements * size_of(data_.element) > kCachedBytes) {
-      moves_.list_lines(tables_.output, block_.output, *lanes_, data_.output.front().data, free);
-      if (next < block_.lanes.nodes[sector].states && tables_.input.tile.nodes[sector].states > 0) {
-        find_lanes(sector, next, *next_lanes_);
-        moves_.list_lines(tables_.input, block_.input, *next_lanes_, data_.input.parts.front().data, free);
-      }
-    }
-    wanted_ = {room, free.next};
-  }
-
   // Neighbouring lanes share their first digits, so each search begins at the last lane's edge.
-  void find_lanes(std::uint32_t sector, std::uint32_t first, TileLanes& lanes) const {
+  void find_lanes(std::uint32_t sector, std::uint32_t first) {
     const Trellis& trellis = block_.lanes;
-    lanes.sector = sector;
-    lanes.count = std::min(width_, trellis.nodes[sector].states - first);
+    lanes_.sector = sector;
+    lanes_.count = std::min(width_, trellis.nodes[sector].states - first);
     std::uint32_t nodes[kMostLanes];
     for (std::uint32_t i = 0; i < width_; ++i) {
       nodes[i] = sector;
-      lanes.digits[0][i].offset = first + std::min(i, lanes.count - 1);
+      lanes_.digits[0][i].offset = first + std::min(i, lanes_.count - 1);
     }
     const std::size_t levels = std::max(tables_.input.spectators, tables_.output.spectators);
     for (std::size_t level = 0; level < levels; ++level) {
       const Trellis::Edge* edge = nullptr;
       for (std::uint32_t i = 0, last_node = UINT32_MAX; i < width_; ++i) {
-        TileLanes::Digit& digit = lanes.digits[level][i];
+        TileLanes::Digit& digit = lanes_.digits[level][i];
         const std::span edges = trellis.edges_of(nodes[i]);
         if (std::exchange(last_node, nodes[i]) != nodes[i] || edge->offset > digit.offset) edge = edges.data();
         while (edge != &edges.back() && edge[1].offset <= digit.offset) ++edge;
         const std::uint32_t within = digit.offset - edge->offset, states = trellis.nodes[edge->next].states;
         digit.value = edge->value;
         digit.state = within < states ? 0 : within / states;
-        lanes.digits[level + 1][i].offset = within - digit.state * states;
+        lanes_.digits[level + 1][i].offset = within - digit.state * states;
         nodes[i] = edge->next;
       }
     }
   }
 
   void apply_steps(const Dither& dither) {
-    std::size_t rows = tables_.input.tile.nodes[lanes_->sector].states;
-    if (rows > 0) moves_.gather(tables_.input, block_.input, *lanes_, data_.input, tiles_[0] + 1);
+    std::size_t rows = tables_.input.tile.nodes[lanes_.sector].states;
+    if (rows > 0) moves_.gather(tables_.input, block_.input, lanes_, data_.input, tiles_[0] + 1);
     const double weight = 1;
     if (weigh_ != Weigh::kNoTiles) read_squares_ = simd_.weigh(tiles_[0] + 1, rows, {&weight, 1}).squares;
     for (std::size_t step = 0; step < operands_.size(); ++step) {
@@ -124,7 +104,7 @@ class Worker {
   Row* apply_step(std::size_t index, const Row* input, Row* const output, const Dither& dither) {
     const StepTables& step = tables_.steps[index];
     const PackedOperand& operand = operands_[index];
-    const StepTables::Start start = step.starts[lanes_->sector];
+    const StepTables::Start start = step.starts[lanes_.sector];
     const RowNumber* sources = step.sources.data() + start.source;
     const auto& short_products = tile_moves(operand.type).multiply;
     RowProduct call{.input = chunk_,
@@ -132,7 +112,7 @@ class Worker {
                     .batch_rows = std::span(kConsecutiveRows).first(1),
                     .careful = operand.careful,
                     .dither = dither};
-    for (std::uint32_t number = start.product; number < step.starts[lanes_->sector + 1].product; ++number) {
+    for (std::uint32_t number = start.product; number < step.starts[lanes_.sector + 1].product; ++number) {
       const Product product = step.products[number];
       const Matrix& matrix = step.matrices[product.matrix];
       call.matrix = operand.elements + matrix.first_element * size_of(operand.type);
@@ -146,11 +126,11 @@ class Worker {
         };
         const bool is_short = !weighing_ && !operand.careful && call.inner <= short_products.size();
         if (is_short) {
-          pass_over(short_products[call.inner - 1]({input, sources, call.matrix, call.output, left, matrix.columns.size()}, dither, wanted_));
+          pass_over(short_products[call.inner - 1]({input, sources, call.matrix, call.output, left, matrix.columns.size()}, dither));
           if (left == 0) break;
         }
         const std::size_t groups = std::min(left, matrix.group_rows.size());
-        moves_.pick(input, {sources, groups * call.inner}, chunk_, wanted_);
+        moves_.pick(input, {sources, groups * call.inner}, chunk_);
         if (weighing_) {
           const WeighedRows weighed = simd_.weigh(chunk_, groups, {operand.weights + matrix.first_term, call.inner});
           tally.before[index].squares += weighed.squares;
@@ -180,10 +160,7 @@ class Worker {
   const Dither dither_ = thread_dither();
   std::array<Row*, 2> tiles_;  // Steps write them in turn.
   Row* chunk_;
-  std::array<TileLanes, 2> both_lanes_;
-  TileLanes* lanes_ = both_lanes_.data();
-  TileLanes* next_lanes_ = lanes_ + 1;
-  WantedLines wanted_;
+  TileLanes lanes_;
   Weigh weigh_;
   bool weighing_ = false;
   double weighed_input_ = 0;

@@ -60,15 +60,13 @@ HWY_INLINE bool multiply_groups(const ShortProduct& product, RealOf<T> ratio) {
 }
 
 template <class T, std::size_t kTerms>
-std::size_t multiply_short(const ShortProduct& given, const Dither& dither, WantedLines& wanted) {
+std::size_t multiply_short(const ShortProduct& given, const Dither& dither) {
   const summation::Lopsidedness lopsided(dither);
   const RealOf<T> ratio = lopsided.matters<T>(kTerms) ? lopsided.ratio : 0;
-  // Copies, so that the compiler knows that no store changes them.
+  // A copy, so that the compiler knows that no store changes it.
   ShortProduct left = given;
-  WantedLines lines = wanted;
   const auto take = [&]<std::size_t kGroups>() __attribute__((always_inline)) {
     while (left.groups >= kGroups && multiply_groups<T, kTerms, kGroups>(left, ratio)) {
-      request<kGroups * kTerms>(lines);
       left.groups -= kGroups;
       left.sources += kGroups * kTerms;
       left.output += kGroups * left.columns;
@@ -77,7 +75,6 @@ std::size_t multiply_short(const ShortProduct& given, const Dither& dither, Want
   constexpr std::size_t kAtOnce = std::min<std::size_t>((kRowVectors == 1 ? 24 : 12) / kTerms, 4);
   if constexpr (kAtOnce > 1) take.template operator()<kAtOnce>();
   take.template operator()<1>();
-  wanted = lines;
   return given.groups - left.groups;
 }
 

@@ -65,8 +65,8 @@ struct PassTables {
 
   Bytes heap_bytes() const;
   Bytes block_bytes() const { return lanes.heap_bytes() + input.tensor.heap_bytes() + output.tensor.heap_bytes(); }
-  // Two tiles, a chunk, and a list of cache lines.
-  std::uint64_t thread_rows() const { return 2 * tile_rows + chunk_rows + tile_rows / 2; }
+  // Two tiles and a chunk.
+  std::uint64_t thread_rows() const { return 2 * tile_rows + chunk_rows; }
 
   std::size_t spectators = 0;  // Levels.
   std::size_t sectors = 0;     // Of the spectators, the largest first. They are the roots of:

@@ -20,33 +20,22 @@ namespace {
 #include "tensor/simd/summation.inc"
 #include "tensor/simd/vector.inc"
 
-template <std::ptrdiff_t kCount>
-HWY_INLINE void request(WantedLines& lines) {
-  if (lines.end - lines.next < kCount) return;
-  constexpr int kIntoL2 = 2;
-#pragma GCC unroll 16
-  for (std::ptrdiff_t i = 0; i < kCount; ++i) __builtin_prefetch(*lines.next++, 0, kIntoL2);
-}
-
 #include "tensor/sectors/short_product.inc"
-
-enum class Task { kGather, kScatter, kList };
 
 // Walks the allowed states of the active levels in order, and follows each lane through the tensor's
 // trellis meanwhile. At the end either some rows are neighbours in the tensor, and are transposed, or
 // the lanes may be.
-template <class T, Task kTask>
+template <class T, bool kGather>
 class Walker {
  public:
-  Walker(const Walk& walk, const Trellis& block, const TileLanes& lanes, std::byte* tensor, Row* rows, const RowNumber* order, Scale<RealOf<T>> scale, WantedLines* room = nullptr)
-      : walk_(walk), block_(block), lanes_(lanes), tensor_(tensor), rows_(rows), order_(order), scale_(scale), room_(room) {
+  Walker(const Walk& walk, const Trellis& block, const TileLanes& lanes, std::byte* tensor, Row* rows, const RowNumber* order, Scale<RealOf<T>> scale)
+      : walk_(walk), block_(block), lanes_(lanes), tensor_(tensor), rows_(rows), order_(order), scale_(scale) {
     Places start{};
     for (std::size_t i = 0; i < kLanes; ++i) start.offsets[i] = lanes.digits[walk.spectators][i].offset;
     visit(0, lanes.sector, start);
   }
 
  private:
-  static constexpr bool kGather = kTask == Task::kGather;
   static constexpr std::size_t kLanes = lanes_of(kTypeOf<T>);
 
   struct Places {
@@ -79,13 +68,8 @@ class Walker {
   HWY_INLINE Ends take_rows(std::size_t count) {
     const Ends ends{tensor_, rows_, order_, scale_};
     if (kGather) rows_ += count;
-    if (kTask == Task::kScatter) order_ += count;
+    if (!kGather) order_ += count;
     return ends;
-  }
-
-  // Null if the list is too full.
-  HWY_INLINE const std::byte** room_for(std::ptrdiff_t lines) {
-    return room_->end - room_->next < lines ? nullptr : std::exchange(room_->next, room_->next + lines);
   }
 
   HWY_INLINE const Trellis::Edge* edges_of(std::uint32_t node) const {
@@ -130,38 +114,23 @@ class Walker {
   template <std::size_t kBytes = sizeof(Row)>
   HWY_INLINE void move_lanes(const Ends& ends, std::span<const Trellis::Edge> values, const Trellis::Edge* edges,
                              std::size_t start, std::size_t lane, std::size_t lanes) {
-    if constexpr (kBytes > sizeof(T) && kTask != Task::kList) {
+    if constexpr (kBytes > sizeof(T)) {
       if (lanes * sizeof(T) < kBytes) return move_lanes<kBytes / 2>(ends, values, edges, start, lane, lanes);
     }
-    const std::byte** listed = kTask == Task::kList ? room_for(values.size()) : nullptr;
-    if (kTask == Task::kList && !listed) return;
     const std::size_t beyond = lanes * sizeof(T) - kBytes;
     for (std::size_t row = 0; row < values.size(); ++row) {
       std::byte* const stored = ends.in_tensor(start + edges[values[row].value].offset);
-      if (kTask == Task::kList) {
-        listed[row] = stored + lanes * sizeof(T) - 1;  // The tile before had the line in which it begins.
-        continue;
-      }
+      constexpr int kIntoL2 = 2;
+      if (kBytes == sizeof(Row)) __builtin_prefetch(stored + 2 * sizeof(Row) - 1, 0, kIntoL2);  // For the next tile.
       std::byte* const buffer = ends.in_tile(row, lane);
       ends.template move<kBytes>(stored, buffer);
       if (kBytes > sizeof(T) && kBytes < sizeof(Row)) ends.template move<kBytes>(stored + beyond, buffer + beyond);
     }
   }
 
-  HWY_INLINE void list_stretch(std::size_t rows, const Places& places) {
-    const std::size_t lines = divide_up(rows - 1, kLanes) + 1;
-    const std::byte** listed = room_for(kLanes * lines);
-    const std::byte* const tensor = tensor_;
-    for (std::size_t line = 0; listed && line < lines; ++line) {
-      const std::size_t row = std::min(line * kLanes, rows - 1);
-      for (const std::size_t start : places.offsets) *listed++ = tensor + (start + row) * sizeof(T);
-    }
-  }
-
   // The last square may overlap the one before.
   template <std::size_t kSide = kVectorBytes / sizeof(T)>
   HWY_INLINE void move_stretch(std::size_t rows, const Places& places) {
-    if (kTask == Task::kList) return list_stretch(rows, places);
     if constexpr (kSide > 1) {
       if (rows < kSide) return move_stretch<kSide / 2>(rows, places);
     }
@@ -192,22 +161,20 @@ class Walker {
   Row* rows_;
   const RowNumber* order_;
   Scale<RealOf<T>> scale_;
-  WantedLines* room_;
 };
 
 template <class T>
 void gather(const Walk& walk, const Trellis& block, const TileLanes& lanes, const Source& tensor, Row* rows) {
   const Part& part = tensor.parts.front();
-  Walker<T, Task::kGather>(walk, block, lanes, part.data, rows, nullptr, scale_for<RealOf<T>>(part.magnitude, tensor.exp2));
+  Walker<T, true>(walk, block, lanes, part.data, rows, nullptr, scale_for<RealOf<T>>(part.magnitude, tensor.exp2));
 }
 
 template <class T>
 void scatter(const Walk& walk, const Trellis& block, const TileLanes& lanes, const Row* rows, const RowNumber* order, std::byte* tensor) {
-  Walker<T, Task::kScatter>(walk, block, lanes, tensor, const_cast<Row*>(rows), order, {});
+  Walker<T, false>(walk, block, lanes, tensor, const_cast<Row*>(rows), order, {});
 }
 
-void pick(const Row* rows, std::span<const RowNumber> numbers, Row* picked, WantedLines& wanted) {
-  WantedLines lines = wanted;
+void pick(const Row* rows, std::span<const RowNumber> numbers, Row* picked) {
 #pragma GCC unroll 4
   for (const RowNumber number : numbers) {
 #pragma GCC unroll 4
@@ -215,14 +182,7 @@ void pick(const Row* rows, std::span<const RowNumber> numbers, Row* picked, Want
       store(load<Vector<double>>(rows[number].bytes + done), picked->bytes + done);
     }
     ++picked;
-    request<1>(lines);
   }
-  wanted = lines;
-}
-
-template <class T>
-void list_lines(const Walk& walk, const Trellis& block, const TileLanes& lanes, std::byte* tensor, WantedLines& room) {
-  Walker<T, Task::kList>(walk, block, lanes, tensor, nullptr, nullptr, {}, &room);
 }
 
 // The last vector may overlap the one before.
@@ -260,7 +220,7 @@ void copy_slabs(const Slab& slab, std::uint32_t count, std::byte* block, PieceCu
 }
 
 template <class T>
-const TileMoves kMoves{gather<T>, scatter<T>, pick, list_lines<T>, copy_slabs<T, true>, copy_slabs<T, false>, list_short_products<T>(std::make_index_sequence<kPlainTerms>())};
+const TileMoves kMoves{gather<T>, scatter<T>, pick, copy_slabs<T, true>, copy_slabs<T, false>, list_short_products<T>(std::make_index_sequence<kPlainTerms>())};
 
 }  // namespace
 

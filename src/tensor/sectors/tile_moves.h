@@ -35,12 +35,6 @@ struct PieceCursor {
   Scale<> scale;  // Applied on the way to the block.
 };
 
-// Cache lines that will soon be needed, and are requested a few at a time during the arithmetic.
-struct WantedLines {
-  const std::byte** next = nullptr;
-  const std::byte** end = nullptr;
-};
-
 // output[g][c] = the sum over k of rows[sources[g][k]] * matrix[c][k].
 struct ShortProduct {
   const Row* rows = nullptr;
@@ -53,15 +47,13 @@ struct ShortProduct {
 struct TileMoves {
   void (*gather)(const Walk& walk, const Trellis& block, const TileLanes& lanes, const Source& tensor, Row* rows);
   void (*scatter)(const Walk& walk, const Trellis& block, const TileLanes& lanes, const Row* rows, const RowNumber* order, std::byte* tensor);
-  void (*pick)(const Row* rows, std::span<const RowNumber> numbers, Row* picked, WantedLines& wanted);
-  // Lists where the tile lies in the tensor, as far as `room` goes.
-  void (*list_lines)(const Walk& walk, const Trellis& block, const TileLanes& lanes, std::byte* tensor, WantedLines& room);
+  void (*pick)(const Row* rows, std::span<const RowNumber> numbers, Row* picked);
   // These copy `count` slabs that follow each other.
   void (*to_block)(const Slab& slab, std::uint32_t count, std::byte* block, PieceCursor* pieces);
   void (*from_block)(const Slab& slab, std::uint32_t count, std::byte* block, PieceCursor* pieces);
   // By the number of terms, from 1. Each stops before a group that may need care, and returns how
   // many it has done.
-  std::array<std::size_t (*)(const ShortProduct&, const Dither&, WantedLines&), kPlainTerms> multiply;
+  std::array<std::size_t (*)(const ShortProduct&, const Dither&), kPlainTerms> multiply;
 };
 
 const TileMoves& tile_moves(ElementType type);
