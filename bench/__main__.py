@@ -60,6 +60,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--whole-tensors", action="store_true", help="split no gate, and merge no norm"
     )
+    # For comparisons: a symmetric workload is then many times slower
+    # (journal/decisions/sector-tiles.md).
+    parser.add_argument("--no-symmetry", action="store_true", help="submit with symmetry=False")
     parser.add_argument("--timeout", type=float, default=7200, help="seconds for all the jobs")
     parser.add_argument("--jobs-file", type=Path, help="write each job's figures here, as JSON")
     parser.add_argument("--limit", type=float, help="the cluster's zgemm limit in GFlop/s")
@@ -170,6 +173,7 @@ def main() -> int:
         "at_once": arguments.at_once,
         "times": arguments.times,
         "whole_tensors": arguments.whole_tensors,
+        "no_symmetry": arguments.no_symmetry,
         "tcp_only": arguments.tcp_only,
         "nodes": len(nodes),
         "cap_bytes": max(node.memory for node in nodes),

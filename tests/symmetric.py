@@ -67,7 +67,9 @@ def peps_norm(width, length, bond, physical, modulus=2**30, dtype=float):
         bonds += [("h", row, c) for c in (column - 1, column) if 0 <= c < width - 1]
         sums = functools.reduce(np.add.outer, [*map(shuffled, bonds), physical]) % modulus
         totals, counts = np.unique(sums, return_counts=True)
-        ket = rng.normal(size=sums.shape) + (1j * rng.normal(size=sums.shape) if dtype is complex else 0)
+        ket = rng.normal(size=sums.shape) + (
+            1j * rng.normal(size=sums.shape) if dtype is complex else 0
+        )
         ket *= sums == totals[counts.argmax()]
         ket *= len(bond) ** (len(bonds) / 4) / np.linalg.norm(ket)
         for layer, array in enumerate([ket, ket.conj()]):

@@ -39,14 +39,16 @@ std::vector<Sector> values_of(const Basis& basis) {
   return values;
 }
 
-Sectors combined(const ChargeGroup& group, std::span<const Sector> first, std::span<const Sector> second) {
+Sectors combined(const ChargeGroup& group, std::span<const Sector> first,
+                 std::span<const Sector> second) {
   Sectors sectors;
   sectors.reserve(2 * (first.size() + second.size()));
   for (const Sector& one : first) {
     for (const Sector& other : second) {
       const Charge charge = group.add(one.charge, other.charge);
       auto place = std::ranges::lower_bound(sectors, charge, {}, &Sector::charge);
-      if (place == sectors.end() || place->charge != charge) place = sectors.insert(place, {charge, 0});
+      if (place == sectors.end() || place->charge != charge)
+        place = sectors.insert(place, {charge, 0});
       place->states += one.states * other.states;
     }
   }
@@ -63,7 +65,8 @@ std::uint64_t count_states(const Sectors& sectors, Charge charge) {
   return sector ? sector->states : 0;
 }
 
-std::uint64_t count_pairs(const ChargeGroup& group, const Sectors& first, const Sectors& second, Charge total) {
+std::uint64_t count_pairs(const ChargeGroup& group, const Sectors& first, const Sectors& second,
+                          Charge total) {
   std::uint64_t pairs = 0;
   for (const Sector& one : first) {
     pairs += one.states * count_states(second, group.subtract(total, one.charge));

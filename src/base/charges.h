@@ -79,13 +79,15 @@ using Sectors = std::vector<Sector>;
 std::vector<Sector> values_of(const Basis& basis);
 
 // Those of the pairs of a state from each side.
-Sectors combined(const ChargeGroup& group, std::span<const Sector> first, std::span<const Sector> second);
+Sectors combined(const ChargeGroup& group, std::span<const Sector> first,
+                 std::span<const Sector> second);
 
 // Null if no state has that charge.
 const Sector* find_sector(const Sectors& sectors, Charge charge);
 std::uint64_t count_states(const Sectors& sectors, Charge charge);
 
 // The pairs of a state from each side whose charges add up to `total`.
-std::uint64_t count_pairs(const ChargeGroup& group, const Sectors& first, const Sectors& second, Charge total);
+std::uint64_t count_pairs(const ChargeGroup& group, const Sectors& first, const Sectors& second,
+                          Charge total);
 
 }  // namespace harrow

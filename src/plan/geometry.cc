@@ -17,7 +17,8 @@ std::vector<std::uint64_t> strides_in(const Modes& modes, const Modes& layout) {
   return strides;
 }
 
-std::vector<std::pair<IndexId, std::uint32_t>> index_strides(const Modes& layout, std::span<const ModeOrigin> origins) {
+std::vector<std::pair<IndexId, std::uint32_t>> index_strides(const Modes& layout,
+                                                             std::span<const ModeOrigin> origins) {
   std::vector<std::pair<IndexId, std::uint32_t>> strides;
   std::uint64_t stride = volume(layout);
   for (const Mode mode : layout) {
@@ -27,7 +28,8 @@ std::vector<std::pair<IndexId, std::uint32_t>> index_strides(const Modes& layout
   return strides;
 }
 
-std::vector<std::uint32_t> strides_of(const SectorLegs& legs, const Modes& layout, std::span<const ModeOrigin> origins) {
+std::vector<std::uint32_t> strides_of(const SectorLegs& legs, const Modes& layout,
+                                      std::span<const ModeOrigin> origins) {
   std::vector<std::uint32_t> strides(legs.size());
   for (const auto& [index, stride] : index_strides(layout, origins)) {
     strides.at(std::ranges::find(legs, index, &SectorLeg::index) - legs.begin()) = stride;

@@ -16,8 +16,10 @@ namespace harrow {
 std::vector<std::uint64_t> strides_in(const Modes& modes, const Modes& layout);
 
 // The stride of each index in a layout that has its modes together.
-std::vector<std::pair<IndexId, std::uint32_t>> index_strides(const Modes& layout, std::span<const ModeOrigin> origins);
-std::vector<std::uint32_t> strides_of(const SectorLegs& legs, const Modes& layout, std::span<const ModeOrigin> origins);
+std::vector<std::pair<IndexId, std::uint32_t>> index_strides(const Modes& layout,
+                                                             std::span<const ModeOrigin> origins);
+std::vector<std::uint32_t> strides_of(const SectorLegs& legs, const Modes& layout,
+                                      std::span<const ModeOrigin> origins);
 
 // Takes a row-major number over some modes to the sum of each digit times that mode's stride.
 class Projection {

@@ -169,7 +169,8 @@ Bytes heap_bytes(const Phase& phase) {
 }
 
 Bytes heap_bytes(const SectorPhase& phase) {
-  Bytes bytes = 2 * sizeof phase + heap_bytes(phase.shape.input.legs) + heap_bytes(phase.shape.passes);
+  Bytes bytes =
+      2 * sizeof phase + heap_bytes(phase.shape.input.legs) + heap_bytes(phase.shape.passes);
   for (const SectorPassShape& pass : phase.shape.passes) {
     bytes += heap_bytes(pass.steps) + heap_bytes(pass.order);
     for (const SectorStep& step : pass.steps) bytes += heap_bytes(step.operand);

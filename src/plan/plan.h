@@ -54,8 +54,8 @@ struct PlanOptions {
   std::vector<Indices> environments;  // If they are wanted: see Program::environments.
   std::vector<std::uint32_t> outer_products;  // Leaves: see backward/factoring.h.
   Bytes snapshot_disk = 0;                    // What snapshots may take of each member's disk.
-  std::optional<Symmetry> symmetry;  // That the values have. The plan may use it,
-  bool insists_on_symmetry = false;  // or does so wherever it can, even at a loss.
+  std::optional<Symmetry> symmetry;           // That the values have. The plan may use it,
+  bool insists_on_symmetry = false;           // or does so wherever it can, even at a loss.
 };
 
 struct SliceRange {

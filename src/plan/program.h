@@ -153,7 +153,8 @@ struct Operation {
 };
 
 // What a Phase does if its running tensor is symmetric, and stores only its allowed entries. The
-// modes of such a value stand for no index: they only count its blocks, its pieces and their elements.
+// modes of such a value stand for no index: they only count its blocks, its pieces and their
+// elements.
 struct SectorPhase {
   SectorRunShape shape;
   RunCost cost;                       // Of a block, on one thread.

@@ -18,7 +18,8 @@ void give_threads(Program& program, unsigned threads, RunCosts& runs) {
     if (auto* phase = std::get_if<Phase>(&operation.action)) {
       const std::uint64_t blocks = std::max<std::uint64_t>(volume(phase->block_modes), 2);
       phase->blocks_at_once = std::min<std::uint64_t>(threads, blocks);
-      if (program.sectors_of(phase->result) && volume(phase->block_modes) < threads) phase->blocks_at_once = 1;
+      if (program.sectors_of(phase->result) && volume(phase->block_modes) < threads)
+        phase->blocks_at_once = 1;
     }
   }
   program.workspace_elements = needed_workspace(program, runs);

@@ -149,7 +149,8 @@ void Run::execute(std::span<const Part> input, std::span<const Part> operands,
         .magnitude = whole,
         .operands = entry.operands == 0 ? std::span(&ones, 1) : operands.first(entry.operands),
         .output = target,
-        .scratch = scratch, .block = block};
+        .scratch = scratch,
+        .block = block};
     const Magnitude result = entry.pass->execute(data, workers);
     for (Part& part : target) part.magnitude = result;
     input = target;

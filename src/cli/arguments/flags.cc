@@ -70,8 +70,14 @@ void add_plan_request(CLI::App& flags, PlanRequest& request) {
   add_positive(flags, "--gang-size", request.gang_size, "Give each slice this many nodes");
   flags.add_flag("--environments", request.environments,
                  "Also give the value's derivative by every tensor");
-  flags.add_flag_callback("--symmetry", [&request] { request.symmetry = true; }, "Use a symmetry of the values even if that seems slower");
-  flags.add_flag_callback("--no-symmetry", [&request] { request.symmetry = false; }, "Look for no symmetry in the values")->excludes("--symmetry");
+  flags.add_flag_callback(
+      "--symmetry", [&request] { request.symmetry = true; },
+      "Use a symmetry of the values even if that seems slower");
+  flags
+      .add_flag_callback(
+          "--no-symmetry", [&request] { request.symmetry = false; },
+          "Look for no symmetry in the values")
+      ->excludes("--symmetry");
   flags.add_option("--planning-seconds", request.planning_seconds, "The planner's budget");
   flags.add_option("--seed", request.seed, "The planner's seed");
   flags.add_option_function<std::string>("--objective", set_objective, "What plans are ranked by")

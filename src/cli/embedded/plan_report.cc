@@ -136,8 +136,12 @@ std::string time_and_nodes_text(const Plan& plan, Seconds planning_time) {
 std::string symmetry_text(const Plan& plan) {
   if (plan.program.sector_phases.empty()) return "";
   const Prediction& predicted = plan.prediction;
-  return line("symmetry", fmt::format("{}; dense tensors would take {:.3g} times the flops, and be {:.3g} times as large",
-     plan.program.charges.group.name(), predicted.dense_flops / predicted.flops, std::exp2(predicted.dense_width - predicted.width)));
+  return line(
+      "symmetry",
+      fmt::format(
+          "{}; dense tensors would take {:.3g} times the flops, and be {:.3g} times as large",
+          plan.program.charges.group.name(), predicted.dense_flops / predicted.flops,
+          std::exp2(predicted.dense_width - predicted.width)));
 }
 
 std::string work_text(const Plan& plan, const Network& network) {
@@ -229,7 +233,9 @@ std::string PlanReport::json() const {
   const MemoryBound bound = reported_bound(plan, plan.gang_size);
   const std::optional<std::string> warning = warning_of(*this);
   return to_text({{"form", form_of(plan, network).key},
-                  {"symmetry", plan.program.sector_phases.empty() ? nlohmann::json() : nlohmann::json(plan.program.charges.group.name())},
+                  {"symmetry", plan.program.sector_phases.empty()
+                                   ? nlohmann::json()
+                                   : nlohmann::json(plan.program.charges.group.name())},
                   {"ssa_path", path_over(network, plan)},
                   {"sliced_indices", sliced_labels(plan, network)},
                   {"slices", plan.slices},

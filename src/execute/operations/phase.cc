@@ -27,7 +27,8 @@ RunCost cost_of(const Program& program, const Phase& phase, const RunShape& shap
 Run compile(const Program& program, const Phase& phase, const RunShape& shape) {
   const unsigned threads = program.threads_per_run(phase);
   const SectorPhase* sectors = program.sectors_of(phase.result);
-  return sectors ? sector_run(program.charges, sectors->shape, shape, threads).run : Run(shape, threads);
+  return sectors ? sector_run(program.charges, sectors->shape, shape, threads).run
+                 : Run(shape, threads);
 }
 
 }  // namespace
@@ -38,8 +39,7 @@ CompiledPhase::CompiledPhase(Context& context, const Phase& phase)
 
 // Runs are compiled for the plan's threads, since that is what the workspace was sized for.
 CompiledPhase::CompiledPhase(Context& context, const Phase& phase, const RunShape& shape)
-    : CompiledPhase(context, phase, shape,
-                    cost_of(context.program, phase, shape)) {}
+    : CompiledPhase(context, phase, shape, cost_of(context.program, phase, shape)) {}
 
 CompiledPhase::CompiledPhase(Context& context, const Phase& phase, const RunShape& shape,
                              const RunCost& cost)

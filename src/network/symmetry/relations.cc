@@ -112,7 +112,8 @@ void Relations::reduce(const Sum& sum) {
   }
   Sum definition;
   for (const Term& term : sum) {
-    if (term.unknown != pivot.unknown) definition.push_back({term.unknown, -(term.times / pivot.times)});
+    if (term.unknown != pivot.unknown)
+      definition.push_back({term.unknown, -(term.times / pivot.times)});
   }
   if (std::abs(pivot.times) == 1) return define(pivot.unknown, definition);
   definition.push_back({add_unknowns(1), 1});

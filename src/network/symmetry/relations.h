@@ -1,10 +1,10 @@
 // Solves sparse linear equations over any abelian group at once, as they arrive.
 //
 // Each unknown is either *defined*, as an integer combination of others, or a *generator*, which
-// has an order n (n times it is 0) or is free. An equation is first written in generators. If one of
-// them then has the coefficient 1, it becomes defined. Otherwise Euclid's algorithm changes the
-// generators until that is so, or until just one is left, which then has an order. So the generators
-// always give the group as a product of cyclic ones, as Smith's normal form would.
+// has an order n (n times it is 0) or is free. An equation is first written in generators. If one
+// of them then has the coefficient 1, it becomes defined. Otherwise Euclid's algorithm changes the
+// generators until that is so, or until just one is left, which then has an order. So the
+// generators always give the group as a product of cyclic ones, as Smith's normal form would.
 #pragma once
 
 #include <boost/container/small_vector.hpp>

@@ -23,7 +23,8 @@ using Values = std::span<const std::uint32_t>;
 Indices indices_of(const Network& network, TensorId tensor) {
   Indices indices;
   for (const IndexId index : network.inputs[tensor]) {
-    if (network.sizes[index] > 1 && std::ranges::count(indices, index) == 0) indices.push_back(index);
+    if (network.sizes[index] > 1 && std::ranges::count(indices, index) == 0)
+      indices.push_back(index);
   }
   return indices;
 }
@@ -59,7 +60,8 @@ void for_each_nonzero(const Network& network, LeafReader& leaves, TensorId tenso
 std::vector<TensorId> sample_of_junctions(const Network& network, std::size_t most) {
   std::vector<TensorId> all, sample;
   for (TensorId tensor = 0; tensor < network.inputs.size(); ++tensor) {
-    if (network.inputs[tensor].size() > 2 && indices_of(network, tensor).size() > 2) all.push_back(tensor);
+    if (network.inputs[tensor].size() > 2 && indices_of(network, tensor).size() > 2)
+      all.push_back(tensor);
   }
   if (all.size() <= most) return all;
   constexpr std::uint64_t kLargePrime = 2654435761;  // An even spacing could follow a lattice's.
@@ -73,7 +75,8 @@ bool has_many_zeros(const Network& network, LeafReader& leaves) {
   const std::size_t sparse = std::ranges::count_if(sample, [&](TensorId tensor) {
     double nonzero = 0;
     for_each_nonzero(network, leaves, tensor, [&](Values) { ++nonzero; });
-    return nonzero <= (1 - kLeastShareOfZeros) * count_elements(network, indices_of(network, tensor));
+    return nonzero <=
+           (1 - kLeastShareOfZeros) * count_elements(network, indices_of(network, tensor));
   });
   return sparse > 0 && 2 * sparse >= sample.size();
 }
@@ -110,7 +113,8 @@ class Equations {
     }
     std::vector<Term> generators = relations_.generators();
     std::erase_if(generators, [](Term one) { return one.times >= std::int32_t{ChargeGroup::kU1}; });
-    std::ranges::stable_sort(generators, std::greater(), [&](Term one) { return reach[one.unknown].first; });
+    std::ranges::stable_sort(generators, std::greater(),
+                             [&](Term one) { return reach[one.unknown].first; });
     generators.resize(std::min(generators.size(), kWeighedGenerators));
     return generators;
   }
@@ -119,14 +123,17 @@ class Equations {
   Symmetry solution(std::span<const Term> generators, std::span<const TensorId> tensors) {
     Symmetry found;
     std::vector<std::uint32_t>& orders = found.charges.group.orders;
-    for (const Term& one : generators) orders.push_back(one.times == 0 ? ChargeGroup::kU1 : one.times);
+    for (const Term& one : generators)
+      orders.push_back(one.times == 0 ? ChargeGroup::kU1 : one.times);
     const auto charge_of = [&](Term unknown) {
       Charge charge = 0;
       for (const Term& term : relations_.in_generators({unknown})) {
-        const std::size_t factor = std::ranges::find(generators, term.unknown, &Term::unknown) - generators.begin();
+        const std::size_t factor =
+            std::ranges::find(generators, term.unknown, &Term::unknown) - generators.begin();
         if (factor == generators.size()) continue;
         const std::int64_t order = orders[factor];
-        charge |= static_cast<Charge>((term.times % order + order) % order) << factor * ChargeGroup::kBits;
+        charge |= static_cast<Charge>((term.times % order + order) % order)
+                  << factor * ChargeGroup::kBits;
       }
       return charge;
     };
@@ -137,7 +144,8 @@ class Equations {
       own.axes.reserve(tensors_[tensor].ends.size());
       for (const End& end : tensors_[tensor].ends) {
         Basis basis(network_.sizes[end.index]);
-        for (std::uint32_t value = 1; value < basis.size(); ++value) basis[value] = charge_of(end.term(value));
+        for (std::uint32_t value = 1; value < basis.size(); ++value)
+          basis[value] = charge_of(end.term(value));
         own.axes.emplace_back(end.index, numbering.id_of(basis));
       }
       found.tensors.push_back(std::move(own));
@@ -190,7 +198,8 @@ class Equations {
     const Unknown sum = bond.so_far ? relations_.add_unknowns(count) : own;
     for (std::uint32_t i = 0; i < count; ++i) {
       if (is_last) relations_.require_zero({Term{own + i, 1}});
-      if (bond.so_far) relations_.require_zero({{own + i, 1}, {*bond.so_far + i, 1}, {sum + i, -1}});
+      if (bond.so_far)
+        relations_.require_zero({{own + i, 1}, {*bond.so_far + i, 1}, {sum + i, -1}});
     }
     bond.so_far = sum;
     return {index, own};
@@ -268,7 +277,8 @@ void check(const Symmetry& found, const Network& network, LeafReader& leaves) {
     for_each_nonzero(network, leaves, number, [&](Values values) {
       Charge charge = 0;
       for (std::size_t i = 0; i < values.size(); ++i) {
-        charge = found.charges.group.add(charge, found.charges.bases[tensor.axes[i].second][values[i]]);
+        charge =
+            found.charges.group.add(charge, found.charges.bases[tensor.axes[i].second][values[i]]);
       }
       HARROW_CHECK(charge == tensor.total);
     });

@@ -1,10 +1,10 @@
 // Finds the abelian symmetry of a network from the exact zeros of its tensors.
 //
 // A symmetry gives each value of each index a charge on each tensor that has the index. A value's
-// charges add up to zero over those tensors, unless the index is open. And in every nonzero entry of
-// a tensor, the charges of its values add up to that tensor's *total*. Those are linear equations
-// (relations.h). Nothing is assumed about the order of an index's values, and an entry that is
-// merely tiny counts like any other.
+// charges add up to zero over those tensors, unless the index is open. And in every nonzero entry
+// of a tensor, the charges of its values add up to that tensor's *total*. Those are linear
+// equations (relations.h). Nothing is assumed about the order of an index's values, and an entry
+// that is merely tiny counts like any other.
 #pragma once
 
 #include <optional>

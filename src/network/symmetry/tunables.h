@@ -9,15 +9,16 @@ namespace harrow::symmetry {
 inline constexpr std::size_t kSampledTensors = 32;
 inline constexpr double kLeastShareOfZeros = 0.25;
 
-// The search gives up beyond these: the entries of the network, and of one tensor; the terms that it
-// handles for each entry; and those that it keeps for each tensor.
+// The search gives up beyond these: the entries of the network, and of one tensor; the terms that
+// it handles for each entry; and those that it keeps for each tensor.
 inline constexpr double kMostEntries = 1 << 28, kMostEntriesOfTensor = 1 << 20;
 inline constexpr std::int64_t kWorkPerEntry = 64, kLeastWork = 1 << 22;
 inline constexpr std::int64_t kTermsPerTensor = 32, kLeastTerms = 1 << 16;
 
 // Of so many generators, those on the most tensors are weighed.
 inline constexpr std::size_t kWeighedGenerators = 12;
-// Their gain is estimated on so many tensors, as the mean log2 of the factor by which they thin one.
+// Their gain is estimated on so many tensors, as the mean log2 of the factor by which they thin
+// one.
 inline constexpr std::size_t kWeighedTensors = 128;
 inline constexpr double kLeastGainBits = 0.2;
 

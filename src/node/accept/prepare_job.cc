@@ -44,9 +44,12 @@ Plan find_plan(const Network& network, PlanRequest request, const Planning& plan
 }
 
 // Sectors serve neither slices nor environments.
-PlanRequest with_symmetry(PlanRequest request, const Network& network, const std::optional<LeafFile>& leaf_file) {
-  const bool sliced = !request.sliced_indices.empty() || request.min_slices > 1 || request.max_width;
-  if (leaf_file && request.symmetry != false && !sliced && !request.environments && !request.found_symmetry) {
+PlanRequest with_symmetry(PlanRequest request, const Network& network,
+                          const std::optional<LeafFile>& leaf_file) {
+  const bool sliced =
+      !request.sliced_indices.empty() || request.min_slices > 1 || request.max_width;
+  if (leaf_file && request.symmetry != false && !sliced && !request.environments &&
+      !request.found_symmetry) {
     request.found_symmetry = find_symmetry(network, *leaf_file);
   }
   return request;
@@ -78,7 +81,8 @@ Plan plan_as_given(const Network& network, const std::optional<LeafFile>& leaf_f
   const auto checks_for = [&](const Plan& plan) {
     return choose_checks(plan, leaf_file, submission.accuracy);
   };
-  return finish(find_plan(network, with_symmetry(submission.plan, network, leaf_file), planning), checks_for, submission, planning);
+  return finish(find_plan(network, with_symmetry(submission.plan, network, leaf_file), planning),
+                checks_for, submission, planning);
 }
 
 Plan plan_real_or_as_given(Network network, LeafFile& leaf_file, const Submission& submission,
@@ -178,10 +182,12 @@ std::optional<PreparedJob> prepare_rounded(const Network& given, Network split,
 
 // The real form keeps only the factors Z2 of a symmetry, and a split may keep nothing. Any other
 // factor gains more than those forms do.
-std::optional<Plan> plan_if_highly_symmetric(const Network& network, const LeafFile& leaf_file, Submission submission, const Planning& planning) {
+std::optional<Plan> plan_if_highly_symmetric(const Network& network, const LeafFile& leaf_file,
+                                             Submission submission, const Planning& planning) {
   submission.plan = with_symmetry(std::move(submission.plan), network, leaf_file);
   const std::optional<Symmetry>& found = submission.plan.found_symmetry;
-  if (!found || (std::ranges::max(found->charges.group.orders) == 2 && !is_real(network.element))) return std::nullopt;
+  if (!found || (std::ranges::max(found->charges.group.orders) == 2 && !is_real(network.element)))
+    return std::nullopt;
   try {
     Plan plan = plan_as_given(network, leaf_file, submission, planning);
     if (!plan.program.sector_phases.empty()) return plan;
@@ -194,7 +200,8 @@ std::optional<Plan> plan_if_highly_symmetric(const Network& network, const LeafF
 PreparedJob prepare_with_values(Network network, LeafFile& leaf_file, const Submission& submission,
                                 const Planning& planning) {
   network = with_diagonals_joined(std::move(network), leaf_file, submission);
-  if (auto plan = plan_if_highly_symmetric(network, leaf_file, submission, planning)) return {std::move(*plan)};
+  if (auto plan = plan_if_highly_symmetric(network, leaf_file, submission, planning))
+    return {std::move(*plan)};
   const TemporaryFolder scratch(leaf_file.path.parent_path());
   const LeafFile split_file = LeafFile::fresh(scratch.path() / "split");
   std::optional<SplitNetwork> split =

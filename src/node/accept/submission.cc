@@ -192,8 +192,8 @@ PlanOptions plan_options(const PlanRequest& request, const Network& network) {
                       .min_slices = request.min_slices,
                       .max_width = request.max_width,
                       .gang_size = request.gang_size,
-.symmetry = request.found_symmetry,
-.insists_on_symmetry = request.symmetry == true};
+                      .symmetry = request.found_symmetry,
+                      .insists_on_symmetry = request.symmetry == true};
   if (request.planning_seconds) options.budget = Seconds(*request.planning_seconds);
   for (const std::string& label : request.sliced_indices) {
     const auto found = std::ranges::find(network.labels, label);
@@ -232,7 +232,7 @@ std::string format_submission(const Submission& submission) {
                      {"max_width", number("max_width", plan.max_width)},
                      {"gang_size", or_null(plan.gang_size)},
                      {"symmetry", or_null(plan.symmetry)},
-{"environments", plan.environments}};
+                     {"environments", plan.environments}};
   return options.dump();
 }
 

@@ -123,7 +123,8 @@ class Walk {
     Modes running = check_steps(phase);
     if (program_.sectors_of(phase.result)) {
       make(phase.result);
-      check_sector_phase(network_, program_, phase, [this](const Indices& axes) { return modes_on(axes); });
+      check_sector_phase(network_, program_, phase,
+                         [this](const Indices& axes) { return modes_on(axes); });
       in_sectors_ = {phase.result, std::move(running)};
     } else {
       check_exchange(phase, running);
@@ -156,7 +157,8 @@ class Walk {
       running = sum(join(running, operand.modes), step.summed);
       check_modes(program_, running);
     }
-    require(!is_dense || without(phase.block_modes, running).empty(), "a block mode is on no tensor");
+    require(!is_dense || without(phase.block_modes, running).empty(),
+            "a block mode is on no tensor");
     return running;
   }
 

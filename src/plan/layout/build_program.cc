@@ -65,7 +65,8 @@ class Builder {
 
   Program make_each(std::span<const TreeId> nodes) {
     for (const TreeId node : nodes) add_value({.modes = tree_[node].modes});
-    for (ValueId value = 0; value < nodes.size(); ++value) carry_out({nodes[value], value, Demand::Kind::kExact});
+    for (ValueId value = 0; value < nodes.size(); ++value)
+      carry_out({nodes[value], value, Demand::Kind::kExact});
     return std::move(program_);
   }
 
@@ -275,9 +276,11 @@ Program build_program(const ModeTable& table, const ModeTree& tree, const Limits
   return Builder(table, tree, limits, rates).run();
 }
 
-Program build_small_values(const ModeTable& table, const ModeTree& tree, std::span<const TreeId> nodes, const GangRates& rates) {
+Program build_small_values(const ModeTable& table, const ModeTree& tree,
+                           std::span<const TreeId> nodes, const GangRates& rates) {
   const double any = kMostElements;
-  const Limits limits{.block = any, .whole = any, .small_block = any, .operand = any, .pieces = any};
+  const Limits limits{
+      .block = any, .whole = any, .small_block = any, .operand = any, .pieces = any};
   return Builder(table, tree, limits, rates).make_each(nodes);
 }
 

@@ -14,6 +14,7 @@ Program build_program(const ModeTable& table, const ModeTree& tree, const Limits
 
 // A program that only makes these nodes, one after the other. They are its first values, and are
 // replicated, with the layouts of their modes.
-Program build_small_values(const ModeTable& table, const ModeTree& tree, std::span<const TreeId> nodes, const GangRates& rates);
+Program build_small_values(const ModeTable& table, const ModeTree& tree,
+                           std::span<const TreeId> nodes, const GangRates& rates);
 
 }  // namespace harrow::layout

@@ -6,17 +6,19 @@
 namespace harrow::sectors {
 namespace {
 
-// Its modes stand for no index, and their ids follow those of the program's own. Two phases in a row
-// must have different block modes.
+// Its modes stand for no index, and their ids follow those of the program's own. Two phases in a
+// row must have different block modes.
 Value packed_value(const Program& program, const PlannedPhase& planned, std::size_t number) {
   const auto mode = [&](std::size_t id, std::uint64_t size) {
     if (size == 1) return Modes();
-    return Modes{{static_cast<std::uint32_t>(program.modes.size() + id), static_cast<std::uint32_t>(size)}};
+    return Modes{
+        {static_cast<std::uint32_t>(program.modes.size() + id), static_cast<std::uint32_t>(size)}};
   };
   const Modes leaving = mode(number % 2, planned.phase.shape.block_cut.parts);
   const Modes arriving = mode((number + 1) % 2, planned.phase.shape.output_cut.parts);
   const Modes piece = mode(2, planned.piece_elements);
-  if (leaving.empty() || arriving.empty()) return {.modes = followed_by(followed_by(leaving, arriving), piece)};
+  if (leaving.empty() || arriving.empty())
+    return {.modes = followed_by(followed_by(leaving, arriving), piece)};
   return {.block_modes = arriving, .modes = followed_by(leaving, piece), .piece_modes = 1};
 }
 
@@ -30,7 +32,8 @@ Modes summed_modes(const layout::ModeTable& table, const SectorStep& step) {
 
 }  // namespace
 
-Program build_program(const layout::Problem& problem, const Stem& stem, std::vector<PlannedPhase> phases, const GangRates& rates) {
+Program build_program(const layout::Problem& problem, const Stem& stem,
+                      std::vector<PlannedPhase> phases, const GangRates& rates) {
   std::vector<layout::TreeId> operands{stem.operands.front()};
   for (const PlannedPhase& planned : phases) {
     for (const std::uint32_t step : planned.steps) operands.push_back(stem.operands[step]);
@@ -47,22 +50,26 @@ Program build_program(const layout::Problem& problem, const Stem& stem, std::vec
     SectorRunShape& shape = planned.phase.shape;
     Phase phase{.input = running, .result = static_cast<ValueId>(program.values.size())};
     const Value& input = program.values[running];
-    if (shape.block_cut.parts > 1) phase.block_modes = {(input.blocked() ? input.block_modes : input.modes).front()};
+    if (shape.block_cut.parts > 1)
+      phase.block_modes = {(input.blocked() ? input.block_modes : input.modes).front()};
     if (number == 0) shape.dense_input = strides_of(shape.input.legs, input.modes, program.origins);
     if (number + 1 < phases.size()) {
       program.values.push_back(packed_value(program, planned, number));
     } else {
       program.values.push_back({.modes = problem.table.modes_on(problem.network.output)});
-      shape.dense_output = strides_of(output_of(stem.charges.group, shape).legs, program.values.back().modes, program.origins);
+      shape.dense_output = strides_of(output_of(stem.charges.group, shape).legs,
+                                      program.values.back().modes, program.origins);
     }
     phase.steps.reserve(planned.steps.size());
-    for (const std::uint32_t step : planned.steps) phase.steps.push_back({++operand, summed_modes(problem.table, stem.steps[step])});
+    for (const std::uint32_t step : planned.steps)
+      phase.steps.push_back({++operand, summed_modes(problem.table, stem.steps[step])});
     if (number == 0 || !planned.steps.empty()) {
       while (result_of(operations[place]) != operand) ++place;
     }
     running = phase.result;
     program.sector_phases.emplace(running, std::move(planned.phase));
-    operations.insert(operations.begin() + ++place, {std::move(phase), static_cast<std::uint32_t>(planned.steps.size())});
+    operations.insert(operations.begin() + ++place,
+                      {std::move(phase), static_cast<std::uint32_t>(planned.steps.size())});
   }
   program.result = running;
   return program;

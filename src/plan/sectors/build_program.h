@@ -7,6 +7,7 @@
 namespace harrow::sectors {
 
 // It has neither threads nor memory yet.
-Program build_program(const layout::Problem& problem, const Stem& stem, std::vector<PlannedPhase> phases, const GangRates& rates);
+Program build_program(const layout::Problem& problem, const Stem& stem,
+                      std::vector<PlannedPhase> phases, const GangRates& rates);
 
 }  // namespace harrow::sectors

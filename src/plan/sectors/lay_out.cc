@@ -14,7 +14,7 @@
 #include "plan/sectors/operands.h"
 #include "plan/sectors/tunables.h"
 #include "tensor/sectors/sector_run.h"
-#include <fmt/format.h>
+#include "tensor/tunables.h"
 
 namespace harrow {
 namespace sectors {
@@ -26,49 +26,60 @@ struct Schedule {
     for (const PlannedPass& pass : passes) total += pass.*figure;
     return total;
   }
-  double widest() const { return std::ranges::max_element(passes, {}, &PlannedPass::elements)->elements; }
+  double widest() const {
+    return std::ranges::max_element(passes, {}, &PlannedPass::elements)->elements;
+  }
 
   const SsaPath* path = nullptr;
   Stem stem;
   std::vector<PlannedPass> passes;
 };
 
-void offer_schedules(const layout::Problem& problem, const Symmetry& symmetry, std::optional<Schedule>& best) {
+void offer_schedules(const layout::Problem& problem, const Symmetry& symmetry,
+                     std::optional<Schedule>& best) {
   const std::vector<ModeOrigin> origins = problem.table.empty_program().origins;
   std::size_t last_count = 0;
+  bool found = false;
   double leaf = 1;  // With this limit, kets and bras stay apart.
-  for (const Indices& axes : problem.network.inputs) leaf = std::max(leaf, count_elements(problem.network, axes));
+  for (const Indices& axes : problem.network.inputs)
+    leaf = std::max(leaf, count_elements(problem.network, axes));
   const std::vector<layout::TreeId> sites = sites_in_turn(problem.tree, problem.table.size(), leaf);
-  for (const double most : {kOperandElements, std::min(leaf, kOperandElements)}) {
+  for (const double most : {kOperandElements, std::min(leaf, kOperandElements),
+                            std::min<double>(leaf, kMostTileExtent)}) {
+    if (most < std::min(leaf, kOperandElements) && found)
+      break;  // The last is only for sums that are too long.
     std::vector<layout::TreeId> operands = operands_of(problem.tree, sites, most);
     if (std::exchange(last_count, operands.size()) == operands.size()) continue;
-    std::optional<Stem> stem = make_stem(problem.network, symmetry, problem.tree, origins, std::move(operands));
+    std::optional<Stem> stem =
+        make_stem(problem.network, symmetry, problem.tree, origins, std::move(operands));
     if (!stem) continue;
     std::optional passes = plan_passes(problem.network, *stem);
     if (!passes) continue;
+    found = true;
     Schedule own{&problem.path, std::move(*stem), std::move(*passes)};
-    if (getenv("SY_LOG")) fmt::print(stderr, "operands {} steps {} passes {} widest {:.3g} mac {:.3g} work {:.3g}\n", most, own.stem.steps.size(), own.passes.size(), own.widest(), own.sum(&PlannedPass::multiply_adds), own.sum(&PlannedPass::work));
     if (!best || own.sum(&PlannedPass::work) < best->sum(&PlannedPass::work)) best = std::move(own);
   }
 }
 
 class Search {
  public:
-  Search(const layout::Problem& problem, const Schedule& schedule) : problem_(problem), schedule_(schedule) {}
+  Search(const layout::Problem& problem, const Schedule& schedule)
+      : problem_(problem), schedule_(schedule) {}
 
-  // Few blocks pad less, and many fit and balance. Goes up until it has twice got worse.
+  // Few blocks pad less, and many fit and balance. Goes up until it has got worse three times.
   std::optional<Plan> run() {
     const double widest = schedule_.widest();
     std::vector<std::pair<double, std::uint32_t>> scores;
-    const double fewest = std::max<double>(3 * widest / problem_.pool, problem_.fixed_gang.value_or(1));
+    const double fewest =
+        std::max<double>(3 * widest / problem_.pool, problem_.fixed_gang.value_or(1));
     if (fewest > kMostBlocks) return std::nullopt;
-    for (auto blocks = std::bit_ceil(static_cast<std::uint32_t>(fewest)); blocks <= kMostBlocks; blocks *= 2) {
+    for (auto blocks = std::bit_ceil(static_cast<std::uint32_t>(fewest)); blocks <= kMostBlocks;
+         blocks *= 2) {
       if (const std::optional<double> own = score(blocks)) scores.emplace_back(*own, blocks);
       if (widest / blocks < 2 * kSmallBlockElements) break;
-      if (scores.end() - std::ranges::min_element(scores) > 2) break;
+      if (scores.end() - std::ranges::min_element(scores) > 3) break;
     }
     std::ranges::sort(scores);
-    if (getenv("SY_BLOCKS")) return finish(tune("SY_BLOCKS", 1));
     for (const auto& [own, blocks] : scores) {
       if (std::optional<Plan> plan = finish(blocks)) return plan;
     }
@@ -88,9 +99,12 @@ class Search {
     const ElementType element = problem_.network.element;
     const GangRates rates(problem_.profile, element, gang_for(blocks));
     const bool shared = rates.gang_size() * problem_.profile.threads > 1;
-    const double small_block = problem_.fixed_gang > 1u ? std::min(kSmallBlockElements, schedule_.widest() / blocks)
-                               : shared ? kSmallBlockElements : INFINITY;
-    std::optional phases = plan_phases(schedule_.stem, schedule_.passes, {blocks, small_block}, element, rates);
+    const double small_block = problem_.fixed_gang > 1u
+                                   ? std::min(kSmallBlockElements, schedule_.widest() / blocks)
+                               : shared ? kSmallBlockElements
+                                        : INFINITY;
+    std::optional phases =
+        plan_phases(schedule_.stem, schedule_.passes, {blocks, small_block}, element, rates);
     if (!phases) return std::nullopt;
     Program program = build_program(problem_, schedule_.stem, std::move(*phases), rates);
     layout::assign_threads(program, problem_.profile.threads, problem_, rates.gang_size());
@@ -99,7 +113,8 @@ class Search {
     return program;
   }
 
-  // The time, with a penalty for the nodes that it keeps from other jobs. None if it does not fit.
+  // The time, with a penalty for the nodes and the memory that it keeps from other jobs. None if it
+  // does not fit.
   std::optional<double> score(std::uint32_t blocks) const {
     const std::optional<Program> program = build(blocks);
     if (!program) return std::nullopt;
@@ -107,10 +122,12 @@ class Search {
     const std::optional<Rank> fewest = layout::fewest_nodes(*program, profile, problem_.most_nodes);
     if (!fewest) return std::nullopt;
     const CostModel model(*program, profile, problem_.runs);
-    const Rank gang = problem_.fixed_gang ? *problem_.fixed_gang : layout::best_gang_size(model, profile, *fewest, 1);
-    if (getenv("SY_LOG")) fmt::print(stderr, "blocks {} phases {} fewest {} gang {} time {:.3g}\n", blocks, program->sector_phases.size(), *fewest, gang, layout::job_time(model, profile, gang, 1).count());
+    const Rank gang = problem_.fixed_gang ? *problem_.fixed_gang
+                                          : layout::best_gang_size(model, profile, *fewest, 1);
     return layout::job_time(model, profile, gang, 1).count() *
-           std::pow(1.0 * *fewest / profile.nodes + layout::kNegligibleShare, layout::kNodesExponent);
+           std::pow(1.0 * *fewest / profile.nodes + layout::kNegligibleShare,
+                    layout::kNodesExponent) *
+           std::pow(bound_memory(*program, 1).total(), kMemoryExponent);
   }
 
   // Compiles each phase once, so that the memory bound rests on no estimate.
@@ -122,20 +139,24 @@ class Search {
       const auto found = program->sector_phases.find(result_of(operation));
       if (found == program->sector_phases.end()) continue;
       SectorPhase& phase = found->second;
-      const SectorRun compiled = sector_run(program->charges, phase.shape, run_shape(*program, std::get<Phase>(operation.action)), 1);
+      const SectorRun compiled = sector_run(
+          program->charges, phase.shape, run_shape(*program, std::get<Phase>(operation.action)), 1);
       phase.cost.workspace_elements = compiled.workspace_elements;
       phase.thread_elements = compiled.thread_elements;
       phase.table_bytes = compiled.heap_bytes;
       phase.block_bytes = compiled.block_bytes;
       multiply_adds += phase.cost.multiply_adds * phase.shape.block_cut.parts;
     }
-    for (const layout::TreeId id : schedule_.stem.operands) multiply_adds += problem_.tree[id].multiply_adds;
+    for (const layout::TreeId id : schedule_.stem.operands)
+      multiply_adds += problem_.tree[id].multiply_adds;
     program->workspace_elements = needed_workspace(*program, problem_.runs);
-    const std::optional<Rank> fewest = layout::fewest_nodes(*program, problem_.profile, problem_.most_nodes);
+    const std::optional<Rank> fewest =
+        layout::fewest_nodes(*program, problem_.profile, problem_.most_nodes);
     if (!fewest) return std::nullopt;
     Plan plan = layout::finish_plan(problem_, {}, std::move(*program), *fewest);
     Prediction& prediction = plan.prediction;
-    prediction.dense_flops = std::exchange(prediction.flops, flops_per_multiply_add(plan.program.element) * multiply_adds);
+    prediction.dense_flops = std::exchange(
+        prediction.flops, flops_per_multiply_add(plan.program.element) * multiply_adds);
     prediction.dense_width = std::exchange(prediction.width, std::log2(schedule_.widest()));
     prediction.unsliced_flops = prediction.flops;
     return plan;
@@ -149,8 +170,10 @@ class Search {
 }  // namespace sectors
 
 std::optional<Plan> lay_out_in_sectors(const Network& network, std::span<const SsaPath> paths,
-                                       const ClusterProfile& profile, const PlanOptions& options) try {
-  if (!options.symmetry || count_elements(network, network.output) > sectors::kMostResultElements) return std::nullopt;
+                                       const ClusterProfile& profile,
+                                       const PlanOptions& options) try {
+  if (!options.symmetry || count_elements(network, network.output) > sectors::kMostResultElements)
+    return std::nullopt;
   std::optional<sectors::Schedule> best;
   for (const SsaPath& path : paths) {
     const layout::Problem problem(network, path, {}, profile, options);

@@ -22,7 +22,8 @@ std::pair<TreeId, TreeId> children(const ModeTree& tree, TreeId id) {
 // The dense size of the running tensor.
 class Front {
  public:
-  Front(const ModeTree& tree, std::size_t modes, std::span<const TreeId> sites) : tree_(tree), holders_(modes), met_(modes) {
+  Front(const ModeTree& tree, std::size_t modes, std::span<const TreeId> sites)
+      : tree_(tree), holders_(modes), met_(modes) {
     for (const TreeId site : sites) count(holders_, site, 1);
     count(holders_, tree.root(), 1);
   }
@@ -45,7 +46,8 @@ class Front {
     for (std::span rest = sites; !rest.empty(); rest = rest.subspan(1)) {
       hang_detection::tick();
       const std::span near = rest.first(std::min(rest.size(), kSitesInView));
-      const auto best = std::ranges::min_element(near, {}, [this](TreeId site) { return growth(site); });
+      const auto best =
+          std::ranges::min_element(near, {}, [this](TreeId site) { return growth(site); });
       std::rotate(near.begin(), best, best + 1);
       count(met_, rest.front(), 1);
     }
@@ -76,7 +78,8 @@ std::vector<TreeId> sites_in_turn(const ModeTree& tree, std::size_t modes, doubl
   const double most = std::max(kOperandElements, leaf_elements * leaf_elements / 4);
   std::vector<TreeId> branches;  // The last to be absorbed comes first.
   TreeId foot = tree.root();
-  for (; !tree[foot].is_leaf(); foot = children(tree, foot).first) branches.push_back(children(tree, foot).second);
+  for (; !tree[foot].is_leaf(); foot = children(tree, foot).first)
+    branches.push_back(children(tree, foot).second);
 
   std::vector<TreeId> sites{foot};
   std::vector<std::size_t> ends{1};
@@ -85,8 +88,9 @@ std::vector<TreeId> sites_in_turn(const ModeTree& tree, std::size_t modes, doubl
       const TreeId id = left.back();
       left.pop_back();
       const TreeNode& node = tree[id];
-      if (node.is_leaf() || (node.elements <= most && node.multiply_adds <= kWorkPerOperandElement * most &&
-                             node.leaves <= kMostLeavesOfOperand)) {
+      if (node.is_leaf() ||
+          (node.elements <= most && node.multiply_adds <= kWorkPerOperandElement * most &&
+           node.leaves <= kMostLeavesOfOperand)) {
         sites.push_back(id);
       } else {
         left.insert(left.end(), {children(tree, id).first, children(tree, id).second});
@@ -108,14 +112,16 @@ std::vector<TreeId> sites_in_turn(const ModeTree& tree, std::size_t modes, doubl
     begin = end;
   }
   // Several branches may share an end of a lattice, and are then better absorbed together.
-  for (std::size_t count = 8; count < std::min(sites.size(), 2 * kSitesInView); count += count / 2) {
+  for (std::size_t count = 8; count < std::min(sites.size(), 2 * kSitesInView);
+       count += count / 2) {
     front.give_back(std::span(sites).last(count));
     improve(std::span(sites).last(count));
   }
   return sites;
 }
 
-std::vector<TreeId> operands_of(const ModeTree& tree, std::span<const TreeId> sites, double most_elements) {
+std::vector<TreeId> operands_of(const ModeTree& tree, std::span<const TreeId> sites,
+                                double most_elements) {
   std::unordered_set<std::uint32_t> met;
   const auto new_elements = [&](TreeId id) {
     double elements = 1;

@@ -1,9 +1,9 @@
 // Flattens a contraction tree into small operands that one tensor can absorb in turn.
 //
-// It follows the chain of steps that has the most work. A branch that is too large for an operand is
-// absorbed piece by piece, from its top down. So two sweeps that would have met in the middle of a
-// lattice become one that goes on to the far end. A corner block would then be entered by a trench,
-// so the pieces of each branch are also tried in a greedy order.
+// It follows the chain of steps that has the most work. A branch that is too large for an operand
+// is absorbed piece by piece, from its top down. So two sweeps that would have met in the middle of
+// a lattice become one that goes on to the far end. A corner block would then be entered by a
+// trench, so the pieces of each branch are also tried in a greedy order.
 #pragma once
 
 #include "plan/layout/mode_tree.h"
@@ -11,9 +11,12 @@
 namespace harrow::sectors {
 
 // Subtrees no larger than a ket with its bra, where the largest leaf has `leaf_elements`.
-std::vector<layout::TreeId> sites_in_turn(const layout::ModeTree& tree, std::size_t modes, double leaf_elements);
+std::vector<layout::TreeId> sites_in_turn(const layout::ModeTree& tree, std::size_t modes,
+                                          double leaf_elements);
 
 // The same, with those of over `most_elements` taken apart.
-std::vector<layout::TreeId> operands_of(const layout::ModeTree& tree, std::span<const layout::TreeId> sites, double most_elements);
+std::vector<layout::TreeId> operands_of(const layout::ModeTree& tree,
+                                        std::span<const layout::TreeId> sites,
+                                        double most_elements);
 
 }  // namespace harrow::sectors

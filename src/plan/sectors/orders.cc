@@ -5,7 +5,8 @@
 
 namespace harrow {
 
-std::vector<SsaPath> plain_sweeps(const Network& network, std::uint64_t seed, const Deadline& deadline) {
+std::vector<SsaPath> plain_sweeps(const Network& network, std::uint64_t seed,
+                                  const Deadline& deadline) {
   using namespace order;
   const PlanOptions options;
   const Simplified simplified = simplify(Graph(network));
@@ -16,7 +17,8 @@ std::vector<SsaPath> plain_sweeps(const Network& network, std::uint64_t seed, co
   std::vector<SsaPath> paths;
   while (paths.size() < sectors::kSweeps) {
     Sweep sweep(simplified.core(), scoring, {scoring.cluster_width()}, random, effort);
-    for (std::size_t scale = 1; scale <= sectors::kRepairsOfSweep && !sweep.is_settled(); ++scale) sweep.improve(scale);
+    for (std::size_t scale = 1; scale <= sectors::kRepairsOfSweep && !sweep.is_settled(); ++scale)
+      sweep.improve(scale);
     paths.push_back(linearize(simplified.expand(sweep.path())));
   }
   return paths;

@@ -33,7 +33,10 @@ class Scheduler {
       if (task.waiting == 0) ready_.insert(step);
       widest = std::max(widest, elements *= task.written / task.read);
     }
-    tile_states_ = std::min(kTileStates, std::max(widest / kSpectatorStates, std::sqrt(widest)));
+    double cached = kCachedTileRows;  // A small group has few sectors, and so many rows in each.
+    for (const std::uint32_t order : stem.charges.group.orders) cached *= order;
+    tile_states_ =
+        std::min({kTileStates, cached, std::max(widest / kSpectatorStates, std::sqrt(widest))});
     take(0);
   }
 
@@ -45,7 +48,8 @@ class Scheduler {
     Steps steps;
     Tile tile;
     std::pair<double, std::size_t> best;
-    for (std::optional step = *ready_.begin(); step && steps.size() < kStepsPerPass; step = cheapest_step(tile)) {
+    for (std::optional step = *ready_.begin(); step && steps.size() < kStepsPerPass;
+         step = cheapest_step(tile)) {
       tile = with(tile, *step);
       take(*step);
       steps.push_back(*step);
@@ -60,6 +64,7 @@ class Scheduler {
     std::vector<std::pair<std::uint32_t, float>> needs;  // Who last had a leg, and its size.
     Steps feeds;
     double read = 1, written = 1;  // The states of its legs on the running tensor.
+                                   // None if a block is too large for the kernel.
     std::uint32_t waiting = 0;
     std::uint32_t pass = 0;
   };
@@ -74,7 +79,8 @@ class Scheduler {
     double more = 1;
     for (const auto& [earlier, size] : task.needs) more *= tasks_[earlier].pass == pass_ ? 1 : size;
     const double before = tile.last * more, after = before * task.written / task.read;
-    return {tile.first * more, after, std::max(tile.most * more, after), tile.sum * more + (before + after) / 2};
+    return {tile.first * more, after, std::max(tile.most * more, after),
+            tile.sum * more + (before + after) / 2};
   }
 
   std::optional<std::uint32_t> cheapest_step(const Tile& tile) const {
@@ -117,7 +123,8 @@ bool is_on(const SectorStep& step, SectorLeg leg) {
 }
 
 // The allowed entries of an operand, by the charge that their states have on the running tensor.
-Sectors entries_of(const ChargeTable& charges, const SectorLegs& running, const SectorStep& step) {
+std::optional<Sectors> entries_of(const ChargeTable& charges, const SectorLegs& running,
+                                  const SectorStep& step) {
   const ChargeGroup& group = charges.group;
   SectorLegs summed, made;
   std::vector<std::pair<Charge, Charge>> kept{{0, step.total}};  // And what is left of the total.
@@ -131,7 +138,8 @@ Sectors entries_of(const ChargeTable& charges, const SectorLegs& running, const 
       const Basis &before = charges.bases[own->basis], &in_operand = charges.bases[leg.basis];
       for (const auto& [charge, left] : std::exchange(kept, {})) {
         for (std::size_t value = 0; value < before.size(); ++value) {
-          kept.emplace_back(group.add(charge, before[value]), group.subtract(left, in_operand[value]));
+          kept.emplace_back(group.add(charge, before[value]),
+                            group.subtract(left, in_operand[value]));
         }
       }
     }
@@ -140,7 +148,9 @@ Sectors entries_of(const ChargeTable& charges, const SectorLegs& running, const 
   std::vector<Sector> entries;
   for (const Sector& terms : sectors_of(charges, summed)) {
     for (const auto& [charge, left] : kept) {
-      entries.push_back({group.add(charge, terms.charge), terms.states * count_states(columns, group.add(left, terms.charge))});
+      const std::uint64_t own = count_states(columns, group.add(left, terms.charge));
+      if (own > 0 && std::max(own, terms.states) > kMostTileExtent) return std::nullopt;
+      entries.push_back({group.add(charge, terms.charge), terms.states * own});
     }
   }
   return combined(group, entries, Sectors(1));
@@ -159,7 +169,9 @@ bool count(const Stem& stem, ElementType element, SectorTensor& tensor, PlannedP
   const Sectors spectators = sectors_of(charges, tensor.legs);
   const auto with_spectators = [&](const Sectors& own) {
     double states = 0;
-    for (const Sector& one : own) states += 1.0 * one.states * count_states(spectators, group.subtract(active.total, one.charge));
+    for (const Sector& one : own)
+      states +=
+          1.0 * one.states * count_states(spectators, group.subtract(active.total, one.charge));
     return states;
   };
   pass.elements = with_spectators(sectors_of(charges, active.legs));
@@ -170,12 +182,18 @@ bool count(const Stem& stem, ElementType element, SectorTensor& tensor, PlannedP
     SectorLegs rest = active.legs;
     std::erase_if(rest, [&](SectorLeg leg) { return is_on(step, leg); });
     const Sectors of_rest = sectors_of(charges, rest);
-    pass.multiply_adds += with_spectators(combined(group, entries_of(charges, active.legs, step), of_rest));
+    const std::optional<Sectors> entries = entries_of(charges, active.legs, step);
+    if (!entries) return false;
+    const double multiply_adds = with_spectators(combined(group, *entries, of_rest));
     const double states = dense_volume(charges, active.legs), read = pass.elements;
     active = after_step(group, std::move(active), step);
-    if (std::max<double>(states, dense_volume(charges, active.legs)) > kMostTileStates) return false;
-    pass.elements = with_spectators(combined(group, sectors_of(charges, std::span(active.legs).subspan(rest.size())), of_rest));
+    if (std::max<double>(states, dense_volume(charges, active.legs)) > kMostTileStates)
+      return false;
+    pass.elements = with_spectators(
+        combined(group, sectors_of(charges, std::span(active.legs).subspan(rest.size())), of_rest));
     pass.work += kCostOfStepRow * (read + pass.elements);
+    pass.multiply_adds += multiply_adds;
+    if (multiply_adds > kPlainTerms * pass.elements) pass.work += kCostOfLongSum * pass.elements;
     pass.states += states;
     double operand = 1;
     for (const OperandLeg& leg : step.operand) operand *= charges.bases[leg.basis].size();
@@ -185,7 +203,8 @@ bool count(const Stem& stem, ElementType element, SectorTensor& tensor, PlannedP
     pass.made.push_back({leg});
     tensor.legs.push_back(leg);
   }
-  pass.work += kCostOfPassRow * pass.elements / 2 + kCostOfRowTerm * (is_real(element) ? 1 : 2) * pass.multiply_adds;
+  pass.work += kCostOfPassRow * pass.elements / 2 +
+               kCostOfRowTerm * (is_real(element) ? 1 : 2) * pass.multiply_adds;
   pass.work /= lanes_of(element);
   pass.total = tensor.total = active.total;
   return true;
@@ -195,7 +214,8 @@ bool count(const Stem& stem, ElementType element, SectorTensor& tensor, PlannedP
 
 std::optional<std::vector<PlannedPass>> plan_passes(const Network& network, const Stem& stem) {
   std::vector<PlannedPass> passes{{.steps = {0}}};
-  for (Scheduler scheduler(network, stem); !scheduler.finished();) passes.push_back({scheduler.next_pass()});
+  for (Scheduler scheduler(network, stem); !scheduler.finished();)
+    passes.push_back({scheduler.next_pass()});
   SectorTensor tensor;
   for (PlannedPass& pass : passes) {
     if (!count(stem, network.element, tensor, pass) || pass.elements == 0) return std::nullopt;

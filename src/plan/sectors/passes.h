@@ -21,8 +21,8 @@ struct PlannedPass {
   Charge total = 0;                  // Of its output, as are:
   double elements = 0;
   double multiply_adds = 0;
-  double work = 0;  // As RunCost::weighted_multiply_adds.
-  double states = 0;         // Of the legs that it touches, summed over its steps.
+  double work = 0;    // As RunCost::weighted_multiply_adds.
+  double states = 0;  // Of the legs that it touches, summed over its steps.
   double operand_elements = 0;
 };
 

@@ -25,7 +25,8 @@ struct Choice {
 
 class Cutter {
  public:
-  Cutter(const Stem& stem, std::span<const PlannedPass> passes, Blocking blocking, ElementType element, const GangRates& rates)
+  Cutter(const Stem& stem, std::span<const PlannedPass> passes, Blocking blocking,
+         ElementType element, const GangRates& rates)
       : stem_(stem),
         charges_(stem.charges),
         passes_(passes),
@@ -50,8 +51,8 @@ class Cutter {
   }
 
  private:
-  // Legs that are cut now cannot be cut otherwise by the same exchange. If they would make by far the
-  // best cut, a phase with no steps comes between.
+  // Legs that are cut now cannot be cut otherwise by the same exchange. If they would make by far
+  // the best cut, a phase with no steps comes between.
   Choice choose() {
     if (const Choice whole = uncut(); whole.end > next_) return whole;
     const Choice direct = best_cut(outside({cut_}));
@@ -59,7 +60,8 @@ class Cutter {
     if (free.end == 0) return {.end = next_ + 1};
     free.seconds += exchange_seconds(cut_.parts, free.cut.parts, passes_[next_ - 1].elements);
     if (direct.waste() <= free.waste()) return direct;
-    const Range between = std::ranges::max(outside({cut_, free.cut}), {}, [&](Range one) { return states_of(one); });
+    const Range between =
+        std::ranges::max(outside({cut_, free.cut}), {}, [&](Range one) { return states_of(one); });
     const Cut hop = cut_of(shortened(between), std::max(cut_.parts, free.cut.parts));
     free.seconds *= padding({cut_, hop});
     if (direct.end > 0 && (hop.legs == 0 || direct.waste() <= free.waste())) return direct;
@@ -87,7 +89,8 @@ class Cutter {
       for (Range range{seed, seed + 1};;) {
         end = std::min<std::size_t>({end, next_passes_[range.begin], next_passes_[range.end - 1]});
         if (end == next_) break;
-        if (best.end == 0 || states_of(range) >= blocks_for(peak_of(next_))) weigh(range, end, best);
+        if (best.end == 0 || states_of(range) >= blocks_for(peak_of(next_)))
+          weigh(range, end, best);
         const std::uint32_t before = range.begin > all.begin ? next_passes_[range.begin - 1] : 0;
         const std::uint32_t after = range.end < all.end ? next_passes_[range.end] : 0;
         if (std::max(before, after) == 0) break;
@@ -107,8 +110,9 @@ class Cutter {
       if (end < last && blocks_for(peak_of(end)) <= blocks_for(peak)) continue;
       const Cut cut = cut_of(range, blocks_for(peak));
       const double padded = padding({cut}), turns = rates_.turns(cut.parts) / cut.parts;
-      const double seconds = (padded * work + 2 * rates_.arithmetic(cost_of_dealing(cut))) * turns +
-                             exchange_seconds(cut.parts, cut.parts, padded * padded * passes_[end - 1].elements);
+      const double seconds =
+          (padded * work + 2 * rates_.arithmetic(cost_of_dealing(cut))) * turns +
+          exchange_seconds(cut.parts, cut.parts, padded * padded * passes_[end - 1].elements);
       const Choice choice{cut, end, seconds * std::sqrt(padded), work};  // Memory counts too.
       if (choice.waste() < best.waste()) best = choice;
     }
@@ -116,8 +120,10 @@ class Cutter {
 
   double exchange_seconds(std::uint32_t from, std::uint32_t to, double elements) const {
     const Mode leaving{0, from}, arriving{1, to};
-    const double copying = rates_.arithmetic(2 * kCostOfCopiedRow * rows(elements)) + rates_.memory(4 * elements);
-    return rates_.exchange({&leaving, 1}, {&arriving, 1}, elements) + copying * rates_.turns(from) / from;
+    const double copying =
+        rates_.arithmetic(2 * kCostOfCopiedRow * rows(elements)) + rates_.memory(2 * elements);
+    return rates_.exchange({&leaving, 1}, {&arriving, 1}, elements) +
+           copying * rates_.turns(from) / from;
   }
 
   // The latest end that the memory for a phase's tables and operands allows.
@@ -126,28 +132,35 @@ class Cutter {
     for (std::size_t end = next_; end < passes_.size(); ++end) {
       states += passes_[end].states + kTileStates;
       operands += passes_[end].operand_elements;
-      if (end > next_ && (states > 2 * kPhaseStates || operands > kPhaseOperandElements)) return end;
+      if (end > next_ && (states > 2 * kPhaseStates || operands > kPhaseOperandElements))
+        return end;
     }
     return passes_.size();
   }
 
-  double peak_of(std::size_t pass) const { return std::max(passes_[pass - 1].elements, passes_[pass].elements); }
+  double peak_of(std::size_t pass) const {
+    return std::max(passes_[pass - 1].elements, passes_[pass].elements);
+  }
   double rows(double elements) const { return elements / lanes_of(element_); }
 
   std::uint32_t blocks_for(double elements) const {
-    const auto to_fit = static_cast<std::uint64_t>(std::ceil(elements / widest_ * blocking_.blocks));
+    const auto to_fit =
+        static_cast<std::uint64_t>(std::ceil(elements / widest_ * blocking_.blocks));
     const auto to_share = static_cast<std::uint64_t>(elements / blocking_.small_block);
     return std::min<std::uint64_t>(blocking_.blocks,
-        std::max(std::bit_ceil(to_fit), std::bit_floor(to_share)));
+                                   std::max(std::bit_ceil(to_fit), std::bit_floor(to_share)));
   }
 
   double states_of(Range range) const {
     double states = 1;
-    for (std::size_t i = range.begin; i < range.end; ++i) states *= charges_.bases[legs_[i].basis].size();
+    for (std::size_t i = range.begin; i < range.end; ++i)
+      states *= charges_.bases[legs_[i].basis].size();
     return states;
   }
 
-  double most_cut_states() const { return std::max(kCutStates, kCutStatesPerBlock * blocking_.blocks); }
+  double most_cut_states() const {
+    return std::max(kCutStates, kCutStatesPerBlock * blocking_.blocks);
+  }
 
   Range shortened(Range range) const {
     while (states_of(range) > most_cut_states()) ++range.begin;
@@ -161,7 +174,8 @@ class Cutter {
 
   Range range_of(const Cut& cut) const {
     if (cut.legs == 0) return {};
-    const std::size_t first = std::ranges::find(legs_, cut.first_index, &SectorLeg::index) - legs_.begin();
+    const std::size_t first =
+        std::ranges::find(legs_, cut.first_index, &SectorLeg::index) - legs_.begin();
     return {first, first + cut.legs};
   }
 
@@ -208,10 +222,11 @@ class Cutter {
     const double input = phases_.empty() ? stored({}) : 1.0 * end_phase(cut) * cut_.parts;
     PlannedPhase& planned = phases_.emplace_back();
     SectorRunShape& shape = planned.phase.shape;
-    shape = {.input = {legs_, passes_[next_ - 1].total}, .input_cut = std::exchange(cut_, cut), .block_cut = cut};
+    shape = {.input = {legs_, passes_[next_ - 1].total},
+             .input_cut = std::exchange(cut_, cut),
+             .block_cut = cut};
     count_copy(input, shape.input_cut);
     const double share = padding({cut}) / cut.parts;
-    if (tune("SY_LOG", 0) == 2 && blocking_.blocks == tune("SY_BLOCKS", 0)) { fprintf(stderr, "pass %zu-%zu B %u pad %.2f in %.2f size %.3g:", next_, end, cut.parts, share*cut.parts, input*cut.parts/passes_[next_-1].elements, passes_[next_-1].elements); Range r = range_of(cut); for (size_t i=0;i<legs_.size();++i) fprintf(stderr, i>=r.begin&&i<r.end?" [%zu]":" %zu", next_passes_[i]-next_); fprintf(stderr,"\n"); } // DEBUG
     RunCost& cost = planned.phase.cost;
     while (next_ < end) {
       const PlannedPass& pass = passes_[next_];
@@ -219,10 +234,7 @@ class Cutter {
       cost.weighted_multiply_adds += share * pass.work + kCostOfState * pass.states;
       planned.phase.table_bytes += 2 * pass.states;
       count_memory(share * peak_of(next_));
-      const auto show = [&](auto act) { Range r = range_of(cut); for (size_t i=0;i<legs_.size();++i) fputc(i>=r.begin&&i<r.end?'X':act(i)?'A':'s', stderr); }; const bool dbg = tune("SY_LOG", 0) == 2 && blocking_.blocks == tune("SY_BLOCKS", 0); // DEBUG
-      if (dbg) { fputs("pass    ", stderr); show([&](size_t i){return next_passes_[i]==next_;}); } // DEBUG
       advance();
-      if (dbg) { fputs(" -> ", stderr); show([&](size_t i){return std::ranges::count(pass.made, legs_[i], &LiveLeg::leg)>0;}); fprintf(stderr, " %zu\n", pass.steps.size()); } // DEBUG
       SectorPassShape& own = shape.passes.emplace_back();
       own.steps.reserve(pass.steps.size());
       own.order.reserve(legs_.size());
@@ -246,20 +258,23 @@ class Cutter {
   double cost_of_dealing(const Cut& cut) const {
     const Range range = range_of(cut);
     const double elements = passes_[next_ - 1].elements;
-    if (range.end < legs_.size()) return kCostOfCopiedStretch * std::min(elements, states_of({0, range.end}));
+    if (range.end < legs_.size())
+      return kCostOfCopiedStretch * std::min(elements, states_of({0, range.end}));
     return kCostOfCopiedStretch * std::min(elements, states_of({0, range.begin}) * (cut.parts + 2));
   }
 
   // Between a block of so many elements and its pieces.
   void count_copy(double elements, const Cut& pieces) {
-    phases_.back().phase.cost.weighted_multiply_adds += kCostOfCopiedRow * rows(elements) + cost_of_dealing(pieces) / cut_.parts;
+    phases_.back().phase.cost.weighted_multiply_adds +=
+        kCostOfCopiedRow * rows(elements) + cost_of_dealing(pieces) / cut_.parts;
     count_memory(elements);
   }
 
   void count_memory(double elements) {
     RunCost& cost = phases_.back().phase.cost;
-    if (elements * size_of(element_) > kCachedBytes) cost.elements_moved += 2 * elements;
-    cost.workspace_elements = std::max<std::uint64_t>(cost.workspace_elements, 2 * elements + kTileRows * lanes_of(element_));
+    if (elements * size_of(element_) > kCachedBytes) cost.elements_moved += elements;
+    cost.workspace_elements = std::max<std::uint64_t>(
+        cost.workspace_elements, 2 * elements + kTileRows * lanes_of(element_));
     largest_block_ = std::max(largest_block_, elements);
   }
 
@@ -281,8 +296,10 @@ class Cutter {
 
 }  // namespace
 
-std::optional<std::vector<PlannedPhase>> plan_phases(const Stem& stem, std::span<const PlannedPass> passes,
-                                      Blocking blocking, ElementType element, const GangRates& rates) {
+std::optional<std::vector<PlannedPhase>> plan_phases(const Stem& stem,
+                                                     std::span<const PlannedPass> passes,
+                                                     Blocking blocking, ElementType element,
+                                                     const GangRates& rates) {
   return Cutter(stem, passes, blocking, element, rates).run();
 }
 

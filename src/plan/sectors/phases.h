@@ -1,8 +1,9 @@
 // Groups the passes of a stem into phases, and chooses the legs by which each cuts the tensor.
 //
 // Legs are kept in the order in which they will be needed, as far as a pass can arrange that. So a
-// pass reads whole rows, and the legs that live longest are neighbours, ready to be cut. Cutting more
-// legs pads less, but ends the phase sooner. Each phase takes the cut that wastes least for its work.
+// pass reads whole rows, and the legs that live longest are neighbours, ready to be cut. Cutting
+// more legs pads less, but ends the phase sooner. Each phase takes the cut that wastes least for
+// its work.
 #pragma once
 
 #include "plan/cost/gang_rates.h"
@@ -23,7 +24,9 @@ struct Blocking {
 };
 
 // The first phase's input and the last one's output are whole. None if a block would be too large.
-std::optional<std::vector<PlannedPhase>> plan_phases(const Stem& stem, std::span<const PlannedPass> passes,
-                                      Blocking blocking, ElementType element, const GangRates& rates);
+std::optional<std::vector<PlannedPhase>> plan_phases(const Stem& stem,
+                                                     std::span<const PlannedPass> passes,
+                                                     Blocking blocking, ElementType element,
+                                                     const GangRates& rates);
 
 }  // namespace harrow::sectors

@@ -10,7 +10,8 @@ using layout::ModeTree;
 using layout::TreeId;
 
 // A product's charges are the sums of those of its leaves.
-void add_charges(const Symmetry& symmetry, const ModeTree& tree, TreeId top, BasisNumbering& numbering, SectorStep& step) {
+void add_charges(const Symmetry& symmetry, const ModeTree& tree, TreeId top,
+                 BasisNumbering& numbering, SectorStep& step) {
   for (std::vector<TreeId> left{top}; !left.empty();) {
     const TreeId id = left.back();
     left.pop_back();
@@ -28,8 +29,9 @@ void add_charges(const Symmetry& symmetry, const ModeTree& tree, TreeId top, Bas
 
 }  // namespace
 
-std::optional<Stem> make_stem(const Network& network, const Symmetry& symmetry, const ModeTree& tree,
-                              std::span<const ModeOrigin> origins, std::vector<TreeId> operands) {
+std::optional<Stem> make_stem(const Network& network, const Symmetry& symmetry,
+                              const ModeTree& tree, std::span<const ModeOrigin> origins,
+                              std::vector<TreeId> operands) {
   Stem stem{symmetry.charges, std::move(operands)};
   BasisNumbering numbering(stem.charges);
   std::vector<std::uint32_t> holders(network.sizes.size());

@@ -15,7 +15,8 @@ struct Stem {
 };
 
 // Each operand has the layout of its node's modes. None if a tensor is too large to count.
-std::optional<Stem> make_stem(const Network& network, const Symmetry& symmetry, const layout::ModeTree& tree,
-                              std::span<const ModeOrigin> origins, std::vector<layout::TreeId> operands);
+std::optional<Stem> make_stem(const Network& network, const Symmetry& symmetry,
+                              const layout::ModeTree& tree, std::span<const ModeOrigin> origins,
+                              std::vector<layout::TreeId> operands);
 
 }  // namespace harrow::sectors

@@ -1,13 +1,9 @@
 // The tunables of plans for symmetric networks. See journal/decisions/sector-tiles.md.
 #pragma once
 
-#include <array>
 #include <cstdint>
-#include <cstdlib>
 
 namespace harrow::sectors {
-
-inline double tune(const char* name, double usual) { const char* text = getenv(name); return text ? atof(text) : usual; }
 
 // A job of fewer dense flops is left dense.
 inline constexpr double kLeastDenseFlops = 1e9;
@@ -17,8 +13,10 @@ inline constexpr double kClearGain = 1.5;
 // Besides the dense order, so many sweeps are tried, each with up to so many rounds of repairs.
 inline constexpr std::size_t kSweeps = 2, kRepairsOfSweep = 2;
 
-// An operand is dense. These bound its elements, the memory and the work of making it, and its leaves.
-inline constexpr double kOperandElements = 1 << 16, kOperandPeak = 1 << 18, kWorkPerOperandElement = 16;
+// An operand is dense. These bound its elements, the memory and the work of making it, and its
+// leaves.
+inline constexpr double kOperandElements = 1 << 16, kOperandPeak = 1 << 18,
+                        kWorkPerOperandElement = 16;
 inline constexpr std::uint32_t kMostLeavesOfOperand = 256;
 // The greedy order chooses among so many sites, and must beat the tree's own by this factor.
 inline constexpr std::size_t kSitesInView = 128;
@@ -29,11 +27,11 @@ inline constexpr double kMostResultElements = 1 << 20;
 inline constexpr double kMostDenseElements = 0x1p60, kMostBlockElements = 0x1p30;
 
 // The dense states of the legs that one pass touches, and those that one step may have at worst.
-inline const double kTileStates = tune("SY_TILE", 1 << 14), kMostTileStates = 1 << 19;
+inline constexpr double kTileStates = 1 << 14, kMostTileStates = 1 << 19;
 // A smaller tensor has smaller tiles, so that so many states are left for their lanes.
 inline constexpr double kSpectatorStates = 512;
 // The sum of the former over the steps of a phase, whose tables take two bytes for each.
-inline const double kPhaseStates = tune("SY_PHASE", 1 << 19);
+inline constexpr double kPhaseStates = 1 << 19;
 // The elements of a phase's operands, which are all held at once.
 inline constexpr double kPhaseOperandElements = 1 << 19;
 // A pass looks for further steps among so many that are ready.
@@ -41,15 +39,20 @@ inline constexpr std::size_t kStepsInView = 64;
 
 // A tensor is not cut into blocks smaller than this to keep a gang busy.
 inline constexpr double kSmallBlockElements = 1 << 13;
+// Programs are ranked by their time, times this power of their memory.
+inline constexpr double kMemoryExponent = 0.25;
 // An exchange has the square of so many pieces.
 inline constexpr std::uint32_t kMostBlocks = 1 << 14;
 // The legs of a cut have at most so many states for each block, or in all if that is more.
 inline constexpr double kCutStatesPerBlock = 16, kCutStates = 4096;
 
 // The cost model, in the units of tensor/tunables.h: for each row that a step reads or writes, and
-// that a pass moves; for each state of a step in each block, which stands for building the tables and
-// for the lanes that are left over; and for each row and each stretch that is copied to or from a piece.
-inline const double kCostOfStepRow = 5, kCostOfPassRow = 60, kCostOfState = 20;
-inline const double kCostOfCopiedRow = 30, kCostOfCopiedStretch = 15;
+// that a pass moves; for each state of a step in each block, which stands for building the tables
+// and for the lanes that are left over; and for each row and each stretch that is copied to or from
+// a piece.
+inline constexpr double kCostOfStepRow = 3, kCostOfPassRow = 60, kCostOfState = 20;
+// Sums of more than kPlainTerms must be tested for lopsided terms, and some then need care.
+inline constexpr double kCostOfLongSum = 10;
+inline constexpr double kCostOfCopiedRow = 8, kCostOfCopiedStretch = 15;
 
 }  // namespace harrow::sectors

@@ -25,17 +25,22 @@ Magnitude CopyingPass::execute(const PassData& data, Workers& workers) const {
   return magnitude;
 }
 
-PiecePass::PiecePass(const ChargeTable& charges, const SectorTensor& tensor, const Cut& block_cut, const Cut& cut,
-                     Direction direction, std::uint64_t piece_elements, unsigned threads)
+PiecePass::PiecePass(const ChargeTable& charges, const SectorTensor& tensor, const Cut& block_cut,
+                     const Cut& cut, Direction direction, std::uint64_t piece_elements,
+                     unsigned threads)
     : CopyingPass(direction, count_stored(charges, tensor, {block_cut})),
       parts_(cut.parts),
-      piece_elements_(piece_elements), group_(charges.group), threads_(std::min(threads, parts_)) {
+      piece_elements_(piece_elements),
+      group_(charges.group),
+      threads_(std::min(threads, parts_)) {
   HARROW_CHECK(count_stored(charges, tensor, {block_cut, cut}) <= piece_elements);
   const ChargeGroup& group = charges.group;
   Levels levels = levels_of(charges, tensor.legs, {block_cut});
-  if (cut.legs > 0) outer_levels_ = std::ranges::find(levels, cut.first_index, &Level::index) - levels.begin();
+  if (cut.legs > 0)
+    outer_levels_ = std::ranges::find(levels, cut.first_index, &Level::index) - levels.begin();
   HARROW_CHECK(outer_levels_ + cut.legs <= levels.size());
-  const std::span legs(std::ranges::find(tensor.legs, cut.first_index, &SectorLeg::index), cut.legs);
+  const std::span legs(std::ranges::find(tensor.legs, cut.first_index, &SectorLeg::index),
+                       cut.legs);
   dealt_ = StatesByCharge(group, dense_axes(charges, legs));
   owners_.reserve(dealt_.all().size());
   for (const Sector& sector : dealt_.sectors()) {
@@ -50,7 +55,9 @@ PiecePass::PiecePass(const ChargeTable& charges, const SectorTensor& tensor, con
   levels.resize(outer_levels_);
   const Sectors before = sectors_of(group, levels);
   slabs_ = combined(group, dealt_.sectors(), combined(group, inner_cut_.values, inner_));
-  std::erase_if(slabs_, [&](const Sector& one) { return !find_sector(before, group.subtract(tensor.total, one.charge)); });
+  std::erase_if(slabs_, [&](const Sector& one) {
+    return !find_sector(before, group.subtract(tensor.total, one.charge));
+  });
   levels.push_back({.values = slabs_});
   for (Sector& slab : levels.back().values) slab.states = 1;
   outer_ = Trellis(group, levels, {&tensor.total, 1}, Trellis::Edges::kAllowed);
@@ -64,8 +71,10 @@ std::vector<Slab> PiecePass::slabs_for(const Sectors& inner, unsigned task) cons
   const auto [first, end] = pieces_of(task);
   for (const Sector& whole : slabs_) {
     hang_detection::tick();
-    for (const std::uint32_t* state = dealt_.all().data(); const Sector& sector : dealt_.sectors()) {
-      const std::uint64_t elements = count_states(inner, group_.subtract(whole.charge, sector.charge));
+    for (const std::uint32_t* state = dealt_.all().data();
+         const Sector& sector : dealt_.sectors()) {
+      const std::uint64_t elements =
+          count_states(inner, group_.subtract(whole.charge, sector.charge));
       for (std::uint64_t i = 0; i < sector.states; ++i) offsets[*state++ + 1] = elements;
     }
     std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
@@ -86,15 +95,18 @@ std::vector<Slab> PiecePass::slabs_for(const Sectors& inner, unsigned task) cons
 }
 
 Bytes PiecePass::table_bytes() const {
-  return sizeof(*this) + outer_.heap_bytes() + heap_bytes(slabs_) + heap_bytes(inner_) + 3 * heap_bytes(owners_);
+  return sizeof(*this) + outer_.heap_bytes() + heap_bytes(slabs_) + heap_bytes(inner_) +
+         3 * heap_bytes(owners_);
 }
 
 Bytes PiecePass::block_bytes() const {
   const Sectors inner = combined(group_, inner_cut_.values, inner_);
   Bytes bytes = 0;
   for (unsigned task = 0; task < threads_; ++task) {
-    bytes += outer_.heap_bytes() + parts_ * sizeof(Part) + 3 * dealt_.all().size() * sizeof(Stretch);
-    for (const Slab& slab : slabs_for(inner, task)) bytes += 2 * sizeof(Slab) + heap_bytes(slab.stretches);
+    bytes +=
+        outer_.heap_bytes() + parts_ * sizeof(Part) + 3 * dealt_.all().size() * sizeof(Stretch);
+    for (const Slab& slab : slabs_for(inner, task))
+      bytes += 2 * sizeof(Slab) + heap_bytes(slab.stretches);
   }
   return bytes;
 }
@@ -103,7 +115,10 @@ Bytes PiecePass::block_bytes() const {
 class PiecePass::Copier {
  public:
   Copier(const PiecePass& pass, const PassData& data, unsigned task)
-      : size_(size_of(data.element)), copy_(pass.to_block() ? tile_moves(data.element).to_block : tile_moves(data.element).from_block), outer_levels_(pass.outer_levels_),
+      : size_(size_of(data.element)),
+        copy_(pass.to_block() ? tile_moves(data.element).to_block
+                              : tile_moves(data.element).from_block),
+        outer_levels_(pass.outer_levels_),
         outer_(pass.outer_.of_part(data.block)),
         block_((pass.to_block() ? data.output : data.input.parts).front().data) {
     Sectors own = pass.inner_cut_.values;
@@ -120,7 +135,8 @@ class PiecePass::Copier {
     };
     for (std::size_t i = 0; i < pass.parts_; ++i) {
       pieces_.push_back({start(i)});
-      if (pass.to_block()) pieces_[i].scale = scale_for(parts[i % parts.size()].magnitude, data.input.exp2);
+      if (pass.to_block())
+        pieces_[i].scale = scale_for(parts[i % parts.size()].magnitude, data.input.exp2);
     }
     if (outer_.nodes[0].states > 0) visit(0, 0);
     for (auto [i, end] = pass.pieces_of(task); !pass.to_block() && i < end; ++i) {
@@ -134,12 +150,14 @@ class PiecePass::Copier {
     if (level == outer_levels_) return copy_slabs(node, 1);
     hang_detection::tick();
     for (const Trellis::Edge& edge : edges) {
-      const std::uint32_t end = &edge == &edges.back() ? outer_.nodes[node].states : (&edge)[1].offset;
+      const std::uint32_t end =
+          &edge == &edges.back() ? outer_.nodes[node].states : (&edge)[1].offset;
       if (level + 1 == outer_levels_) {
         copy_slabs(edge.next, end - edge.offset);
         continue;
       }
-      for (auto done = edge.offset; done < end; done += outer_.nodes[edge.next].states) visit(level + 1, edge.next);
+      for (auto done = edge.offset; done < end; done += outer_.nodes[edge.next].states)
+        visit(level + 1, edge.next);
     }
   }
 
@@ -162,10 +180,13 @@ void PiecePass::copy(const PassData& data, unsigned task) const {
   Copier(*this, data, task);
 }
 
-DensePass::DensePass(const ChargeTable& charges, const SectorTensor& tensor, std::vector<std::uint32_t> strides,
-                     Direction direction, std::uint64_t dense_elements)
-    : CopyingPass(direction, direction == Direction::kToBlock ? count_stored(charges, tensor, {}) : dense_elements),
-      trellis_(charges.group, levels_of(charges, tensor.legs, {}), {&tensor.total, 1}, Trellis::Edges::kAllowed),
+DensePass::DensePass(const ChargeTable& charges, const SectorTensor& tensor,
+                     std::vector<std::uint32_t> strides, Direction direction,
+                     std::uint64_t dense_elements)
+    : CopyingPass(direction, direction == Direction::kToBlock ? count_stored(charges, tensor, {})
+                                                              : dense_elements),
+      trellis_(charges.group, levels_of(charges, tensor.legs, {}), {&tensor.total, 1},
+               Trellis::Edges::kAllowed),
       strides_(std::move(strides)) {}
 
 void DensePass::copy(const PassData& data, unsigned) const {
@@ -173,7 +194,8 @@ void DensePass::copy(const PassData& data, unsigned) const {
     T* const output = data.output.front().as<T>();
     if (!to_block()) std::fill_n(output, part_elements_, T());
     std::uint64_t stored = 0;
-    const auto visit = [&](auto& self, std::size_t level, std::uint32_t node, std::uint64_t dense) -> void {
+    const auto visit = [&](auto& self, std::size_t level, std::uint32_t node,
+                           std::uint64_t dense) -> void {
       hang_detection::tick();
       if (level == strides_.size()) {
         if (to_block()) output[stored++] = data.input.at<T>(dense);

@@ -1,5 +1,5 @@
-// The passes that begin and end a run on a symmetric tensor. They only copy: between a block and its
-// pieces (shape.h), or between the allowed entries and a dense array.
+// The passes that begin and end a run on a symmetric tensor. They only copy: between a block and
+// its pieces (shape.h), or between the allowed entries and a dense array.
 #pragma once
 
 #include "tensor/passes/pass.h"
@@ -15,7 +15,8 @@ class CopyingPass : public Pass {
 
  protected:
   // Each of the output's parts has `part_elements`.
-  CopyingPass(Direction direction, std::uint64_t part_elements) : direction_(direction), part_elements_(part_elements) {}
+  CopyingPass(Direction direction, std::uint64_t part_elements)
+      : direction_(direction), part_elements_(part_elements) {}
 
   bool to_block() const { return direction_ == Direction::kToBlock; }
 
@@ -31,8 +32,8 @@ class CopyingPass : public Pass {
 class PiecePass : public CopyingPass {
  public:
   // The pieces are the parts of the other side, or lie `piece_elements` apart in its only part.
-  PiecePass(const ChargeTable& charges, const SectorTensor& tensor, const Cut& block_cut, const Cut& cut,
-            Direction direction, std::uint64_t piece_elements, unsigned threads);
+  PiecePass(const ChargeTable& charges, const SectorTensor& tensor, const Cut& block_cut,
+            const Cut& cut, Direction direction, std::uint64_t piece_elements, unsigned threads);
 
   Bytes table_bytes() const override;
   // That it takes besides while it copies a block.
@@ -41,7 +42,9 @@ class PiecePass : public CopyingPass {
  private:
   class Copier;
 
-  std::pair<std::uint32_t, std::uint32_t> pieces_of(unsigned task) const { return {parts_ * task / threads_, parts_ * (task + 1) / threads_}; }
+  std::pair<std::uint32_t, std::uint32_t> pieces_of(unsigned task) const {
+    return {parts_ * task / threads_, parts_ * (task + 1) / threads_};
+  }
   std::vector<Slab> slabs_for(const Sectors& inner, unsigned task) const;
   unsigned tasks() const override { return threads_; }
   void copy(const PassData& data, unsigned task) const override;
@@ -49,11 +52,11 @@ class PiecePass : public CopyingPass {
   std::uint32_t parts_;
   std::uint64_t piece_elements_;
   std::size_t outer_levels_ = 0;  // Before the cut.
-  Trellis outer_;                           // Of those, and then one whose values are the slabs.
+  Trellis outer_;                 // Of those, and then one whose values are the slabs.
   Sectors slabs_;
-  StatesByCharge dealt_;  // The states of the cut legs.
+  StatesByCharge dealt_;               // The states of the cut legs.
   std::vector<std::uint32_t> owners_;  // The piece of each.
-  Sectors inner_;         // Of the levels after them, but for:
+  Sectors inner_;                      // Of the levels after them, but for:
   Level inner_cut_{.values = Sectors(1)};
   ChargeGroup group_;
   unsigned threads_;  // Each has some pieces to itself.
@@ -61,8 +64,8 @@ class PiecePass : public CopyingPass {
 
 class DensePass : public CopyingPass {
  public:
-  DensePass(const ChargeTable& charges, const SectorTensor& tensor, std::vector<std::uint32_t> strides,
-            Direction direction, std::uint64_t dense_elements);
+  DensePass(const ChargeTable& charges, const SectorTensor& tensor,
+            std::vector<std::uint32_t> strides, Direction direction, std::uint64_t dense_elements);
 
   Bytes table_bytes() const override { return sizeof(*this) + trellis_.heap_bytes(); }
 

@@ -19,8 +19,10 @@ constexpr auto kConsecutiveRows = [] {
 // One thread's work in a pass: one tile after another, each through all the steps.
 class Worker {
  public:
-  Worker(const PassTables& tables, const BlockTrellises& block, const PassData& data, const PackedOperands& operands, Row* scratch, Weigh weigh)
-      : tables_(tables), block_(block),
+  Worker(const PassTables& tables, const BlockTrellises& block, const PassData& data,
+         const PackedOperands& operands, Row* scratch, Weigh weigh)
+      : tables_(tables),
+        block_(block),
         data_(data),
         operands_(operands),
         tiles_{scratch, scratch + tables.tile_rows},
@@ -39,7 +41,8 @@ class Worker {
     apply_steps(dither);
     double& weighed_output = tally.before.back().squares;
     if (weigh_ == Weigh::kHeavyTiles && !weighing_ &&
-        (read_squares_ > kHeavierTile * weighed_input_ || written_.squares > kHeavierTile * weighed_output)) {
+        (read_squares_ > kHeavierTile * weighed_input_ ||
+         written_.squares > kHeavierTile * weighed_output)) {
       weighing_ = true;
       apply_steps(dither);
     }
@@ -73,9 +76,11 @@ class Worker {
       for (std::uint32_t i = 0, last_node = UINT32_MAX; i < width_; ++i) {
         TileLanes::Digit& digit = lanes_.digits[level][i];
         const std::span edges = trellis.edges_of(nodes[i]);
-        if (std::exchange(last_node, nodes[i]) != nodes[i] || edge->offset > digit.offset) edge = edges.data();
+        if (std::exchange(last_node, nodes[i]) != nodes[i] || edge->offset > digit.offset)
+          edge = edges.data();
         while (edge != &edges.back() && edge[1].offset <= digit.offset) ++edge;
-        const std::uint32_t within = digit.offset - edge->offset, states = trellis.nodes[edge->next].states;
+        const std::uint32_t within = digit.offset - edge->offset,
+                            states = trellis.nodes[edge->next].states;
         digit.value = edge->value;
         digit.state = within < states ? 0 : within / states;
         lanes_.digits[level + 1][i].offset = within - digit.state * states;
@@ -88,7 +93,8 @@ class Worker {
     std::size_t rows = tables_.input.tile.nodes[lanes_.sector].states;
     if (rows > 0) moves_.gather(tables_.input, block_.input, lanes_, data_.input, tiles_[0] + 1);
     const double weight = 1;
-    if (weigh_ != Weigh::kNoTiles) read_squares_ = simd_.weigh(tiles_[0] + 1, rows, {&weight, 1}).squares;
+    if (weigh_ != Weigh::kNoTiles)
+      read_squares_ = simd_.weigh(tiles_[0] + 1, rows, {&weight, 1}).squares;
     for (std::size_t step = 0; step < operands_.size(); ++step) {
       Row* const output = tiles_[(step + 1) % 2] + 1;
       rows = apply_step(step, tiles_[step % 2], output, dither.at(step)) - output;
@@ -112,7 +118,8 @@ class Worker {
                     .batch_rows = std::span(kConsecutiveRows).first(1),
                     .careful = operand.careful,
                     .dither = dither};
-    for (std::uint32_t number = start.product; number < step.starts[lanes_.sector + 1].product; ++number) {
+    for (std::uint32_t number = start.product; number < step.starts[lanes_.sector + 1].product;
+         ++number) {
       const Product product = step.products[number];
       const Matrix& matrix = step.matrices[product.matrix];
       call.matrix = operand.elements + matrix.first_element * size_of(operand.type);
@@ -126,13 +133,15 @@ class Worker {
         };
         const bool is_short = !weighing_ && !operand.careful && call.inner <= short_products.size();
         if (is_short) {
-          pass_over(short_products[call.inner - 1]({input, sources, call.matrix, call.output, left, matrix.columns.size()}, dither));
+          pass_over(short_products[call.inner - 1](
+              {input, sources, call.matrix, call.output, left, matrix.columns.size()}, dither));
           if (left == 0) break;
         }
         const std::size_t groups = std::min(left, matrix.group_rows.size());
         moves_.pick(input, {sources, groups * call.inner}, chunk_);
         if (weighing_) {
-          const WeighedRows weighed = simd_.weigh(chunk_, groups, {operand.weights + matrix.first_term, call.inner});
+          const WeighedRows weighed =
+              simd_.weigh(chunk_, groups, {operand.weights + matrix.first_term, call.inner});
           tally.before[index].squares += weighed.squares;
           tally.before[index].weighted_squares += weighed.weighted_squares;
         }
@@ -186,7 +195,8 @@ std::uint64_t SectorPass::scratch_rows(ElementType type) const {
   return rows_of_threads() + divide_up(bytes, sizeof(Row));
 }
 
-double SectorPass::pack(ElementType type, std::size_t index, const Part& operand, PackedOperand& packed) const {
+double SectorPass::pack(ElementType type, std::size_t index, const Part& operand,
+                        PackedOperand& packed) const {
   const StepTables& step = tables_.steps[index];
   const UnderflowWatch watch(type);
   for (const Matrix& matrix : step.matrices) {
@@ -207,16 +217,19 @@ double SectorPass::pack(ElementType type, std::size_t index, const Part& operand
 }
 
 // Each thread takes an equal stretch of every sector's tiles. Who gets the odd ones goes round.
-TileTally SectorPass::process_tiles(const PassData& data, const PackedOperands& operands, Weigh weigh, Workers& workers) const {
+TileTally SectorPass::process_tiles(const PassData& data, const PackedOperands& operands,
+                                    Weigh weigh, Workers& workers) const {
   const std::uint64_t width = lanes_of(data.element);
   const BlockTrellises block = tables_.of_block(data.block);
   return tally_tasks<TileTally>(workers, threads_, [&](std::uint64_t task) {
-    Worker worker(tables_, block, data, operands, data.scratch + task * tables_.thread_rows(), weigh);
+    Worker worker(tables_, block, data, operands, data.scratch + task * tables_.thread_rows(),
+                  weigh);
     const UnderflowWatch watch(data.element);
     for (std::uint32_t sector = 0; sector < tables_.sectors; ++sector) {
       const std::uint64_t tiles = divide_up(block.lanes.nodes[sector].states, width);
       const std::uint64_t turn = (task + sector) % threads_;
-      for (std::uint64_t tile = tiles * turn / threads_; tile < tiles * (turn + 1) / threads_; ++tile) {
+      for (std::uint64_t tile = tiles * turn / threads_; tile < tiles * (turn + 1) / threads_;
+           ++tile) {
         worker.process(sector, tile * width);
       }
     }

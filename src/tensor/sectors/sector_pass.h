@@ -18,10 +18,14 @@ class SectorPass : public FusedPass {
 
  private:
   ProductShape shape_of(std::size_t step) const override { return tables_.steps[step].dense; }
-  std::uint64_t packed_elements(std::size_t step) const override { return tables_.steps[step].packed_elements; }
+  std::uint64_t packed_elements(std::size_t step) const override {
+    return tables_.steps[step].packed_elements;
+  }
   std::uint64_t rows_of_threads() const override;
-  double pack(ElementType type, std::size_t index, const Part& operand, PackedOperand& packed) const override;
-  TileTally process_tiles(const PassData& data, const PackedOperands& operands, Weigh weigh, Workers& workers) const override;
+  double pack(ElementType type, std::size_t index, const Part& operand,
+              PackedOperand& packed) const override;
+  TileTally process_tiles(const PassData& data, const PackedOperands& operands, Weigh weigh,
+                          Workers& workers) const override;
 
   PassTables tables_;
   unsigned threads_;

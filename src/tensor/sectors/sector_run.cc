@@ -6,7 +6,8 @@
 
 namespace harrow {
 
-SectorRun sector_run(const ChargeTable& charges, const SectorRunShape& shape, const RunShape& stored, unsigned threads) {
+SectorRun sector_run(const ChargeTable& charges, const SectorRunShape& shape,
+                     const RunShape& stored, unsigned threads) {
   using namespace sectors;
   auto run = std::make_unique<Run::Compiled>(stored);
   std::array<std::uint64_t, 2> buffers{volume(stored.input), 0};
@@ -19,12 +20,16 @@ SectorRun sector_run(const ChargeTable& charges, const SectorRunShape& shape, co
   SectorTensor tensor = shape.input;
   std::uint64_t elements = count_stored(charges, tensor, {shape.block_cut});
   const auto useful_threads = [&](std::uint64_t steps) {
-    return static_cast<unsigned>(std::clamp<std::uint64_t>(elements * steps / (kRowsPerThread * kMostLanes), 1, threads));
+    return static_cast<unsigned>(
+        std::clamp<std::uint64_t>(elements * steps / (kRowsPerThread * kMostLanes), 1, threads));
   };
   Bytes building_bytes = 0, block_bytes = 0;
-  const auto copying = [&](const Cut& cut, const auto& strides, const Modes& modes, Direction direction) -> std::unique_ptr<Pass> {
-    if (strides) return std::make_unique<DensePass>(charges, tensor, *strides, direction, volume(modes));
-    auto pass = std::make_unique<PiecePass>(charges, tensor, shape.block_cut, cut, direction, volume(modes) / cut.parts, useful_threads(1));
+  const auto copying = [&](const Cut& cut, const auto& strides, const Modes& modes,
+                           Direction direction) -> std::unique_ptr<Pass> {
+    if (strides)
+      return std::make_unique<DensePass>(charges, tensor, *strides, direction, volume(modes));
+    auto pass = std::make_unique<PiecePass>(charges, tensor, shape.block_cut, cut, direction,
+                                            volume(modes) / cut.parts, useful_threads(1));
     block_bytes = std::max(block_bytes, pass->block_bytes());
     return pass;
   };
@@ -42,7 +47,8 @@ SectorRun sector_run(const ChargeTable& charges, const SectorRunShape& shape, co
     scratch_rows = std::max(scratch_rows, pass->scratch_rows(stored.element));
     add(std::move(pass), own.steps.size(), elements);
   }
-  add(copying(shape.output_cut, shape.dense_output, stored.output, Direction::kFromBlock), 0, volume(stored.output));
+  add(copying(shape.output_cut, shape.dense_output, stored.output, Direction::kFromBlock), 0,
+      volume(stored.output));
 
   run->second_buffer = round_up(buffers[0], kMostLanes);
   run->scratch = run->second_buffer + round_up(buffers[1], kMostLanes);

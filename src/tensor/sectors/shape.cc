@@ -14,7 +14,8 @@ std::vector<Hand> distinct_hands(const Level& level) {
   std::set<std::uint64_t> parts;
   std::vector<Hand> hands;
   for (std::uint64_t dealt = 0; const Sector& sector : level.values) {
-    if (parts.insert(dealt % level.parts).second) hands.push_back(hand_of(level.values, dealt % level.parts, level.parts));
+    if (parts.insert(dealt % level.parts).second)
+      hands.push_back(hand_of(level.values, dealt % level.parts, level.parts));
     dealt += sector.states;
   }
   return hands;
@@ -31,7 +32,8 @@ SectorTensor after_step(const ChargeGroup& group, SectorTensor tensor, const Sec
   return tensor;
 }
 
-SectorTensor after_pass(const ChargeGroup& group, SectorTensor tensor, const SectorPassShape& pass) {
+SectorTensor after_pass(const ChargeGroup& group, SectorTensor tensor,
+                        const SectorPassShape& pass) {
   for (const SectorStep& step : pass.steps) tensor = after_step(group, std::move(tensor), step);
   HARROW_CHECK(pass.order.size() == tensor.legs.size());
   for (auto place = tensor.legs.begin(); const std::uint32_t index : pass.order) {
@@ -44,7 +46,8 @@ SectorTensor after_pass(const ChargeGroup& group, SectorTensor tensor, const Sec
 
 SectorTensor output_of(const ChargeGroup& group, const SectorRunShape& shape) {
   SectorTensor tensor = shape.input;
-  for (const SectorPassShape& pass : shape.passes) tensor = after_pass(group, std::move(tensor), pass);
+  for (const SectorPassShape& pass : shape.passes)
+    tensor = after_pass(group, std::move(tensor), pass);
   return tensor;
 }
 
@@ -72,7 +75,8 @@ Hand hand_of(const Sectors& sectors, std::uint64_t part, std::uint64_t parts) {
   return hand;
 }
 
-Levels levels_of(const ChargeTable& charges, const SectorLegs& legs, std::initializer_list<Cut> cuts) {
+Levels levels_of(const ChargeTable& charges, const SectorLegs& legs,
+                 std::initializer_list<Cut> cuts) {
   Levels levels;
   for (std::span rest(legs); !rest.empty();) {
     const SectorLeg leg = rest.front();
@@ -80,14 +84,16 @@ Levels levels_of(const ChargeTable& charges, const SectorLegs& legs, std::initia
         cuts, [&](const Cut& one) { return one.legs > 0 && one.first_index == leg.index; });
     const std::size_t count = cut == cuts.end() ? 1 : cut->legs;
     HARROW_CHECK(count <= rest.size());
-    levels.push_back(cut == cuts.end() ? Level{leg.index, values_of(charges.bases[leg.basis])}
-                                       : Level{leg.index, sectors_of(charges, rest.first(count)), cut->parts});
+    levels.push_back(cut == cuts.end()
+                         ? Level{leg.index, values_of(charges.bases[leg.basis])}
+                         : Level{leg.index, sectors_of(charges, rest.first(count)), cut->parts});
     rest = rest.subspan(count);
   }
   return levels;
 }
 
-std::uint64_t count_stored(const ChargeTable& charges, const SectorTensor& tensor, std::initializer_list<Cut> cuts) {
+std::uint64_t count_stored(const ChargeTable& charges, const SectorTensor& tensor,
+                           std::initializer_list<Cut> cuts) {
   const ChargeGroup& group = charges.group;
   Levels levels = levels_of(charges, tensor.legs, cuts);
   levels.insert(levels.end(), 2, {.values = Sectors(1)});
@@ -97,17 +103,20 @@ std::uint64_t count_stored(const ChargeTable& charges, const SectorTensor& tenso
   std::vector<std::uint64_t> entries;  // For each pair of their states.
   for (const Sector& one : first.values) {
     const Charge left = group.subtract(tensor.total, one.charge);
-    for (const Sector& other : second.values) entries.push_back(count_states(rest, group.subtract(left, other.charge)));
+    for (const Sector& other : second.values)
+      entries.push_back(count_states(rest, group.subtract(left, other.charge)));
   }
   const std::vector<Hand> second_hands = distinct_hands(second);
   std::uint64_t most = 0;
   for (const Hand& hand : distinct_hands(first)) {
     std::vector<std::uint64_t> sums(second.values.size());
     for (std::size_t i = 0; i < hand.size(); ++i) {
-      for (std::size_t j = 0; hand[i] > 0 && j < sums.size(); ++j) sums[j] += hand[i] * entries[i * sums.size() + j];
+      for (std::size_t j = 0; hand[i] > 0 && j < sums.size(); ++j)
+        sums[j] += hand[i] * entries[i * sums.size() + j];
     }
     for (const Hand& other : second_hands) {
-      most = std::max(most, std::inner_product(sums.begin(), sums.end(), other.begin(), std::uint64_t{0}));
+      most = std::max(
+          most, std::inner_product(sums.begin(), sums.end(), other.begin(), std::uint64_t{0}));
     }
   }
   return most;

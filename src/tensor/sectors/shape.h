@@ -5,9 +5,9 @@
 // stored as 001, 010, 100.
 //
 // To distribute it, a few neighbouring legs are *cut*: their states are sorted by charge, and dealt
-// to B parts like cards. So each part has about as many of every charge, and all are nearly equal in
-// size. The rest of the engine sees equal blocks and pieces, each with room for the largest, and with
-// zeros after its own entries. See docs/engine.md.
+// to B parts like cards. So each part has about as many of every charge, and all are nearly equal
+// in size. The rest of the engine sees equal blocks and pieces, each with room for the largest, and
+// with zeros after its own entries. See docs/engine.md.
 #pragma once
 
 #include <optional>
@@ -96,10 +96,12 @@ struct Level {
 };
 using Levels = std::vector<Level>;
 
-Levels levels_of(const ChargeTable& charges, const SectorLegs& legs, std::initializer_list<Cut> cuts);
+Levels levels_of(const ChargeTable& charges, const SectorLegs& legs,
+                 std::initializer_list<Cut> cuts);
 Sectors sectors_of(const ChargeGroup& group, std::span<const Level> levels);
 
 // The elements of the largest part, with up to two cuts.
-std::uint64_t count_stored(const ChargeTable& charges, const SectorTensor& tensor, std::initializer_list<Cut> cuts);
+std::uint64_t count_stored(const ChargeTable& charges, const SectorTensor& tensor,
+                           std::initializer_list<Cut> cuts);
 
 }  // namespace harrow

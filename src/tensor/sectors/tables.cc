@@ -23,7 +23,8 @@ SectorTensor active_part(SectorTensor tensor, const SectorPassShape& pass) {
 std::vector<Sector> fused(const ChargeGroup& group, const Level& outer, const Level& inner) {
   std::vector<Sector> values;
   for (const Sector& first : outer.values) {
-    for (const Sector& second : inner.values) values.push_back({group.add(first.charge, second.charge)});
+    for (const Sector& second : inner.values)
+      values.push_back({group.add(first.charge, second.charge)});
   }
   return values;
 }
@@ -52,13 +53,15 @@ Walk walk_of(const ChargeTable& charges, const SectorTensor& tensor, const Cut& 
   for (Charge& charge : lane_charges) charge = charges.group.subtract(tensor.total, charge);
   const std::size_t depth = std::min(walk.first_contiguous, walk.levels.size());
   walk.tensor = Trellis(charges.group, all, {&tensor.total, 1}, Trellis::Edges::kByValue, depth);
-  walk.tile = Trellis(charges.group, active, lane_charges, Trellis::Edges::kAllowed, depth - walk.spectators);
+  walk.tile = Trellis(charges.group, active, lane_charges, Trellis::Edges::kAllowed,
+                      depth - walk.spectators);
   return walk;
 }
 
 // The legs of one step, by what becomes of them, in each of the arrays that has them.
 struct StepAxes {
-  StepAxes(const ChargeTable& charges, const SectorLegs& before, const SectorStep& step, const SectorLegs& after) {
+  StepAxes(const ChargeTable& charges, const SectorLegs& before, const SectorStep& step,
+           const SectorLegs& after) {
     const Axes in = dense_axes(charges, before), out = dense_axes(charges, after);
     const auto place = [](const SectorLegs& legs, std::uint32_t index) -> std::size_t {
       return std::ranges::find(legs, index, &SectorLeg::index) - legs.begin();
@@ -89,13 +92,15 @@ struct StepAxes {
     std::uint32_t in = 0, operand = 0, out = 0;
   };
 
-  void keep(const ChargeGroup& group, StatesByCharge::Axis in, StatesByCharge::Axis own, std::uint32_t stride_out) {
+  void keep(const ChargeGroup& group, StatesByCharge::Axis in, StatesByCharge::Axis own,
+            std::uint32_t stride_out) {
     std::vector<Kept> more;
     for (const Kept& one : kept) {
       for (std::uint32_t value = 0; value < in.basis->size(); ++value) {
         more.push_back({group.add(one.charge_in, (*in.basis)[value]),
-                        group.add(one.charge_in_operand, (*own.basis)[value]), one.in + value * in.stride,
-                        one.operand + value * own.stride, one.out + value * stride_out});
+                        group.add(one.charge_in_operand, (*own.basis)[value]),
+                        one.in + value * in.stride, one.operand + value * own.stride,
+                        one.out + value * stride_out});
       }
     }
     kept = std::move(more);
@@ -108,7 +113,8 @@ struct StepAxes {
 // Follows the active legs through the steps, and knows the row of each of their states.
 class RowTracker {
  public:
-  RowTracker(const ChargeTable& charges, SectorTensor active, std::span<const Charge> lane_charges, PassTables& tables)
+  RowTracker(const ChargeTable& charges, SectorTensor active, std::span<const Charge> lane_charges,
+             PassTables& tables)
       : charges_(charges),
         group_(charges.group),
         lane_charges_(lane_charges),
@@ -143,10 +149,12 @@ class RowTracker {
         if (groups.empty()) continue;
         tables.products.push_back({matrix, static_cast<std::uint32_t>(groups.size())});
         for (const std::uint32_t group : groups) {
-          for (const std::uint32_t term : block.terms) tables.sources[sources++] = rows_[block.in + group + term];
+          for (const std::uint32_t term : block.terms)
+            tables.sources[sources++] = rows_[block.in + group + term];
         }
         for (const std::uint32_t group : rest_out.with_charge(rest)) {
-          for (const std::uint32_t column : block.columns) next_rows[block.out + group + column] = row++;
+          for (const std::uint32_t column : block.columns)
+            next_rows[block.out + group + column] = row++;
         }
       }
       note_rows(row);
@@ -162,7 +170,8 @@ class RowTracker {
   void finish(const SectorLegs& order) {
     const Axes own = dense_axes(charges_, active_.legs);
     Axes axes;
-    for (const SectorLeg leg : order) axes.push_back(own[std::ranges::find(active_.legs, leg) - active_.legs.begin()]);
+    for (const SectorLeg leg : order)
+      axes.push_back(own[std::ranges::find(active_.legs, leg) - active_.legs.begin()]);
     tables_.output_rows.reserve(rows_.size());
     for_each_tile(axes, [&](std::span<const std::uint32_t> states) {
       tables_.output_starts.push_back(tables_.output_rows.size());
@@ -178,9 +187,11 @@ class RowTracker {
     std::span<const std::uint32_t> terms, columns;
   };
 
-  std::vector<Block> add_matrices(const SectorStep& step, const StepAxes& axes, const StatesByCharge& summed,
-                                  const StatesByCharge& made, StepTables& tables) {
-    const StatesByCharge all_terms(group_, axes.summed_operand), all_columns(group_, axes.made_operand);
+  std::vector<Block> add_matrices(const SectorStep& step, const StepAxes& axes,
+                                  const StatesByCharge& summed, const StatesByCharge& made,
+                                  StepTables& tables) {
+    const StatesByCharge all_terms(group_, axes.summed_operand),
+        all_columns(group_, axes.made_operand);
     tables.dense = {.batch = axes.kept.size(), .inner = 0, .columns = 0};
     for (const Sector& sector : summed.sectors()) tables.dense.inner += sector.states;
     for (const Sector& sector : made.sectors()) tables.dense.columns += sector.states;
@@ -188,15 +199,21 @@ class RowTracker {
     std::uint32_t first_term = 0;
     for (const StepAxes::Kept& kept : axes.kept) {
       for (const Sector& sector : summed.sectors()) {
-        const Charge left = group_.subtract(group_.add(step.total, sector.charge), kept.charge_in_operand);
-        const std::span terms = all_terms.with_charge(sector.charge), columns = all_columns.with_charge(left);
+        const Charge left =
+            group_.subtract(group_.add(step.total, sector.charge), kept.charge_in_operand);
+        const std::span terms = all_terms.with_charge(sector.charge),
+                        columns = all_columns.with_charge(left);
         if (columns.empty()) continue;
         if (std::max(terms.size(), columns.size()) > kMostTileExtent) throw TooWideForTiles();
-        Matrix matrix{{columns.begin(), columns.end()}, {terms.begin(), terms.end()}, tables.packed_elements, first_term};
+        Matrix matrix{{columns.begin(), columns.end()},
+                      {terms.begin(), terms.end()},
+                      tables.packed_elements,
+                      first_term};
         for (Location& column : matrix.columns) column += kept.operand;
         const std::size_t groups = round_up(divide_up(kRowsAtOnce, terms.size() + 1), kChunkGroups);
         matrix.group_rows.resize(groups);
-        for (std::size_t i = 0; i < groups; ++i) matrix.group_rows[i] = i * columns.size() * sizeof(Row);
+        for (std::size_t i = 0; i < groups; ++i)
+          matrix.group_rows[i] = i * columns.size() * sizeof(Row);
         tables_.chunk_rows = std::max<std::uint32_t>(tables_.chunk_rows, groups * terms.size());
         tables.matrices.push_back(std::move(matrix));
         tables.packed_elements += terms.size() * columns.size();
@@ -210,7 +227,8 @@ class RowTracker {
 
   void for_each_tile(const Axes& axes, auto visit) const {
     const StatesByCharge states(group_, axes);
-    for (const Charge lanes : lane_charges_) visit(states.with_charge(group_.subtract(active_.total, lanes)));
+    for (const Charge lanes : lane_charges_)
+      visit(states.with_charge(group_.subtract(active_.total, lanes)));
   }
 
   std::vector<RowNumber> new_rows(const SectorLegs& legs) {
@@ -235,7 +253,8 @@ class RowTracker {
 
 }  // namespace
 
-PassTables::PassTables(const ChargeTable& charges, const SectorTensor& before, const Cut& block_cut, const SectorPassShape& shape) {
+PassTables::PassTables(const ChargeTable& charges, const SectorTensor& before, const Cut& block_cut,
+                       const SectorPassShape& shape) {
   const ChargeGroup& group = charges.group;
   const SectorTensor after = after_pass(group, before, shape);
   const SectorLegs active_after = active_part(after, shape).legs;
@@ -246,7 +265,8 @@ PassTables::PassTables(const ChargeTable& charges, const SectorTensor& before, c
 
   const Sectors rows = sectors_of(charges, active_after);
   Sectors by_size = sectors_of(group, lane_levels);
-  for (Sector& one : by_size) one.states *= count_states(rows, group.subtract(after.total, one.charge));
+  for (Sector& one : by_size)
+    one.states *= count_states(rows, group.subtract(after.total, one.charge));
   for (const Sector& one : by_size) output_elements += one.states;
   output_elements = divide_up(output_elements, block_cut.parts);
   std::ranges::stable_sort(by_size, std::greater(), &Sector::states);
@@ -271,12 +291,16 @@ BlockTrellises PassTables::of_block(std::uint64_t block) const {
 
 Bytes PassTables::heap_bytes() const {
   using harrow::heap_bytes;
-  Bytes bytes = lanes.heap_bytes() + heap_bytes(steps) + heap_bytes(output_starts) + heap_bytes(output_rows);
-  for (const Walk* walk : {&input, &output}) bytes += walk->tensor.heap_bytes() + walk->tile.heap_bytes();
+  Bytes bytes =
+      lanes.heap_bytes() + heap_bytes(steps) + heap_bytes(output_starts) + heap_bytes(output_rows);
+  for (const Walk* walk : {&input, &output})
+    bytes += walk->tensor.heap_bytes() + walk->tile.heap_bytes();
   for (const StepTables& step : steps) {
-    bytes += heap_bytes(step.matrices) + heap_bytes(step.starts) + heap_bytes(step.products) + heap_bytes(step.sources);
+    bytes += heap_bytes(step.matrices) + heap_bytes(step.starts) + heap_bytes(step.products) +
+             heap_bytes(step.sources);
     for (const Matrix& matrix : step.matrices) {
-      bytes += sizeof(matrix) + heap_bytes(matrix.columns) + heap_bytes(matrix.terms) + heap_bytes(matrix.group_rows);
+      bytes += sizeof(matrix) + heap_bytes(matrix.columns) + heap_bytes(matrix.terms) +
+               heap_bytes(matrix.group_rows);
     }
   }
   return bytes;

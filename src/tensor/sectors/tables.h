@@ -1,9 +1,9 @@
 // The tables of a pass over a symmetric tensor.
 //
-// The legs that no step touches are the spectators. The lanes of a tile are states of them that have
-// one charge, so all lanes have the same allowed states of the other legs. Those are its rows. A step
-// is then a short list of small dense products, one for each charge of the legs that it sums. Each
-// reads its rows through a table, and writes them one after the other.
+// The legs that no step touches are the spectators. The lanes of a tile are states of them that
+// have one charge, so all lanes have the same allowed states of the other legs. Those are its rows.
+// A step is then a short list of small dense products, one for each charge of the legs that it
+// sums. Each reads its rows through a table, and writes them one after the other.
 #pragma once
 
 #include "tensor/matrix_product.h"
@@ -17,9 +17,9 @@ using RowNumber = std::uint16_t;
 
 // One block of an operand.
 struct Matrix {
-  std::vector<Location> columns, terms;  // Where its elements are in the operand.
+  std::vector<Location> columns, terms;             // Where its elements are in the operand.
   std::uint32_t first_element = 0, first_term = 0;  // Where it is packed.
-  std::vector<RowOffset> group_rows;  // For as many groups as one call takes.
+  std::vector<RowOffset> group_rows;                // For as many groups as one call takes.
 };
 
 struct Product {
@@ -44,13 +44,13 @@ struct StepTables {
 struct Walk {
   static constexpr std::uint8_t kActive = UINT8_MAX;
 
-  // Each level's number among the spectators, or kActive. It begins with an active level, and leaves
-  // out the spectators after the last.
+  // Each level's number among the spectators, or kActive. It begins with an active level, and
+  // leaves out the spectators after the last.
   std::vector<std::uint8_t> levels;
-  std::size_t spectators = 0;  // Among those.
+  std::size_t spectators = 0;        // Among those.
   std::size_t first_contiguous = 0;  // From this level on all are active, if the tensor's last is.
-  Trellis tensor;  // By value.
-  Trellis tile;    // Of the active levels, with a root for each sector of the spectators.
+  Trellis tensor;                    // By value.
+  Trellis tile;  // Of the active levels, with a root for each sector of the spectators.
 };
 
 // All that differs from block to block.
@@ -59,12 +59,15 @@ struct BlockTrellises {
 };
 
 struct PassTables {
-  PassTables(const ChargeTable& charges, const SectorTensor& before, const Cut& block_cut, const SectorPassShape& shape);
+  PassTables(const ChargeTable& charges, const SectorTensor& before, const Cut& block_cut,
+             const SectorPassShape& shape);
 
   BlockTrellises of_block(std::uint64_t block) const;
 
   Bytes heap_bytes() const;
-  Bytes block_bytes() const { return lanes.heap_bytes() + input.tensor.heap_bytes() + output.tensor.heap_bytes(); }
+  Bytes block_bytes() const {
+    return lanes.heap_bytes() + input.tensor.heap_bytes() + output.tensor.heap_bytes();
+  }
   // Two tiles and a chunk.
   std::uint64_t thread_rows() const { return 2 * tile_rows + chunk_rows; }
 
@@ -75,7 +78,7 @@ struct PassTables {
   std::vector<StepTables> steps;
   std::vector<std::uint32_t> output_starts;  // By sector.
   std::vector<RowNumber> output_rows;        // In the order in which the walk meets them.
-  std::uint64_t output_elements = 0;  // Of a block, on average.
+  std::uint64_t output_elements = 0;         // Of a block, on average.
   std::uint32_t tile_rows = 1, chunk_rows = 0;
   Bytes building_bytes = 0;  // That the constructor needed besides.
 };

@@ -22,16 +22,24 @@ namespace {
 
 #include "tensor/sectors/short_product.inc"
 
-// Walks the allowed states of the active levels in order, and follows each lane through the tensor's
-// trellis meanwhile. At the end either some rows are neighbours in the tensor, and are transposed, or
-// the lanes may be.
+// Walks the allowed states of the active levels in order, and follows each lane through the
+// tensor's trellis meanwhile. At the end either some rows are neighbours in the tensor, and are
+// transposed, or the lanes may be.
 template <class T, bool kGather>
 class Walker {
  public:
-  Walker(const Walk& walk, const Trellis& block, const TileLanes& lanes, std::byte* tensor, Row* rows, const RowNumber* order, Scale<RealOf<T>> scale)
-      : walk_(walk), block_(block), lanes_(lanes), tensor_(tensor), rows_(rows), order_(order), scale_(scale) {
+  Walker(const Walk& walk, const Trellis& block, const TileLanes& lanes, std::byte* tensor,
+         Row* rows, const RowNumber* order, Scale<RealOf<T>> scale)
+      : walk_(walk),
+        block_(block),
+        lanes_(lanes),
+        tensor_(tensor),
+        rows_(rows),
+        order_(order),
+        scale_(scale) {
     Places start{};
-    for (std::size_t i = 0; i < kLanes; ++i) start.offsets[i] = lanes.digits[walk.spectators][i].offset;
+    for (std::size_t i = 0; i < kLanes; ++i)
+      start.offsets[i] = lanes.digits[walk.spectators][i].offset;
     visit(0, lanes.sector, start);
   }
 
@@ -47,7 +55,9 @@ class Walker {
     HWY_INLINE std::byte* in_tile(std::size_t row, std::size_t lane) const {
       return rows[kGather ? row : order[row]].bytes + lane * sizeof(T);
     }
-    HWY_INLINE std::byte* in_tensor(std::size_t offset) const { return tensor + offset * sizeof(T); }
+    HWY_INLINE std::byte* in_tensor(std::size_t offset) const {
+      return tensor + offset * sizeof(T);
+    }
 
     template <std::size_t kBytes>
     HWY_INLINE void move(std::byte* stored, std::byte* buffer) const {
@@ -85,7 +95,8 @@ class Walker {
         places.nodes[i] = edge.next;
       }
     }
-    if (level == walk_.first_contiguous) return move_stretch(walk_.tile.nodes[tile_node].states, places);
+    if (level == walk_.first_contiguous)
+      return move_stretch(walk_.tile.nodes[tile_node].states, places);
     if (level + 1 == walk_.levels.size()) return move_rows(walk_.tile.edges_of(tile_node), places);
     for (const Trellis::Edge& own : walk_.tile.edges_of(tile_node)) {
       Places next;
@@ -101,8 +112,11 @@ class Walker {
   HWY_INLINE void move_rows(std::span<const Trellis::Edge> values, const Places& places) {
     const Ends ends = take_rows(values.size());
     for (std::uint32_t lane = 0, end = 1; lane < lanes_.count; lane = end++) {
-      while (end < lanes_.count && places.nodes[end] == places.nodes[lane] && places.offsets[end] == places.offsets[end - 1] + 1) ++end;
-      move_lanes(ends, values, edges_of(places.nodes[lane]), places.offsets[lane], lane, end - lane);
+      while (end < lanes_.count && places.nodes[end] == places.nodes[lane] &&
+             places.offsets[end] == places.offsets[end - 1] + 1)
+        ++end;
+      move_lanes(ends, values, edges_of(places.nodes[lane]), places.offsets[lane], lane,
+                 end - lane);
     }
     for (std::size_t row = 0; kGather && lanes_.count < kLanes && row < values.size(); ++row) {
       T* const own = reinterpret_cast<T*>(ends.in_tile(row, 0));
@@ -112,19 +126,23 @@ class Walker {
 
   // Lanes that are neighbours. If their number is no power of two, two moves overlap.
   template <std::size_t kBytes = sizeof(Row)>
-  HWY_INLINE void move_lanes(const Ends& ends, std::span<const Trellis::Edge> values, const Trellis::Edge* edges,
-                             std::size_t start, std::size_t lane, std::size_t lanes) {
+  HWY_INLINE void move_lanes(const Ends& ends, std::span<const Trellis::Edge> values,
+                             const Trellis::Edge* edges, std::size_t start, std::size_t lane,
+                             std::size_t lanes) {
     if constexpr (kBytes > sizeof(T)) {
-      if (lanes * sizeof(T) < kBytes) return move_lanes<kBytes / 2>(ends, values, edges, start, lane, lanes);
+      if (lanes * sizeof(T) < kBytes)
+        return move_lanes<kBytes / 2>(ends, values, edges, start, lane, lanes);
     }
     const std::size_t beyond = lanes * sizeof(T) - kBytes;
     for (std::size_t row = 0; row < values.size(); ++row) {
       std::byte* const stored = ends.in_tensor(start + edges[values[row].value].offset);
       constexpr int kIntoL2 = 2;
-      if (kBytes == sizeof(Row)) __builtin_prefetch(stored + 2 * sizeof(Row) - 1, 0, kIntoL2);  // For the next tile.
+      if (kBytes == sizeof(Row))
+        __builtin_prefetch(stored + 2 * sizeof(Row) - 1, 0, kIntoL2);  // For the next tile.
       std::byte* const buffer = ends.in_tile(row, lane);
       ends.template move<kBytes>(stored, buffer);
-      if (kBytes > sizeof(T) && kBytes < sizeof(Row)) ends.template move<kBytes>(stored + beyond, buffer + beyond);
+      if (kBytes > sizeof(T) && kBytes < sizeof(Row))
+        ends.template move<kBytes>(stored + beyond, buffer + beyond);
     }
   }
 
@@ -142,13 +160,15 @@ class Walker {
         V lines[kSide];
 #pragma GCC unroll 16
         for (std::size_t i = 0; i < kSide; ++i) {
-          lines[i] = kGather ? load<V>(ends.in_tensor(places.offsets[lane + i] + row)) * ends.scale.excess * ends.scale.most
+          lines[i] = kGather ? load<V>(ends.in_tensor(places.offsets[lane + i] + row)) *
+                                   ends.scale.excess * ends.scale.most
                              : load<V>(ends.in_tile(row + i, lane));
         }
         if constexpr (kSide > 1) transpose(lines);
 #pragma GCC unroll 16
         for (std::size_t i = 0; i < kSide; ++i) {
-          store(lines[i], kGather ? ends.in_tile(row + i, lane) : ends.in_tensor(places.offsets[lane + i] + row));
+          store(lines[i], kGather ? ends.in_tile(row + i, lane)
+                                  : ends.in_tensor(places.offsets[lane + i] + row));
         }
       }
     }
@@ -164,13 +184,16 @@ class Walker {
 };
 
 template <class T>
-void gather(const Walk& walk, const Trellis& block, const TileLanes& lanes, const Source& tensor, Row* rows) {
+void gather(const Walk& walk, const Trellis& block, const TileLanes& lanes, const Source& tensor,
+            Row* rows) {
   const Part& part = tensor.parts.front();
-  Walker<T, true>(walk, block, lanes, part.data, rows, nullptr, scale_for<RealOf<T>>(part.magnitude, tensor.exp2));
+  Walker<T, true>(walk, block, lanes, part.data, rows, nullptr,
+                  scale_for<RealOf<T>>(part.magnitude, tensor.exp2));
 }
 
 template <class T>
-void scatter(const Walk& walk, const Trellis& block, const TileLanes& lanes, const Row* rows, const RowNumber* order, std::byte* tensor) {
+void scatter(const Walk& walk, const Trellis& block, const TileLanes& lanes, const Row* rows,
+             const RowNumber* order, std::byte* tensor) {
   Walker<T, false>(walk, block, lanes, tensor, const_cast<Row*>(rows), order, {});
 }
 
@@ -213,14 +236,20 @@ void copy_slabs(const Slab& slab, std::uint32_t count, std::byte* block, PieceCu
     for (const Stretch one : stretches) {
       // There are more pieces than the processor follows by itself.
       __builtin_prefetch(pieces[one.piece].next + (one.elements * sizeof(T) + 2 * sizeof(Row)));
-      copy_stretch<T, kToBlock>(pieces[one.piece], block + one.offset * sizeof(T), one.elements * sizeof(T));
+      copy_stretch<T, kToBlock>(pieces[one.piece], block + one.offset * sizeof(T),
+                                one.elements * sizeof(T));
     }
     block += slab.elements * sizeof(T);
   }
 }
 
 template <class T>
-const TileMoves kMoves{gather<T>, scatter<T>, pick, copy_slabs<T, true>, copy_slabs<T, false>, list_short_products<T>(std::make_index_sequence<kPlainTerms>())};
+const TileMoves kMoves{gather<T>,
+                       scatter<T>,
+                       pick,
+                       copy_slabs<T, true>,
+                       copy_slabs<T, false>,
+                       list_short_products<T>(std::make_index_sequence<kPlainTerms>())};
 
 }  // namespace
 

@@ -45,8 +45,10 @@ struct ShortProduct {
 };
 
 struct TileMoves {
-  void (*gather)(const Walk& walk, const Trellis& block, const TileLanes& lanes, const Source& tensor, Row* rows);
-  void (*scatter)(const Walk& walk, const Trellis& block, const TileLanes& lanes, const Row* rows, const RowNumber* order, std::byte* tensor);
+  void (*gather)(const Walk& walk, const Trellis& block, const TileLanes& lanes,
+                 const Source& tensor, Row* rows);
+  void (*scatter)(const Walk& walk, const Trellis& block, const TileLanes& lanes, const Row* rows,
+                  const RowNumber* order, std::byte* tensor);
   void (*pick)(const Row* rows, std::span<const RowNumber> numbers, Row* picked);
   // These copy `count` slabs that follow each other.
   void (*to_block)(const Slab& slab, std::uint32_t count, std::byte* block, PieceCursor* pieces);

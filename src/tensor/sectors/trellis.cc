@@ -7,7 +7,8 @@
 
 namespace harrow {
 
-Trellis::Trellis(const ChargeGroup& group, std::span<const Level> levels, std::span<const Charge> totals, Edges kind, std::size_t depth) {
+Trellis::Trellis(const ChargeGroup& group, std::span<const Level> levels,
+                 std::span<const Charge> totals, Edges kind, std::size_t depth) {
   std::vector<Sectors> from(levels.size() + 1, Sectors(1));  // By level: those of it and all later.
   for (std::size_t level = levels.size(); level-- > 0;) {
     if (levels[level].parts > 1) depth = std::max(depth, level + 1);
@@ -57,7 +58,8 @@ Trellis Trellis::of_part(std::uint64_t part) const {
   for (std::uint32_t number = end_cut_node_; number-- > 0;) {
     Node& node = own.nodes[number];
     std::uint64_t states = 0;
-    for (Edge& edge : std::span(own.edges).subspan(node.first_edge, node.end_edge - node.first_edge)) {
+    for (Edge& edge :
+         std::span(own.edges).subspan(node.first_edge, node.end_edge - node.first_edge)) {
       edge.offset = states;
       const std::uint64_t copies = number >= first_cut_node_ ? hand[edge.value] : 1;
       if (edge.next > 0) states += copies * own.nodes[edge.next].states;
@@ -72,12 +74,15 @@ StatesByCharge::StatesByCharge(const ChargeGroup& group, std::span<const Axis> a
   for (const Axis& axis : axes | std::views::reverse) {
     hang_detection::tick();
     Sectors sectors = combined(group, values_of(*axis.basis), sectors_);
-    std::vector<std::uint32_t> starts(sectors.size()), offsets(offsets_.size() * axis.basis->size());
-    for (std::size_t i = 1; i < starts.size(); ++i) starts[i] = starts[i - 1] + sectors[i - 1].states;
+    std::vector<std::uint32_t> starts(sectors.size()),
+        offsets(offsets_.size() * axis.basis->size());
+    for (std::size_t i = 1; i < starts.size(); ++i)
+      starts[i] = starts[i - 1] + sectors[i - 1].states;
     std::vector<std::uint32_t> ends = starts;
     for (std::uint32_t shift = 0; const Charge charge : *axis.basis) {
       for (const std::uint32_t* from = offsets_.data(); const Sector old : sectors_) {
-        std::uint32_t& end = ends[find_sector(sectors, group.add(charge, old.charge)) - sectors.data()];
+        std::uint32_t& end =
+            ends[find_sector(sectors, group.add(charge, old.charge)) - sectors.data()];
         std::uint32_t* const to = offsets.data() + end;
         for (std::size_t i = 0; i < old.states; ++i) to[i] = from[i] + shift;
         from += old.states;
@@ -97,7 +102,8 @@ std::span<const std::uint32_t> StatesByCharge::with_charge(Charge charge) const 
   return std::span(offsets_).subspan(starts_[sector - sectors_.data()], sector->states);
 }
 
-std::vector<StatesByCharge::Axis> dense_axes(const ChargeTable& charges, std::span<const SectorLeg> legs) {
+std::vector<StatesByCharge::Axis> dense_axes(const ChargeTable& charges,
+                                             std::span<const SectorLeg> legs) {
   std::vector<StatesByCharge::Axis> axes(legs.size());
   std::uint64_t stride = 1;
   for (std::size_t i = legs.size(); i-- > 0;) {

@@ -31,8 +31,10 @@ struct Trellis {
   enum class Edges { kByValue, kAllowed };
 
   Trellis() = default;
-  // The first nodes are the roots, one for each of `totals`. Levels from `depth` on may get no edges.
-  Trellis(const ChargeGroup& group, std::span<const Level> levels, std::span<const Charge> totals, Edges kind, std::size_t depth = SIZE_MAX);
+  // The first nodes are the roots, one for each of `totals`. Levels from `depth` on may get no
+  // edges.
+  Trellis(const ChargeGroup& group, std::span<const Level> levels, std::span<const Charge> totals,
+          Edges kind, std::size_t depth = SIZE_MAX);
 
   // Of one part, if a level is a cut. Some of its edges may then lead to no entry.
   Trellis of_part(std::uint64_t part) const;
@@ -40,7 +42,9 @@ struct Trellis {
   std::span<const Edge> edges_of(std::uint32_t node) const {
     return {edges.data() + nodes[node].first_edge, edges.data() + nodes[node].end_edge};
   }
-  Bytes heap_bytes() const { return nodes.capacity() * sizeof(Node) + edges.capacity() * sizeof(Edge); }
+  Bytes heap_bytes() const {
+    return nodes.capacity() * sizeof(Node) + edges.capacity() * sizeof(Edge);
+  }
 
   std::vector<Node> nodes;
   std::vector<Edge> edges;
@@ -73,7 +77,8 @@ class StatesByCharge {
 };
 
 // Those of a row-major array with these legs.
-std::vector<StatesByCharge::Axis> dense_axes(const ChargeTable& charges, std::span<const SectorLeg> legs);
+std::vector<StatesByCharge::Axis> dense_axes(const ChargeTable& charges,
+                                             std::span<const SectorLeg> legs);
 std::uint64_t dense_volume(const ChargeTable& charges, std::span<const SectorLeg> legs);
 
 }  // namespace harrow

@@ -1,0 +1,170 @@
+"""A symmetry is found from exact zeros, and only what it allows is stored and multiplied.
+
+HARROW_SYMMETRIC_CASES sets the number of random networks.
+"""
+
+import os
+import signal
+from collections import Counter
+
+import numpy as np
+import opt_einsum
+import pytest
+
+import harrow
+from bench.memory import MemoryWatch
+from bench.record_values import amplitude, density_matrix
+from bench.workloads.circuit import Grid
+from bench.workloads.lattice import Lattice
+from bench.workloads.symmetric.circuits import HalfFilled, half_filled_amplitude
+from bench.workloads.symmetric.instance import recorded_value
+from bench.workloads.symmetric.states import SymmetricState, symmetric_norm
+
+from .holding import held_job
+from .support import (
+    CORES,
+    PATIENCE_SECONDS,
+    assert_right,
+    assert_within_caps,
+    contract,
+    for_each_seed,
+    submit,
+)
+from .symmetric import peps_norm, random_symmetric_network
+from .test_environments import steps_resumed_from
+
+CASES = int(os.environ.get("HARROW_SYMMETRIC_CASES", 40))
+SPIN = [-1, 0, 0, 1], [0, 1]
+HUBBARD = [0, 1, 1000, 1001], [0, 1, 1000, 1001]
+
+
+def with_numpy(arrays, inputs, output):
+    inputs, output = [list(map(str, labels)) for labels in inputs], list(map(str, output))
+    operands = (part for tensor in zip(arrays, inputs, strict=True) for part in tensor)
+    return opt_einsum.contract(*operands, output, optimize="greedy")
+
+
+def test_random_networks_agree_with_numpy_on_gangs_of_any_size(client):
+    def check(seed):
+        network, gang_size = random_symmetric_network(seed), seed // 8 % 5 + 1
+        options = {"symmetry": True, "gang_size": gang_size}
+        right = with_numpy(*network)
+        got = client.submit(*network, **options).result(PATIENCE_SECONDS).value
+        np.testing.assert_allclose(got, right, rtol=0, atol=1e-11 * abs(right).max())
+        plan = harrow.plan(*network, nodes=gang_size, **options)
+        return bool(plan.symmetry), plan.exchanges > 0
+
+    kinds = Counter(for_each_seed(check, range(CASES), CORES))
+    assert kinds[True, True] > CASES / 3 and kinds[True, False] > CASES / 10
+
+
+@pytest.mark.parametrize(
+    ("charges", "group", "flops", "memory"),
+    [
+        (([0, 0, 1, 1], [0, 1], 2), "Z2", 3, 1.9),
+        (([0, 1, 2, 2], [0, 1, 2], 3), "Z3", 5, 2.7),
+        (SPIN, "U(1)", 12, 5),
+        (HUBBARD, "U(1) x U(1)", 60, 15),
+    ],
+)
+def test_the_plan_names_the_group_and_saves_what_it_should(charges, group, flops, memory):
+    network = peps_norm(5, 12, *charges)
+    sparse, dense = harrow.plan(*network), harrow.plan(*network, symmetry=False)
+    assert (sparse.symmetry, dense.symmetry) == (group, None)
+    assert f"symmetry:    {group};" in str(sparse)
+    assert flops * sparse.flops < dense.flops
+    assert memory * 2**sparse.width < 2**dense.width
+
+
+def test_a_tiny_entry_breaks_the_symmetry_and_flipped_spins_leave_z2():
+    arrays, inputs, output = peps_norm(4, 6, *SPIN)
+    flipped = [array[..., ::-1] if n in (18, 28) else array for n, array in enumerate(arrays)]
+    assert harrow.plan(flipped, inputs, output, symmetry=True).symmetry == "Z2"
+    arrays[18] = arrays[18] + 1e-300
+    assert harrow.plan(arrays, inputs, output, symmetry=True).symmetry is None
+
+
+def test_slices_and_environments_fall_back_to_dense_tensors():
+    network = peps_norm(3, 4, *SPIN)
+    for options in {"min_slices": 4}, {"environments": True}:
+        assert harrow.plan(*network, symmetry=True, **options).symmetry is None
+        result = harrow.contract(*network, symmetry=True, **options)
+        assert result.value == pytest.approx(with_numpy(*network), rel=1e-12)
+
+
+@pytest.mark.parametrize(
+    ("group", "lattice", "open_sites"),
+    [
+        ("z2", Lattice("cylinder", 5, 8), 0),
+        ("fermionic", Lattice("square", 6, 8), 0),
+        ("u1", Lattice("square", 4, 6, (2, 3, 5)), 2),
+        ("u1xu1", Lattice("square", 4, 6, (4,)), 0),
+    ],
+    ids=str,
+)
+def test_a_norm_has_the_same_bits_on_any_number_of_threads(group, lattice, open_sites):
+    state = SymmetricState(group, lattice)
+    value = density_matrix(state, open_sites)
+    problem = symmetric_norm(state, value, np.random.default_rng(1), open_sites)
+    one, several = (contract(problem, symmetry=True, threads=threads) for threads in (1, 3))
+    assert_right(problem, one)
+    assert np.array_equal(one.mantissa, several.mantissa)
+
+
+def test_a_half_filled_circuit_multiplies_what_its_plan_says():
+    circuit = HalfFilled(Grid(4, 4, 16))
+    problem = half_filled_amplitude(circuit, amplitude(circuit), np.random.default_rng(1))
+    plan = harrow.plan(problem.arrays, problem.inputs, problem.output, symmetry=True)
+    result = contract(problem, symmetry=True)
+    assert_right(problem, result)
+    assert plan.symmetry == "U(1)"
+    assert result.stats.flops == pytest.approx(2 * plan.flops, rel=0.1)
+
+
+def test_the_check_sees_a_cancellation_and_an_underflow_in_sectors():
+    arrays, inputs, output = peps_norm(3, 6, *SPIN)
+    first, last = arrays[0], arrays[-1]
+    inputs[0], inputs[-1] = [*inputs[0], "long"], [*inputs[-1], "long"]
+
+    def with_weights(early, late):
+        arrays[0], arrays[-1] = np.multiply.outer(first, early), np.multiply.outer(last, late)
+        path = [(0, 1), *((len(arrays) + n - 2, n) for n in range(2, len(arrays)))]
+        options = {"symmetry": True, "optimize": path}
+        assert harrow.plan(arrays, inputs, output, **options).symmetry == "U(1)"
+        return harrow.contract(arrays, inputs, output, **options)
+
+    with pytest.raises(harrow.Inexact, match="cancellation"):
+        with_weights([3.0, 7.0], [7.0, -3.0 + 1e-9])
+    for number in 6, 10, 14, 20, 24, 28:  # One branch sinks to 1e-360 of the other, and returns.
+        weights = [1.0, 1e-120 if number < 18 else 1e120]
+        arrays[number] = np.multiply.outer(arrays[number], weights)
+        inputs[number] = [*inputs[number], "long"]
+    with pytest.raises(harrow.Inexact):
+        with_weights([1.0, 1.0], [1.0, 1.0])
+
+
+def test_a_job_that_fits_only_in_sectors_resumes_from_a_checkpoint_after_a_kill():
+    state = SymmetricState("u1xu1", Lattice("square", 5, 66, (4,)))  # One of the night's.
+    problem = symmetric_norm(state, recorded_value(state, 0), np.random.default_rng(1), 0)
+    options = {"gang_size": 3, "verify": False}
+    with harrow.LocalCluster(7, "64MiB", checkpoint_seconds=0.05) as cluster:
+        assert 16 * problem.cost.largest > 3 * 64 * 2**20
+        client = cluster.client()
+        nodes = client.nodes()
+        with MemoryWatch(nodes) as watch:
+            job = submit(client, problem, **options)
+
+            def saved_in_the_bulk() -> list:
+                # The log counts only whole operations, so this waits for a checkpoint between two.
+                gangs = job.status().gangs
+                return [g for g in gangs if g.checkpoint_step > 100 and g.checkpoint_step % 1 == 0]
+
+            with held_job(nodes) as hold:
+                [gang] = hold.advance_until(saved_in_the_bulk)
+                [victim] = [node for node in nodes if node.id == gang.nodes[-1]]
+                os.killpg(victim.pid, signal.SIGKILL)
+            result = job.result(PATIENCE_SECONDS)
+        assert len(gang.nodes) > 1 and result.stats.recoveries >= 1
+        assert max(steps_resumed_from(cluster)) >= gang.checkpoint_step
+        assert_right(problem, result)
+        assert_within_caps(watch)
