@@ -58,7 +58,7 @@ def random_symmetric_network(seed):
 
 
 def peps_norm(width, length, bond, physical, modulus=2**30, dtype=float):
-    """`bond` and `physical` are charges; a + 1000 b stands for two. Sites take their fullest sector."""
+    """`bond` and `physical` are charges; a + 1000 b stands for two."""
     rng = np.random.default_rng(0)
     shuffled = functools.cache(lambda _: rng.permutation(bond))
     arrays, inputs = [], []

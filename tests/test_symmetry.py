@@ -17,7 +17,7 @@ from bench.record_values import amplitude, density_matrix
 from bench.workloads.circuit import Grid
 from bench.workloads.lattice import Lattice
 from bench.workloads.symmetric.circuits import HalfFilled, half_filled_amplitude
-from bench.workloads.symmetric.instance import recorded_value
+from bench.workloads.symmetric.night import symmetric_night
 from bench.workloads.symmetric.states import SymmetricState, symmetric_norm
 
 from .holding import held_job
@@ -144,8 +144,8 @@ def test_the_check_sees_a_cancellation_and_an_underflow_in_sectors():
 
 
 def test_a_job_that_fits_only_in_sectors_resumes_from_a_checkpoint_after_a_kill():
-    state = SymmetricState("u1xu1", Lattice("square", 5, 66, (4,)))  # One of the night's.
-    problem = symmetric_norm(state, recorded_value(state, 0), np.random.default_rng(1), 0)
+    [recipe] = [one for one in symmetric_night(0, False).recipes if one.name == "lattice-06"]
+    problem = recipe.make(0)
     options = {"gang_size": 3, "verify": False}
     with harrow.LocalCluster(7, "64MiB", checkpoint_seconds=0.05) as cluster:
         assert 16 * problem.cost.largest > 3 * 64 * 2**20
