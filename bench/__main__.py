@@ -138,6 +138,7 @@ def job_options(arguments: argparse.Namespace) -> dict[str, bool]:
     """Only those that were asked for, so that any commit runs with its own defaults."""
     options = {"whole_tensors": True} if arguments.whole_tensors else {}
     options |= {"probe": True} if arguments.probe else {}
+    options |= {"symmetry": False} if arguments.no_symmetry else {}
     return options | ({"verify": arguments.verify == "yes"} if arguments.verify else {})
 
 

@@ -44,7 +44,7 @@ bool can_turn(const Plan& plan) {
 }
 
 bool can_audit(const Plan& plan) {
-  if (!plan.program.environments.empty()) return false;
+  if (!plan.program.environments.empty() || !plan.program.sector_phases.empty()) return false;
   const double work = work_of_audits(plan.program);
   return work <= kMostWorkOfAudits || work * plan.prediction.flops < kFlopsOfFreeAudits;
 }

@@ -286,16 +286,16 @@ void CompiledPhase::run_block(std::uint64_t block, BlockScratch& scratch, std::s
     scratch.operands[i].data += values.bytes(operand_starts_[i](block));
   }
   execute_run(scratch.input, scratch.operands, output, scratch.workspace, scratch.workers,
-              before_writing);
+              before_writing, block);
 }
 
 void CompiledPhase::execute_run(std::span<const Part> input, std::span<const Part> operands,
                                 std::span<Part> output, std::span<std::byte> workspace,
-                                Workers& workers,
-                                const std::function<void()>& before_writing) const {
+                                Workers& workers, const std::function<void()>& before_writing,
+                                std::uint64_t block) const {
   const bool audits = context_.auditing != Auditing::kNone;
   const auto expected = audits ? audit_->expect(input, operands, workspace, workers) : std::nullopt;
-  run_.execute(input, operands, output, workspace, workers, before_writing);
+  run_.execute(input, operands, output, workspace, workers, before_writing, block);
   if (audits) settle_audit(context_.auditing, expected, audit_->sign(output), output);
 }
 

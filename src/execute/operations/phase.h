@@ -45,7 +45,7 @@ class CompiledPhase {
   // Run::execute(), with its audit.
   void execute_run(std::span<const Part> input, std::span<const Part> operands,
                    std::span<Part> output, std::span<std::byte> workspace, Workers& workers,
-                   const std::function<void()>& before_writing = {}) const;
+                   const std::function<void()>& before_writing = {}, std::uint64_t block = 0) const;
   void find_input(std::uint64_t block, BlockScratch& scratch) const;
   void end_block(std::uint64_t block);
   void release_input(std::uint64_t block);

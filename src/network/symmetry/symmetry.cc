@@ -113,8 +113,8 @@ class Equations {
     }
     std::vector<Term> generators = relations_.generators();
     std::erase_if(generators, [](Term one) { return one.times >= std::int32_t{ChargeGroup::kU1}; });
-    std::ranges::stable_sort(generators, std::greater(),
-                             [&](Term one) { return reach[one.unknown].first; });
+    std::ranges::sort(generators, std::greater(),
+                      [&](Term one) { return std::pair(reach[one.unknown].first, ~one.unknown); });
     generators.resize(std::min(generators.size(), kWeighedGenerators));
     return generators;
   }

@@ -224,7 +224,8 @@ std::optional<std::vector<PlannedPass>> plan_passes(const Network& network, cons
   for (std::uint32_t number = passes.size(); number-- > 0;) {
     PlannedPass& pass = passes[number];
     for (LiveLeg& live : pass.made) live.next_pass = next_pass[live.leg.index];
-    std::ranges::stable_sort(pass.made, {}, &LiveLeg::next_pass);
+    std::ranges::sort(pass.made, {},
+                      [](LiveLeg one) { return std::pair(one.next_pass, one.leg.index); });
     for (const std::uint32_t step : pass.steps) {
       for (const OperandLeg& leg : stem.steps[step].operand) next_pass[leg.index] = number;
     }

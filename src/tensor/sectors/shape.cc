@@ -97,7 +97,7 @@ std::uint64_t count_stored(const ChargeTable& charges, const SectorTensor& tenso
   const ChargeGroup& group = charges.group;
   Levels levels = levels_of(charges, tensor.legs, cuts);
   levels.insert(levels.end(), 2, {.values = Sectors(1)});
-  std::ranges::stable_sort(levels, {}, &Level::parts);
+  std::ranges::sort(levels, {}, &Level::parts);
   const Level &first = levels.end()[-2], &second = levels.back();
   const Sectors rest = sectors_of(group, std::span(levels).first(levels.size() - 2));
   std::vector<std::uint64_t> entries;  // For each pair of their states.

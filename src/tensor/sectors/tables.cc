@@ -269,7 +269,8 @@ PassTables::PassTables(const ChargeTable& charges, const SectorTensor& before, c
     one.states *= count_states(rows, group.subtract(after.total, one.charge));
   for (const Sector& one : by_size) output_elements += one.states;
   output_elements = divide_up(output_elements, block_cut.parts);
-  std::ranges::stable_sort(by_size, std::greater(), &Sector::states);
+  std::ranges::sort(by_size, std::greater(),
+                    [](Sector one) { return std::pair(one.states, one.charge); });
   std::vector<Charge> lane_charges;
   for (const Sector& one : by_size) {
     if (one.states > 0) lane_charges.push_back(one.charge);
