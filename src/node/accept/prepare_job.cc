@@ -186,8 +186,7 @@ std::optional<Plan> plan_if_highly_symmetric(const Network& network, const LeafF
                                              Submission submission, const Planning& planning) {
   submission.plan = with_symmetry(std::move(submission.plan), network, leaf_file);
   const std::optional<Symmetry>& found = submission.plan.found_symmetry;
-  if (!found || (std::ranges::max(found->charges.group.orders) == 2 && !is_real(network.element)))
-    return std::nullopt;
+  if (!found || std::ranges::max(found->charges.group.orders) == 2) return std::nullopt;
   try {
     Plan plan = plan_as_given(network, leaf_file, submission, planning);
     if (!plan.program.sector_phases.empty()) return plan;
