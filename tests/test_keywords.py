@@ -13,7 +13,16 @@ from harrow.options import PLAN_OPTIONS, RUN_OPTIONS, SUBMIT_OPTIONS
 from .support import run_command
 
 # Flags that the client sets by itself, or under another name.
-NOT_KEYWORDS = {"json", "no_verify", "out", "out_environments", "out_mantissa", "parent", "slice"}
+NOT_KEYWORDS = {
+    "json",
+    "no_symmetry",
+    "no_verify",
+    "out",
+    "out_environments",
+    "out_mantissa",
+    "parent",
+    "slice",
+}
 PAIR = [np.ones(2), np.ones(2)], ["a", "a"], ""
 
 

@@ -130,6 +130,26 @@ class Search {
            std::pow(bound_memory(*program, 1).total(), kMemoryExponent);
   }
 
+  // The same steps, and the same tensors between passes.
+  void count_as_dense(Prediction& prediction) const {
+    const Network& network = problem_.network;
+    std::vector<bool> met(network.sizes.size());
+    double elements = 1;
+    for (const PlannedPass& pass : schedule_.passes) {
+      for (const std::uint32_t step : pass.steps) {
+        double summed = 1;
+        for (const OperandLeg& leg : schedule_.stem.steps[step].operand) {
+          if (!met[leg.index]) elements *= network.sizes[leg.index];
+          if (leg.after == OperandLeg::kSummed) summed *= network.sizes[leg.index];
+          met[leg.index] = true;
+        }
+        prediction.dense_flops += flops_per_multiply_add(network.element) * elements;
+        elements /= summed;
+      }
+      prediction.dense_width = std::max(prediction.dense_width, std::log2(elements));
+    }
+  }
+
   // Compiles each phase once, so that the memory bound rests on no estimate.
   std::optional<Plan> finish(std::uint32_t blocks) const {
     std::optional<Program> program = build(blocks);
@@ -155,9 +175,9 @@ class Search {
     if (!fewest) return std::nullopt;
     Plan plan = layout::finish_plan(problem_, {}, std::move(*program), *fewest);
     Prediction& prediction = plan.prediction;
-    prediction.dense_flops = std::exchange(
-        prediction.flops, flops_per_multiply_add(plan.program.element) * multiply_adds);
-    prediction.dense_width = std::exchange(prediction.width, std::log2(schedule_.widest()));
+    prediction.flops = flops_per_multiply_add(plan.program.element) * multiply_adds;
+    prediction.width = std::log2(schedule_.widest());
+    count_as_dense(prediction);
     prediction.unsliced_flops = prediction.flops;
     return plan;
   }
