@@ -164,13 +164,12 @@ Findings FusedProduct::multiply_in(const RowProduct& product, const Extras& extr
   constexpr Real kFloor = kSquaresFloor<Real>;
   KernelCall call;
   const KernelSpec& spec = turns_[0].spec;
-  const Duties duties{
-      .read_requests = spread(product.to_read, terms_, call.requests[0]),
-      .write_requests = spread(product.to_write, terms_, call.requests[1]),
-      .fetches = extras.source.parts != nullptr,
-      .delivers = extras.target.parts != nullptr,
-      .screens = product.dither.role == Role::kDoubleCheck && !is_single(spec.element),
-      .measures = extras.measures};
+  const Duties duties{.read_requests = spread(product.to_read, terms_, call.requests[0]),
+                      .write_requests = spread(product.to_write, terms_, call.requests[1]),
+                      .fetches = extras.source.parts != nullptr,
+                      .delivers = extras.target.parts != nullptr,
+                      .screens = extras.screens,
+                      .measures = extras.measures};
 
   call.rows = product.input;
   call.column_rows = product.column_rows.data();

@@ -12,13 +12,14 @@ struct Extras {
   // If it has parts, the sums go there, and not to the product's output.
   TensorRows target;
   const double* weights = nullptr;  // For each batch and term, if the input is to be weighed.
+  bool screens = false;             // Only for doubles.
   bool measures = false;
 };
 
 struct Findings {
   WeighedRows input;
   Extent output;
-  // In a check in doubles: the input's numbers, but for zeros, lie within this power of two.
+  // The screen found that the input's numbers, but for zeros, lie within this power of two.
   int spread_log2 = 0;
 };
 
@@ -35,7 +36,7 @@ class FusedProduct {
   // `factors` is the matrix's type, which is that of the rows or the real one.
   FusedProduct(ElementType rows, ElementType factors, const RowProduct& like, Zeros zeros = {});
 
-  // The product must not be `careful`.
+  // Its sums are plain, even if the product is `careful`.
   Findings multiply(const RowProduct& product, const Extras& extras);
 
  private:

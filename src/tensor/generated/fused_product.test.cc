@@ -119,7 +119,9 @@ TEST(FusedProduct, InACheckItFindsOneTinyNumberButPassesOverZeros) {
       double& chosen = numbers[random() % numbers.size()];
       for (const double number : {1e-5, 0.0, 1e-7, -1e-300}) {
         chosen = number;
-        EXPECT_EQ(FusedProduct(type, type, made.product).multiply(made.product, {}).spread_log2,
+        EXPECT_EQ(FusedProduct(type, type, made.product)
+                      .multiply(made.product, {.screens = true})
+                      .spread_log2,
                   number == 0 ? 1 : -std::ilogb(number));
       }
     }

@@ -100,7 +100,7 @@ class KernelAssembler : RowAssembler {
   void add_to_held_sums(int v, const Vector& numbers, Factors factors, std::uint64_t skipped,
                         Sum how = Sum::kContinued) {
     for (int c = 0; c < spec_.columns; ++c) {
-      if ((skipped >> (c * spec_.inner + held_term_) & 1) != 0) continue;
+      if ((skipped >> (c * spec_.inner + unrolled_) & 1) != 0) continue;
       const Xbyak::Address number = ptr_b[factor(factors, c)];
       if (how == Sum::kNegated) {
         if (!started_[2 * c + v]) clear(sum(c, v));
@@ -186,16 +186,26 @@ class KernelAssembler : RowAssembler {
   void add_terms(int width, Factors factors, Sum first) {
     mov(term_, begin_);
     imul(term_row_, begin_, kRow / number_bytes());
-    const auto term = [&](Sum how) {
-      add_term(width, factors, how);
-      if (factors == Factors::kReal || factors == Factors::kPairs) request_lines();
-      next_term();
+    const auto some = [&](int count, Sum how) {
+      terms(count, [&] {
+        add_term(width, factors, how);
+        if (factors == Factors::kReal || factors == Factors::kPairs) request_lines();
+      });
       cmp(term_, end_);
     };
-    const auto others = [&] { repeat_until_equal([&] { term(Sum::kContinued); }); };
+    const int at_once = terms_at_once(spec_.stretch - (first == Sum::kContinued ? 0 : 1));
+    const auto others = [&] { repeat_until_equal([&] { some(at_once, Sum::kContinued); }); };
     if (first == Sum::kContinued) return others();
-    term(first);
+    some(1, first);
     unless_equal(others);
+  }
+
+  // With narrow vectors a term is so little work that counting it shows.
+  int terms_at_once(int count) const {
+    if (row_vectors() == 1 || spec_.inner > int{kPlainTerms}) return 1;
+    int at_once = 4;
+    while (count % at_once != 0) --at_once;
+    return at_once;
   }
 
   // Whichever are fewer, the values or the factors, stay in registers while the others go by.

@@ -28,15 +28,15 @@ class TurnAssembler : protected VectorAssembler {
   Vector spare(int number) const { return vector(spec_.registers() - 1 - number); }
 
   // The current term's number, times the bytes of a row or of so many numbers.
-  Place term_row() const {
-    return spec_.holds_rows() ? Place() + held_term_ * kRow : Place(term_row_);
-  }
   Place term(int numbers = 1) const {
-    return spec_.holds_rows() ? Place() + held_term_ * numbers * number_bytes() : term_ * numbers;
+    return (spec_.holds_rows() ? Place() : term_ * numbers) + unrolled_ * numbers * number_bytes();
+  }
+  Place term_row() const {
+    return (spec_.holds_rows() ? Place() : Place(term_row_)) + unrolled_ * kRow;
   }
 
   // Of the current term.
-  Vector held(int v) const { return vector(2 * (KernelSpec::kMostHeld + held_term_) + v); }
+  Vector held(int v) const { return vector(2 * (KernelSpec::kMostHeld + unrolled_) + v); }
   Place value(int v) const {
     return rows_ + term_row() +
            (v / row_vectors() * spec_.inner * kRow + v % row_vectors() * spec_.vector_bytes);
@@ -47,25 +47,26 @@ class TurnAssembler : protected VectorAssembler {
 
   void for_all_terms(const auto& body) {
     if (spec_.holds_rows()) {
-      for (held_term_ = 0; held_term_ < spec_.inner; ++held_term_) body();
+      for (unrolled_ = 0; unrolled_ < spec_.inner; ++unrolled_) body();
       return;
     }
     xor_(term_, term_);
     xor_(term_row_, term_row_);
     repeat_until_equal([&] {
-      body();
-      next_term();
+      terms(1, body);
       cmp(term_, spec_.inner * number_bytes());
     });
   }
 
-  void next_term() {
-    add(term_, number_bytes());
-    add(term_row_, kRow);
+  // Emits so many terms, and moves on.
+  void terms(int count, const auto& body) {
+    for (unrolled_ = 0; unrolled_ < count; ++unrolled_) body();
+    add(term_, count * number_bytes());
+    add(term_row_, count * kRow);
   }
 
   KernelSpec spec_;
-  int held_term_ = 0;  // The current one, where the terms are written out and no register counts.
+  int unrolled_ = 0;  // How far the current term is beyond what the registers count.
   const Xbyak::Reg64 call_ = rdi;
   const Xbyak::Reg64 rows_ = rsi, groups_ = rdx;                    // Of the turn.
   const Xbyak::Reg64 matrix_ = r10, shared_ = rbx, columns_ = r11;  // Of the block.

@@ -152,8 +152,13 @@ void TileWorker::apply_step(std::size_t index, const Tile& tile, std::size_t chu
   const TileStep& step = tables_.steps[index];
   const PackedOperand& operand = operands_[index];
   const bool first = index == 0, last = index + 1 == operands_.size();
-  generated::FusedProduct* const fused = generated_for(index, product);
-  generated::Extras extras{.measures = last && fused && operand.boost_log2 == 0};
+  const bool samples_care =
+      product.dither.samples_care && simd(operand.type).may_sample_care(product);
+  generated::FusedProduct* const fused =
+      product.careful && !samples_care ? nullptr : generated_for(index, product);
+  generated::Extras extras{.screens = product.dither.role == Role::kDoubleCheck &&
+                                      !is_single(data_.element) && !samples_care,
+                           .measures = last && fused && operand.boost_log2 == 0 && !samples_care};
   if (first) extras.source = find_input(tile, chunk, fused != nullptr, product);
   if (extras.measures) extras.target = targets_.rows_of(tile.output, tables_.output_chunks, chunk);
   if (weighing_ || (first && weigh_ == Weigh::kHeavyTiles)) {
@@ -177,6 +182,8 @@ void TileWorker::apply_step(std::size_t index, const Tile& tile, std::size_t chu
   if (!fused || spread_log2 > 2 * exponent_of(kLopsidedInChecks)) {
     operand.multiply(product);
     extras = {};
+  } else if (samples_care) {
+    simd_.correct_some_groups(product);
   }
   if (product.dither.checks() && (take_underflow_flag() || operand.underflowed)) {
     tally.underflowed = true;
@@ -200,8 +207,7 @@ void TileWorker::apply_step(std::size_t index, const Tile& tile, std::size_t chu
 // Null if the step is left to the portable kernels.
 generated::FusedProduct* TileWorker::generated_for(std::size_t step, const RowProduct& product) {
   std::optional<generated::FusedProduct>& fused = generated_[step];
-  if (!fused && tables_.steps[step].is_large() && !product.careful &&
-      generated::FusedProduct::serves(product.inner)) {
+  if (!fused && tables_.steps[step].is_large() && generated::FusedProduct::serves(product.inner)) {
     fused.emplace(data_.element, operands_[step].type, product, operands_[step].zeros);
   }
   return fused ? &*fused : nullptr;

@@ -111,6 +111,9 @@ struct SimdKernels {
   bool (*needs_care)(const std::byte* matrix, std::size_t columns, std::size_t terms,
                      const Dither& dither);
   void (*multiply)(const RowProduct& product);
+  // Whether plain sums will do, whatever the numbers, if some groups are corrected afterwards.
+  bool (*may_sample_care)(const RowProduct& product);
+  void (*correct_some_groups)(const RowProduct& product);
   // sums = sum_scale * sums + term_scale * terms, rounded at random and without bias.
   void (*add)(std::span<std::byte> sums, Scale<> sum_scale, const std::byte* terms,
               Scale<> term_scale, const Dither& dither);
