@@ -168,8 +168,6 @@ Findings FusedProduct::multiply_in(const RowProduct& product, const Extras& extr
                       .write_requests = spread(product.to_write, terms_, call.requests[1]),
                       .fetches = extras.source.parts != nullptr,
                       .delivers = extras.target.parts != nullptr,
-                      .gathers = !extras.source.is_line(),
-                      .scatters = !extras.target.is_line(),
                       .screens = extras.screens,
                       .measures = extras.measures};
 

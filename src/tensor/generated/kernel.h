@@ -20,10 +20,9 @@ enum class Multiplications : std::uint8_t { kOne, kThree, kFour };
 struct Duties {
   bool operator==(const Duties&) const = default;
 
-  std::uint16_t read_requests : 5, write_requests : 5;  // Lines that it requests with each term.
+  std::uint16_t read_requests : 6, write_requests : 6;  // Lines that it requests with each term.
   std::uint16_t fetches : 1;                            // It copies its rows from a tensor.
   std::uint16_t delivers : 1;                           // It writes into a tensor.
-  std::uint16_t gathers : 1, scatters : 1;              // It does those two element by element.
   std::uint16_t screens : 1;   // It looks for rows that a check finds lopsided.
   std::uint16_t measures : 1;  // It finds the extent of its output.
 };
@@ -73,17 +72,13 @@ struct PartAddress {
   alignas(double) std::byte scale[sizeof(double)];  // In the run's precision.
 };
 
-// Rows of a tensor. Each begins at the sum of `start`, the location of its group, and that of its
-// term or column.
+// Rows that are each one stretch of a tensor: at the sum of `start`, the location of their group,
+// and that of their term or column.
 struct TensorRows {
-  bool is_line() const { return later_lanes[0] == 0; }
-
   const PartAddress* parts = nullptr;
   Location start = 0;
   const Location* groups = nullptr;
   const Location* within = nullptr;
-  // Zeros if a row is one stretch. Complex doubles may also lie so many bytes from the first.
-  std::array<std::int64_t, 3> later_lanes{};
 };
 
 // Walks a list of addresses at any pace: `place` is an entry's own address over 8, in fixed point.

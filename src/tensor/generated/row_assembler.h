@@ -108,32 +108,14 @@ class RowAssembler : protected TurnAssembler {
     if (!holds) store(difference(half), work());
   }
 
-  // Visits the elements of a vector, of the row that begins at `address_` in a tensor.
-  void for_elements(const Place& tensor, int v, const Xbyak::Reg64& offset, const auto& visit) {
-    const int elements = spec_.vector_bytes / int{sizeof(Complex)};
-    for (int element = 0; element < elements; ++element) {
-      const int lane = v % row_vectors() * elements + element;
-      if (lane > 0)
-        mov(offset,
-            ptr[tensor + offsetof(TensorRows, later_lanes) + (lane - 1) * sizeof(std::int64_t)]);
-      visit(element, lane > 0 ? address_ + offset : Place(address_));
-    }
-  }
-
   void fetch(const Vector& to, int v) {
     if (v % row_vectors() == 0) {
       mov(address_, ptr[columns_ + v / row_vectors() * sizeof(Location)]);
       add(address_, base_);
       locate(HARROW_FIELD(source.parts));
     }
-    broadcast(work(), part_ + offsetof(PartAddress, scale));
-    if (spec_.duties.gathers) {
-      for_elements(HARROW_FIELD(source), v, end_,
-                   [&](int element, const Place& place) { load_element(to, element, place); });
-      times(to, to, work());
-    } else {
-      times(to, work(), ptr[address_ + v % row_vectors() * spec_.vector_bytes]);
-    }
+    broadcast(to, part_ + offsetof(PartAddress, scale));
+    times(to, to, ptr[address_ + v % row_vectors() * spec_.vector_bytes]);
     store(value(v), to);
   }
 
@@ -181,17 +163,12 @@ class RowAssembler : protected TurnAssembler {
   // Sums of held complex rows have their parts apart.
   void write_block(int width) {
     for_output_rows(width, [&](const Place& row, int column, int group) {
-      const bool apart = spec_.holds_rows() && !takes(Multiplications::kOne);
-      if (apart) interleave(spare(0), sum(column, 0), sum(column, 1), group);
+      if (spec_.holds_rows() && !takes(Multiplications::kOne)) {
+        interleave(spare(0), sum(column, 0), sum(column, 1), group);
+        return store(row, spare(0));
+      }
       for (int v = 0; v < row_vectors(); ++v) {
-        const Vector numbers = apart ? spare(0) : sum(column, group * row_vectors() + v);
-        if (spec_.duties.scatters) {
-          for_elements(HARROW_FIELD(target), v, part_, [&](int element, const Place& place) {
-            store_element(place, numbers, element);
-          });
-        } else {
-          store(row + v * spec_.vector_bytes, numbers);
-        }
+        store(row + v * spec_.vector_bytes, sum(column, group * row_vectors() + v));
       }
     });
   }

@@ -61,17 +61,6 @@ class VectorAssembler : protected Xbyak::CodeGenerator {
     single_ ? vpsrld(to, to, 1) : vpsrlq(to, to, 1);
   }
 
-  // An element is 16 bytes of a vector. Loading the first clears the others.
-  void load_element(const Vector& to, int element, const Place& from) {
-    if (element == 0) return vmovups(Xbyak::Xmm(to.getIdx()), ptr[from]);
-    wide_ ? vinsertf32x4(to, to, ptr[from], element) : vinsertf128(to, to, ptr[from], element);
-  }
-
-  void store_element(const Place& to, const Vector& from, int element) {
-    if (element == 0) return vmovups(ptr[to], Xbyak::Xmm(from.getIdx()));
-    wide_ ? vextractf32x4(ptr[to], from, element) : vextractf128(ptr[to], from, element);
-  }
-
   // Repeats one number, or two.
   void broadcast(const Vector& to, const Place& from, int numbers = 1) {
     const int bytes = numbers * number_bytes();

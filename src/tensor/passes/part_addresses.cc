@@ -36,17 +36,9 @@ PartAddresses::PartAddresses(ElementType type, const Source& source)
 
 generated::TensorRows PartAddresses::rows_of(const LaneLocations& lanes, const Chunks& chunks,
                                              std::size_t chunk) const {
-  if (parts_.empty() || lanes.size() < lanes_of(type_)) return {};
-  generated::TensorRows rows{parts_.data(), chunks.starts[chunk] + lanes.front(),
-                             chunks.groups.data(), chunks.within.data()};
-  if (is_one_line(lanes, type_)) return rows;
-  if (type_ != ElementType::kComplex128) return {};
-  for (std::size_t lane = 1; lane < lanes.size(); ++lane) {
-    if (part_of(lanes[lane]) != part_of(lanes[0])) return {};
-    rows.later_lanes[lane - 1] =
-        static_cast<std::int64_t>((lanes[lane] - lanes[0]) * sizeof(Complex));
-  }
-  return rows;
+  if (parts_.empty() || !is_one_line(lanes, type_)) return {};
+  return {parts_.data(), chunks.starts[chunk] + lanes.front(), chunks.groups.data(),
+          chunks.within.data()};
 }
 
 }  // namespace harrow
