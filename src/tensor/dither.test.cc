@@ -16,13 +16,14 @@ namespace {
 
 using Entry = std::function<Complex(std::uint32_t outer, std::uint32_t term)>;
 
-// Between them these reach the direct pass, tiles, panels and both kinds of matrix product.
+// Between them these reach the direct pass, tiles with and without generated kernels, panels and
+// both kinds of matrix product.
 struct Kernel {
   std::uint32_t rows = 1, columns = 1;
   bool as_matrix_product = false;
 };
-constexpr Kernel kKernels[] = {{1, 1},   {64, 8},      {64, 1},       {5, 40},
-                               {8, 200}, {7, 1, true}, {13, 20, true}};
+constexpr Kernel kKernels[] = {{1, 1},   {64, 8},      {64, 1},        {5, 40},
+                               {8, 200}, {7, 1, true}, {13, 20, true}, {1024, 8}};
 
 // The true values of left[row, term] * right[column, term], in this thread's role.
 std::vector<Precise> product(const Kernel& kernel, ElementType type, std::uint32_t terms,
@@ -85,6 +86,7 @@ double mean_error_of_small_terms(const Kernel& kernel, ElementType type, std::ui
 TEST(Dither, NoKernelDropsMoreThanAFewSmallTermsOfALongSum) {
   for_every_kernel([](const Kernel& kernel, ElementType type) {
     for (const std::uint32_t terms : {90, 400, 9000}) {
+      if (kernel.rows * terms > 1'000'000) continue;
       for (const bool on_the_left : {false, true}) {
         EXPECT_LT(mean_error_of_small_terms(kernel, type, terms, on_the_left), 5) << terms;
       }
@@ -172,7 +174,7 @@ TEST(Dither, ACheckDropsNoSmallPartOfAComplexProduct) {
                                                  {{1, 0}, {1, kSmall}},
                                                  {{1, kSmall}, {1, 1}}};
   for_every_kernel([&](const Kernel& kernel, ElementType type) {
-    if (is_real(type) || kernel.columns > 20) return;
+    if (is_real(type) || kernel.columns > 20 || kernel.rows > 64) return;
     for (const std::uint32_t terms : {1, 48}) {
       for (const auto& [a, b] : factors) {
         EXPECT_LT(mean_error_of_product(kernel, terms, a, b), 0.17) << terms << a << b;

@@ -177,9 +177,10 @@ void TileWorker::apply_step(std::size_t index, const Tile& tile, std::size_t chu
     tally.before[index].weighted_squares += found.input.weighted_squares;
   }
 
-  // The portable kernel looks at each sum by itself, and takes care where that is needed.
-  const int spread_log2 = found.spread_log2 + operand.spread_log2;
-  if (!fused || spread_log2 > 2 * exponent_of(kLopsidedInChecks)) {
+  // Only if the chunk as a whole is too spread is each sum looked at by itself.
+  const bool is_spread = extras.screens && found.spread_log2 + operand.spread_log2 >
+                                               2 * exponent_of(kLopsidedInChecks);
+  if (!fused || (is_spread && simd(operand.type).has_lopsided_rows(product))) {
     operand.multiply(product);
     extras = {};
   } else if (samples_care) {

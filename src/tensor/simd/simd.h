@@ -111,6 +111,7 @@ struct SimdKernels {
   bool (*needs_care)(const std::byte* matrix, std::size_t columns, std::size_t terms,
                      const Dither& dither);
   void (*multiply)(const RowProduct& product);
+  bool (*has_lopsided_rows)(const RowProduct& product);  // If so, multiply() takes care.
   // Whether plain sums will do, whatever the numbers, if some groups are corrected afterwards.
   bool (*may_sample_care)(const RowProduct& product);
   void (*correct_some_groups)(const RowProduct& product);
