@@ -24,7 +24,7 @@ Let a member's part be P. A lost shard is made from six others, so a repair read
 At 1 GB/s that alone is over 120 s from P = 105 GB on. No scheduling can cure that with this code. Checking, writing and syncing come on top, so expect the limit sooner.
 In a large gang more nodes take part, but each capture is still read by one. With 512 members that is P/2.
 
-Shards that are only moved, as for a drain, still pass through the repairer. They stay protected meanwhile. `ShardsAreNotYetMovedAwayFromTheRepairerForADrain` is expected to fail.
+Shards that were only moved, as for a drain, passed through the repairer until [F9](F9-failures-outran-repair.md).
 
 ## Cost
 One more call between nodes, and one more round of 2 s before a repair is recorded. Any holder may now need a capture's room on its disk, and a thread, for a while.

@@ -1,4 +1,6 @@
-# N910. On saturated processors, repair can take over 120 s (open)
+# N910. On saturated processors, repair can take over 120 s
+
+Since mended: see [F9](F9-failures-outran-repair.md). The rest is as it was written then.
 
 Found by a tester.
 
