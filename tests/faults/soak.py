@@ -76,6 +76,11 @@ def parse_arguments() -> argparse.Namespace:
         action="store_true",
         help="only power cuts, on disks that forget what was not synced; needs root",
     )
+    parser.add_argument(
+        "--nodes-per-host",
+        default="1",
+        help="above 1, gangs mix copies within a host with encrypted TCP between hosts",
+    )
     return parser.parse_args()
 
 
@@ -91,7 +96,7 @@ def main() -> None:
     options = ["--faults", str(math.ceil(arguments.faults / arguments.clusters))]
     if arguments.episodes:
         options = ["--episodes", *arguments.episodes]
-    options += ["--seconds", arguments.seconds]
+    options += ["--seconds", arguments.seconds, "--nodes-per-host", arguments.nodes_per_host]
     options += ["--without-added"] * arguments.without_added
     options += ["--power-cuts"] * arguments.power_cuts
 

@@ -64,6 +64,7 @@ def main() -> None:
     parser.add_argument("--long-runs", dest="options", action="append_const", const="--long-runs")
     parser.add_argument("--without-added", action="store_true")
     parser.add_argument("--power-cuts", action="store_true")
+    parser.add_argument("--nodes-per-host", type=int, default=1)
     arguments = parser.parse_args()
     require_isolation()
 
@@ -77,7 +78,10 @@ def main() -> None:
     episodes = arguments.episodes or episodes
     history = folder / "history.jsonl"
     log = EventLog(folder / "faults.jsonl", seed=seed, cores=len(os.sched_getaffinity(0)))
-    with Cluster(folder, sizes, log, disk_type) as cluster, contextlib.suppress(Unrepaired):
+    with (
+        Cluster(folder, sizes, log, disk_type, arguments.nodes_per_host) as cluster,
+        contextlib.suppress(Unrepaired),
+    ):
         driver = Driver(cluster, log, history)
         driver.wait_for_repair()
         for node in cluster.nodes.values():

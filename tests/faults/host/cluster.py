@@ -120,12 +120,14 @@ class Cluster:
         sizes: list[tuple[int, int]],
         log: EventLog,
         disk_type: type[Disk] = Disk,
+        nodes_per_host: int = 1,
     ):
         """`sizes` has each node's memory cap and threads."""
         self._disk_type = disk_type
         self._sizes = {f"n{number}": size for number, size in enumerate(sizes)}
         self.caps = {name: cap for name, (cap, _) in self._sizes.items()}
         names = list(self._sizes)
+        self._hosts = {name: names[at - at % nodes_per_host] for at, name in enumerate(names)}
         self.network = Network(names)
         self._certificates = folder / "certificates"
         command = [find_program(), "certificates", self._certificates]
@@ -166,7 +168,7 @@ class Cluster:
         cap, threads = self._sizes[name]
         options = flags(
             id=name,
-            host=name,
+            host=self._hosts[name],
             address=self.api.addresses[name],
             voters=",".join(list(self.api.addresses.values())[:VOTERS]),
             data=disk.data,
