@@ -53,7 +53,7 @@ void note_allocation(Bytes size) {
   const Bytes step = std::exchange(allocated_by_thread, 0);
   if (allowed_growth == 0 || (allocated += step) < kProcessStep) return;
   // A thread that waited for a core with the allocator's lock would hold up all the others.
-  if (stands_behind(Priority::kService)) return;
+  if (stands_behind(Priority::kTransport)) return;
   allocated = 0;
   look();
 }

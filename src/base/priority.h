@@ -13,9 +13,10 @@ namespace harrow {
 
 // The niceness added to the process's first. Five more are worth a third as much of a processor.
 enum class Priority {
-  kLiveness = 9,  // Renewals, and the watch for hangs. Hundreds of them must not outrun etcd.
-  kService = 15,
-  kPlanning = 17,  // Ahead of computing, since a user is waiting.
+  kLiveness = 9,    // Renewals, and the watch for hangs. Hundreds of them must not outrun etcd.
+  kService = 11,    // Calls and reports. One coordinator must keep up with hundreds of members.
+  kTransport = 15,  // Linking a gang, fetching its inputs, and moving its tensors.
+  kPlanning = 17,   // Ahead of computing, since a user is waiting.
   kComputing = 19,
 };
 

@@ -1,5 +1,6 @@
 #include "ledger/registration.h"
 
+#include <pthread.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -62,6 +63,7 @@ void Registration::leave() {
 }
 
 void Registration::keep_renewing(std::stop_token stop) {
+  pthread_setname_np(pthread_self(), "lease");
   step_back_to(Priority::kLiveness);
   try {
     find_cluster(stop);

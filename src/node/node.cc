@@ -1,5 +1,6 @@
 #include "node/node.h"
 
+#include <pthread.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -153,6 +154,7 @@ void keep_repairing(std::stop_token stop, const NodeParts& parts) {
 void do_chores(const NodeParts& parts, const NodeConfig& config, const LedgerService& ledger,
                Archive& archive, std::stop_token stop) {
   std::jthread repairs;  // Only a node that has voted needs it.
+  pthread_setname_np(pthread_self(), "chores");
   Collector collector(parts, config.id, stop, [&] { return ledger.era(); });
   bool store_is_marked = false;
   Upgrade upgrade(config.data);

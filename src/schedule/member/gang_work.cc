@@ -52,6 +52,7 @@ class GangWork {
 
  private:
   void form_and_work() {
+    step_back_to(Priority::kTransport);
     // Forming comes before fetching, whose time differs from member to member.
     if (setup_.members.size() > 1) {
       link_.emplace(form(), mailbox_);
