@@ -224,6 +224,8 @@ inline constexpr Bytes kInlineBytes = 2 * KiB;
 inline constexpr Seconds kAssumedFailureInterval{3600};
 // What a member protects in a second, until that is measured.
 inline constexpr double kAssumedCheckpointRate = 200e6;
+// A host's disks are assumed to keep up with this many such members.
+inline constexpr std::size_t kSaversPerHost = 4;
 inline constexpr Seconds kLeastDefaultCheckpointInterval{10};
 // After a save that took this long, a gang only computes for so many times as long. But that rest
 // is at most this share of its time at the task, and delays the next save to no later than this.

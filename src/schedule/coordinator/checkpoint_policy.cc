@@ -9,7 +9,13 @@ namespace harrow::schedule {
 CheckpointPolicy::CheckpointPolicy(const JobShape& shape, std::optional<Seconds> fixed_interval)
     : fixed_interval_(fixed_interval),
       remake_time_(shape.remake_time),
-      cost_(shape.checkpoint_bytes / (kAssumedCheckpointRate * shape.gang_size)) {}
+      cost_on_one_node_(shape.checkpoint_bytes / kAssumedCheckpointRate),
+      gang_size_(shape.gang_size),
+      cost_(cost_on_one_node_ / gang_size_) {}
+
+void CheckpointPolicy::note_gang(std::size_t hosts) {
+  if (!is_measured_) cost_ = cost_on_one_node_ / std::min(gang_size_, kSaversPerHost * hosts);
+}
 
 Seconds CheckpointPolicy::interval(Seconds gang_time, std::uint64_t failures) const {
   if (fixed_interval_) return *fixed_interval_;

@@ -106,7 +106,7 @@ void Coordinator::note_capture(Gang& gang, Rank rank, const Capture& capture) {
   // The gang has computed for this long since. If a silent holder made that far longer than usual,
   // a gang that is to retire waits for the next checkpoint instead of throwing the work away.
   const Seconds cost = std::ranges::max(captures, {}, &Capture::cost).cost;
-  const bool fresh = cost <= 2 * checkpoints_.regroup_time();
+  const bool fresh = cost - gang.held_up <= 2 * checkpoints_.regroup_time();
   checkpoints_.measured(cost);
   gang.saved_at = now_;
   if (capture.task == gang.assignment.task) {

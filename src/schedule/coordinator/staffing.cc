@@ -53,6 +53,9 @@ Gang& Coordinator::form_gang(std::span<const Borrowed> members) {
                                 .health = {.window_began = now_}};
   for (const Borrowed& member : members)
     gang.members.push_back({.borrowed = member, .heard_at = now_});
+  std::set<std::string_view> hosts;
+  for (const Borrowed& member : members) hosts.insert(member.host);
+  checkpoints_.note_gang(hosts.size());
   // Adding up the sums takes one node, however small.
   gang.weights =
       gang.size() == 1 ? Weights{1} : choose_weights(shape_.rooms, capacities_of(members));
