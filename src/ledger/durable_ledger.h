@@ -38,6 +38,7 @@ class DurableLedger : public Ledger {
   // While the ledger is growing, a write is "not sent".
   Outcome commit(const Transaction& transaction) override;
   Page read_page(const PageRequest& request) override { return ledger_.read_page(request); }
+  Reads glance(const std::vector<std::string>& keys) override { return ledger_.glance(keys); }
   void watch(const std::string& prefix, Revision after, const ChangeVisitor& visit,
              std::stop_token stop) override {
     ledger_.watch(prefix, after, visit, std::move(stop));

@@ -1,5 +1,7 @@
 #include "ledger/ledger.h"
 
+#include <algorithm>
+
 #include "base/error.h"
 
 namespace harrow {
@@ -10,6 +12,11 @@ std::optional<Entry> Ledger::get(const std::string& key) {
 
 std::vector<std::optional<Entry>> Ledger::get_all(std::vector<std::string> keys) {
   return commit_or_throw({.reads = std::move(keys)}).reads;
+}
+
+Reads Ledger::glance_unless_absent(const std::vector<std::string>& keys) {
+  Reads reads = glance(keys);
+  return std::ranges::all_of(reads, &std::optional<Entry>::has_value) ? reads : get_all(keys);
 }
 
 Revision Ledger::scan(const std::string& prefix, const EntryVisitor& visit, std::size_t page_size) {

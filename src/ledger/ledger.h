@@ -1,7 +1,8 @@
 // The cluster's agreed state: ordered keys, transactions, leases. EtcdLedger is the real one, and
 // MemoryLedger serves simulations; one test holds both to the same behaviour.
 //
-// Every read is linearizable: it sees all that committed before it began, or throws Unavailable.
+// Every read but a glance is linearizable: it sees all that committed before it began, or throws
+// Unavailable.
 // All of it may be called from any thread, and returns within a small multiple of kLedgerPatience.
 #pragma once
 
@@ -49,6 +50,11 @@ class Ledger {
 
   virtual Page read_page(const PageRequest& request) = 0;
 
+  // The keys as one member has them, at a tenth of the cost of a read. That may be out of date, or
+  // the word of a damaged member, so it must decide nothing but where to look, or to look no
+  // further for now. Throws Unavailable.
+  virtual Reads glance(const std::vector<std::string>& keys) { return get_all(keys); }
+
   // Passes on the changes under `prefix` later than `after`, in order and without gaps, as they
   // happen. Returns when stopped, and at any other time it likes: read afresh and watch again.
   virtual void watch(const std::string& prefix, Revision after, const ChangeVisitor& visit,
@@ -64,6 +70,9 @@ class Ledger {
 
   // Several keys at one revision.
   std::vector<std::optional<Entry>> get_all(std::vector<std::string> keys);
+
+  // A glance, for keys that should exist. Only their absence is confirmed.
+  Reads glance_unless_absent(const std::vector<std::string>& keys);
 
   // Visits the keys under `prefix` in order, as they were at the revision returned. Holds only
   // `page_size` of them at a time; choose it so that a page stays under about 256 KiB.

@@ -51,6 +51,14 @@ TEST_P(LedgerTest, KeepsAnyBytes) {
   EXPECT_FALSE(ledger_.get("k"));
 }
 
+TEST_P(LedgerTest, AGlanceSoonShowsWhatAReadDoes) {
+  put("a", "1");
+  EXPECT_EQ(ledger_.glance_unless_absent({"a", "b"}), ledger_.get_all({"a", "b"}));
+  EXPECT_TRUE(eventually([&] {
+    return ledger_.glance({"b", "a"}) == ledger_.get_all({"b", "a"});
+  }));
+}
+
 TEST_P(LedgerTest, ChangesAllOrNothingAndReadsEitherWay) {
   const Revision first = put("a", "1");
   const Revision second = put("a", "2");

@@ -200,6 +200,10 @@ void Registration::refresh_roster() {
   const std::uint64_t failovers = context_.ledger.failovers();
   const bool recent = roster_read_at_ && Clock::now() < *roster_read_at_ + kRosterInterval;
   if (recent && failovers == failovers_seen_) return;
+  if (failovers == failovers_seen_ && seems_unchanged()) {
+    roster_read_at_ = Clock::now();
+    return;
+  }
   if (context_.rosters.refresh(context_.ledger)) roster_read_at_ = Clock::now();
   failovers_seen_ = failovers;
   // A damaged member may have confirmed a registration that the others lack, while its lease lasts.
@@ -207,7 +211,17 @@ void Registration::refresh_roster() {
     const auto listed = find_live_node(context_.witnessed, profile_.id);
     if (!listed || listed->lease != node->lease || listed->incarnation != node->incarnation)
       evict(context_.ledger, *node);
+    confirmed_ = node->lease;
   }
+}
+
+// Whether the roster, and a registration that witnesses have confirmed, still stand at a glance.
+bool Registration::seems_unchanged() {
+  const auto node = self();
+  if (!node || node->lease != confirmed_) return false;
+  const Reads reads = context_.ledger.glance({kRosterKey, kLivePrefix + profile_.id.value});
+  return reads[0] && decode<Roster>(reads[0]->value) == context_.rosters.get() && reads[1] &&
+         reads[1]->lease == confirmed_;
 }
 
 std::string Registration::missing_witness() const {

@@ -50,6 +50,7 @@ class Registration {
   void withdraw();
   void check_witness();
   void refresh_roster();
+  bool seems_unchanged();
   std::string missing_witness() const;
   bool renew(LeaseId lease);
   void follow_roster();
@@ -70,6 +71,7 @@ class Registration {
   std::vector<Address> followed_;  // The voters as last given to the ledger client.
   Era era_ = 0;
   std::optional<Clock::time_point> roster_read_at_;
+  LeaseId confirmed_;  // That of the last registration about which witnesses were asked.
   std::uint64_t failovers_seen_ = 0;
   std::atomic<Clock::time_point> count_at_;
   std::chrono::seconds count_interval_ = kFirstCountDelay;

@@ -154,6 +154,14 @@ Reads EtcdLedger::read_at(const std::vector<std::string>& keys, Revision revisio
   return ask("/v3/kv/txn", etcd::transaction_request({.reads = keys}, revision), read, route);
 }
 
+Reads EtcdLedger::glance(const std::vector<std::string>& keys) {
+  const auto read = [&](std::string_view body) {
+    return etcd::read_outcome(body, keys.size()).reads;
+  };
+  Route any;
+  return ask("/v3/kv/txn", etcd::local_reads_request(keys), read, any);
+}
+
 void EtcdLedger::watch(const std::string& prefix, Revision after, const ChangeVisitor& visit,
                        std::stop_token stop) {
   const Choice choice = choose();

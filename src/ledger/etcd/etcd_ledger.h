@@ -77,6 +77,7 @@ class EtcdLedger : public Ledger {
 
   Outcome commit(const Transaction& transaction) override;
   Page read_page(const PageRequest& request) override;
+  Reads glance(const std::vector<std::string>& keys) override;
   void watch(const std::string& prefix, Revision after, const ChangeVisitor& visit,
              std::stop_token stop) override;
   LeaseId grant_lease(std::chrono::seconds lifetime) override;

@@ -137,6 +137,14 @@ std::string transaction_request(const Transaction& transaction, Revision read_at
                      fmt::join(if_rejected, ","));
 }
 
+std::string local_reads_request(const std::vector<std::string>& keys) {
+  std::vector<std::string> reads;
+  for (const std::string& key : keys) {
+    reads.push_back(fmt::format(R"({{"request_range":{}}})", key_request(key, true)));
+  }
+  return fmt::format(R"({{"success":[{}]}})", fmt::join(reads, ","));
+}
+
 Outcome read_outcome(std::string_view reply, std::size_t reads) {
   return parse(reply, [&](const Json& json) {
     Outcome outcome{json.value("succeeded", false) ? Verdict::kCommitted : Verdict::kRejected,

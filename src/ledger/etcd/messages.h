@@ -18,6 +18,8 @@ std::string receipt(const std::string& token, Verdict verdict);
 // Its reads are of the past if `read_at` is given.
 std::string transaction_request(const Transaction& transaction, Revision read_at = 0,
                                 const std::string& token = "");
+// The member answers from its own copy, and does not ask a quorum whether that is the latest.
+std::string local_reads_request(const std::vector<std::string>& keys);
 Outcome read_outcome(std::string_view reply, std::size_t reads);
 
 std::string page_request(const PageRequest& request);

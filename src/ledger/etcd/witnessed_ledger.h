@@ -10,8 +10,8 @@
 // - A page is also what three members hold at its revision, so a scan may go on from there.
 // - A write leaves a receipt, whether it commits or is rejected, and three members show that.
 //
-// Not confirmed, since they can cost only time: watches and leases. What is done on their word is a
-// write with conditions, which each member judges for itself.
+// Not confirmed, since they can cost only time: glances, watches and leases. What is done on their
+// word is a write with conditions, which each member judges for itself.
 #pragma once
 
 #include <atomic>
@@ -32,6 +32,7 @@ class WitnessedLedger : public Ledger {
 
   Outcome commit(const Transaction& transaction) override;
   Page read_page(const PageRequest& request) override;
+  Reads glance(const std::vector<std::string>& keys) override { return members_.glance(keys); }
   void watch(const std::string& prefix, Revision after, const ChangeVisitor& visit,
              std::stop_token stop) override;
   LeaseId grant_lease(std::chrono::seconds lifetime) override;

@@ -81,14 +81,30 @@ std::optional<LiveNode> find_live_node(Ledger& ledger, const NodeId& id) {
   return entry ? std::optional(live_node_of(*entry)) : std::nullopt;
 }
 
-std::vector<LiveNode> find_live_nodes(Ledger& ledger, const std::set<NodeId>& ids) {
+namespace {
+
+std::vector<std::string> live_keys(const std::set<NodeId>& ids) {
   std::vector<std::string> keys;
   for (const NodeId& id : ids) keys.push_back(kLivePrefix + id.value);
+  return keys;
+}
+
+std::vector<LiveNode> live_nodes_in(const Reads& entries) {
   std::vector<LiveNode> nodes;
-  for (const auto& entry : ledger.get_all(std::move(keys))) {
+  for (const auto& entry : entries) {
     if (entry) nodes.push_back(live_node_of(*entry));
   }
   return nodes;
+}
+
+}  // namespace
+
+std::vector<LiveNode> find_live_nodes(Ledger& ledger, const std::set<NodeId>& ids) {
+  return live_nodes_in(ledger.get_all(live_keys(ids)));
+}
+
+std::vector<LiveNode> glance_at_live_nodes(Ledger& ledger, const std::set<NodeId>& ids) {
+  return live_nodes_in(ledger.glance_unless_absent(live_keys(ids)));
 }
 
 std::vector<LiveNode> read_live_nodes(Ledger& ledger) {

@@ -70,6 +70,8 @@ struct NodeStatus {
 // Each reads the ledger, and sorts by id. To follow the live nodes, hold a LiveNodes instead.
 std::optional<LiveNode> find_live_node(Ledger& ledger, const NodeId& id);
 std::vector<LiveNode> find_live_nodes(Ledger& ledger, const std::set<NodeId>& ids);
+// The same, but one that has just gone may still be among them: see Ledger::glance.
+std::vector<LiveNode> glance_at_live_nodes(Ledger& ledger, const std::set<NodeId>& ids);
 std::vector<LiveNode> read_live_nodes(Ledger& ledger);
 std::vector<NodeStatus> read_all_nodes(Ledger& ledger);
 std::vector<NodeProfile> find_known_nodes(Ledger& ledger, const std::set<NodeId>& ids);

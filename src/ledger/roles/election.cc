@@ -66,6 +66,11 @@ Tenure campaign(Ledger& ledger, const std::string& role, const LiveNode& candida
   return tenure_of(*outcome.reads[0]);
 }
 
+bool seems_taken(Ledger& ledger, const std::string& role, const LiveNode& candidate) {
+  const Reads reads = ledger.glance({role_key(role), stand_in_key(role)});
+  return reads[0] && !reads[1] && tenure_of(*reads[0]).holder != candidate.profile.id;
+}
+
 std::optional<Tenure> find_tenure(Ledger& ledger, const std::string& role) {
   const auto entry = ledger.get(role_key(role));
   return entry ? std::optional(tenure_of(*entry)) : std::nullopt;

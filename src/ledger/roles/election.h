@@ -25,6 +25,9 @@ struct Tenure {
 // Then it is a *stand-in*, from which the first candidate that stays takes the role.
 Tenure campaign(Ledger& ledger, const std::string& role, const LiveNode& candidate);
 
+// By a glance: whether another node has the role, and is no stand-in.
+bool seems_taken(Ledger& ledger, const std::string& role, const LiveNode& candidate);
+
 std::optional<Tenure> find_tenure(Ledger& ledger, const std::string& role);
 std::vector<Tenure> read_tenures(Ledger& ledger);
 

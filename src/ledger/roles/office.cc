@@ -8,7 +8,11 @@ bool Office::hold() {
   const std::optional<LiveNode> self = self_();
   const bool abstains = resigned_at_ && Clock::now() - *resigned_at_ < kAbstentionTime;
   if (!self || !(tenure_ || (eligible_() && !abstains))) return false;
+  // A damaged member could hide a vacancy from glances, so they are trusted only for a while.
+  const bool stood_lately = stood_at_ && Clock::now() - *stood_at_ < kLedgerPatience;
+  if (!tenure_ && stood_lately && seems_taken(ledger_, role_, *self)) return false;
   tenure_ = campaign(ledger_, role_, *self);
+  stood_at_ = Clock::now();
   if (tenure_->incarnation != self->incarnation) tenure_.reset();
   return tenure_.has_value();
 }

@@ -42,6 +42,7 @@ class Office {
   const std::function<bool()> eligible_;
   std::optional<Tenure> tenure_;
   std::optional<Clock::time_point> resigned_at_;
+  std::optional<Clock::time_point> stood_at_;
 };
 
 }  // namespace harrow

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "ledger/entries.h"
+#include "ledger/jobs/keys.h"
 #include "ledger/tunables.h"
 #include "node/care/policy.h"
 #include "node/tunables.h"
@@ -73,7 +74,18 @@ void Collector::collect_checkpoints() {
   }
 }
 
+// Keeping files is always safe, so a glance will do for that.
+bool Collector::all_seem_to_go_on(const Copies& due) {
+  std::vector<std::string> keys;
+  for (const auto& [job, copies] : due) {
+    if (!unfinished_.contains(job)) return false;
+    keys.push_back(job_keys::plan_hash(job));
+  }
+  return std::ranges::all_of(parts_.ledger.glance(keys), &std::optional<Entry>::has_value);
+}
+
 void Collector::ask_about(const Copies& due) {
+  if (all_seem_to_go_on(due)) return;
   std::vector<JobId> jobs;
   for (const auto& [job, copies] : due) jobs.push_back(job);
   const std::vector<BlobNeed> needs = read_blob_needs(parts_.ledger, jobs);
@@ -87,6 +99,8 @@ void Collector::ask_about(const Copies& due) {
   }
   for (std::size_t i = 0; i < jobs.size(); ++i) {
     const std::vector<LocalBlob>& copies = due.at(jobs[i]);
+    unfinished_.erase(jobs[i]);
+    if (needs[i].is_unfinished) unfinished_.insert(jobs[i]);
     if (forgotten_.keeps(jobs[i]) || results_.is_lost_from_ledger(jobs[i], copies, needs[i]))
       continue;
     remove_unneeded(jobs[i], copies, needs[i]);

@@ -37,6 +37,7 @@ class Collector {
   bool is_due(Seconds age) const;
   void collect_blobs();
   void collect_checkpoints();
+  bool all_seem_to_go_on(const Copies& due);
   void ask_about(const Copies& due);
   void remove_unneeded(const JobId& job, const std::vector<LocalBlob>& copies,
                        const BlobNeed& need);
@@ -49,7 +50,8 @@ class Collector {
   ForgottenJobs forgotten_;
   KnownResults results_;
   Lineage lineage_;
-  std::set<NodeId> silent_;  // In this round, which waits for each only once.
+  std::set<JobId> unfinished_;  // When it last asked about them.
+  std::set<NodeId> silent_;     // In this round, which waits for each only once.
   Clock::time_point last_try_;
   std::optional<Clock::time_point> last_round_;  // That was completed.
 };

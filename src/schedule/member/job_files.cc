@@ -254,8 +254,12 @@ std::vector<std::uint64_t> JobFiles::sums_lost_with(std::uint64_t task, const Bl
 }
 
 std::vector<BlobRecord> JobFiles::read_records(const std::vector<std::string>& keys) {
+  return records_in(with_retries(stop_, [&] { return parts_.ledger.get_all(keys); }));
+}
+
+std::vector<BlobRecord> JobFiles::records_in(const Reads& entries) const {
   std::vector<BlobRecord> records;
-  for (const auto& entry : with_retries(stop_, [&] { return parts_.ledger.get_all(keys); })) {
+  for (const auto& entry : entries) {
     if (!entry) throw Unavailable("job {} has ended", job_);
     records.push_back(decode<BlobRecord>(entry->value));
   }
@@ -264,7 +268,9 @@ std::vector<BlobRecord> JobFiles::read_records(const std::vector<std::string>& k
 
 std::vector<Path> JobFiles::fetch_all(const std::vector<std::string>& keys,
                                       const std::optional<Borrowed>& relay) {
-  const std::vector<BlobRecord> records = read_records(keys);
+  // Each key names its plan's digest, so a record that is out of date can only name other holders.
+  const std::vector<BlobRecord> records =
+      records_in(with_retries(stop_, [&] { return parts_.ledger.glance_unless_absent(keys); }));
   std::set<NodeId> ids;
   for (const BlobRecord& record : records) ids.insert(record.holders.begin(), record.holders.end());
   std::optional<std::vector<Peer>> live;  // A member that was in an earlier gang need not ask.
@@ -446,7 +452,8 @@ std::vector<Peer> JobFiles::live_among(std::set<NodeId> nodes) {
     if (nodes.erase(member.node.id)) live.push_back(peer_of(member));
   }
   if (nodes.empty()) return live;
-  const auto others = with_retries(stop_, [&] { return find_live_nodes(parts_.ledger, nodes); });
+  const auto others =
+      with_retries(stop_, [&] { return glance_at_live_nodes(parts_.ledger, nodes); });
   std::ranges::move(peers_of(others), std::back_inserter(live));
   return live;
 }

@@ -116,6 +116,7 @@ class JobFiles {
   std::vector<Peer> all_staying_peers();
   void check_not_missing(const std::string& key);
   std::vector<BlobRecord> read_records(const std::vector<std::string>& keys);
+  std::vector<BlobRecord> records_in(const Reads& entries) const;
   std::vector<Peer> quickest_first(const std::vector<NodeId>& holders);
   std::vector<std::uint64_t> sums_lost_with(std::uint64_t task, const BlobRecord& record);
   std::vector<Peer> reachable_among(const std::set<NodeId>& holders);
