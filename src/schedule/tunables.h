@@ -14,7 +14,9 @@ namespace harrow::schedule {
 // each other. More finish no more jobs, and make each take longer: see
 // journal/measurements/night.md.
 inline constexpr double kThreadsPerCore = 2;
-// But this many nodes of a host may always work, so that a small cluster is used in full.
+// Beside wide gangs a core has this many, so a narrow job takes that much longer than alone.
+inline constexpr double kCriticalCrowding = 2 * kThreadsPerCore;
+// This many nodes of a host may always work, so that a small cluster is used in full.
 inline constexpr std::size_t kLeastBusyPerHost = 32;
 
 // From this many nodes on, the ledger needs most of a small host. The voters' hosts then get no

@@ -897,6 +897,16 @@ TEST_F(Allocate, AJobAloneOnFewCoresGetsItsWholeGangButNoMoreGangs) {
   EXPECT_EQ(held("a"), 100u);
 }
 
+TEST_F(Allocate, ALongNarrowJobDoesNotWaitForProcessorsOnlyToEndAlone) {
+  add_nodes(512, 64 * MiB, "host", 32);
+  for (int i = 0; i < 30; ++i) submit(fmt::format("job{}", i), "ann", 32, 32, 100);
+  submit("narrow", "ann", 2, 4, 200);
+  submit("brief", "ann", 2, 4, 20).priority = -1;
+  settle();
+  EXPECT_EQ(held("narrow"), 4u);
+  EXPECT_THAT(loan("brief").reason, HasSubstr("waiting for processors"));
+}
+
 TEST_F(Allocate, ARunningGangDoesNotGrowBeyondTheProcessors) {
   add_nodes(512, 64 * MiB, "host", 32);
   submit("other", "bob", 8, 8, 100);

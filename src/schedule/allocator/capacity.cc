@@ -33,6 +33,7 @@ Capacity::Capacity(const Nodes& nodes, const FullDisks& full, const std::vector<
   }
   std::set<NodeRef> suspects;
   for (const Applicant& job : jobs) {
+    work_ += job.demand().remaining_work;
     suspects.insert(job.demand().excluded.begin(), job.demand().excluded.end());
     suspects.insert(job.demand().suspects.begin(), job.demand().suspects.end());
   }
@@ -52,7 +53,13 @@ Capacity::Capacity(const Nodes& nodes, const FullDisks& full, const std::vector<
 
 std::size_t Capacity::busy_limit_for(const Applicant& job) const {
   const bool exempt = job.demand().started || job.demand().remaining_work < kSmallWork;
-  return exempt || job.favoured ? live() : busy_limit_;
+  return exempt || job.favoured || is_on_critical_path(job) ? live() : busy_limit_;
+}
+
+// By this rule such jobs together want at most kCriticalCrowding threads for each core.
+bool Capacity::is_on_critical_path(const Applicant& job) const {
+  return kCriticalCrowding * job.most() <= at_once_ &&
+         kCriticalCrowding * job.time_on(job.most()) >= work_ / at_once_;
 }
 
 std::size_t Capacity::open_to(const Applicant& job) const {

@@ -30,6 +30,10 @@ class Capacity {
   // A job is admitted only while those before it need fewer nodes than this.
   std::size_t busy_limit_for(const Applicant& job) const;
 
+  // Whether it is so narrow and so long that it would outlast the rest of the queue if it waited
+  // for processors. It then does not wait, since it would end alone, with most of them idle.
+  bool is_on_critical_path(const Applicant& job) const;
+
   // How many nodes can compute at full speed together.
   double at_once() const { return at_once_; }
 
@@ -77,6 +81,7 @@ class Capacity {
   std::vector<const LiveNode*> by_cap_;  // The largest first.
   std::size_t busy_limit_ = 0;
   double at_once_ = 0;
+  Seconds work_{};  // That all jobs have left.
   const FullDisks& full_disks_;
   std::size_t full_ = 0;
   std::size_t set_aside_ = 0;

@@ -273,6 +273,10 @@ void share_out(std::vector<Applicant>& jobs, const Capacity& capacity) {
     ++owners[job.entry->owner];
     if (++job.target == job.most()) growing.erase(next);
   }
+  for (Applicant* job : growing) {
+    if (!capacity.is_on_critical_path(*job)) continue;
+    for (; shared < open && job->target < job->most(); ++shared) ++job->target;
+  }
   align_targets(jobs, open - std::min(open, shared));
   leave_room_for_admitted(jobs, capacity);
 }
