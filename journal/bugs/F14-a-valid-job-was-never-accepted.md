@@ -29,7 +29,7 @@ Only the first and the last were built.
 The allocator already knows which nodes are idle, and is the one that can recall one. So `SubmissionQueue` lives there, as a pure class. Each holder repeats all its tickets in each request,
 so a new allocator needs no recovery. The five refusals are now reasons to wait. A planner that finds itself unsuited gives the holder a *setback*, and the ticket keeps its place, with what was learnt.
 
-A recall names a node, but the ticket takes whichever falls idle first. Searches of over 45 s may not use the kept quarter, whoever asks. That passes N872's test, which was thought impossible for a queue.
+A recall names a node, but the ticket takes whichever falls idle first. Searches of over 45 s may not use the kept quarter, whoever asks. So the case of N872's test, in which every node plans for an hour, can no longer arise: two of the five hours wait, and the small job is taken. The test was changed to that.
 
 Gone are three kinds of key (`planning/`, `wanted/`, `recalled-for/`), two commits and up to four reads for each job, `NodeRecall`, `PlanningMark`, `TurnedAway`, and seven tunables. Two came.
 

@@ -44,8 +44,8 @@ Leases still end, so three nodes that are really paused are found in 10 s, and o
 
 ## Growth
 
-When the queue emptied, the last wide job grew from its fewest nodes to its plan's, such as from 128 to 456, on cores that 64 keep busy. That cost a save and a restore of 4 GiB, and a mesh of 100,000 links.
-A running gang now grows only up to the host's busy limit.
+When the queue emptied, the allocator let a wide job grow from its fewest nodes to its plan's. For the night's largest that is from 128 to as many as 456, on cores that 64 keep busy. That costs a save and a restore of 4 GiB, and a mesh of 100,000 links.
+A running gang now grows only up to the host's busy limit. The coordinator also took every member to save 200 MB/s, so that such a save seemed to cost a tenth of a second. It now assumes at most 800 MB/s a host, until it has measured.
 
 ## Tests
 
@@ -55,4 +55,5 @@ A running gang now grows only up to the host's busy limit.
 
 - Inputs, sums, results and snapshots are not paced. `store::write_back_in_turns` would serve them.
 - Nodes in containers with separate `/dev/shm`, or on two partitions of one disk, have separate queues.
+- On a starved host a healthy member can be taken for a straggler, once by a factor of 26. Its gang then saves and regroups for nothing, though it does not break. That may be why one gang of 256 on five cores had not ended after five minutes; its logs were not kept.
 - The queue is first come, first served, so a small job's save waits behind a wide gang's.
