@@ -78,7 +78,10 @@ class Cutter {
   // Each range grows from its longest-lived leg, towards the neighbour that lives longer.
   Choice best_cut(const std::vector<Range>& within) const {
     Choice best;
-    const double most = std::min(most_cut_states(), std::sqrt(states_of({0, legs_.size()})));
+    // Half of the legs are left for the next cut, unless the blocks then get too few states.
+    const double most =
+        std::min(most_cut_states(),
+                 std::max(std::sqrt(states_of({0, legs_.size()})), 4.0 * blocking_.blocks));
     for (const Range all : within) {
       if (all.begin == all.end) continue;
       std::size_t seed = all.begin;
@@ -89,8 +92,7 @@ class Cutter {
       for (Range range{seed, seed + 1};;) {
         end = std::min<std::size_t>({end, next_passes_[range.begin], next_passes_[range.end - 1]});
         if (end == next_) break;
-        if (best.end == 0 || states_of(range) >= blocks_for(peak_of(next_)))
-          weigh(range, end, best);
+        weigh(range, end, best);
         const std::uint32_t before = range.begin > all.begin ? next_passes_[range.begin - 1] : 0;
         const std::uint32_t after = range.end < all.end ? next_passes_[range.end] : 0;
         if (std::max(before, after) == 0) break;
@@ -103,17 +105,20 @@ class Cutter {
 
   // A phase that ends before the tensor has grown needs fewer blocks.
   void weigh(Range range, std::size_t last, Choice& best) const {
+    const auto most_blocks = std::bit_floor(static_cast<std::uint32_t>(states_of(range)));
     double peak = 0, work = 0;
     for (std::size_t end = next_ + 1; end <= last; ++end) {
       peak = std::max(peak, peak_of(end - 1));
       work += rates_.arithmetic(passes_[end - 1].work);
-      if (end < last && blocks_for(peak_of(end)) <= blocks_for(peak)) continue;
-      const Cut cut = cut_of(range, blocks_for(peak));
+      const Cut cut = cut_of(range, std::min(blocks_for(peak), most_blocks));
+      if (end < last && (peak_of(end) <= peak || blocks_for(peak_of(end)) <= cut.parts)) continue;
       const double padded = padding({cut}), turns = rates_.turns(cut.parts) / cut.parts;
       const double seconds =
           (padded * work + 2 * rates_.arithmetic(cost_of_dealing(cut))) * turns +
           exchange_seconds(cut.parts, cut.parts, padded * padded * passes_[end - 1].elements);
-      const Choice choice{cut, end, seconds * std::sqrt(padded), work};  // Memory counts too.
+      // One phase with large blocks sets the workspace, and so the memory, of the whole job.
+      const double excess = std::max(1.0, padded * peak / cut.parts * blocking_.blocks / widest_);
+      const Choice choice{cut, end, seconds * excess, work};
       if (choice.waste() < best.waste()) best = choice;
     }
   }
