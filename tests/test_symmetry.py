@@ -30,7 +30,7 @@ from .support import (
     for_each_seed,
     submit,
 )
-from .symmetric import peps_norm, random_symmetric_network
+from .symmetric import peps_norm, random_symmetric_network, symmetric_arrays
 from .test_environments import steps_resumed_from
 
 CASES = int(os.environ.get("HARROW_SYMMETRIC_CASES", 40))
@@ -168,3 +168,22 @@ def test_a_job_that_fits_only_in_sectors_resumes_from_a_checkpoint_after_a_kill(
         assert max(steps_resumed_from(cluster)) >= gang.checkpoint_step
         assert_right(problem, result)
         assert_within_caps(watch)
+
+
+@pytest.mark.parametrize(
+    ("inputs", "output"),
+    [
+        (["abc"], "cab"),
+        (["bcd", "bcd"], ""),
+        (["abc", "", "abc", "def", "def", ""], ""),
+        (["abc", "def"], "abcdef"),
+        (["ebz", "ebz", "cdz", "cdz"], "z"),
+    ],
+    ids=str,
+)
+def test_lone_tensors_scalars_and_separate_parts(inputs, output):
+    sizes = {label: 67 if label == "a" else 3 for labels in inputs for label in labels}
+    arrays = symmetric_arrays(np.random.default_rng(0), inputs, output, (0,), sizes)
+    assert harrow.plan(arrays, inputs, output, symmetry=True).symmetry
+    got = harrow.contract(arrays, inputs, output, symmetry=True).value
+    np.testing.assert_allclose(got, with_numpy(arrays, inputs, output), rtol=1e-12)

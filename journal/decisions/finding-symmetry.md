@@ -19,3 +19,4 @@ The unknowns are each value's charge on each tensor, and each tensor's total. Ea
 - **A wrong guess:** a test expected Z2 after flipping one spin of a ket. The charges then allow no entry, since the value is exactly zero, and the job runs dense. It could return zero at once.
 
 **Left to do.** The 12 generators are a basis that elimination happened to leave, and a better one could be a combination of them. A network that is symmetric in under half of its tensors gains nothing.
+Each value that no entry uses is a generator too. In a network of two tensors, 43 of those crowded the real one out of the twelve, and the job ran dense. Dropping such values first would mend that, and save work.
