@@ -25,12 +25,14 @@ A node could open itself to every process of its user with `PR_SET_PTRACER`, but
 ## What it gains
 
 The engine alone (`execute_executor_perf`), on a lattice of `night --small`: 32 members on four cores of a Zen 5, 5.5 GB sent. The machine was shared and crowded, and first touches of memory varied
-from 0.1 to 3 s between runs. So these are `perf`'s samples by function, in CPU seconds, from single runs. The computing took about 10 s in each.
+from 0.1 to 3 s between runs. So these are `perf`'s samples by function, in CPU seconds, from three alternating runs. The computing took about 10 s in each.
 
-| | copy and pinning | cipher | all the kernel's time, less first touches |
-|---|---|---|---|
-| within a host | 0.8 | | 1.9 |
-| TCP, encrypted | 0.7, with its zeroing | 1.3 | 3.4 |
+| | the kernel, less first touches | checksums |
+|---|---|---|
+| TCP on loopback, as it was | 3.3, 3.1, 3.5 | 0.4, 0.4, 0.5 |
+| **copying once** | 1.9, 1.7, 1.8 | none |
+
+So a byte costs half of what it did, and the job 1.16 times less processor time.
 
 On a cluster of 48, `strip --small` sent 33 GB. Its computing threads spent 24 s in the kernel, against 31 s and 9 s in the cipher with `--tcp-only`. Both include their checkpoints.
 **The whole night was not timed for this change alone.**
@@ -39,6 +41,7 @@ On a cluster of 48, `strip --small` sent 33 GB. Its computing threads spent 24 s
 
 A core copies about 10 GB/s from memory, so one copy is 0.10 CPU s a GB. The copy itself ran at just that, and the whole system call at 0.16.
 Sleeping and waking add about 0.04. A member is woken by every note, even an offer for which it has no room yet: that is what is left to try.
+`SCHED_BATCH` for the computing threads took the switches from 28,000 to 17,000, but the kernel's time down by only 0.1 s, under 1% of the job. We left it.
 
 In `wire_transport_perf`, where everything is in cache and each round waits for all, the two ways cost the same, 0.51 CPU s a GB. We had expected a gain there too.
 
@@ -48,3 +51,9 @@ Zeroing was 4% of the night, and the pool was suspected. But a member maps its p
 
 - TCP's pages: 0.06 CPU s for each GB sent. These are gone within a host.
 - The virtual machine. It returns free pages to its host, and then the first touch costs up to 2 s a GB, and not 0.07. The page cache of checkpoints pays that too.
+
+First touches averaged 1 s a GB here, which is 40 ms for each member of each gang. At a guess of five gangs for each node, that is 3% of a night, on such a machine only.
+
+**Keeping the pool from one gang to the next would save most of that, and is not built.** The kept pages must go whenever planning, a survey or an assembly borrows the gang's memory.
+They must shrink before the next plan is decoded, whose size is not known until then, or the cap could be passed. And a node would hold more than its next job's bound as that job begins,
+which `tests/test_memory_bound.py` forbids. Keeping them only for a moment gains little, since pages that were just freed are cheap anyway.
