@@ -28,10 +28,11 @@ FAN_OPEN_PERM, FAN_EVENT_ON_CHILD = 0x10000, 0x8000000
 
 
 @pytest.fixture
-def cluster():
+def cluster(request):
     # These tests need their job to have one gang. Where the links are measured as slow, as on a
     # busy machine, its plan needs only two nodes, and its check runs beside it.
-    with harrow.LocalCluster(7, "64MiB", checkpoint_seconds=0.5, network_rate=2e9) as cluster:
+    options = {"checkpoint_seconds": 0.5, "network_rate": 2e9} | getattr(request, "param", {})
+    with harrow.LocalCluster(7, "64MiB", **options) as cluster:
         yield cluster
 
 
@@ -175,6 +176,8 @@ def absent(client: harrow.Client) -> set[str]:
     return {node.id for node in client.nodes() if not node.alive}
 
 
+# Only links over TCP have a thread of their own.
+@pytest.mark.parametrize("cluster", [{"tcp_only": True}], indirect=True, ids=["tcp"])
 def test_members_with_a_hung_thread_are_left_out_until_it_goes_on(cluster, client):
     problem = strip(10, 100)
     job = submit(client, problem, gang_size=4)

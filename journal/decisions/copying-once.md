@@ -35,7 +35,7 @@ from 0.1 to 3 s between runs. So these are `perf`'s samples by function, in CPU 
 So a byte costs half of what it did, and the job 1.16 times less processor time.
 
 On a cluster of 48, `strip --small` sent 33 GB. Its computing threads spent 24 s in the kernel, against 31 s and 9 s in the cipher with `--tcp-only`. Both include their checkpoints.
-**The whole night was not timed for this change alone.**
+**The whole night was not timed for this change alone.** In one with it, on 32 quiet cores of a Zen 3, the kernel's copies took 3.1% of the cores, and zeroing pages 0.4%.
 
 ## The roofline
 
@@ -52,7 +52,7 @@ Zeroing was 4% of the night, and the pool was suspected. But a member maps its p
 - TCP's pages: 0.06 CPU s for each GB sent. These are gone within a host.
 - The virtual machine. It returns free pages to its host, and then the first touch costs up to 2 s a GB, and not 0.07. The page cache of checkpoints pays that too.
 
-First touches averaged 1 s a GB here, which is 40 ms for each member of each gang. At a guess of five gangs for each node, that is 3% of a night, on such a machine only.
+First touches averaged 1 s a GB here, which is 40 ms for each member of each gang. At a guess of five gangs for each node, that is 3% of a night, on such a machine only: the Zen 3 spent 0.4%.
 
 **Keeping the pool from one gang to the next would save most of that, and is not built.** The kept pages must go whenever planning, a survey or an assembly borrows the gang's memory.
 They must shrink before the next plan is decoded, whose size is not known until then, or the cap could be passed. And a node would hold more than its next job's bound as that job begins,
