@@ -55,6 +55,9 @@ All four rows have the new layout of pieces. A check's passes gained 1.35, and s
 Stretches change the answer's guarantee a little: a sum can drop 15 terms and 15 stretches' totals, where it could drop 15 terms. **A check must not use them.** Two totals are added
 without a fused multiplication, and cancel to exactly zero; `ACheckSeldomCancelsToExactlyZero` caught that.
 
+**Memory.** Each thread's kernels and stack count 288 KiB more in the bound. Simply adding that refused a job that had just fitted six nodes of 33 MiB. So the allowance for the rest of the
+process was cut by as much, and a node of one thread has the bound that it had. In the two tightest tests of `test_memory_bound.py` the peaks then stayed 1.7 and 6.7 MiB below it.
+
 ## What failed
 
 | variant | outcome |

@@ -16,7 +16,7 @@ inline constexpr Bytes kPlanningReserve = 10 * MiB;
 
 // A node's threads, HTTP server, ledger client and store buffers, even if it is also the allocator
 // of 1,000 nodes. See journal/decisions/layouts.md.
-inline constexpr Bytes kProcessBytes = 8 * MiB;
+inline constexpr Bytes kProcessBytes = 7904 * KiB;
 // The tables of the current run.
 inline constexpr Bytes kRunTableBytes = 256 * KiB;
 // Those of the runs that a Gradient keeps from one block to the next.
