@@ -26,7 +26,13 @@ EVERY_OPTION = {
     **{"name": "openapi", "owner": "openapi", "priority": -1, "tolerance": 1e-8, "verify": True},
     **{"path": [[0, 1]], "sliced_indices": ["a"], "min_slices": 2, "max_width": 9, "gang_size": 1},
     **{"planning_seconds": 0.1, "seed": 1, "objective": "flops", "reuse_plan": False},
-    **{"whole_tensors": True, "atol": 1e-12, "atol_exp2": -3, "environments": False},
+    **{
+        "symmetry": False,
+        "whole_tensors": True,
+        "atol": 1e-12,
+        "atol_exp2": -3,
+        "environments": False,
+    },
 }
 
 
