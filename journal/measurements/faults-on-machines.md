@@ -92,7 +92,7 @@ its checkpoint to the partition, and began again.
 
 Judged afresh, neither this report nor the seventh run's breaks a promise. Those hold for two failures, and beyond that the cluster may wait as long as what
 it says is true. The checker applies the 60 s only because the fault log calls the cluster repaired with 14 away, against
-[the rule for such logs](../../docs/promises.md#on-other-machines). Neither the log's script nor any check was changed, so both reports stand.
+[the rule for such logs](../../tests/faults/README.md#on-other-machines). Neither the log's script nor any check was changed, so both reports stand.
 It is no rare accident, though: three holders drawn at random are all among 14 of 32 for 7% of files, and it happened in both runs.
 Here nothing could have been computed again, since the file was the job's input. The seventh run's sum could have been, so that wait was avoidable.
 The reason for the pause still begins "it needs 1 nodes", which points away from the cause.

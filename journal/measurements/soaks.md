@@ -1,7 +1,7 @@
 # Every soak
 
 A soak (`make soak`) strikes clusters with at least 500 faults while clients run jobs, and checks what they saw against
-[the promises](../../docs/promises.md). These are all the runs, the failed ones too. [The failure model](../../docs/failure-model.md) quotes the latest.
+[the promises](../../docs/promises.md). These are all the runs, the failed ones too.
 
 ## The runs
 
@@ -354,3 +354,27 @@ Over all 296 recoveries, **resuming took 5.9 / 44.7 s, and regaining progress 6.
 
 The three slowest to regain their progress were jobs that need all seven nodes. While a node is away, the checker counts such
 a job's 60 s from the healing. A node that has hung may stay away for half a minute after it is well.
+
+## A summary of the runs up to e27441a8
+
+The manual carried this summary until it was shortened.
+
+In [the latest runs](promises-checked-again.md#the-last-fixes), of 851 faults under 1,560 jobs, no answer was wrong and no job or result was lost. But promises about time were broken: some jobs stood for up to 145 s,
+most after making way for another; submissions waited up to 131 s; and one repair took 155 s. No full soak of 500 faults has been run since the bugs were fixed.
+
+[On one host](../decisions/exchanges.md), `strip`'s 32 members spent 0.2% of their time writing checkpoints. With
+sending them to other disks, at about 3.5 CPU s/GiB, that is under 1% of the CPU. The cost depends on the plan: on 12 nodes each
+of its checkpoints was three times as large. A checkpoint takes 1.34 times its size on disk, given eight holders.
+
+**The soaks.** `make soak` strikes clusters of seven nodes with at least 500 faults while clients run jobs, and checks what they saw against the promises.
+[Shorter runs on the fixed code](promises-checked-again.md) are in the journal. The latest full one, before the fixes, had **532 faults under 3,265 jobs, and three violations**: a job that had made way resumed late, a new one started late,
+and one run of 8 s had no checkpoint. Every job ended, the largest error was 2e-12, and no node was seen above 98% of its cap.
+[The journal](soaks.md) lists every run, with the violations that earlier ones found. None has had a wrong number that a client could not detect, or progress that went back.
+In [one](soaks.md#what-the-soak-at-1e651a6-found), a defect that has since been mended left the ledger waiting for `harrow recover`, and a job unfinished.
+
+**Under the night.** `python -m tests.faults.night` makes the same check while 512 small nodes on one host run [the *night*](../../bench/README.md), a benchmark of 40 jobs that imitates a night's queue. [The latest two runs](soaks.md#under-the-night) had
+**52 kills, pauses and old or empty disks under 239 jobs, and no violation**. The slowest job resumed after 13.6 s.
+
+**On separate machines.** [The same check](../../tests/faults/README.md#on-other-machines) runs on virtual machines, where a power loss drops unsynced writes, clocks are skewed and machines are destroyed.
+The latest run, on 16 machines, had **15 faults under 1,377 jobs, 307 of them the night's, and no violation**. After the failure of two machines, the slowest job resumed in 16.8 s.
+Two runs lost their checkpoints when six machines were cut off, which is beyond the model. [The journal](faults-on-machines.md) lists every run, and what such runs cannot show.
