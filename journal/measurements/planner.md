@@ -15,7 +15,7 @@ The full figures behind [the planner's page](../../docs/planner.md). All are fro
 | 24 × 80 | the same | refused | 4 s |
 
 The search ranks orders by time. So for the norm of an 18 × 56 PEPS on 512 nodes of 256 GB, the flops varied with the seed and the order of the tensors from 2.7e16 to 3.7e16, and the predicted time from 95 to 116 s.
-The memory bound has [grown by 2 MiB](../bugs/N466-bound-left-no-margin.md) since the page's example of that job was printed, out of the reserve.
+Its bound was 36.5 GiB, before all bounds had [grown by 2 MiB](../bugs/N466-bound-left-no-margin.md).
 
 ## Against sweeps by hand
 
