@@ -80,4 +80,9 @@ Arithmetic is a quarter to a third of a profile. So time gains about as much as 
 6. **Z2 by rewriting,** with charges as hyper-indices, was not built. Its prototype took 0.33 s on two cores where sector tiles took 0.61, and it would get the generated dense kernels, environments and slices for free.
 7. Audits and the probe (`can_audit`) are off for sector plans, which are checked by a full second run. A plan that finds a symmetry and then runs dense is searched for twice.
 
-It has run only as processes on one machine, with AVX-512, on up to 32 nodes.
+## What was checked
+
+1,125 seeded random networks agree with numpy, a quarter of them near misses: 625 on gangs of one to four, and 500 without a cluster. About nine in ten of such networks run in sectors.
+1,000 random abelian and fermionic ones agree with symmray; those are small, and run dense.
+
+It has run only as processes on one machine, on up to 32 nodes. Its AVX2 code was run on three networks. `night --symmetric` was not timed: all of its 22 symmetric jobs get plans in sectors, and five were run to their values.
