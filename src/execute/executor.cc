@@ -91,7 +91,14 @@ class Executor::Member {
 
   void choose_auditing(const RangeTask& task) {
     const Auditing kind = task.strict_audits ? Auditing::kStrict : Auditing::kLenient;
-    context_.auditing = context_.plan.checks.audited && task.run == 0 ? kind : Auditing::kNone;
+    const Auditing before = context_.auditing;
+    context_.auditing = is_audited(context_.plan, task.run) ? kind : Auditing::kNone;
+    if (context_.auditing != before) forget_phases();
+  }
+
+  void forget_phases() {
+    phases_.clear();
+    phase_bytes_ = 0;
   }
 
   // Of a slice that follows another: the values of the operations before it are still good.
@@ -153,10 +160,7 @@ class Executor::Member {
   }
 
   void start_again(ElementType element) {
-    if (element != context_.values.element()) {
-      phases_.clear();
-      phase_bytes_ = 0;
-    }
+    if (element != context_.values.element()) forget_phases();
     invariants_.reset();
     context_.values.start_again(element);
   }

@@ -35,6 +35,36 @@ TEST_F(ExecutorTest, APerturbedRunDiffersFromTheAnswerOnlyInTheLastDigits) {
   EXPECT_LT(accuracy.error_estimate, 1e-11);
 }
 
+// Each spoilt run gets the sums of another, which has other factors on its leaves.
+TEST_F(ExecutorTest, TwoAuditedRunsReplaceAnAnswerIfItOrItsCheckWasMiscalculated) {
+  for (std::uint64_t seed = 3000; seed < 3030; ++seed) {
+    SCOPED_TRACE(seed);
+    Problem problem(seed);
+    Plan plan = problem.plan(3);
+    plan.prediction.flops = 1e12;
+    plan.checks = choose_checks(plan, std::nullopt, {.tolerance = 1e-8});
+    std::vector<std::vector<RangeTask>> tasks;
+    for (std::uint32_t run = 0; run < 6; ++run) {
+      for (RangeTask& task : tasks.emplace_back(all_ranges(problem, plan))) {
+        task.run = run;
+        task.strict_audits = true;
+        task.sum_file += "-" + std::to_string(run);
+      }
+      run_gang(problem, plan, 3, tasks.back());
+    }
+    const RunSums sums = [&](std::uint32_t run) -> SumFiles {
+      if (run < 2 && run != seed % 3) run += 4;
+      return [&, run](std::uint64_t range) { return SumFile{tasks[run][range].sum_file}; };
+    };
+    const Path result = problem.folder.path() / "result", scratch = problem.folder.path() / "check";
+    EXPECT_EQ(std::get<NextRun>(conclude(plan, {}, sums, {}, result, scratch).verdict).run, 2);
+    const auto [summary, verdict] = conclude(plan, {2, 3}, sums, {}, result, scratch);
+    EXPECT_EQ(std::get<Accuracy>(verdict).inexactness, Inexactness::kNone);
+    EXPECT_LT(problem.error_of(summary, result, 1), 1e-12);
+    check_result_file(summary, result);
+  }
+}
+
 // The sums of the second run, which is the same network with a factor on each leaf.
 double error_of_second_run(const Problem& problem, const Plan& plan,
                            const std::vector<RangeTask>& tasks) {

@@ -199,6 +199,23 @@ double WideFactor::in_units_of(std::int64_t unit_exp2) const {
   return std::max<double>(shifted(mantissa, exp2 - unit_exp2), std::numeric_limits<double>::min());
 }
 
+void scale_result(const ScaledResult& result, ResultSummary& summary) {
+  check_result_file(summary, result.file);
+  File file = File::reopen(result.file);
+  const std::complex<long double> factor = result.phase * result.factor.mantissa;
+  summary.largest = 0;
+  summary.fingerprint = 0;
+  summary.exp2 += result.factor.exp2;
+  summary.running.exp2 += result.factor.exp2;
+  std::vector<Complex> elements;
+  for (std::uint64_t done = 0; done < summary.elements(); done += elements.size()) {
+    elements.resize(std::min(kSumChunkElements, summary.elements() - done));
+    read_elements(file, summary.element, done, elements);
+    for (Complex& one : elements) one = Complex(factor * std::complex<long double>(one));
+    write_elements(file, done, elements, summary);
+  }
+}
+
 double largest_difference(const ResultSummary& output, const Path& first_file,
                           std::span<const ScaledResult> others, const DistanceObserver& observe) {
   using Wide = std::complex<long double>;

@@ -83,6 +83,9 @@ struct ScaledResult {
   std::complex<long double> phase = 1;
 };
 
+// Multiplies a result without environments by these factors, in place.
+void scale_result(const ScaledResult& result, ResultSummary& summary);
+
 // Is told the square of each element's distance.
 using DistanceObserver = std::function<void(std::uint64_t element, long double square)>;
 

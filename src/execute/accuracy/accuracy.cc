@@ -44,7 +44,7 @@ bool can_turn(const Plan& plan) {
 }
 
 bool can_audit(const Plan& plan) {
-  if (!plan.program.environments.empty() || !plan.program.sector_phases.empty()) return false;
+  if (!is_auditable(plan.program)) return false;
   const double work = work_of_audits(plan.program);
   return work <= kMostWorkOfAudits || work * plan.prediction.flops < kFlopsOfFreeAudits;
 }
@@ -130,66 +130,23 @@ Conclusion judge_outputs(const Checks& checks, const std::vector<Evidence>& evid
   return {std::move(answer), std::ranges::max(accuracies, {}, badness)};
 }
 
-}  // namespace
-
-Checks choose_checks(const Plan& plan, const std::optional<LeafFile>& leaf_file,
-                     const AccuracyGoal& goal) {
-  Checks checks{.goal = goal};
-  if (goal.verify == false) return checks;
-
-  // The leaves of a norm's real form were rounded, so its error is measured whatever their signs.
-  const bool monotonic =
-      leaf_file && plan.complex_result == ComplexResult::kNone && all_non_negative(*leaf_file);
-  const double bound = monotonic ? rounding_bound(plan) : INFINITY;
-  checks.audited = goal.probe && goal.verify != true && can_audit(plan);
-  if (goal.verify != true && std::isfinite(bound) && bound <= goal.tolerance) {
-    checks.assurance = Assurance::kBounded;
-    checks.rounding_bound = bound;
-  } else {
-    checks.assurance = Assurance::kMeasured;
-    checks.first_runs = 2;
-    checks.turned = goal.verify != true && can_turn(plan);
-    if (checks.audited && can_gauge(plan, leaf_file))
-      checks.runs = {Rounding::kGauged, Rounding::kProbe};
-    checks.runs.insert(checks.runs.end(), kMargins.size(), Rounding::kPerturbed);
-  }
-  if (monotonic) checks.runs.insert(checks.runs.end(), {Rounding::kUpward, Rounding::kDownward});
-  return checks;
-}
-
-Checks shifted_checks(const Plan& plan, const AccuracyGoal& goal) {
-  Checks checks{.goal = goal, .assurance = Assurance::kMeasured, .first_runs = 3};
-  checks.turned = can_turn(plan);
-  checks.runs.insert(checks.runs.end(), 2 * kShiftedPairs, Rounding::kShifted);
-  return checks;
-}
-
-std::uint32_t least_runs(const Checks& checks) {
-  return std::min<std::size_t>(checks.runs.size(), checks.first_runs + kLeastFurtherRuns);
-}
-
-void keep_runs(Checks& checks, std::uint32_t most) {
-  HARROW_CHECK(most >= least_runs(checks));
-  if (most >= checks.runs.size()) return;
-  checks.runs.resize(most);
-  if (checks.runs.back() == Rounding::kShifted && most % 2 == 0) checks.runs.pop_back();
-  if (checks.runs.back() == Rounding::kUpward) checks.runs.pop_back();
-}
-
-Conclusion conclude(const Plan& plan, const std::vector<std::uint32_t>& further_runs,
-                    const RunSums& sums, const Path& leaf_file, const Path& result_file,
-                    const Path& scratch_file) {
-  Adder add_up(plan, sums, leaf_file);
+// Takes the result of `answer_run` as the answer, and weighs it by the later ones of `runs`.
+Conclusion weigh_answer(const Plan& plan, std::uint32_t answer_run,
+                        const std::vector<std::uint32_t>& runs, Adder& add_up,
+                        const Path& result_file, const Path& scratch_file) {
   const std::vector<Rounding>& roundings = plan.checks.runs;
-  std::vector<std::uint32_t> runs(plan.checks.first_runs);
-  std::iota(runs.begin(), runs.end(), 0);
-  runs.insert(runs.end(), further_runs.begin(), further_runs.end());
   const auto made = [&](Rounding rounding) {
-    return runs |
-           std::views::filter([&, rounding](auto run) { return roundings.at(run) == rounding; });
+    return runs | std::views::filter([&, rounding](auto run) {
+             return run > answer_run && roundings.at(run) == rounding;
+           });
   };
 
-  ResultSummary answer = add_up(0, result_file);
+  ResultSummary answer = add_up(answer_run, result_file);
+  if (answer_run > 0) {
+    scale_result({result_file, inverse_of_leaf_factors(plan, answer_run),
+                  inverse_of_leaf_phases(plan, answer_run)},
+                 answer);
+  }
   std::optional<ProblemEvidence> problems;
   if (!plan.checks.problem_axes.empty()) problems.emplace(plan.checks, answer, result_file);
   const DistanceObserver observe = problems ? problems->observer() : nullptr;
@@ -236,6 +193,89 @@ Conclusion conclude(const Plan& plan, const std::vector<std::uint32_t>& further_
     conclusion.verdict = problems->weigh_each(evidence.front(), *whole);
   }
   return conclusion;
+}
+
+// Whether the runs differ far more than anything that the answer's own steps have shown.
+bool is_unexplained(const Conclusion& conclusion) {
+  const auto* accuracy = std::get_if<Accuracy>(&conclusion.verdict);
+  const RunningErrors& running = conclusion.summary.running;
+  const double log2_explained =
+      std::log2(kMargins[0] * running.rounding) + static_cast<double>(running.exp2);
+  return accuracy && accuracy->inexactness == Inexactness::kCancellation &&
+         accuracy->log2_error > log2_explained;
+}
+
+}  // namespace
+
+Checks choose_checks(const Plan& plan, const std::optional<LeafFile>& leaf_file,
+                     const AccuracyGoal& goal) {
+  Checks checks{.goal = goal};
+  if (goal.verify == false) return checks;
+
+  // The leaves of a norm's real form were rounded, so its error is measured whatever their signs.
+  const bool monotonic =
+      leaf_file && plan.complex_result == ComplexResult::kNone && all_non_negative(*leaf_file);
+  const double bound = monotonic ? rounding_bound(plan) : INFINITY;
+  if (goal.verify != true && std::isfinite(bound) && bound <= goal.tolerance) {
+    checks.assurance = Assurance::kBounded;
+    checks.rounding_bound = bound;
+    checks.audited = plan.prediction.flops >= kLeastFlopsToAudit && can_audit(plan);
+  } else {
+    checks.assurance = Assurance::kMeasured;
+    checks.first_runs = 2;
+    checks.turned = goal.verify != true && can_turn(plan);
+    checks.audited = goal.probe && goal.verify != true && can_audit(plan);
+    if (checks.audited && can_gauge(plan, leaf_file))
+      checks.runs = {Rounding::kGauged, Rounding::kProbe};
+    checks.runs.insert(checks.runs.end(), kMargins.size(), Rounding::kPerturbed);
+  }
+  if (monotonic) checks.runs.insert(checks.runs.end(), {Rounding::kUpward, Rounding::kDownward});
+  return checks;
+}
+
+Checks shifted_checks(const Plan& plan, const AccuracyGoal& goal) {
+  Checks checks{.goal = goal, .assurance = Assurance::kMeasured, .first_runs = 3};
+  checks.turned = can_turn(plan);
+  checks.runs.insert(checks.runs.end(), 2 * kShiftedPairs, Rounding::kShifted);
+  return checks;
+}
+
+std::uint32_t least_runs(const Checks& checks) {
+  return std::min<std::size_t>(checks.runs.size(), checks.first_runs + kLeastFurtherRuns);
+}
+
+void keep_runs(Checks& checks, std::uint32_t most) {
+  HARROW_CHECK(most >= least_runs(checks));
+  if (most >= checks.runs.size()) return;
+  checks.runs.resize(most);
+  if (checks.runs.back() == Rounding::kShifted && most % 2 == 0) checks.runs.pop_back();
+  if (checks.runs.back() == Rounding::kUpward) checks.runs.pop_back();
+}
+
+Conclusion conclude(const Plan& plan, const std::vector<std::uint32_t>& further_runs,
+                    const RunSums& sums, const Path& leaf_file, const Path& result_file,
+                    const Path& scratch_file) {
+  Adder add_up(plan, sums, leaf_file);
+  std::vector<std::uint32_t> runs(plan.checks.first_runs);
+  std::iota(runs.begin(), runs.end(), 0);
+  runs.insert(runs.end(), further_runs.begin(), further_runs.end());
+  const auto with_answer = [&](std::uint32_t run) {
+    return weigh_answer(plan, run, runs, add_up, result_file, scratch_file);
+  };
+  Conclusion first = with_answer(0);
+  if (!audits_further_runs(plan) || !is_unexplained(first)) return first;
+
+  // A processor may have miscalculated, in either of the first runs or in both.
+  const std::uint32_t spare = plan.checks.first_runs;
+  for (const std::uint32_t run : {spare, spare + 1}) {
+    if (std::ranges::count(runs, run) == 0) return {std::move(first.summary), NextRun{run}};
+  }
+  Conclusion second = with_answer(spare);
+  const auto* accuracy = std::get_if<Accuracy>(&second.verdict);
+  const double most = std::get<Accuracy>(first.verdict).log2_error - kLeastGainOfReplacementLog2;
+  const bool is_sound =
+      accuracy && accuracy->inexactness == Inexactness::kNone && accuracy->log2_error <= most;
+  return is_sound ? second : with_answer(0);
 }
 
 }  // namespace harrow

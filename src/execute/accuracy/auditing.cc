@@ -1,9 +1,25 @@
 #include "execute/accuracy/auditing.h"
 
 #include "base/pool.h"
+#include "execute/accuracy/tunables.h"
 #include "plan/geometry.h"
 
 namespace harrow {
+
+bool is_auditable(const Program& program) {
+  return program.environments.empty() && program.sector_phases.empty();
+}
+
+bool audits_further_runs(const Plan& plan) {
+  return is_auditable(plan.program) && plan.prediction.flops >= kLeastFlopsToAudit &&
+         std::ranges::count(plan.checks.runs, Rounding::kPerturbed) >= 3;
+}
+
+bool is_audited(const Plan& plan, std::uint32_t run) {
+  if (run == 0) return plan.checks.audited;
+  return run >= plan.checks.first_runs && plan.checks.runs[run] == Rounding::kPerturbed &&
+         audits_further_runs(plan);
+}
 
 double work_of_audits(const Program& program) {
   double seconds = 0, of_shadows = 0;

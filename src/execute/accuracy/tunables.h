@@ -37,6 +37,11 @@ inline constexpr double kLeastFlopsToTurn = 1e7;
 // A probe's distance, over kSingleRoundoffRatio, stands for the answer's error only in size. So it
 // gets twice the first margin. Beyond the second figure, relative to the result, it says nothing.
 inline constexpr double kProbeMargin = 2 * kMargins[0], kFarthestProbe = 1e-3;
+// A job of a few core-seconds is hardly ever hit by a faulty processor, and can be sent again.
+inline constexpr double kLeastFlopsToAudit = 1e11;
+// A run replaces the answer only if its estimate is so many halvings lower, which luck hardly does.
+inline constexpr double kLeastGainOfReplacementLog2 = 8;
+
 // Audits that take more than this share of the answer's work, and these flops, undo a probe's gain.
 inline constexpr double kMostWorkOfAudits = 0.35, kFlopsOfFreeAudits = 1e10;
 // A gauge has a table for each index, and must not push an entry out of the doubles' range.

@@ -51,7 +51,7 @@ CompiledPhase::CompiledPhase(Context& context, const Phase& phase, const RunShap
           allowance_for(cost.weighted_multiply_adds, cost.elements_moved + volume(shape.input))),
       input_elements_(volume(shape.input)),
       operands_(phase.steps.size()) {
-  if (context.plan.checks.audited && !is_single(shape.element)) {
+  if (context.auditing != Auditing::kNone) {
     audit_ = std::make_unique<RunAudit>(shape, context.program.threads_per_run(phase));
   }
   if (phase.block_modes.empty()) return;
