@@ -17,8 +17,7 @@ constexpr Role role_of(Rounding rounding) {
 
 // Only the first check has the margin for it.
 inline bool samples_care(const Checks& checks, std::uint32_t run) {
-  return checks.goal.probe && checks.turned && run == 1 &&
-         checks.runs.at(run) == Rounding::kPerturbed;
+  return checks.turned && run == 1 && checks.runs.at(run) == Rounding::kPerturbed;
 }
 
 class RoundingMode {
