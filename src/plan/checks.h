@@ -23,11 +23,10 @@ struct AccuracyGoal {
   // The absolute limit is atol * 2^atol_exp2, since results can be far beyond the doubles' range.
   double atol = 0;
   std::int64_t atol_exp2 = 0;
-  // Checks first by a probe in single precision, and in doubles only if that leaves a doubt. It
-  // saves a tenth to a quarter of the time of a checked lattice. It is off because a network can be
-  // built that the probe passes wrongly, and since its audits do not cover memory
-  // (journal/decisions/cheaper-checks.md). Turn it on for families of networks that have passed the
-  // usual check before.
+  // Checks first by a probe in single precision, and in doubles only if that leaves a doubt. That
+  // saves 5 to 25% of a job's time. It is off because a contrived network can hide an error from
+  // the probe, and audits do not cover memory (journal/decisions/cheaper-checks.md). Turn it on for
+  // families of networks that have passed the usual check before.
   bool probe = false;
 
   static constexpr std::size_t kFirstFields = 4;
