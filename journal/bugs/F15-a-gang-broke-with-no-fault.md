@@ -42,6 +42,9 @@ The first to join each dial hundreds of links, and the others get no processor.
 The failure model already says that nodes fail in ones and twos, or by hosts. So when more than two members of one host are late while others there report, they get the grace that a member has whose peers hear it.
 Leases still end, so three nodes that are really paused are found in 10 s, and one or two in 5 s, as before.
 
+With that rule alone the gang of 480 formed and computed, but still broke twice in 122 s. Once the coordinator's own node failed a test of its links, and once 179 members went unheard for 30 s.
+Both point at the coordinator: its threads had no more of a processor than each of the hundreds that were linking. So calls and reports now have niceness 11, and a gang's links and transfers keep 15.
+
 ## Growth
 
 When the queue emptied, the allocator let a wide job grow from its fewest nodes to its plan's. For the night's largest that is from 128 to as many as 456, on cores that 64 keep busy. That costs a save and a restore of 4 GiB, and a mesh of 100,000 links.

@@ -50,6 +50,9 @@ What one request costs the five members together, from 500 of each at 200 a seco
 
 Statuses, results, acceptance, commits and repair are untouched.
 
+Two idle clusters of 40 nodes ran side by side on a shared machine, one with glances and one without. In three spells of 30 s, etcd took 0.27, 0.28 and 0.29 cores against 0.33, 0.34 and 0.36.
+That is only the part that does not grow. By the counts above, a night on 512 nodes should save about 0.5 of its 2.1 cores; that is an estimate.
+
 ## Long narrow jobs
 
 In that night two lattices ran for 200 s on three nodes each, since their tensors are too small to share out. A job is due after ten times its own running time, or two minutes. So in a night of two minutes such jobs would start last,
