@@ -341,7 +341,9 @@ void Registration::ask_for_roster(const std::string& failure, std::stop_token st
   if (!complaint.empty()) {
     diagnosis = fmt::format(
         "this node's folder belongs to another cluster than the nodes that it knows ({}); "
-        "correct --voters or --data, or empty the folder if its cluster is gone",
+        "correct --voters or --data; or, if its voters were emptied and have founded a new "
+        "cluster, stop them and run `harrow recover`, since this folder may hold the only copies "
+        "of jobs",
         complaint);
   }
   set_trouble(diagnosis);
