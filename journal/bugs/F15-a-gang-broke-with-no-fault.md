@@ -45,6 +45,13 @@ Leases still end, so three nodes that are really paused are found in 10 s, and o
 With that rule alone the gang of 480 formed and computed, but still broke twice in 122 s. Once the coordinator's own node failed a test of its links, and once 179 members went unheard for 30 s.
 Both point at the coordinator: its threads had no more of a processor than each of the hundreds that were linking. So calls and reports now have niceness 11, and a gang's links and transfers keep 15.
 
+**That gang is still not safe on so few cores.** In one run with both cures nobody was dropped for silence, but the gang broke three times in 95 s while it formed: twice on links that were not made in time, and once on a reset connection.
+Those cores were far busier than before, since planning took 11.7 s for 2.8. So the run neither shows nor refutes a gain from the niceness. Next, make links only when they are used, or let the coordinator, which sees the whole gang, decide when forming has failed.
+
+## On 32 quiet cores
+
+With the queues and the rule for late members, a full night, three small ones and `bench/run timeline --small --full-cluster` each gave 40 right answers, and no gang broke but by a kill. The last has lattices of D=4, and all but the widest job arrive together after 12 s. No night was run with `--at-once`.
+
 ## Growth
 
 When the queue emptied, the allocator let a wide job grow from its fewest nodes to its plan's. For the night's largest that is from 128 to as many as 456, on cores that 64 keep busy. That costs a save and a restore of 4 GiB, and a mesh of 100,000 links.
