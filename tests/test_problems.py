@@ -143,11 +143,12 @@ def test_more_problems_than_a_page_holds_keep_their_places():
 
 
 def test_einsum_allows_for_chance_in_a_large_batch_but_not_for_a_loss():
-    rows = np.random.default_rng(2).normal(size=(10000, 2))
-    rows[5] = [1 + 1e-7, -1]
+    rows = np.random.default_rng(2).normal(size=(100_000, 2))
+    rows[5] = [1 + 2e-7, -1]
     assert np.allclose(harrow.einsum("bi,bi->b", rows, np.ones_like(rows)), rows.sum(1))
     signs = np.array([[1.0, 1], [1, -1]])
     assert harrow.einsum("bi,bi->b", signs, np.ones((2, 2))).tolist() == [2, 0]
-    rows[5] = [1 + 1e-12, -1]
+    rows = rows[:1000]
+    rows[5] = [1 + 5e-8, -1]
     with pytest.raises(harrow.Inexact):
         harrow.einsum("bi,bi->b", rows, np.ones_like(rows))

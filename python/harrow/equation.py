@@ -95,13 +95,16 @@ def einsum(
 def _allowing_for_chance(result: Result, arrays: Any, tolerance: float | None) -> Result:
     """Raises Inexact if a problem of a batch has lost more digits than chance explains.
 
-    Among n random sums, one in n batches has one that is n^2 times smaller than the usual, and so
-    misses the tolerance by up to that. Sums of whole numbers are often exactly zero.
+    One batch in a hundred of n random sums has one that is 100 n times smaller than their median,
+    and so may miss the tolerance. Sums of whole numbers are often exactly zero.
     """
     if (problems := result._problems) and problems.inexact.any() and not problems.are_zeros:
         alarm = result._alarm()
         tolerance = DEFAULT_TOLERANCE if tolerance is None else tolerance
-        if problems.error_of_inexact <= min(tolerance * problems.count**2, tolerance**0.5):
+        sizes = np.abs(alarm.result.mantissa)
+        is_chance = 100 * problems.count * sizes[problems.inexact].min() >= np.median(sizes) > 0
+        most = min(tolerance * problems.count, tolerance**0.5)
+        if is_chance and problems.error_of_inexact <= most:
             return alarm.result
         own = alarm.result._scaled()
         if scaled.shifted(own.error, own.exp2) < 0.5 and all(map(_has_whole_entries, arrays)):
