@@ -14,7 +14,7 @@ All ran on four overloaded cores with AVX-512, so no time here means anything, a
 | resets, `gphase` | 17 circuits | none wrong; `gphase(x) q;` is refused |
 | F6, symmray | 60 states on random graphs, lattices and cylinders, in four groups, with odd tensors: 343 norms, vectors, expectations and environments | nothing |
 | F2, shared results | 27 sweeps that underflow or cancel, 18 operations on them, 20 ordinary batches | **Wrong:** `(z + z) ** 2` and `(-z) * (-z)` lost the verdicts, and gave a logarithm of -inf. **False alarms:** five batches with a rounded zero. Both fixed, and tried again |
-| | The same again, after the changes to the check | **Wrong:** `einsum` gave one problem of 100 with an error of 3e-7, and one of 1,000 with 1e-7, where `contract` raises |
+| | The same again, after the changes to the check | **Wrong:** `einsum` gave one problem of 100 with an error of 3e-7, and one of 1,000 with 1e-7, where `contract` raises. Fixed, and tried again; it still allows n times the tolerance for a cancellation that chance explains |
 | observables | 76 calls: terms in four forms, MPOs, PEPOs, gradients, Pauli sums, circuits that are not unitary | nothing |
 | sampled care in a check | 400 complex jobs that drop seven terms in each of 2 to 32 steps, in a few rows | the estimate was at least 98 times the error. So few trials cannot show odds of 1 in 1,000 |
 | generated kernels | 550 lattices and circuits of about 2^17 to 2^19 entries: bonds of 2 to 7, real and complex, slices, environments; 74 are exactly zero | nothing; one estimate seemed too low, but long doubles showed the error to be numpy's |
@@ -28,7 +28,7 @@ All ran on four overloaded cores with AVX-512, so no time here means anything, a
 | | Upgrading host by host, against the instructions | Nothing lost, but upgraded nodes advised `recover`, which would split the cluster. Fixed, and tried again |
 | F8, archive | Six clients submit, fetch, delete, cancel, revoke and set quotas. Amid that the voters are destroyed; destroyed in a power cut; restored from backups; destroyed after an upgrade | all that was confirmed came back, in all four |
 | | After one recovery, the new voters and two more of the ten nodes | Records held, but 14 large results were lost, of 47 results in all. Only one copy is sure to be off the voters |
-| | The voters come back empty, without `--rejoin` | They found a new cluster, and the survivors advised emptying their own folders, which hold the archive |
+| | The voters come back empty, without `--rejoin` | They found a new cluster, and the survivors advised emptying their own folders, which hold the archive. That advice is gone |
 | F9, repair | Six pairs of holders in turn: wiped, rotten, truncated, unlinked, paused, replaced | all 64 results kept |
 | F10, `down` | Six states of a result | **Lost** after a `harrow result` that printed only "too many entries", or could not save. Fixed, and tried again. A `HEAD` of the result counts as a fetch |
 | F11, F12 | The packets of a job on a gang of four | With `--tcp-only`, 1,393 of 1,399 large packets look random, against 64 of 930 without. The other six were not identified |
