@@ -86,7 +86,7 @@ paths:
           schema: {type: number, minimum: 0}
         - name: fetched
           in: query
-          description: Says that the caller has saved the result, so that `harrow down` may remove it.
+          description: Says that the caller has saved the result, so that `harrow down` may remove it. A download alone does not count, since it may have broken off.
           schema: {type: boolean, default: false}
       responses:
         "200": {$ref: "#/components/responses/Job"}
@@ -112,11 +112,6 @@ paths:
     get:
       operationId: getResult
       summary: The mantissa of a job that is done.
-      parameters:
-        - name: fetched
-          in: query
-          description: With false, `harrow down` goes on keeping the result after this download.
-          schema: {type: boolean, default: true}
       responses:
         "200":
           description: Row-major and little-endian, of the type result.dtype. Check them against the job's result.sha256.

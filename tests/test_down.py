@@ -2,7 +2,14 @@
 
 import harrow
 
-from .support import PATIENCE_SECONDS, eventually, processes_naming, run_command, submit_endless_job
+from .support import (
+    PATIENCE_SECONDS,
+    eventually,
+    processes_naming,
+    request,
+    run_command,
+    submit_endless_job,
+)
 from .test_archive import product
 
 
@@ -23,6 +30,8 @@ def test_down_keeps_unfinished_jobs_and_unfetched_results_and_nothing_else(tmp_p
         deleted.delete()
         command = ("result", "--dir", cluster.directory, unfetched.id)
         assert "too many entries" in run_command(*command).stdout
+        for method in "HEAD", "GET":  # The node cannot know what became of the bytes.
+            assert request(cluster, method, f"/v1/jobs/{unfetched.id}/result").status_code == 200
         unfinished = submit_endless_job(client)
         for _ in "running", "stopped":
             said = down(cluster)

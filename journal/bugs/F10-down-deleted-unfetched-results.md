@@ -27,3 +27,8 @@ So the command downloads with `fetched=false`, and tells the cluster once the us
 ## What is left
 
 A download by Python or curl that breaks off counts as a fetch. A folder that e27441a8 made always needs `--discard`.
+
+## Only the client's word counts
+
+Checked independently of the code, a `HEAD` request still counted as a fetch, and so would a download that broke off. A node cannot know what became of the bytes that it sent.
+So no download counts now. The command and the Python client say `fetched=true` once they hold the whole result, at the cost of one more request. Users of curl pass `--discard`, or say so themselves.

@@ -13,7 +13,7 @@ import numpy as np
 
 from .connection import PROBE_SECONDS, Connection, Habit
 from .environments import element_type, read_environments
-from .errors import JobFailed, NotFound, Unavailable, printable
+from .errors import HarrowError, JobFailed, NotFound, Unavailable, printable
 from .network import Structure
 from .parts import awaiting_parts
 from .progress import ProgressBar, describe
@@ -72,6 +72,8 @@ class Job:
             raise JobFailed(JobStatus.from_json(job))
         summary = job["result"]
         content = self._download(summary, deadline)
+        with contextlib.suppress(HarrowError, TimeoutError):  # Then `harrow down` merely keeps it.
+            self._read(0, fetched="true")
         if summary["environments"]:
             return read_environments(summary, content, self._structure)
         mantissa = np.frombuffer(content, element_type(summary)).reshape(summary["shape"])

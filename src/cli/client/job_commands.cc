@@ -160,8 +160,7 @@ ExitCode await_result(ClusterClient& client, const std::string& id, const Result
   const ScratchFolder scratch(output.npy_file());
   const Path mantissa = scratch.path() / "mantissa";
   const auto download = [&] {
-    return HttpCall{.target = job_path(id) + "/result?fetched=false",
-                    .sink = sink_to_file(mantissa)};
+    return HttpCall{.target = job_path(id) + "/result", .sink = sink_to_file(mantissa)};
   };
   const Seconds fetch{summary.at("bytes").get<double>() / kSlowestFetchBytesPerSecond};
   client.send(download, fetch, [&] {

@@ -259,19 +259,11 @@ void ClientApi::get_result(const HttpRequest& request, const HttpReply& reply) {
     throw HttpError(409, "job {} has no result: it is {}", job.record.id, name_of(job.state));
   }
   const Content& mantissa = job.result->mantissa;
-  const bool is_fetched = parameter_or_empty(request, "fetched") != "false";
-  if (!mantissa.blob) {
-    if (is_fetched) fetch_notes_.note(job.record.id);
-    return reply({.content_type = kBinaryType, .body = mantissa.bytes});
-  }
+  if (!mantissa.blob) return reply({.content_type = kBinaryType, .body = mantissa.bytes});
   const wire::Party party{wire::Party::kUser, request.caller.owner};
-  fetchers_.post(party, [this, reply, is_fetched, caller = request.caller,
+  fetchers_.post(party, [this, reply, caller = request.caller,
                          result = stored_blob(job.record.id, *mantissa.blob)] {
-    reply(answer([&] {
-      HttpResponse response = fetch_result(caller, result);
-      if (is_fetched) fetch_notes_.note(result.blob.job);
-      return response;
-    }));
+    reply(answer([&] { return fetch_result(caller, result); }));
   });
 }
 
