@@ -64,6 +64,6 @@ A running gang now grows only up to the host's busy limit. The coordinator also 
 ## Left
 
 - Inputs, sums, results and snapshots are not paced. `store::write_back_in_turns` would serve them.
-- Nodes in containers with separate `/dev/shm`, or on two partitions of one disk, have separate queues.
+- Nodes in containers with separate `/dev/shm`, or on two partitions of one disk, have separate queues. So, 63 times in 64, have two clusters, since a paused saver of one held up the other for up to 4 s.
 - On a starved host a healthy member can be taken for a straggler, once by a factor of 26. Its gang then saves and regroups for nothing, though it does not break. That may be why one gang of 256 on five cores had not ended after five minutes; its logs were not kept.
 - The queue is first come, first served, so a small job's save waits behind a wide gang's.

@@ -204,7 +204,7 @@ struct Node::Parts {
   GangPort gang_port{
       server, {.encrypted = config.trust != nullptr, .host = config.tcp_only ? "" : config.host}};
   GangMemory gang_memory{gang_allowance(config.memory_cap)};
-  Disk disk{config.data / "store", config.disk_budget};
+  Disk disk{config.data / "store", config.disk_budget, config.secret};
   BlobStore blobs{self, disk, server, client, [this] { return ledger_service.voters(); }};
   CaptureStore captures{self, disk, server, client};
   const NodeParts shared{.ledger = ledger_service.ledger(),

@@ -50,8 +50,10 @@ void forget_cached(const File& file) {
   ::posix_fadvise(file.descriptor(), 0, 0, POSIX_FADV_DONTNEED);
 }
 
-Disk::Disk(Path folder, Bytes budget)
-    : folder_(std::filesystem::absolute(folder)), budget_(budget) {
+Disk::Disk(Path folder, Bytes budget, std::string_view cluster)
+    : folder_(std::filesystem::absolute(folder)),
+      budget_(budget),
+      queue_set_(checksum(bytes_of(cluster)) % store::kQueueSets) {
   // The folder itself stays, since a full disk might not give its block back.
   const Path scratch = folder_ / "scratch";
   // What lies behind a link is not ours.
@@ -67,6 +69,10 @@ Disk::Disk(Path folder, Bytes budget)
   } catch (const Unavailable& error) {
     spdlog::warn("the store's disk is failing: {}", error.what());
   }
+}
+
+store::DiskQueue& Disk::queue(std::string_view name) const {
+  return store::DiskQueue::of(fmt::format("{}-{}", name, queue_set_), folder_);
 }
 
 Path Disk::scratch_path() {

@@ -11,6 +11,10 @@
 
 namespace harrow {
 
+namespace store {
+class DiskQueue;
+}
+
 // A store takes a file's checksum when it reads the file, and the disk may have damaged it before
 // that. So the store then calls this, in which the file's writer compares the file with what it
 // wrote, and throws Corrupt if they differ.
@@ -35,9 +39,13 @@ Bytes essential_reserve(Bytes budget);
 class Disk {
  public:
   // Creates the folder, and clears the scratch files that an earlier process left.
-  Disk(Path folder, Bytes budget);
+  // `cluster` is any text that only the nodes of one cluster share.
+  Disk(Path folder, Bytes budget, std::string_view cluster = "");
 
   const Path& folder() const { return folder_; }
+
+  // The queue of this name in which the cluster's nodes on this file system take turns.
+  store::DiskQueue& queue(std::string_view name) const;
 
   // An unused name on this disk, for an upload, a sum or a capture. The caller removes the file,
   // or gives it to a store.
@@ -76,6 +84,7 @@ class Disk {
 
   const Path folder_;
   const Bytes budget_;
+  const std::uint64_t queue_set_;
   std::atomic<std::uint64_t> next_name_ = 0;
   std::mutex mutex_;
   Bytes room_ = 0;  // At the last measurement, less what was handed out since.

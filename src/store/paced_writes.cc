@@ -8,16 +8,9 @@
 #include "store/tunables.h"
 
 namespace harrow::store {
-namespace {
-
-DiskQueue& writes_to(const Disk& disk) {
-  return DiskQueue::of("writes", disk.folder());
-}
-
-}  // namespace
 
 void write_back_in_turns(const Disk& disk, const File& file, Bytes offset, Bytes size) {
-  DiskQueue& queue = writes_to(disk);
+  DiskQueue& queue = disk.queue("writes");
   for (const Bytes end = offset + size; offset < end;) {
     const Bytes piece = std::min(end - offset, queue.window(kWritingPace) / 4);
     DiskQueue::Turn turn(queue, kWritingPace, piece);
@@ -33,7 +26,7 @@ void write_back_in_turns(const Disk& disk, const File& file, Bytes offset, Bytes
 }
 
 bool is_quick(const Disk& disk) {
-  return writes_to(disk).window(kWritingPace) >= kQuickDiskRate * kWritingPace.target.count();
+  return disk.queue("writes").window(kWritingPace) >= kQuickDiskRate * kWritingPace.target.count();
 }
 
 }  // namespace harrow::store

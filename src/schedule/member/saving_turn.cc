@@ -9,9 +9,8 @@
 namespace harrow::schedule {
 
 store::DiskQueue::Turn& SavingTurn::take(Bytes capture_size, const std::stop_token& stop) {
-  store::DiskQueue::Turn& turn =
-      turn_.emplace(store::DiskQueue::of("saves", disk_.folder()), store::kSavingPace,
-                    std::max(shard_bytes(capture_size), MiB), stop);
+  store::DiskQueue::Turn& turn = turn_.emplace(disk_.queue("saves"), store::kSavingPace,
+                                               std::max(shard_bytes(capture_size), MiB), stop);
   spills_from_ = deadline_after(turn.has_waited() ? store::kSavingPace.lapse : Seconds{});
   return turn;
 }
