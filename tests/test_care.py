@@ -208,7 +208,7 @@ def test_gangs_do_without_a_node_that_lacks_room_until_it_has_some(cluster, clie
 
 
 def test_a_paused_job_keeps_its_checkpoint_through_two_more_losses_and_no_other(cluster, client):
-    problem = strip(11, 20)  # Unsliced, it needs the memory of seven nodes.
+    problem = strip(11, 40)  # Unsliced, it needs the memory of seven nodes.
     job = submit(client, problem, gang_size=7)
     assert job.status().plan.min_nodes == 7, "one loss would not pause it"
     saved = eventually(lambda: sum(gang.checkpoint_step for gang in job.status().gangs))

@@ -179,7 +179,7 @@ def absent(client: harrow.Client) -> set[str]:
 # Only links over TCP have a thread of their own.
 @pytest.mark.parametrize("cluster", [{"tcp_only": True}], indirect=True, ids=["tcp"])
 def test_members_with_a_hung_thread_are_left_out_until_it_goes_on(cluster, client):
-    problem = strip(10, 100)
+    problem = strip(10, 200)
     job = submit(client, problem, gang_size=4)
     *_, one, other = gang_with_a_checkpoint(client, job)
     with stopped_thread(one, "compute"), stopped_thread(other, "gang"):
@@ -192,7 +192,7 @@ def test_members_with_a_hung_thread_are_left_out_until_it_goes_on(cluster, clien
 
 
 def test_a_hung_coordinator_and_a_hung_allocator_lose_their_offices(cluster, client):
-    problem = strip(10, 100)
+    problem = strip(10, 200)
     job = submit(client, problem, gang_size=4)
     gang_with_a_checkpoint(client, job)
     coordinator, allocator = logged(cluster, "coordinating"), logged(cluster, "allocating")
@@ -204,7 +204,7 @@ def test_a_hung_coordinator_and_a_hung_allocator_lose_their_offices(cluster, cli
 
 
 def test_a_hung_disk_holds_up_neither_its_gang_nor_a_submission(cluster, client):
-    problem, small = strip(10, 100), random_network(0)
+    problem, small = strip(10, 200), random_network(0)
     job = submit(client, problem, gang_size=4)
     victim = gang_with_a_checkpoint(client, job)[-1]
     scratch = Path(layout_of(cluster, victim)["data"], "store", "scratch")
@@ -219,7 +219,7 @@ def test_a_hung_disk_holds_up_neither_its_gang_nor_a_submission(cluster, client)
 
 
 def test_a_member_whose_compute_thread_spins_is_left_out_and_withdraws(cluster, client):
-    problem = strip(10, 100)
+    problem = strip(10, 200)
     job = submit(client, problem, gang_size=4)
     victim = gang_with_a_checkpoint(client, job)[-1]
     with spinning_thread(victim, "compute", is_computing) as thread:
@@ -232,7 +232,7 @@ def test_a_member_whose_compute_thread_spins_is_left_out_and_withdraws(cluster, 
 
 def test_a_member_that_spins_in_a_wait_is_left_out_and_withdraws(cluster, client):
     """The rule for a stalled gang may find it first, so no reason is demanded."""
-    problem = strip(10, 100)
+    problem = strip(10, 200)
     job = submit(client, problem, gang_size=4)
     victim = gang_with_a_checkpoint(client, job)[-1]
     with spinning_thread(victim, "compute", is_waiting) as thread:
@@ -245,7 +245,7 @@ def test_a_member_that_spins_in_a_wait_is_left_out_and_withdraws(cluster, client
 @pytest.mark.parametrize("seconds", [0.5, 3])
 def test_steps_between_slow_calls_do_not_keep_a_member_in_its_gang(cluster, client, seconds):
     """Each leaf that it reads is followed by a step, so it is never long without one."""
-    problem = strip(10, 100)
+    problem = strip(10, 200)
     job = submit(client, problem, gang_size=4)
     victim = gang_with_a_checkpoint(client, job)[-1]
     # Only the job's input is slow, or else writing a checkpoint might give the disk away.

@@ -124,7 +124,7 @@ def test_no_node_exceeds_the_bound_of_a_random_plan(small_cluster, number):
 
 def test_a_smaller_gang_that_restores_a_checkpoint_stays_within_its_bound():
     """Six nodes lose one. The cap is so tight that the other five are about the fewest."""
-    problem = strip(10, 40)
+    problem = strip(10, 100)
     with harrow.LocalCluster(6, "37MiB", checkpoint_seconds=0.1) as cluster:
         client = cluster.client()
         with PeakWatch(client.nodes()) as watch:

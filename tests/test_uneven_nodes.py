@@ -56,7 +56,7 @@ def mixed():
 
 def test_large_and_small_nodes_hold_whole_what_no_even_gang_could_and_survive_a_loss(mixed):
     client = mixed.client()
-    problem = strip(11, 24)  # 256 MiB at its widest: too much for the large node, or six small.
+    problem = strip(11, 48)  # 256 MiB at its widest: too much for the large node, or six small.
     nodes = {node.id: node for node in client.nodes()}
     with MemoryWatch(nodes.values()) as watch:
         job = submit(client, problem)

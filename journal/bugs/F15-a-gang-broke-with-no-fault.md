@@ -67,3 +67,8 @@ A running gang now grows only up to the host's busy limit. The coordinator also 
 - Nodes in containers with separate `/dev/shm`, or on two partitions of one disk, have separate queues. So, 63 times in 64, have two clusters, since a paused saver of one held up the other for up to 4 s.
 - On a starved host a healthy member can be taken for a straggler, once by a factor of 26. Its gang then saves and regroups for nothing, though it does not break. That may be why one gang of 256 on five cores had not ended after five minutes; its logs were not kept.
 - The queue is first come, first served, so a small job's save waits behind a wide gang's.
+
+## Tests whose jobs became too short
+
+With the faster engine a run of `strip(10, 100)` took 2.6 s, and twice ended before its first save did, on a busy host. Pacing could not be shown to be the cause: side by side, `e27441a8` saved 16 and 8 checkpoints in 12 s, and the paced code 9, 8 and 9.
+So the tests that wait for a checkpoint of a job that they do not hold still now have lattices 2 to 2.5 times as long, and the same assertions. They are in `test_hangs`, `test_memory_bound`, `test_uneven_nodes`, `test_care` and `test_small_disks`.
