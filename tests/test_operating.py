@@ -410,7 +410,7 @@ def test_a_node_refuses_a_version_of_etcd_that_was_not_tested(configure, tmp_pat
 def test_a_later_patch_release_of_etcd_is_taken_only_if_it_passes_a_trial(configure, tmp_path):
     etcd, log = tmp_path / "etcd", tmp_path / "log"
     environment = os.environ | {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
-    command = [find_program(), "node", "--config", configure(log=str(log))]
+    command = [find_program(), "node", "--config", configure(id="patched", log=str(log))]
 
     def install(flags: str) -> None:
         version = '[ "$1" = --version ] && exec echo etcd Version: 3.5.100'
@@ -427,6 +427,8 @@ def test_a_later_patch_release_of_etcd_is_taken_only_if_it_passes_a_trial(config
         try:
             eventually(lambda: node.poll() or "started at" in log.read_text())
             assert node.poll() is None
+            # Or the doctor would miss it in the tests that follow.
+            eventually(lambda: run_command("drain", "patched", *command[2:]).returncode == 0)
         finally:
             node.terminate()
 
