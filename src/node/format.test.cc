@@ -9,6 +9,7 @@
 #include "ledger/roster.h"
 #include "ledger/users/quotas.h"
 #include "ledger/users/tokens.h"
+#include "ledger/voters/calls.h"
 #include "ledger/voters/membership_rules.h"
 #include "network/network.h"
 #include "plan/plan.h"
@@ -18,8 +19,9 @@
 namespace harrow {
 namespace {
 
-// The types of what is written in place, in order. Names do not count.
-template <typename Field, typename T = std::remove_cv_t<Field>>
+// The types of what is written in place, in order, and of the `Added` fields if asked. Names do not
+// count.
+template <typename Field, bool Added = false, typename T = std::remove_cv_t<Field>>
 std::string layout_of() {
   if constexpr (codec::Raw<T>) {
     return fmt::format("r{}", sizeof(T));
@@ -28,22 +30,23 @@ std::string layout_of() {
   } else if constexpr (std::is_same_v<T, std::string>) {
     return "s";
   } else if constexpr (codec::Growable<T>) {
-    return "*" + layout_of<typename T::value_type>();
+    return "*" + layout_of<typename T::value_type, Added>();
   } else if constexpr (std::ranges::range<T>) {
-    return fmt::format("[{}]{}", std::tuple_size_v<T>, layout_of<typename T::value_type>());
+    return fmt::format("[{}]{}", std::tuple_size_v<T>, layout_of<typename T::value_type, Added>());
   } else if constexpr (codec::is_a<T, std::pair>) {
-    return "<" + layout_of<typename T::first_type>() + layout_of<typename T::second_type>() + ">";
+    return "<" + layout_of<typename T::first_type, Added>() +
+           layout_of<typename T::second_type, Added>() + ">";
   } else if constexpr (codec::is_a<T, std::optional>) {
-    return "?" + layout_of<typename T::value_type>();
+    return "?" + layout_of<typename T::value_type, Added>();
   } else if constexpr (codec::is_a<T, std::variant>) {
     std::string kinds;
     codec::for_each_number<0, std::variant_size_v<T>>(
-        [&](auto kind) { kinds += layout_of<std::variant_alternative_t<kind, T>>(); });
+        [&](auto kind) { kinds += layout_of<std::variant_alternative_t<kind, T>, Added>(); });
     return "{" + kinds + "}";
   } else {
     std::string fields;
-    codec::for_each_number<0, codec::first_fields<T>()>(
-        [&](auto field) { fields += layout_of<boost::pfr::tuple_element_t<field, T>>(); });
+    codec::for_each_number<0, Added ? boost::pfr::tuple_size_v<T> : codec::first_fields<T>()>(
+        [&](auto field) { fields += layout_of<boost::pfr::tuple_element_t<field, T>, Added>(); });
     return "(" + fields + ")";
   }
 }
@@ -105,6 +108,26 @@ TEST(Format, ReadsTheRecordsOfFormat6) {
   expect_to_read<Era>("n");
   expect_to_read<schedule::TaskSet>("(*<nn>)");
   expect_to_read<schedule::Manifest>("(([32]n)((s)(n)n)(?nn(nn*n))n*(n*(s))n*nr8?n)");
+}
+
+template <typename... Types>
+std::string whole_layouts() {
+  return (layout_of<Types, true>() + ...);
+}
+
+TEST(Format, ARecordOrAMessageChangesOnlyTogetherWithTheFormat) {
+  const std::string layout =
+      whole_layouts<Plan, JobRecord, JobEnd, Progress, GangStatus, QueueEntry, Loan, Fallback>() +
+      whole_layouts<NodeProfile, Roster, Tenure, HostRecord, TokenRecord, Quota>() +
+      whole_layouts<VoterReport, Freeze, StartMember, TellRoster, RosterReply, Condemn, Fitness,
+                    Removal>() +
+      whole_layouts<ReadLog, ExtendLog, CloseLog, RenewLog, ClaimEra, LogEntries, AskRoster>() +
+      whole_layouts<schedule::TaskSet, schedule::Manifest, schedule::JoinRequest,
+                    schedule::Assignment, schedule::Order, schedule::Report>();
+  EXPECT_EQ(fmt::format("format {}: {:x}", own_version().format, checksum(bytes_of(layout))),
+            "format 7: 33ee770d77771c61")
+      << "If that format is released, follow docs/formats/versions.md. Then note the new pair "
+         "here.";
 }
 
 }  // namespace
