@@ -1,6 +1,7 @@
 # The journal
 
-One file for each design decision: the problem, the options with their numbers, and what failed. An entry describes
+`decisions/` has one file for each design decision: the problem, the options with their numbers, and what failed. `measurements/` has the benchmark and fault runs, and `bugs/` each bug with its cause and its fix.
+An entry describes
 the commit that it names, and [docs/](../docs/architecture.md) describes today's program. Most figures were taken on a shared, busy
 machine, and say so; trust their ratios. *Load* is that machine's load average, on 32 cores. Names such as `strip`, `fat` and
 `night` are [the standard workloads](../bench/README.md), and *the limit* is the flop rate of zgemm on all cores.
@@ -21,6 +22,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Splitting gates](decisions/splitting.md) | Split small tensors of low rank, where that is no more than a rounding and saves flops. |
 | [Checking a rounded split](decisions/checked-splits.md) | Pairs of runs with shifted halves have the whole network's value as their mean, so it need not be contracted. A doubt falls back to it. |
 | [Real norms](decisions/real-norms.md) | Rewrite a ket and its conjugate as a real network: with merged sites for small bonds, and two real halves as one complex tensor for large ones. |
+| [Finding a symmetry](decisions/finding-symmetry.md) | Each nonzero entry is an equation for the charges, and is eliminated as it arrives. The result is checked against every entry. |
 | [The memory bound](decisions/memory-bound.md) | Report two bounds: for the plan's own gang, and for the smallest. |
 | [Measured rates](decisions/rates.md) | Time each idle host with the engine's own kernels and transport, and predict from that. |
 | [Resuming at production scale](decisions/resume-time.md) | Give a job enough nodes to resume within 60 s, or warn that it cannot. |
@@ -38,10 +40,14 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Moving less](decisions/moving-less.md) | The longest-lived indices choose a block's owner, and small pieces share a message. |
 | [What a byte costs](decisions/bytes.md) | On loopback the computing thread reads small messages itself. No larger saving was found. |
 | [Cheaper exchanges](decisions/cheaper-exchanges.md) | Links keep sending across a place for a checkpoint, and gangs get sizes at which they send less. No cheaper byte was found. |
+| [Copying once](decisions/copying-once.md) | Within a host, the receiver reads straight from the sender's memory, so a stale member can harm nobody. |
+| [Fewer bits](decisions/fewer-bits.md) | Doubles of 48 bits would send 1.31 times fewer bytes. The kernel was measured, and is not in use. |
 | **[The distributed multiply](decisions/distributed-multiply.md)** | SUMMA with one panel streamed and the inner extent split, which sends 1.09 times COSMA's bytes. |
 | [Idle cores](decisions/idle-cores.md) | On a crowded host, computing threads move themselves to shorter queues. Binding them lost. |
 | [One kernel for four element types](decisions/one-kernel.md) | Rows of one cache line, and lanes changed by transposing. Real and single runs are 2 to 5 times as fast; complex doubles are no faster. |
 | [Three multiplications in the passes](decisions/three-in-passes.md) | For well-mixed operands, rounded so that their sums are exact. With tighter loops, complex passes are 7 to 13% faster. |
+| [Generated kernels](decisions/generated-kernels.md) | Generate the code for each step of a pass. Passes are 1.2 times as fast with AVX-512; the aim was 1.5. |
+| [Sector tiles](decisions/sector-tiles.md) | Store only the entries that a symmetry allows, and deal them evenly to blocks. Exchanges and checkpoints are unchanged. |
 | [Element types outside the kernels](decisions/element-types.md) | The executor moves bytes. A plan is for real or complex doubles, and any run of it can be in single precision. |
 | [Environments](decisions/environments.md) | Differentiate the finished program, keep snapshots at narrow places, and read expectation values off identities. |
 | [Snapshots on disk](decisions/snapshots-on-disk.md) | A plain file that is lost with its gang; the next gang computes again whatever a checkpoint left out. |
@@ -51,6 +57,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | | what was decided |
 |---|---|
 | **[Checked by default](decisions/checked-by-default.md)** | Bound every error by a proof, or measure it by further runs, with a margin that narrows as they agree. |
+| [Cheaper checks](decisions/cheaper-checks.md) | Remove the waste from checks, and find a node that miscalculates by audits. A check still costs one run; a cheaper probe is optional. |
 | [Trials against integers](decisions/blind-spots.md) | Try the checks on underflow, small cancellations and absorbed terms, against exact values. |
 | [Error estimates](decisions/error-estimates.md) | Always follow the cancellation in each step. That running estimate is all that an unchecked job has. |
 | [Thinly spread loss](decisions/thinly-spread-loss.md) | Since replaced: real networks carried a perturbation in their imaginary parts, and complex ones were probed. |
@@ -68,7 +75,8 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Checkpoints that fit](decisions/checkpoints-that-fit.md) | Keep the narrow places, then add nodes, then warn. A gang writes nothing unless all have room. |
 | [Stretches without a checkpoint](decisions/unsaved-stretches.md) | Saving goes before computing, and an overdue checkpoint does not wait for a marked place. |
 | [HTTP in 64 MiB](decisions/http-server.md) | Handlers run in three lanes of threads, and a waiting connection has no buffer. |
-| [TLS](decisions/security.md) | Nodes sign their own certificates from the cluster's secret. Gang messages get a MAC. |
+| [TLS](decisions/security.md) | Nodes sign their own certificates from the cluster's secret. Gang messages got a MAC, and are [now encrypted](bugs/F12-tensors-in-the-clear.md). |
+| [Cheaper encryption](decisions/cheaper-encryption.md) | Gang links use the wide AES instructions, and encrypt only what the socket has room for. |
 | [Acceptance and collection](decisions/acceptance-and-collection.md) | Each file belongs to one job, so a node can delete its own with no clock. |
 | [A node's memory](decisions/node-memory.md) | Keep glibc's malloc, with two arenas, and trim it every second. |
 | [Large results](decisions/large-results.md) | Sums are counted against the disks, and fetched one at a time. There is a range for each gang while that pays. |
@@ -78,6 +86,8 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | | what was decided |
 |---|---|
 | **[Ledger and voters](decisions/ledger-and-voters.md)** | Five etcd members that never trust their own disks. After a power loss, only the three newest logs start. |
+| [The archive](decisions/archive.md) | Jobs, tokens and quotas are also kept as files on other nodes, so they outlast all five voters. |
+| [Racks](decisions/racks.md) | Voters, copies and shards each survive two losses, so one rule puts at most two in a rack. |
 | **[Exactly-once commits](decisions/exactly-once.md)** | Each range's sum has a key of its own, which one coordinator writes under four conditions. |
 | **[Scheduling](decisions/scheduling.md)** | One allocator lends nodes through the ledger, least work first, and each job has a coordinator. |
 | [Sharing a full cluster](decisions/sharing.md) | Plan for a share of the cores, let long jobs yield at a checkpoint, and keep two nodes spare. |
@@ -85,6 +95,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Uneven shares](decisions/uneven-shares.md) | Give each member blocks in proportion to its memory and speed, and run the last ranges twice. |
 | [Control on 1,000 nodes](decisions/control-at-scale.md) | Members relay a job's inputs, and a large cluster begins only so many submissions at once. |
 | [The ledger under load](decisions/ledger-under-load.md) | In a large cluster, followers serve the nodes, and the voters' hosts do not compute. |
+| [The control plane](decisions/control-plane.md) | etcd took 6.7% of a night's cores. Where a stale answer costs only time, ask one member. |
 | [Gangs that broke on sound machines](decisions/busy-members.md) | A coordinator forms a new gang before it dismisses the old, and is more patient in a large cluster. |
 | [Leases on busy processors](decisions/leases-on-busy-processors.md) | All threads give way to etcd, and a late renewal is left to finish. |
 | [Hung threads and disks](decisions/hangs.md) | A node asks the kernel about its own threads, and gives up its lease if one hangs. |
@@ -95,6 +106,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 |---|---|
 | [The Python client](decisions/python-client.md) | Simplify a circuit before fixing its bits, so that all its amplitudes share one plan. |
 | [Results and many amplitudes](decisions/results-and-amplitudes.md) | Arithmetic on results carries an absolute error. Many bitstrings are one more index, kept out of the circuit's depth. |
+| [Observables](decisions/observables.md) | Pack short-range terms in bands, so that a lattice of any size takes a few jobs. Cut circuits to their light cones. |
 | [Progress and time left](decisions/progress.md) | Weigh operations by predicted time, and report from inside them. |
 | [The client's failover](decisions/client-failover.md) | While a node plans a submission, ask it every 2 s whether it is still there. |
 | [Tokens and quotas](decisions/tokens-and-quotas.md) | Trust a token for 3 s. A job's quota is checked by the transaction that creates it. |
@@ -102,6 +114,8 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [The status page](decisions/status-page.md) | It is a client of the API, and asks at most 16 nodes for their memory at a time. |
 | [Operating](decisions/operating.md) | One node serves the cluster's metrics, and one number covers all formats. Tried on real Slurm and systemd. |
 | [The wheel](decisions/wheel.md) | One file with the engine and etcd, built from Debian's packages. One C++ symbol stood between it and RHEL 9. |
+| [Patch releases of etcd](decisions/patch-releases-of-etcd.md) | Try a later one at a node's first start with it, instead of refusing it. |
+| [Parsers from libraries](decisions/parsers-from-libraries.md) | toml++ and protozero replace our own, so a configuration file must be valid TOML. |
 | [Scratch files without a cluster](decisions/embedded-scratch-files.md) | Refuse what cannot fit the disk. Files have no names, or a second process removes them. |
 
 ## Checking
@@ -112,6 +126,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Checking the checker](decisions/checking-the-checker.md) | Builds that lack a safeguard must be caught, and each change to a fault test is reviewed. |
 | [Every soak](measurements/soaks.md) | All the runs, failed ones too, and the recovery times for each kind of fault. |
 | [The promises, checked again](measurements/promises-checked-again.md) | Every run of the independent check and of the soak on the fixed code, and what each violation was. |
+| [The fixes, tried independently](measurements/fixes-tried-independently.md) | Other instances of the F bugs, and trials of the new features, with what each found. |
 | [Faults on separate machines](measurements/faults-on-machines.md) | All the runs with real power losses, skewed clocks and destroyed machines. |
 | [Faults found](bugs/faults-found.md) | Each bug that those runs or a review found, and its fix. |
 | [Sanitizers and fuzzing](decisions/sanitizers-and-fuzzing.md) | A parser pays for memory before it takes it; a hostile upload had taken 306 MiB. |
@@ -128,6 +143,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [The night](measurements/night.md) | Every run against the baseline, a profile, and why two threads share a core. |
 | [One job](measurements/one-job.md) | Every run of the single workloads against their targets. |
 | [The peers at their best](measurements/peers.md) | How cotengra, Cyclops, Qulacs and Aer were tuned, and three comparisons with them. |
+| [The planner](measurements/planner.md) | Its orders beside sweeps by hand and the public planners, its own time, and its memory bound beside measured peaks. |
 | [One job on separate machines](measurements/separate-machines.md) | `strip` and `fat` scale, and the network sets their pace. |
 | [The night on separate machines](measurements/night-on-machines.md) | Each of 64 machines gave 94% of what each of 16 did. 1,000 nodes overwhelmed the ledger at first. |
 | [A norm of 2.47 TB](measurements/large-run.md) | Right on 104 machines, through the loss of one. It resumed in 28 s, and showed that sound members were dropped for a few shards too many. |
@@ -138,7 +154,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 
 One file for each bug that was found at or after `6b9627d`: who found it, how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
 L is lost data, V a ledger that stops or lies, W a wrong number, C a crash, a security hole or a valid job turned away, S a job that stands still, and T a fault of the tests.
-N marks one that was found while the others were being fixed. Those that are still open are in [the known issues](../docs/known-issues.md).
+N marks one that was found while the others were being fixed, and F one that was found in `e27441a8`. Those that are still open are in [the known issues](../docs/known-issues.md).
 
 | bug | what happened |
 |---|---|
@@ -451,9 +467,9 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N838](bugs/N838-shards-go-round-among-drained-nodes.md) | With one full disk, shards went round among drained nodes for ever |
 | [N890](bugs/N890-recover-crossed-into-another-cluster.md) | `harrow recover` could take down another cluster's ledger, and `harrow doctor` passed a dead one |
 | [N901](bugs/N901-drained-disks-counted-among-few-nodes.md) | Drained disks counted again while fewer than five nodes stayed, and no message named the drain |
-| [N910](bugs/N910-repair-is-slow-on-saturated-cores.md) | On saturated processors, repair can take over 120 s (open) |
+| [N910](bugs/N910-repair-is-slow-on-saturated-cores.md) | On saturated processors, repair could take over 120 s (mended with F9) |
 | [N911](bugs/N911-a-voter-whose-node-port-is-cut.md) | A voter that reached only the ledger kept its vote |
-| [N912](bugs/N912-a-slow-night-on-one-machine.md) | On one machine the small night took several times as long (open) |
+| [N912](bugs/N912-a-slow-night-on-one-machine.md) | On one machine the small night took several times as long (mended with F15) |
 | [N913](bugs/N913-refused-while-nodes-were-silent.md) | A valid job was refused for good while nodes were silent for a moment |
 | [N920](bugs/N920-slow-saves-starved-the-job.md) | Slow saves starved the job that they saved |
 | [N921](bugs/N921-a-contact-that-moved.md) | One contact that had moved outweighed five voters |
@@ -485,7 +501,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N843](bugs/N843-config-on-a-host-of-another-cluster.md) | On a host of another cluster, `--config` acted on that one |
 | [N870](bugs/N870-large-packets-lost-between-members.md) | A leader that lost large packets one way, or only at its port for peers, still stopped the cluster |
 | [N871](bugs/N871-made-way-waits-to-the-end.md) | A job that has made way waits until the struck one ends (open) |
-| [N872](bugs/N872-submissions-do-not-queue.md) | Submissions do not queue while every node is planning (open) |
+| [N872](bugs/N872-submissions-do-not-queue.md) | Submissions did not queue while every node was planning (mended with F14) |
 | [N873](bugs/N873-waits-for-disk.md) | Jobs wait for disk beside idle nodes (open) |
 | [N874](bugs/N874-unequal-shares-stay.md) | Users' shares stayed unequal after a failure |
 | [N875](bugs/N875-drain-counted-as-failed-repair.md) | A repair that a drain had overtaken counted as one that had failed |
@@ -513,6 +529,22 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N762](bugs/N762-old-node-stamps-a-new-ledger.md) | One node of an earlier release gave a new ledger its format, and all voters exited |
 | [N763](bugs/N763-no-allocator-while-all-voters-are-drained.md) | While all five voters were being drained, no job started and nothing was repaired |
 | [N764](bugs/N764-two-names-of-one-founder.md) | A retired founder's name that had passed to another founder kept every node from starting |
+| [F1](bugs/F1-contracted-quimb-circuits.md) | A circuit that quimb had contracted was taken truncated |
+| [F2](bugs/F2-problems-share-an-error.md) | Problems that shared a result shared its verdict |
+| [F3](bugs/F3-out-saved-the-mantissa.md) | `--out` saved only the mantissa |
+| [F4](bugs/F4-jax-summed-open-indices.md) | `harrow.jax.contract` summed the indices that `harrow.contract` keeps |
+| [F5](bugs/F5-einsum-rounded-integers.md) | `einsum` rounded integers and counted booleans |
+| [F6](bugs/F6-symmray-arrays.md) | symmray's arrays were refused obscurely, and the obvious way round was wrong |
+| [F7](bugs/F7-an-upgrade-emptied-every-disk.md) | A new format meant emptying every disk |
+| [F8](bugs/F8-records-only-on-the-voters.md) | Every job's record, and every scalar result, was lost with the five voters |
+| [F9](bugs/F9-failures-outran-repair.md) | Single failures could outrun repair |
+| [F10](bugs/F10-down-deleted-unfetched-results.md) | `harrow down` deleted results that nobody had fetched, without a word |
+| [F11](bugs/F11-token-to-an-unverified-server.md) | curl and browsers gave their token to whoever had a dead node's address |
+| [F12](bugs/F12-tensors-in-the-clear.md) | Tensors crossed the network in the clear |
+| [F13](bugs/F13-nested-memory-limits.md) | A limit in a nested control group was ignored |
+| [F14](bugs/F14-a-valid-job-was-never-accepted.md) | A valid job was never accepted |
+| [F15](bugs/F15-a-gang-broke-with-no-fault.md) | A gang broke again and again with no fault (open in part: a gang of 480 on five cores can still fail to form) |
+| [Slurm](bugs/slurm-without-ntasks.md) | The Slurm script stopped where `SLURM_NTASKS` is unset |
 
 ## Older names
 
