@@ -44,7 +44,7 @@ def test_a_job_whose_checkpoints_cannot_fit_says_so_and_writes_none():
 
 
 def test_a_job_gets_the_nodes_that_its_checkpoints_need():
-    problem = strip(WIDTH, 8 * LENGTH)
+    problem = strip(WIDTH, 4 * LENGTH)
     with harrow.LocalCluster(12, memory="512MiB", disk="40MiB", checkpoint_seconds=0.5) as cluster:
         with warnings.catch_warnings():
             warnings.simplefilter("error")

@@ -72,3 +72,6 @@ A running gang now grows only up to the host's busy limit. The coordinator also 
 
 With the faster engine a run of `strip(10, 100)` took 2.6 s, and twice ended before its first save did, on a busy host. Pacing could not be shown to be the cause: side by side, `e27441a8` saved 16 and 8 checkpoints in 12 s, and the paced code 9, 8 and 9.
 So the tests that wait for a checkpoint of a job that they do not hold still now have lattices 2 to 2.5 times as long, and the same assertions. They are in `test_hangs`, `test_memory_bound`, `test_uneven_nodes`, `test_care` and `test_small_disks`.
+
+Checked independently of the change, the longer jobs are as strict where the checkpoint only sets up the fault. In `test_small_disks.py` saving is the verdict, so that job keeps its old length.
+They are longer by more than the engine's gain, so a first save that is up to twice as slow would now go unnoticed. Whether pacing slows small saves is still open.
