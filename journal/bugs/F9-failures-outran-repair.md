@@ -54,3 +54,7 @@ Tests that asserted the order of commits, or the scrub's cursor, were replaced b
 - Each page of the inventory calls every holder on it. With thousands of nodes and files that is about three calls a file. A pass that only reads the ledger would find a dead node's files sooner.
 - Checkpoints keep their own loop (`checkpoint_care.cc`), which is parallel but not pure, and has no simulator. Their repair was not timed again. N402's limit for very large parts stands.
 - One file for many small results would save most of the kernel's time.
+
+## A gap in the scrub
+
+Read from the code, and not yet tested: a new repairer makes up only 30 s of a vacancy. Files that fell due earlier in a longer one wait for the next round, up to 23 hours later.

@@ -1,0 +1,26 @@
+# The night in format 7
+
+All runs had 512 nodes on 32 virtual cores that ran nothing else, default settings and three kills. Every answer was right.
+
+## On the way
+
+Single runs with seed 91001, each on another host of the Zen 3 or 4 family, so only the shares compare.
+
+| after | seconds | zgemm limit, GFlop/s | % of all cores |
+|---|---|---|---|
+| the fixes, before any speed work (d40f3bcc) | 352 | | computing threads 83.5, etcd 6.7, links' threads 2.4, idle 2.3 |
+| one copy within a host, and the check's waste (f3a3a1cf) | 307 | 1,009 | passes' products 39, gather and scatter 9.3, the screen for lopsided sums 4.9, large products 6.5, copies in the kernel 3.1, idle 4.4 |
+| generated kernels (58277c9a), on a host that was busy | 361 | 907 | generated code 48, scatter 3.2, large products 7.1, the kernel in computing threads 9.6, etcd 7.3, idle 4.4 |
+
+The night still does 150 TFlop for a workload of 100, since a check is a whole run. At a limit of 1,000 GFlop/s those alone take 150 s. So twice the speed of e27441a8 needs fewer flops, and not only better kernels.
+
+`night --small` at f3a3a1cf took 50.7, 56.3 and 47.3 s with seeds 92001 to 92003. With a third of its lattices at D=4, arriving on a full cluster, it took 108 s at 58277c9a.
+Each had 40 right answers, no refusal, and no broken gang that a kill does not explain.
+
+## Two failures that are not explained
+
+The whole suite ran once with seven files at a time, beside builds and other tests, at a load of up to 820. Their records were not kept, which was a mistake.
+
+- `test_promises.py::…[bad_links]`: with two damaged links, a gang stood still for 60 s, and a job that had been preempted for it for 168 s. The second is N871. Three runs of that trial on quieter cores, and one of e27441a8, showed nothing.
+  At the time all clusters of a host shared one queue for the disk, paused ones too; each now has its own. The rewritten gang channel is the other suspect.
+- `test_long_operations.py::…[phase]`: the job's first gang broke before the test's kill, while its computing threads were held. Six further runs showed nothing.
