@@ -111,9 +111,17 @@ def test_all_results_on_a_disk_that_rots_under_its_running_node_are_copied_anew(
 
     rotten = max(cluster.layout["nodes"], key=lambda node: len(results_on(node)))
     on_rotten = results_on(rotten)
+    # One more on a second disk, of a result that has no surplus copy to hide the loss.
+    elsewhere = next(
+        file
+        for each in digests
+        if len(copies := good_copies(cluster, each)) == 3
+        for node, file in copies
+        if node["id"] != rotten["id"]
+    )
     group = int(Path(rotten["pid_file"]).read_text())
     os.killpg(group, signal.SIGSTOP)  # So that it sees all the damage at once.
-    for file in on_rotten:
+    for file in [*on_rotten, elsewhere]:
         file.write_bytes(b"rot" + file.read_bytes()[3:])
     os.killpg(group, signal.SIGCONT)
     eventually(lambda: all(len(good_copies(cluster, each)) >= 3 for each in digests))

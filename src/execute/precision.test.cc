@@ -37,7 +37,7 @@ TEST_F(ExecutorTest, APerturbedRunDiffersFromTheAnswerOnlyInTheLastDigits) {
 
 // Each spoilt run gets the sums of another, which has other factors on its leaves.
 TEST_F(ExecutorTest, TwoAuditedRunsReplaceAnAnswerIfItOrItsCheckWasMiscalculated) {
-  for (std::uint64_t seed = 3000; seed < 3012; ++seed) {
+  for (std::uint64_t seed = 3000; seed < 3030; ++seed) {
     SCOPED_TRACE(seed);
     Problem problem(seed);
     Plan plan = problem.plan(3);

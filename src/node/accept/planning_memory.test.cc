@@ -17,6 +17,11 @@ namespace {
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
+auto throws_memory_in_use() {
+  return testing::Throws<Unsuited>(
+      testing::Field(&Unsuited::reason, Unsuited::Reason::kMemoryInUse));
+}
+
 class ConfinedPlanning : public testing::Test {
  protected:
   void SetUp() override {
@@ -47,7 +52,7 @@ TEST_F(ConfinedPlanning, BorrowsAsItGrowsUpToTheCap) {
 
 TEST_F(ConfinedPlanning, TakesNothingThatAGangHas) {
   const GangMemory::Hold gang = gang_memory_.take(50 * MiB, {});
-  EXPECT_THROW(memory_->confine([] { hold(20 * MiB); }), Unsuited);
+  EXPECT_THAT([&] { memory_->confine([] { hold(20 * MiB); }); }, throws_memory_in_use());
 }
 
 TEST_F(ConfinedPlanning, LeavesRoomForTheTlsOfPeersAndOfACrowdOfClients) {
@@ -63,7 +68,7 @@ TEST_F(ConfinedPlanning, LeavesRoomForTheTlsOfPeersAndOfACrowdOfClients) {
 TEST_F(ConfinedPlanning, GivesBackWhatAGangNeedsWhateverItIsDoing) {
   memory_->enlarge(30 * MiB, 30 * MiB);
   const std::jthread gang([&] { EXPECT_TRUE(gang_memory_.take(50 * MiB, {})); });
-  EXPECT_THROW(memory_->confine(lay_out_for_ever), Unsuited);
+  EXPECT_THAT([&] { memory_->confine(lay_out_for_ever); }, throws_memory_in_use());
   memory_.reset();
 }
 

@@ -100,6 +100,47 @@ TEST_F(Submissions, LongSearchesLeaveAPlannerForBriefOnes) {
   EXPECT_TRUE(turn(submit("late")));
 }
 
+TEST_F(Submissions, TheLastQuarterOfThePlannersIsKeptForUsersWhoHaveNone) {
+  for (const auto& [nodes, open_to_all] : {std::pair{4, 3}, {5, 3}, {8, 6}, {9, 6}}) {
+    SCOPED_TRACE(nodes);
+    tickets_.clear();
+    start(nodes);
+    for (int count = 0; count < open_to_all; ++count) EXPECT_TRUE(turn(submit("ada")));
+    EXPECT_FALSE(turn(submit("ada")));
+    EXPECT_TRUE(turn(submit("bob")));
+    EXPECT_FALSE(turn(submit("bob")));
+  }
+}
+
+TEST_F(Submissions, AnAdministratorMayHaveAllTheKeptPlanners) {
+  start(5);
+  for (int count = 0; count < 3; ++count) submit("ada");
+  ASSERT_FALSE(turn(submit("ada")));
+  EXPECT_TRUE(turn(submit("")));
+  EXPECT_TRUE(turn(submit("")));
+}
+
+TEST_F(Submissions, TheyCountAsRivalsWhileTheyArePlannedUnlessTheirNodeHasGone) {
+  start(4);
+  const auto rivals_of_a_new_one = [&] {
+    const auto ticket = submit("bob");
+    const std::size_t others = turn(ticket).value().others;
+    end(ticket);
+    return others;
+  };
+  EXPECT_EQ(rivals_of_a_new_one(), 0);
+
+  const PlanningTurns first = queue_.answer({node(1), {{.id = 1000, .user = "ada"}}}, now_);
+  EXPECT_EQ(first.by_ticket.at(1000).others, 0);
+  EXPECT_EQ(rivals_of_a_new_one(), 1);
+  ASSERT_TRUE(turn(submit("eve")));
+  EXPECT_EQ(rivals_of_a_new_one(), 2);
+
+  nodes_.erase(node(1));
+  pass(kSilenceLimit);
+  EXPECT_EQ(rivals_of_a_new_one(), 1);
+}
+
 TEST_F(Submissions, AFullClusterLendsTheNodeThatIsMissedLeast) {
   start(5);
   lend("tight", {0, 1, 2}, 3);
