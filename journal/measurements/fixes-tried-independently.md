@@ -53,3 +53,24 @@ The changes to the Python tests and the scheduler's simulation were read, and th
 | **One generic instance of each shape, with a recorded value** | Chosen. Recording all takes about 40 minutes of one core. Seeds differ only by gauges, scales and shuffling. |
 
 Aer had not finished a circuit of 26 qubits after 15 minutes, so amplitudes come from a vector over the half-filled states. The two agree to 5e-15 on the four small circuits.
+
+## The margin of pairs, the joint spread, and generated kernels with AVX2
+
+All went through `harrow.contract` on one machine, with the default check and tolerance. **No wrong result passed, and none passed with too low an estimate.**
+
+| change | what was tried | reference | jobs | errors above 1e-10, all caught | alarms |
+|---|---|---|---|---|---|
+| a margin of 128 for the first pair | The six families of `low_rank`, and gates of rank 2 but for one or two last places; real and complex gates, always in a complex network. 366 had AVX2 | long double | 857 | 27 | 69 |
+| the joint spread in matrix products | Sums of 130 to 700 terms, some of them 2^36 to 2^58 below the largest, through either factor or both; five patterns, one of which cancels; real and complex. 289 had AVX2 | exact | 1,064 | 198 | 325 |
+| | The same with 2^38 to 2^41 in one factor, where a check used to take care, and smaller losses, to look for low estimates. 189 had AVX2 | exact | 2,967 | 0 | 0 |
+| generated kernels with AVX2 | Steps of 2 to 256 terms that drop small ones in some rows, and the families of `lossy`, widened | long double | 938 | 235 | 313 |
+| | Circuits on 2^14 entries or more, with environments: bonds of 2 to 7, and dense, sparse, real or badly scaled gates. The 5,768 environments of those that passed were compared too | long double | 713 | 133 | 232 |
+
+601 split jobs ended after their first pair, and their estimates were at least 12 times their errors. So few trials cannot show odds of 2 in 100,000.
+Two of all the alarms had errors below 1e-12.
+
+**`with_ballast` alone did not reach the new margin.** Once split, such jobs took about 3e5 flops a run, and checks are turned only from 1e7 on.
+So these trials also had a ring of three 128 × 128 matrices whose trace is exactly 1. The split families in `bench.accuracy` and `tests/test_splitting.py` have no such ring.
+
+AVX2 was forced by linking the program with a call of `hwy::SetSupportedTargetsForTest`. A profile of some circuits and products showed generated code, the AVX2 panels, and no AVX-512 function of the engine.
+It was not confirmed job by job which kernels ran. Gangs, and a processor that has only AVX2, were not tried.
