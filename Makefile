@@ -5,6 +5,7 @@ JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ { fit = int($$2 / 209715
           print (fit < 1 ? 1 : fit < cores ? fit : cores) }' /proc/meminfo)
 # Tests mostly wait, for leases and timeouts, so several clusters can run side by side.
 TESTS_AT_ONCE = $(shell echo $$(( ($(JOBS) + 7) / 8 )))
+PROGRAMS_AT_ONCE = $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 CXX_FILES = $(shell find src -name '*.cc' -o -name '*.h')
 
 FUZZ_SECONDS ?= 60
@@ -31,7 +32,7 @@ wheel: .venv/wheel.stamp
 test: build .venv/tools.stamp
 	@tools/install-packages chromium chromium-driver
 	ninja -C build -j$(JOBS)
-	ctest --test-dir build --output-on-failure --no-tests=error -j$(TESTS_AT_ONCE)
+	ctest --test-dir build --output-on-failure --no-tests=error -j$(PROGRAMS_AT_ONCE)
 	.venv/bin/pytest --numprocesses $(TESTS_AT_ONCE) --dist loadfile
 
 # At least 500 faults under load; SOAK="--seed 7 --clusters 2" passes options.
