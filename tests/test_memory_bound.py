@@ -151,15 +151,20 @@ def test_the_smallest_node_holds_its_cap_while_it_computes_and_plans_for_a_crowd
             member = nodes[0]
             pinned = cluster.client(member.id)
             host, port = member.address.split(":")
+
+            def gather(crowd):
+                address = host, int(port)
+                return [crowd.enter_context(socket.create_connection(address)) for _ in range(3000)]
+
+            # Only through `hold` may a node be waited for: its held thread may have malloc's lock.
             for seed in range(2):
                 with contextlib.ExitStack() as crowd:
-                    for _ in range(3000):
-                        crowd.enter_context(socket.create_connection((host, int(port))))
+                    hold.wait_until(lambda crowd=crowd: gather(crowd))
                     planned = pool.submit(submit, pinned, large, planning_seconds=1, seed=seed)
                     hold.wait_until(planned.done)
                     # The peak passes the cap only now and then, but its cause always shows.
                     assert len(os.listdir(f"/proc/{member.pid}/fd")) < 400
-                planned.result().cancel()
+                hold.wait_until(planned.result().cancel)
         assert SANITIZED or not nodes_above(watch, 32 << 20)
 
 

@@ -44,3 +44,9 @@ Three tests there expected a 429. Two now expect that the submission waits, unto
 - An upload without an idempotency key gets a 503 if its planner dies, since the job may exist. Both clients always send a key.
 - A client is not told its place in the queue, and its `patience` does not bound the wait.
 - A stream of large networks from several users, or an administrator, can keep a job that needs every node paused.
+
+## A test that froze its own node
+
+`test_the_smallest_node_holds_its_cap_…` failed once with "no node served in 120 s". It holds every computing thread by ptrace, and it connected and cancelled without letting them step.
+A recall now lets the submitted job start, and a thread that is stopped as it starts is often inside malloc, which freezes its node. The log of a passing run showed a node silent, with its thread stopped for 15 s; the failing run's was not kept.
+Both waits now go through the hold, which steps the threads meanwhile. Its limits, workload and assertions are the same. But the network is now often planned on a recalled node, so the test less often plans beside a gang.
