@@ -98,7 +98,14 @@ def test_a_long_product_that_the_disks_cannot_save_says_so():
 
         with held_job(client.nodes()) as hold:
             hold.advance_until(lambda: job.status().fraction_done > 0.2)
-            hold.advance_until(lambda: says_so() or job.status().fraction_done > 0.8)
+            # No save is tried until the first has ended, so a busy disk is given ever more time.
+            for tenth in range(1, 7):
+                share = (2 + tenth) / 10
+                hold.advance_until(
+                    lambda share=share: says_so() or job.status().fraction_done > share
+                )
+                until = time.monotonic() + tenth**2
+                hold.wait_until(lambda until=until: says_so() or time.monotonic() > until)
             hold.wait_until(says_so)
         expected = np.einsum(",".join(inputs), *arrays, optimize=True)
         result = job.result(PATIENCE_SECONDS)

@@ -16,6 +16,7 @@ import pytest
 
 import harrow
 
+from .holding import held_job
 from .support import (
     PATIENCE_SECONDS,
     assert_right,
@@ -52,7 +53,8 @@ def lose_a_rack(nodes: int, racks: int, results: int, jobs: int, rows: int) -> N
         ThreadPoolExecutor(6) as pool,
     ):
         client = cluster.client()
-        rack_of = {node.id: node.rack for node in client.nodes()}
+        listed = client.nodes()
+        rack_of = {node.id: node.rack for node in listed}
         assert list(rack_of.values()) == [f"rack{i * racks // nodes}" for i in range(nodes)]
         assert findings(cluster)["racks"]["health"] == "ok"
         stored = list(pool.map(lambda i: store_result(client, i), range(results)))
@@ -64,8 +66,9 @@ def lose_a_rack(nodes: int, racks: int, results: int, jobs: int, rows: int) -> N
             return sum(gang.checkpoint_step for gang in job.status().gangs)
 
         # By then each member's capture is large enough for the widest code.
-        eventually(lambda: all(saved_step(job) > 40 for job in running))
-        saved = [saved_step(job) for job in running]
+        with held_job(listed) as hold:
+            hold.advance_until(lambda: all(saved_step(job) > 40 for job in running))
+            saved = hold.wait_until(lambda: [saved_step(job) for job in running])
         destroy([node for node in cluster.layout["nodes"] if rack_of[node["id"]] == "rack0"])
         lost_at = time.monotonic()
 
