@@ -2,6 +2,18 @@
 
 All runs had 512 nodes on 32 virtual cores that ran nothing else, default settings and three kills. Every answer was right.
 
+## Against e27441a8
+
+`bench/run night --seed S` in alternation, on one Zen 3 with AVX2. The new commit is ca05b138.
+
+| seed | e27441a8, jobs an hour | now | ratio | zgemm limits, GFlop/s | TFlop done |
+|---|---|---|---|---|---|
+| 93001 | 456 | 496 | 1.09 | 980, 1,049 | 149, 159 |
+| 93002 | 438 | 513 | 1.17 | 1,086, 1,130 | 154, 152 |
+| 93003 | 461 | 610 | 1.32 | 988, 1,124 | 151, 151 |
+
+The aim was 2. The limit read 4 to 14% higher in each new run, for a reason not examined; as shares of it, the ratios are 1.01, 1.13 and 1.16. The last new run had two recoveries, and the others three.
+
 ## On the way
 
 Single runs with seed 91001, each on another host of the Zen 3 or 4 family, so only the shares compare.
@@ -24,3 +36,8 @@ The whole suite ran once with seven files at a time, beside builds and other tes
 - `test_promises.py::…[bad_links]`: with two damaged links, a gang stood still for 60 s, and a job that had been preempted for it for 168 s. The second is N871. Three runs of that trial on quieter cores, and one of e27441a8, showed nothing.
   At the time all clusters of a host shared one queue for the disk, paused ones too; each now has its own. The rewritten gang channel is the other suspect.
 - `test_long_operations.py::…[phase]`: the job's first gang broke before the test's kill, while its computing threads were held. Six further runs showed nothing.
+
+## Two tests that raced a save
+
+In another run, beside a large installation on the same disk, two tests waited in vain for a save. Their jobs last only a second or two, so one slow save would explain both; that is read from the tests, since no log was kept.
+`test_racks.py` now holds its job until it has a checkpoint. `test_a_long_product_that_the_disks_cannot_save_says_so` gives the disk time after each tenth of its product, as its sibling does. Their assertions are the same.
