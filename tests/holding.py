@@ -148,3 +148,15 @@ def held_job(nodes: list[harrow.Node]) -> Iterator[Hold]:
         yield hold
     finally:
         hold.release()
+
+
+@contextlib.contextmanager
+def held_from_its_start(
+    nodes: list[harrow.Node], submit: Callable[[], harrow.Job]
+) -> Iterator[tuple[Hold, harrow.Job]]:
+    """For a brief job: it runs while it is archived, and may be over before `submit` returns."""
+    with ThreadPoolExecutor(1) as pool:
+        submitted = pool.submit(submit)
+        with held_job(nodes) as hold:
+            hold.wait_until(submitted.done)
+            yield hold, submitted.result()

@@ -4,13 +4,14 @@ import os
 import re
 import signal
 import time
+from functools import partial
 
 import numpy as np
 import pytest
 
 import harrow
 
-from .holding import Hold, held_job
+from .holding import Hold, held_from_its_start
 from .support import PATIENCE_SECONDS, SANITIZED, eventually, request
 from .test_memory_bound import PeakWatch, nodes_above
 from .test_planner import PRODUCTION, two_terabyte_strip
@@ -63,9 +64,9 @@ def test_a_member_killed_within_one_long_product_costs_only_a_part_of_it(kind):
         eventually(lambda: all(node.rates for node in client.nodes()))
         nodes = client.nodes()
         with PeakWatch(nodes) as watch:
-            job = client.submit(arrays, inputs, "", objective="flops", **options)
-            assert job.status().slices_total == 1
-            with held_job(nodes) as hold:
+            submit = partial(client.submit, arrays, inputs, "", objective="flops", **options)
+            with held_from_its_start(nodes, submit) as (hold, job):
+                assert hold.wait_until(job.status).slices_total == 1
                 old = gang_saved_within(hold, job, backward)
                 (shown,) = request(cluster, "GET", f"/v1/jobs/{job.id}").json()["gangs"]
                 victim = next(node for node in nodes if node.id == old.nodes[0])
@@ -91,12 +92,12 @@ def test_a_long_product_that_the_disks_cannot_save_says_so():
     with harrow.LocalCluster(5, "1GiB", **limits) as cluster:
         client = cluster.client()
         eventually(lambda: all(node.rates for node in client.nodes()))
-        job = client.submit(arrays, inputs, "", objective="flops", **options)
+        submit = partial(client.submit, arrays, inputs, "", objective="flops", **options)
 
         def says_so() -> bool:
             return bool(re.search("could not be saved.*no room", job.status().reason))
 
-        with held_job(client.nodes()) as hold:
+        with held_from_its_start(client.nodes(), submit) as (hold, job):
             hold.advance_until(lambda: job.status().fraction_done > 0.2)
             # No save is tried until the first has ended, so a busy disk is given ever more time.
             for tenth in range(1, 7):

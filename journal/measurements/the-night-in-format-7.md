@@ -41,3 +41,11 @@ The whole suite ran once with seven files at a time, beside builds and other tes
 
 In another run, beside a large installation on the same disk, two tests waited in vain for a save. Their jobs last only a second or two, so one slow save would explain both; that is read from the tests, since no log was kept.
 `test_racks.py` now holds its job until it has a checkpoint. `test_a_long_product_that_the_disks_cannot_save_says_so` gives the disk time after each tenth of its product, as its sibling does. Their assertions are the same.
+
+That guess was wrong for the second test, which failed again on a quiet machine. Its product takes 0.2 s, and a job now runs while it is archived, before `submit` returns. So the test could begin to hold a job that was nearly over.
+A delay of 0.18 or 0.25 s after `submit` made it hang. It now holds the job from its start, and passes with a delay of 0.5 s. The job of `test_racks.py` ended in 1.5 s, before its test saw a checkpoint, in three runs of three.
+
+## The symmetric night
+
+`bench/run night --symmetric --small` at c5398eb1, in alternation with e27441a8 under the new `bench/`, on a Zen 3, with seeds 94001 to 94003: 17.2, 17.3 and 16.9 s, against 67.0, 69.7 and 62.5 s.
+That is 3.9, 4.0 and 3.7 times the jobs an hour, for 5.2 TFlop in place of 13. The full night was not timed.
