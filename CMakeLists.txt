@@ -12,6 +12,8 @@ if(NOT CMAKE_BUILD_TYPE)
 endif()
 # No NDEBUG and no -march=native: checks stay on, and one binary serves Intel and AMD nodes.
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
+# The same objects serve the program and the Python module.
+add_compile_options(-fPIC -fno-semantic-interposition)
 
 # Sanitizers find faults of memory and threads (journal/decisions/sanitizers-and-fuzzing.md). They are off
 # because they slow the kernels too much for most tests; by how much was not measured. `make sanitize`
