@@ -13,8 +13,10 @@
 #include "base/checksum.h"
 #include "base/confinement.h"
 #include "base/error.h"
+#include "base/file_chunks.h"
 #include "base/hang_detection/tunables.h"
 #include "base/hang_detection/watched_thread.h"
+#include "base/scratch_volume.h"
 
 namespace harrow {
 namespace {
@@ -51,8 +53,12 @@ void write_back_in_pieces(const File& file) {
 
 }  // namespace
 
-File::File(Path path, int flags)
-    : path_(std::move(path)), descriptor_(::open(path_.c_str(), flags | O_CLOEXEC, 0600)) {
+File::File(Path path, int flags) : path_(std::move(path)) {
+  if (scratch::holds(path_)) {
+    scratch_ = (flags & O_CREAT) != 0 ? scratch::create(path_) : scratch::find(path_);
+    if (scratch_) return;
+  }
+  descriptor_ = ::open(path_.c_str(), flags | O_CLOEXEC, 0600);
   if (descriptor_ < 0) fail("open", path_);
 }
 
@@ -68,12 +74,28 @@ File File::create(const Path& path) {
   return File(path, O_RDWR | O_CREAT | O_TRUNC);
 }
 
+File File::unnamed(const Path& folder) {
+  File file;
+  file.path_ = folder / "(scratch)";
+  file.descriptor_ = ::open(folder.c_str(), O_RDWR | O_TMPFILE | O_CLOEXEC, 0600);
+  if (file.descriptor_ >= 0) return file;
+  // Some file systems, such as NFS, have no O_TMPFILE.
+  std::string name = folder / "harrow-XXXXXX";
+  file.descriptor_ = ::mkostemp(name.data(), O_CLOEXEC);
+  if (file.descriptor_ < 0) fail("make a file in", folder);
+  ::unlink(name.c_str());
+  return file;
+}
+
 File::File(File&& other) noexcept
-    : path_(std::move(other.path_)), descriptor_(std::exchange(other.descriptor_, -1)) {}
+    : path_(std::move(other.path_)),
+      descriptor_(std::exchange(other.descriptor_, -1)),
+      scratch_(std::move(other.scratch_)) {}
 
 File& File::operator=(File&& other) noexcept {
   std::swap(path_, other.path_);
   std::swap(descriptor_, other.descriptor_);
+  std::swap(scratch_, other.scratch_);
   return *this;
 }
 
@@ -82,6 +104,11 @@ File::~File() {
 }
 
 void File::read(Bytes offset, std::span<std::byte> into) const {
+  if (scratch_) {
+    heed_confinement();
+    if (scratch_->read(offset, into)) return;
+    throw Corrupt("{} ends before byte {}", path_.string(), offset + into.size());
+  }
   while (!into.empty()) {
     heed_confinement();
     const ssize_t count = ::pread(descriptor_, into.data(), piece_of(into.size()), offset);
@@ -95,6 +122,10 @@ void File::read(Bytes offset, std::span<std::byte> into) const {
 }
 
 void File::write(Bytes offset, std::span<const std::byte> from) {
+  if (scratch_) {
+    heed_confinement();
+    return scratch_->write(offset, from);
+  }
   while (!from.empty()) {
     heed_confinement();
     const ssize_t count = ::pwrite(descriptor_, from.data(), piece_of(from.size()), offset);
@@ -107,10 +138,12 @@ void File::write(Bytes offset, std::span<const std::byte> from) {
 }
 
 void File::resize(Bytes size) {
+  if (scratch_) return scratch_->resize(size);
   if (::ftruncate(descriptor_, size) != 0) fail("resize", path_);
 }
 
 void File::allocate(Bytes offset, Bytes size) {
+  if (scratch_) return resize(std::max(this->size(), offset + size));
   int result;
   do {
     result = ::fallocate(descriptor_, 0, offset, size);
@@ -120,11 +153,13 @@ void File::allocate(Bytes offset, Bytes size) {
 }
 
 void File::sync() {
+  if (scratch_) return;
   write_back_in_pieces(*this);
   if (::fsync(descriptor_) != 0) fail("sync", path_);
 }
 
 Bytes File::size() const {
+  if (scratch_) return scratch_->size();
   struct stat status;
   if (::fstat(descriptor_, &status) != 0) fail("measure", path_);
   return status.st_size;
@@ -135,6 +170,21 @@ std::string read_file(const Path& path) {
   std::string content(file.size(), '\0');
   file.read(0, std::as_writable_bytes(std::span(content)));
   return content;
+}
+
+bool file_exists(const Path& path) {
+  return scratch::holds(path) ? scratch::find(path) != nullptr : std::filesystem::exists(path);
+}
+
+void move_file(const Path& from, const Path& to) {
+  scratch::holds(from) ? scratch::rename(from, to) : std::filesystem::rename(from, to);
+}
+
+void duplicate_file(const Path& from, const Path& to) {
+  File copy = File::create(to);
+  for_each_chunk(File::open(from), [&](Bytes offset, std::span<const std::byte> chunk) {
+    copy.write(offset, chunk);
+  });
 }
 
 void publish(File& file, const Path& final_path) {
@@ -154,6 +204,10 @@ void sync_folder(const Path& folder) {
 }
 
 TemporaryFolder::TemporaryFolder(const Path& parent) {
+  if (scratch::holds(parent)) {
+    path_ = scratch::new_folder(parent);
+    return;
+  }
   std::string name = parent / "harrow-XXXXXX";
   if (::mkdtemp(name.data()) == nullptr) fail("make a folder in", parent);
   path_ = name;
@@ -161,6 +215,10 @@ TemporaryFolder::TemporaryFolder(const Path& parent) {
 
 TemporaryFolder::~TemporaryFolder() {
   const Confined free_to_allocate(nullptr);
+  if (scratch::holds(path_)) {
+    scratch::remove_folder(path_);
+    return;
+  }
   std::error_code ignored;
   std::filesystem::remove_all(path_, ignored);
 }

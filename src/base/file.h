@@ -1,8 +1,11 @@
 // Files, read and written by offset and never mapped. Failures of the disk, a full one included,
 // throw Unavailable and name the path. Reading past the end throws Corrupt.
+//
+// A path may also lie in a ScratchVolume, which std::filesystem does not know.
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
@@ -13,11 +16,14 @@ namespace harrow {
 
 using Path = std::filesystem::path;
 
+class ScratchContent;
+
 class File {
  public:
-  static File open(const Path& path);    // For reading.
-  static File reopen(const Path& path);  // For reading and writing.
-  static File create(const Path& path);  // Empty, for reading and writing, by the owner alone.
+  static File open(const Path& path);       // For reading.
+  static File reopen(const Path& path);     // For reading and writing.
+  static File create(const Path& path);     // Empty, for reading and writing, by the owner alone.
+  static File unnamed(const Path& folder);  // Like create(), but it is gone once closed.
 
   File(File&& other) noexcept;
   File& operator=(File&& other) noexcept;
@@ -35,13 +41,20 @@ class File {
   int descriptor() const { return descriptor_; }
 
  private:
+  File() = default;
   File(Path path, int flags);
 
   Path path_;
   int descriptor_ = -1;
+  std::shared_ptr<ScratchContent> scratch_;  // In place of a descriptor.
 };
 
 std::string read_file(const Path& path);
+
+bool file_exists(const Path& path);
+// These two replace `to`, and sync nothing.
+void move_file(const Path& from, const Path& to);
+void duplicate_file(const Path& from, const Path& to);
 
 // Gives a written file its final name, such that both survive a power loss.
 void publish(File& file, const Path& final_path);

@@ -36,7 +36,7 @@ LeafFile LeafFile::fresh(Path path) {
 }
 
 void LeafFile::replace_with(const LeafFile& other) {
-  std::filesystem::rename(other.path, path);
+  move_file(other.path, path);
   identity = other.identity;
 }
 

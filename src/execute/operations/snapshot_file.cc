@@ -32,7 +32,7 @@ struct Head {
 SnapshotFile::SnapshotFile(Context& context, const Path& path)
     : context_(context),
       places_(layout::place_on_disk(context.program, context.block_map.block_share(context.rank))),
-      file_(std::filesystem::exists(path) ? File::reopen(path) : File::create(path)),
+      file_(file_exists(path) ? File::reopen(path) : File::create(path)),
       identity_(random_word()) {}
 
 void SnapshotFile::execute(const Copy& copy, std::uint64_t slice) {

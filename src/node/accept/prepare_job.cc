@@ -149,8 +149,7 @@ std::optional<Plan> plan_fallback(const Network& network, const LeafFile& leaf_f
       submission.plan.planning_seconds.value_or(std::exp2(std::ilogb(deserved)));
   for (const Submission* request : {&std::as_const(briefly), &submission}) {
     LeafFile copy(fallback_leaves(leaf_file.path), leaf_file.identity);
-    std::filesystem::copy_file(leaf_file.path, copy.path,
-                               std::filesystem::copy_options::overwrite_existing);
+    duplicate_file(leaf_file.path, copy.path);
     try {
       Plan plan = plan_exact_form(network, copy, *request,
                                   with_share_of_disks(planning, 1 - kRoundedSplitShareOfDisk));
