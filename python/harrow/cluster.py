@@ -30,6 +30,7 @@ class LocalCluster:
         queue_limit: Submissions are refused while this many jobs are unfinished (1,000).
         directory: For the nodes' disks and logs. By default a temporary one.
         core_flops, network_rate, disk_rate: Per second. They take the place of measured rates.
+        max_flops: Holds each node to this many a second, so that a small job lasts.
         tls: Speak only TLS, as a cluster across hosts must. Every client then needs `ca_file`.
         tcp_only: The nodes talk as if they were on separate hosts, encryption included.
         allow_http: Serve curl and browsers without TLS. Unsafe if other users share the host.
@@ -50,6 +51,7 @@ class LocalCluster:
         core_flops: float | None = None,
         network_rate: float | None = None,
         disk_rate: float | None = None,
+        max_flops: float | None = None,
         # These three are off because the first two only cost time, and the last can leak a token.
         # journal/bugs/F11-token-to-an-unverified-server.md says when to turn each on.
         tls: bool = False,
@@ -71,6 +73,7 @@ class LocalCluster:
             core_flops=core_flops,
             network_rate=network_rate,
             disk_rate=disk_rate,
+            max_flops=max_flops,
             queue_limit=queue_limit,
             parent=os.getpid(),
         )

@@ -25,6 +25,7 @@ struct NodeResources {
   std::optional<double> checkpoint_seconds;
   std::optional<unsigned> queue_limit;
   PinnedRates pinned;
+  std::optional<double> max_flops;  // See schedule/member/speed_limit.h.
   // Nodes of one host talk as if they were apart: by TCP, and encrypted. It gains nothing, and is
   // off because it is slower. Turn it on to see on one host what a cluster of many would spend
   // (journal/bugs/F12-tensors-in-the-clear.md).

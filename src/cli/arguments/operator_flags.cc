@@ -22,6 +22,8 @@ void add_node_resources(CLI::App& flags, NodeResources& resources) {
                "The time between checkpoints; by default it follows from their cost");
   add_positive(flags, "--queue-limit", resources.queue_limit,
                "Refuse jobs while this many are unfinished");
+  add_positive(flags, "--max-flops", resources.max_flops,
+               "For trials: hold a node to this many flops a second");
   flags.add_flag("--tcp-only", resources.tcp_only,
                  "Nodes of one host talk as if they were apart, encryption included");
 }

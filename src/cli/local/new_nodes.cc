@@ -68,6 +68,7 @@ CommandLine node_command(const UpCommand& up, const ClusterFolder& folder, const
   if (resources.checkpoint_seconds) add("--checkpoint-seconds", *resources.checkpoint_seconds);
   if (resources.disk) add("--disk", *resources.disk);
   if (resources.queue_limit) add("--queue-limit", *resources.queue_limit);
+  if (resources.max_flops) add("--max-flops", *resources.max_flops);
   if (up.cores) add("--cores", *up.cores);
   if (resources.pinned.core_flops) add("--core-flops", *resources.pinned.core_flops);
   if (resources.pinned.network) add("--network-rate", *resources.pinned.network);

@@ -89,6 +89,7 @@ JobCosts MemberSupervisor::count_costs(const ExecutionStats& so_far) {
 }
 
 void MemberSupervisor::reached(const Position& position, const ExecutionStats& so_far) {
+  speed_limit_.keep(so_far.flops, stop_);
   hang_detection::beat();
   const Clock::time_point now = Clock::now();
   if (!awaited_step_ && now - sampled_at_ < kStepSampleInterval) return;
@@ -110,6 +111,7 @@ void MemberSupervisor::reached(const Position& position, const ExecutionStats& s
 
 void MemberSupervisor::part_way(const Position& position, double share,
                                 const ExecutionStats& so_far) {
+  speed_limit_.keep(so_far.flops, stop_);
   if (Clock::now() - std::max(sampled_at_, headway_sampled_at_) < kHeadwaySampleInterval) return;
   headway_sampled_at_ = Clock::now();
   move_to(position, share);

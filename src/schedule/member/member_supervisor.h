@@ -13,6 +13,7 @@
 #include "schedule/member/job_files.h"
 #include "schedule/member/mailbox.h"
 #include "schedule/member/saving_turn.h"
+#include "schedule/member/speed_limit.h"
 #include "schedule/node_parts.h"
 #include "schedule/tunables.h"
 #include "store/folders.h"
@@ -71,6 +72,7 @@ class MemberSupervisor : public Supervisor {
   Mailbox& mailbox_;
   const std::stop_token stop_;
   const WorkScale work_;
+  SpeedLimit speed_limit_;
 
   std::uint64_t task_ = 0;
   bool saves_invariants_ = false;
