@@ -58,7 +58,9 @@ Magnitude joined(const Magnitude& first, const Magnitude& second) {
   return {.exp2 = major.exp2,
           .largest = std::max(major.largest, minor.largest),
           .rms = together(major.rms, minor.rms),
+          .seal = first.seal + second.seal,
           .noise = together(major.noise, minor.noise),
+          .trail = first.trail + second.trail,
           .fresh_noise = together(major.fresh_noise, minor.fresh_noise),
           .roundings = std::max(major.roundings, minor.roundings),
           .lost_log2 = std::max(major.lost_log2, minor.lost_log2)};

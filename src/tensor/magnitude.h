@@ -7,14 +7,30 @@
 // counts.
 #pragma once
 
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <limits>
 #include <span>
 
 #include "base/element.h"
+#include "tensor/guards/seal.h"
 
 namespace harrow {
+
+// The high half of a double: all its range, and six digits.
+class RoughDouble {
+ public:
+  // NOLINTNEXTLINE(google-explicit-constructor)
+  RoughDouble(double value = 0)
+      : high_((std::bit_cast<std::uint64_t>(value) + (std::uint64_t{1} << 31)) >> 32) {}
+  // NOLINTNEXTLINE(google-explicit-constructor)
+  operator double() const { return std::bit_cast<double>(std::uint64_t{high_} << 32); }
+  RoughDouble& operator*=(double factor) { return *this = *this * factor; }
+
+ private:
+  std::uint32_t high_;
+};
 
 struct Magnitude {
   std::int64_t exp2 = 0;
@@ -24,10 +40,14 @@ struct Magnitude {
 
   // For the error estimate: see noise.h. All are per element and in the stored units, so a part's
   // magnitude also serves for a view of it.
-  double rms = 0;          // The root mean square of the elements,
-  double noise = 0;        // of their errors,
-  double fresh_noise = 0;  // and of the share of those that cancellation can still amplify.
-  float roundings = 0;     // How many still count, of those that the elements have had.
+  // The seal and the trail belong to tensor/guards/. Format 6 stored the low halves of the two
+  // noises in their places, and its jobs do not look at them.
+  double rms = 0;  // The root mean square of the elements.
+  Seal seal;
+  RoughDouble noise;  // That of their errors.
+  float trail = 0;
+  RoughDouble fresh_noise;  // That of the share of those that cancellation can still amplify.
+  float roundings = 0;      // How many still count, of those that the elements have had.
   // What underflow may have taken. Only this is certain: it is finite if anything has underflowed.
   float lost_log2 = -std::numeric_limits<float>::infinity();
 

@@ -65,9 +65,9 @@ Magnitude after_step(const Magnitude& input, const Magnitude& operand, const Ste
   if (gains.underflowed && input.largest > 0 && operand.largest > 0)
     note_underflow(gains.element, result);
   if (input.rms == 0 || operand.rms == 0) {
-    const double operand_noise = operand.rms == 0 ? operand.noise : 0;
+    const double operand_noise = operand.rms == 0 ? double{operand.noise} : 0;
     result.noise = input.noise * gains.average + (input.rms + input.noise) * operand_noise;
-    result.fresh_noise = result.noise = std::min(result.noise, kLargestNoise);
+    result.fresh_noise = result.noise = std::min<double>(result.noise, kLargestNoise);
     return result;
   }
   result.rms = input.rms * gains.signal;
@@ -75,7 +75,7 @@ Magnitude after_step(const Magnitude& input, const Magnitude& operand, const Ste
   const double settled =
       in_quadrature(in_quadrature(input.noise / input.rms, operand.noise / operand.rms), kRounding);
   result.fresh_noise = std::min(exposed, 1.0) * input.rms * std::max(gains.terms, gains.signal);
-  result.noise = std::max(result.fresh_noise, std::min(settled, 1.0) * result.rms);
+  result.noise = std::max<double>(result.fresh_noise, std::min(settled, 1.0) * result.rms);
   if (gains.terms < kTermsLineUp * gains.signal) {
     // The signal has outgrown the old roundings, except for their share that lies along it.
     const double ratio = gains.terms / gains.signal;

@@ -77,7 +77,8 @@ RunCost run_cost(const RunShape& shape, unsigned threads) {
   return RunPlan::of(shape, threads).cost();
 }
 
-Run::Run(const RunShape& shape, unsigned threads) : compiled_(std::make_unique<Compiled>(shape)) {
+Run::Run(const RunShape& shape, unsigned threads, std::vector<Stop>* stops)
+    : compiled_(std::make_unique<Compiled>(shape)) {
   check(shape);
   const RunPlan plan = RunPlan::of(shape, threads);
   Compiled& run = *compiled_;
@@ -89,6 +90,7 @@ Run::Run(const RunShape& shape, unsigned threads) : compiled_(std::make_unique<C
   const Layout output = Layout::dense(shape.output, shape.output_part_modes);
   const std::vector<PassPlan>& passes = plan.passes();
   run.passes.reserve(passes.size());
+  std::size_t steps_done = 0;
   for (std::size_t i = 0; i < passes.size(); ++i) {
     const std::size_t later = passes.size() - 1 - i;
     Layout next = later == 0 ? output
@@ -97,6 +99,8 @@ Run::Run(const RunShape& shape, unsigned threads) : compiled_(std::make_unique<C
     run.passes.push_back(
         {compile(passes[i], layout, next), passes[i].has_operands ? passes[i].steps.size() : 0});
     layout = std::move(next);
+    steps_done += run.passes.back().operands;
+    if (stops && later > 0) stops->push_back({steps_done, layout.modes, run.buffer(i + 1)});
   }
 }
 
@@ -124,7 +128,8 @@ Bytes Run::table_bytes() const {
 
 void Run::execute(std::span<const Part> input, std::span<const Part> operands,
                   std::span<Part> output, std::span<std::byte> workspace, Workers& workers,
-                  const std::function<void()>& before_writing, std::uint64_t block) const {
+                  const std::function<void()>& before_writing, std::uint64_t block,
+                  const AtStop& at_stop) const {
   const Compiled& run = *compiled_;
   HARROW_CHECK(input.size() == run.input_parts && output.size() == run.output_parts);
   const Bytes size = size_of(run.element);
@@ -153,6 +158,7 @@ void Run::execute(std::span<const Part> input, std::span<const Part> operands,
         .block = block};
     const Magnitude result = entry.pass->execute(data, workers);
     for (Part& part : target) part.magnitude = result;
+    if (at_stop && !last) at_stop(done, target.front());
     input = target;
     operands = operands.subspan(entry.operands);
   }

@@ -53,7 +53,16 @@ class Run {
  public:
   struct Compiled;
 
-  Run(const RunShape& shape, unsigned threads);
+  // Between two passes the running tensor is one part, in the workspace.
+  struct Stop {
+    std::size_t steps_done = 0;
+    Modes layout;
+    std::uint64_t offset = 0;  // In elements.
+  };
+  // It may change the tensor, and use the rest of the workspace.
+  using AtStop = std::function<void(std::size_t stop, Part& tensor)>;
+
+  Run(const RunShape& shape, unsigned threads, std::vector<Stop>* stops = nullptr);
   explicit Run(std::unique_ptr<Compiled> compiled);
   Run(Run&&) noexcept;
   ~Run();
@@ -76,7 +85,8 @@ class Run {
   // It is fastest if the parts and the workspace start on cache lines.
   void execute(std::span<const Part> input, std::span<const Part> operands, std::span<Part> output,
                std::span<std::byte> workspace, Workers& workers,
-               const std::function<void()>& before_writing = {}, std::uint64_t block = 0) const;
+               const std::function<void()>& before_writing = {}, std::uint64_t block = 0,
+               const AtStop& at_stop = {}) const;
 
  private:
   std::unique_ptr<Compiled> compiled_;

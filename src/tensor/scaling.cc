@@ -38,7 +38,7 @@ Magnitude with_exponent(const Magnitude& magnitude, std::int64_t exp2) {
 }
 
 Magnitude levelled(const Magnitude& magnitude) {
-  const double level = magnitude.largest > 0 ? magnitude.largest : magnitude.noise;
+  const double level = magnitude.largest > 0 ? magnitude.largest : double{magnitude.noise};
   if (!(level > 0)) return magnitude;
   return with_exponent(magnitude, magnitude.exp2 + exponent_of(level) - level_log2());
 }
