@@ -49,7 +49,9 @@ def parse_arguments() -> argparse.Namespace:
         "--crowd", action="store_true", help="add quick jobs and a sweep to a night"
     )
     parser.add_argument("--verify", choices=["yes", "no"], help="submit with verify=True or False")
-    parser.add_argument("--probe", action="store_true", help="submit with probe=True")
+    parser.add_argument(
+        "--probe", action=argparse.BooleanOptionalAction, help="submit with probe=True or False"
+    )
     # For a full queue in place of a steady one. It was not timed
     # (journal/measurements/night-timed-again.md).
     parser.add_argument("--at-once", action="store_true", help="submit all jobs at the start")
@@ -137,7 +139,7 @@ def chosen_workload(arguments: argparse.Namespace) -> Workload:
 def job_options(arguments: argparse.Namespace) -> dict[str, bool]:
     """Only those that were asked for, so that any commit runs with its own defaults."""
     options = {"whole_tensors": True} if arguments.whole_tensors else {}
-    options |= {"probe": True} if arguments.probe else {}
+    options |= {} if arguments.probe is None else {"probe": arguments.probe}
     options |= {"symmetry": False} if arguments.no_symmetry else {}
     return options | ({"verify": arguments.verify == "yes"} if arguments.verify else {})
 

@@ -17,6 +17,7 @@ NOT_KEYWORDS = {
     "json",
     "no_symmetry",
     "no_verify",
+    "no_probe",
     "out",
     "out_environments",
     "out_mantissa",

@@ -31,7 +31,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--only", type=int, nargs="+", help="the numbers of the trials to make")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--verify", choices=["yes", "no"], help="in place of the default")
-    parser.add_argument("--probe", action="store_true", help="submit with probe=True")
+    parser.add_argument(
+        "--probe", action="store_true", default=None, help="probe these small jobs too"
+    )
+    parser.add_argument("--hard", action="store_true", help="aim at errors above the tolerance")
     parser.add_argument("--processes", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--trials-file", type=Path, help="write each trial's figures here, as JSON")
     cache = Path(__file__).parents[2] / "build" / "accuracy-references"
@@ -65,7 +68,13 @@ def main() -> int:
     with harrow.LocalCluster(NODES, "128MiB", threads=1) as cluster:
         where = tuple(cluster.addresses), cluster.token
         setting = Setting(
-            arguments.trials, arguments.seed, arguments.cache, *where, verify, arguments.probe
+            arguments.trials,
+            arguments.seed,
+            arguments.cache,
+            *where,
+            verify,
+            arguments.probe,
+            arguments.hard,
         )
         outcomes = run_trials(arguments, setting)
     if arguments.trials_file:

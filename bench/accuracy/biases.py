@@ -46,32 +46,51 @@ def equal_entries(field: Field, digits: float) -> Problem:
     return _picked(field, [(values[kinds], wires), *factors], weights[kinds], wires)
 
 
-def shrunk_by_noise(field: Field, digits: float) -> Problem:
+def shrunk_by_noise(
+    field: Field, digits: float, rounds: int = 300, scalings: int = 4, beside: float = 1
+) -> Problem:
     """A small sector loses most of its digits, and then cancels by 2^-24 again and again.
 
     In single precision the first loss makes it far too large, which would show. But each later
     one multiplies it by 1 plus noise of about that size, and such a product tends to zero.
+    After each loss, `scalings` steps enlarge it to 1 again. The other sector has the size `beside`.
     """
-    rng, rounds = field.rng, 300
+    rng = field.rng
     small, start = 2 ** -rng.uniform(23, 25), 10 ** -rng.uniform(12.5, 13.5)
     turns = [field.unitary(2) for _ in range(rounds + 1)]
     arrays = [turns[0][1] + start * turns[0][0]]
     for number, turn in enumerate(turns):
-        arrays.append(np.outer(turn[0].conj(), [1, 0]))
-        arrays += [np.eye(2) * (small if number else start) ** -0.25] * 4
+        factor = (small if number else start) ** (-1 / scalings)
+        arrays.append(np.outer(turn[0].conj(), [factor, 0]))
+        arrays += [np.eye(2) * factor] * (scalings - 1)
         if number < rounds:
             arrays.append(np.outer([1, 0], turns[number + 1][1] + small * turns[number + 1][0]))
     arrays.append(np.array([10 ** min(digits - 12, -5.5), 0]))
     arrays = [np.pad(array, (0, 1)) for array in arrays]
     for array in arrays:  # A harmless sector, which is most of the value.
         array[(-1,) * array.ndim] = 1
+    arrays[0][-1], arrays[-1][-1] = beside, 1 / beside
     bonds = len(arrays) - 1
     labels = [(0,), *((bond, bond + 1) for bond in range(bonds - 1)), (bonds - 1,)]
     return unsolved(list(zip(arrays, labels, strict=True)))
+
+
+def shrunk_at_any_size(field: Field, digits: float) -> Problem:
+    """The same sector, but far too small to show in any norm, or far larger than the rest."""
+    rounds, beside = int(2 ** field.rng.uniform(2, 8)), 10 ** field.rng.uniform(-12, 12)
+    return shrunk_by_noise(field, digits, rounds, int(field.rng.integers(1, 9)), beside)
+
+
+def shrunk_within_a_pass(field: Field, digits: float) -> Problem:
+    """The same in so few steps that the tensor need never be stored between them."""
+    rounds, beside = int(field.rng.integers(3, 30)), 10 ** field.rng.uniform(0, 7)
+    return shrunk_by_noise(field, digits, rounds, 1, beside)
 
 
 FAMILIES = {
     "short sums": short_sums,
     "equal entries": equal_entries,
     "shrunk by noise": shrunk_by_noise,
+    "shrunk at any size": shrunk_at_any_size,
+    "shrunk within a pass": shrunk_within_a_pass,
 }

@@ -22,6 +22,7 @@ from .plain_numpy import in_double, in_long_double, sweep_path
 # The share of a family's trials that aims to lose at most so many digits. Losing 4.5 to 6.5 gives
 # an error near the tolerance, where an alarm is hardest to get right.
 SHARES, DIGITS = [0, 0.4, 0.9, 1], [0, 3.5, 7, 9]
+HARD_DIGITS = [5.5, 7, 8.5, 9]
 SLICED_INDICES = 3
 GANG_SIZE = 3
 WIDENED_FLOPS = 4e9
@@ -101,7 +102,8 @@ class Setting:
     addresses: tuple[str, ...]  # Of the cluster for distributed trials.
     token: str
     verify: bool | None = None
-    probe: bool = False
+    probe: bool | None = None
+    hard: bool = False
 
 
 @dataclass(frozen=True)
@@ -126,7 +128,8 @@ def way_of(family: str, number: int) -> Way:
 
 def run_trial(setting: Setting, family: str, number: int) -> Outcome:
     rng = np.random.default_rng([setting.seed, number, *family.encode()])
-    digits = float(np.interp((number + rng.random()) / setting.trials, SHARES, DIGITS))
+    share = (number + rng.random()) / setting.trials
+    digits = float(np.interp(share, SHARES, HARD_DIGITS if setting.hard else DIGITS))
     way, (make, fields) = way_of(family, number), FAMILIES[family]
     if family.startswith("split"):
         way = Way(split=True)  # A job that shapes its plan is never split.
@@ -138,7 +141,8 @@ def run_trial(setting: Setting, family: str, number: int) -> Outcome:
             own_order = way.own_order or len(problem.arrays) > MOST_TENSORS_TO_PLAN
             way = way._replace(own_order=own_order, widened=False)
         if make in biases.FAMILIES.values():
-            way = Way(own_order=True, distributed=way.distributed)
+            widened = "shrunk" in family and number % 3 == 0
+            way = Way(own_order=True, distributed=way.distributed, widened=widened)
         problem, sliced, contract = _as_network(problem, way, rng)
     else:
         amplitude, way, sliced = make(rng, digits), Way(distributed=way.distributed), ()

@@ -176,7 +176,9 @@ def _report(*arguments: str | IO[bytes], options: dict[str, Any]) -> Any:
     for name in options.pop("sliced_indices", []):
         # A label may begin with a dash; but with nothing after its "=", a flag takes the next word.
         flags += [f"--slice={name}"] if name else ["--slice", ""]
-    flags += [f"--no-{name}" for name in ("verify", "symmetry") if options.get(name) is False]
+    flags += [
+        f"--no-{name}" for name in ("verify", "symmetry", "probe") if options.get(name) is False
+    ]
     with TemporaryFile() as path_file:
         if "path" in options:
             path_file.write(json.dumps(options.pop("path")).encode())

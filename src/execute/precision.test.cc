@@ -65,6 +65,40 @@ TEST_F(ExecutorTest, TwoAuditedRunsReplaceAnAnswerIfItOrItsCheckWasMiscalculated
   }
 }
 
+// The trails must agree and the seals balance, whoever holds the blocks, and across a checkpoint.
+TEST_F(ExecutorTest, AProbePassesASoundAnswerOfAnyPlanOnAnyGangs) {
+  int probed = 0;
+  for (std::uint64_t seed = 3000; seed < 3100; ++seed) {
+    SCOPED_TRACE(seed);
+    Problem problem(seed);
+    Plan plan = with_smaller_pieces(problem.plan(3), problem);
+    threads_ = 1 + seed % 2;
+    if (threads_ > 1) give_threads_whole_blocks(plan, threads_);
+    plan.checks = choose_checks(plan, std::nullopt, {.tolerance = 1e-9, .probe = true});
+    if (plan.checks.runs[1] != Rounding::kProbe) continue;
+    ++probed;
+    std::vector<std::vector<RangeTask>> tasks;
+    for (std::uint32_t run = 0; run < 2; ++run) {
+      for (RangeTask& task : tasks.emplace_back(all_ranges(problem, plan))) {
+        task.run = run;
+        task.strict_audits = true;
+        task.sum_file += "-" + std::to_string(run);
+      }
+      std::vector<FileCheckpoint> saved = take_checkpoints(problem, plan, 3, tasks.back().front());
+      if (!saved.empty()) tasks.back().front().resume_from = &saved[problem.below(saved.size())];
+      run_gang(problem, plan, 3 + run, tasks.back());
+    }
+    const RunSums sums = [&](std::uint32_t run) -> SumFiles {
+      return [&, run](std::uint64_t range) { return SumFile{tasks[run][range].sum_file}; };
+    };
+    const Path result = problem.folder.path() / "result", scratch = problem.folder.path() / "check";
+    const auto [summary, verdict] = conclude(plan, {}, sums, {}, result, scratch);
+    EXPECT_TRUE(std::holds_alternative<Accuracy>(verdict));
+    EXPECT_LT(problem.error_of(summary, result, 1), 1e-12);
+  }
+  EXPECT_GT(probed, 90);
+}
+
 // The sums of the second run, which is the same network with a factor on each leaf.
 double error_of_second_run(const Problem& problem, const Plan& plan,
                            const std::vector<RangeTask>& tasks) {

@@ -23,11 +23,9 @@ struct AccuracyGoal {
   // The absolute limit is atol * 2^atol_exp2, since results can be far beyond the doubles' range.
   double atol = 0;
   std::int64_t atol_exp2 = 0;
-  // Checks first by a probe in single precision, and in doubles only if that leaves a doubt. That
-  // saves 5 to 25% of a job's time. It is off because a contrived network can hide an error from
-  // the probe, and audits do not cover memory (journal/decisions/cheaper-checks.md). Turn it on for
-  // families of networks that have passed the usual check before.
-  bool probe = false;
+  // Whether to check by a probe in single precision, and in doubles only if that leaves a doubt. By
+  // default large jobs do.
+  std::optional<bool> probe;
 
   static constexpr std::size_t kFirstFields = 4;
 };
@@ -50,7 +48,7 @@ enum class Rounding {
   kShifted,
   // In place of kPlain: the answer, from leaves in a random gauge (execute/accuracy/gauges.h).
   kGauged,
-  kProbe,  // In another such gauge, and in single precision.
+  kProbe,  // In the same gauge, and in single precision.
 };
 
 // A job with shifted runs has at most so many pairs. Its margin is then 8 (accuracy/tunables.h),
@@ -75,7 +73,7 @@ struct Checks {
   std::vector<std::uint32_t> problem_axes;
   // Perturbed leaves get a random phase too, so that a check's noise has no preferred direction.
   bool turned = false;
-  bool audited = false;  // The answer's arithmetic carries checksums: see tensor/audit.h.
+  bool audited = false;  // The answer's arithmetic carries checksums: see tensor/guards/.
 
   static constexpr std::size_t kFirstFields = 5;
 };

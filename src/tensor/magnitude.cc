@@ -108,7 +108,10 @@ double relative_error(const Magnitude& magnitude) {
 RunningErrors running_errors(const Magnitude& magnitude, double largest) {
   // Errors are taken to be spread over the elements as unevenly as the values are.
   const double peak = magnitude.rms == 0 || largest == 0 ? 1 : largest / magnitude.rms;
-  RunningErrors errors{.exp2 = magnitude.exp2, .rounding = magnitude.noise * peak};
+  RunningErrors errors{.exp2 = magnitude.exp2,
+                       .rounding = magnitude.noise * peak,
+                       .unbalanced = magnitude.seal != Seal(),
+                       .trail = magnitude.trail};
   if (magnitude.lost_log2 != Magnitude().lost_log2) {
     const double lost = std::exp2(double{magnitude.lost_log2}) * std::max(peak, 1.0);
     errors.underflow = std::max(lost, std::numeric_limits<double>::min());

@@ -97,6 +97,9 @@ struct RunningErrors {
   double underflow = 0;  // Zero only if nothing has underflowed.
   // No estimate, but a bound: on the roundings after the run, which its checks would repeat.
   double unmeasured = 0;
+  // Of a guarded run: whether it failed an audit or a seal, and its trail.
+  bool unbalanced = false;
+  double trail = 0;
 };
 
 // `largest` is the largest modulus among the stored elements.

@@ -90,7 +90,13 @@ void add_whole_tensors(CLI::App& flags, Submission& submission) {
 }
 
 void add_verify(CLI::App& flags, AccuracyGoal& goal) {
-  flags.add_flag("--probe", goal.probe, "Check in single precision first: faster, but less safe");
+  flags.add_flag_callback(
+      "--probe", [&goal] { goal.probe = true; },
+      "Check even a small job in single precision first");
+  flags
+      .add_flag_callback(
+          "--no-probe", [&goal] { goal.probe = false; }, "Check only in double precision")
+      ->excludes("--probe");
   flags.add_flag_callback(
       "--verify", [&goal] { goal.verify = true; }, "Always measure the error by a second run");
   flags

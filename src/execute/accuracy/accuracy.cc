@@ -49,6 +49,17 @@ bool can_audit(const Plan& plan) {
   return work <= kMostWorkOfAudits || work * plan.prediction.flops < kFlopsOfFreeAudits;
 }
 
+bool is_worth_probing(const Plan& plan) {
+  double elements = 0;
+  for (const Indices& indices : plan.network.inputs) {
+    double own = 1;
+    for (const IndexId index : indices) own *= plan.network.sizes[index];
+    elements += own;
+  }
+  return plan.prediction.flops >=
+         std::max(kLeastFlopsToProbe, kLeastFlopsPerGaugedElement * elements);
+}
+
 bool can_gauge(const Plan& plan, const std::optional<LeafFile>& leaf_file) {
   const auto is_long = [](std::uint64_t size) { return size > kLongestGaugedIndex; };
   const auto is_in_range = [](Complex entry) {
@@ -160,8 +171,11 @@ Conclusion weigh_answer(const Plan& plan, std::uint32_t answer_run,
     evidence[i] = {.runs = runs, .largest = output.largest, .running = output.running};
   }
   for (const std::uint32_t run : made(Rounding::kProbe)) {
+    if (run != runs.back()) continue;  // It has left a doubt.
     const LaterRun probe{run, scratch_file, add_up(run, scratch_file)};
-    evidence.front().probe = compare_outputs(plan, answer, result_file, {probe}, nullptr).front();
+    if (!(std::abs(probe.summary.running.trail - answer.running.trail) <= kFarthestTrail)) continue;
+    evidence.front().probe = compare_outputs(plan, answer, result_file, {probe}, observe).front();
+    if (problems) problems->count_as_probe();
   }
   if (auto downward = made(Rounding::kDownward); !downward.empty()) {
     const std::vector<double> above = compare(made(Rounding::kUpward).front());
@@ -224,9 +238,10 @@ Checks choose_checks(const Plan& plan, const std::optional<LeafFile>& leaf_file,
     checks.assurance = Assurance::kMeasured;
     checks.first_runs = 2;
     checks.turned = goal.verify != true && can_turn(plan);
-    checks.audited = goal.probe && goal.verify != true && can_audit(plan);
-    if (checks.audited && can_gauge(plan, leaf_file))
-      checks.runs = {Rounding::kGauged, Rounding::kProbe};
+    checks.audited = goal.verify != true &&
+                     goal.probe.value_or(kProbesByDefault && is_worth_probing(plan)) &&
+                     can_audit(plan) && can_gauge(plan, leaf_file);
+    if (checks.audited) checks.runs = {Rounding::kGauged, Rounding::kProbe};
     checks.runs.insert(checks.runs.end(), kMargins.size(), Rounding::kPerturbed);
   }
   if (monotonic) checks.runs.insert(checks.runs.end(), {Rounding::kUpward, Rounding::kDownward});

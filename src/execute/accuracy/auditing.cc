@@ -3,6 +3,7 @@
 #include "base/pool.h"
 #include "execute/accuracy/tunables.h"
 #include "plan/geometry.h"
+#include "tensor/guards/run_audit.h"
 
 namespace harrow {
 
@@ -21,6 +22,11 @@ bool is_audited(const Plan& plan, std::uint32_t run) {
          audits_further_runs(plan);
 }
 
+bool is_audited_by_repeating(const Phase& phase, const RunShape& shape) {
+  return phase.block_modes.empty() && volume(shape.input) <= kMostRepeatedMultiplyAdds &&
+         run_cost(shape, 1).multiply_adds <= kMostRepeatedMultiplyAdds;
+}
+
 double work_of_audits(const Program& program) {
   double seconds = 0, of_shadows = 0;
   for (const Operation& operation : program.operations) {
@@ -28,8 +34,14 @@ double work_of_audits(const Program& program) {
     const auto* phase = std::get_if<Phase>(&operation.action);
     if (!phase) continue;
     const RunShape shape = run_shape(program, *phase);
+    if (is_audited_by_repeating(*phase, shape)) {
+      of_shadows += operation.seconds;
+      continue;
+    }
     const unsigned threads = program.threads_per_run(*phase);
-    const RunAudit audit(shape, threads);
+    std::vector<Run::Stop> stops;
+    const Run run(shape, threads, &stops);
+    const RunAudit audit(shape, stops, threads);
     const Bytes workspace = program.workspace_elements * size_of(program.element);
     if (!audit.fits(workspace / phase->blocks_at_once / Pool::kGrain * Pool::kGrain))
       return INFINITY;
@@ -37,18 +49,6 @@ double work_of_audits(const Program& program) {
                   run_cost(shape, threads).weighted_multiply_adds;
   }
   return seconds == 0 ? 0 : of_shadows / seconds;
-}
-
-void settle_audit(Auditing auditing, const std::optional<Signature>& expected,
-                  const Signature& found, std::span<Part> written) {
-  if (expected && agree(*expected, found)) return;
-  if (expected && auditing == Auditing::kStrict) {
-    throw Miscalculated("its arithmetic failed a checksum, so its processor may be faulty");
-  }
-  constexpr float kLog2OfNoRealLoss = -1e9;
-  for (Part& part : written) {
-    part.magnitude.lost_log2 = std::max(part.magnitude.lost_log2, kLog2OfNoRealLoss);
-  }
 }
 
 }  // namespace harrow

@@ -1,15 +1,12 @@
-// Which runs are audited (tensor/audit.h), and what becomes of work that fails.
+// Which runs are audited (tensor/guards/audit.h), and what becomes of work that fails.
 //
 // A second run in doubles shows that a processor has miscalculated, at no further cost. So only the
 // runs after it are audited. They leave that member out, and two of them can replace the answer.
 // An answer that has no such second run is audited itself.
 #pragma once
 
-#include <optional>
-
 #include "base/error.h"
 #include "plan/plan.h"
-#include "tensor/audit.h"
 
 namespace harrow {
 
@@ -21,7 +18,7 @@ class Miscalculated : public Error {
 
 enum class Auditing {
   kNone,
-  kLenient,  // A failure is noted as an underflow is, and so calls for further runs in doubles.
+  kLenient,  // A failure leaves the result unbalanced, and so calls for further runs in doubles.
   kStrict,   // It throws Miscalculated.
 };
 
@@ -29,11 +26,10 @@ bool is_auditable(const Program& program);
 bool audits_further_runs(const Plan& plan);
 bool is_audited(const Plan& plan, std::uint32_t run);
 
+// A small phase is simply done twice, which is quicker than making its shadow.
+bool is_audited_by_repeating(const Phase& phase, const RunShape& shape);
+
 // The work of a program's shadows over its own. Infinite if one does not fit the workspace.
 double work_of_audits(const Program& program);
-
-// `written` are parts with one magnitude. Without `expected`, they are noted as doubtful.
-void settle_audit(Auditing auditing, const std::optional<Signature>& expected,
-                  const Signature& found, std::span<Part> written);
 
 }  // namespace harrow

@@ -3,6 +3,7 @@
 #include <optional>
 #include <ranges>
 
+#include "execute/accuracy/perturbation.h"
 #include "tensor/dither.h"
 
 namespace harrow {
@@ -16,15 +17,17 @@ long double draw(const Dither& dither) {
 }  // namespace
 
 Complex LeafGauge::apply(Complex value, std::uint64_t offset) const {
-  long double product = factor;
+  long double product = 1;
   for (const std::vector<long double>& factors : by_axis | std::views::reverse) {
     product *= factors[offset % factors.size()];
     offset /= factors.size();
   }
-  return {static_cast<double>(product * value.real()), static_cast<double>(product * value.imag())};
+  const long double real = product * factor.real(), imag = product * factor.imag();
+  return {static_cast<double>(real * value.real() - imag * value.imag()),
+          static_cast<double>(real * value.imag() + imag * value.real())};
 }
 
-Gauges::Gauges(const Network& network) : network_(network) {
+Gauges::Gauges(const Network& network, bool turned) : network_(network), turned_(turned) {
   std::vector<std::optional<std::uint32_t>> in_ring(network.sizes.size());
   for (const Indices& indices : network.inputs) {
     first_axis_.push_back(next_in_ring_.size());
@@ -37,9 +40,14 @@ Gauges::Gauges(const Network& network) : network_(network) {
   }
 }
 
-LeafGauge Gauges::of(std::uint32_t leaf, std::uint32_t run) const {
-  const Dither of_leaves = Dither().at(run).at(0), of_axes = Dither().at(run).at(1);
-  LeafGauge gauge{draw(of_leaves.at(leaf)) / draw(of_leaves.at((leaf + 1) % first_axis_.size()))};
+LeafGauge Gauges::of(std::uint32_t leaf) const {
+  const Dither of_leaves = Dither().at(0).at(0), of_axes = Dither().at(0).at(1);
+  const std::uint32_t next_leaf = (leaf + 1) % first_axis_.size();
+  LeafGauge gauge{draw(of_leaves.at(leaf)) / draw(of_leaves.at(next_leaf))};
+  if (turned_) {
+    gauge.factor *= leaf_phase(0, leaf);
+    gauge.factor /= leaf_phase(0, next_leaf);
+  }
   std::uint32_t axis = first_axis_[leaf];
   for (const IndexId index : network_.inputs[leaf]) {
     const Dither own = of_axes.at(axis), next = of_axes.at(next_in_ring_[axis]);

@@ -10,24 +10,26 @@
 
 namespace harrow {
 
-// The factors for one leaf's elements. Each is within a few percent of 1.
+// The factors for one leaf's elements. Each is within a few percent of 1 in modulus.
 struct LeafGauge {
   // `offset` is row-major in the leaf. It rounds once.
   Complex apply(Complex value, std::uint64_t offset) const;
 
-  long double factor = 1;
+  std::complex<long double> factor = 1;
   std::vector<std::vector<long double>> by_axis;
 };
 
 class Gauges {
  public:
-  explicit Gauges(const Network& network);
+  // If it is `turned`, the leaves' factors have random phases.
+  Gauges(const Network& network, bool turned);
 
-  LeafGauge of(std::uint32_t leaf, std::uint32_t run) const;
+  LeafGauge of(std::uint32_t leaf) const;
 
  private:
   // All leaves' axes are numbered in turn. Those that have the same index form a ring.
   const Network& network_;
+  bool turned_;
   std::vector<std::uint32_t> first_axis_;    // By leaf.
   std::vector<std::uint32_t> next_in_ring_;  // By axis.
 };

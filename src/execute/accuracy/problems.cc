@@ -97,12 +97,15 @@ void ProblemEvidence::count_as_enclosure() {
   }
 }
 
+void ProblemEvidence::count_as_probe() {
+  count_as_enclosure();
+}
+
 AccuracyVerdict ProblemEvidence::weigh_each(const Evidence& of_whole, Accuracy whole) {
   const RunningErrors& running = of_whole.running;
   const double relative_rounding = of_whole.largest == 0 ? 0 : running.rounding / of_whole.largest;
   const double log2_root_of_samples = std::log2(static_cast<double>(of_whole.distances.size())) / 2;
   Evidence evidence = of_whole;
-  evidence.probe.reset();  // It was compared only as a whole.
   Problems found{.axes = checks_.problem_axes};
   for (std::uint64_t problem = 0; problem < problems_; ++problem) {
     const Record own = record(problem);
@@ -117,6 +120,7 @@ AccuracyVerdict ProblemEvidence::weigh_each(const Evidence& of_whole, Accuracy w
                                           ? power(kLog2LeastDouble - unit)
                                           : 0};
     std::ranges::fill(evidence.distances, power(own.log2_samples - log2_root_of_samples - unit));
+    if (evidence.probe) evidence.probe = power(own.log2_enclosure - unit);
     if (evidence.enclosure) evidence.enclosure = power(own.log2_enclosure - unit);
 
     const AccuracyVerdict verdict = weigh(checks_, evidence);

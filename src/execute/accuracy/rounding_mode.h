@@ -15,9 +15,11 @@ constexpr Role role_of(Rounding rounding) {
   return is_perturbed(rounding) ? Role::kDoubleCheck : Role::kEnclosure;
 }
 
-// Only the first check has the margin for it.
+// Only the first check, and a probed answer, have the margin for it.
 inline bool samples_care(const Checks& checks, std::uint32_t run) {
-  return checks.turned && run == 1 && checks.runs.at(run) == Rounding::kPerturbed;
+  const Rounding rounding = checks.runs.at(run);
+  return checks.turned &&
+         (rounding == Rounding::kGauged || (run == 1 && rounding == Rounding::kPerturbed));
 }
 
 class RoundingMode {

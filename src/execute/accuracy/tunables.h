@@ -37,6 +37,13 @@ inline constexpr double kLeastFlopsToTurn = 1e7;
 // A probe's distance, over kSingleRoundoffRatio, stands for the answer's error only in size. So it
 // gets twice the first margin. Beyond the second figure, relative to the result, it says nothing.
 inline constexpr double kProbeMargin = 2 * kMargins[0], kFarthestProbe = 1e-3;
+// Sound trails differ by about 1e-4. See tensor/guards/trail.h.
+inline constexpr double kFarthestTrail = 0x1p-9;
+// Off until the probe has passed its trials (journal/decisions/cheaper-checks.md).
+inline constexpr bool kProbesByDefault = false;
+// A smaller job would gain a fraction of a second by a probe. So would one with fewer flops for
+// each element of its leaves, which must be gauged.
+inline constexpr double kLeastFlopsToProbe = 1e10, kLeastFlopsPerGaugedElement = 2000;
 // A job of a few core-seconds is hardly ever hit by a faulty processor, and can be sent again.
 inline constexpr double kLeastFlopsToAudit = 1e11;
 // A run replaces the answer only if its estimate is so many halvings lower, which luck hardly does.
@@ -44,6 +51,7 @@ inline constexpr double kLeastGainOfReplacementLog2 = 8;
 
 // Audits that take more than this share of the answer's work, and these flops, undo a probe's gain.
 inline constexpr double kMostWorkOfAudits = 0.35, kFlopsOfFreeAudits = 1e10;
+inline constexpr std::uint64_t kMostRepeatedMultiplyAdds = 1 << 16;
 // A gauge has a table for each index, and must not push an entry out of the doubles' range.
 inline constexpr std::uint64_t kLongestGaugedIndex = 1 << 16;
 inline constexpr double kLargestGaugedEntry = 0x1p900;

@@ -23,8 +23,11 @@ class Judge {
  private:
   bool underflowed() const { return evidence_.running.underflow > 0; }
 
+  bool is_spoilt() const { return checks_.audited && evidence_.running.unbalanced; }
+
   AccuracyVerdict bounded() const {
-    if (!underflowed()) return accuracy(checks_.rounding_bound * evidence_.largest, 0);
+    if (!underflowed() && !is_spoilt())
+      return accuracy(checks_.rounding_bound * evidence_.largest, 0);
     if (evidence_.enclosure) return enclosed();
     return enclosing_run().value();
   }
@@ -35,10 +38,9 @@ class Judge {
     return accuracy(0, distance / std::max(0.5, 1 - distance / evidence_.largest - 0x1p-50));
   }
 
-  // An audit that failed has left the note of an underflow.
   AccuracyVerdict probed() const {
     const double distance = evidence_.probe.value_or(INFINITY);
-    if (!underflowed() && distance <= kFarthestProbe * evidence_.largest) {
+    if (!underflowed() && !is_spoilt() && distance <= kFarthestProbe * evidence_.largest) {
       const double error = kProbeMargin * distance / kSingleRoundoffRatio;
       const Accuracy found = accuracy(std::max(error, evidence_.running.rounding), 0);
       if (found.inexactness == Inexactness::kNone) return found;
@@ -64,10 +66,7 @@ class Judge {
   // Whether underflow, and not cancellation, is the likely cause of the checks' distances.
   bool blames_underflow() const {
     const double distance = std::ranges::max(evidence_.distances);
-    // A failed audit leaves the least note that there is.
-    const double of_audits = checks_.audited ? std::numeric_limits<double>::min() : 0;
-    return evidence_.running.underflow > of_audits &&
-           distance > kMargins[0] * evidence_.running.rounding;
+    return underflowed() && distance > kMargins[0] * evidence_.running.rounding;
   }
 
   std::optional<NextRun> unmade(Rounding rounding) const {

@@ -38,7 +38,7 @@ struct Evidence {
   RunningErrors running;
   std::vector<double> distances;    // From the answer, of each perturbed run or shifted pair.
   std::optional<double> enclosure;  // Of the upward run or the downward one, whichever is farther.
-  std::optional<double> probe;      // Its distance from the answer.
+  std::optional<double> probe;      // Its distance from the answer, if their trails agree.
 };
 
 struct NextRun {

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/hang_detection/tick.h"
+#include "execute/accuracy/guarding.h"
 #include "execute/accuracy/rounding_mode.h"
 #include "execute/tunables.h"
 #include "network/norms/wide_numbers.h"
@@ -268,6 +269,7 @@ void Loader::read(const Load& load, const ArrayMap& map, std::uint64_t slice, st
     part.magnitude.lost_log2 =
         std::max<float>(part.magnitude.lost_log2, unscaled.lost_log2 - part.magnitude.exp2);
     part.magnitude.exp2 += shift;
+    seal_part(context_, part, elements);
   };
   if (!value.blocked()) {
     finish(values.replicated(load.result), 0);
@@ -286,8 +288,8 @@ void Loader::read(const Load& load, const ArrayMap& map, std::uint64_t slice, st
 std::optional<LeafGauge> Loader::gauge_of(std::uint32_t leaf, std::uint32_t run) {
   const Rounding rounding = context_.plan.checks.runs[run];
   if (rounding != Rounding::kGauged && rounding != Rounding::kProbe) return std::nullopt;
-  if (!gauges_) gauges_.emplace(context_.plan.network);
-  return gauges_->of(leaf, run);
+  if (!gauges_) gauges_.emplace(context_.plan.network, context_.plan.checks.turned);
+  return gauges_->of(leaf);
 }
 
 void Loader::set_magnitude(Part& part, std::uint64_t elements, std::uint32_t run,

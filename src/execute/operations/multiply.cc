@@ -4,6 +4,7 @@
 
 #include "base/hang_detection/tick.h"
 #include "base/hang_detection/watched_thread.h"
+#include "execute/accuracy/guarding.h"
 #include "execute/allowance.h"
 #include "execute/stages.h"
 #include "execute/transfers.h"
@@ -36,6 +37,7 @@ class Summa {
         next_{.turn = turns_.begin},
         transfers_(context) {
     for (const Group& group : groups_) rounds_.push_back(geometry_.round(group.blocks));
+    if (is_guarded(context)) guard_.emplace(context, geometry);
   }
 
   void execute() {
@@ -134,8 +136,7 @@ class Summa {
       request_while_there_is_room();
       transfers_.poll();
       const DitherScope of_product(thread_dither().at(product.result_block).at(turn));
-      add_block_product(await(product.left), await(product.right),
-                        result_.block(product.result_block).front());
+      add_block_product(await(product.left), await(product.right), product.result_block, turn);
       for (std::size_t place : {product.left, product.right}) {
         if (round.needs[place].last_product == i) requested_[place] = {};
       }
@@ -151,7 +152,9 @@ class Summa {
     return *requested_[place].piece;
   }
 
-  void add_block_product(const Piece& left, const Piece& right, Piece& sum) {
+  void add_block_product(const Piece& left, const Piece& right, std::uint64_t block,
+                         std::uint64_t turn) {
+    Piece& sum = result_.block(block).front();
     context_.values.pool().await_unpinned(sum.elements);  // A checkpoint may still be reading it.
     ProductShape shape = geometry_.product();
     shape.element = context_.values.element();
@@ -164,12 +167,11 @@ class Summa {
     std::byte* sum_staging = right_staging + share(Side::kRight).piece_bytes;
     Part total = sum.contiguous(sum_staging);
     const Part first = left.contiguous(left_staging), second = right.contiguous(right_staging);
-    std::optional<Signature> expected;
-    if (context_.auditing != Auditing::kNone) {
-      expected = sign_sum(shape, total) + sign_product(shape, first, second);
+    if (guard_) {
+      guard_->add(first, second, total, block, turn);
+    } else {
+      add_product(shape, first, second, total, context_.workers);
     }
-    add_product(shape, first, second, total, context_.workers);
-    if (expected) settle_audit(context_.auditing, expected, sign_sum(shape, total), {&total, 1});
     sum.update(total);
     context_.stats.flops += flops_per_multiply_add(shape.element) * shape.multiply_adds();
   }
@@ -186,6 +188,7 @@ class Summa {
   std::deque<Requested> requested_;
   std::size_t needed_now_ = 0;  // Of those. Any others can wait for room in one stretch.
   Transfers transfers_;
+  std::optional<ProductGuard> guard_;
 };
 
 void start_result(Values& values, ValueId result) {

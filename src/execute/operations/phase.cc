@@ -24,11 +24,12 @@ RunCost cost_of(const Program& program, const Phase& phase, const RunShape& shap
   return sectors ? sectors->cost : run_cost(shape, program.threads_per_run(phase));
 }
 
-Run compile(const Program& program, const Phase& phase, const RunShape& shape) {
+Run compile(const Program& program, const Phase& phase, const RunShape& shape,
+            std::vector<Run::Stop>* stops) {
   const unsigned threads = program.threads_per_run(phase);
   const SectorPhase* sectors = program.sectors_of(phase.result);
   return sectors ? sector_run(program.charges, sectors->shape, shape, threads).run
-                 : Run(shape, threads);
+                 : Run(shape, threads, stops);
 }
 
 }  // namespace
@@ -42,18 +43,16 @@ CompiledPhase::CompiledPhase(Context& context, const Phase& phase, const RunShap
     : CompiledPhase(context, phase, shape, cost_of(context.program, phase, shape)) {}
 
 CompiledPhase::CompiledPhase(Context& context, const Phase& phase, const RunShape& shape,
-                             const RunCost& cost)
+                             const RunCost& cost, std::vector<Run::Stop> stops)
     : context_(context),
       phase_(phase),
-      run_(compile(context.program, phase, shape)),
+      run_(compile(context.program, phase, shape, is_guarded(context) ? &stops : nullptr)),
       flops_per_block_(flops_per_multiply_add(shape.element) * cost.multiply_adds),
       allowance_per_block_(
           allowance_for(cost.weighted_multiply_adds, cost.elements_moved + volume(shape.input))),
       input_elements_(volume(shape.input)),
       operands_(phase.steps.size()) {
-  if (context.auditing != Auditing::kNone) {
-    audit_ = std::make_unique<RunAudit>(shape, context.program.threads_per_run(phase));
-  }
+  if (is_guarded(context)) guard_ = std::make_unique<PhaseGuard>(context, phase, shape, stops);
   if (phase.block_modes.empty()) return;
   const std::vector<Value>& values = context.program.values;
   input_start_ = Projection(phase.block_modes, values[phase.input].modes);
@@ -65,7 +64,7 @@ CompiledPhase::CompiledPhase(Context& context, const Phase& phase, const RunShap
 
 Bytes CompiledPhase::heap_bytes() const {
   constexpr Bytes kPerOperand = sizeof(Part) + 2 * sizeof(Projection);
-  return sizeof(*this) + run_.table_bytes() + (audit_ ? audit_->table_bytes() : 0) +
+  return sizeof(*this) + run_.table_bytes() + (guard_ ? guard_->table_bytes() : 0) +
          operands_.size() * kPerOperand;
 }
 
@@ -215,7 +214,7 @@ void CompiledPhase::execute_and_gather() {
   for (std::uint64_t block = 0; block < blocks; ++block) {
     parts[block] = {result.data + block * bytes, magnitudes[block]};
   }
-  result.magnitude = unify(context_.values.element(), parts, elements);
+  result.magnitude = unify_sealed(context_, parts, elements);
 }
 
 // Peers expect the blocks' messages in order. So the output of a block that ends early waits in the
@@ -293,10 +292,10 @@ void CompiledPhase::execute_run(std::span<const Part> input, std::span<const Par
                                 std::span<Part> output, std::span<std::byte> workspace,
                                 Workers& workers, const std::function<void()>& before_writing,
                                 std::uint64_t block) const {
-  const bool audits = context_.auditing != Auditing::kNone;
-  const auto expected = audits ? audit_->expect(input, operands, workspace, workers) : std::nullopt;
+  if (guard_)
+    return guard_->execute(run_, input, operands, output, workspace, workers, before_writing,
+                           block);
   run_.execute(input, operands, output, workspace, workers, before_writing, block);
-  if (audits) settle_audit(context_.auditing, expected, audit_->sign(output), output);
 }
 
 void CompiledPhase::find_input(std::uint64_t block, BlockScratch& scratch) const {

@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "execute/accuracy/guarding.h"
 #include "execute/context.h"
 #include "execute/operations/block_threads.h"
 #include "plan/geometry.h"
@@ -29,7 +30,8 @@ class CompiledPhase {
 
  private:
   CompiledPhase(Context& context, const Phase& phase, const RunShape& shape);
-  CompiledPhase(Context& context, const Phase& phase, const RunShape& shape, const RunCost& cost);
+  CompiledPhase(Context& context, const Phase& phase, const RunShape& shape, const RunCost& cost,
+                std::vector<Run::Stop> stops = {});
 
   void execute_replicated();
   void execute_and_gather();
@@ -42,7 +44,7 @@ class CompiledPhase {
 
   void run_block(std::uint64_t block, BlockScratch& scratch, std::span<Part> output,
                  const std::function<void()>& before_writing = {}) const;
-  // Run::execute(), with its audit.
+  // Run::execute(), with its guards.
   void execute_run(std::span<const Part> input, std::span<const Part> operands,
                    std::span<Part> output, std::span<std::byte> workspace, Workers& workers,
                    const std::function<void()>& before_writing = {}, std::uint64_t block = 0) const;
@@ -55,7 +57,7 @@ class CompiledPhase {
   Context& context_;
   const Phase& phase_;
   Run run_;
-  std::unique_ptr<RunAudit> audit_;
+  std::unique_ptr<PhaseGuard> guard_;
   double flops_per_block_;
   Seconds allowance_per_block_;
   std::uint64_t input_elements_;  // Of one block.

@@ -220,7 +220,7 @@ std::string format_submission(const Submission& submission) {
                      {"atol", number("atol", submission.accuracy.atol)},
                      {"atol_exp2", submission.accuracy.atol_exp2},
                      {"verify", or_null(submission.accuracy.verify)},
-                     {"probe", submission.accuracy.probe},
+                     {"probe", or_null(submission.accuracy.probe)},
                      {"reuse_plan", submission.reuse_plan},
                      {"whole_tensors", submission.whole_tensors},
                      {"objective", plan.objective == Objective::kTime ? "time" : "flops"},

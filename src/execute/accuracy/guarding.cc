@@ -1,0 +1,205 @@
+#include "execute/accuracy/guarding.h"
+
+#include <cmath>
+#include <map>
+
+#include "tensor/dither.h"
+#include "tensor/guards/run_audit.h"
+#include "tensor/guards/trail.h"
+
+namespace harrow {
+namespace {
+
+bool audits(const Context& context) {
+  return context.auditing != Auditing::kNone;
+}
+
+Seal imbalance_of(const Context& context, const Part& part, std::uint64_t elements) {
+  return part.magnitude.seal - seal_of({part.data, context.values.bytes(elements)});
+}
+
+// Without negative numbers nothing can cancel, so there a doubt is a failure.
+void settle(const Context& context, AuditOutcome outcome, Magnitude& written) {
+  if (outcome == AuditOutcome::kPassed) return;
+  if (context.auditing == Auditing::kStrict &&
+      (outcome == AuditOutcome::kFailed || context.plan.checks.assurance == Assurance::kBounded)) {
+    throw Miscalculated("its arithmetic failed a checksum, so its processor may be faulty");
+  }
+  written.seal += Seal(1);
+}
+
+}  // namespace
+
+void seal_part(const Context& context, Part& part, std::uint64_t elements) {
+  if (audits(context)) part.magnitude.seal = seal_of({part.data, context.values.bytes(elements)});
+}
+
+Magnitude unify_sealed(const Context& context, std::span<const Part> parts,
+                       std::uint64_t elements) {
+  const std::span all(parts.front().data, context.values.bytes(elements * parts.size()));
+  const Seal before = audits(context) ? seal_of(all) : Seal();
+  Magnitude whole = unify(context.values.element(), parts, elements);
+  if (audits(context)) whole.seal += seal_of(all) - before;
+  return whole;
+}
+
+// Slices share much of their trails, so they count with random signs.
+Magnitude magnitude_to_collect(const Context& context, const Part& part, std::uint64_t elements,
+                               std::uint64_t chunks, std::uint64_t slice) {
+  Magnitude magnitude = part.magnitude;
+  magnitude.seal = audits(context) ? imbalance_of(context, part, elements) : Seal();
+  const double weight = Dither().at(slice).seed % 2 == 0 ? 1 : -1;
+  magnitude.trail *= weight / std::sqrt(context.plan.slices) / chunks;
+  return magnitude;
+}
+
+struct PhaseGuard::Guards {
+  RunShape shape;
+  Fold output{shape.element, shape.output, shape.output_part_modes, shape.output};
+  std::optional<RunAudit> audit;
+  std::optional<RunTrail> trail;
+};
+
+PhaseGuard::PhaseGuard(Context& context, const Phase& phase, const RunShape& shape,
+                       std::span<const Run::Stop> stops)
+    : context_(context), phase_(phase), guards_(new Guards{shape}) {
+  const unsigned threads = context.program.threads_per_run(phase);
+  if (audits(context) && !is_audited_by_repeating(phase, shape)) {
+    guards_->audit.emplace(guards_->shape, stops, threads);
+  }
+  if (context.leaves_trail) guards_->trail.emplace(guards_->shape, stops, threads);
+}
+
+PhaseGuard::~PhaseGuard() = default;
+
+Bytes PhaseGuard::table_bytes() const {
+  constexpr Bytes kPerStep = 256, kPerOutputElement = 16, kMostOfOutput = 6 * KiB;
+  const RunShape& shape = guards_->shape;
+  return sizeof(Guards) + kPerStep * (shape.steps.size() + 1) +
+         std::min(kPerOutputElement * volume(shape.output), kMostOfOutput) +
+         (guards_->audit ? guards_->audit->table_bytes() : 0);
+}
+
+// A block's share of the trails of the replicated values. A member's last block also takes their
+// imbalances, once it has used them.
+Magnitude PhaseGuard::inherited(std::uint64_t block) const {
+  const std::uint64_t blocks = volume(phase_.block_modes);
+  const bool is_last =
+      blocks == 1 || block + 1 == context_.block_map.owned(context_.rank, blocks).end;
+  Magnitude all;
+  const auto include = [&](ValueId id) {
+    const Value& value = context_.program.values[id];
+    if (value.blocked()) return;
+    const Part& part = context_.values.replicated(id);
+    all.trail += part.magnitude.trail / blocks;
+    if (is_last && audits(context_)) all.seal += imbalance_of(context_, part, volume(value.modes));
+  };
+  include(phase_.input);
+  for (const Absorb& step : phase_.steps) include(step.operand);
+  return all;
+}
+
+void PhaseGuard::execute(const Run& run, std::span<const Part> input,
+                         std::span<const Part> operands, std::span<Part> output,
+                         std::span<std::byte> workspace, Workers& workers,
+                         const std::function<void()>& before_writing, std::uint64_t block) const {
+  const Guards& guards = *guards_;
+  AuditOutcome outcome = AuditOutcome::kPassed;
+  std::optional<RunAudit::Execution> audit;
+  std::optional<Seal> of_first_time;
+  if (guards.audit && guards.audit->fits(workspace.size())) {
+    audit.emplace(*guards.audit, input, operands, workspace, workers);
+  } else if (audits(context_) && !guards.audit) {
+    run.execute(input, operands, output, workspace, workers);
+    of_first_time = guards.output.sign(output, workers).second;
+  }
+  std::optional<RunTrail::Execution> trail;
+  if (guards.trail) {
+    const std::uint64_t place = Dither().at(phase_.result).at(block).seed;
+    trail.emplace(*guards.trail, input, operands, workers, place);
+  }
+  const auto at_stop = [&](std::size_t stop, Part& tensor) {
+    const Signature signature = audit ? audit->stop_at(tensor) : Signature();
+    if (trail) trail->stop_at(stop, tensor, signature);
+  };
+  run.execute(input, operands, output, workspace, workers, before_writing, block,
+              std::cref(at_stop));
+
+  const auto [signature, seal] = guards.output.sign(output, workers);
+  if (audit) outcome = audit->finish(signature);
+  if (of_first_time && *of_first_time != seal) outcome = AuditOutcome::kFailed;
+  double marks = trail ? trail->finish(output, signature) : 0;
+  marks /= std::sqrt(volume(phase_.block_modes));
+
+  Magnitude passed_on = inherited(block);
+  if (context_.program.values[phase_.input].blocked()) {
+    for (const Part& part : input) {
+      marks += part.magnitude.trail;
+      passed_on.seal += part.magnitude.seal;
+    }
+    if (audit) passed_on.seal = passed_on.seal - audit->seal_of_input;
+  }
+  settle(context_, outcome, passed_on);
+  const Seal share = (passed_on.seal + seal).shared_among(output.size());
+  for (Part& part : output) {
+    part.magnitude.seal = share;
+    part.magnitude.trail = (passed_on.trail + marks) / output.size();
+  }
+}
+
+struct ProductGuard::Guards {
+  ProductShape shape;
+  ProductAudit audit{shape};
+  std::map<std::uint64_t, std::pair<Signature, Seal>> unfinished;  // By block, as last written.
+};
+
+ProductGuard::ProductGuard(Context& context, const MultiplyGeometry& geometry)
+    : context_(context), geometry_(geometry) {
+  ProductShape shape = geometry.product();
+  shape.element = context.values.element();
+  guards_ = std::make_unique<Guards>(Guards{shape});
+}
+
+ProductGuard::~ProductGuard() = default;
+
+// Every block of an operand is in as many products, so their imbalances still cancel.
+void ProductGuard::add(const Part& left, const Part& right, Part& sum, std::uint64_t block,
+                       std::uint64_t turn) {
+  auto& [shape, audit, unfinished] = *guards_;
+  Workers& workers = context_.workers;
+  const bool is_last = turn + 1 == geometry_.terms();
+  std::pair<Signature, Seal> before, after;
+  if (const auto known = unfinished.extract(block)) {
+    before = known.mapped();
+  } else if (audits(context_)) {
+    before = audit.sign_sum(sum, workers);
+  }
+  add_product(shape, left, right, sum, workers);
+  if (audits(context_) || is_last) after = audit.sign_sum(sum, workers);
+
+  Magnitude& total = sum.magnitude;
+  if (audits(context_)) {
+    const auto [added, of_factors] = audit.sign_product(left, right, workers);
+    total.seal += left.magnitude.seal + right.magnitude.seal - of_factors;
+    total.seal += after.second - before.second;
+    if (!agree(before.first + added, after.first)) {
+      // The terms are that much larger if all the weight lies on one of them.
+      const Signature more{0, added.slack * std::sqrt(shape.batch * shape.inner), added.exp2};
+      const bool is_explained = agree(before.first + added + more, after.first);
+      settle(context_, is_explained ? AuditOutcome::kDoubtful : AuditOutcome::kFailed, total);
+    }
+    if (!is_last) unfinished[block] = after;
+  }
+  if (!context_.leaves_trail) return;
+  total.trail += (left.magnitude.trail * geometry_.blocks(Side::kLeft) +
+                  right.magnitude.trail * geometry_.blocks(Side::kRight)) /
+                 geometry_.block_products();
+  if (!is_last) return;
+  const std::uint64_t elements = shape.batch * shape.rows * shape.columns;
+  const std::uint64_t place = Dither().at(geometry_.value(Side::kLeft)).at(~block).seed;
+  total.trail += mark_of(total, elements, after.first, place) /
+                 std::sqrt(geometry_.block_products() / static_cast<double>(geometry_.terms()));
+  if (is_single(shape.element)) add_probe_floor(shape.element, {&sum, 1}, elements, workers);
+}
+
+}  // namespace harrow

@@ -1,0 +1,65 @@
+// Applies tensor/guards/ to the operations of a run: audits and seals if it is audited, and a trail
+// if it is a probe or a probed answer. Everything here does nothing in other runs.
+#pragma once
+
+#include "execute/context.h"
+#include "plan/multiply_geometry.h"
+
+namespace harrow {
+
+inline bool is_guarded(const Context& context) {
+  return context.auditing != Auditing::kNone || context.leaves_trail;
+}
+
+// For a part that has just been loaded.
+void seal_part(const Context& context, Part& part, std::uint64_t elements);
+
+// unify(), for the parts of one stretch of memory, which then has one seal.
+Magnitude unify_sealed(const Context& context, std::span<const Part> parts, std::uint64_t elements);
+
+// The magnitude with which each of so many chunks of a slice's result joins the sum. Its seal is
+// the imbalance.
+Magnitude magnitude_to_collect(const Context& context, const Part& part, std::uint64_t elements,
+                               std::uint64_t chunks, std::uint64_t slice);
+
+class PhaseGuard {
+ public:
+  PhaseGuard(Context& context, const Phase& phase, const RunShape& shape,
+             std::span<const Run::Stop> stops);
+  ~PhaseGuard();
+
+  // In place of run.execute().
+  void execute(const Run& run, std::span<const Part> input, std::span<const Part> operands,
+               std::span<Part> output, std::span<std::byte> workspace, Workers& workers,
+               const std::function<void()>& before_writing, std::uint64_t block) const;
+
+  Bytes table_bytes() const;
+
+ private:
+  struct Guards;
+
+  Magnitude inherited(std::uint64_t block) const;
+
+  Context& context_;
+  const Phase& phase_;
+  std::unique_ptr<Guards> guards_;
+};
+
+// For one stage of a Multiply.
+class ProductGuard {
+ public:
+  ProductGuard(Context& context, const MultiplyGeometry& geometry);
+  ~ProductGuard();
+
+  // In place of add_product().
+  void add(const Part& left, const Part& right, Part& sum, std::uint64_t block, std::uint64_t turn);
+
+ private:
+  struct Guards;
+
+  Context& context_;
+  const MultiplyGeometry& geometry_;
+  std::unique_ptr<Guards> guards_;
+};
+
+}  // namespace harrow
