@@ -581,7 +581,7 @@ components:
       description: The value is the mantissa, which has a route of its own, times 2^exp2.
       type: object
       required: [shape, dtype, environments, exp2, error_estimate, log2_error, assurance, inexact, inexact_cause, inexact_reason,
-                 problems, bytes, sha256, number, stats]
+                 problems, samples, bytes, sha256, number, stats]
       properties:
         shape: {type: array, items: {type: integer}}
         dtype: {enum: [float64, complex128], description: Real if no value in the network has an imaginary part.}
@@ -604,6 +604,14 @@ components:
             error_of_inexact: {type: [number, "null"], description: "The worst of those, relative to itself. Null if it is infinite."}
             log2_error_of_inexact: {type: [number, "null"], description: Their largest absolute error.}
             error_of_others: {type: [number, "null"], description: The worst relative error of the problems that pass.}
+        samples:
+          type: [object, "null"]
+          description: Null unless the network has a `sample_index`. The result's route then gives a record for each sample (formats/samples.md), `shape` begins with their number, and the errors here are the worst.
+          required: [shape, axes, inexact]
+          properties:
+            shape: {type: array, items: {type: integer}, description: Samples are numbered row-major over these sizes.}
+            axes: {type: array, items: {type: integer}, description: "Their places in the network's output. If that lacks the `sample_index`, the first size has none."}
+            inexact: {type: integer, description: How many are inexact.}
         bytes: {type: integer, description: Of the mantissa.}
         number: {type: [array, "null"], items: {type: number}, description: "If the shape is empty, the mantissa's real and imaginary parts."}
         sha256: {$ref: "#/components/schemas/Sha256"}

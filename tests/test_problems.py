@@ -31,11 +31,26 @@ def where(request):
     return {"client": request.getfixturevalue("client")} if request.param == "cluster" else {}
 
 
-@pytest.mark.parametrize(
-    "sign, options", [(1, {}), (1j, {}), (1, {"sliced_indices": ["T"]}), (-1, {"verify": False})]
-)
-def test_only_the_temperatures_that_underflow_raise(where, sign, options):
+SWEEPS = [(1, {}), (1j, {}), (1, {"sliced_indices": ["T"]}), (-1, {"verify": False})]
+
+
+@pytest.mark.parametrize("sign, options", SWEEPS)
+def test_each_temperature_has_its_own_exponent(where, sign, options):
     z = pickle.loads(pickle.dumps(harrow.contract(*rings(2000, sign), **where, **options)))
+    due = log_z(2000)
+    logs = [z.log(), np.log(z), [one.log() for one in z], z[::-1].log()[::-1], (z * z).log() / 2]
+    for log in [*logs, (2 * z.T / 2).log(), -(1 / z).log(), (z**2).log() / 2, abs(-z).log()]:
+        assert np.real(log) == pytest.approx(due, abs=1e-9)
+    assert z[{"T": 3}].error_estimate <= 1e-10 and np.allclose((z / z.conj()).real.value, 1)
+    assert z.sum().log().real == pytest.approx(due[0], abs=1e-9) and "inexact" not in str(z)
+    with pytest.raises(harrow.Inexact, match="share its exponent"):
+        _ = z.mantissa
+
+
+@pytest.mark.parametrize("sign, options", SWEEPS)
+def test_on_one_exponent_only_the_temperatures_that_underflow_raise(where, sign, options):
+    whole = as_network(*rings(2000, sign))
+    z = pickle.loads(pickle.dumps(harrow.contract(whole, **where, **options)))
     for good in (0, 2):
         assert z[good].log().real == pytest.approx(log_z(2000)[good], abs=1e-9)
         assert z[{"T": good}].error_estimate <= 1e-10
@@ -60,10 +75,12 @@ def test_a_sweep_within_range_passes_until_a_power_spreads_it():
 def test_a_loss_in_joining_the_slices_is_noticed(sign):
     spread = sign * np.array([1, 1e-130])
     labels = ["a", "a", "b", "b"]
-    found = harrow.contract([spread] * 4, labels, "ab", sliced_indices=["a"])
+    found = harrow.contract(as_network([spread] * 4, labels, "ab"), sliced_indices=["a"])
     assert found[1, 0].value == pytest.approx(1e-260, rel=1e-14, abs=0)
     with pytest.raises(harrow.Inexact):
         found[1, 1]
+    apart = harrow.contract([spread] * 4, labels, "ab", sliced_indices=["a"])
+    assert apart[1, 1].log10() == pytest.approx(-520)
 
 
 def test_the_command_names_the_inexact_problems(tmp_path):

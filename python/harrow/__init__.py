@@ -9,7 +9,7 @@ from .circuits import amplitude, amplitude_network, amplitudes, amplitudes_netwo
 from .client import Client, connect
 from .cluster import LocalCluster
 from .completion import as_completed
-from .embedded import Plan, contract, plan
+from .embedded import Plan, contract, contract_many, plan
 from .equation import einsum
 from .errors import HarrowError, Inexact, JobFailed, NotFound, Refused, Unauthorized, Unavailable
 from .job import Job
@@ -20,6 +20,7 @@ from .observables.gradients import energy_and_gradient
 from .optimizer import Optimizer
 from .records import GangStatus, IssuedToken, JobPlan, JobStatus, Node, Quota, Token
 from .result import Result, Stats
+from .sample_results import Results
 
 __all__ = [
     "Client",
@@ -40,6 +41,7 @@ __all__ = [
     "Quota",
     "Refused",
     "Result",
+    "Results",
     "Stats",
     "Token",
     "Unauthorized",
@@ -51,6 +53,7 @@ __all__ = [
     "as_completed",
     "connect",
     "contract",
+    "contract_many",
     "correlations",
     "einsum",
     "energy_and_gradient",

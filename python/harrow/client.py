@@ -26,6 +26,7 @@ from .options import SUBMIT_OPTIONS, check_keywords, engine_options
 from .parts import name_of_part
 from .planning_notice import planning_notice
 from .records import IssuedToken, JobStatus, Node, Quota, State, Token, from_json
+from .samples import as_samples, count_samples, sweep_as_samples
 from .transport import PerProcess
 
 DEFAULT_PORT = 7411
@@ -124,6 +125,8 @@ class Client:
         if 0 in network.shape:
             raise Refused(f"a result of shape {network.shape} is empty, so there is no job to run")
         options = engine_options(network.structure, optimize, options, len(network.factors))
+        if network is not arrays:
+            network = sweep_as_samples(network, options)
         if options.get("tolerance") == float("inf"):
             options["tolerance"] = 1e308  # JSON has no infinity.
         if not self._pinned and time.monotonic() - self._nodes_listed_at > NODE_LIST_SECONDS:
@@ -139,6 +142,26 @@ class Client:
                 print("\nThe job may yet be accepted: see client.jobs().", file=sys.stderr)
                 raise
         return Job(self._connection, job["id"], job["name"], network.structure)
+
+    def submit_many(
+        self,
+        arrays: Any,
+        inputs: Iterable[Labels] | None = None,
+        output: Labels | None = None,
+        *,
+        optimize: Any = None,
+        **options: Any,
+    ) -> Job:
+        """One job for many networks of one structure, whose `result()` is a Results.
+
+        An array with one more axis than it has labels has the samples on its first axis. Any other
+        is shared by all samples. The rest is as for `submit`, and speaks of one sample.
+        """
+        check_keywords("submit_many", options, SUBMIT_OPTIONS | {"idempotency_key"})
+        network = as_samples(arrays, inputs, output, optimize)
+        if count_samples(network) == 0:
+            raise Refused("there are no samples, so there is no job to run")
+        return self.submit(network, optimize=optimize, **options)
 
     def job(self, id_or_name: str, *, owner: str | None = None) -> Job:
         """Picks up a job that was submitted earlier, from anywhere. Raises NotFound.

@@ -5,6 +5,7 @@ child ends with its parent and removes its own scratch files.
 """
 
 import bisect
+import contextlib
 import json
 import os
 from collections.abc import Hashable, Iterable, Mapping, Sequence
@@ -17,10 +18,13 @@ import numpy as np
 from . import command
 from .client import Client
 from .environments import read_environments
-from .network import Labels, as_network, as_structure, is_from_quimb
+from .errors import Refused
+from .network import Labels, Network, as_network, as_structure, is_from_quimb
 from .options import PLAN_OPTIONS, check_job_keywords, check_keywords, engine_options
 from .records import from_json
 from .result import Result, Stats, checked_result
+from .sample_results import Results, no_results, read_samples
+from .samples import as_samples, count_samples, problems_as_samples, sweep_as_samples
 from .symmetry.paths import path_without_signs
 
 
@@ -98,17 +102,66 @@ def contract(
     if 0 in network.shape:
         empty = np.empty(network.shape, np.result_type(float, *(a.dtype for a in network.arrays)))
         return Result(empty, 0, 0.0, Stats(), "bounded", labels=labels)
+    if network is arrays:
+        return _run(network, optimize, client, progress, options)
+    network = sweep_as_samples(network, options)
+    result: Result = _run(network, optimize, client, progress, options)
+    problems = result._problems
+    if problems and problems.want_own_exponents and (apart := problems_as_samples(network)):
+        if key := options.get("idempotency_key"):
+            options["idempotency_key"] = f"{key}/apart"
+        with contextlib.suppress(Refused):  # It may fit only in a form that samples do not have.
+            result = _run(apart, optimize, client, progress, options)
+    return result
+
+
+def contract_many(
+    arrays: Any,
+    inputs: Iterable[Labels] | None = None,
+    output: Labels | None = None,
+    *,
+    optimize: Any = None,
+    client: Client | None = None,
+    progress: bool | None = None,
+    **options: Any,
+) -> Results:
+    """Contracts many networks of one structure as one job, with one plan.
+
+    An array with one more axis than it has labels has the samples on its first axis. Any other is
+    shared by all samples. The rest is as for `contract`, and speaks of one sample. `results[i]` has
+    its own exponent and error, and raises Inexact for that sample alone.
+    """
+    check_job_keywords("contract_many", options | {"client": client})
+    network = as_samples(arrays, inputs, output, optimize)
+    if count_samples(network) == 0:
+        return no_results(network.shape)
+    if 0 in network.shape:
+        raise Refused(f"a result of shape {network.shape} is empty, so there is no job to run")
+    results: Results = _run(network, optimize, client, progress, options)
+    return results
+
+
+def _run(
+    network: Network,
+    optimize: Any,
+    client: Client | None,
+    progress: bool | None,
+    options: dict[str, Any],
+) -> Any:
     if client is not None:
         return client.submit(network, optimize=optimize, **options).result(progress=progress)
 
     options = engine_options(network.structure, optimize, options, len(network.factors))
     with TemporaryFile() as source, TemporaryFile() as target:
         network.write(source)
+        if network.structure.sample_index:
+            summary = _report("run", source, "--out-samples", target, options=options)
+            return read_samples(summary, target.read(), network.structure)
         if options.get("environments"):
             summary = _report("run", source, "--out-environments", target, options=options)
             return read_environments(summary, target.read(), network.structure)
         summary = _report("run", source, "--out-mantissa", target, options=options)
-        return checked_result(summary, np.load(target), labels)
+        return checked_result(summary, np.load(target), network.structure.output)
 
 
 def plan(

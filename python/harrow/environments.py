@@ -20,19 +20,22 @@ def read_environments(
 ) -> Result:
     """`structure` has the user's labels, if they are known. Raises Inexact."""
     value, *environments = _outputs(summary, content)
-    if structure is not None:
-        # Any further ones are of fermions' signs, or of scalars for a quimb network's exponent.
-        environments = [
-            _as_given(one, axes, structure.sizes)
-            for one, axes in zip(environments, structure.given, strict=False)
-        ]
+    given = as_given(environments, structure)
     result = dataclasses.replace(
-        value, stats=Stats(summary["stats"]), labels=(), environments=tuple(environments)
+        value, stats=Stats(summary["stats"]), labels=(), environments=given
     )
     return unless_inexact(summary, result)
 
 
-def _as_given(environment: Result, axes: Labels, sizes: Mapping[Hashable, int]) -> Result:
+def as_given(environments: list[Result], structure: Structure | None) -> tuple[Result, ...]:
+    if structure is None:
+        return tuple(environments)
+    # Any further ones are of fermions' signs, or of scalars for a quimb network's exponent.
+    pairs = zip(environments, structure.given, strict=False)
+    return tuple(_with_labels(one, axes, structure.sizes) for one, axes in pairs)
+
+
+def _with_labels(environment: Result, axes: Labels, sizes: Mapping[Hashable, int]) -> Result:
     """With its tensor's labels. The engine took an axis of size 0 for one of size 1."""
     return dataclasses.replace(
         environment,

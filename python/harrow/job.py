@@ -18,7 +18,8 @@ from .network import Structure
 from .parts import awaiting_parts
 from .progress import ProgressBar, describe
 from .records import JobStatus
-from .result import Result, checked_result
+from .result import checked_result
+from .sample_results import read_samples
 
 # How long one node is left to wait for a job's end. Short, so that a paused one is soon noticed.
 POLL_SECONDS = 4
@@ -58,8 +59,8 @@ class Job:
         """Waits until the job has ended, in whatever way. Otherwise like `result`."""
         return JobStatus.from_json(self._wait(timeout, progress))
 
-    def result(self, timeout: float | None = None, *, progress: bool | None = None) -> Result:
-        """Waits for the result. Ctrl-C leaves the job running.
+    def result(self, timeout: float | None = None, *, progress: bool | None = None) -> Any:
+        """Waits for the Result, or the Results of `submit_many`. Ctrl-C leaves the job running.
 
         `progress` says whether to show a bar; by default there is one in a terminal or a notebook.
 
@@ -74,6 +75,8 @@ class Job:
         content = self._download(summary, deadline)
         with contextlib.suppress(HarrowError, TimeoutError):  # Then `harrow down` merely keeps it.
             self._read(0, fetched="true")
+        if summary.get("samples"):
+            return read_samples(summary, content, self._structure)
         if summary["environments"]:
             return read_environments(summary, content, self._structure)
         mantissa = np.frombuffer(content, element_type(summary)).reshape(summary["shape"])

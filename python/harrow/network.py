@@ -49,6 +49,8 @@ class Structure:
         self.names = _distinct_names([*counts, *self.output])
         #: Open indices whose values belong to one problem, on however many tensors they lie.
         self.joint: Labels = ()
+        #: Empty, or else the one index whose values are contracted as separate samples.
+        self.sample_index: Labels = ()
 
     def to_json(self, extra_scalars: int = 0) -> bytes:
         names = self.names
@@ -64,6 +66,8 @@ class Structure:
         }
         if self.joint:
             structure["joint"] = [names[label] for label in self.joint]
+        for label in self.sample_index:
+            structure["sample_index"] = names[label]
         return json.dumps(structure, separators=(",", ":")).encode()
 
 

@@ -11,6 +11,72 @@ from numpy.typing import NDArray
 # Relative to the largest entry. One below either cannot be told from zero: an estimate is usually
 # 1,024 times the noise.
 _LEAST_NOISE, _NOISE_PER_ESTIMATE = 2.0**-48, 2.0**-7
+_LOG2_ERROR_OF_ZEROS = math.log2(1e-10)  # Likewise: the default tolerance.
+_LOG2_FAINT = -900  # A problem whose very error is so far below the largest is out of its range.
+_LONGEST_SHIFT = 4096  # No float survives it.
+
+
+@dataclass(frozen=True)
+class OwnExponents:
+    """Problems that were contracted apart. The arrays have the result's shape."""
+
+    mantissa: NDArray[Any]
+    exp2: NDArray[np.int64]
+    log2_errors: NDArray[np.float64]  # Absolute.
+    inexact: NDArray[np.bool_]
+    count: int
+    cause: str = ""
+    reason: str = ""
+
+    def taken(self, select: Callable[[NDArray[Any]], Any]) -> "OwnExponents":
+        arrays = self.mantissa, self.exp2, self.log2_errors, self.inexact
+        mantissa, exp2, log2_errors, inexact = (np.asarray(select(one)) for one in arrays)
+        return replace(self, mantissa=mantissa, exp2=exp2, log2_errors=log2_errors, inexact=inexact)
+
+    def value(self) -> NDArray[Any]:
+        entries, lost = self._over(0)
+        if lost.any():
+            raise OverflowError("some values are beyond the range of a float; use `log()`")
+        return entries
+
+    def on_one_exponent(self) -> tuple[NDArray[Any], int, "Problems"]:
+        """The problems that this loses count as inexact, until they are taken out."""
+        with np.errstate(divide="ignore", invalid="ignore", over="ignore"):
+            log2_sizes = np.log2(np.abs(self.mantissa)) + self.exp2
+            errors = np.exp2(self.log2_errors - log2_sizes)
+        log2_largest = np.max(log2_sizes, initial=-math.inf)
+        exp2 = int(log2_largest) if math.isfinite(log2_largest) else 0
+        entries, lost = self._over(exp2)
+        if lost.any() and not self.inexact.any():
+            return entries, exp2, replace(underflowed(lost), own=self)
+        is_zero = (errors >= 1 / 4) & is_noise(entries, 0)
+        problems = Problems(
+            np.asarray(self.inexact | lost),
+            self.log2_errors,
+            self.count,
+            float(np.max(errors, initial=0, where=self.inexact)),
+            self.cause,
+            self.reason,
+            are_zeros=self.cause == "cancellation"
+            and not (lost.any() or self.inexact.all())
+            and bool(np.all(is_zero, where=self.inexact))
+            and np.max(self.log2_errors, initial=-math.inf) < log2_largest + _LOG2_ERROR_OF_ZEROS,
+            own=self if lost.any() else None,
+        )
+        return entries, exp2, problems
+
+    def _over(self, exp2: int) -> tuple[NDArray[Any], NDArray[np.bool_]]:
+        """The entries over `2**exp2`, and which of them lose more than their errors by that."""
+        shifts = np.clip(self.exp2 - exp2, -_LONGEST_SHIFT, _LONGEST_SHIFT).astype(np.intc)
+        entries = np.array(self.mantissa, order="C")
+        with np.errstate(over="ignore", under="ignore"):
+            entries.real = np.ldexp(entries.real, shifts)
+            if np.iscomplexobj(entries):
+                entries.imag = np.ldexp(entries.imag, shifts)
+            sizes = np.abs(entries)
+        is_faint = (sizes < np.finfo(float).tiny) & (self.mantissa != 0)
+        matters = self.log2_errors - exp2 < np.finfo(float).minexp
+        return entries, np.asarray(np.isinf(sizes) | (is_faint & matters))
 
 
 @dataclass(frozen=True)
@@ -25,6 +91,8 @@ class Problems:
     reason: str
     # The inexact ones cancel to nothing, and may be had along with the others.
     are_zeros: bool = False
+    want_own_exponents: bool = False  # Contracting them apart may cure the inexact ones.
+    own: OwnExponents | None = None  # If some are too far apart to share the result's exponent.
 
     def taken(self, select: Callable[[NDArray[Any]], Any]) -> "Problems":
         """For the entries that `select` takes from an array."""
@@ -90,4 +158,6 @@ def read_problems(summary: dict[str, Any], mantissa: NDArray[Any]) -> Problems |
         summary["inexact_cause"],
         summary["inexact_reason"],
         are_zeros,
+        summary["inexact_cause"] == "underflow"
+        or error("log2_error_of_inexact") - summary["exp2"] < _LOG2_FAINT,
     )

@@ -14,11 +14,11 @@ import numpy as np
 from . import scaled
 from .errors import Inexact
 from .network import has_masked_entries
-from .problems import Problems, is_noise, read_problems, underflowed
+from .problems import OwnExponents, Problems, is_noise, read_problems, underflowed
 from .scaled import Scaled
 
 _WIDE_DECIMALS = decimal.Context(prec=20, Emax=decimal.MAX_EMAX, Emin=decimal.MIN_EMIN)
-_ASSURANCES_WEAKEST_FIRST = ("unchecked", "measured", "bounded")
+ASSURANCES_WEAKEST_FIRST = ("unchecked", "measured", "bounded")
 _DEFAULT_FORMAT = ".6g"
 # Relative to its entry. However poor a result is, printing it hides no more than this.
 _LARGEST_HIDDEN_PART = 1e-10
@@ -114,8 +114,9 @@ class Result:
 
     def log(self) -> Any:
         """The complex natural logarithm of each entry, however large or small."""
+        mantissa, exp2 = self._digits()
         with np.errstate(divide="ignore"):
-            return np.log(self._digits() + 0j) + self.exp2 * math.log(2)
+            return np.log(mantissa + 0j) + exp2 * math.log(2)
 
     def log10(self) -> Any:
         """The decimal logarithm of each entry's magnitude."""
@@ -214,7 +215,7 @@ class Result:
         taken = self._taken(lambda entries: entries[index], None)
         taken = replace(taken, labels=_labels_left(self.labels, index))
         taken._digits()
-        return taken
+        return taken._guarded()
 
     def __len__(self) -> int:
         return len(self.mantissa)
@@ -246,7 +247,8 @@ class Result:
         """Arithmetic and logarithms work at any scale. numpy's other functions get `.value`."""
         if method == "__call__" and not options:
             if ufunc in _LOGARITHMS:
-                return ufunc(self._digits()) + self.exp2 * ufunc(2)
+                mantissa, exp2 = self._digits()
+                return ufunc(mantissa) + exp2 * ufunc(2)
             if ufunc in _OPERATORS_BY_UFUNC:
                 operands = list(map(_as_result, inputs))
                 if any(operand is None for operand in operands):
@@ -364,6 +366,8 @@ class Result:
 
     def _taken(self, select: Selection, labels: tuple[Hashable, ...] | None) -> "Result":
         """The selected entries with their own error, whether or not they are inexact."""
+        if self._problems and self._problems.own:
+            return of_problems(self._problems.own.taken(select), self.assurance, labels)
         taken = self._with_entries(select(self.mantissa), labels)
         if self._problems is None:
             return taken
@@ -381,16 +385,18 @@ class Result:
     def _is_noise(self) -> np.ndarray:
         return is_noise(self.mantissa, self.error_estimate)
 
-    def _digits(self) -> np.ndarray:
-        """The mantissa, provided that every problem has kept its digits."""
+    def _digits(self) -> tuple[np.ndarray, Any]:
+        """The mantissa and its exponents, provided that every problem has kept its digits."""
+        if self._problems and (own := self._problems.own) and not own.inexact.any():
+            return own.mantissa, own.exp2
         if self._problems and self._problems.inexact.any():
             raise self._alarm()
-        return self.mantissa
+        return self.mantissa, self.exp2
 
     def _alarm(self) -> Inexact:
         """For its inexact problems. The result that it carries gives out all its numbers."""
         assert self._problems
-        accepted = replace(self._problems, inexact=np.broadcast_to(False, self.shape))
+        accepted = replace(self._problems, inexact=np.broadcast_to(False, self.shape), own=None)
         return Inexact(replace(self, _problems=accepted), accepted.cause, accepted.reason)
 
     def _guarded(self) -> "Result":
@@ -440,20 +446,17 @@ class Result:
                 )
             else:
                 other = other.transpose(*self.labels)
-        value = operation(self._scaled(), other._scaled())
         weakest = weakest_assurance([self.assurance, other.assurance])
         labels = _MovedLabels(labels) if any_moved else labels
+        if any(one._problems and one._problems.own for one in (self, other)):
+            return _entry_by_entry(lambda a, b: a._combine(b, operation), [self, other], labels)
+        value = operation(self._scaled(), other._scaled())
         result = _derived(value, weakest, labels if len(labels) == value.mantissa.ndim else None)
         return _judged(result, self, other, is_product=is_product)
 
     def _text(self, spec: str, prefix: str = "") -> str:
-        return np.array2string(
-            self.mantissa,
-            formatter={"all": lambda entry: self._format_entry(complex(entry), spec)},
-            separator=", ",
-            prefix=prefix,
-            threshold=16,
-            edgeitems=2,
+        return _array_text(
+            self.mantissa, lambda one: self._format_entry(complex(one), spec), prefix
         )
 
     def _format_entry(self, entry: complex, spec: str) -> str:
@@ -503,9 +506,95 @@ class _PartlyInexact(Result):
     def _taken(self, select: Selection, labels: tuple[Hashable, ...] | None) -> Result:
         return self._whole._taken(select, labels)
 
+    def _mapped(self, operation: Callable[[Result], Result]) -> Result:
+        self._digits()
+        return _entry_by_entry(operation, [self], self.labels)
+
+    @property
+    def real(self) -> Result:
+        return self._mapped(operator.attrgetter("real"))
+
+    @property
+    def imag(self) -> Result:
+        return self._mapped(operator.attrgetter("imag"))
+
+    def conj(self) -> Result:
+        return self._mapped(Result.conj)
+
+    conjugate = conj
+
+    def __neg__(self) -> Result:
+        return self._mapped(operator.neg)
+
+    def __abs__(self) -> Result:
+        return self._mapped(abs)
+
+    def __pow__(self, exponent: float) -> Result:
+        return self._mapped(lambda entry: entry**exponent)
+
+    def sum(self, axis: Any = None, out: None = None, **options: Any) -> Any:
+        """Entries that are too small for the largest one's exponent are lost in its error too."""
+        self._digits()
+        if axis is not None and np.size(axis) < self.ndim:
+            raise self._alarm()
+        return replace(self._whole, _problems=None).sum(axis, out, **options)
+
     def _text(self, spec: str, prefix: str = "") -> str:
+        if own := self._problems.own:
+
+            def text(place: Any) -> str:
+                entry = self._taken(lambda entries: entries.flat[place], None)
+                return "inexact" if own.inexact.flat[place] else entry._text(spec)
+
+            places = np.arange(self.size).reshape(self.shape)
+            return _array_text(places, text, prefix)
         entries = np.where(self._problems.inexact, np.nan, self._whole.mantissa)
         return replace(self._whole, mantissa=entries)._text(spec, prefix).replace("NaN", "inexact")
+
+
+def _array_text(entries: np.ndarray, text: Callable[[Any], str], prefix: str) -> str:
+    return np.array2string(
+        entries, formatter={"all": text}, separator=", ", prefix=prefix, threshold=16, edgeitems=2
+    )
+
+
+def of_problems(own: OwnExponents, assurance: str, labels: tuple[Hashable, ...] | None) -> Result:
+    """It is yet to be guarded."""
+    mantissa, exp2, problems = own.on_one_exponent()
+    log2_error = float(own.log2_errors.max(initial=-math.inf))
+    with np.errstate(over="ignore", divide="ignore", invalid="ignore"):
+        estimate = float(np.exp2(log2_error - exp2 - np.log2(scaled.largest(mantissa))))
+    return Result(
+        mantissa,
+        exp2,
+        0.0 if log2_error == -math.inf else estimate,
+        Stats(),
+        assurance,
+        labels=labels,
+        _log2_error=log2_error if math.isfinite(log2_error) else None,
+        _problems=problems,
+    )
+
+
+def _entry_by_entry(
+    operation: Callable[..., Result], operands: list[Result], labels: tuple[Hashable, ...] | None
+) -> Result:
+    """For operands whose entries are too far apart to share an exponent."""
+
+    def entry(result: Result, place: int) -> Result:
+        return result[np.unravel_index(place, result.shape)]
+
+    places = np.broadcast(*(np.arange(one.size).reshape(one.shape) for one in operands))
+    outcomes = [operation(*map(entry, operands, own))._scaled() for own in places]
+    mantissa, exp2, errors = (
+        np.reshape([getattr(one, part) for one in outcomes], places.shape)
+        for part in ("mantissa", "exp2", "error")
+    )
+    with np.errstate(divide="ignore"):
+        log2_errors = np.log2(errors) + exp2
+    own = OwnExponents(mantissa, exp2, log2_errors, np.zeros(places.shape, bool), places.size)
+    weakest = weakest_assurance(one.assurance for one in operands)
+    return of_problems(own, weakest, labels if len(labels or ()) == places.nd else None)._guarded()
 
 
 def _judged(outcome: Result, *operands: Result, is_product: bool = False) -> Result:
@@ -524,7 +613,7 @@ def _judged(outcome: Result, *operands: Result, is_product: bool = False) -> Res
 
 
 def weakest_assurance(assurances: Iterable[str]) -> str:
-    return min(assurances, key=_ASSURANCES_WEAKEST_FIRST.index)
+    return min(assurances, key=ASSURANCES_WEAKEST_FIRST.index)
 
 
 def _derived(value: Scaled, assurance: str, labels: tuple[Hashable, ...] | None) -> Result:

@@ -8,6 +8,8 @@
 
 #include "base/error.h"
 #include "base/file_chunks.h"
+#include "execute/accuracy/wording.h"
+#include "execute/samples/records.h"
 
 namespace harrow {
 namespace {
@@ -133,18 +135,86 @@ void print_text(const json& summary, const std::vector<Complex>& elements) {
              summary.at("assurance").get<std::string>());
 }
 
+ExitCode exit_code_of(const json& summary) {
+  if (!summary.at("inexact").get<bool>()) return ExitCode::kSuccess;
+  print_failure(summary.at("inexact_reason").get<std::string>());
+  return ExitCode::kInexact;
+}
+
+// See docs/formats/samples.md. Environments are left out of the .npy file and of the text.
+void report_samples(const json& summary, const File& records, const ResultOutput& output) {
+  const Shape shape = summary.at("shape");
+  const std::uint64_t samples = shape.front(), each = count_elements(summary) / samples;
+  std::uint64_t table_words = 0;
+  records.read(records.size() - sizeof table_words,
+               std::as_writable_bytes(std::span(&table_words, 1)));
+  const Bytes stride = (records.size() - (table_words + 1) * sizeof table_words) / samples;
+  const Bytes element = is_real(summary) ? sizeof(double) : sizeof(Complex);
+  constexpr Bytes kHeads = sizeof(RecordHead) + sizeof(OutputHead);
+
+  for (const Path& path : {output.value_file, output.mantissa_file}) {
+    if (path.empty()) continue;
+    const std::string type = fmt::format(
+        "[('assurance', 'u1'), ('inexact', 'u1'), ('', '|V2'), ('runs', '<u4'), ('exp2', '<i8'), "
+        "('error_estimate', '<f8'), ('log2_error', '<f8'), ('mantissa', {}, ({}{}))]",
+        npy_type(summary), fmt::join(shape.begin() + 1, shape.end(), ", "),
+        shape.size() > 1 ? "," : "");
+    std::string pending = npy_header({{"shape", summary.at("samples").at("shape")}}, type);
+    File file = File::create(path);
+    Bytes written = 0;
+    for_each_chunk(records, [&](Bytes offset, std::span<const std::byte> chunk) {
+      for (const std::byte byte : chunk) {
+        if (offset < samples * stride && offset % stride < kHeads + each * element)
+          pending.push_back(static_cast<char>(byte));
+        ++offset;
+      }
+      file.write(written, bytes_of(pending));
+      written += std::exchange(pending, {}).size();
+    });
+    if (std::filesystem::is_regular_file(path)) file.sync();
+  }
+
+  if (output.format == Format::kJson) return fmt::print("{}\n", summary.dump());
+  if (count_elements(summary) > kMaxPrintedElements) return print_text(summary, {});
+  for (std::uint64_t sample = 0; sample < samples; ++sample) {
+    struct {
+      RecordHead record;
+      OutputHead value;
+    } heads;
+    records.read(sample * stride, std::as_writable_bytes(std::span(&heads, 1)));
+    std::vector<Complex> elements(each);
+    for (std::uint64_t i = 0; i < each; ++i) {
+      records.read(sample * stride + kHeads + i * element,
+                   std::as_writable_bytes(std::span(&elements[i], 1)).first(element));
+    }
+    fmt::print("sample {}{}\n", sample, heads.record.inexactness != 0 ? ", which is INEXACT" : "");
+    print_text({{"shape", Shape(shape.begin() + 1, shape.end())},
+                {"dtype", summary.at("dtype")},
+                {"exp2", heads.value.exp2},
+                {"error_estimate", heads.value.error_estimate},
+                {"assurance", name_of(Assurance{heads.record.assurance})}},
+               elements);
+  }
+}
+
 }  // namespace
 
 ExitCode report_result(json summary, const Path& mantissa_file, const ResultOutput& output) {
   const File mantissa = File::open(mantissa_file);
+  const bool has_samples = !summary.value("samples", json()).is_null();
+  if (!output.environments_file.empty()) {
+    if (summary.at("environments") == 0 && !has_samples)
+      throw Refused("the job was not asked for --environments");
+    copy_after("", mantissa, mantissa.size(), output.environments_file);
+  }
+  if (has_samples) {
+    report_samples(summary, mantissa, output);
+    return exit_code_of(summary);
+  }
   const std::uint64_t count = count_elements(summary);
   if (!output.mantissa_file.empty()) {
     const Bytes size = count * (is_real(summary) ? sizeof(double) : sizeof(Complex));
     copy_after(npy_header(summary, npy_type(summary)), mantissa, size, output.mantissa_file);
-  }
-  if (!output.environments_file.empty()) {
-    if (summary.at("environments") == 0) throw Refused("the job was not asked for --environments");
-    copy_after("", mantissa, mantissa.size(), output.environments_file);
   }
 
   std::vector<Complex> elements = is_real(summary) ? printable_elements<double>(mantissa, count)
@@ -167,10 +237,7 @@ ExitCode report_result(json summary, const Path& mantissa_file, const ResultOutp
   } else {
     print_text(summary, elements);
   }
-
-  if (!summary.at("inexact").get<bool>()) return ExitCode::kSuccess;
-  print_failure(summary.at("inexact_reason").get<std::string>());
-  return ExitCode::kInexact;
+  return exit_code_of(summary);
 }
 
 bool reports_whole_result(const json& summary, const ResultOutput& output) {

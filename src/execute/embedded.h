@@ -13,6 +13,13 @@ struct EmbeddedResult {
   ExecutionStats stats;  // Of all runs.
 };
 
+// Does one run's tasks, and returns their fingerprints.
+using MakeRun = std::function<std::vector<Checksum>(std::span<RangeTask> tasks)>;
+
+// Has as many runs made as the plan's checks need, of one network or one sample. It gives no stats.
+EmbeddedResult run_until_judged(const Plan& plan, const MakeRun& make_run, const Path& leaf_file,
+                                const Path& result_file, const Path& scratch_folder);
+
 // Makes as many runs as the plan's checks need. Writes the mantissa to `result_file`, and scratch
 // files beside it.
 EmbeddedResult run_embedded(const Plan& plan, const ClusterProfile& profile, const Path& leaf_file,

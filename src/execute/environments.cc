@@ -97,7 +97,9 @@ void append_output_table(const Path& result_file, std::span<const Accuracy> accu
                          ResultSummary& summary) {
   std::vector<std::uint64_t> words;
   for (std::size_t i = 0; i < summary.outputs(); ++i) {
-    const ResultSummary& output = summary.output(i);
+    ResultSummary& output = i == 0 ? summary : summary.environments[i - 1];
+    output.error_estimate = accuracies[i].error_estimate;
+    output.log2_error = accuracies[i].log2_error;
     words.insert(words.end(),
                  {static_cast<std::uint64_t>(output.exp2),
                   std::bit_cast<std::uint64_t>(accuracies[i].error_estimate),

@@ -351,7 +351,7 @@ class Executor::Member {
     const DitherScope of_operation(dither_at(position));
     context_.values.begin_operation(position.operation);
     if (const auto* load = std::get_if<Load>(&operation.action)) {
-      loader_.load(*load, position.slice.value_or(0), task.run);
+      loader_.load(*load, position.slice.value_or(0), task.run, task.sample);
     } else if (const auto* multiply = std::get_if<Multiply>(&operation.action)) {
       execute_multiply(context_, *multiply);
     } else if (const auto* ones = std::get_if<Ones>(&operation.action)) {
@@ -374,7 +374,8 @@ class Executor::Member {
     }
     CompiledPhase compiled(context_, phase);
     compiled.execute();
-    const bool runs_again = context_.plan.slices > 1 && !position.invariant();
+    const bool runs_again =
+        (context_.plan.slices > 1 || context_.plan.sampling) && !position.invariant();
     const Bytes room = context_.program.cache_bytes / kCacheParts * (kCacheParts - 1);
     if (runs_again && phase_bytes_ + compiled.heap_bytes() <= room) {
       phase_bytes_ += compiled.heap_bytes();

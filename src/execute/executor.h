@@ -81,7 +81,7 @@ class Supervisor {
 
 struct ExecutorSetup {
   const Plan& plan;
-  Path leaf_file;
+  LeafFile leaf_file;
   Transport* transport = nullptr;  // None for a gang of one.
   Supervisor& supervisor;
   unsigned threads = 1;
@@ -97,6 +97,7 @@ struct RangeTask {
   // Needed if the program keeps snapshots on disk: layout::place_on_disk() gives its size.
   Path snapshot_file;
   bool strict_audits = false;  // See accuracy/auditing.h.
+  std::uint64_t sample = 0;
 };
 
 class Executor {

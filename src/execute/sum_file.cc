@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "base/error.h"
+#include "base/file_chunks.h"
 #include "execute/array_map.h"
 #include "execute/environments.h"
 #include "execute/range_sum.h"
@@ -144,20 +145,33 @@ void check_sum_file(const Plan& plan, SliceRange range, const SumFile& sum_file)
   if (sum_file.fingerprint) sum.confirm_reads(*sum_file.fingerprint);
 }
 
-void check_result_file(const ResultSummary& summary, const Path& result_file) {
-  const File file = File::open(result_file);
-  const std::uint64_t count = summary.elements();
+void visit_elements(const ResultSummary& output, const File& file,
+                    const std::function<void(std::span<const Complex>)>& visit) {
+  const std::uint64_t count = output.elements();
   std::uint64_t fingerprint = 0;
   std::vector<Complex> elements;
   for (std::uint64_t done = 0; done < count; done += elements.size()) {
     elements.resize(std::min(kSumChunkElements, count - done));
-    read_elements(file, summary.element, summary.first_element + done, elements);
-    fingerprint += fingerprint_of(elements, summary.first_element + done);
+    read_elements(file, output.element, output.first_element + done, elements);
+    fingerprint += fingerprint_of(elements, output.first_element + done);
+    visit(elements);
   }
+  if (fingerprint != output.fingerprint) {
+    throw Corrupt("the disk has damaged a result of {} elements", count);
+  }
+}
+
+void check_result_file(const ResultSummary& summary, const Path& result_file) {
+  const File file = File::open(result_file);
+  if (summary.checksum_of_records) {
+    if (checksum_of(file) == summary.checksum_of_records) return;
+    throw Corrupt("the disk has damaged the results of {} samples", summary.shape.front());
+  }
+  visit_elements(summary, file, [](auto) {});
   std::string table(std::min<Bytes>(summary.table.size(), file.size()), '\0');
   file.read(file.size() - table.size(), std::as_writable_bytes(std::span(table)));
-  if (fingerprint != summary.fingerprint || table != summary.table) {
-    throw Corrupt("the disk has damaged a result of {} elements", count);
+  if (table != summary.table) {
+    throw Corrupt("the disk has damaged a result of {} elements", summary.elements());
   }
   for (const ResultSummary& environment : summary.environments)
     check_result_file(environment, result_file);

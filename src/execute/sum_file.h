@@ -28,6 +28,10 @@ struct ResultSummary {
   std::uint32_t leaf = 0;  // Of an environment: the plan's leaf that it leaves out.
   std::vector<ResultSummary> environments;
   std::string table;
+  double error_estimate = 0, log2_error = 0;  // This output's, as in that table.
+
+  // For a job of samples (samples/records.h), in place of the fingerprint: of the whole file.
+  std::optional<Checksum> checksum_of_records;
 
   std::uint64_t elements() const;
   std::size_t outputs() const { return 1 + environments.size(); }
@@ -46,6 +50,10 @@ struct SumFile {
 // These read a file through, and throw Corrupt unless it is as it was last written.
 void check_sum_file(const Plan& plan, SliceRange range, const SumFile& sum_file);
 void check_result_file(const ResultSummary& summary, const Path& result_file);
+
+// Hands over one output's elements in order. Throws Corrupt after the last, unless all were sound.
+void visit_elements(const ResultSummary& output, const File& file,
+                    const std::function<void(std::span<const Complex>)>& visit);
 
 // The mantissa, if the shape is empty. Throws Corrupt unless it is as it was written.
 std::optional<Complex> read_number(const ResultSummary& summary, const Path& result_file);

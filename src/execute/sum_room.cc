@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "base/error.h"
-#include "execute/sum_file.h"
+#include "execute/samples/records.h"
 
 namespace harrow {
 namespace {
@@ -43,9 +43,10 @@ struct Sums {
 };
 
 Sums sums_of(const Plan& plan, std::uint32_t runs) {
-  Sums sums{.result = 1.0 * sum_file_size(plan, {0, plan.slices}), .runs = runs};
-  for (std::uint64_t range = 0; range < plan.ranges(); ++range) {
-    const double size = sum_file_size(plan, plan.range(range));
+  if (plan.has_whole_samples()) runs = 1;
+  Sums sums{.result = 1.0 * result_file_size(plan), .runs = runs};
+  for (std::uint64_t task = 0; task < plan.tasks_per_run(); ++task) {
+    const double size = task_sum_size(plan, task);
     sums.total += runs * size;
     sums.largest = std::max(sums.largest, size);
   }
@@ -107,20 +108,20 @@ SumDisks after_failures(SumDisks disks) {
   return disks;
 }
 
-[[noreturn]] void refuse(const Network& network, const Needs& needs, const SumDisks& disks) {
+[[noreturn]] void refuse(double result_bytes, const Needs& needs, const SumDisks& disks) {
   if (needs.of_adder > std::ranges::max(disks.room)) {
     throw Refused(
         "the result would take {}, and at least {} of one disk while it is added up from its sums, "
         "but {} has {}; leave fewer indices open, or {}",
-        format_bytes(result_size(network)), format_bytes(needs.of_adder), disks.name,
+        format_bytes(result_bytes), format_bytes(needs.of_adder), disks.name,
         format_bytes(std::ranges::max(disks.room)), disks.remedy);
   }
   throw Refused(
       "the result would take {}, and it is kept in {} copies, which with its sums need at least {} "
       "of each of {} disks, but the smallest of the {} largest has {}; leave fewer indices open, "
       "or {}",
-      format_bytes(result_size(network)), disks.copies, format_bytes(needs.of_holders),
-      disks.copies, disks.copies, format_bytes(room_of_last_holder(disks)), disks.remedy);
+      format_bytes(result_bytes), disks.copies, format_bytes(needs.of_holders), disks.copies,
+      disks.copies, format_bytes(room_of_last_holder(disks)), disks.remedy);
 }
 
 }  // namespace
@@ -128,7 +129,7 @@ SumDisks after_failures(SumDisks disks) {
 void require_room_for_result(const Network& network, const SumDisks& disks) {
   const SumDisks all = with_absent_back(disks);
   const Needs needs{.of_adder = 2 * result_size(network), .of_holders = result_size(network)};
-  if (needs.excess(all) > 0) refuse(network, needs, all);
+  if (needs.excess(all) > 0) refuse(result_size(network), needs, all);
 }
 
 void fit_sums(Plan& plan, std::uint32_t runs, const SumDisks& disks) {
@@ -148,8 +149,14 @@ void fit_sums(Plan& plan, std::uint32_t runs, const SumDisks& disks) {
     if (plan.ranges() == 1) break;
     plan.slices_per_range = std::min(2 * plan.slices_per_range, plan.slices);
   }
-  if (!best) refuse(plan.network, *least, all);
+  if (!best) refuse(result_size(plan.network), *least, all);
   plan.slices_per_range = best->second;
+}
+
+void require_room_for_sums(const Plan& plan, std::uint32_t runs, const SumDisks& disks) {
+  const SumDisks all = with_absent_back(disks);
+  const Needs needs = needs_of(sums_of(plan, runs), all);
+  if (needs.excess(all) > 0) refuse(result_file_size(plan), needs, all);
 }
 
 double share_of_room(const Plan& plan, const SumDisks& disks) {

@@ -37,6 +37,9 @@ void require_room_for_result(const Network& network, const SumDisks& disks);
 // Throws Refused if the sums never fit, even with the absent disks.
 void fit_sums(Plan& plan, std::uint32_t runs, const SumDisks& disks);
 
+// Throws Refused if they never fit with the plan's ranges as they are.
+void require_room_for_sums(const Plan& plan, std::uint32_t runs, const SumDisks& disks);
+
 // How many runs' sums fit with the plan's ranges as they are, from `least` to `most`.
 std::uint32_t runs_that_fit(const Plan& plan, std::uint32_t least, std::uint32_t most,
                             const SumDisks& disks);

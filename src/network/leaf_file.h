@@ -1,8 +1,10 @@
-// A network's values as nodes keep them: plain complex doubles that can be read by offset, with a
+// A network's values as nodes keep them: real or complex doubles that can be read by offset, with a
 // checksum for each page (docs/formats/network.md). Each file has a random identity, which those
 // cover. So a disk that loses a write cannot give another job's page in place of this one's.
 #pragma once
 
+#include <functional>
+#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
@@ -14,6 +16,17 @@
 namespace harrow {
 
 bool all_real(std::span<const Complex> values);
+
+// The bytes of a leaf file, wherever they are. Several threads may read at once.
+class LeafSource {
+ public:
+  using Check = std::function<void()>;
+
+  virtual ~LeafSource() = default;
+  virtual Bytes size() const = 0;
+  // Fills `into` and calls `check`. If that throws Corrupt, it may try another copy.
+  virtual void read(Bytes offset, std::span<std::byte> into, const Check& check) = 0;
+};
 
 // Names a leaf file. A job's files get their identities before they are written, and keep them in
 // memory: what a disk says of a file cannot vouch for that file.
@@ -28,8 +41,15 @@ struct LeafFile {
   // Moves `other` to this path.
   void replace_with(const LeafFile& other);
 
+  LeafFile with_identity(std::optional<std::uint64_t> expected) const {
+    LeafFile same = *this;
+    same.identity = expected;
+    return same;
+  }
+
   Path path;
   std::optional<std::uint64_t> identity;
+  std::shared_ptr<LeafSource> source;  // If it is on other nodes. `path` then only names it.
 };
 
 // Writes a leaf file: tensor after tensor, each in row-major order.
@@ -45,12 +65,16 @@ class LeafWriter {
   ElementType element() const { return element_; }
 
  private:
-  void flush_page();
+  void end_page();
+  void write_pages();
 
   File file_;
   std::uint64_t identity_;
-  std::vector<Complex> page_;
+  std::vector<double> unwritten_;  // Whole pages, with their checksums.
+  std::uint64_t filled_ = 0;       // Words of the last of those.
   std::vector<std::uint64_t> tensor_ends_;
+  // The elements at which it goes from real numbers to complex ones, then back, and so on.
+  std::vector<std::uint64_t> changes_;
   std::uint64_t elements_ = 0;
   std::uint64_t pages_ = 0;
   ElementType element_ = ElementType::kFloat64;
@@ -77,14 +101,24 @@ class LeafReader {
   void read_through();
 
  private:
+  struct Stretch {
+    std::uint64_t first_element = 0;
+    std::uint64_t first_word = 0;
+  };
+
+  void turn_to(std::uint64_t element);
   void load_page(std::uint64_t page);
 
-  File file_;
+  std::string name_;
+  std::shared_ptr<LeafSource> source_;
   std::uint64_t identity_ = 0;
   std::uint64_t first_element_ = 0;
   std::vector<std::uint64_t> tensor_ends_;
-  std::vector<Complex> page_;
-  std::uint64_t page_number_ = UINT64_MAX;
+  std::vector<Stretch> stretches_;  // Real and complex in turn, and then the end.
+  std::vector<Complex> page_;       // As on the disk, with its checksum.
+  std::vector<Complex> widened_;
+  std::span<const Complex> at_hand_;  // In one of those two.
+  std::uint64_t at_hand_from_ = 0;
 };
 
 }  // namespace harrow

@@ -47,6 +47,9 @@ class NetworkBuilder {
       on_sizes(depth, event, token);
     } else if (section_ == "joint") {
       on_labels(depth, event, token, joint_labels_);
+    } else if (section_ == "sample_index") {
+      sample_label_ = label_of(token);
+      if (!sample_label_) throw Refused("`sample_index` must be an index label");
     }
     return event == object_start || event == array_start;
   }
@@ -71,6 +74,12 @@ class NetworkBuilder {
       const Known& known = known_[label];
       if (!known.open) throw Refused("index '{:.80}' is in `joint`, but not in `output`", label);
       network_.joint.push_back(*known.index);
+    }
+    if (sample_label_) {
+      network_.sample_index = known_[*sample_label_].index;
+      if (!network_.sample_index) {
+        throw Refused("the `sample_index`, '{:.80}', is on no tensor", *sample_label_);
+      }
     }
     return std::move(network_);
   }
@@ -155,6 +164,7 @@ class NetworkBuilder {
   std::unordered_map<std::string, Known> known_;
   std::vector<std::string> output_labels_;
   std::vector<std::string> joint_labels_;
+  std::optional<std::string> sample_label_;
   bool has_output_ = false;
   std::string section_;
   std::set<std::string> sections_read_;

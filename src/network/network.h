@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -29,6 +30,8 @@ struct Network {
   std::vector<std::uint32_t> reversed;
   // Open indices whose values belong to one problem, on however many tensors they lie.
   Indices joint;
+  // Its values are samples (samples.h). It is not summed over, though the output may lack it.
+  std::optional<IndexId> sample_index;
 
   static constexpr std::size_t kFirstFields = 6;
 };
@@ -39,8 +42,9 @@ double count_elements(const Network& network, const Indices& axes);
 // Leaves are numbered from 0, and each step's result takes the next number.
 using SsaPath = std::vector<std::pair<std::uint32_t, std::uint32_t>>;
 
-// Reads {"inputs", "output", "size_dict"}, and "joint" if it is there. Labels are strings or
-// integers; other keys are ignored. Throws Refused, naming the tensor or the index at fault.
+// Reads {"inputs", "output", "size_dict"}, and "joint" and "sample_index" if they are there. Labels
+// are strings or integers; other keys are ignored. Throws Refused, naming the tensor or the index
+// at fault.
 Network parse_network(std::string_view json, MemoryBudget budget = MemoryBudget());
 
 }  // namespace harrow

@@ -150,8 +150,21 @@ void check_shape(const Network& network, const Indices& axes, const NpyHeader& h
 
 using TakeValues = std::function<void(std::span<const Complex>)>;
 
-void read_values(const NpyHeader& header, const ByteSource& source, std::uint64_t elements,
-                 const TakeValues& take) {
+// Counts in the order of the file, within the element's sample if it has one.
+std::string name_element(const Network& network, Indices axes, const NpyHeader& header,
+                         std::uint64_t element) {
+  if (header.fortran_order) std::ranges::reverse(axes);
+  const auto axis = std::find(axes.begin(), axes.end(), network.sample_index);
+  if (axis == axes.end()) return fmt::format("element {}", element);
+  const auto inner = static_cast<std::uint64_t>(count_elements(network, {axis + 1, axes.end()}));
+  const std::uint64_t samples = network.sizes[*axis];
+  return fmt::format("element {} of sample {}", element / inner / samples * inner + element % inner,
+                     element / inner % samples);
+}
+
+void read_values(const Network& network, const Indices& axes, const NpyHeader& header,
+                 const ByteSource& source, const TakeValues& take) {
+  const auto elements = static_cast<std::uint64_t>(count_elements(network, axes));
   std::vector<Complex> batch;
   for (std::uint64_t done = 0; done < elements; done += batch.size()) {
     batch.resize(std::min(kBatchElements, elements - done));
@@ -160,7 +173,8 @@ void read_values(const NpyHeader& header, const ByteSource& source, std::uint64_
       return !std::isfinite(value.real()) || !std::isfinite(value.imag());
     });
     if (bad != batch.end()) {
-      throw Refused("holds NaN or infinity, at element {}", done + (bad - batch.begin()));
+      throw Refused("holds NaN or infinity, at {}",
+                    name_element(network, axes, header, done + (bad - batch.begin())));
     }
     take(batch);
   }
@@ -177,7 +191,7 @@ bool read_tensor(Archive& archive, const Network& network, std::size_t tensor,
     const NpyHeader header = read_npy_header(source);
     check_shape(network, axes, header);
     fortran_order = header.fortran_order;
-    read_values(header, source, static_cast<std::uint64_t>(count_elements(network, axes)), take);
+    read_values(network, axes, header, source, take);
   });
   return fortran_order;
 }

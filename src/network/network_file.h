@@ -1,7 +1,7 @@
 // A network with its values, as users write it: an .npz file (docs/formats/network.md).
 //
 // It may be far larger than a node's memory, so it is only ever streamed. `unpack_network` checks
-// it and rewrites the values as a leaf file: plain complex doubles that can be read by offset.
+// it and rewrites the values as a leaf file: plain doubles that can be read by offset.
 #pragma once
 
 #include <optional>

@@ -20,6 +20,9 @@ inline constexpr Bytes kBytesPerAxis = 12;
 // A label's entries in a hash table and in lists. Its text comes on top, twice.
 inline constexpr Bytes kBytesPerLabel = 224;
 
+// Their results alone then take 640 MiB.
+inline constexpr std::uint64_t kMostSamples = 1 << 24;
+
 // ---- Splitting tensors of low rank (journal/decisions/splitting.md)
 
 // Gates on three qubits or two qutrits. Trying every way to part larger ones would take too long.

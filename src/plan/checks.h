@@ -93,13 +93,22 @@ struct Problems {
   double log2_error_of_inexact = -std::numeric_limits<double>::infinity();
 };
 
+// What a job of samples says of them together. Each has its own verdict in the result's file.
+struct SampleVerdicts {
+  std::vector<std::uint64_t> shape;  // These two are as in network/samples.h.
+  std::vector<std::uint32_t> axes;
+  std::uint64_t inexact = 0;  // How many are.
+  std::uint64_t first_inexact = 0;
+};
+
 // What a finished job knows of its largest error in any element.
 struct Accuracy {
   Assurance assurance = Assurance::kUnchecked;
   double error_estimate = 0;  // Over the largest element. Infinite for a zero that may be wrong.
   double log2_error = -std::numeric_limits<double>::infinity();  // The same error, not relative.
   Inexactness inexactness = Inexactness::kNone;
-  std::optional<Problems> problems;  // If it holds several, and passes as a whole.
+  std::optional<Problems> problems;       // If it holds several, and passes as a whole.
+  std::optional<SampleVerdicts> samples;  // The other fields are then those of the worst.
 
   static constexpr std::size_t kFirstFields = 4;
 

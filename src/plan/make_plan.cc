@@ -88,7 +88,7 @@ class Planner {
         stop_(stop),
         network_(network),
         cluster_(profile),
-        profile_(share_of(profile, options.share)),
+        profile_(share_of(profile, options.share / options.samples.value_or(1))),
         options_(options),
         graph_(network),
         scoring_(profile_, options, network.element),
@@ -286,7 +286,8 @@ class Planner {
   void size_for_whole_cluster(Plan& plan) const {
     const CostModel model(plan.program, cluster_);
     if (!options_.gang_size) {
-      plan.gang_size = layout::best_gang_size(model, cluster_, plan.min_nodes, plan.slices);
+      plan.gang_size = layout::best_gang_size(model, cluster_, plan.min_nodes,
+                                              1.0 * plan.slices * options_.samples.value_or(1));
     }
     layout::predict_all(plan, model, cluster_);
   }

@@ -12,6 +12,19 @@ constexpr char kPlanVersion = 12;
 
 }  // namespace
 
+std::uint64_t Plan::units() const {
+  return (sampling ? sampling->samples.count() : 1) * (has_whole_samples() ? 1 : slices);
+}
+
+std::uint64_t Plan::units_per_task() const {
+  return has_whole_samples() ? sampling->per_range : slices_per_range;
+}
+
+SliceRange Plan::units_of(std::uint64_t task) const {
+  if (!has_whole_samples()) return range(task % ranges());
+  return {task * units_per_task(), std::min(units(), (task + 1) * units_per_task())};
+}
+
 ElementType element_of_run(const Plan& plan, std::uint32_t run) {
   const ElementType element = plan.program.element;
   const Rounding rounding = plan.checks.runs.at(run);

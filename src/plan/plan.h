@@ -13,6 +13,7 @@
 #include "base/ids.h"
 #include "base/units.h"
 #include "network/network.h"
+#include "network/samples.h"
 #include "network/symmetry/symmetry.h"
 #include "plan/checks.h"
 #include "plan/program.h"
@@ -56,6 +57,8 @@ struct PlanOptions {
   Bytes snapshot_disk = 0;                    // What snapshots may take of each member's disk.
   std::optional<Symmetry> symmetry;           // That the values have. The plan may use it,
   bool insists_on_symmetry = false;           // or does so wherever it can, even at a loss.
+  // If the network is one sample of about so many. They share the cores, but no value.
+  std::optional<std::uint64_t> samples;
 };
 
 struct SliceRange {
@@ -92,7 +95,21 @@ enum class ComplexResult {
   kBothParts,  // Its last open index has size 2, and is for the real and the imaginary part.
 };
 
+// What a job of samples has besides the plan for one of them.
+struct Sampling {
+  Samples samples;
+  // If so, each sample has the tasks that a job of its own would have. Otherwise a task takes
+  // *whole* samples through all their runs, on one node and without checkpoints.
+  bool spread = false;
+  // The rest is for whole samples.
+  std::uint64_t per_range = 1;
+  unsigned at_once = 1;  // Threads that have samples of their own.
+  Bytes lane_bytes = 0;  // For each of those. 0 unless samples share the kernels' lanes.
+};
+
 struct Plan {
+  static constexpr std::size_t kFirstFields = 12;
+
   Network network;  // Without its labels, which only cost memory on a node.
   SsaPath path;
   Program program;
@@ -108,10 +125,25 @@ struct Plan {
   std::string given_network;
   // Of the one leaf file that it may run on. None until it is a job's plan.
   std::optional<std::uint64_t> leaf_identity;
+  std::optional<Sampling> sampling;  // Its prediction is then for all the samples.
 
   std::uint64_t ranges() const { return divide_up(slices, slices_per_range); }
   SliceRange range(std::uint64_t number) const {
     return {number * slices_per_range, std::min(slices, (number + 1) * slices_per_range)};
+  }
+
+  // The job as the scheduler sees it: runs of equally many tasks, each of consecutive *units*.
+  // Those are whole samples, or else slices.
+  bool has_whole_samples() const { return sampling && !sampling->spread; }
+  std::uint64_t units() const;
+  std::uint64_t units_per_task() const;
+  std::uint64_t tasks_per_run() const { return divide_up(units(), units_per_task()); }
+  SliceRange units_of(std::uint64_t task) const;  // Slices are counted within their sample.
+  std::uint32_t run_of(std::uint64_t task) const { return task / tasks_per_run(); }
+  // These two are not for whole samples.
+  std::uint64_t sample_of(std::uint64_t task) const { return task % tasks_per_run() / ranges(); }
+  std::uint64_t task_of(std::uint32_t run, std::uint64_t sample, std::uint64_t range) const {
+    return run * tasks_per_run() + sample * ranges() + range;
   }
 };
 

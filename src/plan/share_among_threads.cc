@@ -6,6 +6,7 @@
 #include "plan/layout/fit.h"
 #include "plan/layout/gang_size.h"
 #include "plan/memory_bound.h"
+#include "plan/samples/schedule.h"
 
 namespace harrow {
 namespace {
@@ -41,8 +42,16 @@ std::optional<Seconds> divide(Plan& plan, unsigned threads, const ClusterProfile
 
 }  // namespace
 
-void share_among_threads(Plan& plan, const ClusterProfile& profile) {
+void share_among_threads(Plan& plan, const ClusterProfile& machine) {
   HARROW_CHECK(plan.gang_size == 1 && plan.program.environments.empty());
+  ClusterProfile profile = machine;
+  if (plan.sampling) {
+    // Threads first take samples of their own. Each of those then has its part of the machine.
+    give_threads_to_samples(plan, machine);
+    profile.threads /= plan.sampling->at_once;
+    if (profile.memory) *profile.memory /= plan.sampling->at_once;
+    if (profile.threads == 1 || !layout::fewest_nodes(plan.program, profile, 1)) return;
+  }
   RunCosts runs;
   std::pair best(divide(plan, 1, profile, runs).value_or(Seconds::max()), 1u);
   for (unsigned threads = profile.threads; threads > 1; threads /= 2) {

@@ -23,7 +23,7 @@ WorkScale::WorkScale(const Plan& plan) : program_(plan.program), milestones_(1) 
   }
   invariant_seconds_ = before(program_.invariant_operations).seconds;
   slice_seconds_ = all.seconds - invariant_seconds_;
-  total_seconds_ = std::max(invariant_seconds_ + plan.slices * slice_seconds_,
+  total_seconds_ = std::max(invariant_seconds_ + plan.units() * slice_seconds_,
                             std::numeric_limits<double>::min());
 }
 

@@ -3,11 +3,12 @@
 #include <algorithm>
 #include <numeric>
 
-#include "execute/sum_file.h"
+#include "execute/samples/records.h"
 #include "plan/cost/gang_rates.h"
 #include "plan/geometry.h"
 #include "plan/liveness.h"
 #include "plan/memory_bound.h"
+#include "plan/samples/schedule.h"
 #include "plan/tunables.h"
 #include "plan/work_scale.h"
 #include "schedule/rooms.h"
@@ -111,27 +112,28 @@ JobShape shape_of(const Plan& plan, std::vector<Bytes> caps) {
   const Program& program = plan.program;
   const Rank gang_size = std::max(plan.gang_size, plan.min_nodes);
   JobShape shape{
-      .slices = plan.slices,
-      .slices_per_range = plan.slices_per_range,
+      .slices = plan.units(),
+      .slices_per_range = plan.units_per_task(),
       .invariant_steps = count_steps(program, 0, program.invariant_operations),
       .slice_steps = count_steps(program, program.invariant_operations, program.operations.size()),
-      .runs = plan.checks.first_runs,
+      .runs = plan.has_whole_samples() ? 1 : plan.checks.first_runs,
       .min_nodes = plan.min_nodes,
       .gang_size = gang_size,
-      .member_bytes = bound_memory(program, plan.min_nodes).total(),
+      .member_bytes = member_bytes(plan, {1, plan.min_nodes}),
       .work = plan.prediction.work,
       .checkpoint_bytes = plan.prediction.checkpoint_bytes,
       .peak_node_bytes = plan.prediction.peak_node_bytes,
       .resume_time = plan.prediction.resume_time,
       .remake_time = plan.prediction.remake_time,
       .invariant_work = WorkScale(plan).invariant(),
-      .check_work = plan.checks.first_runs > 1 ? work_of_run(plan, 1) : 1,
-      .sum_bytes = sum_file_size(plan, plan.range(0)),
-      .result_bytes = sum_file_size(plan, {0, plan.slices}),
+      .check_work =
+          plan.checks.first_runs > 1 && !plan.has_whole_samples() ? work_of_run(plan, 1) : 1,
+      .sum_bytes = task_sum_size(plan, 0),
+      .result_bytes = result_file_size(plan),
   };
   std::ranges::sort(caps);
   // Nodes of one size keep to the plan's own bound, whatever their caps would allow.
-  if (!caps.empty() && caps.front() == caps.back()) caps.clear();
+  if (plan.has_whole_samples() || (!caps.empty() && caps.front() == caps.back())) caps.clear();
   shape.rooms = rooms_of(plan, shape.member_bytes, caps);
   if (caps.empty()) {
     shape.aligned_sizes = aligned_sizes(program, shape);

@@ -39,8 +39,8 @@ void add_output(CLI::App& flags, ResultOutput& output) {
       .add_option("--out-mantissa", output.mantissa_file,
                   "Save the value divided by 2^exp2 in this .npy file")
       ->excludes("--out");
-  flags.add_option("--out-environments", output.environments_file,
-                   "Save the value with all environments in this file");
+  flags.add_option("--out-environments,--out-samples", output.environments_file,
+                   "Save all environments, or all samples' records, in this file");
 }
 
 void add_network(CLI::App& flags, Path& network, const char* help) {

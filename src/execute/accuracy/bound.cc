@@ -51,6 +51,10 @@ double rounding_bound(const Plan& plan) {
   for (const Operation& operation : plan.program.operations) {
     roundings += roundings_in(plan.program, operation);
   }
+  return bound_after(roundings);
+}
+
+double bound_after(double roundings) {
   // The second n u below the line makes it relative to the computed value, not the exact one.
   const double total = roundings * kUnitRoundoff;
   return 2 * total < 1 ? total / (1 - 2 * total) : INFINITY;

@@ -18,5 +18,6 @@ bool all_non_negative(const LeafFile& leaf_file);
 
 // Relative to the computed result.
 double rounding_bound(const Plan& plan);
+double bound_after(double roundings);
 
 }  // namespace harrow

@@ -16,6 +16,13 @@ std::string_view name_of(Inexactness inexactness) {
 }
 
 std::string explain_inexact(const Accuracy& accuracy) {
+  if (const std::optional<SampleVerdicts>& samples = accuracy.samples) {
+    return fmt::format("{} of the samples lost digits, the first being sample {}: {}",
+                       samples->inexact, samples->first_inexact,
+                       explain_inexact({.error_estimate = accuracy.error_estimate,
+                                        .log2_error = accuracy.log2_error,
+                                        .inexactness = accuracy.inexactness}));
+  }
   if (const std::optional<Problems>& problems = accuracy.problems) {
     const std::string which = fmt::format(
         "of the problems along the result's axes [{}], {} lost digits, the first at place {}",

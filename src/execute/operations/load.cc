@@ -75,7 +75,7 @@ struct Target {
 // once however the value is laid out. A *row* is the result's modes that lie within about a page.
 class LeafScan {
  public:
-  LeafScan(LeafReader& reader, std::uint32_t leaf, const ArrayMap& map, const Modes& layout,
+  LeafScan(SampleReader& reader, std::uint32_t leaf, const ArrayMap& map, const Modes& layout,
            const Modes& summed, std::optional<LeafGauge> gauge)
       : reader_(reader),
         gauge_(std::move(gauge)),
@@ -167,7 +167,7 @@ class LeafScan {
     return at_hand_[offset - at_hand_from_];
   }
 
-  LeafReader& reader_;
+  SampleReader& reader_;
   std::optional<LeafGauge> gauge_;
   std::uint32_t leaf_;
   const ArrayMap& map_;
@@ -206,19 +206,24 @@ std::vector<Target> make_targets(Context& context, ValueId result, const ArrayMa
 
 }  // namespace
 
-Loader::Loader(Context& context, const Path& leaf_file)
+Loader::Loader(Context& context, const LeafFile& leaf_file)
     : context_(context),
-      reader_({leaf_file, context.plan.leaf_identity}),
+      reader_(leaf_file.with_identity(context.plan.leaf_identity), context.plan.network,
+              context.plan.sampling ? &context.plan.sampling->samples : nullptr),
       cache_(context.program.cache_bytes / kCacheParts) {
   const std::size_t leaves = context.plan.network.inputs.size();
   if (context.plan.given_network.empty() ? reader_.tensors() != leaves
                                          : reader_.tensors() < leaves) {
-    throw Corrupt("{} holds {} tensors, but the plan has {}", leaf_file.string(), reader_.tensors(),
-                  leaves);
+    throw Corrupt("{} holds {} tensors, but the plan has {}", leaf_file.path.string(),
+                  reader_.tensors(), leaves);
   }
 }
 
-void Loader::load(const Load& load, std::uint64_t slice, std::uint32_t run) {
+void Loader::load(const Load& load, std::uint64_t slice, std::uint32_t run, std::uint64_t sample) {
+  if (std::exchange(sample_, sample) != sample) {
+    reader_.select(sample);
+    cache_.clear();
+  }
   if (std::exchange(cached_run_, run) != run) cache_.clear();
   Part& part = context_.values.replicated(load.result);
   if (cache_.fetch(load.leaf, slice, part)) return;

@@ -7,15 +7,15 @@
 #include "execute/array_map.h"
 #include "execute/context.h"
 #include "execute/operations/leaf_cache.h"
-#include "network/leaf_file.h"
+#include "network/samples.h"
 
 namespace harrow {
 
 class Loader {
  public:
-  Loader(Context& context, const Path& leaf_file);
+  Loader(Context& context, const LeafFile& leaf_file);
 
-  void load(const Load& load, std::uint64_t slice, std::uint32_t run);
+  void load(const Load& load, std::uint64_t slice, std::uint32_t run, std::uint64_t sample);
 
  private:
   void read(const Load& load, const ArrayMap& map, std::uint64_t slice, std::uint32_t run);
@@ -25,10 +25,11 @@ class Loader {
   void convert_to_single(ValueId id);
 
   Context& context_;
-  LeafReader reader_;
+  SampleReader reader_;
   LeafCache cache_;
   std::optional<Gauges> gauges_;
   std::uint32_t cached_run_ = 0;
+  std::uint64_t sample_ = 0;
 };
 
 }  // namespace harrow

@@ -76,6 +76,7 @@ Checksum fingerprint_of(const Network& network, const LeafFile& leaf_file,
     add(checksum_of_values(leaves, tensor, axes_in_file(network, axes, reversed[tensor])));
   }
   add_axes(network.output);
+  if (network.sample_index) add_axes({*network.sample_index});
   add(submission.name);
   add(submission.accuracy);
   add(submission.plan.environments);

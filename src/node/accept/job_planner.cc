@@ -4,7 +4,7 @@
 #include "base/deadline.h"
 #include "base/hang_detection/watched_thread.h"
 #include "base/rest.h"
-#include "execute/sum_file.h"
+#include "execute/samples/records.h"
 #include "network/network_file.h"
 #include "node/accept/fingerprint.h"
 #include "node/accept/prepare_job.h"
@@ -68,7 +68,7 @@ void require_sound(const Plan& plan) try { check_plan(plan); } catch (const Corr
 
 // Files are spread evenly, so what this node's disk holds is taken to be on each of the others too.
 double share_of_disks(const Plan& plan, const ClusterCensus& census, Bytes used) {
-  if (sum_file_size(plan, {0, plan.slices}) <= schedule::kInlineBytes) return 0;
+  if (result_file_size(plan) <= schedule::kInlineBytes) return 0;
   return share_of_room(plan, census.disk_sizes.for_sums(used));
 }
 
@@ -176,7 +176,7 @@ PlannedJob JobPlanner::prepare_in(PlanningMemory& memory, const Task& task) {
              .call = upload.call};
   const auto size = [](const Path& file) { return File::open(file).size(); };
   job.storage = storage_of_leaves(size(folder / kLeafFile), job.record.shape, census) +
-                size(folder / kPlanFile) + sum_file_size(prepared.plan, {0, prepared.plan.slices});
+                size(folder / kPlanFile) + result_file_size(prepared.plan);
   if (prepared.fallback) {
     job.fallback =
         write_plan(*prepared.fallback, folder / kFallbackPlanFile, common, census, disk_used);

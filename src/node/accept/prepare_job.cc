@@ -9,6 +9,7 @@
 #include "execute/accuracy/problems.h"
 #include "network/leaf_file.h"
 #include "network/outer_products.h"
+#include "node/accept/prepare_samples.h"
 #include "node/accept/real_norms.h"
 #include "node/accept/splitting.h"
 #include "node/tunables.h"
@@ -228,6 +229,12 @@ Path fallback_leaves(const Path& leaf_file) {
 PreparedJob prepare_job(Network network, std::optional<LeafFile> leaf_file,
                         const Submission& submission, const Planning& planning) {
   if (planning.sum_disks) require_room_for_result(network, *planning.sum_disks);
+  if (network.sample_index) {
+    const auto plan_one = [](const Network& one, const Submission& request, const Planning& with) {
+      return plan_as_given(one, std::nullopt, request, with);
+    };
+    return {prepare_samples(std::move(network), leaf_file, submission, planning, plan_one)};
+  }
   if (!leaf_file) return {plan_as_given(network, leaf_file, submission, planning)};
 
   const std::vector<std::uint32_t> problem_axes = find_problem_axes(network);

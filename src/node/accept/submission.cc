@@ -193,7 +193,8 @@ PlanOptions plan_options(const PlanRequest& request, const Network& network) {
                       .max_width = request.max_width,
                       .gang_size = request.gang_size,
                       .symmetry = request.found_symmetry,
-                      .insists_on_symmetry = request.symmetry == true};
+                      .insists_on_symmetry = request.symmetry == true,
+                      .samples = request.samples};
   if (request.planning_seconds) options.budget = Seconds(*request.planning_seconds);
   for (const std::string& label : request.sliced_indices) {
     const auto found = std::ranges::find(network.labels, label);

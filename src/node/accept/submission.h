@@ -24,8 +24,9 @@ struct PlanRequest {
   // because `strip` then took 6.8 times as long as its value alone
   // (journal/decisions/environments.md). Turn it on for gradients, or for many expectation values.
   bool environments = false;
-  std::vector<std::uint32_t> outer_products;  // No user gives these two: see PlanOptions.
+  std::vector<std::uint32_t> outer_products;  // No user gives these three: see PlanOptions.
   std::optional<Symmetry> found_symmetry;
+  std::optional<std::uint64_t> samples;
   // None uses a symmetry of the values where that is faster, and false never does. True uses it
   // wherever it can, which on a small network is slower: it is for tests and comparisons
   // (journal/decisions/sector-tiles.md).

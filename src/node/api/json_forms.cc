@@ -135,6 +135,10 @@ json problems_json(const Problems& problems) {
           {"error_of_others", problems.error_of_others}};
 }
 
+json samples_json(const SampleVerdicts& samples) {
+  return {{"shape", samples.shape}, {"axes", samples.axes}, {"inexact", samples.inexact}};
+}
+
 json stored_result_json(const JobStatus& job) {
   const auto& [bytes, blob, fingerprint] = job.result->mantissa;
   json result = result_json(job);
@@ -191,6 +195,7 @@ json result_json(const JobStatus& job) {
           {"inexact_cause", inexact ? json(name_of(accuracy.any_inexactness())) : json()},
           {"inexact_reason", inexact ? json(explain_inexact(accuracy)) : json()},
           {"problems", accuracy.problems ? problems_json(*accuracy.problems) : json()},
+          {"samples", accuracy.samples ? samples_json(*accuracy.samples) : json()},
           {"stats", stats_json(job)}};
 }
 

@@ -80,6 +80,23 @@ void check_slices(const Plan& plan) {
   require(program.invariant_operations < program.operations.size(), "a slice has no operations");
 }
 
+void check_sampling(const Plan& plan) {
+  if (!plan.sampling) return;
+  const auto& [indices, shape, output_axes] = plan.sampling->samples;
+  require(indices.size() == shape.size() && indices.size() - output_axes.size() <= 1,
+          "the samples' axes differ in number");
+  double count = 1;
+  for (std::size_t i = 0; i < indices.size(); count *= shape[i++]) {
+    require(indices[i] < plan.network.sizes.size() && plan.network.sizes[indices[i]] == 1,
+            "an index of the samples has not been taken out");
+  }
+  require(1 <= plan.sampling->per_range && plan.sampling->per_range <= count &&
+              count * plan.slices <= kMostElements && plan.sampling->at_once >= 1,
+          "the number of samples is wrong");
+  require(plan.program.invariant_operations == 0 && plan.slices % plan.slices_per_range == 0,
+          "samples would share values, or their ranges differ");
+}
+
 void check_values(const Program& program) {
   for (ValueId id = 0; id < program.values.size(); ++id) {
     const Value& value = program.values[id];
@@ -229,6 +246,7 @@ void check_plan(const Plan& plan) {
   check_tree(plan.path, plan.network.inputs.size());
   check_origins(plan.network, program);
   check_slices(plan);
+  check_sampling(plan);
   check_values(program);
   require(program.element == plan.network.element && program.element == in_double(program.element),
           "the elements are not the network's, or not doubles");

@@ -154,7 +154,7 @@ class Search {
   // Keeps fewer slice-invariant values only if they would make the gang larger, or its blocks tiny.
   void try_gang(Rank size) {
     gang_size_ = size;
-    if (wants_environments()) return try_block_sizes(0);
+    if (wants_environments() || problem_.is_sample) return try_block_sizes(0);
     const double all = invariant_elements(problem_.tree);
     double last = INFINITY;
     for (double most : {problem_.pool * size, problem_.pool * size / 2, problem_.pool / 8, 0.0}) {

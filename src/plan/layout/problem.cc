@@ -17,6 +17,7 @@ Problem::Problem(const Network& network, const SsaPath& path, const Slicing& sli
       environments(options.environments),
       outer_products(options.outer_products),
       snapshot_disk(options.snapshot_disk),
+      is_sample(options.samples.has_value()),
       table(network, slicing),
       tree(network, path, table),
       widest(tree[tree.widest()].elements),

@@ -22,6 +22,7 @@ struct Problem {
   std::vector<Indices> environments;  // These three are as in PlanOptions.
   std::vector<std::uint32_t> outer_products;
   Bytes snapshot_disk;
+  bool is_sample;
 
   ModeTable table;
   ModeTree tree;

@@ -20,7 +20,7 @@ double pool_of_slice(const Program& program, const Problem& problem) {
 }
 
 Bytes choose_cache_bytes(const Program& program, const Problem& problem) {
-  if (program.sliced.empty()) return 0;
+  if (program.sliced.empty() && !problem.is_sample) return 0;
   const double share =
       kCachesShareOfPool * pool_of_slice(program, problem) * size_of(program.element);
   const double useful = problem.network.inputs.size() * kMostCacheBytesPerTensor;

@@ -1,6 +1,8 @@
 #include "schedule/member/assembly.h"
 
 #include "execute/accuracy/accuracy.h"
+#include "execute/samples/assembly.h"
+#include "execute/samples/records.h"
 #include "ledger/jobs/keys.h"
 #include "schedule/tunables.h"
 
@@ -54,12 +56,18 @@ Finished assemble(const NodeParts& parts, JobFiles& files, const JobId& job,
   const RunSums sums = [&](std::uint32_t run) -> SumFiles {
     return [&, run](std::uint64_t range) { return committed.file_of(run * plan.ranges() + range); };
   };
-  const Bytes size = sum_file_size(plan, {0, plan.slices});
+  const Bytes size = result_file_size(plan);
   const ScratchFile mantissa(parts.disk, 2 * size);  // With the total that it is made from.
   const ScratchFile other_run(parts.disk, plan.checks.runs.size() > 1 ? size : 0);
   const Path leaves = plan.given_network.empty() ? Path() : files.fetch_leaves(plan_hash);
-  const Conclusion conclusion =
-      conclude(plan, assignment.further_runs, sums, leaves, mantissa.path(), other_run.path());
+  const TaskSums by_task = [&](std::uint64_t task) { return committed.file_of(task); };
+  const WasMade made = [&](std::uint32_t run) {
+    return std::ranges::count(assignment.further_runs, run) > 0;
+  };
+  const Conclusion conclusion = plan.sampling
+                                    ? conclude_samples(plan, by_task, made, mantissa.path())
+                                    : conclude(plan, assignment.further_runs, sums, leaves,
+                                               mantissa.path(), other_run.path());
   if (const auto* next = std::get_if<NextRun>(&conclusion.verdict)) {
     return {.serial = assignment.serial, .next_run = next->run};
   }
@@ -70,6 +78,19 @@ Finished assemble(const NodeParts& parts, JobFiles& files, const JobId& job,
           .result = JobResult{summary.shape, summary.exp2, std::get<Accuracy>(conclusion.verdict),
                               files.keep(mantissa, check, BlobKind::kResult), summary.element,
                               summary.environments.size(), number}};
+}
+
+bool is_settled(const NodeParts& parts, JobFiles& files, const JobId& job, const Plan& plan,
+                std::uint64_t task) try {
+  CommittedSums committed(parts, files, job);
+  const std::uint64_t sample = plan.sample_of(task);
+  // It is also in doubt if it asks for another run whose sums are not there.
+  return !is_in_doubt(
+      plan, sample, [&](std::uint64_t other) { return committed.file_of(other); },
+      [&](std::uint32_t run) { return run != plan.run_of(task); },
+      parts.disk.scratch_path().parent_path());
+} catch (const Unavailable&) {
+  return false;
 }
 
 }  // namespace harrow::schedule

@@ -11,4 +11,8 @@ namespace harrow::schedule {
 Finished assemble(const NodeParts& parts, JobFiles& files, const JobId& job,
                   const Digest& plan_hash, const Plan& plan, const Assignment& assignment);
 
+// Whether the sample of this task is known to have its verdict without the task's run.
+bool is_settled(const NodeParts& parts, JobFiles& files, const JobId& job, const Plan& plan,
+                std::uint64_t task);
+
 }  // namespace harrow::schedule

@@ -92,6 +92,14 @@ Assignment GangLink::listen() {
   return decode<Assignment>(bytes);
 }
 
+bool GangLink::as_on_rank_0(bool own) {
+  std::uint8_t flag = own;
+  if (rank() != 0) receive(0, buffer_of(flag), 0);
+  for (Rank other = 1; rank() == 0 && other < size(); ++other) send(other, buffer_of(flag), 0);
+  complete(rank() == 0 ? size() - 1 : 1);
+  return flag != 0;
+}
+
 std::vector<JobCosts> GangLink::gather(JobCosts own) {
   if (rank() != 0) {
     send(0, buffer_of(own), 0);

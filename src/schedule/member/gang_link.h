@@ -31,6 +31,7 @@ class GangLink : public Transport {
   // These are for when the executor has no transfer under way.
   void announce(const Assignment& assignment);  // On rank 0,
   Assignment listen();                          // and on the others.
+  bool as_on_rank_0(bool own);
   // Gives rank 0 everyone's, by rank.
   std::vector<JobCosts> gather(JobCosts own);
 

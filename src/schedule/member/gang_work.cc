@@ -11,9 +11,11 @@
 #include "base/seats/seat.h"
 #include "execute/accuracy/auditing.h"
 #include "execute/capture.h"
+#include "execute/samples/sample_runner.h"
 #include "execute/sum_file.h"
 #include "plan/layout/placement.h"
 #include "plan/memory_bound.h"
+#include "plan/samples/schedule.h"
 #include "schedule/member/assembly.h"
 #include "schedule/member/gang_link.h"
 #include "schedule/member/member_supervisor.h"
@@ -109,22 +111,42 @@ class GangWork {
   }
 
   Finished run_task(const Assignment& assignment) {
-    if (!executor_) start_executor();
+    if (!supervisor_) start_executor();
     const Plan& plan = inputs_->plan;
-    const SliceRange slices = plan.range(assignment.task % plan.ranges());
+    const SliceRange slices = plan.units_of(assignment.task);
     // A want of room shows now, and not after the work. Only rank 0 writes the sum.
-    const ScratchFile sum(parts_.disk, join_request_.rank == 0 ? sum_file_size(plan, slices) : 0);
-    const Checksum fingerprint = execute(assignment, slices, sum.path());
+    const ScratchFile sum(parts_.disk,
+                          join_request_.rank == 0 ? task_sum_size(plan, assignment.task) : 0);
+    const bool skipped = is_needless(assignment.task);
+    const Checksum fingerprint =
+        skipped ? skip(assignment, sum.path()) : execute(assignment, slices, sum.path());
     supervisor_->end();
-    const JobCosts costs = supervisor_->count_costs(executor_->stats());
+    const JobCosts costs =
+        supervisor_->count_costs(samples_ ? samples_->stats() : executor_->stats());
     Finished finished{.serial = assignment.serial,
                       .costs = link_ ? link_->gather(costs) : std::vector{costs}};
     const auto check = [&](const File& file) {
-      check_sum_file(plan, slices, {file.path(), fingerprint});
+      if (samples_) return RecordFile(plan, slices, File::open(file.path())).check(fingerprint);
+      if (!skipped) check_sum_file(plan, slices, {file.path(), fingerprint});
     };
     if (join_request_.rank == 0) finished.sum = files_.keep(sum, check);
     finished.sum.fingerprint = fingerprint;
     return finished;
+  }
+
+  // A further run is made only of the samples that are in doubt.
+  bool is_needless(std::uint64_t task) {
+    const Plan& plan = inputs_->plan;
+    if (!plan.sampling || plan.run_of(task) < plan.checks.first_runs) return false;
+    const bool own =
+        join_request_.rank == 0 && is_settled(parts_, files_, join_request_.job, plan, task);
+    return link_ ? link_->as_on_rank_0(own) : own;
+  }
+
+  Checksum skip(const Assignment& assignment, const Path& sum_file) {
+    supervisor_->begin(assignment);
+    File::create(sum_file);
+    return 0;
   }
 
   void start_executor() {
@@ -133,7 +155,7 @@ class GangWork {
     const Plan& plan = inputs_.emplace(files_.fetch_inputs(setup_.plan, setup_.relay)).plan;
     // The executor's threads inherit this. Fetching, the transport and saving do not.
     step_back_to(Priority::kComputing);
-    const Bytes needed = bound_memory(plan.program, block_share()).total();
+    const Bytes needed = member_bytes(plan, block_share());
     const Bytes allowed = gang_allowance(self->profile.memory_cap);
     if (needed > allowed) {
       throw Unavailable("its share in a gang of {} needs {}, but it can spare only {}",
@@ -141,12 +163,22 @@ class GangWork {
     }
     take_memory(needed);
     supervisor_.emplace(parts_, join_request_, setup_, plan, mailbox_, service_, stop_);
-    executor_.emplace(ExecutorSetup{plan, inputs_->leaf_file, link_ ? &*link_ : nullptr,
-                                    *supervisor_, self->profile.threads, setup_.weights});
+    const ExecutorSetup setup{plan,         inputs_->leaf_file,    link_ ? &*link_ : nullptr,
+                              *supervisor_, self->profile.threads, setup_.weights};
+    if (plan.has_whole_samples()) {
+      samples_.emplace(setup, parts_.disk.scratch_path().parent_path());
+    } else {
+      executor_.emplace(setup);
+    }
   }
 
   Checksum execute(const Assignment& assignment, SliceRange slices, const Path& sum_file) {
     const Plan& plan = inputs_->plan;
+    if (samples_) {
+      supervisor_->begin(assignment);
+      RecordFile records(plan, slices, File::create(sum_file));
+      return samples_->run(slices, records, assignment.strict_audits);
+    }
     const auto checkpoint = assignment.resume_from ? files_.open(*assignment.resume_from) : nullptr;
     // It holds its room from the start, lest checkpoints or other jobs take it.
     const Bytes size = layout::place_on_disk(plan.program, block_share()).size;
@@ -158,9 +190,10 @@ class GangWork {
         .slices = slices,
         .sum_file = sum_file,
         .resume_from = checkpoint.get(),
-        .run = static_cast<std::uint32_t>(assignment.task / plan.ranges()),
+        .run = plan.run_of(assignment.task),
         .snapshot_file = snapshot_file,
         .strict_audits = assignment.strict_audits,
+        .sample = plan.sample_of(assignment.task),
     });
   }
 
@@ -175,6 +208,7 @@ class GangWork {
   PriorityKeeper service_;
   std::optional<MemberSupervisor> supervisor_;
   std::optional<Executor> executor_;
+  std::optional<SampleRunner> samples_;  // In its place.
 };
 
 // Of the exception being handled.

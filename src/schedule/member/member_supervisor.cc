@@ -71,7 +71,7 @@ void MemberSupervisor::begin(const Assignment& assignment) {
 
 void MemberSupervisor::end() {
   abandon_.request_stop();
-  const std::uint64_t last_slice = plan_.range(task_ % plan_.ranges()).end - 1;
+  const std::uint64_t last_slice = plan_.units_of(task_).end - 1;
   move_to({last_slice, static_cast<std::uint32_t>(plan_.program.operations.size())}, 0);
 }
 
@@ -128,7 +128,7 @@ void MemberSupervisor::move_to(const Position& position, double share_of_next) {
   }
   now.work = std::max(now.work, headway_.work);
   work_run_ +=
-      work_of_run(plan_, task_ / plan_.ranges()) * (now.work - std::exchange(headway_, now).work);
+      work_of_run(plan_, plan_.run_of(task_)) * (now.work - std::exchange(headway_, now).work);
 }
 
 void MemberSupervisor::report_headway(const ExecutionStats& so_far) {
@@ -314,13 +314,13 @@ std::uint64_t MemberSupervisor::step_at(const Position& position) const {
   const std::uint64_t steps = work_.steps(0, position.operation);
   if (position.invariant()) return steps;
   const Program& program = plan_.program;
-  const std::uint64_t slices = *position.slice - plan_.range(task_ % plan_.ranges()).begin;
+  const std::uint64_t slices = *position.slice - plan_.units_of(task_).begin;
   return steps + slices * work_.steps(program.invariant_operations, program.operations.size());
 }
 
 double MemberSupervisor::work_at(const Position& position) const {
   if (position.invariant()) return work_.of(0, position.operation);
-  const std::uint64_t slices = *position.slice - plan_.range(task_ % plan_.ranges()).begin;
+  const std::uint64_t slices = *position.slice - plan_.units_of(task_).begin;
   return work_.invariant() + slices * work_.slice() +
          work_.of(plan_.program.invariant_operations, position.operation);
 }

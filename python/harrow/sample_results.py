@@ -1,0 +1,166 @@
+"""Reads the result of a job of samples (docs/formats/samples.md)."""
+
+import math
+import operator
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, replace
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from .environments import as_given, element_type
+from .errors import Inexact
+from .network import Structure
+from .problems import OwnExponents
+from .result import ASSURANCES_WEAKEST_FIRST, Result, Stats, of_problems
+
+_CAUSES = ("", "cancellation", "underflow")
+_REMEDIES = {
+    "cancellation": "if it should be zero or tiny, pass an `atol`, and otherwise raise `tolerance`",
+    "underflow": "rescale the bonds or spread the weights more evenly over the tensors",
+}
+_HEAD = [("assurance", "u1"), ("inexact", "u1"), ("unused", "<u2"), ("runs", "<u4")]
+_OUTPUT_HEAD = [("exp2", "<i8"), ("error_estimate", "<f8"), ("log2_error", "<f8")]
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class Results(Sequence[Result]):
+    """A Result for each sample, with its own exponent and error.
+
+    `results[i]` raises Inexact if that sample has lost its digits. A slice, a list or a mask gives
+    Results again, so `results[~results.inexact]` are the sound ones.
+    """
+
+    _records: NDArray[np.void]  # By sample, and then by any problems within it.
+    _axes: list[int]  # Of a sample's result: those that run over such problems.
+    _structure: Structure | None
+    stats: Stats  #: Of the whole job.
+
+    def __len__(self) -> int:
+        return len(self._records)
+
+    def __getitem__(self, index: Any) -> Any:
+        if isinstance(index, slice | list) or getattr(index, "ndim", 0) == 1:
+            return replace(self, _records=self._records[index])
+        return self._result_of(self._records[operator.index(index)], f"sample {index}")
+
+    def __iter__(self) -> Iterator[Result]:
+        return (self[sample] for sample in range(len(self)))
+
+    def __repr__(self) -> str:
+        return f"Results({len(self)} samples, {np.count_nonzero(self.inexact)} inexact)"
+
+    @property
+    def inexact(self) -> NDArray[np.bool_]:
+        """Which samples have lost their digits."""
+        return np.asarray(self._worst(self._records["inexact"]) > 0)
+
+    @property
+    def error_estimates(self) -> NDArray[np.float64]:
+        """Each relative to its own sample."""
+        return self._worst(self._records["0"]["error_estimate"])
+
+    @property
+    def runs(self) -> NDArray[np.uint32]:
+        """How often each sample was contracted."""
+        return self._worst(self._records["runs"])
+
+    @property
+    def value(self) -> NDArray[Any]:
+        """All samples in doubles, along the first axis. Raises Inexact or OverflowError."""
+        return self._together().value()
+
+    def log(self) -> NDArray[np.complex128]:
+        """The complex natural logarithm of each, however large or small. Raises Inexact."""
+        own = self._together()
+        with np.errstate(divide="ignore"):
+            return np.asarray(np.log(own.mantissa + 0j) + own.exp2 * math.log(2))
+
+    def _worst(self, figures: NDArray[Any]) -> NDArray[Any]:
+        return np.asarray(figures.max(tuple(range(1, figures.ndim))))
+
+    def _together(self) -> OwnExponents:
+        for sample in np.flatnonzero(self.inexact)[:1]:
+            self[sample].log()  # It raises.
+        return _entries(self._records, [0, *(axis + 1 for axis in self._axes)])
+
+    def _result_of(self, record: Any, name: str) -> Result:
+        labels = self._structure.output if self._structure else None
+        if self._axes:
+            assurance = ASSURANCES_WEAKEST_FIRST[record["assurance"].min()]
+            whole = of_problems(_entries(record, self._axes), assurance, labels)
+            return replace(
+                whole, stats=Stats(self.stats, runs=int(record["runs"].max()))
+            )._guarded()
+
+        level, cause, _, runs, value, *environments = record.item()
+        assurance = ASSURANCES_WEAKEST_FIRST[level]
+        result = _output(value, assurance, Stats(self.stats, runs=runs), labels)
+        if environments:
+            outputs = [_output(one, assurance, Stats(), None) for one in environments]
+            result = replace(result, environments=as_given(outputs, self._structure))
+        if cause:
+            raise Inexact(result, _CAUSES[cause], _reason(f"{name} has", _CAUSES[cause]))
+        return result
+
+
+def no_results(shape: Sequence[Any]) -> Results:
+    """For a call with no samples."""
+    return Results(np.empty(0, _record_type(np.dtype(float), [shape])), [], None, Stats())
+
+
+def read_samples(
+    summary: dict[str, Any], content: Any, structure: Structure | None
+) -> Results | Result:
+    """One Result if all the samples' indices are axes of the output."""
+    words = np.frombuffer(content, "<i8")
+    table, shapes = iter(words[-1 - words[-1] : -1].tolist()), []
+    for axes in table:
+        shapes.append([next(table) for _ in range(axes)])
+    shape, axes = summary["samples"]["shape"], summary["samples"]["axes"]
+    records = np.frombuffer(content, _record_type(element_type(summary), shapes), math.prod(shape))
+    results = Results(records.reshape(shape), axes, structure, Stats(summary["stats"]))
+    return results._result_of(results._records, "") if len(axes) == len(shape) else results
+
+
+def _record_type(element: np.dtype[Any], shapes: Sequence[Sequence[int]]) -> np.dtype[np.void]:
+    """Output 0 is the value, and the environments follow."""
+    outputs = [[*_OUTPUT_HEAD, ("mantissa", element, tuple(shape))] for shape in shapes]
+    fields: list[Any] = [*_HEAD, *((str(number), one) for number, one in enumerate(outputs))]
+    return np.dtype(fields)
+
+
+def _output(fields: Any, assurance: str, stats: Stats, labels: Any) -> Result:
+    exp2, error, log2_error, mantissa = fields
+    log2_error = log2_error if math.isfinite(log2_error) else None
+    return Result(
+        np.array(mantissa), exp2, error, stats, assurance, labels=labels, _log2_error=log2_error
+    )
+
+
+def _reason(subject: str, cause: str) -> str:
+    return f"{subject} lost digits because of {cause}; {_REMEDIES[cause]}"
+
+
+def _entries(records: NDArray[np.void], axes: list[int]) -> OwnExponents:
+    """The values as one tensor, in which the records' axes have these places."""
+    values = records["0"]
+    shape = values["mantissa"].shape
+
+    def spread(figures: NDArray[Any]) -> NDArray[Any]:
+        figures = figures.reshape(figures.shape + (1,) * (len(shape) - figures.ndim))
+        return np.moveaxis(np.broadcast_to(figures, shape), range(len(axes)), axes)
+
+    cause = _CAUSES[records["inexact"].max(initial=1)]
+    failed = np.flatnonzero(records["inexact"])
+    which = f"of the problems along the result's axes {axes}, {failed.size}"
+    return OwnExponents(
+        spread(values["mantissa"]),
+        spread(values["exp2"]),
+        spread(values["log2_error"]),
+        spread(records["inexact"] > 0),
+        records.size,
+        cause,
+        _reason(f"{which}, of which the first is at place {failed[:1].sum()}, have", cause),
+    )

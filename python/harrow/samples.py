@@ -1,0 +1,94 @@
+"""Networks of one structure with many sets of values, each of which is a *sample*."""
+
+import math
+from collections import Counter
+from collections.abc import Hashable, Iterable, Mapping
+from dataclasses import replace
+from typing import Any
+
+import numpy as np
+
+from .errors import Refused
+from .network import Labels, Network, Structure, as_doubles, as_network, is_from_quimb, is_tree
+
+_MOST_SAMPLES = 2**24  # As in the engine.
+# An open index is a sweep if it lies on so many tensors, and on such a share of all.
+_LEAST_SWEPT_TENSORS, _LEAST_SWEPT_SHARE = 8, 1 / 4
+# These speak of the network as a whole, and would mean something else for one sample.
+_OPTIONS_FOR_THE_WHOLE = ("environments", "gang_size", "max_width", "min_slices", "sliced_indices")
+
+
+class _SampleIndex:
+    """A label that no user has."""
+
+    def __repr__(self) -> str:
+        return "sample"
+
+
+def as_samples(
+    arrays: Any, inputs: Iterable[Labels] | None, output: Labels | None, optimize: Any = None
+) -> Network:
+    """An array with one more axis than it has labels has the samples on its first."""
+    if inputs is None and is_tree(optimize):
+        inputs = optimize.inputs
+    if inputs is None or is_from_quimb(arrays):
+        raise TypeError("give arrays with `inputs`; those that vary have the samples on axis 0")
+    arrays = [as_doubles(array, f"tensor {number}") for number, array in enumerate(arrays)]
+    given = [tuple(labels) for labels in inputs]
+    if len(arrays) != len(given):
+        raise Refused(f"there are {len(arrays)} arrays, but labels for {len(given)}")
+    varying = [k for k, array in enumerate(arrays) if array.ndim == len(given[k]) + 1]
+    if not varying:
+        raise Refused("no array has one more axis than it has labels, so there are no samples")
+
+    count, index = len(arrays[varying[0]]), _SampleIndex()
+    of_one, with_index = list(arrays), list(given)
+    for k in varying:
+        if len(arrays[k]) != count:
+            raise Refused(
+                f"tensor {k} has {len(arrays[k])} samples, but tensor {varying[0]} has {count}"
+            )
+        of_one[k], with_index[k] = np.broadcast_to(0.0, arrays[k].shape[1:]), (index, *given[k])
+    one = as_network(of_one, given, output, optimize).structure
+    structure = Structure(with_index, one.output, {**one.sizes, index: count}, given)
+    structure.sample_index = (index,)
+    return Network(structure, arrays, [])
+
+
+def count_samples(network: Network) -> int:
+    return math.prod(network.structure.sizes[label] for label in network.structure.sample_index)
+
+
+def problems_as_samples(network: Network) -> Network | None:
+    """With a sample for each value of the open indices that lie on several tensors, if any do."""
+    old = network.structure
+    indices = list(_problem_indices(old))
+    if old.sample_index or not 1 < math.prod(old.sizes[one] for one in indices) <= _MOST_SAMPLES:
+        return None
+    structure = Structure(old.inputs, old.output, old.sizes, old.given)
+    structure.joint, structure.sample_index = old.joint, indices[:1]  # The engine adds the others.
+    return replace(network, structure=structure)
+
+
+def sweep_as_samples(network: Network, options: Mapping[str, Any]) -> Network:
+    """As `problems_as_samples`, where that is sure to lose nothing; otherwise unchanged.
+
+    Samples share no work. Nor do they get a norm's real form, split gates or symmetry sectors,
+    which need complex numbers or zeros.
+    """
+    holders = _problem_indices(network.structure).values()
+    least = max(_LEAST_SWEPT_TENSORS, _LEAST_SWEPT_SHARE * len(network.arrays))
+    if min(holders, default=0) < least or any(map(options.get, _OPTIONS_FOR_THE_WHOLE)):
+        return network
+    distinct = {id(array): array for array in network.arrays}.values()
+    if any(np.iscomplexobj(array) or not array.all() for array in distinct):
+        return network
+    return problems_as_samples(network) or network
+
+
+def _problem_indices(structure: Structure) -> dict[Hashable, int]:
+    """Each with the number of its tensors."""
+    if not (wanted := set(structure.output) - set(structure.joint)):
+        return {}
+    holders = Counter(one for labels in structure.inputs for one in wanted.intersection(labels))
+    return {one: count for one, count in holders.items() if count > 1 and structure.sizes[one] > 1}

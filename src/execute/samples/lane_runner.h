@@ -1,0 +1,62 @@
+// Takes tiny samples through the lanes of a vector, and judges each as a job of its own would be
+// judged (accuracy/verdict.h). Those in doubt are gathered to fill the lanes of a further run.
+#pragma once
+
+#include "execute/accuracy/verdict.h"
+#include "execute/samples/records.h"
+#include "plan/samples/lanes.h"
+#include "tensor/lanes/lane_machine.h"
+
+namespace harrow {
+
+class LaneRunner {
+ public:
+  // `count_work` is told the flops of each run.
+  LaneRunner(const Plan& plan, const LeafFile& leaf_file, std::function<void(double)> count_work);
+
+  // The most samples for one call of run().
+  static std::uint64_t batch_size(const Plan& plan);
+
+  struct Outcome {
+    std::vector<std::byte> records;
+    // Their records are blank. They have underflowed, and only an executor can tell what that does.
+    std::vector<std::uint64_t> left_over;
+  };
+  Outcome run(SliceRange samples);
+
+ private:
+  struct Trial {
+    std::uint64_t sample = 0;
+    std::span<std::byte> record;
+    bool monotonic = true;
+    std::vector<Evidence> evidence;           // By output.
+    std::optional<std::uint32_t> wanted = 0;  // The run.
+    bool is_left_over = false;
+  };
+  using Group = std::span<Trial* const>;
+
+  const Checks& checks_of(const Trial& trial) const { return checks_[trial.monotonic]; }
+  void make_run(Group group, std::uint32_t run);
+  void load(Group group);
+  bool load_leaf(std::uint32_t leaf, std::uint32_t lane);
+  void take_answer(Trial& trial, std::uint32_t lane, bool underflowed);
+  void take_check(Trial& trial, std::uint32_t lane, std::uint32_t run);
+  void judge(Trial& trial, std::uint32_t run) const;
+
+  const CompiledLanes compiled_;
+  const LaneProgram& program_ = compiled_.program;
+  const Bytes record_bytes_;
+  const std::function<void(double)> count_work_;
+  // For samples with signs, and without. Both number their runs alike.
+  const std::array<Checks, 2> checks_;
+  SampleReader reader_;
+  LaneMachine machine_;
+  std::vector<std::uint32_t> own_leaves_;  // Those that the samples do not share.
+  bool shared_are_monotonic_ = true;
+  bool shared_underflowed_ = false;
+  std::vector<std::uint64_t> loaded_;  // By lane.
+  bool loaded_underflowed_ = false;
+  std::vector<double> numbers_;
+};
+
+}  // namespace harrow

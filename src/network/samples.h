@@ -1,0 +1,66 @@
+// Many sets of values for one structure. Each set, a *sample*, is contracted and judged by itself.
+//
+// As given, the samples lie along ordinary indices. take_samples() shrinks those to size 1, which
+// leaves the network of one sample, with the same tensors and the same numbers for its indices.
+#pragma once
+
+#include <optional>
+
+#include "network/leaf_file.h"
+#include "network/network.h"
+
+namespace harrow {
+
+struct Samples {
+  Indices indices;                   // Samples are numbered row-major over these,
+  std::vector<std::uint64_t> shape;  // which had these sizes.
+  // Their places in the given output. The first index may have had none, and is then left out.
+  std::vector<std::uint32_t> output_axes;
+
+  std::uint64_t count() const;
+};
+
+// The samples run over the network's `sample_index`, and over these axes of its output. Throws
+// Refused if they are too many.
+Samples take_samples(Network& network, const std::vector<std::uint32_t>& further_axes);
+
+// Rewrites the leaves as they were unpacked, so that consecutive samples lie together. Leaves that
+// have the same sample indices form a group, which is one tensor of the new file: sample after
+// sample, and in each, leaf after leaf. `network` is that of one sample.
+void sort_by_sample(const Network& network, const Samples& samples, const LeafFile& from,
+                    const LeafFile& to, Bytes memory);
+
+// Reads a sorted file as if it held one sample's leaves. With no samples it reads an ordinary one.
+class SampleReader {
+ public:
+  SampleReader(const LeafFile& leaf_file, const Network& network, const Samples* samples);
+
+  void select(std::uint64_t sample);
+  bool is_shared(std::size_t leaf) const { return groups_[places_[leaf].group].digits.empty(); }
+
+  // As those of LeafReader.
+  std::size_t tensors() const { return places_.empty() ? reader_.tensors() : places_.size(); }
+  std::uint64_t elements(std::size_t leaf) const {
+    return places_.empty() ? reader_.elements(leaf) : places_[leaf].elements;
+  }
+  std::span<const Complex> read(std::size_t leaf, std::uint64_t first);
+
+  struct Group {
+    std::vector<std::uint32_t> digits;  // Which of the sample indices its leaves have.
+    std::uint64_t elements = 0;         // Of one sample.
+    std::uint64_t selected = 0;         // Where that sample starts.
+  };
+  struct Place {
+    std::size_t group = 0;
+    std::uint64_t offset = 0;  // Within a sample.
+    std::uint64_t elements = 0;
+  };
+
+ private:
+  LeafReader reader_;
+  std::vector<std::uint64_t> shape_;
+  std::vector<Group> groups_;
+  std::vector<Place> places_;  // By leaf.
+};
+
+}  // namespace harrow

@@ -1,0 +1,16 @@
+// prepare_job() for a network that has samples.
+#pragma once
+
+#include "node/accept/prepare_job.h"
+
+namespace harrow {
+
+// Gives a network as it stands a finished plan, for these options.
+using PlanOneSample = std::function<Plan(const Network&, const Submission&, const Planning&)>;
+
+// The samples' values differ, so nothing is made of their zeros or their symmetries. It sorts the
+// leaf file by sample.
+Plan prepare_samples(Network network, std::optional<LeafFile> leaf_file, Submission submission,
+                     Planning planning, const PlanOneSample& plan_one);
+
+}  // namespace harrow

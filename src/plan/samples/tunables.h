@@ -1,0 +1,48 @@
+// The tunables of jobs of samples. journal/decisions/samples.md has the measurements.
+#pragma once
+
+#include "base/units.h"
+
+namespace harrow::sampling {
+
+// ---- Lanes
+
+// Two tiles of so many rows fit the first cache. An operand up to this size is levelled at once.
+inline constexpr double kTileRows = 256;
+// Nothing is levelled within a pass, so its numbers must not have time to leave the doubles' range.
+inline constexpr std::size_t kLongestPass = 16;
+// For each thread. Beyond this the usual executor is faster, and nothing is compiled.
+inline constexpr Bytes kMostLaneBytes = 48 * MiB;
+inline constexpr double kMostLaneMultiplyAdds = 1e9;
+// A step's loops, and what the compiler holds of it.
+inline constexpr Bytes kBytesPerLaneStep = 1024;
+// The samples that a thread judges together hold so much, and this for each output.
+inline constexpr Bytes kLaneBatchBytes = 256 * KiB, kEvidenceBytes = 512;
+
+// For one sample, in a vector of about six.
+inline constexpr Seconds kLaneProductTime{0.06e-9};  // Of two real numbers.
+inline constexpr Seconds kLaneRowTime{0.1e-9};       // Written.
+inline constexpr Seconds kLaneMoveTime{0.3e-9};      // A row that a pass reads or writes.
+inline constexpr Seconds kLaneStepTime{6e-9};        // For each tile.
+inline constexpr Seconds kLaneLoadTime{3e-9};        // A row of a leaf.
+// The arithmetic of a check, against that of the answer.
+inline constexpr double kLaneCheckWork = 3.5;
+
+// ---- Samples that the executor takes one by one
+
+// For each run, to store its sum and to weigh it; and for each operation, beyond the cost model's.
+inline constexpr Seconds kJudgingTime{100e-6};
+inline constexpr Seconds kOperationSetUpTime{2e-6};
+// A sample that takes longer is spread over tasks, so that it has checkpoints.
+inline constexpr Seconds kLongestWholeSample{4};
+// A task's records are synced on three disks, which takes some hundredths of a second.
+inline constexpr Seconds kShortSampleRange{0.2};
+// Each is a commit in the ledger.
+inline constexpr std::uint64_t kMostTasks = 65'536;
+
+// ---- Planning
+
+inline constexpr Bytes kSortingBytes = 16 * MiB;
+inline constexpr Seconds kLeastSecondSearch{0.06}, kLongestSecondSearch{4};
+
+}  // namespace harrow::sampling
