@@ -48,7 +48,7 @@ run_node() {
 
   # The node gets Slurm's SIGTERM too. This shell outlives it, to remove its data. A sixth of the
   # memory is left for etcd and the system.
-  trap : TERM
+  trap : TERM INT
   "$HARROW_PROGRAM" node ${HARROW_CONFIG:+--config "$HARROW_CONFIG"} \
     --id "$id" --host "$SLURMD_NODENAME" --address "$(introduce | cut -d' ' -f3)" \
     --voters "$HARROW_ADDRESS" --certificates "$folder/certificates" --data "$data" \
@@ -86,7 +86,7 @@ take_down() {
   local step
   step=$(squeue --steps --jobs "$SLURM_JOB_ID" --noheader --format '%i %j' |
          awk '$2 == "run_node" { print $1 }') || true
-  [[ -z $step ]] || scancel --signal TERM "$step" || true
+  [[ -z $step ]] || scancel --signal INT "$step" || true
   rm -rf "$folder/certificates" "$folder/env"
   [[ -z ${nodes:-} ]] || wait "$nodes" || true
 }

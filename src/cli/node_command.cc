@@ -223,11 +223,30 @@ sigset_t block_stop_signals() {
   return signals;
 }
 
-void tend_log_until(const sigset_t& signals, const Path& log) {
+// Returns the signal.
+int tend_log_until(const sigset_t& signals, const Path& log) {
   const timespec interval{.tv_sec = kLogCheckInterval.count()};
-  do {
+  while (true) {
     if (!log.empty()) rotate_if_large(log);
-  } while (sigtimedwait(&signals, nullptr, &interval) < 0);
+    if (const int signal = sigtimedwait(&signals, nullptr, &interval); signal > 0) return signal;
+  }
+}
+
+void stop_at_once() {
+  ::kill(::getpid(), SIGINT);
+}
+
+// A second SIGTERM changes nothing, since a batch system and a script may each send one.
+void hand_over_within(Seconds grace, Node& node) {
+  spdlog::info("handing over, for up to {} s", grace.count());
+  node.hand_over(stop_at_once);
+  sigset_t interrupt;
+  sigemptyset(&interrupt);
+  sigaddset(&interrupt, SIGINT);
+  const timespec tick{.tv_nsec = 50'000'000};
+  const auto began = Clock::now();
+  while (Clock::now() - began < grace && sigtimedwait(&interrupt, nullptr, &tick) < 0) {
+  }
 }
 
 }  // namespace
@@ -257,12 +276,14 @@ ExitCode NodeCommand::run() const {
   std::future<std::string> refused = refusal.get_future();
   config.turned_away = [&refusal](std::string reason) {
     refusal.set_value(std::move(reason));
-    ::kill(::getpid(), SIGTERM);
+    stop_at_once();
   };
-  const Node node(config);
+  Node node(config);
   spdlog::info("started at {} with {} and {} compute threads, as Harrow {}", config.address.text(),
                format_bytes(config.memory_cap), config.threads, own_version().text());
-  tend_log_until(stop_signals, log);
+  if (tend_log_until(stop_signals, log) == SIGTERM && grace_seconds > 0) {
+    hand_over_within(Seconds(grace_seconds), node);
+  }
   if (refused.wait_for(Seconds::zero()) == std::future_status::ready) {
     throw Incompatible("{}", refused.get());
   }

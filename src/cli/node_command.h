@@ -48,11 +48,13 @@ struct NodeCommand {
   // people read text more easily. Its cost was lost in the noise (journal/decisions/operating.md).
   LogFormat log_format = LogFormat::kText;
   Path pid_file;
+  // For handing over after SIGTERM. systemd, Slurm and Kubernetes all kill after 30 s by default.
+  double grace_seconds = 25;
 
   // Throws what `run` would, for settings or secrets that will not do.
   void check() const;
 
-  // Until SIGTERM or SIGINT, or until the cluster turns it away.
+  // Until the cluster turns it away, or SIGINT, or until it has handed over after SIGTERM.
   ExitCode run() const;
 };
 

@@ -18,6 +18,7 @@
 #include "node/archive/holdings.h"
 #include "node/care/collector.h"
 #include "node/care/disk_watch.h"
+#include "node/care/hand_over.h"
 #include "node/care/hang_watch.h"
 #include "node/care/repairer.h"
 #include "node/folder_format.h"
@@ -228,6 +229,7 @@ struct Node::Parts {
   ClientApi api{config, shared, ledger_service, callers, archive.writer};
   std::jthread chores{
       [this](std::stop_token stop) { do_chores(shared, config, ledger_service, archive, stop); }};
+  std::jthread handing_over;
 };
 
 Node::Node(NodeConfig config) : parts_(new Parts{.config = std::move(config)}) {
@@ -238,7 +240,17 @@ Node::Node(NodeConfig config) : parts_(new Parts{.config = std::move(config)}) {
   parts_->server.start();
 }
 
+void Node::hand_over(std::function<void()> done) {
+  parts_->scheduler.note_leaving();
+  parts_->handing_over =
+      std::jthread([&shared = parts_->shared, done = std::move(done)](const std::stop_token& stop) {
+        attempt("handing over", [&] { harrow::hand_over(shared, stop); });
+        done();
+      });
+}
+
 Node::~Node() {
+  parts_->handing_over.request_stop();
   parts_->ledger_service.leave();
   parts_->server.stop();
 }

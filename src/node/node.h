@@ -2,6 +2,7 @@
 // one port. See docs/node.md.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "node/config.h"
@@ -14,6 +15,10 @@ class Node {
   explicit Node(NodeConfig config);
   // Leaves the cluster. Whatever it was doing is taken up by others.
   ~Node();
+
+  // Begins to hand its work and its files to other nodes (care/hand_over.h), and goes on serving.
+  // `done` is called from another thread, at the latest when the node ends.
+  void hand_over(std::function<void()> done);
 
  private:
   struct Parts;

@@ -90,10 +90,23 @@ struct Order {
   std::optional<Assignment> assignment;  // Until rank 0 has it.
   Seconds checkpoint_interval{};         // Zero asks for one at the next place that suits.
   Seconds report_interval{};
-  bool in_haste = false;  // Another job waits, so that checkpoint does not wait for a marked place.
+  bool in_haste = false;  // That checkpoint is waited for, and does not wait for a marked place.
   std::uint64_t link_test = 0;  // The number of the test that is under way, if any is.
   // The few members whose disks are full. They send their captures from memory, and hold no shards.
   std::vector<Rank> without_disk;
+  std::vector<Rank> leaving;  // Their nodes are about to stop, so they are sent no shards.
+  std::uint64_t checkpoints_wanted = 0;  // One is due while the gang has taken fewer.
+};
+
+// From a backup to a job's coordinator, which forgets it unless it is repeated. The reply says
+// whether every gang has saved, or failed to, since this number first came.
+struct SaveRequest {
+  static constexpr char kName[] = "save-request";
+  using Reply = bool;
+
+  JobId job;
+  std::uint64_t number = 0;
+  std::vector<CheckpointId> keep;  // They keep their shards, though they be superseded.
 };
 
 // One member's part of a checkpoint.
@@ -191,7 +204,8 @@ struct Report {
   bool disk_crawls = false;  // Work has long been waiting for it, and got little done.
   std::optional<Headway> headway;
   std::optional<LinkTest> link_test;
-  double overrun = 0;  // Of the piece of work in hand: see base/hang_detection/symptoms.h.
+  double overrun = 0;    // Of the piece of work in hand: see base/hang_detection/symptoms.h.
+  bool leaving = false;  // Its node is about to stop.
 };
 
 }  // namespace harrow::schedule

@@ -36,6 +36,10 @@ Scheduler::Scheduler(NodeParts parts) : roles_(std::make_unique<Roles>(std::move
 
 Scheduler::~Scheduler() = default;
 
+void Scheduler::note_leaving() {
+  roles_->member.note_leaving();
+}
+
 // A gang is listed from its forming on, and its manifests are in the ledger no later than its
 // removal from the list. So the list is read first.
 bool checkpoint_is_needed(Ledger& ledger, const CheckpointId& checkpoint) {

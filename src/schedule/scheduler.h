@@ -16,6 +16,9 @@ class Scheduler {
   explicit Scheduler(NodeParts parts);
   ~Scheduler();
 
+  // The node is about to stop, so its gang should save at once.
+  void note_leaving();
+
  private:
   struct Roles;
   std::unique_ptr<Roles> roles_;

@@ -228,7 +228,11 @@ inline constexpr Seconds kAssumedFailureInterval{3600};
 inline constexpr double kAssumedCheckpointRate = 200e6;
 // A host's disks are assumed to keep up with this many such members.
 inline constexpr std::size_t kSaversPerHost = 4;
+// However cheap, checkpoints are this far apart, unless that gives fewer than so many to a failure.
 inline constexpr Seconds kLeastDefaultCheckpointInterval{10};
+inline constexpr double kCheapSavesPerFailure = 10;
+// A backup that has not renewed its request for this long has ended.
+inline constexpr Seconds kBackupHoldTime{15};
 // After a save that took this long, a gang only computes for so many times as long. But that rest
 // is at most this share of its time at the task, and delays the next save to no later than this.
 inline constexpr Seconds kSlowSave{0.5};

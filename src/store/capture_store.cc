@@ -291,6 +291,10 @@ CapturePlacement CaptureStore::protect(const CheckpointId& checkpoint, Rank rank
                                        std::stop_token stop) {
   std::vector<Peer> preferred{self_};
   preferred.insert(preferred.end(), live.begin(), live.end());
+  if (const auto own = std::ranges::find(live, self_.id, &Peer::id);
+      own != live.end() && own->draining) {
+    std::erase_if(preferred, [&](const Peer& peer) { return peer.id == self_.id; });
+  }
   return spread_capture(checkpoint, rank, capture, store::in_random_order({}, preferred), SIZE_MAX,
                         std::move(stop));
 }

@@ -62,6 +62,7 @@ class CaptureStore {
 
   // Returns once every shard is synced; call it on a background thread. Throws Unavailable unless
   // at least three nodes take a shard. This node is the first choice, and then `live` in its order.
+  // It takes none if `live` says that it is being drained.
   CapturePlacement protect(const CheckpointId& checkpoint, Rank rank, const BodySource& capture,
                            const std::vector<Peer>& live, std::stop_token stop = {});
   // The same for a file, on holders chosen at random. Removes the file whatever happens.

@@ -107,6 +107,10 @@ void add_node_settings(CLI::App& flags, NodeCommand& node) {
       ->excludes("--secret-file", "--admin-token-file");
   flags.add_option("--alias", node.aliases, "Further names or addresses by which clients know it")
       ->delimiter(',');
+  flags
+      .add_option("--grace-seconds", node.grace_seconds,
+                  "After SIGTERM, the most time to save and hand over; by default 25")
+      ->check(CLI::Range(0.0, 86400.0));
   flags.add_option("--log", node.log, "Append the log to this file");
   flags.add_option("--pid-file", node.pid_file, "Write the process id to this file");
   const auto set_log_format = [&node](const std::string& name) {

@@ -1,6 +1,7 @@
 #include "cli/local/local_cluster.h"
 
 #include <algorithm>
+#include <csignal>
 
 #include "base/error.h"
 #include "cli/local/cluster_folder.h"
@@ -44,8 +45,9 @@ void stop_nodes(const ClusterFolder& folder, const std::vector<LocalNode>& nodes
     return is_ours(process, command) && has_word(command, "node") &&
            std::ranges::find_first_of(command, founders) == command.end();
   };
-  end_processes(goes_first, kStopGrace);
-  end_processes(is_ours, kStopGrace);
+  // With no node left to hand over to, they are told to stop at once.
+  end_processes(goes_first, SIGINT, kStopGrace);
+  end_processes(is_ours, SIGINT, kStopGrace);
 }
 
 void stop_parent_watch(const ClusterFolder& folder) {
@@ -53,7 +55,7 @@ void stop_parent_watch(const ClusterFolder& folder) {
     return has_word(command, "down") && has_word(command, "--after") &&
            has_word(command, folder.path().string());
   };
-  end_processes(is_watch, kStopGrace);
+  end_processes(is_watch, SIGTERM, kStopGrace);
 }
 
 void start_parent_watch(const ClusterFolder& folder, pid_t parent) {

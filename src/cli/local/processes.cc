@@ -113,16 +113,16 @@ bool has_file_open_in(pid_t process, const Path& folder) {
   return false;
 }
 
-void end_processes(const ProcessFilter& selects, Seconds grace) {
+void end_processes(const ProcessFilter& selects, int first_signal, Seconds grace) {
   // Looks again after each round, because a process may have started another meanwhile.
-  for (int signal = SIGTERM;; signal = SIGKILL) {
+  for (int signal = first_signal;; signal = SIGKILL) {
     const std::vector<pid_t> processes = find_processes(selects);
     if (processes.empty()) return;
     for (const pid_t process : processes) {
       ::kill(process, signal);
       ::kill(process, SIGCONT);
     }
-    if (!wait_for_all(processes, signal == SIGTERM ? grace : kKillPatience) && signal == SIGKILL) {
+    if (!wait_for_all(processes, signal == SIGKILL ? kKillPatience : grace) && signal == SIGKILL) {
       throw Unavailable("some of {} processes are still running {} s after being killed",
                         processes.size(), kKillPatience.count());
     }

@@ -27,9 +27,9 @@ pid_t start_detached(const CommandLine& command, const Path& log);
 bool has_file_open_in(pid_t process, const Path& folder);
 
 // Ends every other process that `selects` picks, paused ones too, and returns when none is left.
-// Each gets `grace` to stop cleanly.
+// Each gets `first_signal`, and `grace` to stop cleanly.
 using ProcessFilter = std::function<bool(pid_t, const CommandLine&)>;
-void end_processes(const ProcessFilter& selects, Seconds grace);
+void end_processes(const ProcessFilter& selects, int first_signal, Seconds grace);
 
 // Returns once the process has ended. It need not be our child.
 void wait_for_exit(pid_t process);

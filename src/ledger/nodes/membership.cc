@@ -133,6 +133,8 @@ std::vector<NodeStatus> read_all_nodes(Ledger& ledger) {
   std::vector<NodeStatus> nodes;
   for (auto& [id, node] : by_id) {
     if (std::ranges::count(lost, node.profile.address) > 0) node.voter = false;
+    // One that has left is absent like any other: no operator has retired it.
+    if (!node.alive && node.profile.leaving) node.profile.draining = node.profile.leaving = false;
     nodes.push_back(std::move(node));
   }
   return nodes;
@@ -164,12 +166,24 @@ std::optional<NodeProfile> live_node_for(Ledger& ledger, const std::string& name
 void mark_as_draining(Ledger& ledger, const NodeId& id, const std::string& call,
                       const Transaction& with) {
   amend(
-      ledger, id, [](NodeProfile& profile) { profile.draining = true; }, call, with);
+      ledger, id,
+      [](NodeProfile& profile) {
+        profile.draining = true;
+        profile.leaving = false;
+      },
+      call, with);
 }
 
 void mark_as_staying(Ledger& ledger, const NodeId& id, const std::string& call) {
   amend(
-      ledger, id, [](NodeProfile& profile) { profile.draining = false; }, call);
+      ledger, id, [](NodeProfile& profile) { profile.draining = profile.leaving; }, call);
+}
+
+void mark_as_leaving(Ledger& ledger, const NodeId& id) {
+  const auto mark = [](NodeProfile& profile) {
+    if (!profile.draining) profile.draining = profile.leaving = true;
+  };
+  amend(ledger, id, mark, {}, {.puts = {{kDrainsKey, ""}}});
 }
 
 std::optional<Condition> while_none_is_drained(Ledger& ledger, const std::set<NodeId>& holders) {
@@ -199,7 +213,7 @@ LiveNode register_node(Ledger& ledger, NodeProfile profile, LeaseId lease,
     evict(ledger, earlier);
   }
   const auto before = decode_entry<NodeProfile>(listing.known);
-  profile.draining = before && before->draining;
+  profile.draining = before && before->draining && !before->leaving;
   // A process that has only lost its lease may have found more room since it started.
   if (before && before->pid == profile.pid && before->disk == profile.disk &&
       before->disk_size == profile.disk_size && before->disk_room.own > profile.disk_room.own) {

@@ -43,6 +43,7 @@ struct NodeProfile {
   DiskRoom disk_room;
   std::uint32_t format = 6;  // Of its build.
   std::string rack;          // Its hosts fail together. Empty if the operator names none.
+  bool leaving = false;      // It has set `draining` itself, since it is about to stop.
 
   bool operator==(const NodeProfile&) const = default;
 };
@@ -89,6 +90,8 @@ std::optional<NodeProfile> live_node_for(Ledger& ledger, const std::string& name
 void mark_as_draining(Ledger& ledger, const NodeId& id, const std::string& call = {},
                       const Transaction& with = {});
 void mark_as_staying(Ledger& ledger, const NodeId& id, const std::string& call = {});
+// A node's own mark, which ends with its incarnation. See node/care/hand_over.h.
+void mark_as_leaving(Ledger& ledger, const NodeId& id);
 
 // For the transaction that first names the holders of a file, of which a drain knows nothing until
 // then. Nothing if one of them is being drained, and so may have been called safe to stop.

@@ -162,6 +162,12 @@ void start_drain(Ledger& ledger, const NodeId& node, const std::string& call) {
   }
 }
 
+Duties work_of(Ledger& ledger, const NodeId& node) {
+  Duties duties;
+  add_loans(ledger, node, duties);
+  return duties;
+}
+
 // Work leaves files behind, and a checkpoint on its way a manifest, so those are looked for first.
 std::optional<Drain> read_drain(const NodeParts& parts, const NodeId& node) {
   Ledger& ledger = parts.ledger;

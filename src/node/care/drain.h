@@ -23,6 +23,9 @@ void start_drain(Ledger& ledger, const NodeId& node, const std::string& call = {
 // Nothing if the node is unknown.
 std::optional<Drain> read_drain(const NodeParts& parts, const NodeId& node);
 
+// Those of its duties that are work for jobs.
+std::vector<std::string> work_of(Ledger& ledger, const NodeId& node);
+
 class DrainedMeanwhile : public Unavailable {
  public:
   using Unavailable::Unavailable;

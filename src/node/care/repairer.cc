@@ -6,6 +6,7 @@
 
 #include "base/hang_detection/watched_thread.h"
 #include "ledger/nodes/census.h"
+#include "ledger/nodes/losses.h"
 #include "node/care/policy.h"
 #include "node/tunables.h"
 #include "schedule/peers.h"
@@ -49,6 +50,7 @@ bool Repairer::do_what_is_due(std::stop_token stop) {
   const auto live = duties_->live.snapshot();
   if (!live) return false;
   keep_census(live);
+  note_losses(live);
   if (duties_->inventory.is_due()) duties_->inventory.take(stop);
   return true;
 }
@@ -60,6 +62,20 @@ void Repairer::keep_census(const std::shared_ptr<const LiveNodes::Snapshot>& liv
   if (!self || live == counted || (!counted && live->size() < kNodesForACensus)) return;
   publish_census(parts_.ledger, *self);
   counted = live;
+}
+
+// A node that was drained, or gave notice, has cost no work.
+void Repairer::note_losses(const std::shared_ptr<const LiveNodes::Snapshot>& live) {
+  const auto before = std::exchange(duties_->seen, live);
+  if (!before || before == live) return;
+  const auto is_lost = [&](const auto& node) {
+    const auto now = live->find(node.first);
+    return !node.second.profile.draining &&
+           (now == live->end() || now->second.incarnation != node.second.incarnation);
+  };
+  if (std::ranges::any_of(*before, is_lost)) {
+    record_loss(parts_.ledger, {wall_now(), before->size()}, duties_->in_office);
+  }
 }
 
 // A repair needs nothing of this node but its links. If those work, another would do no better. The

@@ -36,11 +36,13 @@ class Repairer {
     CheckpointCare checkpoints{parts, live, &half_dead};
     survey::Surveyor surveyor{parts, live};
     std::shared_ptr<const LiveNodes::Snapshot> counted;  // In the last census.
+    std::shared_ptr<const LiveNodes::Snapshot> seen;     // When it last looked for losses.
     std::optional<Clock::time_point> failing_since;      // Since then no turn has come to its end.
   };
 
   bool do_what_is_due(std::stop_token stop);
   void keep_census(const std::shared_ptr<const LiveNodes::Snapshot>& live);
+  void note_losses(const std::shared_ptr<const LiveNodes::Snapshot>& live);
   bool is_cut_off(std::stop_token stop);
 
   const NodeParts& parts_;

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "ledger/nodes/losses.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
@@ -17,12 +18,21 @@ void CheckpointPolicy::note_gang(std::size_t hosts) {
   if (!is_measured_) cost_ = cost_on_one_node_ / std::min(gang_size_, kSaversPerHost * hosts);
 }
 
-Seconds CheckpointPolicy::interval(Seconds gang_time, std::uint64_t failures) const {
-  if (fixed_interval_) return *fixed_interval_;
-  const Seconds between_failures =
-      failures == 0 ? std::max(gang_time, kAssumedFailureInterval) : gang_time / failures;
+Seconds CheckpointPolicy::best_interval(Seconds between_failures) const {
   const Seconds best{std::sqrt(2 * cost_.count() * between_failures.count())};
-  return std::max({best, 2 * cost_, kLeastDefaultCheckpointInterval});
+  const Seconds least =
+      std::min(kLeastDefaultCheckpointInterval, between_failures / kCheapSavesPerFailure);
+  return std::max({best, 2 * cost_, least});
+}
+
+Seconds CheckpointPolicy::interval(Seconds gang_time, std::uint64_t failures,
+                                   std::size_t members) const {
+  const Seconds own = failures == 0 ? std::max(gang_time, kAssumedFailureInterval)
+                                    : (gang_time + kCalmBeforeLosses) / failures;
+  const double rate = std::max(1 / own.count(), node_failure_rate_ * static_cast<double>(members));
+  const Seconds whole = fixed_interval_.value_or(best_interval(Seconds{1 / rate}));
+  // A new gang first restores, and then does at least as much work as saving it costs.
+  return std::max(whole - lost_, std::min(whole, regroup_time()));
 }
 
 Seconds CheckpointPolicy::regroup_time() const {

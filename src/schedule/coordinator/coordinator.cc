@@ -53,7 +53,10 @@ Coordinator::Coordinator(const Claim& claim, CoordinatorSettings settings, Secon
       slices_finished_[run] += slices_in(shape_, of_run);
     }
   }
-  if (claim.gangs_cut_short > 0) ++progress_.recoveries;
+  if (claim.gangs_cut_short > 0) {
+    ++progress_.recoveries;
+    checkpoints_.note_lost(kAssumedFailureInterval);  // How long is not known.
+  }
   // Tasks are handed out in order, so those that were running are the first pending ones. One was
   // cut short even if the last coordinator had lost its gang before its own end.
   // A fallback's first claim follows no failure.
@@ -143,6 +146,7 @@ Actions Coordinator::take_actions() {
   std::erase_if(superseded_, [&](const Discard& discard) {
     const auto reads_it = [&](const auto& one) { return one.second.reads(discard.checkpoint); };
     if (std::ranges::any_of(gangs_, reads_it)) return false;
+    if (std::ranges::count(backup_.kept(now_), discard.checkpoint) > 0) return false;
     actions_.discards.push_back(discard);
     return true;
   });
@@ -207,6 +211,9 @@ Snapshot Coordinator::snapshot() {
     const std::optional<Manifest>& start = gang.assignment.resume_from;
     if (!start || !gang.reads(start->id)) continue;
     progress_.being_read.emplace(start->id.epoch, start->id.number);
+  }
+  for (const CheckpointId& kept : backup_.kept(now_)) {
+    progress_.being_read.emplace(kept.epoch, kept.number);
   }
   Snapshot snapshot{.progress = progress_, .demand = demand_, .end = end_};
   snapshot.is_sign_of_life = now_ - wrote_at_ >= kSignOfLifeInterval;

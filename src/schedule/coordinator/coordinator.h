@@ -5,10 +5,11 @@
 // (and perhaps a duplicate), or finished. A gang that breaks is never repaired: its task goes to a
 // new gang, with a new epoch, from the newest checkpoint.
 //
-// The methods are in seven files:
+// The methods are in eight files:
 //   coordinator.cc  the other events, and what is committed when
 //   reports.cc      members' reports, and the orders in reply
 //   staffing.cc     forming, growing and retiring gangs
+//   saving.cc       when a gang saves
 //   rebalancing.cc  slow members
 //   duplicates.cc   gangs that lag at the end, or are late to resume
 //   recovery.cc     noticing failures, and doing what fault_policy.h decides
@@ -19,6 +20,7 @@
 #include <functional>
 
 #include "schedule/coordinator/absent_holders.h"
+#include "schedule/coordinator/backup_hold.h"
 #include "schedule/coordinator/bad_links.h"
 #include "schedule/coordinator/checkpoint_policy.h"
 #include "schedule/coordinator/fault_policy.h"
@@ -67,6 +69,8 @@ class Coordinator {
   void on_unreachable(const Message& message, SendFailure failure, Seconds now);
   void on_written(const Outcome& outcome, Seconds now);
   void on_own_links_tested(const std::vector<LinkTime>& links, Seconds now);
+  bool on_save_request(const SaveRequest& request, Seconds now);
+  void on_failure_rate(double of_a_node) { checkpoints_.note_failure_rate(of_a_node); }
   void on_tick(Seconds now);  // Every kTickInterval.
   // Dismisses its gangs, and is over.
   void on_relieved();
@@ -105,8 +109,12 @@ class Coordinator {
   void add_run(std::uint32_t run);
   void add_tasks(std::uint32_t run, const TaskSet& done);
   Order order_for(const Gang& gang, const Report& report) const;
-  Seconds checkpoint_interval(const Gang& gang) const;
   std::optional<Borrowed> relay_for(const Gang& gang, Rank rank) const;
+
+  // saving.cc
+  Seconds checkpoint_interval(const Gang& gang) const;
+  void add_saving(const Gang& gang, Order& order) const;
+  void note_leaving(Gang& gang, Rank rank);
 
   // staffing.cc
   void staff();
@@ -218,6 +226,7 @@ class Coordinator {
   std::map<std::uint64_t, std::uint64_t> slices_finished_;       // By run, committed or not.
   std::map<std::uint64_t, std::uint64_t> invariant_steps_done_;  // By run: the most of any gang.
   CheckpointPolicy checkpoints_;
+  BackupHold backup_;
 
   // Slow members and gangs.
   Speeds speeds_;

@@ -85,6 +85,8 @@ struct Gang {
 
   std::uint64_t checkpoints = 0;   // Those that every member has reported on.
   std::vector<Rank> without_disk;  // See Order.
+  std::vector<Rank> leaving;       // The members whose nodes are about to stop.
+  Seconds captured_at{};           // When the last of those checkpoints began, saved or not.
   bool retiring = false;           // It ends at its next checkpoint, to be formed anew.
   Seconds retiring_since{};
   std::optional<Seconds> broken_at;

@@ -148,6 +148,7 @@ JobBook::Fate JobBook::settle(const Outcome& outcome) {
   progress_revision_ = outcome.reads.front()->modified;
   in_flight_.reset();
   sums_in_flight_ = 0;
+  slots_in_flight_ = false;
   std::ranges::move(std::exchange(discards_in_flight_, {}), std::back_inserter(discards_ready_));
   return written_.is_last() ? Fate::kOver : Fate::kApplied;
 }
@@ -193,6 +194,7 @@ std::size_t JobBook::write_slot(std::uint64_t slot, Transaction& transaction) {
     const std::uint64_t place = slot + number * kPlaceStride;
     if (changed_slots_.erase(place) == 0) continue;
     ++written;
+    slots_in_flight_ = true;
     std::string key = job_keys::checkpoint(job_, place);
     if (const auto kept = manifests_.find(place); kept != manifests_.end()) {
       transaction.puts.push_back({std::move(key), encode(kept->second)});

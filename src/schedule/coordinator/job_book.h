@@ -52,6 +52,7 @@ class JobBook {
   void set_checkpoint(std::uint64_t slot, Manifest manifest);
   void drop_checkpoint(std::uint64_t place);
   // Changes that no transaction holds yet. One has room for only so many.
+  bool checkpoints_are_committed() const { return !has_waiting_checkpoints() && !slots_in_flight_; }
   bool has_waiting_checkpoints() const { return !changed_slots_.empty(); }
 
   // The transaction in flight, or else a new one. None if nothing has changed.
@@ -84,6 +85,7 @@ class JobBook {
   std::uint64_t slices_run_ = 0;  // In all runs.
   Snapshot written_;
   std::optional<Transaction> in_flight_;
+  bool slots_in_flight_ = false;
   std::size_t sums_in_flight_ = 0;
   std::vector<Discard> discards_in_flight_;
   Revision progress_revision_ = 0;

@@ -161,6 +161,7 @@ void Coordinator::close_inquiry(Epoch epoch) {
   progress_.steps_done = std::max(progress_.steps_done, steps_done());
   disband(epoch);
   const bool cut_short = gang.has_task() && !gang.duplicate;
+  if (cut_short) checkpoints_.note_lost(now_ - gang.saved_at);
   // Within a long operation, a gang may have resumed and saved work without finishing a step.
   const bool has_saved = gang.own_checkpoint > gang.starting_point();
   if (cut_short && (interrupted_.insert(gang.assignment.task).second || has_saved)) {

@@ -45,6 +45,7 @@ Order Coordinator::on_report(const Report& report, Seconds now) {
   member.headway = report.headway;
   member.disk_crawls = report.disk_crawls;
   gang.sample_effort(member, interval);
+  if (report.leaving) note_leaving(gang, report.rank);
   if (report.link_test) note_link_test(gang, report.rank, *report.link_test);
   if (report.block_work.time > member.block_work.time) member.block_work = report.block_work;
   progress_.costs.add(member.account(report.costs));
@@ -83,6 +84,8 @@ void Coordinator::note_capture(Gang& gang, Rank rank, const Capture& capture) {
   const bool lacked_room = std::ranges::any_of(gang.members, &GangMember::cannot_save);
   const std::vector<Capture> captures = gang.add_capture(rank, capture);
   if (captures.empty()) return;
+  const Seconds cost = std::ranges::max(captures, {}, &Capture::cost).cost;
+  gang.captured_at = now_ - cost;
   progress_.unsaved = describe_unsaved(gang, captures);
   Manifest manifest{plan_, {job_, gang.epoch, capture.number}, capture.position, capture.step};
   manifest.weights = gang.weights;
@@ -105,8 +108,8 @@ void Coordinator::note_capture(Gang& gang, Rank rank, const Capture& capture) {
   book_.set_checkpoint(slot, std::move(manifest));
   // The gang has computed for this long since. If a silent holder made that far longer than usual,
   // a gang that is to retire waits for the next checkpoint instead of throwing the work away.
-  const Seconds cost = std::ranges::max(captures, {}, &Capture::cost).cost;
-  const bool fresh = cost - gang.held_up <= 2 * checkpoints_.regroup_time();
+  const bool fresh =
+      !gang.leaving.empty() || cost - gang.held_up <= 2 * checkpoints_.regroup_time();
   checkpoints_.measured(cost);
   gang.saved_at = now_;
   if (capture.task == gang.assignment.task) {
@@ -181,23 +184,16 @@ void Coordinator::add_tasks(std::uint32_t run, const TaskSet& done) {
 }
 
 Order Coordinator::order_for(const Gang& gang, const Report& report) const {
-  // One that seems about to end need not save. But steps say little of the time of a long
-  // operation.
-  const Seconds until_its_end = now_ - gang.retiring_since + gang.time_left(now_);
-  const bool hurry = gang.retiring && until_its_end > checkpoints_.regroup_time();
   // With many gangs, their finished ranges show progress well enough.
   const bool followed_closely = report.rank == 0 && gangs_.size() <= kCloselyFollowedGangs;
   const bool crowd = loan_.nodes.size() + loan_.recalled.size() > kMostMembersReportingOften;
   const Seconds usual_interval = crowd ? kCrowdReportInterval : kMemberReportInterval;
   Order order{
       .dismissed = false,
-      .checkpoint_interval = hurry ? Seconds{0} : checkpoint_interval(gang),
       .report_interval = followed_closely ? kLeaderReportInterval : usual_interval,
-      .in_haste = hurry && gang.awaited_since,
       .link_test = gang.health.testing_since ? gang.health.tests : 0,
   };
-  order.without_disk = gang.without_disk;
-  if (gang.duplicate) order.checkpoint_interval = Seconds::max();
+  add_saving(gang, order);
   if (!report.has_setup) {
     order.setup = GangSetup{plan_, gang.nodes(), gang.weights, relay_for(gang, report.rank),
                             shape_.peak_node_bytes};
@@ -206,13 +202,6 @@ Order Coordinator::order_for(const Gang& gang, const Report& report) const {
     order.assignment = gang.assignment;
   }
   return order;
-}
-
-// The interval bounds the work that is unsaved, and a gang that waits for its disk adds none.
-Seconds Coordinator::checkpoint_interval(const Gang& gang) const {
-  const JobCosts& costs = progress_.costs;
-  const Seconds gang_time = (costs.computing + costs.waiting + costs.checkpointing) / gang.size();
-  return checkpoints_.interval(gang_time, progress_.recoveries) + gang.held_up;
 }
 
 // The members of all gangs, in the order of their join requests, form a tree whose roots go to the

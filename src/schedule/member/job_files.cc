@@ -370,6 +370,16 @@ std::vector<Peer> JobFiles::sample_staying_peers() {
   return may_be_more && peers.size() < kSmallestSample ? all_staying_peers() : peers;
 }
 
+std::vector<Peer> JobFiles::sample_shard_holders() {
+  std::vector<Peer> peers = sample_staying_peers();
+  if (peers.size() > store::kParityShards) return peers;
+  for (const NodeStatus& node : read_all_nodes(parts_.ledger)) {
+    if (node.voter && node.profile.leaving)
+      peers.emplace_back(peer_of(node.profile)).draining = false;
+  }
+  return peers;
+}
+
 std::vector<Peer> JobFiles::all_staying_peers() {
   std::vector<Peer> peers = peers_of(read_live_nodes(parts_.ledger));
   std::erase_if(peers, std::mem_fn(&Peer::draining));
@@ -389,7 +399,7 @@ CapturePlacement JobFiles::protect(const CheckpointId& checkpoint, Rank section,
         with_retries(stop_, [&] { return find_known_nodes(parts_.ledger, outsiders); });
     const auto is_drained = [&](const Peer& peer) {
       const auto node = std::ranges::find(now, peer.id, &NodeProfile::id);
-      return node != now.end() && node->draining;
+      return node != now.end() && node->draining && !node->leaving;
     };
     if (std::erase_if(candidates, is_drained) == 0) return placement;
   }

@@ -91,8 +91,10 @@ class JobFiles {
   // Has other nodes replace the holders that have been drained since they were chosen, if they can.
   StoredBlob leave_drained(const StoredBlob& stored);
 
-  // Enough live nodes that are not being drained to choose a checkpoint's holders from.
+  // Enough live nodes that are not being drained to choose holders from.
   std::vector<Peer> sample_staying_peers();
+  // The same, or if the whole cluster is stopping, its voters, which go last.
+  std::vector<Peer> sample_shard_holders();
   // As CaptureStore::protect. No holder outside the gang is being drained by the time that all have
   // their shards, so a drain that begins later finds them there, and waits for the checkpoint.
   CapturePlacement protect(const CheckpointId& checkpoint, Rank section, const BodySource& bytes,

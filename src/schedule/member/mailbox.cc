@@ -30,6 +30,11 @@ std::vector<Rank> Mailbox::without_disk() {
   return without_disk_;
 }
 
+std::vector<Rank> Mailbox::leaving() {
+  const std::lock_guard lock(mutex_);
+  return leaving_;
+}
+
 void Mailbox::listen_to(const GangLink* transport) {
   std::lock_guard lock(mutex_);
   transport_ = transport;
@@ -64,6 +69,8 @@ void Mailbox::delivered(const Report& report, const Order& order) {
   checkpoint_interval_ = order.checkpoint_interval;
   in_haste_ = order.in_haste;
   without_disk_ = order.without_disk;
+  leaving_ = order.leaving;
+  checkpoints_wanted_ = order.checkpoints_wanted;
   if (order.setup) report_.has_setup = true;
   if (report.capture) {
     report_.capture.reset();

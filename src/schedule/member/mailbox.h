@@ -25,7 +25,9 @@ class Mailbox {
   Assignment next_assignment(std::stop_token stop);
   Seconds checkpoint_interval() const { return checkpoint_interval_; }
   bool in_haste() const { return in_haste_; }
+  std::uint64_t checkpoints_wanted() const { return checkpoints_wanted_; }
   std::vector<Rank> without_disk();
+  std::vector<Rank> leaving();
   // From the start of a capture until the coordinator has heard of it.
   bool capturing() const { return capturing_; }
   void begin_capture() { capturing_ = true; }
@@ -53,9 +55,11 @@ class Mailbox {
   Clock::time_point heard_a_peer_at_;
   bool urgent_ = false;
   std::vector<Rank> without_disk_;
+  std::vector<Rank> leaving_;
   std::optional<Assignment> assignment_;
   std::atomic<Seconds> checkpoint_interval_{Seconds::max()};
   std::atomic<bool> in_haste_ = false;
+  std::atomic<std::uint64_t> checkpoints_wanted_ = 0;
   std::atomic<bool> capturing_ = false;
   std::atomic<Clock::time_point> waiting_since_ = Clock::time_point::max();
 };

@@ -35,6 +35,12 @@ Member::Member(const NodeParts& parts)
   answer_link_tests(parts);
 }
 
+void Member::note_leaving() {
+  leaving_ = true;
+  const std::lock_guard lock(mutex_);
+  if (newest_) newest_->mailbox.update(Mailbox::Urgency::kUrgent, [](Report&) {});
+}
+
 void Member::on_join_request(const JoinRequest& join_request) {
   std::lock_guard lock(mutex_);
   if (newest_ && newest_->join_request.job == join_request.job &&
@@ -100,6 +106,7 @@ void Member::report_until_dismissed(const std::shared_ptr<Enlistment>& enlistmen
   std::uint64_t link_tests = 0;
   while (!stop.stop_requested()) {
     Report report = mailbox.outgoing();
+    report.leaving = leaving_;
     // Until hang detection has looked again, its findings are about the work of the previous gang.
     if (Clock::now() - joined_at >= 2 * hang_detection::kLookInterval) {
       add_symptoms(parts_.symptoms(), report);

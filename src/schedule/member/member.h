@@ -16,6 +16,9 @@ class Member {
   // Adds its route.
   explicit Member(const NodeParts& parts);
 
+  // From now on its reports say that the node is about to stop.
+  void note_leaving();
+
  private:
   struct Enlistment {
     explicit Enlistment(const JoinRequest& join_request)
@@ -35,6 +38,7 @@ class Member {
   void test_links_of(Enlistment& enlistment, std::uint64_t number) const;
 
   const NodeParts& parts_;
+  std::atomic<bool> leaving_ = false;
   std::mutex mutex_;
   std::condition_variable_any asked_to_join_;
   std::shared_ptr<Enlistment> newest_;  // Being served, or next to be.

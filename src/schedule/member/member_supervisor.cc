@@ -209,7 +209,8 @@ Supervisor::Wish MemberSupervisor::wish_by_the_clock(const Position& position) {
       skipped_ ? std::min(interval, kCheckpointRetryInterval)
                : time_between_saves(interval, last_cost_, earlier_cost_, saved_at_ - began_at_);
   const bool ours_to_save = !position.invariant() || saves_invariants_;
-  return ours_to_save && since >= wait ? Wish::kDue : Wish::kNone;
+  const bool due = since >= wait || captures_ < mailbox_.checkpoints_wanted();
+  return ours_to_save && due ? Wish::kDue : Wish::kNone;
 }
 
 std::size_t MemberSupervisor::count_sections(Bytes checkpoint_size) {
@@ -360,7 +361,7 @@ void MemberSupervisor::send_sections(Capture& capture, CaptureImage& image, Savi
   JobFiles files(parts_, join_request_.job, setup_.members, stop);
   std::vector<Peer> members, sample;
   for (const Borrowed& member : setup_.members) members.push_back(peer_of(member));
-  if (borrows_disks(members)) sample = store::in_random_order(files.sample_staying_peers());
+  if (borrows_disks(members)) sample = store::in_random_order(files.sample_shard_holders());
   const BlockShare block_share = BlockMap(setup_.weights).block_share(join_request_.rank);
   const unsigned streams = bound_memory(plan_.program, block_share).large_streams;
   std::atomic<bool> failed = false;
@@ -392,7 +393,19 @@ std::vector<Peer> MemberSupervisor::with_room(std::vector<Peer> peers) const {
     std::erase_if(peers,
                   [&](const Peer& peer) { return peer.id == setup_.members.at(full).node.id; });
   }
-  return peers;
+  // The store takes this node first, unless it is told that it is being drained.
+  std::vector<Peer> staying = peers;
+  bool is_leaving = false;
+  for (const Rank rank : mailbox_.leaving()) {
+    is_leaving |= rank == join_request_.rank;
+    std::erase_if(staying,
+                  [&](const Peer& peer) { return peer.id == setup_.members.at(rank).node.id; });
+  }
+  std::set<NodeId> distinct;
+  for (const Peer& peer : staying) distinct.insert(peer.id);
+  if (distinct.size() <= 2 * store::kParityShards) return peers;
+  if (is_leaving) staying.emplace_back(peer_of(setup_.members[join_request_.rank])).draining = true;
+  return staying;
 }
 
 }  // namespace harrow::schedule

@@ -6,6 +6,7 @@
 
 #include "base/hang_detection/watched_thread.h"
 #include "base/start_thread.h"
+#include "ledger/nodes/losses.h"
 #include "schedule/link_test.h"
 #include "schedule/member/job_files.h"
 #include "schedule/tunables.h"
@@ -61,6 +62,12 @@ Order CoordinatorShell::on_report(const Report& report) {
   Order order;
   handle([&](Coordinator& it, Seconds now) { order = it.on_report(report, now); });
   return order;
+}
+
+bool CoordinatorShell::on_save_request(const SaveRequest& request) {
+  bool saved = true;
+  handle([&](Coordinator& it, Seconds now) { saved = it.on_save_request(request, now); });
+  return saved;
 }
 
 void CoordinatorShell::on_unreachable(const Message& message, SendFailure failure) {
@@ -161,6 +168,7 @@ void CoordinatorShell::test_own_links(std::stop_token stop) {
 
 void CoordinatorShell::look_for_holders(std::stop_token stop) {
   JobFiles files(parts_, job_, {}, stop);
+  Seconds rate_due{};
   for (Seconds took{};
        rest(std::max(kLookForHoldersInterval, took / kLookForHoldersShare), stop);) {
     const Seconds began = steady_now();
@@ -178,6 +186,11 @@ void CoordinatorShell::look_for_holders(std::stop_token stop) {
         handle([&](Coordinator& it, Seconds now) {
           held ? it.on_sum_back(task, now) : it.on_sum_gone(task, now);
         });
+      }
+      if (!parts_.checkpoint_interval && began >= rate_due) {
+        rate_due = began + kSignOfLifeInterval;
+        const double rate = glance_at_losses(parts_.ledger).rate(wall_now());
+        handle([&](Coordinator& it, Seconds) { it.on_failure_rate(rate); });
       }
     } catch (const std::exception& error) {
       spdlog::debug("job {}: looking for holders: {}", job_, error.what());

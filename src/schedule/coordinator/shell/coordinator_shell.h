@@ -30,6 +30,7 @@ class CoordinatorShell {
 
   void on_duty(const Versioned<Loan>& duty);
   Order on_report(const Report& report);
+  bool on_save_request(const SaveRequest& request);
   void on_unreachable(const Message& message, SendFailure failure);
 
   // Dismisses its gangs, and lets its threads end. Does not wait for them.

@@ -16,6 +16,10 @@ Coordinators::Coordinators(const NodeParts& parts)
     const auto shell = find(report.job);
     return shell ? shell->on_report(report) : Order{};
   });
+  serve<SaveRequest>(parts.server, Lane::kQuick, [this](const SaveRequest& request) {
+    const auto shell = find(request.job);
+    return !shell || shell->on_save_request(request);
+  });
 }
 
 // The shells use the sender, and the sender finds shells.
