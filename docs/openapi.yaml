@@ -189,6 +189,43 @@ paths:
       parameters: [{$ref: "#/components/parameters/Call"}]
       responses: *drain
 
+  /v1/backup:
+    post:
+      operationId: backUp
+      summary: Writes a backup (backup.md), and answers when it is whole. For administrators.
+      parameters: &folder
+        - {name: folder, in: query, required: true, schema: {type: string}, description: "An absolute path, the same on every host."}
+      responses: &backup
+        "200":
+          description: What the backup holds, or what the restore has added.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [folder, jobs, unfinished_jobs, checkpoints, tokens, quotas, bytes, lost_files, warnings]
+                properties:
+                  folder: {type: string}
+                  jobs: {type: integer}
+                  unfinished_jobs: {type: integer}
+                  checkpoints: {type: integer}
+                  tokens: {type: integer}
+                  quotas: {type: integer}
+                  bytes: {type: integer}
+                  lost_files: {type: integer, description: Inputs and results that no node could give to the backup.}
+                  warnings: {type: array, items: {type: string}}
+        "400": {$ref: "#/components/responses/Refused"}
+        "401": {$ref: "#/components/responses/Unknown"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "409": {$ref: "#/components/responses/Refused", description: "Node after node failed with a file, as on a full disk."}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/restore:
+    post:
+      operationId: restore
+      summary: Adds a backup to the cluster. For administrators.
+      parameters: *folder
+      responses: *backup
+
   /v1/usage:
     get:
       operationId: getUsage

@@ -150,8 +150,10 @@ def use_tokens(api):
     assert "token" not in listed
 
 
-def test_every_operation_answers_as_described(api, client):
+def test_every_operation_answers_as_described(api, client, tmp_path):
     use_jobs(api, client)
     use_nodes(api)
     use_tokens(api)
+    for route in ("POST /v1/backup", "POST /v1/restore"):
+        api(route, params={"folder": str(tmp_path)})
     assert api.succeeded == set(OPERATIONS)

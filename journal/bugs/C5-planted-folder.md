@@ -14,7 +14,7 @@ wrote secrets in any folder, and adopted those that were there.
 
 ## Fix
 
-`src/cli/own_folder.h` walks a path, links included, and refuses it if any user could have made a part of it or could replace one. A folder that gets secrets
+`src/base/own_folder.h` walks a path, links included, and refuses it if any user could have made a part of it or could replace one. A folder that gets secrets
 must be our own. A data folder that was open must hold nothing of another user's. etcd's key is always a new file. The Slurm script takes a name from `mktemp`.
 
 ## Test

@@ -1,4 +1,4 @@
-#include "cli/own_folder.h"
+#include "base/own_folder.h"
 
 #include <sys/stat.h>
 #include <unistd.h>

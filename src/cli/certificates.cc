@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/own_folder.h"
 #include "base/random.h"
-#include "cli/own_folder.h"
 #include "node/config.h"
 
 namespace harrow {

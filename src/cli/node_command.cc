@@ -13,9 +13,9 @@
 #include <thread>
 
 #include "base/error.h"
+#include "base/own_folder.h"
 #include "base/version.h"
 #include "cli/certificates.h"
-#include "cli/own_folder.h"
 #include "cli/tunables.h"
 #include "ledger/etcd/etcd_process.h"
 #include "ledger/etcd/etcd_trial.h"

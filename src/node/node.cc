@@ -12,10 +12,10 @@
 #include "ledger/cluster_stamp.h"
 #include "ledger/ledger_service.h"
 #include "node/api/client_api.h"
-#include "node/api/token_text.h"
 #include "node/api/usage_api.h"
 #include "node/archive/archivist.h"
 #include "node/archive/holdings.h"
+#include "node/backup/service.h"
 #include "node/care/collector.h"
 #include "node/care/disk_watch.h"
 #include "node/care/hand_over.h"
@@ -40,18 +40,6 @@ std::vector<std::string> texts_of(const std::vector<Address>& addresses) {
   return texts;
 }
 
-std::optional<Caller> recognise(const NodeConfig& config, std::string_view token) {
-  if (secrets_match(token, config.admin_token)) {
-    return Caller{.owner = kAdministrator, .administrator = true};
-  }
-  const std::optional<std::string> user = user_of_token(token, config.secret);
-  return user ? std::optional(Caller{.owner = *user}) : std::nullopt;
-}
-
-std::vector<std::string> tokens_named(const NodeConfig& config, std::string_view name) {
-  return {config.admin_token, with_signature(name, config.secret)};
-}
-
 bool has_node_at_localhost(const NodeConfig& config) {
   const auto is_there = [](const Address& node) {
     return node.ip == "127.0.0.1" || node.ip == "::1";
@@ -70,11 +58,11 @@ HttpServerOptions server_options(const NodeConfig& config, Callers& callers,
       .peer_sessions = tls_memory(config) / kTlsMemoryPerPeer,
       .connections = (config.memory_cap - kCapWithoutConnections) / kCapPerConnection,
       .more_disk_threads = count_large_streams(config.memory_cap, config.threads),
-      .recognise = std::bind_front(recognise, std::cref(config)),
+      .recognise = std::bind_front(&Callers::recognise, &callers),
       .check_client =
           [&](const HttpRequest& request) { ledger_service.stamp().check_caller(request); },
       .check_peer = [&](const HttpRequest& request) { ledger_service.stamp().check_peer(request); },
-      .tokens_named = std::bind_front(tokens_named, std::cref(config)),
+      .tokens_named = std::bind_front(&Callers::tokens_named, &callers),
       .advertised = config.address,
       .admits_tunnels = !has_node_at_localhost(config),
       .plain_http = config.plain_http};
@@ -153,7 +141,7 @@ void keep_repairing(std::stop_token stop, const NodeParts& parts) {
 }
 
 void do_chores(const NodeParts& parts, const NodeConfig& config, const LedgerService& ledger,
-               Archive& archive, std::stop_token stop) {
+               Archive& archive, AdoptedTokens& tokens, std::stop_token stop) {
   std::jthread repairs;  // Only a node that has voted needs it.
   pthread_setname_np(pthread_self(), "chores");
   Collector collector(parts, config.id, stop, [&] { return ledger.era(); });
@@ -164,6 +152,9 @@ void do_chores(const NodeParts& parts, const NodeConfig& config, const LedgerSer
     attempt("marking the store",
             [&] { store_is_marked = store_is_marked || mark_store(config.data); });
     if (ledger.self()) attempt("upgrading", [&] { upgrade.follow(parts.ledger); });
+    if (const auto self = ledger.self()) {
+      attempt("reading tokens", [&] { tokens.read_if_due(parts.ledger, self->lease); });
+    }
     attempt("watching the disk", [&] { disk_watch.look(); });
     attempt("reviewing the archive", [&] { archive.holdings.review(stop); });
     if (ledger.leads()) attempt("archiving", [&] { archive.archivist.tend(stop); });
@@ -227,8 +218,10 @@ struct Node::Parts {
   survey::Probes probes{config, shared};
   Archive archive{shared, ledger_service};
   ClientApi api{config, shared, ledger_service, callers, archive.writer};
-  std::jthread chores{
-      [this](std::stop_token stop) { do_chores(shared, config, ledger_service, archive, stop); }};
+  backup::Service backups{shared, archive.writer};
+  std::jthread chores{[this](std::stop_token stop) {
+    do_chores(shared, config, ledger_service, archive, callers.adopted(), stop);
+  }};
   std::jthread handing_over;
 };
 
@@ -237,6 +230,10 @@ Node::Node(NodeConfig config) : parts_(new Parts{.config = std::move(config)}) {
   serve_usage(parts_->shared);
   serve_status_page(parts_->server);
   serve_metrics(parts_->config, parts_->shared, parts_->ledger_service);
+  serve<TokensWereAdopted>(parts_->server, Lane::kSlow, [this](const TokensWereAdopted&) {
+    parts_->callers.adopted().read(parts_->shared.ledger);
+    return Done{};
+  });
   parts_->server.start();
 }
 

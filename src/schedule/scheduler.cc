@@ -44,9 +44,10 @@ void Scheduler::note_leaving() {
 // removal from the list. So the list is read first.
 bool checkpoint_is_needed(Ledger& ledger, const CheckpointId& checkpoint) {
   const JobId& job = checkpoint.job;
-  const auto entries = ledger.get_all({job_keys::epoch(job), job_keys::gangs(job)});
-  const auto &epoch = entries[0], &listed = entries[1];
-  if (!epoch) return false;
+  const auto entries =
+      ledger.get_all({job_keys::epoch(job), job_keys::gangs(job), job_keys::accepting(job)});
+  const auto &epoch = entries[0], &listed = entries[1], &being_restored = entries[2];
+  if (!epoch) return being_restored.has_value();
   if (schedule::coordinator_epoch_of(checkpoint.epoch).value == epoch->modified) {
     const std::vector<GangStatus> gangs = gangs_in(listed);
     const auto later = std::ranges::lower_bound(gangs, checkpoint.epoch, {}, &GangStatus::epoch);

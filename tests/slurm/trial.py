@@ -1,6 +1,7 @@
 """deploy/slurm/harrow.sbatch on a real Slurm. `make deployment` runs this; `make test` does not."""
 
 import os
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -74,3 +75,39 @@ def test_without_a_command_it_serves_others_until_it_is_cancelled(tmp_path):
     )
     assert "right on 6 nodes" in output
     assert "JobState=CANCELLED" in output
+
+
+# The first allocation is too slow to finish the job.
+SLOW = "echo 'max-flops = 1e6' > slow.toml; export HARROW_CONFIG=$PWD/slow.toml"
+LONG_NIGHT = f"--ntasks-per-node 2 --mem 300M {SCRIPT} {sys.executable} -m tests.slurm.long_night"
+
+
+def test_near_its_time_limit_a_job_is_backed_up_and_requeued_and_goes_on(tmp_path):
+    output = try_out(
+        tmp_path,
+        f"""{SLOW}
+        sbatch -N 3 --time 1 {LONG_NIGHT}
+        until [[ $(squeue --noheader --format %T) == PENDING && -e harrow-1/backup ]]; do
+          sleep 0.2
+        done
+        : > slow.toml
+        scontrol update JobId=1 StartTime=now""",
+    )
+    (job, _), (same_job, step) = re.findall(r"found job (\w+) at step (\d+)", output)
+    assert job == same_job and int(step) > 0
+    assert "Added from" in output and "with 1 checkpoint" in output
+    assert "right\n" in output and "JobState=COMPLETED" in output
+
+
+def test_nothing_is_deleted_if_the_backup_fails(tmp_path):
+    output = try_out(
+        tmp_path,
+        f"""{SLOW}
+        WARNS_ITSELF=1 HARROW_BACKUP=$PWD/slow.toml/backup sbatch -N 3 {LONG_NIGHT}
+        until grep -qs 'backup has failed' slurm-1.out; do sleep 0.2; done
+        scancel 1
+        while [[ $(squeue --noheader) ]]; do sleep 0.2; done
+        echo "kept $(ls -d scratch/*/store | wc -l) of $(wc -l < harrow-1/kept-data)"
+        rm -r scratch/* harrow-1/certificates && echo 'and the certificates'""",
+    )
+    assert "kept 6 of 6\nand the certificates" in output

@@ -46,6 +46,7 @@ void Diagnosis::look(const std::vector<ThreadSample>& threads, Seconds now) {
   const Seconds elapsed = std::min(now - std::exchange(looked_at_, now), 2 * kLookInterval);
   std::map<pid_t, History> histories;
   for (const ThreadSample& thread : threads) {
+    if (thread.name == kSharedFilesThread) continue;
     const auto known = histories_.find(thread.id);
     histories[thread.id] = known == histories_.end() ? History{.last = thread}
                                                      : continued(known->second, thread, elapsed);

@@ -36,4 +36,7 @@ inline constexpr Seconds kLongestProbation{32};
 // A hang this long after the last is no repeat.
 inline constexpr Seconds kForgiveAfter{300};
 
+// Threads of this name use a shared file system, whose stalls say nothing of the node.
+inline constexpr char kSharedFilesThread[] = "shared-files";
+
 }  // namespace harrow::hang_detection

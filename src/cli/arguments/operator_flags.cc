@@ -2,6 +2,7 @@
 #include "cli/arguments/flags.h"
 #include "cli/arguments/subcommands.h"
 #include "cli/certificates.h"
+#include "cli/client/backup_commands.h"
 #include "cli/client/drain_command.h"
 #include "cli/doctor/doctor_command.h"
 #include "cli/local/local_cluster.h"
@@ -148,6 +149,20 @@ void add_drain(CLI::App& app, ExitCode& exit_code) {
   add_format(flags, drain.format);
 }
 
+void add_backup_commands(CLI::App& app, ExitCode& exit_code) {
+  const auto add = [&](const char* name, const char* summary, auto run) {
+    auto [flags, backup] = add_command<BackupCommand>(app, name, summary, exit_code, run);
+    flags.add_option("folder", backup.folder, "The backup's folder, which every node must see")
+        ->required();
+    add_access(flags, backup.access);
+    add_format(flags, backup.format);
+  };
+  add("backup", "Save all jobs, results, tokens and quotas, with fresh checkpoints, to a folder",
+      &BackupCommand::back_up);
+  add("restore", "Add a backup's jobs, results, tokens and quotas to a running cluster",
+      &BackupCommand::restore);
+}
+
 void add_recover(CLI::App& app, ExitCode& exit_code) {
   auto [flags, recover] = add_command<RecoverCommand>(
       app, "recover", "Restart a ledger whose quorum is gone for good", exit_code);
@@ -182,6 +197,7 @@ void add_operator_commands(CLI::App& app, ExitCode& exit_code) {
   add_node(app, exit_code);
   add_doctor(app, exit_code);
   add_drain(app, exit_code);
+  add_backup_commands(app, exit_code);
   add_recover(app, exit_code);
 }
 

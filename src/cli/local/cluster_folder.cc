@@ -5,7 +5,7 @@
 #include <set>
 
 #include "base/error.h"
-#include "cli/own_folder.h"
+#include "base/own_folder.h"
 #include "node/api/fetch_notes.h"
 
 namespace harrow {

@@ -4,11 +4,11 @@
 #include <csignal>
 
 #include "base/error.h"
+#include "base/own_folder.h"
 #include "cli/local/cluster_folder.h"
 #include "cli/local/launch.h"
 #include "cli/local/new_nodes.h"
 #include "cli/local/unclaimed_work.h"
-#include "cli/own_folder.h"
 #include "cli/tunables.h"
 #include "node/config.h"
 

@@ -14,13 +14,6 @@ std::optional<std::string> name_in(const Subject& subject, std::string_view kind
   return subject.substr(kind.size());
 }
 
-template <typename Record>
-std::optional<Record> record_at(const Snapshot& snapshot, const std::string& key) {
-  const auto entry = snapshot.entries.find(key);
-  if (entry == snapshot.entries.end()) return std::nullopt;
-  return decode<Record>(entry->second);
-}
-
 std::vector<std::string> keys_of(const Subject& subject) {
   if (const auto user = name_in(subject, kQuotaKind)) {
     return {quota_key(*user), quota_version_key(*user)};
@@ -92,8 +85,8 @@ bool read_into(std::vector<Standing>& standings, Ledger& ledger, KeysOf wanted) 
 
 // A key is free again once its job is deleted, so of two jobs that have had it, the later keeps it.
 // False if that is not `job`.
-bool reclaim_key(Ledger& ledger, const std::string& key, const JobId& job, Transaction& change) {
-  const std::optional<Entry> holder = ledger.get(key);
+bool reclaim_key(const std::string& key, const std::optional<Entry>& holder, const JobId& job,
+                 Transaction& change) {
   if (holder && holder->value > job.value) return false;
   change.conditions.push_back(unchanged(key, holder));
   change.puts.push_back({key, job.value});
@@ -104,8 +97,8 @@ bool reclaim_key(Ledger& ledger, const std::string& key, const JobId& job, Trans
 }
 
 // All that a job needs besides the entries of its snapshot.
-Transaction surroundings_of(Ledger& ledger, const JobId& job, const Snapshot& present,
-                            Snapshot& wanted) {
+Transaction surroundings_of(const JobId& job, const std::optional<Entry>& key_holder,
+                            const Snapshot& present, Snapshot& wanted) {
   Transaction change = wanted.stage == kCreated ? Transaction{} : dropping_work(job);
   const auto record = record_at<JobRecord>(wanted, job_keys::record(job));
   if (!record) {
@@ -123,10 +116,63 @@ Transaction surroundings_of(Ledger& ledger, const JobId& job, const Snapshot& pr
   change.puts.push_back({job_keys::jobs_of(record->owner) + job.value, ""});
   change.puts.push_back(recounting_storage(record->owner));
   const auto key = record_at<KeyOfJob>(wanted, job_keys::idempotency_of(job));
-  if (key && !reclaim_key(ledger, key->key, job, change)) {
+  if (key && !reclaim_key(key->key, key_holder, job, change)) {
     wanted.entries.erase(job_keys::idempotency_of(job));
   }
   return change;
+}
+
+std::optional<std::string> idempotency_key_in(const Snapshot& snapshot) {
+  const auto job = name_in(snapshot.subject, kJobKind);
+  const auto key =
+      job ? record_at<KeyOfJob>(snapshot, job_keys::idempotency_of({*job})) : std::nullopt;
+  return key ? std::optional(key->key) : std::nullopt;
+}
+
+// Of two puts of one key, that of `more` stands.
+void merge(Transaction& change, const Transaction& more) {
+  for (const Put& put : more.puts) {
+    std::erase_if(change.puts, [&](const Put& earlier) { return earlier.key == put.key; });
+    change.puts.push_back(put);
+  }
+  std::ranges::copy(more.conditions, std::back_inserter(change.conditions));
+  std::ranges::copy(more.deletes, std::back_inserter(change.deletes));
+  std::ranges::copy(more.prefix_deletes, std::back_inserter(change.prefix_deletes));
+}
+
+// It changes nothing if the ledger has come as far as all of them.
+Transaction putting_back(Ledger& ledger, std::span<const Snapshot> snapshots) {
+  std::vector<std::string> keys;
+  for (const Snapshot& snapshot : snapshots) {
+    std::ranges::move(keys_of(snapshot.subject), std::back_inserter(keys));
+    if (const auto key = idempotency_key_in(snapshot)) keys.push_back(*key);
+  }
+  const Reads reads = ledger.get_all(keys);
+  auto next = reads.begin();
+  Transaction all;
+  std::string newest_job;
+  for (Snapshot wanted : snapshots) {
+    Snapshot present{wanted.subject};
+    Transaction change{.puts = {due_mark(wanted.subject), {kRestoredKey, ""}}};
+    for (const std::string& key : keys_of(wanted.subject)) {
+      const std::optional<Entry>& entry = *next++;
+      if (entry) present.entries[key] = entry->value;
+      change.conditions.push_back(unchanged(key, entry));
+    }
+    const std::optional<Entry> key_holder = idempotency_key_in(wanted) ? *next++ : std::nullopt;
+    if (change.conditions.empty() || stage_of(present) >= wanted.stage) continue;
+    if (const auto job = name_in(wanted.subject, kJobKind)) {
+      newest_job = std::max(newest_job, *job);
+      // A running job writes its progress all the time, and that decides nothing here.
+      std::erase_if(change.conditions,
+                    [&](const Condition& one) { return one.key == job_keys::progress({*job}); });
+      merge(change, surroundings_of({*job}, key_holder, present, wanted));
+    }
+    for (auto& [key, value] : wanted.entries) change.puts.push_back({key, std::move(value)});
+    merge(all, change);
+  }
+  if (!newest_job.empty()) keep_new_ids_above(ledger, {newest_job});
+  return all;
 }
 
 }  // namespace
@@ -167,30 +213,52 @@ std::vector<Subject> list_subjects(Ledger& ledger, const Subject& after, std::si
   return subjects;
 }
 
-bool put_back(Ledger& ledger, const Snapshot& snapshot) {
-  const Subject& subject = snapshot.subject;
-  const std::vector<std::string> keys = keys_of(subject);
-  while (!keys.empty()) {
-    const Reads reads = ledger.get_all(keys);
-    Snapshot present{subject}, wanted = snapshot;
-    for (const std::optional<Entry>& entry : reads) {
-      if (entry) present.entries[entry->key] = entry->value;
+bool put_back(Ledger& ledger, const Snapshot& snapshot, const Transaction& with) {
+  for (std::string tried;;) {
+    Transaction change = putting_back(ledger, {&snapshot, 1});
+    if (change.only_reads()) return false;
+    if (std::exchange(tried, encode(change.conditions)) == encode(change.conditions)) {
+      throw Unavailable("{} was not put back: this node has lost its turn", snapshot.subject);
     }
-    if (stage_of(present) >= wanted.stage) break;
-
-    Transaction change;
-    if (const auto job = name_in(subject, kJobKind)) {
-      keep_new_ids_above(ledger, {*job});
-      change = surroundings_of(ledger, {*job}, present, wanted);
-    }
-    for (std::size_t i = 0; i < keys.size(); ++i) {
-      change.conditions.push_back(unchanged(keys[i], reads[i]));
-    }
-    for (auto& [key, value] : wanted.entries) change.puts.push_back({key, std::move(value)});
-    change.puts.insert(change.puts.end(), {due_mark(subject), {kRestoredKey, ""}});
+    merge(change, with);
     if (ledger.commit_or_throw(change).committed()) return true;
   }
-  return false;
+}
+
+void put_back_all(Ledger& ledger, std::span<const Snapshot> snapshots) {
+  constexpr std::size_t kAtOnce = 64;
+  while (!snapshots.empty()) {
+    // Two jobs that have had one idempotency key cannot share a transaction.
+    std::set<std::string> claimed;
+    std::size_t count = 0;
+    for (; count < std::min(kAtOnce, snapshots.size()); ++count) {
+      const auto key = idempotency_key_in(snapshots[count]);
+      if (key && !claimed.insert(*key).second) break;
+    }
+    const Transaction change = putting_back(ledger, snapshots.first(count));
+    if (!ledger.commit_or_throw(change).committed()) continue;
+    snapshots = snapshots.subspan(count);
+  }
+}
+
+void check_snapshot(const Snapshot& snapshot) {
+  const auto job = name_in(snapshot.subject, kJobKind);
+  const auto has = [&](const std::string& key) { return snapshot.entries.contains(key); };
+  const auto require = [&](bool holds) {
+    if (!holds) throw Corrupt("the record of {:.80} is malformed", snapshot.subject);
+  };
+  const std::vector<std::string> keys = keys_of(snapshot.subject);
+  require(!keys.empty() && snapshot.stage != kUnknown && stage_of(snapshot) == snapshot.stage);
+  if (job) require(is_job_id({*job}));
+  if (job && snapshot.stage != kDeleted) {
+    require(
+        record_at<JobRecord>(snapshot, job_keys::record({*job})).value_or(JobRecord{}).id.value ==
+        *job);
+    require(snapshot.stage != kCreated || has(job_keys::plan_hash({*job})));
+  }
+  const std::vector<std::string> inputs = input_keys_of(snapshot);
+  require(std::ranges::all_of(inputs, has));
+  require(snapshot.entries.size() == std::ranges::count_if(keys, has) + inputs.size());
 }
 
 }  // namespace harrow::archive

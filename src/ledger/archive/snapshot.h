@@ -8,6 +8,7 @@
 
 #include <map>
 
+#include "base/codec.h"
 #include "ledger/archive/keys.h"
 #include "ledger/ledger.h"
 
@@ -25,6 +26,13 @@ struct Snapshot {
   Stage stage = kUnknown;
   std::map<std::string, std::string> entries;  // The ledger's keys and values.
 };
+
+template <typename Record>
+std::optional<Record> record_at(const Snapshot& snapshot, const std::string& key) {
+  const auto entry = snapshot.entries.find(key);
+  if (entry == snapshot.entries.end()) return std::nullopt;
+  return decode<Record>(entry->second);
+}
 
 // A subject as the ledger has it.
 struct Standing {
@@ -48,7 +56,13 @@ std::vector<Standing> read_standings(Ledger& ledger, const std::vector<Subject>&
 std::vector<Subject> list_subjects(Ledger& ledger, const Subject& after, std::size_t limit);
 
 // Brings the ledger up to `snapshot`. False if it had come that far already. An unfinished job
-// starts from its beginning. Blobs get the holders that they had then.
-bool put_back(Ledger& ledger, const Snapshot& snapshot);
+// starts from its beginning. Blobs get the holders that they had then. `with` is part of the
+// transaction, and its puts take the place of any of the same keys.
+bool put_back(Ledger& ledger, const Snapshot& snapshot, const Transaction& with = {});
+void put_back_all(Ledger& ledger, std::span<const Snapshot> snapshots);
+
+// For one from outside the cluster. Throws Corrupt unless it has the keys of its subject, and no
+// others.
+void check_snapshot(const Snapshot& snapshot);
 
 }  // namespace harrow::archive

@@ -29,6 +29,8 @@ IdClock read_id_clock(Ledger& ledger) {
   return {kFirstIdPrefix + page.revision + offset, offset, page.entries.front().modified};
 }
 
+}  // namespace
+
 QueueEntry queue_entry_of(const JobRecord& record) {
   const JobShape& shape = record.shape;
   // A first guess, which the coordinator replaces once it has one of its own.
@@ -41,10 +43,14 @@ QueueEntry queue_entry_of(const JobRecord& record) {
           .demand = {.wanted = wanted, .remaining_work = shape.work}};
 }
 
-}  // namespace
-
 JobId new_job_id(Ledger& ledger) {
   return {fmt::format("j{:0{}x}{}", read_id_clock(ledger).now, kIdPrefixDigits, random_hex(4))};
+}
+
+bool is_job_id(const JobId& job) {
+  const std::string& text = job.value;
+  return text.starts_with('j') && text.size() > kIdPrefixDigits &&
+         text.find_first_not_of("0123456789abcdef", 1) == std::string::npos;
 }
 
 void keep_new_ids_above(Ledger& ledger, const JobId& job) {

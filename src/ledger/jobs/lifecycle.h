@@ -40,6 +40,7 @@ struct NewJob {
 // Ids rise with the ledger's revision, so a job that is submitted after another has been accepted
 // has the greater id, whatever the nodes' clocks say. Keys, and so lists, are in that order.
 JobId new_job_id(Ledger& ledger);
+bool is_job_id(const JobId& job);
 // Keeps that so for a job from a ledger whose revisions had come further.
 void keep_new_ids_above(Ledger& ledger, const JobId& job);
 
@@ -79,6 +80,7 @@ Transaction falling_back(const Fallback& fallback);
 Transaction ending(const JobId& job, const JobEnd& end);
 
 // The parts of creating, ending and deleting a job that restoring one shares: ledger/archive/.
+QueueEntry queue_entry_of(const JobRecord& record);
 std::vector<Put> queueing(const JobRecord& record);
 Transaction dropping_work(const JobId& job);
 std::vector<std::string> lasting_keys_of(const JobId& job, const std::string& owner,

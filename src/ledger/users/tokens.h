@@ -14,11 +14,14 @@ namespace harrow {
 using TokenId = Id<struct TokenTag, std::string>;
 
 struct TokenRecord {
+  static constexpr std::size_t kFirstFields = 5;
+
   Digest digest;
   std::string user;
   std::string note;
   WallTime issued_at{};
   std::optional<WallTime> revoked_at;
+  bool adopted = false;  // From a backup: see node/api/adopted_tokens.h.
 
   TokenId id() const;
 };

@@ -19,19 +19,34 @@ void require_administrator(const Caller& caller, std::string_view deed) {
   if (!caller.administrator) throw HttpError(403, "only an administrator may {}", deed);
 }
 
-std::optional<Caller> Callers::identify(std::string_view token, const Route& route) {
+std::optional<Caller> Callers::recognise(std::string_view token) const {
   if (secrets_match(token, options_.admin_token)) {
     return Caller{.owner = kAdministrator, .administrator = true};
   }
-  const std::optional<std::string> user = user_of_token(token, options_.cluster_secret);
-  if (!user) return std::nullopt;
+  std::optional<std::string> user = user_of_token(token, options_.cluster_secret);
+  if (!user) user = adopted_.user_of(token);
+  return user ? std::optional(Caller{.owner = *user}) : std::nullopt;
+}
+
+std::vector<std::string> Callers::tokens_named(std::string_view name) const {
+  std::vector<std::string> tokens = adopted_.keys_for(name);
+  tokens.insert(tokens.begin(),
+                {options_.admin_token, with_signature(name, options_.cluster_secret)});
+  return tokens;
+}
+
+std::optional<Caller> Callers::identify(std::string_view token, const Route& route) {
+  std::optional<Caller> claimed = recognise(token);
+  if (!claimed || claimed->administrator) return claimed;
+  const std::string& user = claimed->owner;
+  const bool is_signed = user_of_token(token, options_.cluster_secret).has_value();
   const Digest hashed = digest(bytes_of(token));
   const TokenId id = token_id(hashed);
-  if (route.confirms_token && !recall(id, kTokenTrust)) {
-    return Caller{.owner = *user, .token_id = id.value};
+  if (route.confirms_token && is_signed && !recall(id, kTokenTrust)) {
+    return Caller{.owner = user, .token_id = id.value};
   }
   const Standing standing =
-      standing_of(id, *user, route.tolerates_outage ? kTokenTrustInOutage : kTokenTrust);
+      standing_of(id, user, route.tolerates_outage ? kTokenTrustInOutage : kTokenTrust);
   if (!standing.valid() || standing.token->digest != hashed) return std::nullopt;
   return Caller{.owner = standing.token->user,
                 .token_id = id.value,

@@ -10,6 +10,7 @@
 
 #include "ledger/jobs/status.h"
 #include "ledger/users/quotas.h"
+#include "node/api/adopted_tokens.h"
 #include "wire/http_server.h"
 
 namespace harrow {
@@ -32,6 +33,12 @@ class Callers {
   };
 
   Callers(Ledger& ledger, Options options) : ledger_(ledger), options_(std::move(options)) {}
+
+  // Whose token this could be, without asking the ledger.
+  std::optional<Caller> recognise(std::string_view token) const;
+  // What a hello may be signed with: see HttpServerOptions.
+  std::vector<std::string> tokens_named(std::string_view name) const;
+  AdoptedTokens& adopted() { return adopted_; }
 
   // Whose token this is, if anyone's.
   std::optional<Caller> identify(std::string_view token, const Route& route);
@@ -59,6 +66,7 @@ class Callers {
 
   Ledger& ledger_;
   const Options options_;
+  AdoptedTokens adopted_;
   std::mutex mutex_;
   std::map<TokenId, Standing> known_;
 };

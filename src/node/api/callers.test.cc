@@ -66,6 +66,7 @@ TEST_F(WhoIsAsking, AStatusCostsOneReadWhichSeesARevocationAtOnce) {
 }
 
 TEST_F(WhoIsAsking, StrangersAndTheAdministratorCostNone) {
+  callers_.adopted().read(ledger_);  // As a node does when it has joined.
   ledger_.calls = 0;
   EXPECT_EQ(owner("the boss's"), "admin");
   for (const std::string& guess :

@@ -46,12 +46,16 @@ std::string make_token(std::string_view user, std::string_view cluster_secret) {
                         cluster_secret);
 }
 
+std::string_view user_in_name(std::string_view name) {
+  return name.starts_with(kPrefix) ? without_last_part(name.substr(kPrefix.size())) : "";
+}
+
 std::optional<std::string> user_of_token(std::string_view token, std::string_view cluster_secret) {
   const std::string_view text = without_last_part(token);
   if (!text.starts_with(kPrefix) || !secrets_match(token, with_signature(text, cluster_secret))) {
     return std::nullopt;
   }
-  return std::string(without_last_part(text.substr(kPrefix.size())));
+  return std::string(user_in_name(text));
 }
 
 }  // namespace harrow

@@ -20,6 +20,9 @@ std::string make_token(std::string_view user, std::string_view cluster_secret);
 // The token of this cluster that begins with `name`, which is all but its signature.
 std::string with_signature(std::string_view name, std::string_view cluster_secret);
 
+// The user that such a name claims.
+std::string_view user_in_name(std::string_view name);
+
 // The user that it was made for, or nothing if this cluster did not make it.
 std::optional<std::string> user_of_token(std::string_view token, std::string_view cluster_secret);
 

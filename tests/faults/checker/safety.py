@@ -21,7 +21,7 @@ PROGRESS = ("slices_done", "steps_done", "fraction_done")
 COPIES = 3
 # docs/node.md: no file is collected before it is this old.
 COLLECTION_SECONDS = 2
-DISK_LOSSES = ("wipe", "roll_back", "corrupt", "rot", "destroy")
+DISK_LOSSES = ("wipe", "roll_back", "corrupt", "rot", "destroy", "preempt")
 
 
 def accepted_jobs_are_on_three_disks(record: Record) -> Breaches:

@@ -11,7 +11,7 @@ import time
 from collections.abc import Callable, Collection, Iterator
 from functools import partial
 
-from . import aims, faults, hangs, hostile_clients
+from . import aims, faults, hangs, hostile_clients, operations
 from .aims import AIMS, Aim
 from .driver import Driver
 from .faults import Blow, Fault, Heal
@@ -446,7 +446,15 @@ OF_LEADERS: dict[str, Episode] = {
     f"as_leader:{fault.__name__}": partial(as_leader, first=fault)
     for fault in (faults.damage_wire, *faults.OF_LOSSY_LINKS)
 }
-EPISODES = DRAWN | VARIED | SWEEPS | ADDED | OF_LEADERS
+OPERATIONS: dict[str, Episode] = {
+    f"{story.__name__}:{fault.__name__}": partial(story, first=fault)
+    for story, struck in [
+        (operations.preemption_stream, [operations.preempt, faults.wipe]),
+        (operations.backup_and_restore, [faults.kill, faults.pause, faults.wipe]),
+    ]
+    for fault in struck
+}
+EPISODES = DRAWN | VARIED | SWEEPS | ADDED | OF_LEADERS | OPERATIONS
 # For disks that forget what was not synced.
 POWER_CUTS = [
     "blackout",

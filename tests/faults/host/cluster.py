@@ -78,14 +78,14 @@ class Node:
             with self.disk.without_power():
                 self.kill()
 
-    def terminate(self) -> int | None:
+    def terminate(self, notice: float = STOP_SECONDS) -> int | None:
         """As a service manager stops it. Returns its exit code, or None if it had to be killed."""
         with self._lock:
             code = None
             if self._process:
                 self._process.terminate()
                 with contextlib.suppress(subprocess.TimeoutExpired):
-                    code = self._process.wait(STOP_SECONDS)
+                    code = self._process.wait(notice)
             self.kill()
             return code
 

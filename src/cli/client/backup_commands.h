@@ -1,0 +1,19 @@
+// `harrow backup` and `harrow restore`. The nodes do the work: see node/backup/backup.h.
+#pragma once
+
+#include "cli/client/access.h"
+#include "cli/command.h"
+
+namespace harrow {
+
+struct BackupCommand {
+  ClusterAccess access;
+  std::string folder;
+  Format format = Format::kText;
+
+  // Fails, once it has written all that it can, if the cluster has lost a file.
+  ExitCode back_up() const;
+  ExitCode restore() const;
+};
+
+}  // namespace harrow

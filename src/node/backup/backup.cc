@@ -1,0 +1,42 @@
+#include "node/backup/backup.h"
+
+#include <spdlog/spdlog.h>
+
+#include "node/archive/tunables.h"
+
+namespace harrow::backup {
+
+void Summary::count(const archive::Snapshot& snapshot) {
+  const bool is_job = snapshot.subject.starts_with(archive::kJobKind);
+  jobs += is_job && snapshot.stage != archive::kDeleted;
+  unfinished_jobs += is_job && snapshot.stage == archive::kCreated;
+  tokens += snapshot.subject.starts_with(archive::kTokenKind);
+  quotas += snapshot.subject.starts_with(archive::kQuotaKind);
+}
+
+void Summary::warn(std::string warning) {
+  constexpr std::size_t kMostWarnings = 20;
+  spdlog::warn("{}", warning);
+  if (warnings.size() < kMostWarnings) warnings.push_back(std::move(warning));
+}
+
+std::vector<archive::Snapshot> read_snapshots(Ledger& ledger,
+                                              std::span<const archive::Subject> subjects) {
+  std::vector<archive::Snapshot> snapshots;
+  while (!subjects.empty()) {
+    const auto batch = subjects.first(std::min(subjects.size(), archive::kSubjectsPerRead));
+    for (auto& standing : archive::read_standings(ledger, {batch.begin(), batch.end()})) {
+      snapshots.push_back(std::move(standing.snapshot));
+    }
+    subjects = subjects.subspan(batch.size());
+  }
+  return snapshots;
+}
+
+std::vector<archive::Snapshot> read_snapshots(Ledger& ledger, const Volume& items) {
+  std::vector<archive::Subject> subjects;
+  for (const Item& item : items) subjects.push_back(item.snapshot.subject);
+  return read_snapshots(ledger, subjects);
+}
+
+}  // namespace harrow::backup

@@ -1,0 +1,42 @@
+// Writing a backup, and adding one to a cluster: docs/backup.md. Each runs on one node, which reads
+// and writes the records, and has all nodes move the files (errands.h).
+//
+// Both may be repeated after any failure. They throw Refused if the folder will not do, and
+// Unavailable if another try may succeed.
+#pragma once
+
+#include "node/archive/writer.h"
+#include "node/backup/folder.h"
+#include "schedule/node_parts.h"
+
+namespace harrow::backup {
+
+// What a backup holds, or what a restore has added.
+struct Summary {
+  std::uint64_t jobs = 0;
+  std::uint64_t unfinished_jobs = 0;  // Among those.
+  std::uint64_t checkpoints = 0;
+  std::uint64_t tokens = 0;
+  std::uint64_t quotas = 0;
+  Bytes bytes = 0;
+  std::uint64_t lost_files = 0;       // Inputs and results that no node could give to the backup.
+  std::vector<std::string> warnings;  // The first few.
+
+  void count(const archive::Snapshot& snapshot);
+  void warn(std::string warning);
+};
+
+// It has all that was confirmed before this call. It replaces an earlier backup in the folder only
+// if the cluster has all that was in that.
+Summary write_backup(const NodeParts& parts, const Folder& folder, const std::stop_token& stop);
+
+// Reads the whole backup through, and compares it with the cluster, before it changes anything.
+Summary restore_backup(const NodeParts& parts, const archive::Writer& archive, const Folder& folder,
+                       const std::stop_token& stop);
+
+// The ledger's snapshot of each of these.
+std::vector<archive::Snapshot> read_snapshots(Ledger& ledger,
+                                              std::span<const archive::Subject> subjects);
+std::vector<archive::Snapshot> read_snapshots(Ledger& ledger, const Volume& items);
+
+}  // namespace harrow::backup

@@ -1,0 +1,81 @@
+#include "node/backup/service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "ledger/durable_ledger.h"
+#include "node/api/adopted_tokens.h"
+#include "node/api/callers.h"
+#include "node/api/json_forms.h"
+#include "node/backup/errands.h"
+
+namespace harrow::backup {
+
+Service::Service(const NodeParts& parts, const archive::Writer& archive) : parts_(parts) {
+  add_route("backup", [&](const Folder& folder, const std::stop_token& stop) {
+    return write_backup(parts, folder, stop);
+  });
+  add_route("restore", [&](const Folder& folder, const std::stop_token& stop) {
+    Summary summary = restore_backup(parts, archive, folder, stop);
+    announce_adopted_tokens(parts.ledger, parts.client, stop);
+    return summary;
+  });
+  const auto take = [this](const Errand& errand, const Responder<Errand::Reply>& respond) {
+    errands_.post({}, [this, errand, respond] {
+      try {
+        respond(run_errand(parts_, errand, stop_.get_token()));
+      } catch (const std::exception& error) {
+        respond.fail(error);
+      }
+    });
+  };
+  serve_deferred<Errand>(parts.server, Lane::kQuick, take);
+}
+
+void Service::add_route(const std::string& name, const Operation& operation) {
+  const Route route{.method = "POST",
+                    .path = "/v1/" + name,
+                    .access = Access::kUser,
+                    .lane = Lane::kSlow,
+                    .watches_client = true};
+  parts_.server.route_deferred(
+      route, [=, this](const HttpRequest& request, const HttpReply& reply) {
+        try {
+          require_administrator(request.caller, "back up or restore a cluster");
+          const Folder folder(request.parameter("folder"));
+          operations_.post({}, [=, this, abandoned = request.abandoned] {
+            reply(answer(name, operation, folder, abandoned));
+          });
+        } catch (const Error& error) {
+          reply(HttpResponse::error(error));
+        }
+      });
+}
+
+HttpResponse Service::answer(const std::string& name, const Operation& operation,
+                             const Folder& folder, const std::stop_token& abandoned) try {
+  std::stop_source stop;
+  const auto end = [&] { stop.request_stop(); };
+  const std::stop_callback with_the_node(stop_.get_token(), end), with_the_client(abandoned, end);
+  if (!parts_.self()) throw Unavailable("this node has not yet joined the cluster; try another");
+  require_durable(parts_.ledger);  // One that is being recovered may lack jobs.
+  const Summary summary = operation(folder, stop.get_token());
+  spdlog::info("{} of {} jobs and {} in {} is done", name, summary.jobs,
+               format_bytes(summary.bytes), folder.path().string());
+  return json_response({{"folder", folder.path().string()},
+                        {"jobs", summary.jobs},
+                        {"unfinished_jobs", summary.unfinished_jobs},
+                        {"checkpoints", summary.checkpoints},
+                        {"tokens", summary.tokens},
+                        {"quotas", summary.quotas},
+                        {"bytes", summary.bytes},
+                        {"lost_files", summary.lost_files},
+                        {"warnings", summary.warnings}});
+} catch (const std::filesystem::filesystem_error& error) {
+  return HttpResponse::error(
+      Refused("the nodes cannot use {}: {}", error.path1().string(), error.code().message()));
+} catch (const std::exception& error) {
+  spdlog::warn("a {} has failed: {}", name, error.what());
+  return HttpResponse::error(error);
+}
+
+}  // namespace harrow::backup

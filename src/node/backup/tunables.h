@@ -1,0 +1,25 @@
+// The sizes and times of backups and restores.
+#pragma once
+
+#include "base/units.h"
+
+namespace harrow::backup {
+
+// A file of records ends with the one that fills it. It is built in memory, on nodes of 64 MiB too.
+inline constexpr Bytes kVolumeBytes = 128 * KiB;
+// None is larger than this, which is several of the largest manifest of a checkpoint.
+inline constexpr Bytes kLargestRecordFile = 2 * MiB;
+
+// A node copies a file through a buffer of this size.
+inline constexpr Bytes kCopyBytes = 256 * KiB;
+// The node in charge has one other node at work for so much of its cap.
+inline constexpr Bytes kCapPerErrand = 4 * MiB;
+// A file is given up once so many nodes have failed with it.
+inline constexpr unsigned kTriesOfAFile = 4;
+
+// How often the node in charge looks at what it waits for.
+inline constexpr Seconds kPollPeriod{0.1};
+// The most that it waits for gangs to save. A job that has not is backed up at its last checkpoint.
+inline constexpr Seconds kLongestWaitForSaves{120};
+
+}  // namespace harrow::backup

@@ -1,0 +1,290 @@
+#include <algorithm>
+
+#include "base/random.h"
+#include "base/rest.h"
+#include "base/version.h"
+#include "ledger/entries.h"
+#include "ledger/jobs/keys.h"
+#include "node/archive/tunables.h"
+#include "node/backup/backup.h"
+#include "node/backup/errands.h"
+#include "node/backup/tunables.h"
+#include "node/backup/turn.h"
+#include "schedule/tunables.h"
+#include "store/folders.h"
+
+namespace harrow::backup {
+namespace {
+
+using archive::Snapshot;
+using schedule::Manifest;
+using schedule::SaveRequest;
+
+constexpr std::size_t kSubjectsPerPage = 2 * archive::kSubjectsPerRead;
+
+std::string plan_of(const Item& item) {
+  const std::optional<JobId> job = item.job();
+  if (!job || item.snapshot.stage != archive::kCreated) return "";
+  return item.snapshot.entries.at(job_keys::plan_hash(*job));
+}
+
+class Writer {
+ public:
+  Writer(const NodeParts& parts, const Folder& folder, const std::stop_token& stop)
+      : parts_(parts), folder_(folder), stop_(stop), turn_(parts.ledger, stop) {}
+
+  Summary write() {
+    if (folder_.has_head()) require_no_loss();
+    folder_.prepare();
+    await_saves();
+    for (archive::Subject after;;) {
+      const auto subjects = archive::list_subjects(parts_.ledger, after, kSubjectsPerPage);
+      if (subjects.empty()) break;
+      add_page(subjects);
+      after = subjects.back();
+    }
+    end_volume();
+    commit();
+    return summary_;
+  }
+
+ private:
+  void require_no_loss() const {
+    for (const Piece& piece : folder_.read_head().volumes) {
+      const auto volume = folder_.read<Volume>(piece);
+      const std::vector<Snapshot> present = read_snapshots(parts_.ledger, volume);
+      for (std::size_t i = 0; i < volume.size(); ++i) {
+        if (present[i].stage >= volume[i].snapshot.stage) continue;
+        throw Refused(
+            "{} holds a backup with {}, which this cluster lacks; restore it first, or "
+            "name another folder",
+            folder_.path().string(), present[i].subject);
+      }
+    }
+  }
+
+  std::optional<Address> coordinator_in(const std::optional<Entry>& loan) const {
+    const auto placed = decode_entry<Loan>(loan).value_or(Loan{}).coordinator;
+    if (!placed) return std::nullopt;
+    const auto live = peers_of(glance_at_live_nodes(parts_.ledger, {placed->id}));
+    return live.empty() ? std::nullopt : std::optional(live.front().address);
+  }
+
+  // Whether the job has saved all that it can. Gangs do not outlive their coordinator.
+  bool ask(const JobId& job, std::vector<CheckpointId> keep = {}) const {
+    const auto address = coordinator_in(parts_.ledger.get(job_keys::loan(job)));
+    if (!address) return true;
+    const SaveRequest request{job, number_, std::move(keep)};
+    return call_all(parts_.client, {*address}, request, {schedule::kCallTimeout, stop_})
+        .front()
+        .reply.value_or(false);
+  }
+
+  void await_saves() {
+    std::vector<JobId> unsaved;
+    parts_.ledger.scan(job_keys::kLoans, [&](const Entry& entry) {
+      if (!decode<Loan>(entry.value).coordinator) return;
+      unsaved.push_back(job_keys::job_in(entry.key, job_keys::kLoans));
+    });
+    const auto began = Clock::now();
+    do {
+      std::erase_if(unsaved, [&](const JobId& job) { return ask(job); });
+    } while (!unsaved.empty() && Clock::now() - began < kLongestWaitForSaves &&
+             rest(kPollPeriod, stop_));
+    for (const JobId& job : unsaved) {
+      summary_.warn(
+          fmt::format("job {}: it did not save in time, so its checkpoint is older", job));
+    }
+  }
+
+  void add_page(const std::vector<archive::Subject>& subjects) {
+    Volume items;
+    for (Snapshot& snapshot : read_snapshots(parts_.ledger, subjects)) {
+      items.push_back({std::move(snapshot)});
+    }
+    save_blobs(items);
+    for (Item& item : items) {
+      if (!item.lost.empty() || !plan_of(item).empty()) follow(item);
+      add(std::move(item));
+    }
+  }
+
+  void save_blobs(std::span<Item> items) {
+    std::vector<Errand::Task> tasks;
+    std::vector<std::pair<Item*, Digest>> owners;
+    for (Item& item : items) {
+      for (const auto& [key, blob] : item.blobs()) {
+        tasks.emplace_back(Errand::SaveBlob{stored_blob(item.job().value(), blob)});
+        owners.emplace_back(&item, blob.digest);
+      }
+    }
+    auto owner = owners.begin();
+    for (const Errand::Reply& reply : dispatcher_.run(tasks)) {
+      if (!reply.unreadable.empty()) owner->first->lost.insert(owner->second);
+      ++owner;
+    }
+  }
+
+  // A job may end, change its plan or be deleted while its files are copied, and repair may move
+  // them. So its snapshot is read last, and stands only if it is of the job that was copied.
+  void follow(Item& item) {
+    const JobId job = item.job().value();
+    for (unsigned failures = 0;;) {
+      const bool has_work = plan_of(item).empty() || save_work(job, item.work);
+      Item now{read_snapshots(parts_.ledger, std::span(&item.snapshot.subject, 1)).front()};
+      const bool is_same =
+          now.snapshot.stage == item.snapshot.stage && plan_of(now) == plan_of(item);
+      if (is_same && ((has_work && item.lost.empty()) || ++failures > schedule::kAttempts)) {
+        if (!has_work) {
+          summary_.warn(
+              fmt::format("job {}: some saved work is out of reach, and is left out", job));
+        }
+        item.snapshot = std::move(now.snapshot);
+        return;
+      }
+      item = std::move(now);
+      save_blobs({&item, 1});
+    }
+  }
+
+  // Checkpoints go first, since one that vanishes has become a sum. False if any is left out.
+  bool save_work(const JobId& job, std::vector<Piece>& work) {
+    bool whole = true;
+    for (std::string from;;) {
+      const Page page =
+          parts_.ledger.read_page({job_keys::checkpoints(job), from, kManifestsPerPage});
+      whole &= save_checkpoints(job, page.entries, work);
+      if (!page.more) break;
+      from = page.entries.back().key + '\0';
+    }
+    for (std::string from;;) {
+      const Page page = parts_.ledger.read_page({job_keys::sums(job), from, kSumsPerPage});
+      whole &= save_sums(job, page.entries, work);
+      if (!page.more) return whole;
+      from = page.entries.back().key + '\0';
+    }
+  }
+
+  bool save_checkpoints(const JobId& job, const std::vector<Entry>& entries,
+                        std::vector<Piece>& work) {
+    if (entries.empty()) return true;
+    std::vector<CheckpointId> ids;
+    for (const Entry& entry : entries) ids.push_back(decode<Manifest>(entry.value).id);
+    const auto hold = [&] { ask(job, ids); };
+    hold();
+    bool whole = true;
+    for (const Entry& entry : entries) {
+      const auto manifest = decode<Manifest>(entry.value);
+      std::vector<Errand::Task> tasks;
+      for (Rank rank = 0; rank < manifest.captures.size(); ++rank) {
+        tasks.emplace_back(Errand::SaveCapture{manifest.id, rank, manifest.captures[rank]});
+      }
+      Work part{.checkpoint = manifest};
+      for (const Errand::Reply& reply : dispatcher_.run(tasks, hold)) {
+        if (reply.unreadable.empty()) part.captures.push_back(reply.piece);
+      }
+      if (part.captures.size() == tasks.size()) {
+        work.push_back(folder_.write_records(job, encode(part)));
+      } else {
+        whole = false;
+      }
+    }
+    ask(job);
+    return whole;
+  }
+
+  bool save_sums(const JobId& job, const std::vector<Entry>& entries, std::vector<Piece>& work) {
+    Work part;
+    std::vector<std::uint64_t> large;
+    std::vector<std::string> keys;
+    for (const Entry& entry : entries) {
+      const std::uint64_t task = std::stoull(entry.key.substr(job_keys::sums(job).size()));
+      part.sums[task] = decode<Content>(entry.value);
+      if (!part.sums[task].blob) continue;
+      large.push_back(task);
+      keys.push_back(job_keys::sum_blob(job, task));
+    }
+    std::vector<Errand::Task> tasks;
+    for (const auto& repaired : parts_.ledger.get_all(keys)) {
+      const BlobRecord first = part.sums[large[tasks.size()]].blob.value();
+      const BlobRecord blob{first.digest, first.size,
+                            decode_entry<BlobRecord>(repaired).value_or(first).holders};
+      tasks.emplace_back(Errand::SaveBlob{stored_blob(job, blob)});
+    }
+    const std::vector<Errand::Reply> replies = dispatcher_.run(tasks);
+    for (std::size_t i = 0; i < replies.size(); ++i) {
+      if (!replies[i].unreadable.empty()) part.sums.erase(large[i]);
+    }
+    if (!part.sums.empty()) work.push_back(folder_.write_records(job, encode(part)));
+    return part.sums.size() == entries.size();
+  }
+
+  void add(Item item) {
+    if (stop_.stop_requested()) throw Unavailable("the backup was stopped");
+    if (item.snapshot.stage == archive::kUnknown) return;
+    if (!item.lost.empty()) {
+      summary_.lost_files += item.lost.size();
+      summary_.warn(fmt::format("job {}: no live node has its {}", item.job().value(),
+                                plan_of(item).empty() ? "result" : "network or its plan"));
+    }
+    summary_.count(item.snapshot);
+    summary_.checkpoints += folder_.visit_files(item, [&](const Piece& piece) { keep(piece); });
+    volume_bytes_ += encode(item).size();
+    volume_.push_back(std::move(item));
+    if (volume_bytes_ >= kVolumeBytes) end_volume();
+  }
+
+  // Another host may have a folder of its own under the same path.
+  void keep(const Piece& piece) {
+    const Path file = folder_.path_of(piece);
+    if (!std::filesystem::exists(file)) {
+      throw Refused("{} is not the same folder on every host", folder_.path().string());
+    }
+    kept_.push_back(checksum(bytes_of(file.native())));
+    summary_.bytes += piece.size;
+  }
+
+  void end_volume() {
+    if (volume_.empty()) return;
+    keep(head_.volumes.emplace_back(folder_.write_records({}, encode(volume_))));
+    volume_.clear();
+    volume_bytes_ = 0;
+  }
+
+  // What is to go is listed within the turn, so that it cannot be a later backup's.
+  void commit() {
+    std::ranges::sort(kept_);
+    std::vector<std::string> outdated;
+    folder_.for_each_file([&](const Path& file) {
+      if (std::ranges::binary_search(kept_, checksum(bytes_of(file.native())))) return;
+      outdated.push_back(file);
+    });
+    const Path draft = folder_.draft_head(head_);
+    turn_.commit();
+    folder_.commit(draft);
+    for (const std::string& file : outdated) store::discard(file);
+  }
+
+  static constexpr std::size_t kManifestsPerPage = 4;
+  static constexpr std::size_t kSumsPerPage = kVolumeBytes / schedule::kInlineBytes;
+
+  const NodeParts& parts_;
+  const Folder& folder_;
+  const std::stop_token stop_;
+  const Turn turn_;
+  const std::uint64_t number_ = random_word();
+  Dispatcher dispatcher_{parts_, folder_, stop_};
+  Head head_{own_version().format, wall_now()};
+  Volume volume_;
+  Bytes volume_bytes_ = 0;
+  std::vector<Checksum> kept_;  // Of the files' paths.
+  Summary summary_;
+};
+
+}  // namespace
+
+Summary write_backup(const NodeParts& parts, const Folder& folder, const std::stop_token& stop) {
+  return Writer(parts, folder, stop).write();
+}
+
+}  // namespace harrow::backup

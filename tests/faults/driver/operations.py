@@ -1,0 +1,56 @@
+"""What a batch system and an operator do to a cluster: preemption, and backups."""
+
+import shutil
+import subprocess
+import tempfile
+import time
+
+from harrow.command import find_program, flags
+
+from . import aims
+from .driver import REPAIR_SECONDS, Driver
+from .faults import Blow, Fault, Heal
+
+STREAM_LENGTH = 6
+
+
+def preempt(blow: Blow) -> Heal:
+    """SIGTERM, whose notice may run out in the middle of the handover. Then the disk goes."""
+    notice = blow.rng.choice([0.1, 0.5, 2, 10])
+    blow.note(notice=notice)
+    blow.node.terminate(notice)
+    blow.node.disk.wipe()
+    return blow.node.restart
+
+
+def preemption_stream(driver: Driver, first: Fault) -> None:
+    """One busy node after another is replaced by an empty one."""
+    for _ in range(STREAM_LENGTH):
+        nodes, aim = driver.choose(
+            driver.rng.choice([aims.exchange, aims.coordinator, aims.leader])
+        )
+        driver.heal(driver.strike(first, nodes[:1], aim))
+        driver.wait_for_repair()
+
+
+def backup_and_restore(driver: Driver, first: Fault) -> None:
+    """A node fails during each. The checker sees any job that the restore sets back or revives."""
+    api = driver.cluster.api
+    access = flags(
+        address=",".join(api.addresses.values()),
+        token_file=driver.cluster.token_file,
+        ca_file=api.ca_file,
+        patience=REPAIR_SECONDS,
+    )
+    folder = tempfile.mkdtemp(prefix="harrow-backup-")
+    try:
+        for verb in ("backup", "restore", "backup", "restore"):
+            nodes, aim = driver.choose(driver.rng.choice([aims.exchange, aims.coordinator]))
+            with subprocess.Popen([find_program(), verb, folder, *access]) as command:
+                time.sleep(driver.rng.uniform(0, 0.5))
+                number = driver.strike(first, nodes[:1], aim, partner=nodes[1])
+            assert command.returncode == 0, f"the {verb} has failed"
+            driver.heal(number)
+            driver.wait_for_repair()
+    finally:
+        shutil.rmtree(folder)
