@@ -17,7 +17,16 @@ import harrow
 from .faults.host.processes import trace
 from .holding import LIBC, PTRACE_CONT, interrupt, skip_if_refused, stopped_thread
 from .networks import random_network
-from .support import PATIENCE_SECONDS, assert_right, eventually, request, solve, strip, submit
+from .support import (
+    PATIENCE_SECONDS,
+    STEADY_FLOPS,
+    assert_right,
+    eventually,
+    request,
+    solve,
+    strip,
+    submit,
+)
 
 PROMISED_SECONDS = 60
 PTRACE_GETREGS, PTRACE_SETREGS = 12, 13
@@ -32,7 +41,7 @@ def cluster(request):
     # These tests need their job to have one gang. Where the links are measured as slow, as on a
     # busy machine, its plan needs only two nodes, and its check runs beside it.
     options = {"checkpoint_seconds": 0.5, "network_rate": 2e9} | getattr(request, "param", {})
-    with harrow.LocalCluster(7, "64MiB", **options) as cluster:
+    with harrow.LocalCluster(7, "64MiB", max_flops=STEADY_FLOPS, **options) as cluster:
         yield cluster
 
 

@@ -4,6 +4,7 @@
 #include <optional>
 #include <stop_token>
 
+#include "base/hang_detection/watched_thread.h"
 #include "base/rest.h"
 #include "base/units.h"
 
@@ -20,6 +21,7 @@ class SpeedLimit {
     if (!max_flops_per_second) return;
     const Seconds due{(flops_so_far - flops_) / *max_flops_per_second};
     if (due < kShortestRest) return;
+    const hang_detection::Waiting resting;
     rest(due - (Clock::now() - since_), stop);
     flops_ = flops_so_far;
     since_ = Clock::now();

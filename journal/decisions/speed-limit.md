@@ -1,0 +1,13 @@
+# A speed limit for trials
+
+Many fault tests need a job to last until a fault has struck and been mended. Their jobs were sized for the engine of e27441a8, at about 15 to 30 GFlop/s a node.
+Each gain in speed, and each faster processor, then failed some of them. The last was `test_a_member_whose_compute_thread_spins_is_left_out_and_withdraws`: its job
+ended rightly without the spinning member, but before any status had shown the new gang.
+
+| option | why not, or why |
+|---|---|
+| Longer jobs | They fail again at the next gain, and cost a slow machine minutes. |
+| Holding the compute threads with ptrace (`tests/holding.py`) | It is exact, and several tests keep it. But a thread has one tracer, and these tests trace the victim themselves. |
+| **`--max-flops`**: a member rests until its flops have had their time | A job lasts at least a known time on any processor, and uses less of it. The tests' limits and assertions stay as they were. |
+
+A member rests after each operation and each block, so its peers see an evenly slow node.
