@@ -121,3 +121,25 @@ def test_a_tree_names_the_open_indices(inputs):
     tree = cotengra.array_contract_tree(["ab", "bc"], "cb", dict.fromkeys("abc", 2))
     found = harrow.jax.contract([a, a], inputs, optimize=tree)
     assert found.shape == (2, 2) and np.allclose(found, np.einsum("ab,bc->cb", a, a))
+
+
+def test_a_logarithm_and_its_gradient_do_not_overflow():
+    length = 1500
+
+    def log_z(beta):
+        bond = jax.numpy.exp(beta * np.array([[1.0, -1], [-1, 1]]))
+        ring = [(site, (site + 1) % length) for site in range(length)]
+        # One bond varies, and the others are plain arrays.
+        return harrow.jax.log_contract([bond, *[np.exp([[1.0, -1], [-1, 1]])] * (length - 1)], ring)
+
+    value, slope = jax.value_and_grad(log_z)(1.0)
+    assert value == pytest.approx(length * math.log(2 * math.cosh(1)), rel=1e-13)
+    assert slope == pytest.approx(math.tanh(1), rel=1e-10)
+    assert log_z(1.0) == pytest.approx(value, rel=1e-13)
+
+
+def test_a_negative_value_has_only_a_complex_logarithm():
+    found = harrow.jax.log_contract([np.array([-1j]), np.array([-2j])], ["a", "a"])
+    assert found == pytest.approx(complex(math.log(2), math.pi))
+    with pytest.raises(Exception, match="no logarithm in float64"):
+        harrow.jax.log_contract([np.array([-1.0]), np.array([2.0])], ["a", "a"]).block_until_ready()

@@ -76,8 +76,8 @@ def test_diagonals_widen_a_strip_by_two_sites_whichever_way_it_lies(shape):
     """A cluster that refuses them is offered narrower jobs."""
     widths = []
 
-    def submit(arrays, inputs, output, **options):
-        widths.append(harrow.plan(arrays, inputs, output, seconds=0.5, whole_tensors=True).width)
+    def submit(network, **options):
+        widths.append(harrow.plan(network, seconds=0.5, whole_tensors=True).width)
         if len(widths) >= 4:
             raise harrow.Refused("too wide")
         return mock.Mock()

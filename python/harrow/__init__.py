@@ -17,6 +17,7 @@ from .network import Network
 from .observables.correlations import correlations
 from .observables.expectations import expectations
 from .observables.gradients import energy_and_gradient
+from .observables.sampling import sample
 from .optimizer import Optimizer
 from .records import GangStatus, IssuedToken, JobPlan, JobStatus, Node, Quota, Token
 from .result import Result, Stats
@@ -59,4 +60,5 @@ __all__ = [
     "energy_and_gradient",
     "expectations",
     "plan",
+    "sample",
 ]

@@ -11,6 +11,8 @@ from .circuit_gates import Circuit
 from .embedded import contract
 from .errors import Inexact, Refused
 from .network import Network, as_network
+from .observables.configurations import network_of_amplitudes
+from .observables.states import is_state
 from .parts import as_parts
 from .result import Result
 
@@ -34,7 +36,12 @@ def amplitudes(circuit: Any, bitstrings: Iterable[Bits], **options: Any) -> Resu
 
     Otherwise like `amplitude`. One that has lost its digits raises Inexact when it is used. It
     first sorts the bitstrings into groups, which makes it cheaper than `amplitudes_network`.
+
+    In place of the circuit it takes a PEPS or any other quimb state. A configuration then has a
+    number for each of `state.sites`, as a row of `harrow.sample` does, or is a dict by site.
     """
+    if is_state(circuit):
+        return contract(network_of_amplitudes(circuit, bitstrings), **options)
     circuit = as_circuit(circuit)
     columns, output, count = _read_bitstrings(bitstrings, circuit.qubits)
     # An order that the user gives is for `amplitudes_network`, which has no groups.
@@ -95,6 +102,8 @@ def amplitudes_network(circuit: Any, bitstrings: Iterable[Bits]) -> Network:
     one that is only ever a control, keeps it. It is closed by a matrix instead, which here would
     be [[1, 0], [1, 0], [0, 1]].
     """
+    if is_state(circuit):
+        return network_of_amplitudes(circuit, bitstrings)
     circuit = as_circuit(circuit)
     columns, output, count = _read_bitstrings(bitstrings, circuit.qubits)
     return _closed_network(circuit, columns, [_BITSTRING], (count,), output)

@@ -5,7 +5,7 @@
 
 import contextlib
 import math
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import replace
 from typing import Any
 
@@ -14,7 +14,7 @@ import jax.numpy as jnp
 import numpy as np
 
 from . import embedded
-from .errors import Inexact
+from .errors import Inexact, Refused
 from .network import (
     Labels,
     Structure,
@@ -48,6 +48,47 @@ def contract(
     TensorNetwork's data may be jax's.
     """
     check_job_keywords("contract", options)  # Within jax's callback it would be jax's own error.
+    arrays, inputs, output, fixed, varying = _read(arrays, inputs, output, options)
+    value = _contract(arrays, inputs, output, fixed, options)
+    return value if varying is None else value * 10.0**varying
+
+
+def log_contract(
+    arrays: Any,
+    inputs: Iterable[Labels] | None = None,
+    output: Labels | None = None,
+    **options: Any,
+) -> jax.Array:
+    """The natural logarithm of a closed network's value, such as log Z. It never overflows.
+
+    Nor does its gradient, which is each environment divided by the value. The arguments are those
+    of `contract`. A value of zero raises an error, as does a negative one if all arrays are real.
+    """
+    check_job_keywords("log_contract", options)
+    arrays, inputs, output, fixed, varying = _read(arrays, inputs, output, options)
+    if output:
+        raise Refused(
+            f"a logarithm needs a number, but {output[0]!r} is open; give `output=()` to sum it"
+        )
+    value = _contract(arrays, inputs, (), fixed, options, _logarithm)
+    return value if varying is None else value + math.log(10) * varying
+
+
+def _logarithm(result: Result, dtype: np.dtype) -> Result:
+    """With its environments, if it has any."""
+    is_real = not jnp.issubdtype(dtype, jnp.complexfloating)
+    if not result or (is_real and result.mantissa.real < 0):
+        raise ValueError(f"the network's value is {result}, which has no logarithm in {dtype}")
+    environments = result.environments and tuple(one / result for one in result.environments)
+    value = np.log(complex(result.mantissa)) + result.exp2 * math.log(2)
+    return replace(result, mantissa=np.asarray(value), exp2=0, environments=environments)
+
+
+def _read(
+    arrays: Any, inputs: Iterable[Labels] | None, output: Labels | None, options: dict[str, Any]
+) -> tuple[list[Any], list[Labels], Labels, Any, Any]:
+    """Arrays, inputs, output and a quimb network's exponent. If that is jax's, also a 0 that has
+    its derivative."""
     network, tree = arrays.as_network() if is_from_quimb(arrays) else None, options.get("optimize")
     if network is not None and inputs is None:
         inputs = [tensor.inds for tensor in network.tensors]
@@ -60,17 +101,21 @@ def contract(
         output = output_from_tree(tree, inputs, from_quimb=network is not None)
     output = Structure(inputs, output, {}).output
     if network is None:
-        return _contract(list(arrays), inputs, output, 0.0, options)
+        return list(arrays), inputs, output, 0.0, None
     exponent = network.exponent
     if not isinstance(exponent, jax.Array):
-        return _contract(list(network.arrays), inputs, output, real_exponent(exponent), options)
+        return list(network.arrays), inputs, output, real_exponent(exponent), None
     fixed = jax.lax.stop_gradient(exponent)
-    value = _contract(list(network.arrays), inputs, output, fixed, options)
-    return value * 10.0 ** (exponent - fixed)  # That is 1, and has the exponent's derivative.
+    return list(network.arrays), inputs, output, fixed, exponent - fixed
 
 
 def _contract(
-    arrays: list[Any], inputs: list[Labels], output: Labels, exponent: Any, options: dict[str, Any]
+    arrays: list[Any],
+    inputs: list[Labels],
+    output: Labels,
+    exponent: Any,
+    options: dict[str, Any],
+    finish: Callable[[Result, np.dtype], Result] = lambda result, _: result,
 ) -> jax.Array:
     """Only jax's own arrays go through jax, which might round the others or flush them to 0."""
     dtype = jnp.result_type(float, *(_as_array(array) for array in arrays))
@@ -99,7 +144,7 @@ def _contract(
         given = constants | values
         network = as_network([given[number] for number in range(len(labels))], labels, open_)
         factors = factors_of_power_of_ten(real_exponent(exponent if power is None else power))
-        return embedded.contract(replace(network, factors=factors), **options | more)
+        return finish(embedded.contract(replace(network, factors=factors), **options | more), dtype)
 
     def value_of(values: dict[int, Any], power: Any) -> np.ndarray:
         return _rounded(run(values, power, inputs, output), dtype, "the value")

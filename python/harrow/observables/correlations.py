@@ -13,11 +13,13 @@ import numpy as np
 from ..client import Client
 from ..errors import Inexact, Refused
 from ..result import Result, weakest_assurance
+from ..symmetry.states import SymmetricState
 from .densities import Density, identities, read_density
-from .expectations import plain_state
+from .expectations import read_state
 from .jobs import ROUNDING, Estimate, Task, jobs_of_call
+from .states import Array, Sites
 from .sweeps import Sweep
-from .terms import read_matrix
+from .terms import read_matrix, require_even
 
 
 def correlations(
@@ -34,15 +36,18 @@ def correlations(
     Args:
         state, client, **options: As for `expectations`.
         a, b: Operators on one site: matrices, or "X", "Y" or "Z". Where i is j, it is <a @ b>.
+            For a state of symmray's they are its arrays, which must keep the parity of fermions.
         sites: Those i for which to give a row. By default all. Each takes a job.
 
     Raises Inexact if a value may be off by more than `tolerance` times the two operators' norms.
     """
-    plain = plain_state(state, "`correlations`")
+    plain, symmetric, fermions = read_state(state)
     columns = list(plain.dimensions)
     rows = columns if sites is None else list(sites)
     if not rows or not all(site in plain.dimensions for site in rows):
         raise Refused(f"`sites` must be a list of the state's sites, unlike {rows!r:.80}")
+    if symmetric:
+        a, b = _dense(a, columns, symmetric, "`a`"), _dense(b, columns, symmetric, "`b`")
     for dimension in set(plain.dimensions.values()):
         a, b = read_matrix(a, dimension, "`a`"), read_matrix(b, dimension, "`b`")
     norm_a, norm_b = (float(np.linalg.norm(one, 2)) or 1 for one in (a, b))
@@ -52,14 +57,19 @@ def correlations(
         return [site for site in columns if site != row]
 
     def task(row: Hashable, tolerance: float) -> Task:
-        operators = identities(plain, Sweep([(site,) for site in others(row)]))
+        groups: list[Sites] = [(site,) for site in [*others(row), row] if site is not None]
+        network: list[Any] = (
+            fermions.norm_with_identities(groups)
+            if fermions
+            else plain.around(identities(plain, Sweep(groups)))
+        )
         if row is not None:
-            operators.append(plain.operator((row,), shift * np.eye(len(a)) + a))
-        return plain.around(operators), {"environments": True, "tolerance": tolerance}
+            network[len(groups) - 1] = plain.operator((row,), shift * np.eye(len(a)) + a)
+        return network, {"environments": True, "tolerance": tolerance}
 
     def densities(row: Hashable, result: Result) -> dict[Hashable, Density]:
         own = zip(others(row), result.environments or (), strict=False)
-        return {site: read_density(environment, (site,)) for site, environment in own}
+        return {site: read_density(environment, (site,), (), fermions) for site, environment in own}
 
     found = []
     with jobs_of_call(client, options) as jobs:
@@ -84,6 +94,17 @@ def correlations(
         reason = f"{len(doubtful)} values are in doubt: one may be off by {doubtful[0].error:.1e}"
         raise Inexact(result, "cancellation", reason)
     return result
+
+
+def _dense(operator: Any, sites: list[Hashable], state: SymmetricState, what: str) -> Array:
+    matrix, *others = (state.matrix(operator, (site,), what) for site in sites)
+    if not all(np.array_equal(matrix, other) for other in others):
+        raise Refused(
+            "the sites have different charges; give `expectations` terms on pairs of them"
+        )
+    if state.fermionic:
+        require_even(matrix, (sites[0],), state, what)
+    return matrix
 
 
 def _unshifted(ratio: Estimate, a: Estimate, b: Estimate, shift: float) -> Estimate:

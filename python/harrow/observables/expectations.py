@@ -66,6 +66,19 @@ def expectations(state: Any, terms: Any, client: Client | None = None, **options
     return result
 
 
+def read_state(state: Any) -> tuple[State, SymmetricState | None, SymmetricState | None]:
+    """A quimb state or a circuit; itself again if it is of symmray's; and again if of fermions.
+
+    Of fermions, the first gives only the sites and their dimensions.
+    """
+    if not is_state(state):
+        return state_of(as_circuit(state)), None, None
+    symmetric = SymmetricState(state) if any(map(has_charges, state.arrays)) else None
+    fermions = symmetric if symmetric and symmetric.fermionic else None
+    plain = State.from_quimb(symmetric.with_dense_arrays() if symmetric and not fermions else state)
+    return plain, symmetric, fermions
+
+
 def plain_state(state: Any, purpose: str) -> State:
     """Of a quimb state or a circuit."""
     if not is_state(state):
@@ -97,9 +110,7 @@ def is_long(term: Term, state: State, neighbours: Neighbours) -> bool:
 def _of_state(
     state: Any, terms: Any, jobs: Jobs
 ) -> tuple[list[Term], Array | None, list[Estimate]]:
-    symmetric = SymmetricState(state) if any(map(has_charges, state.arrays)) else None
-    fermions = symmetric if symmetric and symmetric.fermionic else None
-    plain = State.from_quimb(symmetric.with_dense_arrays() if symmetric and not fermions else state)
+    plain, symmetric, fermions = read_state(state)
     wanted, coefficients = read_terms(terms, plain.dimensions, symmetric)
     neighbours = neighbours_in(state)
     kinds = [is_long(term, plain, neighbours) for term in wanted]

@@ -8,7 +8,7 @@ is S / N, and its derivative by a conjugate tensor is (S' - energy * N') / N.
 
 import functools
 import operator
-from collections.abc import Hashable
+from collections.abc import Callable, Hashable, Iterable
 from dataclasses import replace
 from typing import Any
 
@@ -17,13 +17,14 @@ import numpy as np
 from ..client import Client
 from ..errors import Inexact, Refused
 from ..result import Result
-from .expectations import is_long, judged_number, plain_state
+from ..symmetry.states import SymmetricState
+from .expectations import is_long, judged_number, plain_state, read_state
 from .jobs import is_within, jobs_of_call
 from .lattice import Lattice
 from .overlaps import OperatorNetwork, is_operator_network, tensors_of
-from .states import State, Tensor, is_state, neighbours_in
+from .states import Array, Sites, State, Tensor, is_state, neighbours_in
 from .sweeps import Neighbours
-from .terms import Term, read_terms
+from .terms import Term, read_terms, require_even
 
 _SHARE_OF_TOLERANCE = 0.125  # The norm's error enters the gradient three times.
 
@@ -35,21 +36,36 @@ def energy_and_gradient(
 
     The arguments are those of `expectations`, and the state must have one tensor for each site.
     Each derivative has its tensor's shape and order of axes. For a real state, the derivative by
-    the tensor itself is twice the real part of that.
+    the tensor itself is twice the real part of that. For a symmray array, it is by the entries of
+    its `to_dense()`.
 
     Raises Inexact, which carries the energy, if that may be off by more than `tolerance` times the
     sum of the terms' norms; or a derivative by more than that times the one of log <psi|psi>.
     """
     if not is_state(state):
         raise TypeError(f"give a quimb state, not {state!r:.80}")
-    plain, numbers = plain_state(state, "`energy_and_gradient`"), _tensor_numbers(state)
+    (plain, symmetric, fermions), numbers = read_state(state), _tensor_numbers(state)
+    networks: Iterable[list[Tensor]]
     if is_operator_network(terms):
-        sums, scale = [OperatorNetwork(terms, plain.dimensions).tensors(plain)], 0.0
+        plain = plain_state(state, "an MPO or a PEPO")
+        tensors, scale = OperatorNetwork(terms, plain.dimensions).tensors(plain), 0.0
+        networks = map(plain.around, [[], tensors])
     else:
-        sums, scale = _sums_of_terms(terms, plain, neighbours_in(state))
+        wanted = _with_coefficients(*read_terms(terms, plain.dimensions, symmetric))
+        scale = sum(term.norm for term in wanted)
+        long, layers = _layers(wanted, plain, neighbours_in(state))
+        if fermions:
+            for term in wanted:
+                require_even(term.matrix, term.sites, fermions, f"the term on {term.sites}")
+            networks = (_around_fermions(layer, fermions, len(numbers)) for layer in [[], *layers])
+        else:
+            sums = [tensors_of(term, plain) for term in long]
+            sums += [_threaded(layer, plain.operator) for layer in layers]
+            networks = map(plain.around, [[], *sums])
+    signs = fermions.conjugation_signs() if fermions else None
     with jobs_of_call(client, options) as jobs:
         own = {"environments": True, "tolerance": jobs.tolerance * _SHARE_OF_TOLERANCE}
-        norm, *parts = jobs.run((plain.around(tensors), own) for tensors in [[], *sums])
+        norm, *parts = jobs.run((network, own) for network in networks)
     if not norm:
         raise Refused("the state's norm is zero")
     total = functools.reduce(operator.add, parts) / norm
@@ -66,7 +82,7 @@ def energy_and_gradient(
         largest = np.unravel_index(np.argmax(np.abs(of_norm.mantissa)), of_norm.shape)
         if not is_within(found, abs(of_norm[largest] / norm) * scale, jobs.tolerance):
             raise Inexact(energy, "cancellation", f"the derivative on site {site!r} is in doubt")
-        return found
+        return replace(found, mantissa=found.mantissa * signs[numbers[site]]) if signs else found
 
     return energy, {site: derivative(site) for site in numbers}
 
@@ -80,24 +96,27 @@ def _tensor_numbers(state: Any) -> dict[Hashable, int]:
     return {site: places[own[0]] for site, own in tagged.items()}
 
 
-def _sums_of_terms(
-    terms: Any, state: State, neighbours: Neighbours
-) -> tuple[list[list[Tensor]], float]:
-    """Operators that add up to all terms, and the sum of the terms' norms."""
-    wanted, coefficients = read_terms(terms, state.dimensions)
-    if coefficients is not None:
-        wanted = [
-            Term([(sites, coefficient * matrix), *rest])
-            for coefficient, term in zip(coefficients, wanted, strict=True)
-            for (sites, matrix), *rest in [term.factors]
-        ]
-    sums, lattice = [], Lattice(tuple(neighbours))
+def _with_coefficients(terms: list[Term], coefficients: Array | None) -> list[Term]:
+    if coefficients is None:
+        return terms
+    return [
+        Term([(sites, coefficient * matrix), *rest])
+        for coefficient, term in zip(coefficients, terms, strict=True)
+        for (sites, matrix), *rest in [term.factors]
+    ]
+
+
+def _layers(
+    wanted: list[Term], state: State, neighbours: Neighbours
+) -> tuple[list[Term], list[list[Term]]]:
+    """The terms that take a job each, and the others in layers, each in the order of its thread."""
+    long, lattice = [], Lattice(tuple(neighbours))
     layers: dict[Any, list[tuple[list[Term], set[Hashable]]]] = {}  # By shape, with their sites.
     for term in sorted(
         _merged(wanted, state, neighbours), key=lambda term: lattice.place_of(term.sites)
     ):
         if is_long(term, state, neighbours):
-            sums.append(tensors_of(term, state))
+            long.append(term)
             continue
         parallel = layers.setdefault(lattice.place_of(term.sites)[0], [])
         layer = next((one for one in parallel if one[1].isdisjoint(term.sites)), None)
@@ -105,12 +124,7 @@ def _sums_of_terms(
             parallel.append(layer := ([], set()))
         layer[0].append(term)
         layer[1].update(term.sites)
-    sums += [
-        _threaded(_along_a_snake(own, lattice), state)
-        for parallel in layers.values()
-        for own, _ in parallel
-    ]
-    return sums, sum(term.norm for term in wanted)
+    return long, [_along_a_snake(own, lattice) for same in layers.values() for own, _ in same]
 
 
 def _merged(terms: list[Term], state: State, neighbours: Neighbours) -> list[Term]:
@@ -124,14 +138,27 @@ def _merged(terms: list[Term], state: State, neighbours: Neighbours) -> list[Ter
     return long + [Term([factor]) for factor in short.items()]
 
 
-def _threaded(terms: list[Term], state: State) -> list[Tensor]:
+def _around_fermions(terms: list[Term], fermions: SymmetricState, sites: int) -> list[Tensor]:
+    """The sum of the terms, or with none the norm. As in `State.around`, the state comes last."""
+    groups = [term.sites for term in terms]
+    network: list[Any] = fermions.norm_with_identities(groups, whole=True)
+    labels = {group: tuple(own) for group, (_, own) in zip(groups, network, strict=False)}
+
+    def tensor_for(group: Sites, matrix: Array) -> Tensor:
+        return fermions.in_place_of_identity(group, matrix), labels[group]
+
+    state, signs = network[len(terms) :][: 2 * sites], network[len(terms) + 2 * sites :]
+    return [*(_threaded(terms, tensor_for) if terms else []), *signs, *state]
+
+
+def _threaded(terms: list[Term], tensor_for: Callable[[Sites, Array], Tensor]) -> list[Tensor]:
     tensors: list[Tensor] = [(np.eye(2)[0], (("thread", 0),))]
     for number, term in enumerate(terms):
-        identity = np.eye(len(term.matrix))
-        steps = np.array([[identity, term.matrix], [0 * identity, identity]])
-        array, labels = state.operator(term.sites, identity)
+        identity, labels = tensor_for(term.sites, np.eye(len(term.matrix)))
+        acting, _ = tensor_for(term.sites, term.matrix)
+        steps = np.array([[identity, acting], [0 * identity, identity]])
         ends = ("thread", number), ("thread", number + 1)
-        tensors.append((steps.reshape(2, 2, *array.shape), (*ends, *labels)))
+        tensors.append((steps, (*ends, *labels)))
     return [*tensors, (np.eye(2)[1], (("thread", len(terms)),))]
 
 

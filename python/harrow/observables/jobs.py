@@ -13,6 +13,7 @@ from ..client import Client
 from ..embedded import contract
 from ..errors import Inexact, JobFailed, Refused
 from ..job import Job
+from ..network import Network, as_network
 from ..options import DEFAULT_TOLERANCE
 from ..parts import as_parts, key_of_part
 from ..result import Result, Stats, weakest_assurance
@@ -22,7 +23,8 @@ from .states import Tensor
 ROUNDING = 2.0**-50  # Of the small sums that are taken outside the engine.
 _MOST_AT_ONCE = 64  # Unfinished jobs of one call. A user's quota is 200 by default.
 
-Task = tuple[list[Tensor], dict[str, Any]]  # A closed network, and options of its own.
+# A network, and options of its own. A list of tensors has no open index.
+Task = tuple[Network | list[Tensor], dict[str, Any]]
 
 
 @dataclass(frozen=True)
@@ -61,13 +63,15 @@ class Jobs:
     def run(self, tasks: Iterable[Task]) -> Iterator[Result]:
         """In order. Inexact results are given too: the caller judges the parts that it uses."""
         for network, own in tasks:
-            arrays, inputs = zip(*network, strict=True)
+            if not isinstance(network, Network):
+                arrays, inputs = zip(*network, strict=True)
+                network = as_network(arrays, inputs, ())
             options = self._options | own
             if self._client is None:
-                yield self._noted(contract, arrays, inputs, (), **options)
+                yield self._noted(contract, network, **options)
                 continue
             options["idempotency_key"] = key_of_part(options["idempotency_key"], self._submitted)
-            self._unfinished.append(self._client.submit(arrays, inputs, (), **options))
+            self._unfinished.append(self._client.submit(network, **options))
             self._submitted += 1
             yield from self._collect(leaving=_MOST_AT_ONCE - 1)
         yield from self._collect(leaving=0)

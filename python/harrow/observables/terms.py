@@ -80,6 +80,16 @@ def read_matrix(operator: Any, dimension: int, what: str) -> Array:
     return _finite(operator.toarray() if is_sparse else operator, what).reshape(dimension, -1)
 
 
+def require_even(matrix: Array, sites: Sites, fermions: SymmetricState, what: str) -> None:
+    parities = (
+        functools.reduce(np.add.outer, fermions.parities(sites) or [], np.array(0)).ravel() % 2
+    )
+    if matrix[parities[:, None] != parities].any():
+        raise Refused(
+            f"{what} changes the fermions' parity; give `expectations` terms on pairs of sites"
+        )
+
+
 def _finite(values: Any, what: str) -> Array:
     array = as_doubles(values, what)
     if not np.isfinite(array).all():

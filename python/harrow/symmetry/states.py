@@ -60,8 +60,13 @@ class SymmetricState:
         matrix: Array = dense(operator, bases, what) * self._reversal(sites)
         return matrix
 
-    def norm_with_identities(self, groups: Sequence[Sites]) -> list[tuple[Array, Labels]]:
-        """Of fermions. The identities come first, and `density` reads their environments."""
+    def norm_with_identities(
+        self, groups: Sequence[Sites], whole: bool = False
+    ) -> list[tuple[Array, Labels]]:
+        """Of fermions. The identities come first, and `density` reads their environments.
+
+        Each ket and its bra follow. With `whole`, no sign is multiplied into those either.
+        """
         state = self._state
         arrays = [self._identity(group) for group in groups]
         inputs: list[Labels] = [
@@ -76,7 +81,26 @@ class SymmetricState:
             inputs.append([("ket", index) for index in ket.inds])
             inputs.append([("ket" if index in joined else "bra", index) for index in bra.inds])
             tags += [ket.tags, bra.tags]
-        return plain_network(arrays, inputs, (), tags, unchanged=len(groups))
+        return plain_network(arrays, inputs, (), tags, unchanged=len(arrays if whole else groups))
+
+    def in_place_of_identity(self, group: Sites, matrix: Array) -> Array:
+        """The array for an operator that keeps the parity. An identity's own has the trace 1."""
+        shape = [len(basis) for basis in self._bases_of(group)]
+        array: Array = matrix.reshape(shape * 2) * self._reversal(group)
+        return array
+
+    def conjugation_signs(self) -> list[Array]:
+        """By tensor: a bra's entries over the conjugates of its ket's, and 0 outside its blocks."""
+        ones = self._state.copy(deep=True)
+        for array in ones.arrays:
+            array.apply_to_arrays(lambda block: np.ones(block.shape))
+        return [
+            math.prod(
+                dense(one.data, [self._bases[label] for label in ket.inds], "")
+                for one in (ket, bra)
+            )
+            for ket, bra in zip(ones.tensors, ones.conj().tensors, strict=True)
+        ]
 
     def density(self, group: Sites, environment: Array) -> Array:
         """With the kets' axes and then the bras'."""

@@ -1,0 +1,83 @@
+"""A state's network with some sites fixed, to many configurations at once."""
+
+from collections.abc import Hashable, Mapping
+from typing import Any
+
+import numpy as np
+
+from ..errors import Refused
+from ..network import Network, as_network, factors_of_power_of_ten, real_exponent
+from ..symmetry.arrays import is_symmray
+from ..symmetry.networks import plain_network
+from .states import Array, State, Tensor
+
+CONFIGURATION = "configuration"  # The label of the axis that runs over many.
+
+
+def state_vector(state: Any) -> State:
+    """Of a quimb state. Fermions get the signs of their sites' order, as further tensors."""
+    plain = State.from_quimb(state)
+    if not any(map(is_symmray, state.arrays)):
+        return plain
+    output = [index for index in plain.indices.values() if index in state.ind_map]
+    output += sorted(set(state.outer_inds()) - set(output))
+    inputs, tags = zip(*((tensor.inds, tensor.tags) for tensor in state.tensors), strict=True)
+    tensors = plain_network(state.arrays, inputs, output, tags, unchanged=0)
+    return State([(array, tuple(labels)) for array, labels in tensors], plain.indices, plain.traced)
+
+
+def with_fixed_indices(tensors: list[Tensor], values: Mapping[Hashable, Array]) -> list[Tensor]:
+    """Each tensor that has some of those indices gets the axis of configurations in their place."""
+    fixed = []
+    for array, labels in tensors:
+        if axes := [axis for axis, label in enumerate(labels) if label in values]:
+            rows = tuple(values[labels[axis]] for axis in axes)
+            array = np.moveaxis(np.asarray(array), axes, range(len(axes)))[rows]
+            labels = (CONFIGURATION, *(label for label in labels if label not in values))
+        fixed.append((array, labels))
+    return fixed
+
+
+def network_of_amplitudes(state: Any, configurations: Any) -> Network:
+    """Entry i of its value is <configurations[i]|state>."""
+    plain = state_vector(state)
+    indices = [plain.indices[site] for site in plain.dimensions]
+    if loose := plain.traced - set(indices):
+        raise Refused(f"the state has the open index {min(map(str, loose))!r}, which is no site's")
+    table = _read_configurations(configurations, plain.dimensions)
+    tensors = with_fixed_indices(plain.tensors, dict(zip(indices, table.T, strict=True)))
+    arrays, inputs = zip(*tensors, strict=True)
+    network = as_network(arrays, inputs, [CONFIGURATION])
+    network.factors.extend(factors_of_power_of_ten(real_exponent(state.exponent)))
+    return network
+
+
+def _read_configurations(configurations: Any, dimensions: Mapping[Hashable, int]) -> Array:
+    if isinstance(configurations, str | Mapping):
+        raise TypeError("give a list of configurations, even for one")
+    sizes = list(dimensions.values())
+    try:
+        if not isinstance(configurations, np.ndarray):
+            configurations = [_as_row(one, dimensions) for one in configurations]
+        table = np.asarray(configurations)
+    except (ValueError, KeyError):
+        table = np.empty(())
+    if table.shape[:1] == (0,):
+        return np.zeros((0, len(sizes)), int)
+    if table.shape[1:] != (len(sizes),) or table.dtype.kind not in "biu":
+        raise Refused(f"a configuration must have a whole number for each of {len(sizes)} sites")
+    if (wrong := np.argwhere((table < 0) | (table >= sizes))).size:
+        row, column = wrong[0]
+        raise Refused(
+            f"configuration {row} has {table[row, column]} on the site "
+            f"{list(dimensions)[column]!r}, whose states are 0 to {sizes[column] - 1}"
+        )
+    return table.astype(int)
+
+
+def _as_row(configuration: Any, dimensions: Mapping[Hashable, int]) -> Any:
+    if isinstance(configuration, Mapping):
+        if configuration.keys() != dimensions.keys():
+            raise KeyError
+        return [configuration[site] for site in dimensions]
+    return list(map(int, configuration)) if isinstance(configuration, str) else configuration

@@ -1,0 +1,163 @@
+"""`harrow.sample`, by the chain rule: each site is drawn given those before it.
+
+One job gives the weights of a block of sites, for every distinct beginning that has been drawn so
+far. The sites after the block are traced out, and the planner computes that part once for all
+beginnings. The last block needs no bra: its weights are the squares of amplitudes.
+
+Each sample has its own random number for each site. So the samples depend neither on the blocks
+nor on how many are drawn.
+"""
+
+import math
+import operator
+from collections.abc import Hashable
+from dataclasses import replace
+from typing import Any
+
+import numpy as np
+
+from ..circuit_formats import as_circuit
+from ..client import Client
+from ..errors import Inexact, Refused
+from ..network import Network, as_network
+from ..result import Result
+from .configurations import CONFIGURATION, state_vector, with_fixed_indices
+from .jobs import jobs_of_call
+from .lattice import Lattice
+from .light_cones import state_of
+from .states import Array, Sites, State, is_state
+
+# The most entries of one job's result. A deep circuit costs as much for one entry as for all.
+_MOST_ENTRIES_OF_STATE, _MOST_ENTRIES_OF_CIRCUIT = 2**18, 2**26
+_FLOPS_PER_TENSOR = 2e7  # What a job costs besides its arithmetic.
+
+
+def sample(
+    state: Any, n: int, seed: Any = 0, client: Client | None = None, **options: Any
+) -> Array:
+    """`n` independent configurations, each drawn with the probability |<configuration|state>|^2.
+
+    Args:
+        state, client: As for `expectations`. The state need not be normalised.
+        seed: For `numpy.random.default_rng`. The same seed gives the same samples.
+        **options: Those of `contract`. `tolerance` is the absolute error of each conditional
+            probability.
+
+    Returns integers, shaped (n, sites), in the order of `state.sites` or of the qubits. The states
+    of a symmray index are numbered as its `to_dense()` does. Raises Inexact if a probability is in
+    doubt.
+    """
+    if operator.index(n) < 0:
+        raise Refused(f"cannot draw {n} samples")
+    plain = state_vector(state) if is_state(state) else state_of(as_circuit(state))
+    most = _MOST_ENTRIES_OF_STATE if is_state(state) else _MOST_ENTRIES_OF_CIRCUIT
+    chain = _Chain(plain, np.random.default_rng(seed).random((n, len(plain.dimensions))))
+    length = _BlockLength()
+    with jobs_of_call(client, options) as jobs:
+        while n and chain.rest:
+            block = chain.next_block(length.sites, most)
+            [result] = jobs.run([(chain.network(block), {"tolerance": jobs.tolerance / 4})])
+            chain.draw(block, result, jobs.tolerance)
+            length.learn(len(block), result.stats.flops + _FLOPS_PER_TENSOR * len(plain.tensors))
+    return chain.samples
+
+
+class _BlockLength:
+    """Doubles for as long as that makes a site cheaper."""
+
+    def __init__(self) -> None:
+        self.sites = 2
+        self._least: float | None = math.inf  # Cost of a site. None once the length is settled.
+
+    def learn(self, sites: int, cost: float) -> None:
+        if self._least is None:
+            return
+        if cost / sites < self._least:
+            self.sites, self._least = 2 * sites, cost / sites
+        else:
+            self.sites, self._least = max(sites // 2, 1), None
+
+
+class _Chain:
+    def __init__(self, state: State, chances: Array):
+        self._state, self._chances = state, chances
+        self._columns = {site: column for column, site in enumerate(state.dimensions)}
+        lattice = Lattice(tuple(self._columns))
+        self.rest: Sites = tuple(sorted(self._columns, key=lambda site: lattice.place_of((site,))))
+        self.samples: Array = np.zeros(chances.shape, np.int64)
+        self._drawn: list[Hashable] = []
+        self._beginnings: Array = np.zeros(len(chances), np.int64)  # The number of each sample's.
+        self._examples: Array = np.zeros(1, np.int64)  # A sample with each beginning.
+        self._log2_weights: Array = np.zeros(1)  # Of each beginning, roughly.
+
+    def next_block(self, length: int, most_entries: int) -> Sites:
+        def fits(sites: Sites) -> bool:
+            return len(self._examples) * math.prod(self._state.shape(sites)) <= most_entries
+
+        if self._is_amplitude(self.rest) and fits(self.rest):
+            return self.rest
+        while length > 1 and not fits(self.rest[:length]):
+            length -= 1
+        return self.rest[:length]
+
+    def network(self, block: Sites) -> Network:
+        """Its axes are the beginnings, and then the block's sites."""
+        state = self._state
+        rows = self.samples[self._examples]
+        values = {state.indices[site]: rows[:, self._columns[site]] for site in self._drawn}
+        tensors = with_fixed_indices(state.tensors, values)
+        indices = [state.indices[site] for site in block]
+        # All beginnings share one exponent and one error, so they get about the same weight.
+        shifts = self._log2_weights.min() - self._log2_weights
+        output: list[Hashable] = [CONFIGURATION, *indices]
+        if self._is_amplitude(block):
+            shifts /= 2
+        else:
+            tensors = replace(state, tensors=tensors, traced=state.traced | {CONFIGURATION}).around(
+                []
+            )
+            output = [("ket", label) for label in output]
+        tensors.append((np.exp2(np.rint(shifts)), (output[0],)))
+        arrays, inputs = zip(*tensors, strict=True)
+        network = as_network(arrays, inputs, output)
+        network.structure.joint = output
+        return network
+
+    def draw(self, block: Sites, result: Result, tolerance: float) -> None:
+        """From the value of the block's network."""
+        weights = self._weights(block, result, tolerance)
+        # By site: the weights of its states, in a row for each way to reach it.
+        tables = []
+        for size in reversed(self._state.shape(block)):
+            tables.append(weights.reshape(-1, size))
+            weights = tables[-1] @ np.ones(size)
+        rows, log2_weights = self._beginnings, self._log2_weights[self._beginnings]
+        for site, table in zip(block, reversed(tables), strict=True):
+            column, sums = self._columns[site], np.cumsum(table[rows], axis=1)
+            drawn = np.sum(sums <= self._chances[:, [column]] * sums[:, -1:], axis=1)
+            self.samples[:, column] = drawn
+            log2_weights += np.log2(table[rows, drawn] / sums[:, -1])
+            rows = rows * table.shape[1] + drawn
+        _, self._examples, self._beginnings = np.unique(rows, True, True)
+        self._log2_weights = log2_weights[self._examples]
+        self._drawn += block
+        self.rest = self.rest[len(block) :]
+
+    def _is_amplitude(self, block: Sites) -> bool:
+        return block == self.rest and self._state.traced <= set(self._state.indices.values())
+
+    def _weights(self, block: Sites, result: Result, tolerance: float) -> Array:
+        entries = result.mantissa.reshape(len(self._examples), -1)
+        is_amplitude = self._is_amplitude(block)
+        if is_amplitude:
+            weights = np.square(entries.real) + np.square(entries.imag)
+        else:
+            weights = np.maximum(entries.real, 0)
+        power = 0.5 if is_amplitude else 1
+        largest, least_total = weights.max() ** power, weights.sum(axis=1).min() ** power
+        if not largest and not result.error_estimate:
+            raise Refused("the state's norm is zero")
+        if not least_total or not result.error_estimate * largest <= tolerance * least_total:
+            reason = f"the probabilities of the site {block[0]!r} are in doubt"
+            raise Inexact(result, "cancellation", reason)
+        return np.asarray(weights)
