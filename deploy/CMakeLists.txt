@@ -17,5 +17,5 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC)
 install(FILES ${PROJECT_SOURCE_DIR}/LICENSE TYPE DOC)
 
 if(SKBUILD)
-  install(TARGETS harrow DESTINATION harrow/engine COMPONENT wheel)
+  install(TARGETS harrow harrow_library DESTINATION harrow/engine COMPONENT wheel)
 endif()

@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import numpy as np
@@ -77,8 +78,9 @@ ENDLESS_CONTRACTION = """
 import signal
 from tests.support import contract, strip
 signal.signal(signal.SIGINT, signal.default_int_handler)  # A background job inherits it ignored.
-contract(strip(8, 100), min_slices=1 << 16, planning_seconds=0.1, threads=1)
+contract(strip(8, 100), min_slices=1 << 16, planning_seconds=0.1, threads=1, memory="1GiB")
 """
+WITHOUT_THE_LIBRARY = "import harrow; harrow.library.engine = lambda: None"
 OUTER_PRODUCT = """
 import numpy as np, resource, harrow
 resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 20, 1 << 20))  # In case it is not refused.
@@ -101,10 +103,15 @@ def test_a_result_that_cannot_fit_the_disk_is_refused_with_the_figures(tmp_path)
 
 @pytest.mark.parametrize("kill", [os.kill, os.killpg], ids=["alone", "with its children"])
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL], ids=repr)
-def test_no_file_or_process_is_left_behind_when_the_caller_is_ended(tmp_path, kill, number):
-    caller = start_script(ENDLESS_CONTRACTION, tmp_path, process_group=0)
+@pytest.mark.parametrize("start", ["", WITHOUT_THE_LIBRARY], ids=["library", "program"])
+def test_no_file_or_process_is_left_behind_when_the_caller_is_ended(tmp_path, start, kill, number):
+    caller = start_script(start + ENDLESS_CONTRACTION, tmp_path, process_group=0)
     try:
-        eventually(lambda: any(tmp_path.rglob("0")))  # The sum of the first range.
+        users = 2 if start else 1  # The caller, and its child.
+        eventually(
+            lambda: sum(uses_folder(one, tmp_path) for one in running_in_group(caller.pid)) == users
+        )
+        time.sleep(0.5)  # By then it is usually computing.
         kill(caller.pid, number)
         caller.wait(PATIENCE_SECONDS)
         eventually(lambda: not any(tmp_path.iterdir()))
@@ -112,6 +119,15 @@ def test_no_file_or_process_is_left_behind_when_the_caller_is_ended(tmp_path, ki
     finally:
         for process in running_in_group(caller.pid):
             os.kill(process, signal.SIGKILL)
+
+
+def uses_folder(process: int, folder: Path) -> bool:
+    """Whether it has written to a file there that has no name."""
+    for link in Path(f"/proc/{process}/fd").glob("*"):
+        with contextlib.suppress(OSError):
+            if link.readlink().parent == folder and link.stat().st_size:
+                return True
+    return False
 
 
 def running_in_group(group: int) -> list[int]:

@@ -10,7 +10,7 @@ from typing import IO, Any
 from .errors import HarrowError, Refused, Unavailable
 from .planning_notice import standard_error
 
-_ERROR_BY_EXIT_CODE = {2: Refused, 3: Unavailable}
+ERROR_BY_EXIT_CODE = {2: Refused, 3: Unavailable}
 _EXIT_INEXACT = 4  # The JSON says so too.
 
 
@@ -63,7 +63,7 @@ def run(*arguments: str | Path | IO[bytes]) -> str:
     _, found, sentence = "".join(complaint).rpartition("harrow: ")
     if not found:
         sentence = f"`harrow {arguments[0]}` ended with code {done.returncode}: {sentence}"
-    raise _ERROR_BY_EXIT_CODE.get(done.returncode, HarrowError)(sentence.strip())
+    raise ERROR_BY_EXIT_CODE.get(done.returncode, HarrowError)(sentence.strip())
 
 
 def report(*arguments: str | Path | IO[bytes]) -> Any:

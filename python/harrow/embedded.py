@@ -1,12 +1,13 @@
-"""Contracting and planning without a cluster: the same engine, as a child process.
+"""Contracting and planning without a cluster: the same engine, on this machine.
 
-Nothing is left behind however Python ends: the files given to the child have no names, and the
-child ends with its parent and removes its own scratch files.
+A contraction runs in this process where it can (library.py), and otherwise as a child process.
+Nothing is left behind however Python ends: no file has a name, and a child ends with its parent.
 """
 
 import bisect
 import contextlib
 import json
+import math
 import os
 from collections.abc import Hashable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
@@ -15,9 +16,9 @@ from typing import IO, Any, Literal
 
 import numpy as np
 
-from . import command
+from . import command, library
 from .client import Client
-from .environments import read_environments
+from .environments import element_type, read_environments
 from .errors import Refused
 from .network import Labels, Network, as_network, as_structure, is_from_quimb
 from .options import PLAN_OPTIONS, check_job_keywords, check_keywords, engine_options
@@ -152,16 +153,27 @@ def _run(
         return client.submit(network, optimize=optimize, **options).result(progress=progress)
 
     options = engine_options(network.structure, optimize, options, len(network.factors))
+    summary, content = _run_here(network, options)
+    if network.structure.sample_index:
+        return read_samples(summary, content.tobytes(), network.structure)
+    if options.get("environments"):
+        return read_environments(summary, content.tobytes(), network.structure)
+    mantissa = content.view(element_type(summary))[: math.prod(summary["shape"])]
+    return checked_result(summary, mantissa.reshape(summary["shape"]), network.structure.output)
+
+
+def _run_here(network: Network, options: dict[str, Any]) -> tuple[Any, np.ndarray]:
+    """The result's JSON and its bytes."""
+    if engine := library.engine():
+        return engine.run(network.entries(), options)
     with TemporaryFile() as source, TemporaryFile() as target:
         network.write(source)
-        if network.structure.sample_index:
-            summary = _report("run", source, "--out-samples", target, options=options)
-            return read_samples(summary, target.read(), network.structure)
-        if options.get("environments"):
-            summary = _report("run", source, "--out-environments", target, options=options)
-            return read_environments(summary, target.read(), network.structure)
+        if network.structure.sample_index or options.get("environments"):
+            whole = "--out-samples" if network.structure.sample_index else "--out-environments"
+            summary = _report("run", source, whole, target, options=options)
+            return summary, np.fromfile(target, np.uint8)
         summary = _report("run", source, "--out-mantissa", target, options=options)
-        return checked_result(summary, np.load(target), network.structure.output)
+        return summary, np.load(target).reshape(-1).view(np.uint8)
 
 
 def plan(

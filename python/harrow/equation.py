@@ -70,7 +70,7 @@ def einsum(
     result = _allowing_for_chance(result, arrays, options.get("tolerance"))
     value = result.value
     if any(np.iscomplexobj(array) for array in arrays):
-        value = value.astype(complex)  # As in numpy, even if no imaginary part is used.
+        value = value.astype(complex, copy=False)  # As in numpy, even if no imaginary part is used.
     target = np.dtype(dtype or value.dtype) if out is None else out.dtype
     # numpy judges a cast by the operands' type, which may be narrower than the one we compute in.
     if all(np.can_cast(one, target, casting) for one in types):
@@ -84,7 +84,8 @@ def einsum(
             _require_held(np.trunc(value.real), result, target)
         elif target.kind in "fc":
             casting = "unsafe"
-    if target.kind in "fc" and not all(_fits(value, part, target) for part in (np.real, np.imag)):
+    may_round = target.kind in "fc" and target != value.dtype
+    if may_round and not all(_fits(value, part, target) for part in (np.real, np.imag)):
         raise OverflowError(f"{target} does not hold {result}")
     if out is not None:
         np.copyto(out, value, casting=casting)

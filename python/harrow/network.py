@@ -88,12 +88,16 @@ class Network:
         """Of the result. None stands for a label that no tensor has."""
         return tuple(map(self.structure.sizes.get, self.structure.output))
 
-    def write(self, file: IO[bytes]) -> None:
-        """Writes the .npz file that the `harrow` command and the HTTP API take."""
+    def entries(self) -> dict[str, Any]:
+        """The arrays of its .npz file, by name."""
         text = np.frombuffer(self.structure.to_json(len(self.factors)), dtype=np.uint8)
         values: list[Any] = [*map(_without_empty_axes, self.arrays), *self.factors]
         tensors = {f"t{number}": value for number, value in enumerate(values)}
-        np.savez(file, network=text, **tensors)
+        return {"network": text, **tensors}
+
+    def write(self, file: IO[bytes]) -> None:
+        """Writes the .npz file that the `harrow` command and the HTTP API take."""
+        np.savez(file, **self.entries())
 
 
 def as_network(

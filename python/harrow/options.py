@@ -2,6 +2,8 @@
 
 import difflib
 import itertools
+import json
+import math
 import numbers
 import operator
 from collections.abc import Iterable
@@ -31,13 +33,13 @@ _PLANNER_OPTIONS = {
     "whole_tensors",
 }
 _JOB_OPTIONS = _PLANNER_OPTIONS | {"atol", "atol_exp2", "tolerance"}
-_MACHINE_OPTIONS = {"memory", "search_memory", "search_threads", "threads"}
+MACHINE_OPTIONS = {"memory", "search_memory", "search_threads", "threads"}
 SUBMIT_OPTIONS = _JOB_OPTIONS | {"name", "owner", "priority", "reuse_plan"}
 _CLUSTER_OPTIONS = SUBMIT_OPTIONS | {"idempotency_key"}  # The key travels in a header.
-RUN_OPTIONS = _JOB_OPTIONS | _MACHINE_OPTIONS
+RUN_OPTIONS = _JOB_OPTIONS | MACHINE_OPTIONS
 PLAN_OPTIONS = {
     *_PLANNER_OPTIONS,
-    *_MACHINE_OPTIONS,
+    *MACHINE_OPTIONS,
     *("core_flops", "cores", "disk", "disk_rate", "network_rate", "nodes", "picture", "real"),
     *("address", "ca_file", "config", "dir", "patience", "token_file"),
 }
@@ -84,6 +86,17 @@ def engine_options(
         names = (structure.names.get(label, str(label)) for label in sliced)
         options["sliced_indices"] = list(dict.fromkeys(names))
     return options
+
+
+def options_json(options: dict[str, Any]) -> bytes:
+    """JSON has no infinity, so the largest power of ten stands for it."""
+    finite = dict(options)
+    for name, value in options.items():
+        if isinstance(value, float) and math.isnan(value):
+            raise Refused(f"the option {name} must be a number, not nan")
+        if isinstance(value, float) and math.isinf(value):
+            finite[name] = math.copysign(1e308, value)
+    return json.dumps(finite).encode()
 
 
 def given_order(structure: Structure, optimize: Any) -> tuple[list[list[int]] | None, Labels]:

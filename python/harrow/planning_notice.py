@@ -18,6 +18,13 @@ def _tell(line: str) -> None:
     sys.stderr.write(f"harrow: {line.strip()}\n")
 
 
+def tell_of_long_search() -> None:
+    _tell(
+        f"{FIRST_WORDS} after {NOTICE_SECONDS} s: unless you set its seconds, the search "
+        "for an order may take a tenth of the job's time, up to 5 minutes"
+    )
+
+
 @contextlib.contextmanager
 def planning_notice() -> Iterator[threading.Event]:
     """Prints one line if the block is still running so long after it has set the event."""
@@ -26,10 +33,7 @@ def planning_notice() -> Iterator[threading.Event]:
     def wait_and_tell() -> None:
         began.wait()
         if not ended.wait(NOTICE_SECONDS):
-            _tell(
-                f"{FIRST_WORDS} after {NOTICE_SECONDS} s: unless you set its seconds, the search "
-                "for an order may take a tenth of the job's time, up to 5 minutes"
-            )
+            tell_of_long_search()
 
     with contextlib.suppress(RuntimeError):  # No thread starts while Python is ending.
         threading.Thread(target=wait_and_tell, daemon=True).start()

@@ -16,14 +16,6 @@ namespace {
 constexpr char kRemoveAtEndOfInput[] =
     "trap '' HUP INT TERM; read line; command -p rm -rf -- \"$0\"";
 
-// A link, such as /dev/fd/3 for a file with no name, is followed to where the bytes will go.
-Path folder_for(const Path& result_file) {
-  if (result_file.empty()) return std::filesystem::temp_directory_path();
-  const Path folder = std::filesystem::absolute(result_file).parent_path();
-  if (!std::filesystem::is_symlink(result_file)) return folder;
-  return (folder / std::filesystem::read_symlink(result_file)).parent_path();
-}
-
 // Returns 0, or the number of the error.
 int start_remover(const Path& folder, int input, pid_t& process) {
   posix_spawn_file_actions_t files;
@@ -43,7 +35,15 @@ int start_remover(const Path& folder, int input, pid_t& process) {
 
 }  // namespace
 
-ScratchFolder::ScratchFolder(const Path& result_file) : folder_(folder_for(result_file)) {
+// A link, such as /dev/fd/3 for a file with no name, is followed to where the bytes will go.
+Path scratch_disk_for(const Path& result_file) {
+  if (result_file.empty()) return std::filesystem::temp_directory_path();
+  const Path folder = std::filesystem::absolute(result_file).parent_path();
+  if (!std::filesystem::is_symlink(result_file)) return folder;
+  return (folder / std::filesystem::read_symlink(result_file)).parent_path();
+}
+
+ScratchFolder::ScratchFolder(const Path& result_file) : folder_(scratch_disk_for(result_file)) {
   int ends[2];
   if (::pipe2(ends, O_CLOEXEC) != 0) {
     throw Unavailable("cannot make a pipe: {}", std::strerror(errno));

@@ -7,12 +7,14 @@
 
 namespace harrow {
 
+// The folder that the user chose for a result that may be large. If `result_file` is empty, that of
+// temporary files.
+Path scratch_disk_for(const Path& result_file);
+
 // A temporary folder that is removed however this process ends, even by SIGKILL. A small shell, in
 // a session of its own, waits for a pipe from this process to close, and then removes the folder.
 class ScratchFolder {
  public:
-  // On the disk that the user chose for a result that may be large. If `result_file` is empty,
-  // among the temporary files.
   explicit ScratchFolder(const Path& result_file);
   ~ScratchFolder();
 

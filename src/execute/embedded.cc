@@ -49,10 +49,11 @@ EmbeddedResult run_until_judged(const Plan& plan, const MakeRun& make_run, const
 }
 
 EmbeddedResult run_embedded(const Plan& plan, const ClusterProfile& profile, const Path& leaf_file,
-                            const Path& result_file) {
+                            const Path& result_file, Supervisor* supervisor) {
   const TemporaryFolder scratch(std::filesystem::absolute(result_file).parent_path());
   Supervisor unsupervised;
-  const ExecutorSetup setup{plan, leaf_file, nullptr, unsupervised, profile.threads};
+  const ExecutorSetup setup{plan, leaf_file, nullptr, supervisor ? *supervisor : unsupervised,
+                            profile.threads};
   if (plan.sampling) return run_samples(setup, result_file, scratch.path());
 
   ExecutionStats total;

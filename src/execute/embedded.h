@@ -23,6 +23,6 @@ EmbeddedResult run_until_judged(const Plan& plan, const MakeRun& make_run, const
 // Makes as many runs as the plan's checks need. Writes the mantissa to `result_file`, and scratch
 // files beside it.
 EmbeddedResult run_embedded(const Plan& plan, const ClusterProfile& profile, const Path& leaf_file,
-                            const Path& result_file);
+                            const Path& result_file, Supervisor* supervisor = nullptr);
 
 }  // namespace harrow

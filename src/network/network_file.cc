@@ -20,7 +20,7 @@ constexpr std::uint64_t kBatchElements = 4096;
 // As in numpy, which writes the tensors and reads the result.
 constexpr std::size_t kMostAxes = 64;
 
-class Archive {
+class Archive : public NetworkEntries {
  public:
   Archive(const Path& path, MemoryBudget& budget) : source_(File::open(path)) {
     spend_on_directories(source_.file(), budget);
@@ -34,9 +34,7 @@ class Archive {
     }
   }
 
-  // Passes the entry's bytes to `read`, which must take them all. `subject` opens any refusal.
-  template <typename Read>
-  void read_entry(const std::string& name, std::string_view subject, Read read) {
+  void read_entry(const std::string& name, std::string_view subject, const Read& read) override {
     if (locate(name) >= 0 && locate(name + ".npy") >= 0) {
       throw Refused("{0} is in the .npz file both as {1} and as {1}.npy; keep only {1}.npy",
                     subject, name);
@@ -56,20 +54,15 @@ class Archive {
     const ByteSource source = [&](std::span<std::byte> into) {
       if (std::cmp_not_equal(inflate(into), into.size())) throw Refused("is truncated or damaged");
     };
-    try {
+    with_subject(subject, [&] {
       read(source);
       // Only a read past the end makes libzip check the entry's CRC.
       std::byte extra;
       if (inflate({&extra, 1}) != 0) throw Refused("is damaged");
-    } catch (const TooLarge& refusal) {
-      throw TooLarge("{} {}", subject, refusal.what());
-    } catch (const Refused& refusal) {
-      throw Refused("{} {}", subject, refusal.what());
-    }
+    });
   }
 
-  // A tensor that `inputs` does not list would be left out of the product.
-  void require_no_tensor_from(std::size_t count) const {
+  void require_no_tensor_from(std::size_t count) const override {
     for (zip_int64_t i = 0; i < zip_get_num_entries(zip_.get(), 0); ++i) {
       const char* entry = zip_get_name(zip_.get(), i, 0);
       std::string_view name = entry ? entry : "";
@@ -125,7 +118,7 @@ class Archive {
   std::map<std::string_view, zip_int64_t> replaced_;  // The names are the archive's.
 };
 
-Network structure_in(Archive& archive, MemoryBudget budget) {
+Network structure_in(NetworkEntries& archive, MemoryBudget budget) {
   std::string json;
   archive.read_entry("network", "the entry `network`", [&](const ByteSource& source) {
     json = read_npy_text(read_npy_header(source), source, budget);
@@ -182,7 +175,7 @@ void read_values(const Network& network, const Indices& axes, const NpyHeader& h
 
 // Checks a tensor's array, and hands over its values in batches. Returns whether they are in
 // Fortran order.
-bool read_tensor(Archive& archive, const Network& network, std::size_t tensor,
+bool read_tensor(NetworkEntries& archive, const Network& network, std::size_t tensor,
                  const TakeValues& take) {
   const std::string name = fmt::format("t{}", tensor);
   const Indices& axes = network.inputs[tensor];
@@ -197,7 +190,7 @@ bool read_tensor(Archive& archive, const Network& network, std::size_t tensor,
 }
 
 // Checked before anything is inflated, so that a small archive cannot fill the disk.
-bool holds_real_arrays(Archive& archive, const Network& network) {
+bool holds_real_arrays(NetworkEntries& archive, const Network& network) {
   bool real = true;
   for (std::size_t tensor = 0; real && tensor < network.inputs.size(); ++tensor) {
     read_tensor(archive, network, tensor, [&](auto batch) { real = real && all_real(batch); });
@@ -237,6 +230,14 @@ void check_axis_counts(const Network& network) {
 
 }  // namespace
 
+void NetworkEntries::with_subject(std::string_view subject, const std::function<void()>& work) try {
+  work();
+} catch (const TooLarge& refusal) {
+  throw TooLarge("{} {}", subject, refusal.what());
+} catch (const Refused& refusal) {
+  throw Refused("{} {}", subject, refusal.what());
+}
+
 bool holds_values(const Path& file) {
   if (!std::filesystem::is_regular_file(file)) throw Refused("there is no file {}", file.string());
   const File opened = File::open(file);
@@ -258,6 +259,11 @@ Network unpack_network(const Path& npz, const LeafFile& leaf_file, const Network
   if (!std::filesystem::is_regular_file(npz)) throw Refused("there is no file {}", npz.string());
   MemoryBudget budget(limits.memory);
   Archive archive(npz, budget);
+  return unpack_network(archive, budget, leaf_file, limits);
+}
+
+Network unpack_network(NetworkEntries& archive, const MemoryBudget& budget,
+                       const LeafFile& leaf_file, const NetworkLimits& limits) {
   Network network = structure_in(archive, budget);
   check_axis_counts(network);
   check_total_size(network, limits);

@@ -9,6 +9,7 @@
 #include "base/file.h"
 #include "network/leaf_file.h"
 #include "network/network.h"
+#include "network/npy.h"
 
 namespace harrow {
 
@@ -32,5 +33,24 @@ Network read_structure(const Path& file);
 // An array in Fortran order is kept as it is, and its indices are reversed in the network returned.
 Network unpack_network(const Path& npz, const LeafFile& leaf_file,
                        const NetworkLimits& limits = {});
+
+// The arrays of such a file by name, each in the .npy format, wherever they lie.
+class NetworkEntries {
+ public:
+  using Read = std::function<void(const ByteSource&)>;
+
+  virtual ~NetworkEntries() = default;
+
+  // Passes the entry's bytes to `read`, which must take them all. `subject` opens any refusal.
+  virtual void read_entry(const std::string& name, std::string_view subject, const Read& read) = 0;
+  // A tensor that `inputs` does not list would be left out of the product.
+  virtual void require_no_tensor_from(std::size_t /*count*/) const {}
+
+ protected:
+  static void with_subject(std::string_view subject, const std::function<void()>& work);
+};
+
+Network unpack_network(NetworkEntries& archive, const MemoryBudget& budget,
+                       const LeafFile& leaf_file, const NetworkLimits& limits);
 
 }  // namespace harrow

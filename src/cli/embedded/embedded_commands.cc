@@ -13,7 +13,6 @@
 #include "cli/result_output.h"
 #include "cli/scratch.h"
 #include "cli/tunables.h"
-#include "execute/embedded.h"
 #include "network/network_file.h"
 #include "node/accept/cluster_rates.h"
 #include "node/accept/prepare_job.h"
@@ -21,7 +20,6 @@
 #include "node/api/json_forms.h"
 #include "node/machine.h"
 #include "node/tunables.h"
-#include "plan/share_among_threads.h"
 #include "tensor/blas.h"
 #include "tensor/simd/simd.h"
 
@@ -61,57 +59,10 @@ LiveCluster read_live_cluster(const ClusterAccess& access) {
   return cluster;
 }
 
-Planning planning_for(const ClusterProfile& profile, const SearchResources& resources,
-                      const std::optional<ClusterDisks>& disks) {
-  const Bytes snapshot_disk = disks ? disks->room_for_snapshots(profile.nodes) : 0;
-  const auto search = [=, &profile](const Network& network, const PlanRequest& request) {
-    PlanOptions options = plan_options(request, network);
-    options.snapshot_disk = snapshot_disk;
-    options.search_threads = resources.threads;
-    options.search_memory = resources.memory;
-    const PlanningNotice notice;
-    return make_plan(network, profile, options);
-  };
-  return {.search = search,
-          .profile_for = [&profile](Rank) { return profile; },
-          .memory = resources.memory};
-}
-
-SumDisks disk_of(const ScratchFolder& scratch) {
-  return {.room = {scratch.free_bytes()},
-          .name = scratch.path().parent_path().string(),
-          .remedy = "choose a larger disk with TMPDIR or --out"};
-}
-
-std::function<Bytes(Rank)> room_for_leaves_in(const ScratchFolder& scratch) {
-  return [&scratch](Rank) -> Bytes { return kLeafShareOfDisk * scratch.free_bytes(); };
-}
-
-// Runs the job into `mantissa`, and describes it as a cluster would.
-JobStatus run_job(const PreparedJob& prepared, const ClusterProfile& profile, const Path& leaves,
-                  const Path& mantissa) {
-  JobStatus job{.record = {.accepted_at = wall_now()}};
-  job.progress.started_at = job.record.accepted_at;
-  job.record.shape.runs = 0;
-  const auto run = [&](const Plan& plan, const Path& leaf_file) {
-    const EmbeddedResult result = run_embedded(plan, profile, leaf_file, mantissa);
-    job.record.shape.runs += result.runs;
-    job.progress.costs.add({.flops = result.stats.flops,
-                            .peak_node_bytes = peak_private_memory(),
-                            .computing = result.stats.computing});
-    return result;
-  };
-  EmbeddedResult result = run(prepared.plan, leaves);
-  if (prepared.fallback && result.accuracy.any_inexactness() != Inexactness::kNone) {
-    result = run(*prepared.fallback, fallback_leaves(leaves));
-  }
-  job.result = {.shape = result.summary.shape,
-                .exp2 = result.summary.exp2,
-                .accuracy = result.accuracy,
-                .element = result.summary.element,
-                .environments = result.summary.environments.size()};
-  job.ended_at = wall_now();
-  return job;
+Plan search_with_notice(const Network& network, const ClusterProfile& profile,
+                        const PlanOptions& options) {
+  const PlanningNotice notice;
+  return make_plan(network, profile, options);
 }
 
 }  // namespace
@@ -119,45 +70,28 @@ JobStatus run_job(const PreparedJob& prepared, const ClusterProfile& profile, co
 ExitCode RunCommand::run() const {
   if (parent) exit_with(*parent);
   tame_allocator();
-  const ClusterProfile profile{
-      .memory = memory ? within_group_limit(*memory)
-                       : static_cast<Bytes>(kEmbeddedMemoryShare * available_memory()),
-      .threads = threads,
-      .embedded = true};
-  const SearchResources resources{search.threads, search.memory.value_or(*profile.memory / 2)};
-
-  const ScratchFolder scratch(output.npy_file());
-  const LeafFile leaves = LeafFile::fresh(scratch.path() / "leaves");
-  const Path mantissa = scratch.path() / "mantissa";
-  Network given = unpack_network(network, leaves, {.value_bytes = scratch.free_bytes()});
-  // The plan decides the last bits of the result, so it is made without regard to the threads.
-  // Environments are excepted: their snapshots would take the memory that the threads need.
-  ClusterProfile planned_for = profile;
-  if (!submission.plan.environments) planned_for.threads = 1;
-  Planning planning = planning_for(planned_for, resources, ClusterDisks(scratch.free_bytes()));
-  planning.sum_disks = disk_of(scratch);
-  planning.room_for_leaves = room_for_leaves_in(scratch);
-  const auto began = Clock::now();
-  PreparedJob prepared = prepare_job(std::move(given), leaves, submission, planning);
-  if (planned_for.threads < profile.threads) {
-    share_among_threads(prepared.plan, profile);
-    if (prepared.fallback) share_among_threads(*prepared.fallback, profile);
-  }
-  const Seconds planning_time = Clock::now() - began;
-  release_free_memory();
-
-  JobStatus job = run_job(prepared, profile, leaves.path, mantissa);
-  job.record.planning_time = planning_time;
-  return report_result(result_json(job), mantissa, output);
+  const EmbeddedJob job{.submission = submission,
+                        .search = search,
+                        .memory = EmbeddedMemory::within(memory),
+                        .threads = threads,
+                        .find_plan = search_with_notice};
+  const ScratchVolume scratch(scratch_disk_for(output.npy_file()), job.memory.scratch);
+  const auto unpack = [&](const LeafFile& leaves, const NetworkLimits& limits) {
+    return unpack_network(network, leaves, limits);
+  };
+  Supervisor unsupervised;
+  JobStatus status = job.run(unpack, scratch, unsupervised);
+  status.progress.costs.peak_node_bytes = peak_private_memory();
+  return report_result(result_json(status), mantissa_in(scratch), output);
 }
 
 ExitCode PlanCommand::run() const {
   if (parent) exit_with(*parent);
   // The values decide in what form the job would run, and how it would be checked.
-  std::optional<ScratchFolder> scratch;
+  std::optional<ScratchVolume> scratch;
   std::optional<LeafFile> leaves;
   if (holds_values(network) && !real) {
-    leaves = LeafFile::fresh(scratch.emplace(Path()).path() / "leaves");
+    leaves = LeafFile::fresh(scratch.emplace(scratch_disk_for({}), 0).path() / "leaves");
   }
   Network structure = leaves
                           ? unpack_network(network, *leaves, {.value_bytes = scratch->free_bytes()})
@@ -173,7 +107,7 @@ ExitCode PlanCommand::run() const {
     profile = profile_of(cluster.nodes, rates.emplace(cluster.nodes, cluster.hosts).for_search());
     if (!disks) disks.emplace(cluster.nodes);
   }
-  Planning planning = planning_for(profile, search, disks);
+  Planning planning = planning_for(profile, search, disks, search_with_notice);
   planning.disks = disks;
   if (scratch) planning.room_for_leaves = room_for_leaves_in(*scratch);
   if (rates) {

@@ -7,16 +7,11 @@
 
 #include "cli/client/access.h"
 #include "cli/command.h"
+#include "cli/embedded/embedded_job.h"
 #include "cli/node_resources.h"
 #include "node/accept/submission.h"
 
 namespace harrow {
-
-// What the search for a plan may use of this machine.
-struct SearchResources {
-  unsigned threads = 1;
-  std::optional<Bytes> memory;
-};
 
 struct RunCommand {
   Path network;

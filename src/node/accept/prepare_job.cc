@@ -196,11 +196,22 @@ std::optional<Plan> plan_if_highly_symmetric(const Network& network, const LeafF
   return std::nullopt;
 }
 
+// split_if_cheaper() would find the same, but only after factoring every tensor.
+bool is_known_too_small_to_split(const Network& network, const Planning& planning) {
+  constexpr std::size_t kMostTensors = 256;  // With more, a first search takes too long.
+  return planning.recall_rough && network.inputs.size() <= kMostTensors &&
+         planning.recall_rough(network, {}, {.objective = Objective::kFlops}).flops <=
+             kLeastFlopsToSplit;
+}
+
 PreparedJob prepare_with_values(Network network, LeafFile& leaf_file, const Submission& submission,
                                 const Planning& planning) {
   network = with_diagonals_joined(std::move(network), leaf_file, submission);
   if (auto plan = plan_if_highly_symmetric(network, leaf_file, submission, planning))
     return {std::move(*plan)};
+  if (is_known_too_small_to_split(network, planning)) {
+    return {plan_real_or_as_given(std::move(network), leaf_file, submission, planning)};
+  }
   const TemporaryFolder scratch(leaf_file.path.parent_path());
   const LeafFile split_file = LeafFile::fresh(scratch.path() / "split");
   std::optional<SplitNetwork> split =

@@ -31,6 +31,8 @@ struct Planning {
   double share = 1;  // As in PlanOptions.
   std::stop_token stop;
   std::optional<ClusterDisks> disks;  // That its checkpoints must fit.
+  // rough_plan() from a cache, if the caller has one.
+  std::function<RoughPlan(const Network&, const ClusterProfile&, const PlanOptions&)> recall_rough;
 };
 
 struct PreparedJob {

@@ -57,6 +57,7 @@ class Chooser {
   RoughPlan estimate(const Network& network, const std::optional<SsaPath>& path) const {
     PlanOptions options = options_;
     options.path = path;
+    if (planning_.recall_rough) return planning_.recall_rough(network, profile_, options);
     return rough_plan(network, profile_, options, planning_.stop);
   }
 

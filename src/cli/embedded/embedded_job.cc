@@ -1,0 +1,119 @@
+#include "cli/embedded/embedded_job.h"
+
+#include <bit>
+
+#include "cli/tunables.h"
+#include "execute/embedded.h"
+#include "node/machine.h"
+#include "node/tunables.h"
+#include "plan/share_among_threads.h"
+
+namespace harrow {
+namespace {
+
+// Of what is free, beside kEmbeddedMemoryShare.
+constexpr double kScratchMemoryShare = 0.05;
+
+// Its five leading bits, so that the next call most likely finds the same plan in a cache.
+Bytes roughly(Bytes size) {
+  return size - size % std::max<Bytes>(std::bit_floor(size) / 16, 1);
+}
+
+SumDisks disk_of(const ScratchVolume& scratch, Bytes free) {
+  return {.room = {free},
+          .name = scratch.disk().string(),
+          .remedy = "choose a larger disk with TMPDIR or --out"};
+}
+
+JobStatus run_prepared(const PreparedJob& prepared, const ClusterProfile& profile,
+                       const Path& leaves, const Path& mantissa, Supervisor& supervisor) {
+  JobStatus job{.record = {.accepted_at = wall_now()}};
+  job.progress.started_at = job.record.accepted_at;
+  job.record.shape.runs = 0;
+  const auto run = [&](const Plan& plan, const Path& leaf_file) {
+    EmbeddedResult result = run_embedded(plan, profile, leaf_file, mantissa, &supervisor);
+    job.record.shape.runs += result.runs;
+    job.progress.costs.add({.flops = result.stats.flops, .computing = result.stats.computing});
+    return result;
+  };
+  EmbeddedResult result = run(prepared.plan, leaves);
+  if (prepared.fallback && result.accuracy.any_inexactness() != Inexactness::kNone) {
+    result = run(*prepared.fallback, fallback_leaves(leaves));
+  }
+  job.result = {.shape = result.summary.shape,
+                .exp2 = result.summary.exp2,
+                .accuracy = result.accuracy,
+                .element = result.summary.element,
+                .environments = result.summary.environments.size()};
+  job.ended_at = wall_now();
+  return job;
+}
+
+}  // namespace
+
+EmbeddedMemory EmbeddedMemory::within(std::optional<Bytes> cap) {
+  if (cap) return {.engine = within_group_limit(*cap)};
+  const Bytes free = roughly(available_memory());
+  const auto share = [&](double part) {
+    return static_cast<Bytes>(part * static_cast<double>(free));
+  };
+  return {.engine = share(kEmbeddedMemoryShare), .scratch = share(kScratchMemoryShare)};
+}
+
+JobStatus EmbeddedJob::run(const Unpack& unpack, const ScratchVolume& scratch,
+                           Supervisor& supervisor) const {
+  const ClusterProfile profile{.memory = memory.engine, .threads = threads, .embedded = true};
+  const SearchResources resources{search.threads, search.memory.value_or(memory.engine / 2)};
+
+  const LeafFile leaves = LeafFile::fresh(scratch.path() / "leaves");
+  Network given = unpack(leaves, {.value_bytes = scratch.free_bytes()});
+  // The plan decides the last bits of the result, so it is made without regard to the threads.
+  // Environments are excepted: their snapshots would take the memory that the threads need.
+  ClusterProfile planned_for = profile;
+  if (!submission.plan.environments) planned_for.threads = 1;
+  const Bytes free = scratch.free_bytes();
+  Planning planning = planning_for(planned_for, resources, ClusterDisks(free), find_plan);
+  planning.sum_disks = disk_of(scratch, free);
+  planning.room_for_leaves = room_for_leaves_in(scratch);
+  planning.stop = stop;
+  planning.recall_rough = recall_rough;
+  const auto began = Clock::now();
+  PreparedJob prepared = prepare_job(std::move(given), leaves, submission, planning);
+  if (planned_for.threads < profile.threads) {
+    share_among_threads(prepared.plan, profile);
+    if (prepared.fallback) share_among_threads(*prepared.fallback, profile);
+  }
+  const Seconds planning_time = Clock::now() - began;
+  if (memory.scratch == 0) release_free_memory();
+
+  JobStatus job = run_prepared(prepared, profile, leaves.path, mantissa_in(scratch), supervisor);
+  job.record.planning_time = planning_time;
+  return job;
+}
+
+Path mantissa_in(const ScratchVolume& scratch) {
+  return scratch.path() / "mantissa";
+}
+
+Planning planning_for(const ClusterProfile& profile, const SearchResources& resources,
+                      const std::optional<ClusterDisks>& disks, const FindPlan& find_plan) {
+  const Bytes snapshot_disk = disks ? disks->room_for_snapshots(profile.nodes) : 0;
+  const auto search = [=, &profile](const Network& network, const PlanRequest& request) {
+    PlanOptions options = plan_options(request, network);
+    if (request.environments) options.snapshot_disk = roughly(snapshot_disk);
+    options.search_threads = resources.threads;
+    options.search_memory = resources.memory;
+    return find_plan(network, profile, options);
+  };
+  return {.search = search,
+          .profile_for = [&profile](Rank) { return profile; },
+          .memory = resources.memory};
+}
+
+std::function<Bytes(Rank)> room_for_leaves_in(const ScratchVolume& scratch) {
+  return [&scratch](Rank) {
+    return static_cast<Bytes>(kLeafShareOfDisk * static_cast<double>(scratch.free_bytes()));
+  };
+}
+
+}  // namespace harrow

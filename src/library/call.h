@@ -1,0 +1,52 @@
+// One job in the caller's process. It has a thread of its own, so that the caller stays free to
+// handle Ctrl-C, and neither sees the other's floating-point modes.
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "base/scratch_volume.h"
+#include "cli/command.h"
+
+namespace harrow::library {
+
+class Call {
+ public:
+  // See harrow_start().
+  struct Request {
+    std::string_view options;
+    std::string_view machine;
+    std::string_view headers;
+    const std::uint64_t* places = nullptr;
+  };
+
+  explicit Call(const Request& request);
+
+  void stop() { thread_.request_stop(); }
+  // Whether it has ended. Only then are its code, report and result there.
+  bool wait(Seconds time);
+  bool is_searching() const { return is_searching_; }
+
+  ExitCode code() const { return code_; }
+  const std::string& report() const { return report_; }
+  // A failure changes the code and the report.
+  void read(std::span<std::byte> into);
+
+ private:
+  void run(const Request& request, const std::stop_token& stop);
+  void note_failure();
+
+  ExitCode code_ = ExitCode::kSuccess;
+  std::string report_;
+  std::optional<ScratchVolume> scratch_;
+  std::atomic<bool> is_searching_ = false;
+  std::mutex mutex_;
+  bool has_ended_ = false;  // Guarded by the mutex.
+  std::condition_variable ended_;
+  std::jthread thread_;  // Last, so that it is stopped and joined first.
+};
+
+}  // namespace harrow::library
