@@ -43,6 +43,9 @@ inline constexpr std::uint64_t kMostLinesAhead = 1024;
 // A tensor of up to this size stays in the L2 cache from one pass to the next.
 inline constexpr std::uint64_t kCachedBytes = 256 * 1024;
 
+// A pass writes a tensor of this size past the caches, which spares reading its lines first.
+inline constexpr std::uint64_t kStreamedBytes = 1500 * 1024;
+
 // Elements of all the operands of one tile pass, which share the cache with the tiles.
 inline constexpr std::uint64_t kTileOperandElements = 16384;
 
@@ -111,8 +114,7 @@ inline constexpr std::uint64_t kKernelBytesPerThread = 256 * 1024;
 // From here on, leaving out half of a step's terms repays generating a kernel for it alone.
 inline constexpr double kLeastSparseMultiplyAdds = 1 << 18;
 
-// Generated kernels read and write a tensor themselves if it has at most so many parts, whose
-// addresses are on the stack.
+// A tensor is copied faster if it has at most so many parts, whose addresses are on the stack.
 inline constexpr std::size_t kMostAddressedParts = 512;
 
 // The cost model, in multiply-adds of complex doubles at zgemm's speed. Fitted to tensor_run_perf

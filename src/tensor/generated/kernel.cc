@@ -5,32 +5,39 @@
 #ifdef __x86_64__
 
 #include <bitset>
+#include <cstddef>
 
-#include "tensor/generated/row_assembler.h"
+#include "tensor/generated/vector_assembler.h"
+
+// A member of the KernelCall.
+#define HARROW_FIELD(member) qword[call_ + offsetof(KernelCall, member)]
 
 namespace harrow::generated {
 namespace {
 
-// Lays out a turn, and makes its sums.
-class KernelAssembler : RowAssembler {
+// A longer sum is a loop, so that a kernel stays in the processor's cache of decoded instructions.
+constexpr int kMostUnrolledTerms = 9, kTermsAtOnce = 4;
+
+class KernelAssembler : VectorAssembler {
  public:
-  explicit KernelAssembler(std::span<std::byte> buffer) : RowAssembler(buffer) {}
+  explicit KernelAssembler(std::span<std::byte> buffer) : VectorAssembler(buffer) {}
 
   std::span<const std::byte> assemble(const KernelSpec& spec) {
     spec_ = spec;
-    start(spec.vector_bytes, is_single(spec.element));
-    const std::pair<Xbyak::Reg64, Place> advancing[] = {
-        {rows_, HARROW_FIELD(rows)},
-        {groups_, spec.duties.delivers ? HARROW_FIELD(target.groups) : HARROW_FIELD(group_rows)},
-        {requests_[0], HARROW_FIELD(requests[0].place)},
-        {requests_[1], HARROW_FIELD(requests[1].place)}};
+    repeats_ = 1;
+    request_sites_ = 0;
+    start(spec.vector_bytes, spec.single);
     for (const Xbyak::Reg64& saved : {rbx, rbp, r12, r13, r14, r15}) push(saved);
-    for (const auto& [kept, field] : advancing) mov(kept, ptr[field]);
-    repeat_until_equal([&] {
-      turn();
-      dec(qword[HARROW_FIELD(turns)]);
+    mov(HARROW_FIELD(request_sites), 0);
+    const std::size_t sites_at = getSize() - 4;
+    mov(rows_, HARROW_FIELD(input));
+    mov(lines_, HARROW_FIELD(lines));
+    xor_(credit_, credit_);
+    repeat_while(Condition::kNotEqual, [&] {
+      batch();
+      dec(HARROW_FIELD(batches));
     });
-    for (const auto& [kept, field] : advancing) mov(ptr[field], kept);
+    rewrite(sites_at, request_sites_, 4);
     for (const Xbyak::Reg64& saved : {r15, r14, r13, r12, rbp, rbx}) pop(saved);
     vzeroupper();
     ret();
@@ -38,207 +45,272 @@ class KernelAssembler : RowAssembler {
   }
 
  private:
-  // The real loops of which a product is made: the factors that each takes from the matrix.
-  enum class Factors : std::uint8_t { kReal, kImaginary, kShared, kPairs };
+  // Of a row, or of a factor. Three multiplications also take the rows' differences, times the
+  // shared factors.
+  enum class Component : std::uint8_t { kReal, kImaginary, kShared };
 
-  // What a term does with the sum so far.
-  enum class Sum : std::uint8_t { kStarted, kContinued, kTurned, kNegated };
+  struct RealProduct {
+    Component rows, factors;
+    std::uint64_t zeros = 0;
+    bool negated = false;
+  };
+
+  int factor_bytes() const {
+    return number_bytes() * (spec_.multiplications == Multiplications::kOne ? 1 : 2);
+  }
+  int vectors() const { return height_ * spec_.vectors(); }
+  Vector sum(int column, int v) const { return vector(first_sum_ + column * vectors() + v); }
+  Vector spare(int number) const { return vector(spec_.registers() - 1 - number); }
+
+  void repeat(int count, const Operand& counter, const auto& body) {
+    if (count == 1) body();
+    if (count <= 1) return;
+    mov(counter, count);
+    repeats_ *= count;
+    repeat_while(Condition::kNotEqual, [&] {
+      body();
+      dec(counter);
+    });
+    repeats_ /= count;
+  }
+
+  // Cuts a total into the fewest even shares, and calls `emit(count, size)` for each of two sizes.
+  static void in_even_shares(int total, int most, const auto& emit) {
+    const int count = (total - 1) / most + 1;
+    emit(total % count, total / count + 1);
+    emit(count - total % count, total / count);
+  }
+
+  void batch() {
+    mov(rax, HARROW_FIELD(batch_rows));
+    mov(eax, ptr[rax]);
+    add(rax, HARROW_FIELD(output));
+    mov(HARROW_FIELD(batch_output), rax);
+    mov(groups_, HARROW_FIELD(group_rows));
+    in_even_shares(spec_.groups, spec_.height, [&](int count, int height) {
+      height_ = height;
+      repeat(count, HARROW_FIELD(turns_left), [&] { turn(); });
+    });
+    mov(HARROW_FIELD(matrix), matrix_);
+    mov(HARROW_FIELD(shared), shared_);
+    add(HARROW_FIELD(batch_rows), sizeof(RowOffset));
+  }
 
   void turn() {
-    const auto read = [&](bool weighs) {
-      started_.reset();
-      read_rows(weighs, [&] {
-        if (!spec_.holds_rows() || !takes(Multiplications::kThree)) return;
-        add_to_held_sums(0, work(), Factors::kShared, spec_.zeros.imaginary);
-      });
-    };
-    mov(matrix_, ptr[HARROW_FIELD(matrix)]);
-    mov(shared_, ptr[HARROW_FIELD(shared)]);
-    cmp(qword[HARROW_FIELD(weights)], 0);
-    if (!is_single(spec_.element)) {
-      unless_equal([&] {
-        read(true);
-        test(call_, call_);  // Not equal, so that the other way is skipped.
-      });
+    for (int g = 0; g < height_; ++g) {
+      mov(outputs_[g].cvt32(), ptr[groups_ + g * sizeof(RowOffset)]);
+      add(outputs_[g], HARROW_FIELD(batch_output));
     }
-    if (spec_.holds_rows() || spec_.duties.fetches || spec_.duties.screens ||
-        takes(Multiplications::kThree)) {
-      if_equal([&] { read(false); });
-    }
-
-    mov(columns_,
-        ptr[spec_.duties.delivers ? HARROW_FIELD(target.within) : HARROW_FIELD(column_rows)]);
-    const int count = (spec_.columns - 1) / spec_.widest_block() + 1;
-    blocks(spec_.columns % count, spec_.columns / count + 1);
-    blocks(count - spec_.columns % count, spec_.columns / count);
-
-    add(rows_, spec_.groups * spec_.inner * kRow);
-    add(groups_, spec_.groups * table_entry_bytes());
-    if (spec_.duties.fetches)
-      add(qword[HARROW_FIELD(source.groups)], spec_.groups * sizeof(Location));
-  }
-
-  void blocks(int count, int width) {
-    const auto block = [&] {
-      spec_.holds_rows() ? sum_held_rows() : sum_block(width);
-      write_block(width);
-      if (spec_.duties.measures) measure_block(width);
-    };
-    if (count == 0) return;
-    if (width == spec_.columns) return block();
-    mov(qword[HARROW_FIELD(blocks_left)], count);
-    repeat_until_equal([&] {
-      block();
-      add(matrix_, width * spec_.inner * factor_numbers() * number_bytes());
-      add(shared_, width * spec_.inner * number_bytes());
-      add(columns_, width * table_entry_bytes());
-      dec(qword[HARROW_FIELD(blocks_left)]);
+    mov(matrix_, HARROW_FIELD(matrix));
+    mov(shared_, HARROW_FIELD(shared));
+    mov(columns_, HARROW_FIELD(column_rows));
+    first_column_ = 0;
+    in_even_shares(spec_.columns, spec_.width, [&](int count, int width) {
+      width_ = width;
+      if (spec_.zeros == Zeros()) return repeat(count, HARROW_FIELD(blocks_left), [&] { block(); });
+      for (int i = 0; i < count; ++i, first_column_ += width) block();
     });
+    add(rows_, height_ * spec_.inner * spec_.row_bytes);
+    add(groups_, height_ * sizeof(RowOffset));
   }
 
-  // Each multiply-add reads its own factor, and those that are `skipped` are left out.
-  void add_to_held_sums(int v, const Vector& numbers, Factors factors, std::uint64_t skipped,
-                        Sum how = Sum::kContinued) {
-    for (int c = 0; c < spec_.columns; ++c) {
-      if ((skipped >> (c * spec_.inner + unrolled_) & 1) != 0) continue;
-      const Xbyak::Address number = ptr_b[factor(factors, c)];
-      if (how == Sum::kNegated) {
-        if (!started_[2 * c + v]) clear(sum(c, v));
-        subtract_product(sum(c, v), numbers, number);
-      } else if (started_[2 * c + v]) {
-        add_product(sum(c, v), numbers, number);
-      } else {
-        times(sum(c, v), numbers, number);
-      }
-      started_.set(2 * c + v);
-    }
-  }
-
-  // The two held vectors of a term are the real and the imaginary parts of two groups, or with real
-  // factors the groups themselves. What both parts share was summed while the rows were read.
-  void sum_held_rows() {
-    const Zeros zeros = spec_.zeros;
-    const bool three = takes(Multiplications::kThree);
-    for (int c = 0; three && c < spec_.columns; ++c) {
-      vmovaps(sum(c, 1), sum(c, 0));
-      started_[2 * c + 1] = started_[2 * c];
-    }
-    if (takes(Multiplications::kFour)) {
-      for_all_terms([&] {
-        add_to_held_sums(0, held(1), Factors::kImaginary, zeros.imaginary, Sum::kNegated);
-        add_to_held_sums(1, held(0), Factors::kImaginary, zeros.imaginary);
-      });
-    }
-    const std::uint64_t skipped = three ? zeros.real & zeros.imaginary : zeros.real;
-    for_all_terms([&] {
-      add_to_held_sums(0, held(0), Factors::kReal, skipped);
-      add_to_held_sums(1, held(1), three ? Factors::kImaginary : Factors::kReal, skipped);
-      request_lines();
+  void block() {
+    repeat(spec_.stretches, stretches_left_, [&] {
+      stretch();
+      if (spec_.stretches == 1) return;
+      advance(spec_.inner / spec_.stretches);
+      in_longer_stretches([&] { advance(1); });
     });
-    for (int i = 0; i < 2 * spec_.columns; ++i) {
-      if (!started_[i]) clear(vector(i));
-    }
+    if (spec_.stretches > 1) advance(-spec_.inner);
+    advance_factors(width_ * spec_.inner);
+    add(columns_, width_ * sizeof(RowOffset));
   }
 
-  void sum_block(int width) {
-    const int all = spec_.inner * number_bytes(), sums = width * spec_.vectors();
-    const int stretch = spec_.stretch * number_bytes();
-    xor_(begin_, begin_);
-    mov(end_, stretch);
-    if (stretch == all) return sum_stretch(width);
-    const auto earlier = [&](int i) { return HARROW_FIELD(earlier_sums) + i * kRowBytes; };
-    repeat_until_equal([&] {
-      sum_stretch(width);
-      test(begin_, begin_);
-      unless_equal([&] {
-        for (int i = 0; i < sums; ++i) plus(vector(i), vector(i), ptr[earlier(i)]);
-      });
-      cmp(end_, all);
-      unless_equal([&] {
-        for (int i = 0; i < sums; ++i) store(earlier(i), vector(i));
-        mov(begin_, end_);
-        add(end_, stretch);
-        mov(address_, all);
-        cmp(end_, address_);
-        cmova(end_, address_);
-        test(end_, end_);  // Not equal, so that the loop goes on.
-      });
-    });
+  // Those are the last ones, and have one more term.
+  void in_longer_stretches(const auto& body) {
+    if (spec_.inner % spec_.stretches == 0) return;
+    cmp(stretches_left_, spec_.inner % spec_.stretches);
+    unless(Condition::kGreater, body);
   }
 
-  void sum_stretch(int width) {
+  void advance(int terms) {
+    if (terms == 0) return;
+    add(rows_, terms * spec_.row_bytes);
+    advance_factors(terms);
+  }
+
+  void advance_factors(int count) {
+    add(matrix_, count * factor_bytes());
+    if (spec_.multiplications == Multiplications::kThree) add(shared_, count * number_bytes());
+  }
+
+  void stretch() {
+    using enum Component;
+    const auto [real, imaginary] = spec_.zeros;
+    first_sum_ = 0;
+    started_.reset();
     switch (spec_.multiplications) {
       case Multiplications::kOne:
-        return add_terms(width, Factors::kReal, Sum::kStarted);
+        add_terms({kReal, kReal, real});
+        return write(kReal);
       case Multiplications::kFour:
-        add_terms(width, Factors::kImaginary, Sum::kStarted);
-        return add_terms(width, Factors::kReal, Sum::kTurned);
+        add_terms({kImaginary, kImaginary, imaginary, true});
+        add_terms({kReal, kReal, real});
+        write(kReal);
+        started_.reset();
+        add_terms({kReal, kImaginary, imaginary});
+        add_terms({kImaginary, kReal, real});
+        return write(kImaginary);
       case Multiplications::kThree:
-        add_terms(width, Factors::kShared, Sum::kStarted);
-        for (int c = 0; c < width; ++c) {
-          for (int v = spec_.vectors(); v-- > 0;)
-            interleave(sum(c, v), sum(c, v / 2), sum(c, v / 2), v % 2);
-        }
-        return add_terms(width, Factors::kPairs, Sum::kContinued);
+        add_terms({kShared, kShared, imaginary});
+        for_both_parts([&](Component part) {
+          add_terms({part, part, real & imaginary});
+          write(part);
+        });
     }
   }
 
-  void add_terms(int width, Factors factors, Sum first) {
-    mov(term_, begin_);
-    imul(term_row_, begin_, kRow / number_bytes());
-    const auto some = [&](int count, Sum how) {
-      terms(count, [&] {
-        add_term(width, factors, how);
-        if (factors == Factors::kReal || factors == Factors::kPairs) request_lines();
-      });
-      cmp(term_, end_);
+  // Each part goes on from the sums so far. They wait in other registers if there are enough.
+  void for_both_parts(const auto& finish) {
+    start_all_sums();
+    const int sums = width_ * vectors();
+    const bool fit = 2 * sums + std::min(width_, vectors()) < spec_.registers();
+    const auto place = [&](int i) {
+      return call_ + (offsetof(KernelCall, shared_sums) + std::size_t{spec_.vector_bytes} * i);
     };
-    const int at_once = terms_at_once(spec_.stretch - (first == Sum::kContinued ? 0 : 1));
-    const auto others = [&] { repeat_until_equal([&] { some(at_once, Sum::kContinued); }); };
-    if (first == Sum::kContinued) return others();
-    some(1, first);
-    unless_equal(others);
+    for (int i = 0; i < sums; ++i) {
+      fit ? vmovaps(vector(sums + i), vector(i)) : store(place(i), vector(i));
+    }
+    finish(Component::kReal);
+    if (fit) first_sum_ = sums;
+    for (int i = 0; !fit && i < sums; ++i) load(vector(i), place(i));
+    finish(Component::kImaginary);
   }
 
-  // With narrow vectors a term is so little work that counting it shows.
-  int terms_at_once(int count) const {
-    if (row_vectors() == 1 || spec_.inner > int{kPlainTerms}) return 1;
-    int at_once = 4;
-    while (count % at_once != 0) --at_once;
-    return at_once;
+  void start_all_sums() {
+    for (int c = 0; c < width_; ++c) {
+      for (int v = 0; !started_[c] && v < vectors(); ++v) clear(sum(c, v));
+    }
+    started_.set();
+  }
+
+  void add_terms(const RealProduct& product) {
+    const auto some = [&](int first, int end) {
+      for (int k = first; k < end; ++k) {
+        if ((k - first) % kTermsAtOnce == 0) request_lines();
+        add_term(product, k);
+      }
+    };
+    const int terms = spec_.inner / spec_.stretches;
+    int unrolled = terms;
+    if (terms > kMostUnrolledTerms && spec_.zeros == Zeros()) {
+      unrolled = started_[0] ? terms % kTermsAtOnce : (terms - 1) % kTermsAtOnce + 1;
+    }
+    some(0, unrolled);
+    const bool shared = product.factors == Component::kShared;
+    const auto move = [&](int count) {
+      add(rows_, count * spec_.row_bytes);
+      add(shared ? shared_ : matrix_, count * (shared ? number_bytes() : factor_bytes()));
+    };
+    repeat((terms - unrolled) / kTermsAtOnce, ecx, [&] {
+      some(unrolled, unrolled + kTermsAtOnce);
+      move(kTermsAtOnce);
+    });
+    if (unrolled < terms) move(unrolled - terms);
+    in_longer_stretches([&] { add_term(product, terms); });
   }
 
   // Whichever are fewer, the values or the factors, stay in registers while the others go by.
-  void add_term(int width, Factors factors, Sum how) {
-    const int height = factors == Factors::kShared ? spec_.halves() : spec_.vectors();
-    const bool holds_values = height <= width;
-    for (int i = 0; i < width * height; ++i) {
-      const int v = holds_values ? i % height : i / width;
-      const int c = holds_values ? i / height : i % width;
+  void add_term(const RealProduct& product, int k) {
+    const bool holds_values = vectors() <= width_;
+    std::bitset<32> loaded, started = started_;
+    for (int i = 0; i < width_ * vectors(); ++i) {
+      const int v = holds_values ? i % vectors() : i / width_;
+      const int c = holds_values ? i / vectors() : i % width_;
+      const int element = (first_column_ + c) * spec_.inner + k;
+      if (product.zeros != 0 && (product.zeros >> element & 1) != 0) continue;
       const Vector numbers = spare(holds_values ? 1 + v : 0);
       const Vector repeated = spare(holds_values ? 0 : 1 + c);
-      if (c == 0) load(numbers, factors == Factors::kShared ? difference(v) : value(v));
-      if (v == 0) broadcast(repeated, factor(factors, c), factors == Factors::kPairs ? 2 : 1);
-      if (how == Sum::kStarted) times(sum(c, v), numbers, repeated);
-      if (how == Sum::kContinued) add_product(sum(c, v), numbers, repeated);
-      if (how == Sum::kTurned) {
-        swap_parts(sum(c, v), sum(c, v));
-        alternate_product(sum(c, v), numbers, repeated);
+      if (!loaded[v]) load_value(numbers, product.rows, v, k);
+      if (v == 0) broadcast(repeated, factor(product.factors, c, k));
+      if (product.negated) {
+        if (!started[c]) clear(sum(c, v));
+        subtract_product(sum(c, v), numbers, repeated);
+      } else if (started[c]) {
+        add_product(sum(c, v), numbers, repeated);
+      } else {
+        times(sum(c, v), numbers, repeated);
       }
+      loaded.set(v);
+      started_.set(c);
     }
   }
 
-  Place factor(Factors factors, int column) const {
-    const int before = column * spec_.inner * number_bytes();
-    if (factors == Factors::kShared) return shared_ + term() + before;
-    const int part = factors == Factors::kImaginary ? number_bytes() : 0;
-    return matrix_ + term(factor_numbers()) + (before * factor_numbers() + part);
+  void load_value(const Vector& to, Component part, int v, int k) {
+    const int row = v / spec_.vectors() * spec_.inner + k;
+    const Place real = rows_ + (row * spec_.row_bytes + v % spec_.vectors() * spec_.vector_bytes);
+    const Place imaginary = real + spec_.vector_bytes;
+    load(to, part == Component::kImaginary ? imaginary : real);
+    if (part == Component::kShared) minus(to, to, ptr[imaginary]);
   }
 
-  std::bitset<2 * KernelSpec::kMostHeld> started_;  // The held sums that have had a term.
+  Place factor(Component part, int column, int k) const {
+    const int element = column * spec_.inner + k;
+    if (part == Component::kShared) return shared_ + element * number_bytes();
+    return matrix_ + (element * factor_bytes() + (part == Component::kReal ? 0 : number_bytes()));
+  }
+
+  // A later stretch adds its sums to what the earlier ones wrote.
+  void write(Component part) {
+    const auto for_all_sums = [&](const auto& visit) {
+      for (int c = 0; c < width_; ++c) {
+        mov(eax, ptr[columns_ + c * sizeof(RowOffset)]);
+        for (int v = 0; v < vectors(); ++v) {
+          const int in_row = part == Component::kImaginary ? 1 : v % spec_.vectors();
+          visit(sum(c, v), outputs_[v / spec_.vectors()] + rax + in_row * spec_.vector_bytes);
+        }
+      }
+    };
+    start_all_sums();
+    if (spec_.stretches > 1) {
+      cmp(stretches_left_, spec_.stretches);
+      unless(Condition::kEqual, [&] {
+        for_all_sums([&](const Vector& own, const Place& place) { plus(own, own, ptr[place]); });
+      });
+    }
+    for_all_sums([&](const Vector& own, const Place& place) { store(place, own); });
+  }
+
+  // The lines of a batch are spread evenly over all these sites, as in Bresenham's algorithm.
+  void request_lines() {
+    request_sites_ += repeats_;
+    sub(credit_, HARROW_FIELD(line_count));
+    unless(Condition::kNotLess, [&] {
+      repeat_while(Condition::kLess, [&] {
+        mov(rax, ptr[lines_]);
+        prefetcht1(ptr[rax]);
+        add(lines_, sizeof(void*));
+        add(credit_, HARROW_FIELD(request_sites));
+      });
+    });
+  }
+
+  KernelSpec spec_;
+  int height_ = 0, width_ = 0;  // Of the current block.
+  int first_column_ = 0;        // Of that block, if the matrix has zeros.
+  int first_sum_ = 0;           // Its register.
+  std::bitset<32> started_;     // The columns whose sums have had a term.
+  std::uint32_t repeats_ = 1;   // How often the current instruction runs in one batch.
+  std::uint32_t request_sites_ = 0;
+
+  // rax is for brief use, and rcx counts terms.
+  const Xbyak::Reg64 call_ = rdi, rows_ = rsi, matrix_ = rdx, shared_ = rbx;
+  const Xbyak::Reg64 groups_ = r8, columns_ = r9, stretches_left_ = r10;
+  const Xbyak::Reg64 lines_ = r11, credit_ = rbp;
+  const Xbyak::Reg64 outputs_[KernelSpec::kMostHeight] = {r12, r13, r14, r15};
 };
 
-std::byte buffer[16 * KiB];
+std::byte buffer[48 * KiB];
 KernelAssembler assembler(buffer);
 
 }  // namespace

@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "tensor/passes/tile_fit.h"
-#include "tensor/simd/simd.h"
 
 namespace harrow {
 namespace {
@@ -65,11 +64,13 @@ double copy_cost(const Layout& tensor, const Modes& outer, ElementType type) {
 // Spectators move from `outer` into the tile while there is room, and while the lanes stay full.
 class TileRoom {
  public:
-  TileRoom(const PassPlan& plan, Modes spectators)
-      : outer(std::move(spectators)), plan_(plan), rows_(plan.touched_rows) {}
+  TileRoom(const PassPlan& plan, Modes spectators, RowForm form)
+      : outer(std::move(spectators)),
+        lanes(lanes_of(plan.first_shape.element) * form.lines),
+        plan_(plan),
+        rows_(plan.touched_rows * form.lines) {}
 
   void take_in(const Modes& wanted, std::uint64_t most_rows) {
-    const std::uint64_t lanes = lanes_of(plan_.first_shape.element);
     const double least_use = 0.95 * lane_use(volume(outer), lanes);
     for (Mode mode : wanted | std::views::reverse) {
       if (!contains(outer, mode) || rows_ * mode.size > std::min(most_rows, plan_.tile_rows) ||
@@ -82,6 +83,7 @@ class TileRoom {
   }
 
   Modes outer;
+  const std::uint64_t lanes;
 
  private:
   const PassPlan& plan_;
@@ -104,7 +106,8 @@ Modes line_modes(const Layout& layout, ElementType type) {
   return line;
 }
 
-Modes outer_spectators(const PassPlan& plan, const Layout& input, const Layout& output) {
+Modes outer_spectators(const PassPlan& plan, const Layout& input, const Layout& output,
+                       RowForm form) {
   const ElementType type = plan.first_shape.element;
   const Modes as_read = without(input.modes, touched_by(plan));
   const Modes as_written = shared_with(output.modes, as_read);
@@ -114,12 +117,12 @@ Modes outer_spectators(const PassPlan& plan, const Layout& input, const Layout& 
   Modes best;
   double least_cost = INFINITY;
   for (const Modes& order : {as_read, as_written, ending_with(as_read, without(as_read, lines))}) {
-    TileRoom room(plan, order);
+    TileRoom room(plan, order, form);
     room.take_in(without(lines, innermost(order, lanes_of(type))), kTileRows);
     const double cost = copy_cost(input, room.outer, type) + copy_cost(output, room.outer, type);
     if (cost >= least_cost) continue;
     least_cost = cost;
-    room.take_in(without(room.outer, lane_modes(room.outer, lanes_of(type))), kFilledTileRows);
+    room.take_in(without(room.outer, lane_modes(room.outer, room.lanes)), kFilledTileRows);
     best = std::move(room.outer);
   }
   return best;

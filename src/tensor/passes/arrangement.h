@@ -9,6 +9,7 @@
 
 #include "tensor/loops.h"
 #include "tensor/passes/pass_plan.h"
+#include "tensor/simd/simd.h"
 
 namespace harrow {
 
@@ -21,7 +22,8 @@ Modes line_modes(const Layout& layout, ElementType type);
 // The spectators that stay outside the tile, in the order of the loops over them: consecutive
 // choices of their digits make the lanes of a tile. The other spectators ride along in the tile, to
 // fill whole cache lines and to make a small tile worth starting.
-Modes outer_spectators(const PassPlan& plan, const Layout& input, const Layout& output);
+Modes outer_spectators(const PassPlan& plan, const Layout& input, const Layout& output,
+                       RowForm form);
 
 // The layout in which `writer` should leave its output for `reader`. `last_output` is the layout
 // that the reader must write, or null if that is still open.

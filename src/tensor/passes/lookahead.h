@@ -1,40 +1,34 @@
-// Names the cache lines of a chunk before it is copied, so that they can be requested during the
+// Names the cache lines of chunks before they are copied, so that they can be requested during the
 // arithmetic. They are only hints: a line that is left out or named twice costs time alone.
 #pragma once
 
 #include <array>
-#include <boost/container/static_vector.hpp>
-#include <optional>
 
 #include "tensor/passes/tile_tables.h"
 
 namespace harrow {
 
-// Where a tile's lanes are in one tensor.
-using LaneLocations = boost::container::static_vector<Location, kMostLanes>;
-
 class Lookahead {
  public:
-  Lookahead(ElementType type, std::span<const Part> parts, const Chunks& chunks)
-      : type_(type), parts_(parts), chunks_(chunks) {}
+  explicit Lookahead(ElementType type) : element_bytes_(size_of(type)) {}
 
-  void move_to(const LaneLocations& tile);
+  void clear() { count_ = 0; }
 
-  // Good until the next call.
-  LinesAhead lines_of(std::size_t chunk);
+  // `lanes` has one location for each cache line of a row.
+  void add(std::span<const Part> parts, const Chunks& chunks, std::size_t chunk,
+           std::span<const Location> lanes);
+
+  // The lines from one share of them all to another.
+  LinesAhead between(float from, float to) const {
+    const auto count = static_cast<float>(count_);
+    return {addresses_.data() + static_cast<int>(from * count),
+            addresses_.data() + static_cast<int>(to * count)};
+  }
 
  private:
-  void find_addresses(std::uint64_t part);
-
-  ElementType type_;
-  std::span<const Part> parts_;
-  const Chunks& chunks_;
-  LaneLocations lanes_;  // One for each cache line.
-
-  // Chunks that start in the same part differ by an offset alone, so they share their addresses.
-  std::optional<std::uint64_t> part_;
-  std::array<const std::byte*, kMostLinesAhead> addresses_;
-  std::size_t count_ = 0;
+  Bytes element_bytes_;
+  std::array<const std::byte*, 2 * kMostLinesAhead> addresses_;
+  std::uint32_t count_ = 0;
 };
 
 }  // namespace harrow

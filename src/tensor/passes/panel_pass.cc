@@ -111,7 +111,7 @@ class PanelPass::Panel {
   }
 
   // The first terms go straight into the sums, and later ones are added to them.
-  void multiply(std::uint64_t first_group, const LinesAhead& to_read, std::uint64_t first_term) {
+  void multiply(std::uint64_t first_group, LinesAhead ahead, std::uint64_t first_term) {
     constexpr RowOffset kOneBatch[] = {0};
     const std::uint64_t groups = groups_in_chunk(first_group);
     const Dither dither = dither_.at(first_term).at(first_group);
@@ -126,7 +126,7 @@ class PanelPass::Panel {
                     .column_rows = std::span(column_rows_).first(columns_),
                     .careful = careful_,
                     .dither = dither,
-                    .to_read = to_read});
+                    .ahead = ahead});
     if (first_term == 0) return;
     simd_.add(std::as_writable_bytes(std::span(sums, groups * columns_)), {},
               later_terms_.front().bytes, {}, dither.at(0));
@@ -143,7 +143,7 @@ class PanelPass::Panel {
         lines_[count++] = factor.parts[part_of(location)].data + offset_of(location) * size;
       }
     }
-    return {std::span(lines_).first(count)};
+    return std::span(lines_).first(count);
   }
 
   void pack_columns(const Source& factor) {

@@ -4,12 +4,7 @@
 
 namespace harrow {
 
-bool is_one_line(const LaneLocations& lanes, ElementType type) {
-  const auto apart = [](Location first, Location second) { return second != first + 1; };
-  return lanes.size() == lanes_of(type) && std::ranges::adjacent_find(lanes, apart) == lanes.end();
-}
-
-PartAddresses::PartAddresses(ElementType type, std::span<const Part> parts) : type_(type) {
+PartAddresses::PartAddresses(ElementType type, std::span<const Part> parts) {
   if (parts.size() > kMostAddressedParts) return;
   for (const Part& part : parts) {
     const Location first = Location{parts_.size()} << kOffsetBits;
@@ -32,13 +27,6 @@ PartAddresses::PartAddresses(ElementType type, const Source& source)
       std::memcpy(parts_[i].scale, &scale, sizeof scale);
     });
   }
-}
-
-generated::TensorRows PartAddresses::rows_of(const LaneLocations& lanes, const Chunks& chunks,
-                                             std::size_t chunk) const {
-  if (parts_.empty() || !is_one_line(lanes, type_)) return {};
-  return {parts_.data(), chunks.starts[chunk] + lanes.front(), chunks.groups.data(),
-          chunks.within.data()};
 }
 
 }  // namespace harrow

@@ -195,6 +195,7 @@ void RunPlan::add_pass(std::span<const RunStep> steps) {
     const ProductShape shape = shape_of(modes_, step, sized_for_);
     const StepCost cost = step_cost(pass.kind, shape);
     cost_.multiply_adds += shape.multiply_adds();
+    pass.multiply_adds += shape.multiply_adds();
     weighted += kCostOfStep + cost.at_full_speed / speed_of(tile, lanes) + cost.fixed;
     apply(step, modes_);
   }
@@ -206,6 +207,7 @@ void RunPlan::add_pass(std::span<const RunStep> steps) {
   if (pass.kind == PassKind::kTile) {
     const std::uint64_t tiles = divide_up(tile.spectators(), lanes);
     pass.threads = std::min<std::uint64_t>(pass.threads, tiles);
+    pass.spectators = tile.spectators();
     pass.touched_rows = tile.rows();
     pass.tile_rows = std::min(kTileRows, tile.rows() * (tiles / pass.threads));
     pass.scratch_rows = TilePass::scratch_rows(pass, tile.operand_elements());

@@ -24,6 +24,8 @@ struct PassPlan {
   unsigned threads = 1;
   // Of a tile pass: the rows that its steps need, and the room in each tile.
   std::uint64_t touched_rows = 0, tile_rows = 0;
+  std::uint64_t spectators = 0;
+  double multiply_adds = 0;
   ProductShape
       panel;  // Of a panel pass: its largest panel. Its rows are counted in groups of lanes.
   std::uint64_t scratch_rows = 0;

@@ -2,7 +2,9 @@
 
 #include <ranges>
 
+#include "tensor/generated/generated_product.h"
 #include "tensor/passes/arrangement.h"
+#include "tensor/passes/tile_fit.h"
 #include "tensor/simd/three.h"
 
 namespace harrow {
@@ -18,8 +20,9 @@ struct StageModes {
 // Cuts the steps of a pass into stages.
 class StageCutter {
  public:
-  StageCutter(const PassPlan& plan, const Layout& input, const Layout& output, const Modes& outer)
-      : plan_(plan), input_(input), output_(output) {
+  StageCutter(const PassPlan& plan, const Layout& input, const Layout& output, const Modes& outer,
+              RowForm form)
+      : plan_(plan), input_(input), output_(output), most_rows_(kChunkRows / form.lines) {
     tiles_.push_back(without(input.modes, outer));
     for (const RunStep& step : plan.steps) apply(step, tiles_.emplace_back(Modes(tiles_.back())));
   }
@@ -44,7 +47,7 @@ class StageCutter {
  private:
   bool lengthen(StageModes& shorter, std::size_t begin, std::size_t end) const {
     StageModes longer = stage(begin, end);
-    if (longer.rows > kChunkRows) return false;
+    if (longer.rows > most_rows_) return false;
     shorter = std::move(longer);
     return true;
   }
@@ -71,7 +74,7 @@ class StageCutter {
     }
     rows /= volume(across);
     for (std::size_t i = across.size(); i-- > 0;) {
-      if (rows * across[i].size > kChunkRows) continue;
+      if (rows * across[i].size > most_rows_) continue;
       rows *= across[i].size;
       across.erase(across.begin() + i);
     }
@@ -80,6 +83,7 @@ class StageCutter {
 
   const PassPlan& plan_;
   const Layout &input_, &output_;
+  std::uint64_t most_rows_;
   std::vector<Modes> tiles_;
 };
 
@@ -104,6 +108,29 @@ std::vector<RowOffset> row_offsets_of(const Modes& modes, const Layout& layout) 
   return offsets;
 }
 
+// Of rows in a tile or a chunk, in cache lines.
+Layout dense_rows(Modes modes, RowForm form) {
+  Layout layout = Layout::dense(std::move(modes));
+  for (Location& stride : layout.strides) stride *= form.lines;
+  return layout;
+}
+
+// That of the generated kernels, unless the pass is small, or lacks the lanes or the room for it.
+RowForm form_of(const PassPlan& plan) {
+  if (plan.multiply_adds < kLeastGeneratedMultiplyAdds * plan.steps.size()) return {};
+  const RowForm form = generated::form_for(plan.first_shape.element);
+  const std::uint64_t lanes = lanes_of(plan.first_shape.element);
+  const bool fills =
+      lane_use(plan.spectators, form.lines * lanes) > 0.8 * lane_use(plan.spectators, lanes);
+  return fills && plan.touched_rows * form.lines <= plan.tile_rows ? form : RowForm();
+}
+
+bool goes_in_whole_lines(const Layout& tensor, const Chunks& chunks, const Modes& outer,
+                         ElementType type) {
+  return !chunks.ragged && (chunks.stretch % lanes_of(type) == 0 ||
+                            line_modes(tensor, type) == innermost(outer, lanes_of(type)));
+}
+
 Chunks chunks_of(const Modes& across, const Layout& chunk, const Layout& tensor, ElementType type) {
   Chunks chunks{.starts = offsets_of<Location>(across, tensor)};
   chunks.rows.resize(volume(chunk.modes));
@@ -121,10 +148,14 @@ Chunks chunks_of(const Modes& across, const Layout& chunk, const Layout& tensor,
   // A small tensor in one part was just written, or soon will be again, so its lines are at hand.
   const bool in_one_part = std::ranges::none_of(tensor.strides, part_of);
   if (in_one_part && volume(tensor.modes) * size_of(type) <= kCachedBytes) return chunks;
-  for (const RowPlace& place : chunks.rows) {
-    if (chunks.lines.size() == kMostLinesAhead) break;
-    if (chunks.lines.empty() || place.location >= chunks.lines.back() + lanes_of(type)) {
-      chunks.lines.push_back(place.location);
+  const std::span rows =
+      std::span(chunks.rows).first(std::min(chunks.rows.size(), kMostLinesAhead));
+  std::vector<Bytes>& offsets = chunks.line_offsets;
+  for (const auto [location, row] : rows) {
+    if (offset_of(location) == 0) chunks.line_parts.push_back(part_of(location));
+    const Bytes offset = location * size_of(type);
+    if (part_of(location) == 0 && (offsets.empty() || offset >= offsets.back() + kRowBytes)) {
+      offsets.push_back(offset);
     }
   }
   return chunks;
@@ -155,15 +186,18 @@ TileStep tables_of(const RunStep& step, const StepModes& modes, const Modes& acr
 
 TileTables::TileTables(const PassPlan& plan, const Layout& input, const Layout& output) {
   const ElementType type = plan.first_shape.element;
-  const Modes outer = outer_spectators(plan, input, output);
+  form = form_of(plan);
+  const Modes outer = outer_spectators(plan, input, output, form);
   spectators = loops_over(outer, {&input, &output});
-  const StageCutter cutter(plan, input, output, outer);
+  const StageCutter cutter(plan, input, output, outer, form);
   const std::vector<StageModes> cuts = cutter.cut();
 
   // From the last step to the first, `next` is the layout that a step must write.
   const Modes& last_across = cuts.back().across;
-  Layout next = Layout::dense(without(without(output.modes, outer), last_across));
+  Layout next = dense_rows(without(without(output.modes, outer), last_across), form);
   output_chunks = chunks_of(last_across, next, output, type);
+  streams = plan.output_elements * size_of(type) >= kStreamedBytes &&
+            goes_in_whole_lines(output, output_chunks, outer, type);
   steps.resize(plan.steps.size());
   stages.resize(cuts.size());
   for (std::size_t s = cuts.size(); s-- > 0;) {
@@ -181,26 +215,18 @@ TileTables::TileTables(const PassPlan& plan, const Layout& input, const Layout& 
           .element = type};
       if (three_would_pay(shape)) steps[i].seed_for_three = rounding_seed(step.operand);
       steps[i].multiply_adds = shape.multiply_adds() * iterations(steps[i].matrices);
-      if (steps[i].is_large() && i + 1 == steps.size()) {
-        output_chunks.groups = offsets_of<Location>(followed_by(modes.batch, modes.rest), output);
-        output_chunks.within = offsets_of<Location>(shared_with(next.modes, modes.fresh), output);
-      }
-      next = Layout::dense(order_before(modes));
+      next = dense_rows(order_before(modes), form);
       if (i == 0) input_chunks = chunks_of(across, next, input, type);
-      if (steps[i].is_large() && i == 0) {
-        input_chunks.groups = offsets_of<Location>(followed_by(modes.batch, modes.rest), input);
-        input_chunks.within = offsets_of<Location>(modes.summed, input);
-      }
     }
-    next = Layout::dense(followed_by(across, next.modes));
+    next = dense_rows(followed_by(across, next.modes), form);
   }
 }
 
 Bytes TileTables::table_bytes() const {
   Bytes bytes = heap_bytes(spectators) + heap_bytes(stages) + heap_bytes(steps);
   for (const Chunks* chunks : {&input_chunks, &output_chunks}) {
-    bytes += heap_bytes(chunks->starts) + heap_bytes(chunks->rows) + heap_bytes(chunks->lines) +
-             heap_bytes(chunks->groups) + heap_bytes(chunks->within);
+    bytes += heap_bytes(chunks->starts) + heap_bytes(chunks->rows) +
+             heap_bytes(chunks->line_parts) + heap_bytes(chunks->line_offsets);
   }
   for (const TileStage& stage : stages) bytes += heap_bytes(stage.chunk_rows);
   for (const TileStep& step : steps) {

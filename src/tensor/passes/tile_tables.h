@@ -26,11 +26,11 @@ struct Chunks {
   std::vector<Location> starts;  // In the order in which the stage works.
   std::vector<RowPlace> rows;    // From a chunk's start, in the order of memory.
   std::uint64_t stretch = 1;     // As stretch_of(rows).
-  std::vector<Location> lines;   // One of those rows for each cache line, if worth requesting.
-  bool like_rows = false;        // Whether a chunk lies there just as it would in a buffer.
-  bool ragged = false;           // Whether rows may start within cache lines.
-  // The same rows as the first or the last step sees them: by group, and by term or column.
-  std::vector<Location> groups, within;
+  // One of those rows for each cache line, if worth requesting: at each offset of each part.
+  std::vector<std::uint32_t> line_parts;
+  std::vector<Bytes> line_offsets;
+  bool like_rows = false;  // Whether a chunk lies there just as it would in a buffer.
+  bool ragged = false;     // Whether rows may start within cache lines.
 };
 
 struct TileStep {
@@ -62,6 +62,8 @@ struct TileTables {
 
   Bytes table_bytes() const;
 
+  RowForm form;          // Every place of a row in these tables counts cache lines.
+  bool streams = false;  // Whether the output is too large for the caches, and goes in whole lines.
   // Over the input and the output. Consecutive iterations are the lanes of one tile.
   Loops spectators;
   Chunks input_chunks, output_chunks;

@@ -1,25 +1,32 @@
 #include "tensor/passes/tile_worker.h"
 
+#include "base/error.h"
 #include "base/hang_detection/tick.h"
 #include "tensor/noise.h"
 
 namespace harrow {
 namespace {
 
-void boost(ElementType type, std::span<Row> rows, std::int64_t log2) {
-  if (log2 != 0) multiply_by(type, std::as_writable_bytes(rows), Scale<>::of_log2(log2));
+bool starts_a_line(const std::byte* memory) {
+  return reinterpret_cast<std::uintptr_t>(memory) % alignof(Row) == 0;
 }
 
-// The share of the lines that one of several steps requests.
-LinesAhead share_of(LinesAhead lines, std::uint32_t step, std::uint32_t steps) {
-  const std::uint32_t count = lines.addresses.size();
-  if (count == 0 || steps == 1) return lines;
-  const std::uint32_t first = count * step / steps, end = count * (step + 1) / steps;
-  return {lines.addresses.subspan(first, end - first), lines.offset};
+void boost(ElementType type, const RowProduct& product, std::int64_t log2) {
+  for (const RowOffset batch : product.batch_rows) {
+    for (const RowOffset group : product.group_rows) {
+      for (const RowOffset column : product.column_rows) {
+        std::byte* const row = product.output->bytes + batch + group + column;
+        multiply_by(type, {row, product.form.lines * sizeof(Row)}, Scale<>::of_log2(log2));
+      }
+    }
+  }
 }
 
-TilePlaces places_of(const LaneLocations& lanes, const Chunks& chunks, std::size_t chunk) {
-  return {{lanes.data(), lanes.size()}, chunks.starts[chunk], chunks.rows, chunks.stretch};
+// The answer makes a long sum in stretches, so that its rows need no screen for lopsided sums. A
+// check has the screen, and no stretches: two totals could cancel to exactly zero.
+std::size_t stretches_of(const TileStep& step, Role role) {
+  const std::size_t stretches = divide_up(step.inner, kPlainTerms);
+  return role == Role::kAnswer && step.is_large() && stretches <= kPlainTerms ? stretches : 1;
 }
 
 }  // namespace
@@ -41,34 +48,79 @@ std::uint64_t TileWorker::scratch_rows(std::uint64_t tile_rows) {
 TileWorker::TileWorker(const TileTables& tables, const PassData& data,
                        const PackedOperands& operands, std::uint64_t tile_rows, Row* scratch,
                        Weigh weigh)
-    : simd_(simd(data.element)),
+    : copies_(chunk_kernels(data.element)),
+      simd_(simd(data.element)),
       tables_(tables),
       data_(data),
       operands_(operands),
       tiles_{scratch, scratch + tile_rows},
       chunks_{scratch + 2 * tile_rows, scratch + 2 * tile_rows + std::min(tile_rows, kChunkRows)},
       weigh_(weigh),
-      weighing_(weigh != Weigh::kNoTiles) {
+      weighing_(weigh != Weigh::kNoTiles),
+      streams_(tables.streams && std::ranges::all_of(data.output, starts_a_line, &Part::data)) {
   tally.before.resize(operands.size() + 1);
-  generated_.resize(operands.size());
+  for (const auto& [begin, end, chunk_rows] : tables.stages) {
+    float work = 0;
+    for (std::size_t i = begin; i < end; ++i) {
+      prepare_step(i);
+      steps_[i].requested = work += static_cast<float>(tables.steps[i].multiply_adds);
+    }
+    for (std::size_t i = begin; i < end; ++i) steps_[i].requested /= work;
+  }
+}
+
+void TileWorker::prepare_step(std::size_t index) {
+  const TileStep& tables = tables_.steps[index];
+  const PackedOperand& operand = operands_[index];
+  Step& step = steps_.emplace_back();
+  step.product = {.shared = operand.shared,
+                  .inner = tables.inner,
+                  .batch_rows = tables.batch_rows,
+                  .group_rows = tables.group_rows,
+                  .column_rows = tables.column_rows,
+                  .careful = operand.careful,
+                  .form = tables_.form,
+                  .stretches = stretches_of(tables, dither_.role)};
+  const bool is_long = tables.inner > kPlainTerms * step.product.stretches;
+  step.may_need_care =
+      operand.careful || (!is_single(data_.element) && (dither_.checks() || is_long));
+  if (!tables_.form.parts_apart && !tables.is_large()) return;
+  if (generated::GeneratedProduct::serves(data_.element, tables_.form)) {
+    step.generated.emplace(operand.type, step.product, operand.zeros);
+  } else if (tables_.form.parts_apart) {
+    throw Unavailable("the system lets only some of this process's threads run generated code");
+  }
+}
+
+void TileWorker::Lanes::find_lines(ElementType type, RowForm form, const Chunks& chunks) {
+  const std::size_t in_line = lanes_of(type);
+  whole_lines = all.size() == in_line * form.lines;
+  for (std::size_t i = 0; i < all.size(); ++i) {
+    if (i != 0 && i != in_line && all[i] != all[i - 1] + 1) whole_lines = false;
+    if (i == 0 || all[i] - lines.back() >= in_line) lines.push_back(all[i]);
+  }
+  if (chunks.ragged && !all.empty() && lines.back() != all.back()) lines.push_back(all.back());
 }
 
 void TileWorker::process(std::uint64_t first_spectator, std::uint64_t end) {
-  const std::uint64_t lanes = lanes_of(data_.element);
+  const std::uint64_t lanes = lanes_of(data_.element) * tables_.form.lines;
   Odometer spectator(tables_.spectators, first_spectator);
   std::uint64_t left = end - first_spectator;
   const auto take_tile = [&] {
     Tile tile;
-    for (; left > 0 && tile.input.size() < lanes; --left, spectator.advance()) {
-      tile.input.push_back(spectator[0]);
-      tile.output.push_back(spectator[1]);
+    for (; left > 0 && tile.input.all.size() < lanes; --left, spectator.advance()) {
+      tile.input.all.push_back(spectator[0]);
+      tile.output.all.push_back(spectator[1]);
     }
+    tile.input.find_lines(data_.element, tables_.form, tables_.input_chunks);
+    tile.output.find_lines(data_.element, tables_.form, tables_.output_chunks);
     return tile;
   };
-  for (Tile tile = take_tile(), next; !tile.input.empty(); tile = next) {
+  for (Tile tile = take_tile(), next; !tile.input.all.empty(); tile = next) {
     next = take_tile();
     process(tile, next);
   }
+  if (streams_) copies_.finish_streaming();
 }
 
 void TileWorker::process(const Tile& tile, const Tile& next) {
@@ -88,164 +140,125 @@ void TileWorker::process(const Tile& tile, const Tile& next) {
 void TileWorker::apply_stages(const Tile& tile, const Tile& next) {
   read_squares_ = 0;
   written_ = {};
-  reading_.move_to(tile.input);
-  writing_.move_to(tile.output);
   for (std::size_t stage = 0; stage < tables_.stages.size(); ++stage) {
     for (std::size_t chunk = 0; chunk < tables_.stages[stage].chunk_rows.size(); ++chunk) {
       hang_detection::tick();
-      apply_stage(stage, chunk, tile, next);
+      look_ahead(stage, chunk, tile, next);
+      apply_stage(stage, chunk, tile);
     }
   }
 }
 
 // While it multiplies, the first stage requests the lines of its next chunk, and the last stage
 // those that its next chunk will be written to.
-void TileWorker::apply_stage(std::size_t index, std::size_t chunk, const Tile& tile,
-                             const Tile& next) {
-  const auto& [begin, end, chunk_rows] = tables_.stages[index];
-  const bool first = index == 0, last = index + 1 == tables_.stages.size();
-  const bool more = chunk + 1 < chunk_rows.size();
-  if (first && !more) reading_.move_to(next.input);
-  const LinesAhead to_read = first ? reading_.lines_of(more ? chunk + 1 : 0) : LinesAhead();
-  if (last && !more) writing_.move_to(next.output);
-  const LinesAhead to_write = last ? writing_.lines_of(more ? chunk + 1 : 0) : LinesAhead();
+void TileWorker::look_ahead(std::size_t stage, std::size_t chunk, const Tile& tile,
+                            const Tile& next) {
+  const bool more = chunk + 1 < tables_.stages[stage].chunk_rows.size();
+  const auto add = [&](std::span<const Part> parts, const Chunks& chunks, const Lanes& lanes) {
+    lookahead_.add(parts, chunks, more ? chunk + 1 : 0, {lanes.lines.data(), lanes.lines.size()});
+  };
+  lookahead_.clear();
+  if (stage == 0) add(data_.input.parts, tables_.input_chunks, (more ? tile : next).input);
+  if (stage + 1 == tables_.stages.size() && !streams_) {
+    add(data_.output, tables_.output_chunks, (more ? tile : next).output);
+  }
+}
 
-  const Dither dither = dither_.at(tile.input.front()).at(chunk);
-  Row* rows = first ? nullptr : tiles_[(index + 1) % 2] + chunk * tables_.steps[begin].input_rows();
+void TileWorker::apply_stage(std::size_t index, std::size_t chunk, const Tile& tile) {
+  const auto& [begin, end, chunk_rows] = tables_.stages[index];
+  const bool last = index + 1 == tables_.stages.size();
+  const std::size_t lines = tables_.form.lines;
+  const Dither dither = dither_.at(tile.input.all.front()).at(chunk);
+  const Row* rows =
+      index == 0 ? read(tile.input, chunk)
+                 : tiles_[(index + 1) % 2] + chunk * tables_.steps[begin].input_rows() * lines;
   for (std::size_t step = begin; step < end; ++step) {
     // The last stage has no use for its tile, which so can hold a chunk that is too large.
     const bool to_tile =
-        step + 1 == end && (!last || tables_.steps[step].output_rows() > kChunkRows);
-    if (step > 0)
-      boost(data_.element, {rows, tables_.steps[step].input_rows()},
-            operands_[step - 1].boost_log2);
-    RowProduct product = product_of(step, chunk);
+        step + 1 == end && (!last || tables_.steps[step].output_rows() * lines > kChunkRows);
+    RowProduct& product = steps_[step].product;
     product.input = rows;
     product.output =
         to_tile ? tiles_[index % 2] + chunk_rows[chunk] : chunks_[(step - begin + 1) % 2];
     product.dither = dither.at(step);
-    product.to_read = share_of(to_read, step - begin, end - begin);
-    product.to_write = share_of(to_write, step - begin, end - begin);
-    apply_step(step, tile, chunk, product);
+    product.ahead =
+        lookahead_.between(step == begin ? 0 : steps_[step - 1].requested, steps_[step].requested);
+    apply_step(step, chunk);
     rows = product.output;
   }
+  if (!last) return;
+  const ChunkPlaces places = places_of(tile.output, tables_.output_chunks, chunk, targets_);
+  written_.include(copies_.write(steps_.back().product.output, places, data_.output, streams_));
 }
 
-RowProduct TileWorker::product_of(std::size_t index, std::size_t chunk) const {
-  const TileStep& step = tables_.steps[index];
+void TileWorker::apply_step(std::size_t index, std::size_t chunk) {
+  const TileStep& tables = tables_.steps[index];
   const PackedOperand& operand = operands_[index];
-  const Bytes matrix =
-      step.first_matrices[chunk] * step.inner * step.column_rows.size() * size_of(operand.type);
-  return {.matrix = operand.elements + matrix,
-          .shared = operand.shared ? operand.shared + matrix / 2 : nullptr,
-          .inner = step.inner,
-          .batch_rows = step.batch_rows,
-          .group_rows = step.group_rows,
-          .column_rows = step.column_rows,
-          .careful = operand.careful};
-}
-
-// The first step also reads the chunk, and the last writes it. A generated kernel does as much of
-// that as it can, and the portable ones do the rest.
-void TileWorker::apply_step(std::size_t index, const Tile& tile, std::size_t chunk,
-                            RowProduct& product) {
-  const TileStep& step = tables_.steps[index];
-  const PackedOperand& operand = operands_[index];
-  const bool first = index == 0, last = index + 1 == operands_.size();
-  const bool samples_care =
-      product.dither.samples_care && simd(operand.type).may_sample_care(product);
-  generated::FusedProduct* const fused =
-      product.careful && !samples_care ? nullptr : generated_for(index, product);
-  generated::Extras extras{.screens = product.dither.role == Role::kDoubleCheck &&
-                                      !is_single(data_.element) && !samples_care,
-                           .measures = last && fused && operand.boost_log2 == 0 && !samples_care};
-  if (first) extras.source = find_input(tile, chunk, fused != nullptr, product);
-  if (extras.measures) extras.target = targets_.rows_of(tile.output, tables_.output_chunks, chunk);
-  if (weighing_ || (first && weigh_ == Weigh::kHeavyTiles)) {
-    extras.weights = operand.weights + step.first_matrices[chunk] * step.inner;
-  }
-
-  generated::Findings found;
-  if (fused) {
-    found = fused->multiply(product, extras);
-  } else if (extras.weights) {
-    found.input = weigh(product, extras.weights);
-  }
-  if (first) read_squares_ += found.input.squares;
-  if (weighing_) {
-    tally.before[index].squares += found.input.squares;
-    tally.before[index].weighted_squares += found.input.weighted_squares;
-  }
-
-  // Only if the chunk as a whole is too spread is each sum looked at by itself.
-  const bool is_spread = extras.screens && found.spread_log2 + operand.spread_log2 >
-                                               2 * exponent_of(kLopsidedInChecks);
-  if (!fused || (is_spread && simd(operand.type).has_lopsided_rows(product))) {
-    operand.multiply(product);
-    extras = {};
-  } else if (samples_care) {
-    simd_.correct_some_groups(product);
-  }
-  if (product.dither.checks() && (take_underflow_flag() || operand.underflowed)) {
+  RowProduct& product = steps_[index].product;
+  const std::size_t terms = tables.first_matrices[chunk] * tables.inner;
+  const Bytes matrix = terms * tables.column_rows.size() * size_of(operand.type);
+  product.matrix = operand.elements + matrix;
+  product.shared = operand.shared ? operand.shared + matrix / 2 : nullptr;
+  if (weighing_) weigh(product, operand.weights + terms, tally.before[index]);
+  multiply(steps_[index], operand);
+  if (dither_.checks() && (take_underflow_flag() || operand.underflowed)) {
     tally.underflowed = true;
-    if (extras.target.parts) {
-      fused->multiply(product, {});
-      take_underflow_flag();
-    }
     simd_.add_floor_to_output(product,
                               range_of(data_.element).floor * power_of_two(operand.level_log2));
-    extras = {};
   }
-  if (!last) return;
-
-  const std::span written(product.output, step.output_rows());
-  boost(data_.element, written, operand.boost_log2);
-  written_.include(extras.measures ? found.output : simd_.measure(std::as_bytes(written)));
-  if (extras.target.parts) return;
-  simd_.scatter(product.output, places_of(tile.output, tables_.output_chunks, chunk), data_.output);
+  if (operand.boost_log2 != 0) boost(data_.element, product, operand.boost_log2);
 }
 
-// Null if the step is left to the portable kernels.
-generated::FusedProduct* TileWorker::generated_for(std::size_t step, const RowProduct& product) {
-  std::optional<generated::FusedProduct>& fused = generated_[step];
-  if (!fused && tables_.steps[step].is_large() && generated::FusedProduct::serves(product.inner)) {
-    fused.emplace(data_.element, operands_[step].type, product, operands_[step].zeros);
+void TileWorker::multiply(Step& step, const PackedOperand& operand) const {
+  const RowProduct& product = step.product;
+  if (!step.generated) return operand.multiply(product);
+  if (!step.may_need_care) return step.generated->multiply(product);
+  const SimdKernels& kernels = simd(operand.type);
+  if (kernels.may_sample_care(product)) {
+    step.generated->multiply(product);
+    kernels.correct_some_groups(product);
+  } else if (product.careful || kernels.has_lopsided_rows(product)) {
+    kernels.multiply_carefully(product);
+  } else {
+    step.generated->multiply(product);
   }
-  return fused ? &*fused : nullptr;
 }
 
-// Sets the product's input. The chunk is read where it lies if it can be. Otherwise it is copied,
-// here or by the kernel, for which its rows are returned.
-generated::TensorRows TileWorker::find_input(const Tile& tile, std::size_t chunk, bool can_fetch,
-                                             RowProduct& product) {
-  const TilePlaces places = places_of(tile.input, tables_.input_chunks, chunk);
-  if (tables_.input_chunks.like_rows && is_one_line(tile.input, data_.element)) {
-    const Location start = places.start + places.lanes.front();
+// The chunk is read where it lies if it can be, and otherwise is copied.
+const Row* TileWorker::read(const Lanes& lanes, std::size_t chunk) {
+  const Chunks& chunks = tables_.input_chunks;
+  if (chunks.like_rows && lanes.whole_lines && !tables_.form.parts_apart) {
+    const Location start = chunks.starts[chunk] + lanes.all.front();
     const Part& part = data_.input.parts[part_of(start)];
     const std::byte* const memory = part.data + offset_of(start) * size_of(data_.element);
-    if (part.magnitude.exp2 == data_.input.exp2 &&
-        reinterpret_cast<std::uintptr_t>(memory) % alignof(Row) == 0) {
-      product.input = reinterpret_cast<const Row*>(memory);
-      return {};
+    if (part.magnitude.exp2 == data_.input.exp2 && starts_a_line(memory)) {
+      if (weigh_ == Weigh::kHeavyTiles && !weighing_) {
+        read_squares_ += simd_.measure({memory, chunks.rows.size() * sizeof(Row)}).squares;
+      }
+      return reinterpret_cast<const Row*>(memory);
     }
   }
-  Row* const rows = places.rows.size() > kChunkRows ? tiles_[1] : chunks_[0];
-  product.input = rows;
-  const generated::TensorRows source = sources_.rows_of(tile.input, tables_.input_chunks, chunk);
-  if (can_fetch && source.parts) return source;
-  simd_.gather(data_.input, places, rows);
-  return {};
+  Row* const rows = chunks.rows.size() * tables_.form.lines > kChunkRows ? tiles_[1] : chunks_[0];
+  read_squares_ += copies_.read(data_.input, places_of(lanes, chunks, chunk, sources_), rows);
+  return rows;
 }
 
-WeighedRows TileWorker::weigh(const RowProduct& product, const double* weights) const {
+ChunkPlaces TileWorker::places_of(const Lanes& lanes, const Chunks& chunks, std::size_t chunk,
+                                  const PartAddresses& parts) const {
+  return {{{lanes.all.data(), lanes.all.size()}, chunks.starts[chunk], chunks.rows, chunks.stretch},
+          tables_.form,
+          lanes.whole_lines,
+          parts.table()};
+}
+
+void TileWorker::weigh(const RowProduct& product, const double* weights, WeighedRows& total) const {
   const std::size_t groups = product.group_rows.size(), inner = product.inner;
-  WeighedRows all;
+  const auto weigh_batch = product.form.lines == 1 ? simd_.weigh : simd_.weigh_wide;
   for (std::size_t batch = 0; batch < product.batch_rows.size(); ++batch) {
-    const WeighedRows one = simd_.weigh(product.input + batch * groups * inner, groups,
-                                        {weights + batch * inner, inner});
-    all = {all.squares + one.squares, all.weighted_squares + one.weighted_squares};
+    const WeighedRows one = weigh_batch(product.input + batch * groups * inner * product.form.lines,
+                                        groups, {weights + batch * inner, inner});
+    total = {total.squares + one.squares, total.weighted_squares + one.weighted_squares};
   }
-  return all;
 }
 
 }  // namespace harrow

@@ -3,8 +3,9 @@
 
 #include <array>
 #include <boost/container/static_vector.hpp>
+#include <optional>
 
-#include "tensor/generated/fused_product.h"
+#include "tensor/generated/generated_product.h"
 #include "tensor/passes/lookahead.h"
 #include "tensor/passes/part_addresses.h"
 
@@ -26,7 +27,6 @@ struct PackedOperand {
   std::int64_t level_log2 = 0;  // It was packed so much larger than the tile's growth asks.
   std::int64_t boost_log2 = 0;  // The step's output is enlarged by this power of two.
   generated::Zeros zeros;
-  int spread_log2 = 0;  // In a check: its numbers, but for zeros, lie within this power of two.
 };
 using PackedOperands = boost::container::static_vector<PackedOperand, kStepsPerPass>;
 
@@ -56,34 +56,51 @@ class TileWorker {
   TileTally tally;
 
  private:
-  // Where a tile's lanes are in the input and in the output.
-  struct Tile {
-    LaneLocations input, output;
+  // Where a tile's lanes are in one tensor.
+  struct Lanes {
+    void find_lines(ElementType type, RowForm form, const Chunks& chunks);
+
+    boost::container::static_vector<Location, kMostLanes> all;
+    boost::container::static_vector<Location, kMostLanes> lines;  // One for each cache line.
+    bool whole_lines = false;                                     // As in ChunkPlaces.
   };
 
+  struct Tile {
+    Lanes input, output;
+  };
+
+  struct Step {
+    RowProduct product;  // Of the current chunk.
+    std::optional<generated::GeneratedProduct> generated;
+    bool may_need_care = false;
+    float requested = 0;  // The share of its stage's lines, by the time that it ends.
+  };
+
+  void prepare_step(std::size_t index);
   void process(const Tile& tile, const Tile& next);
   void apply_stages(const Tile& tile, const Tile& next);
-  void apply_stage(std::size_t stage, std::size_t chunk, const Tile& tile, const Tile& next);
-  RowProduct product_of(std::size_t step, std::size_t chunk) const;
-  void apply_step(std::size_t step, const Tile& tile, std::size_t chunk, RowProduct& product);
-  generated::FusedProduct* generated_for(std::size_t step, const RowProduct& product);
-  generated::TensorRows find_input(const Tile& tile, std::size_t chunk, bool can_fetch,
-                                   RowProduct& product);
-  WeighedRows weigh(const RowProduct& product, const double* weights) const;
+  void look_ahead(std::size_t stage, std::size_t chunk, const Tile& tile, const Tile& next);
+  void apply_stage(std::size_t stage, std::size_t chunk, const Tile& tile);
+  void apply_step(std::size_t step, std::size_t chunk);
+  void multiply(Step& step, const PackedOperand& operand) const;
+  const Row* read(const Lanes& lanes, std::size_t chunk);
+  ChunkPlaces places_of(const Lanes& lanes, const Chunks& chunks, std::size_t chunk,
+                        const PartAddresses& parts) const;
+  void weigh(const RowProduct& product, const double* weights, WeighedRows& total) const;
 
+  const ChunkKernels& copies_;
   const SimdKernels& simd_;
   const TileTables& tables_;
   const PassData& data_;
   const PackedOperands& operands_;
   // Stages write the two tiles in turn, and the steps within a stage the two chunks.
   std::array<Row*, 2> tiles_, chunks_;
-  Lookahead reading_{data_.element, data_.input.parts, tables_.input_chunks};
-  Lookahead writing_{data_.element, data_.output, tables_.output_chunks};
+  Lookahead lookahead_{data_.element};
   const PartAddresses sources_{data_.element, data_.input}, targets_{data_.element, data_.output};
-  boost::container::static_vector<std::optional<generated::FusedProduct>, kStepsPerPass> generated_;
+  boost::container::static_vector<Step, kStepsPerPass> steps_;
   const Dither dither_ = thread_dither();
   Weigh weigh_;
-  bool weighing_;
+  bool weighing_, streams_;
   double read_squares_ = 0;  // Of the current tile, as is the next.
   Extent written_;
 };

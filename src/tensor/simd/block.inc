@@ -75,39 +75,62 @@ class Groups {
   }
 
   template <std::size_t kColumns>
-  HWY_INLINE void multiply(const T* factors, const Real* shared,
+  HWY_INLINE void multiply(const T* factors, const Real* shared, std::size_t stretches,
                            V (&sums)[kColumns][kVectors]) const {
+    if constexpr (std::is_class_v<Inner>) {
+      sum_stretch(factors, shared, 0, inner_, sums);
+    } else {
+      V earlier[kColumns * kVectors];
+      V* const totals = opaque(earlier);
+      for (std::size_t first = 0; true; --stretches) {
+        const std::size_t terms = stretches == 1 ? inner_ - first : (inner_ - first) / stretches;
+        sum_stretch(factors + first, shared ? shared + first : nullptr, first, terms, sums);
+        if (first > 0) {
+#pragma GCC unroll 24
+          for (std::size_t i = 0; i < kColumns * kVectors; ++i) sums[i / kVectors][i % kVectors] += totals[i];
+        }
+        if (stretches == 1) return;
+#pragma GCC unroll 24
+        for (std::size_t i = 0; i < kColumns * kVectors; ++i) totals[i] = sums[i / kVectors][i % kVectors];
+        first += terms;
+      }
+    }
+  }
+
+ private:
+  template <std::size_t kColumns>
+  HWY_INLINE void sum_stretch(const T* factors, const Real* shared, std::size_t first, auto terms,
+                              V (&sums)[kColumns][kVectors]) const {
     const Real* const parts = reinterpret_cast<const Real*>(factors);
     if constexpr (kKind == Multiplications::kOne) {
-      add_terms<Sum::kStarted>(sums, inner_, values(), numbers<1>(parts));
+      add_terms<Sum::kStarted>(sums, terms, values(first), numbers<1>(parts));
     } else if constexpr (kKind == Multiplications::kFour) {
-      add_terms<Sum::kStarted>(sums, inner_, values(), numbers<2>(parts + 1));
-      add_terms<Sum::kTurned>(sums, inner_, values(), numbers<2>(parts));
+      add_terms<Sum::kStarted>(sums, terms, values(first), numbers<2>(parts + 1));
+      add_terms<Sum::kTurned>(sums, terms, values(first), numbers<2>(parts));
     } else {
       V halves[kColumns][kHalves];
-      add_terms<Sum::kStarted>(halves, inner_, differences(), numbers<1>(shared));
+      add_terms<Sum::kStarted>(halves, terms, differences(first), numbers<1>(shared));
 #pragma GCC unroll 24
       for (std::size_t i = 0; i < kColumns * kVectors; ++i) {
         const std::size_t c = i / kVectors, v = i % kVectors;
         const V half = halves[c][v / 2];
         sums[c][v] = v % 2 == 0 ? in_both_parts<0>(half) : in_both_parts<1>(half);
       }
-      add_terms<Sum::kContinued>(sums, inner_, values(), pairs(factors));
+      add_terms<Sum::kContinued>(sums, terms, values(first), pairs(factors));
     }
   }
 
- private:
   HWY_INLINE V value(const Row* rows, std::size_t v, std::size_t k) const {
     return load<V>(rows[v / kRowVectors * inner_ + k].bytes + v % kRowVectors * sizeof(V));
   }
 
-  HWY_INLINE auto values() const {
-    return [this, rows = opaque(rows_)](std::size_t v, std::size_t k)
+  HWY_INLINE auto values(std::size_t first) const {
+    return [this, rows = opaque(rows_ + first)](std::size_t v, std::size_t k)
                HARROW_INLINE_LAMBDA { return value(rows, v, k); };
   }
 
-  HWY_INLINE auto differences() const {
-    return [first = opaque(differences_)](std::size_t h, std::size_t k)
+  HWY_INLINE auto differences(std::size_t term) const {
+    return [first = opaque(differences_ + term * kHalves)](std::size_t h, std::size_t k)
                HARROW_INLINE_LAMBDA { return first[k * kHalves + h]; };
   }
 

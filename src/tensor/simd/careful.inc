@@ -47,7 +47,7 @@ void add_floor_to_output(const RowProduct& product, double floor) {
   for (const RowOffset batch : product.batch_rows) {
     for (const RowOffset group : product.group_rows) {
       for (const RowOffset column : product.column_rows) {
-        for (std::size_t v = 0; v < kRowVectors; ++v) {
+        for (std::size_t v = 0; v < kRowVectors * product.form.lines; ++v) {
           const std::size_t offset = batch + group + column + v * sizeof(V);
           std::byte* const place = product.output->bytes + offset;
           store(load<V>(place) + floor_noise<Real>(floor, dither, offset / sizeof(Real)), place);
@@ -105,16 +105,22 @@ template <class T>
 bool has_lopsided_rows(const RowProduct& product) {
   using V = Vector<RealOf<T>>;
   const summation::Lopsidedness lopsided(product.dither);
-  if (!lopsided.matters<T>(product.inner)) return false;
+  if (product.stretches > 1 || !lopsided.matters<T>(product.inner)) return false;
   const std::size_t groups = product.batch_rows.size() * product.group_rows.size();
-  if (product.dither.checks() && are_all_alike(product.input, groups * product.inner, lopsided.ratio)) {
+  const std::size_t lines = product.inner * product.form.lines;  // Of a group.
+  if (product.dither.checks() && are_all_alike(product.input, groups * lines, lopsided.ratio)) {
     return false;
   }
-  for (std::size_t i = 0; i < groups * kRowVectors; ++i) {
-    const Row& first = product.input[i / kRowVectors * product.inner];
-    if (lopsided.in_any_lane<V, sizeof(T) / sizeof(RealOf<T>)>(
-            first.bytes + i % kRowVectors * sizeof(V), sizeof(Row), product.inner)) {
-      return true;
+  const Bytes row_bytes = product.form.lines * sizeof(Row);
+  for (std::size_t group = 0; group < groups; ++group) {
+    const std::byte* const first = product.input[group * lines].bytes;
+    if (!is_real(kTypeOf<T>) && product.form.parts_apart) {
+      if (lopsided.in_any_lane<V, 1>(first, sizeof(V), 2 * product.inner)) return true;
+      continue;
+    }
+    for (Bytes in_row = 0; in_row < row_bytes; in_row += sizeof(V)) {
+      constexpr std::size_t kParts = sizeof(T) / sizeof(RealOf<T>);
+      if (lopsided.in_any_lane<V, kParts>(first + in_row, row_bytes, product.inner)) return true;
     }
   }
   return false;
@@ -145,13 +151,13 @@ void read_factors(const RowProduct& product, std::size_t first_column, std::size
 }
 
 template <class V, class Real>
-HWY_INLINE void sum_carefully(const std::byte* rows, const CarefulFactors<Real>& factors,
+HWY_INLINE void sum_carefully(auto value_of, const CarefulFactors<Real>& factors,
                               std::size_t inner, std::size_t at_once,
                               summation::CompensatedSum<V> (&sums)[kCarefulColumns]) {
   for (std::size_t k = 0; k < inner;) {
     V some[kCarefulColumns] = {};
     for (const std::size_t end = std::min(inner, k + at_once); k < end; ++k) {
-      const V value = load<V>(rows + k * sizeof(Row));
+      const V value = value_of(k);
 #pragma GCC unroll 8
       for (std::size_t c = 0; c < kCarefulColumns; ++c) {
         some[c] = multiply_add(value, broadcast(factors[k][c]), some[c]);
@@ -181,22 +187,33 @@ void multiply_carefully(const RowProduct& product) {
   HARROW_CHECK(product.inner <= kMostTileExtent);
   const std::size_t groups = product.group_rows.size(), columns = product.column_rows.size();
   const std::size_t at_once = summation::Lopsidedness(product.dither).terms_at_once;
+  const std::size_t lines = product.form.lines, in_row = lines * kRowVectors;
+  const bool apart = kParts == 2 && product.form.parts_apart;
   CarefulFactors<Real> factors;
   for (std::size_t batch = 0; batch < product.batch_rows.size(); ++batch) {
     for (std::size_t first = 0; first < columns; first += kCarefulColumns / kParts) {
       const std::size_t count = std::min(kCarefulColumns / kParts, columns - first);
       read_factors<T>(product, batch * columns + first, count, factors);
-      for (std::size_t i = 0; i < groups * kRowVectors; ++i) {
-        const std::size_t group = i / kRowVectors, in_row = i % kRowVectors * sizeof(V);
+      for (std::size_t i = 0; i < groups * in_row; ++i) {
+        const std::size_t group = i >> std::countr_zero(in_row), v = i & (in_row - 1);
+        const Row* const rows = product.input + (batch * groups + group) * product.inner * lines;
+        const auto value_of = [&](std::size_t k) HARROW_INLINE_LAMBDA {
+          const std::byte* const row = rows[k * lines].bytes;
+          return apart ? TileRow<Real, true>::get(row, v) : load<V>(row + v * sizeof(V));
+        };
         summation::CompensatedSum<V> sums[kCarefulColumns];
-        sum_carefully<V, Real>(product.input[(batch * groups + group) * product.inner].bytes + in_row,
-                               factors, product.inner, at_once, sums);
+        sum_carefully<V, Real>(value_of, factors, product.inner, at_once, sums);
         for (std::size_t c = 0; c < count; ++c) {
           if (kParts == 2) add_times_i(sums[2 * c], sums[2 * c + 1]);
           const std::size_t offset = product.batch_rows[batch] + product.group_rows[group] +
-                                     product.column_rows[first + c] + in_row;
-          store(sums[kParts * c].total_like_plain(product.dither, offset / sizeof(Real)),
-                product.output->bytes + offset);
+                                     product.column_rows[first + c] + v * sizeof(V);
+          std::byte* const place = product.output->bytes + offset;
+          const V total = sums[kParts * c].total_like_plain(product.dither, offset / sizeof(Real));
+          if (apart && v == 1) {
+            TileRow<Real, true>::set(place - sizeof(V), {load<V>(place - sizeof(V)), total});
+          } else {
+            store(total, place);
+          }
         }
       }
     }
@@ -228,7 +245,7 @@ void correct_some_groups(const RowProduct& product) {
     if (group >= groups) return;
     RowProduct one = product;
     const Bytes matrix = group / in_batch * columns * product.inner * sizeof(T);
-    one.input += group * product.inner;
+    one.input += group * product.inner * product.form.lines;
     one.matrix += matrix;
     if (one.shared) one.shared += matrix / 2;
     one.batch_rows = product.batch_rows.subspan(group / in_batch, 1);
@@ -236,13 +253,14 @@ void correct_some_groups(const RowProduct& product) {
     if (!one.careful && !has_lopsided_rows<T>(one)) continue;
 
     std::byte* const output = product.output->bytes + one.batch_rows[0] + one.group_rows[0];
+    const std::size_t in_row = product.form.lines * kRowVectors;
     const auto place = [&](std::size_t i) HARROW_INLINE_LAMBDA {
-      return output + product.column_rows[i / kRowVectors] + i % kRowVectors * sizeof(V);
+      return output + product.column_rows[i >> std::countr_zero(in_row)] + (i & (in_row - 1)) * sizeof(V);
     };
-    V plain[kMostSampledColumns * kRowVectors];
-    for (std::size_t i = 0; i < columns * kRowVectors; ++i) plain[i] = load<V>(place(i));
+    V plain[kMostSampledColumns * 2 * kRowVectors];
+    for (std::size_t i = 0; i < columns * in_row; ++i) plain[i] = load<V>(place(i));
     multiply_carefully<T>(one);
-    for (std::size_t i = 0; i < columns * kRowVectors; ++i) {
+    for (std::size_t i = 0; i < columns * in_row; ++i) {
       store(plain[i] + (load<V>(place(i)) - plain[i]) * RealOf<T>(kGroupsPerSample), place(i));
     }
   }

@@ -178,7 +178,9 @@ void copy_rows(const Source& tensor, const TilePlaces& places, Row* rows) {
 
 template <class T>
 void gather(const Source& source, const TilePlaces& places, Row* rows) {
-  if (places.lanes.size() < lanes_of(kTypeOf<T>)) std::fill_n(rows, places.rows.size(), Row());
+  if (places.lanes.size() < lanes_of(kTypeOf<T>)) {
+    for (const RowPlace place : places.rows) rows[place.row] = {};
+  }
   copy_rows<T, Direction::kGather>(source, places, rows);
 }
 

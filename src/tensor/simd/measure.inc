@@ -77,10 +77,11 @@ Extent measure(std::span<const std::byte> elements) {
   return {reduce<false, Real>(most), squares.total()};
 }
 
-template <class Real>
+template <class Real, std::size_t kLines>
 WeighedRows weigh(const Row* rows, std::size_t groups, std::span<const double> weights) {
   using V = Vector<Real>;
-  const std::size_t inner = weights.size(), vectors = groups * kRowVectors;
+  constexpr std::size_t kInRow = kLines * kRowVectors;
+  const std::size_t inner = weights.size(), vectors = groups * kInRow;
   V all = {};
   Squares<Real> weighted;
   for (std::size_t k = 0; k < inner; ++k) {
@@ -89,8 +90,8 @@ WeighedRows weigh(const Row* rows, std::size_t groups, std::span<const double> w
 #pragma GCC unroll 4
       for (std::size_t chain = 0; chain < kChains; ++chain) {
         if (first + chain == vectors) break;
-        const Row& row = rows[(first + chain) / kRowVectors * inner + k];
-        const V numbers = load<V>(row.bytes + chain % kRowVectors * sizeof(V));
+        const std::size_t v = first + chain;
+        const V numbers = load<V>(rows[(v / kInRow * inner + k) * kLines].bytes + v % kInRow * sizeof(V));
         squares.add_product(chain, numbers, numbers);
       }
     }

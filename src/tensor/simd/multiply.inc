@@ -4,11 +4,10 @@
 // the core.
 class Requests {
  public:
-  Requests(const LinesAhead& lines, std::uint32_t blocks)
-      : next_(lines.addresses.data()),
-        end_(next_ + lines.addresses.size()),
-        offset_(lines.offset),
-        per_block_(next_ == end_ ? 0 : divide_up(lines.addresses.size(), blocks)) {}
+  Requests(LinesAhead lines, std::uint32_t blocks)
+      : next_(lines.data()),
+        end_(next_ + lines.size()),
+        per_block_(next_ == end_ ? 0 : divide_up(lines.size(), blocks)) {}
 
   HWY_INLINE void make_some() {
     constexpr int kIntoL2 = 2;
@@ -16,14 +15,13 @@ class Requests {
     if (next == end_) return;
     next_ += std::min(per_block_, end_ - next);
     do {
-      __builtin_prefetch(*next + offset_, 0, kIntoL2);
+      __builtin_prefetch(*next, 0, kIntoL2);
     } while (++next != next_);
   }
 
  private:
   const std::byte* const* next_;
   const std::byte* const* end_;
-  Bytes offset_;
   std::ptrdiff_t per_block_;
 };
 
@@ -49,7 +47,8 @@ struct Strip {
   std::byte* output;
   const RowOffset *groups, *groups_end;
   const RowOffset *columns, *narrower_columns, *columns_end;
-  Requests &reads, &writes;
+  Requests& requests;
+  std::size_t stretches;
 };
 
 template <class T, Multiplications kKind, std::size_t kGroups, std::size_t kColumns>
@@ -64,10 +63,9 @@ HWY_INLINE void multiply_blocks(const Strip<T>& strip, auto inner) {
     const RealOf<T>* shared = strip.shared;
     const RowOffset* columns = strip.columns;
     const auto take_columns = [&](auto width) HARROW_INLINE_LAMBDA {
-      strip.reads.make_some();
-      strip.writes.make_some();
+      strip.requests.make_some();
       typename Rows::V sums[decltype(width)::value][Rows::kVectors];
-      rows.multiply(factors, shared, sums);
+      rows.multiply(factors, shared, strip.stretches, sums);
       write_block(sums, strip.output, groups, columns);
       factors += width * inner;
       if (kKind == Multiplications::kThree) shared += width * inner;
@@ -115,7 +113,7 @@ void multiply_with(const RowProduct& product) {
   const EvenBlocks<kBlockGroups> group_blocks(groups);
   const EvenBlocks<kBlockColumns> column_blocks(columns);
   const std::size_t blocks = product.batch_rows.size() * group_blocks.count * column_blocks.count;
-  Requests reads(product.to_read, blocks), writes(product.to_write, blocks);
+  Requests requests(product.ahead, blocks);
 
   const std::size_t inner = product.inner;
   const RowOffset* const group_rows = product.group_rows.data();
@@ -129,7 +127,7 @@ void multiply_with(const RowProduct& product) {
       kFunctions[(height - 1) * kBlockColumns + column_blocks.larger - 1](
           {rows + first * inner, factors, shared, inner, product.output->bytes + batch_row,
            group_rows + first, group_rows + end, column_rows, column_rows + column_blocks.in_larger,
-           column_rows + columns, reads, writes});
+           column_rows + columns, requests, product.stretches});
     };
     multiply_groups(0, group_blocks.in_larger, group_blocks.larger);
     multiply_groups(group_blocks.in_larger, groups, group_blocks.larger - 1);

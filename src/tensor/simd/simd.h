@@ -28,6 +28,13 @@ constexpr std::uint64_t lanes_of(ElementType type) {
 
 inline constexpr std::uint64_t kMostLanes = lanes_of(ElementType::kFloat32);
 
+// Generated kernels need a complex row as one vector of real parts and one of imaginary parts. With
+// AVX-512 that is a *wide* row, of two cache lines and twice the lanes.
+struct RowForm {
+  std::uint8_t lines = 1;
+  bool parts_apart = false;
+};
+
 // A tensor to read, and the exponent to express it with.
 struct Source {
   template <class T>
@@ -55,7 +62,7 @@ struct RowPlace {
 // Where the first rows of a buffer lie in a tensor: each element at the sum of `start`, its row's
 // location and its lane's.
 struct TilePlaces {
-  std::span<const Location> lanes;  // At least one. Missing lanes are zeros.
+  std::span<const Location> lanes;  // Missing lanes are zeros.
   Location start = 0;
   std::span<const RowPlace> rows;
   std::uint64_t stretch = 1;  // As stretch_of(rows).
@@ -64,11 +71,8 @@ struct TilePlaces {
 // The largest number such that the rows come in stretches of so many consecutive locations.
 std::uint64_t stretch_of(std::span<const RowPlace> rows);
 
-// Cache lines that will soon be needed: the one at `offset` bytes from each address.
-struct LinesAhead {
-  std::span<const std::byte* const> addresses;
-  Bytes offset = 0;
-};
+// Cache lines that will soon be needed.
+using LinesAhead = std::span<const std::byte* const>;
 
 // output[batch_rows[b] + group_rows[g] + column_rows[c]] =
 //     the sum over k of input[b][g][k] * matrix[b][c][k], for k below `inner`.
@@ -82,7 +86,11 @@ struct RowProduct {
   bool careful = false;  // As needs_care() said of the matrix.
   Dither dither = {};
   // Requested a few at a time, so that they arrive while the arithmetic goes on.
-  LinesAhead to_read = {}, to_write = {};
+  LinesAhead ahead = {};
+  RowForm form = {};
+  // A sum is made in so many even stretches, each from zero, and the longer ones last. A large term
+  // then absorbs only the small ones of its own stretch, and the others' totals.
+  std::size_t stretches = 1;
 };
 
 // A sum of squares starts from this, and is relieved of it at the end. A fused multiply-add then
@@ -110,7 +118,8 @@ struct SimdKernels {
   // Whether a packed matrix, not yet rewritten, calls for sums with compensation and dither.
   bool (*needs_care)(const std::byte* matrix, std::size_t columns, std::size_t terms,
                      const Dither& dither);
-  void (*multiply)(const RowProduct& product);
+  void (*multiply)(const RowProduct& product);  // Only for plain rows.
+  void (*multiply_carefully)(const RowProduct& product);
   bool (*has_lopsided_rows)(const RowProduct& product);  // If so, multiply() takes care.
   // Whether plain sums will do, whatever the numbers, if some groups are corrected afterwards.
   bool (*may_sample_care)(const RowProduct& product);
@@ -123,6 +132,7 @@ struct SimdKernels {
   void (*add_floor_to_output)(const RowProduct& product, double floor);
   // Each group has a row for each weight.
   WeighedRows (*weigh)(const Row* rows, std::size_t groups, std::span<const double> weights);
+  WeighedRows (*weigh_wide)(const Row* rows, std::size_t groups, std::span<const double> weights);
   Extent (*measure)(std::span<const std::byte> elements);
 
   const char* instruction_set;

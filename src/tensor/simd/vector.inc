@@ -101,6 +101,16 @@ HWY_INLINE Vector<Real> broadcast_pair(const std::complex<Real>* pair) {
   }
 }
 
+// Stores to aligned memory, past the caches.
+template <class V>
+HWY_INLINE void stream(V vector, std::byte* memory) {
+#ifdef HARROW_INTRINSIC
+  HARROW_INTRINSIC(stream_pd)(reinterpret_cast<double*>(memory), Vector<double>(vector));
+#else
+  store(vector, memory);
+#endif
+}
+
 #undef HARROW_INTRINSIC
 
 // Left to itself, the compiler would load the vector again for each use.
@@ -179,3 +189,37 @@ HWY_INLINE void transpose(V (&lines)[kSide]) {
   }
   if constexpr (2 * kDistance < kSide) transpose<2 * kDistance>(lines);
 }
+
+// Of the two plain vectors that a row stands for, the first or the second.
+template <std::size_t kWhich, class V, std::size_t... kPlaces>
+HWY_INLINE V interleaved(V real, V imaginary, std::index_sequence<kPlaces...>) {
+  constexpr std::size_t kAll = 16 / sizeof(real[0]);
+  return __builtin_shufflevector(real, imaginary,
+                                 (kPlaces / kAll * kAll + kWhich * kAll / 2 + kPlaces % kAll / 2 +
+                                  kPlaces % 2 * sizeof...(kPlaces))...);
+}
+
+// Reads and writes a row as plain vectors, whether or not its parts are apart.
+template <class Real, bool kApart>
+struct TileRow {
+  using V = Vector<Real>;
+  static constexpr std::size_t kVectors = kApart ? 2 : kRowVectors;
+  static constexpr std::make_index_sequence<kNumbersIn<V>> kPlaces{};
+
+  HWY_INLINE static V get(const std::byte* row, std::size_t v) {
+    if (!kApart) return load<V>(row + v * sizeof(V));
+    const V real = load<V>(row), imaginary = load<V>(row + sizeof(V));
+    return v == 0 ? interleaved<0>(real, imaginary, kPlaces)
+                  : interleaved<1>(real, imaginary, kPlaces);
+  }
+
+  HWY_INLINE static void set(std::byte* row, const V (&plain)[kVectors]) {
+    if constexpr (kApart) {
+      store(parts_of<0>(plain[0], plain[1], kPlaces), row);
+      store(parts_of<1>(plain[0], plain[1], kPlaces), row + sizeof(V));
+    } else {
+#pragma GCC unroll 4
+      for (std::size_t v = 0; v < kVectors; ++v) store(plain[v], row + v * sizeof(V));
+    }
+  }
+};

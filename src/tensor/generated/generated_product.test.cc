@@ -1,4 +1,4 @@
-#include "tensor/generated/fused_product.h"
+#include "tensor/generated/generated_product.h"
 
 #include <gtest/gtest.h>
 #include <hwy/targets.h>
@@ -7,6 +7,7 @@
 #include <cstring>
 #include <thread>
 
+#include "tensor/simd/chunk_copy.h"
 #include "tensor/testing/reference.h"
 
 namespace harrow::generated {
@@ -64,38 +65,78 @@ struct RandomProduct {
   RowProduct product;
 };
 
+bool kernels_are_generated() {
+  return GeneratedProduct::serves(ElementType::kFloat64, {});
+}
+
 void with_every_instruction_set(const std::function<void()>& check) {
   for (const auto target : hwy::SupportedAndGeneratedTargets()) {
     hwy::SetSupportedTargetsForTest(target);
     SCOPED_TRACE(hwy::TargetName(target));
-    if (FusedProduct::serves(1)) check();
+    if (kernels_are_generated()) check();
   }
   hwy::SetSupportedTargetsForTest(0);
 }
 
-void expect_portable_bits(ElementType type, Random& random) {
-  RandomProduct made(type, 1 + random() % (random() % 4 == 0 ? 256 : 16), random);
-  if (made.product.inner > kPlainTerms) made.product.dither.role = Role::kEnclosure;  // Plain sums.
-  const Findings found =
-      FusedProduct(type, type, made.product, made.zeros)
-          .multiply(made.product,
-                    {.weights = is_single(type) ? nullptr : made.weights.data(), .measures = true});
-  const std::vector<Row> sums = made.output;
-  simd(type).multiply(made.product);
-  for (std::size_t i = 0; i < sums.size() * lanes_of(type); ++i) {
-    ASSERT_EQ(stored_value(type, sums[0].bytes, i), stored_value(type, made.output[0].bytes, i));
+// The same product in the form of generated kernels. A wide row has each lane twice.
+class Reformed {
+ public:
+  Reformed(ElementType type, RandomProduct& made)
+      : product(made.product), type_(type), offsets_{made.batches, made.groups, made.columns} {
+    product.form = form_for(type);
+    const std::size_t lines = product.form.lines;
+    for (std::vector<RowOffset>& offsets : offsets_) {
+      for (RowOffset& offset : offsets) offset *= lines;
+    }
+    for (std::size_t i = 0; i < lines * lanes_of(type); ++i) lanes_.push_back(i % lanes_of(type));
+    input_.resize(made.input.bytes().size() / sizeof(Row) * lines);
+    output_.resize(made.output.size() * lines);
+    const Part source{made.input.at(0), {.largest = 1}};
+    chunk_kernels(type).read({{&source, 1}}, places_of(input_), input_.data());
+    product.input = input_.data();
+    product.output = output_.data();
+    product.batch_rows = offsets_[0];
+    product.group_rows = offsets_[1];
+    product.column_rows = offsets_[2];
   }
 
-  const Extent extent = simd(type).measure(std::as_bytes(std::span(sums)));
-  EXPECT_EQ(found.output.largest, extent.largest);
-  EXPECT_NEAR(found.output.squares, extent.squares, 1e-4 * extent.squares);
-  if (is_single(type)) return;
-  const double squares = simd(type).measure(made.input.bytes()).squares;
-  EXPECT_NEAR(found.input.squares, squares, 1e-12 * squares);
-  EXPECT_NEAR(found.input.weighted_squares, 3 * squares, 1e-12 * squares);
+  void expect_output(const std::vector<Row>& expected) {
+    std::vector<Row> plain(expected.size());
+    const Part target{plain[0].bytes};
+    chunk_kernels(type_).write(output_.data(), places_of(output_), {&target, 1}, false);
+    for (std::size_t i = 0; i < plain.size() * lanes_of(type_); ++i) {
+      ASSERT_EQ(stored_value(type_, target.data, i), stored_value(type_, expected[0].bytes, i));
+    }
+  }
+
+  RowProduct product;
+
+ private:
+  ChunkPlaces places_of(const std::vector<Row>& lines) {
+    rows_.resize(lines.size() / product.form.lines);
+    for (std::size_t i = 0; i < rows_.size(); ++i)
+      rows_[i] = {i * lanes_of(type_), i * product.form.lines};
+    return {.places = {.lanes = lanes_, .rows = rows_}, .form = product.form};
+  }
+
+  ElementType type_;
+  std::vector<RowOffset> offsets_[3];
+  std::vector<Location> lanes_;
+  std::vector<RowPlace> rows_;
+  std::vector<Row> input_, output_;
+};
+
+void expect_portable_bits(ElementType type, Random& random) {
+  RandomProduct made(type, 1 + random() % (random() % 4 == 0 ? 256 : 16), random);
+  if (random() % 2 == 0) made.product.stretches = divide_up(made.product.inner, kPlainTerms);
+  if (made.product.stretches == 1) made.product.dither.role = Role::kEnclosure;  // Plain sums.
+  Reformed reformed(type, made);
+  GeneratedProduct(type, reformed.product, made.zeros).multiply(reformed.product);
+  simd(type).multiply(made.product);
+  reformed.expect_output(made.output);
 }
 
-TEST(FusedProduct, GivesThePortableKernelsBitsEvenAsItsCacheOverflows) {
+TEST(GeneratedProduct, GivesThePortableKernelsBitsEvenAsItsCacheOverflows) {
   with_every_instruction_set([] {
     Random random(1);
     const std::uint64_t before = KernelCache::of_this_thread()->clearings();
@@ -106,7 +147,21 @@ TEST(FusedProduct, GivesThePortableKernelsBitsEvenAsItsCacheOverflows) {
   });
 }
 
-TEST(FusedProduct, InACheckItFindsOneTinyNumberButPassesOverZeros) {
+TEST(GeneratedProduct, CarefulSumsAreTheSameInItsForm) {
+  with_every_instruction_set([] {
+    Random random(3);
+    for (int trial = 0; trial < 40; ++trial) {
+      const ElementType type = harrow::testing::kAllTypes[trial % 4];
+      RandomProduct made(type, 1 + random() % 40, random);
+      Reformed reformed(type, made);
+      simd(type).multiply_carefully(reformed.product);
+      simd(type).multiply_carefully(made.product);
+      reformed.expect_output(made.output);
+    }
+  });
+}
+
+TEST(GeneratedProduct, InItsFormACheckFindsOneTinyNumberButPassesOverZeros) {
   with_every_instruction_set([] {
     Random random(2);
     for (int trial = 0; trial < 100; ++trial) {
@@ -119,16 +174,14 @@ TEST(FusedProduct, InACheckItFindsOneTinyNumberButPassesOverZeros) {
       double& chosen = numbers[random() % numbers.size()];
       for (const double number : {1e-5, 0.0, 1e-7, -1e-300}) {
         chosen = number;
-        EXPECT_EQ(FusedProduct(type, type, made.product)
-                      .multiply(made.product, {.screens = true})
-                      .spread_log2,
-                  number == 0 ? 1 : -std::ilogb(number));
+        EXPECT_EQ(simd(type).has_lopsided_rows(Reformed(type, made).product),
+                  number != 0 && std::abs(number) * kLopsidedInChecks < 1);
       }
     }
   });
 }
 
-TEST(FusedProductDeathTest, ARunIsRightWhereNoGeneratedCodeMayRun) {
+TEST(GeneratedProductDeathTest, ARunIsRightWhereNoGeneratedCodeMayRun) {
   constexpr int kSetMdwe = 65, kGetMdwe = 66;  // What systemd's MemoryDenyWriteExecute uses.
   if (prctl(kGetMdwe, 0L, 0L, 0L, 0L) < 0) GTEST_SKIP() << "this needs Linux 6.3";
   const auto is_right_without = [] {
@@ -138,7 +191,7 @@ TEST(FusedProductDeathTest, ARunIsRightWhereNoGeneratedCodeMayRun) {
                          .output = {column, row}};
     harrow::testing::WholeRun run(
         shape, {std::vector<Complex>(volume(shape.input), 3), std::vector<Complex>(64, 5)});
-    return harrow::testing::true_value(run.execute(), 77) == 120.0L && !FusedProduct::serves(8);
+    return harrow::testing::true_value(run.execute(), 77) == 120.0L && !kernels_are_generated();
   };
   const auto try_it = [&] {
     prctl(kSetMdwe, 1L, 0L, 0L, 0L);
