@@ -33,6 +33,9 @@ inline constexpr std::uint64_t kChunkGroups = 4;
 // straddle.
 inline constexpr std::uint64_t kRaggedLaneRows = 8;
 
+// Wide rows pay if they keep this share as many of their lanes busy as plain rows would.
+inline constexpr double kLeastUseOfWideRows = 0.8;
+
 // Smaller squares of rows and lanes are not worth transposing. A row in more runs of neighbouring
 // lanes than this moves faster element by element.
 inline constexpr std::uint64_t kLeastSide = 4, kMostRuns = 2;
@@ -96,7 +99,7 @@ inline constexpr double kLeastMixing = 0.125;
 // must be repaid by the rows, and finding a row's differences by the columns. The most terms keep
 // those differences to 16 KiB of the stack.
 inline constexpr std::uint64_t kLeastRowsForThree = 64, kLeastColumnsForThree = 4;
-inline constexpr std::uint64_t kLeastRowTermsForThree = 6, kMostRowTermsForThree = 128;
+inline constexpr std::uint64_t kLeastRowTermsForThree = 4, kMostRowTermsForThree = 128;
 
 // A plain sum can drop small terms, by half a last place each, and a check in single precision
 // cannot see that. So the answer adds at most kPlainTerms plainly, unless all but that many of its

@@ -67,7 +67,7 @@ std::uint64_t TilePass::scratch_rows(const PassPlan& plan, std::uint64_t operand
 
 TilePass::TilePass(const PassPlan& plan, const Layout& input, const Layout& output)
     : FusedPass(plan.output_elements),
-      tables_(plan, input, output),
+      tables_(TileTables::of(plan, input, output)),
       tile_rows_(plan.tile_rows),
       threads_(plan.threads) {}
 

@@ -115,16 +115,6 @@ Layout dense_rows(Modes modes, RowForm form) {
   return layout;
 }
 
-// That of the generated kernels, unless the pass is small, or lacks the lanes or the room for it.
-RowForm form_of(const PassPlan& plan) {
-  if (plan.multiply_adds < kLeastGeneratedMultiplyAdds * plan.steps.size()) return {};
-  const RowForm form = generated::form_for(plan.first_shape.element);
-  const std::uint64_t lanes = lanes_of(plan.first_shape.element);
-  const bool fills =
-      lane_use(plan.spectators, form.lines * lanes) > 0.8 * lane_use(plan.spectators, lanes);
-  return fills && plan.touched_rows * form.lines <= plan.tile_rows ? form : RowForm();
-}
-
 bool goes_in_whole_lines(const Layout& tensor, const Chunks& chunks, const Modes& outer,
                          ElementType type) {
   return !chunks.ragged && (chunks.stretch % lanes_of(type) == 0 ||
@@ -184,9 +174,24 @@ TileStep tables_of(const RunStep& step, const StepModes& modes, const Modes& acr
 
 }  // namespace
 
-TileTables::TileTables(const PassPlan& plan, const Layout& input, const Layout& output) {
+TileTables TileTables::of(const PassPlan& plan, const Layout& input, const Layout& output) {
+  if (plan.multiply_adds >= kLeastGeneratedMultiplyAdds * plan.steps.size()) {
+    const RowForm form = generated::form_for(plan.first_shape.element);
+    const std::uint64_t lanes = lanes_of(plan.first_shape.element);
+    const bool fills_lanes = lane_use(plan.spectators, form.lines * lanes) >
+                             kLeastUseOfWideRows * lane_use(plan.spectators, lanes);
+    if (fills_lanes && std::min(plan.touched_rows * form.lines, kChunkRows) <= plan.tile_rows) {
+      TileTables tables(plan, input, output, form);
+      if (tables.tile_lines[0] + tables.tile_lines[1] <= 2 * plan.tile_rows) return tables;
+    }
+  }
+  return {plan, input, output, {}};
+}
+
+TileTables::TileTables(const PassPlan& plan, const Layout& input, const Layout& output,
+                       RowForm form)
+    : form(form) {
   const ElementType type = plan.first_shape.element;
-  form = form_of(plan);
   const Modes outer = outer_spectators(plan, input, output, form);
   spectators = loops_over(outer, {&input, &output});
   const StageCutter cutter(plan, input, output, outer, form);
@@ -198,6 +203,10 @@ TileTables::TileTables(const PassPlan& plan, const Layout& input, const Layout& 
   output_chunks = chunks_of(last_across, next, output, type);
   streams = plan.output_elements * size_of(type) >= kStreamedBytes &&
             goes_in_whole_lines(output, output_chunks, outer, type);
+  const auto make_room = [&](std::size_t stage, std::uint64_t rows) {
+    tile_lines[stage % 2] = std::max(tile_lines[stage % 2], rows * form.lines);
+  };
+  make_room(cuts.size() - 1, output_chunks.rows.size());
   steps.resize(plan.steps.size());
   stages.resize(cuts.size());
   for (std::size_t s = cuts.size(); s-- > 0;) {
@@ -219,6 +228,7 @@ TileTables::TileTables(const PassPlan& plan, const Layout& input, const Layout& 
       if (i == 0) input_chunks = chunks_of(across, next, input, type);
     }
     next = dense_rows(followed_by(across, next.modes), form);
+    make_room(s + 1, s == 0 ? input_chunks.rows.size() : volume(next.modes));
   }
 }
 

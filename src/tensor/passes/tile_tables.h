@@ -13,6 +13,7 @@
 // them in sequence. It writes each row where the next step wants it.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -58,12 +59,18 @@ struct TileStage {
 };
 
 struct TileTables {
-  TileTables(const PassPlan& plan, const Layout& input, const Layout& output);
+  // In the form of the generated kernels, unless the pass is small, or lacks the lanes or the room.
+  static TileTables of(const PassPlan& plan, const Layout& input, const Layout& output);
+
+  TileTables(const PassPlan& plan, const Layout& input, const Layout& output, RowForm form);
 
   Bytes table_bytes() const;
 
   RowForm form;          // Every place of a row in these tables counts cache lines.
   bool streams = false;  // Whether the output is too large for the caches, and goes in whole lines.
+  // What the even and the odd stages write. The last stage has no use for its tile, nor the first
+  // for the other, so those hold any chunk of the output or the input that is too large.
+  std::array<std::uint64_t, 2> tile_lines{};
   // Over the input and the output. Consecutive iterations are the lanes of one tile.
   Loops spectators;
   Chunks input_chunks, output_chunks;

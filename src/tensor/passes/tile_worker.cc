@@ -53,7 +53,7 @@ TileWorker::TileWorker(const TileTables& tables, const PassData& data,
       tables_(tables),
       data_(data),
       operands_(operands),
-      tiles_{scratch, scratch + tile_rows},
+      tiles_{scratch, scratch + tables.tile_lines[0]},
       chunks_{scratch + 2 * tile_rows, scratch + 2 * tile_rows + std::min(tile_rows, kChunkRows)},
       weigh_(weigh),
       weighing_(weigh != Weigh::kNoTiles),
@@ -173,7 +173,6 @@ void TileWorker::apply_stage(std::size_t index, std::size_t chunk, const Tile& t
       index == 0 ? read(tile.input, chunk)
                  : tiles_[(index + 1) % 2] + chunk * tables_.steps[begin].input_rows() * lines;
   for (std::size_t step = begin; step < end; ++step) {
-    // The last stage has no use for its tile, which so can hold a chunk that is too large.
     const bool to_tile =
         step + 1 == end && (!last || tables_.steps[step].output_rows() * lines > kChunkRows);
     RowProduct& product = steps_[step].product;

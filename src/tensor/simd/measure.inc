@@ -81,22 +81,20 @@ template <class Real, std::size_t kLines>
 WeighedRows weigh(const Row* rows, std::size_t groups, std::span<const double> weights) {
   using V = Vector<Real>;
   constexpr std::size_t kInRow = kLines * kRowVectors;
-  const std::size_t inner = weights.size(), vectors = groups * kInRow;
   V all = {};
   Squares<Real> weighted;
-  for (std::size_t k = 0; k < inner; ++k) {
-    Squares<Real> squares;
-    for (std::size_t first = 0; first < vectors; first += kChains) {
-#pragma GCC unroll 4
-      for (std::size_t chain = 0; chain < kChains; ++chain) {
-        if (first + chain == vectors) break;
-        const std::size_t v = first + chain;
-        const V numbers = load<V>(rows[(v / kInRow * inner + k) * kLines].bytes + v % kInRow * sizeof(V));
-        squares.add_product(chain, numbers, numbers);
+  const std::byte* next = rows->bytes;
+  for (std::size_t group = 0; group < groups; ++group) {
+    for (const double weight : weights) {
+      V squares = broadcast(kSquaresFloor<Real>);
+#pragma GCC unroll 8
+      for (std::size_t v = 0; v < kInRow; ++v, next += sizeof(V)) {
+        squares = multiply_add(load<V>(next), load<V>(next), squares);
       }
+      squares -= kSquaresFloor<Real>;
+      all += squares;
+      weighted.add_product(0, squares, broadcast(static_cast<Real>(weight)));
     }
-    all += squares.by_place();
-    weighted.add_product(0, squares.by_place(), broadcast(static_cast<Real>(weights[k])));
   }
   return {reduce<true, Real>(all), weighted.total()};
 }
