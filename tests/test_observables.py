@@ -14,6 +14,7 @@ from qiskit.quantum_info import Pauli, SparsePauliOp, Statevector
 
 import harrow
 from bench.workloads.disguise import gaussian
+from harrow import progress
 
 PAULI = {letter: np.array(quimb.pauli(letter)) for letter in "IXYZ"}
 
@@ -273,3 +274,16 @@ def test_the_gradient_of_an_eigenstate_raises_no_alarm_but_lost_digits_do():
     state = qtn.MPS_rand_state(6, 3, seed=0)
     with pytest.raises(harrow.Inexact):
         harrow.energy_and_gradient(state - state * (1 - 1e-6), terms)
+
+
+@pytest.mark.parametrize("on_cluster", [False, True])
+def test_all_jobs_of_a_call_share_one_bar(client, on_cluster, capsys, monkeypatch):
+    monkeypatch.setattr(progress, "QUIET_SECONDS", 0)
+    where = client if on_cluster else None
+    harrow.correlations(STATES[1], "Z", "Z", where, sites=[0, 1, 2], progress=True)
+    *lines, blank = capsys.readouterr().err.strip("\r").split("\r")
+    percentages = [int(line.split()[1].rstrip("%")) for line in lines]
+    assert percentages == sorted(percentages)
+    assert on_cluster or percentages == [0, 25, 50, 75]
+    assert all(" of 4" in line for line in lines)
+    assert not blank.strip()

@@ -30,14 +30,15 @@ class Engine:
     def __init__(self, file: Path):
         call, text, number = ctypes.c_void_p, ctypes.c_char_p, ctypes.c_int
         self._library = ctypes.CDLL(str(file))
-        for name, result, *arguments in [
+        signatures: list[Any] = [
             ("harrow_start", call, text, text, text, text),
             ("harrow_wait", number, call, ctypes.c_double),
             ("harrow_report", text, call),
             ("harrow_read", number, call, ctypes.c_void_p, ctypes.c_uint64),
             ("harrow_stop", None, call),
             ("harrow_end", None, call),
-        ]:
+        ]
+        for name, result, *arguments in signatures:
             function = getattr(self._library, name)
             function.restype, function.argtypes = result, arguments
         # Each call that is under way, with what it reads.
@@ -120,7 +121,7 @@ def _engine_beside(_named_program: str | None) -> Engine | None:
 
 def _described(entries: dict[str, Any]) -> tuple[list[np.ndarray], bytes, bytes]:
     """The arrays, of which only those with gaps are copied, and their headers and places."""
-    arrays, headers, places = [], [], array("Q")
+    arrays, headers, places = [], list[str](), array("Q")
     for name, value in entries.items():
         one = np.asarray(value)
         is_fortran = one.flags.fnc

@@ -3,11 +3,14 @@
 Scripts, logs and other threads see nothing unless they ask. The bar leaves no trace when it closes.
 """
 
+import contextlib
+import contextvars
 import html
 import shutil
 import sys
 import threading
 import time
+from collections.abc import Iterator
 from typing import Any, Protocol
 
 from .errors import printable
@@ -75,14 +78,45 @@ class ProgressBar:
         self.visible = wanted
         self._surface: _Surface = _Notebook() if notebook else _Terminal()
         self._quiet_until = time.monotonic() + QUIET_SECONDS
+        self._whole = _bar_of_call.get()
 
     def show(self, fraction: float, text: str) -> None:
-        if self.visible and time.monotonic() >= self._quiet_until:
+        if self._whole:
+            self._whole.show(fraction, text)
+        elif self.visible and time.monotonic() >= self._quiet_until:
             self._surface.draw(fraction, f"{int(100 * fraction)}% {text}")
 
     def erase(self) -> None:
         """Makes way for the caller's own output. The next `show` brings the bar back."""
         self._surface.erase()
+
+
+class CallBar:
+    """One bar for a call that takes several jobs. It never goes back, though `jobs` may grow."""
+
+    def __init__(self, bar: ProgressBar):
+        self._bar, self._fraction = bar, 0.0
+        self.done, self.jobs = 0, 1
+
+    def show(self, of_current_job: float = 0, text: str = "") -> None:
+        jobs = max(self.jobs, self.done + 1)
+        self._fraction = max(self._fraction, (self.done + of_current_job) / jobs)
+        self._bar.show(self._fraction, f"job {self.done + 1} of {jobs} {text}")
+
+
+_bar_of_call = contextvars.ContextVar[CallBar | None]("bar_of_call", default=None)
+
+
+@contextlib.contextmanager
+def one_bar(wanted: bool | None) -> Iterator[CallBar]:
+    """Within the block, the wait for each job moves this bar, and shows none of its own."""
+    bar = ProgressBar(wanted)
+    before = _bar_of_call.set(whole := CallBar(bar))
+    try:
+        yield whole
+    finally:
+        _bar_of_call.reset(before)
+        bar.erase()
 
 
 def describe(status: JobStatus) -> str:

@@ -75,7 +75,8 @@ def correlations(
     with jobs_of_call(client, options) as jobs:
         # Each of `_unshifted`'s inputs has up to d^1.5 + d times the error of its job.
         growth = 8 * (len(a) ** 1.5 + len(a))
-        results = jobs.run(task(row, jobs.tolerance / growth) for row in [None, *rows])
+        tasks = (task(row, jobs.tolerance / growth) for row in [None, *rows])
+        results = jobs.run(tasks, 1 + len(rows))
         alone = densities(None, next(results))
         means = {site: one.expectation((site,), b) for site, one in alone.items()}
         for row, result in zip(rows, results, strict=True):

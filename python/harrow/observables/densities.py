@@ -80,7 +80,7 @@ def _from_sweeps(
     attempts = []
     for growth in sorted({usual, worst}, reverse=True):
         options = {"environments": True, "tolerance": jobs.tolerance / growth}
-        results = jobs.run((network(sweep), options) for sweep in sweeps)
+        results = jobs.run(((network(sweep), options) for sweep in sweeps), len(sweeps))
         densities = {
             (sweep.anchor, group): read_density(environment, group, sweep.anchor, fermions)
             for sweep, result in zip(sweeps, results, strict=True)

@@ -49,11 +49,12 @@ def energy_and_gradient(
     if is_operator_network(terms):
         plain = plain_state(state, "an MPO or a PEPO")
         tensors, scale = OperatorNetwork(terms, plain.dimensions).tensors(plain), 0.0
-        networks = map(plain.around, [[], tensors])
+        networks, count = map(plain.around, [[], tensors]), 2
     else:
         wanted = _with_coefficients(*read_terms(terms, plain.dimensions, symmetric))
         scale = sum(term.norm for term in wanted)
         long, layers = _layers(wanted, plain, neighbours_in(state))
+        count = 1 + len(long) + len(layers)
         if fermions:
             for term in wanted:
                 require_even(term.matrix, term.sites, fermions, f"the term on {term.sites}")
@@ -65,7 +66,7 @@ def energy_and_gradient(
     signs = fermions.conjugation_signs() if fermions else None
     with jobs_of_call(client, options) as jobs:
         own = {"environments": True, "tolerance": jobs.tolerance * _SHARE_OF_TOLERANCE}
-        norm, *parts = jobs.run((network, own) for network in networks)
+        norm, *parts = jobs.run(((network, own) for network in networks), count)
     if not norm:
         raise Refused("the state's norm is zero")
     total = functools.reduce(operator.add, parts) / norm

@@ -16,6 +16,7 @@ from ..job import Job
 from ..network import Network, as_network
 from ..options import DEFAULT_TOLERANCE
 from ..parts import as_parts, key_of_part
+from ..progress import CallBar, one_bar
 from ..result import Result, Stats, weakest_assurance
 from ..scaled import largest
 from .states import Tensor
@@ -51,8 +52,8 @@ def is_within(result: Result, scale: Result | float, tolerance: float) -> bool:
 
 
 class Jobs:
-    def __init__(self, client: Client | None, options: dict[str, Any]):
-        self._client, self._options = client, dict(options)
+    def __init__(self, client: Client | None, options: dict[str, Any], bar: CallBar):
+        self._client, self._options, self._bar = client, dict(options), bar
         tolerance = self._options.pop("tolerance", None)
         self.tolerance: float = DEFAULT_TOLERANCE if tolerance is None else tolerance
         self._progress = self._options.pop("progress", None)
@@ -60,14 +61,19 @@ class Jobs:
         self._submitted = 0
         self._unfinished: deque[Job] = deque()
 
-    def run(self, tasks: Iterable[Task]) -> Iterator[Result]:
-        """In order. Inexact results are given too: the caller judges the parts that it uses."""
+    def run(self, tasks: Iterable[Task], left: int = 1) -> Iterator[Result]:
+        """In order. Inexact results are given too: the caller judges the parts that it uses.
+
+        `left` is how many jobs the call still expects, these included.
+        """
+        self._bar.jobs = self._bar.done + left
         for network, own in tasks:
             if not isinstance(network, Network):
                 arrays, inputs = zip(*network, strict=True)
                 network = as_network(arrays, inputs, ())
             options = self._options | own
             if self._client is None:
+                self._bar.show()
                 yield self._noted(contract, network, **options)
                 continue
             options["idempotency_key"] = key_of_part(options["idempotency_key"], self._submitted)
@@ -108,13 +114,15 @@ class Jobs:
         except Inexact as alarm:
             result = alarm.result
         self._stats.append(result.stats)
+        self._bar.done += 1
         return result
 
 
 @contextlib.contextmanager
 def jobs_of_call(client: Client | None, options: dict[str, Any]) -> Iterator[Jobs]:
-    with contextlib.nullcontext(options) if client is None else as_parts(options) as own:
-        jobs = Jobs(client, own)
+    parts = contextlib.nullcontext(options) if client is None else as_parts(options)
+    with parts as own, one_bar(options.get("progress")) as bar:
+        jobs = Jobs(client, own, bar)
         try:
             yield jobs
         except (Refused, JobFailed):

@@ -47,7 +47,7 @@ def from_light_cones(circuit: Circuit, terms: list[Term], jobs: Jobs) -> list[Es
     cones = (_light_cone(circuit.gates, tail, term) for term in terms)
     if len(tail) == len(circuit.gates) and _starts_from_zeros(circuit):
         tasks = (_alone(cone, term, share) for cone, term in zip(cones, terms, strict=True))
-        found = [Estimate.of(result) for result in jobs.run(tasks)]
+        found = [Estimate.of(result) for result in jobs.run(tasks, len(terms))]
     else:
         found = []
         for cone, term in zip(cones, terms, strict=True):

@@ -1,6 +1,6 @@
 """Expectation values of operators on many sites: one network for each, divided by the norm."""
 
-from collections.abc import Hashable, Iterable
+from collections.abc import Hashable
 from typing import Any
 
 import numpy as np
@@ -27,7 +27,7 @@ class Overlaps:
             raise Refused("the state's norm is zero")
 
     def of_terms(self, terms: list[Term]) -> list[Estimate]:
-        found = self._run((tensors_of(term, self._state), term.norm) for term in terms)
+        found = self._run([(tensors_of(term, self._state), term.norm) for term in terms])
         return list(map(Estimate.of, found))
 
     def of_network(self, operator: "OperatorNetwork") -> tuple[Result, Result | float]:
@@ -42,12 +42,12 @@ class Overlaps:
         scale = (abs(square) * (1 - square.error_estimate)) ** 0.5
         return self._run([(tensors, scale)])[0], scale
 
-    def _run(self, operators: Iterable[tuple[list[Tensor], Result | float]]) -> list[Result]:
+    def _run(self, operators: list[tuple[list[Tensor], Result | float]]) -> list[Result]:
         tasks = (
             (self._state.around(tensors), accuracy(self._tolerance, abs(self._norm) * scale))
             for tensors, scale in operators
         )
-        return [value / self._norm for value in self._jobs.run(tasks)]
+        return [value / self._norm for value in self._jobs.run(tasks, len(operators))]
 
 
 def accuracy(tolerance: float, scale: Result | float) -> dict[str, Any]:

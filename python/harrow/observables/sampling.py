@@ -56,7 +56,8 @@ def sample(
     with jobs_of_call(client, options) as jobs:
         while n and chain.rest:
             block = chain.next_block(length.sites, most)
-            [result] = jobs.run([(chain.network(block), {"tolerance": jobs.tolerance / 4})])
+            task = chain.network(block), {"tolerance": jobs.tolerance / 4}
+            [result] = jobs.run([task], left=len(chain.rest) // len(block))
             chain.draw(block, result, jobs.tolerance)
             length.learn(len(block), result.stats.flops + _FLOPS_PER_TENSOR * len(plain.tensors))
     return chain.samples

@@ -94,13 +94,11 @@ class SymmetricState:
         ones = self._state.copy(deep=True)
         for array in ones.arrays:
             array.apply_to_arrays(lambda block: np.ones(block.shape))
-        return [
-            math.prod(
-                dense(one.data, [self._bases[label] for label in ket.inds], "")
-                for one in (ket, bra)
-            )
-            for ket, bra in zip(ones.tensors, ones.conj().tensors, strict=True)
-        ]
+        signs = []
+        for ket, bra in zip(ones.tensors, ones.conj().tensors, strict=True):
+            bases = [self._bases[label] for label in ket.inds]
+            signs.append(dense(ket.data, bases, "a ket") * dense(bra.data, bases, "a bra"))
+        return signs
 
     def density(self, group: Sites, environment: Array) -> Array:
         """With the kets' axes and then the bras'."""
