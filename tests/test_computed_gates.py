@@ -19,7 +19,7 @@ from qiskit.circuit.library import (
 from qiskit.quantum_info import Pauli, SparsePauliOp, Statevector
 
 import harrow
-from harrow.gate_functions import evolution
+from harrow.circuits.gate_functions import evolution
 
 from .test_circuit_objects import ising
 

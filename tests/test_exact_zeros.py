@@ -5,7 +5,7 @@ import pytest
 import quimb.tensor as qtn
 
 import harrow
-from harrow.exact_zeros import simplified
+from harrow.circuits.exact_zeros import simplified
 
 
 def test_a_wire_that_meets_itself_on_a_gate_is_reversed_on_both_axes():

@@ -5,7 +5,7 @@
 ...     result = cluster.client().submit(arrays, inputs, output).result()
 """
 
-from .circuits import amplitude, amplitude_network, amplitudes, amplitudes_network
+from .amplitude_networks import amplitude, amplitude_network, amplitudes, amplitudes_network
 from .client import Client, connect
 from .cluster import LocalCluster
 from .completion import as_completed

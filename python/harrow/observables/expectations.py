@@ -7,7 +7,7 @@ from typing import Any
 
 import numpy as np
 
-from ..circuit_formats import as_circuit
+from ..circuits.formats import as_circuit
 from ..client import Client
 from ..errors import Inexact, Refused
 from ..result import Result, weakest_assurance

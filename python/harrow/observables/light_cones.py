@@ -16,7 +16,7 @@ from typing import Any
 
 import numpy as np
 
-from ..circuit_gates import Circuit, Gate
+from ..circuits.gates import Circuit, Gate
 from .jobs import Estimate, Jobs, Task
 from .overlaps import SHARE_OF_TOLERANCE, Overlaps, accuracy, tensors_of
 from .states import Array, State

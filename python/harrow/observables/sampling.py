@@ -16,7 +16,7 @@ from typing import Any
 
 import numpy as np
 
-from ..circuit_formats import as_circuit
+from ..circuits.formats import as_circuit
 from ..client import Client
 from ..errors import Inexact, Refused
 from ..network import Network, as_network

@@ -8,8 +8,8 @@ import re
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from .circuit_gates import Circuit, Gate
-from .errors import Refused
+from ..errors import Refused
+from .gates import Circuit, Gate
 from .qasm_expressions import Expression, Tokens, position, rounded_down
 from .qasm_gates import STANDARD_GATES, Definition, beyond_the_standard, to_the_power, with_controls
 from .qasm_numbers import NUMBER_TYPES, Number, cast_to, whole

@@ -20,10 +20,10 @@ from qiskit.exceptions import QiskitError
 from qiskit.quantum_info import Operator, SparsePauliOp, Statevector, random_statevector
 from qiskit.synthesis import LieTrotter, SuzukiTrotter
 
-from . import circuit_gates as gates
-from .circuit_gates import ROUNDING, Circuit, Gate, controlled, inverse, rotation, under_control
-from .errors import Refused
+from ..errors import Refused
+from . import gates
 from .gate_functions import SAFETY, Computed, evolution, fractional_power, squared
+from .gates import ROUNDING, Circuit, Gate, controlled, inverse, rotation, under_control
 
 _MOST_QUBITS_OF_A_SMALL_MATRIX = 3  # A larger gate is taken apart, if that can be done exactly.
 _MOST_QUBITS_OF_A_COMPUTED_MATRIX = 12  # That is 256 MiB, and some minutes.

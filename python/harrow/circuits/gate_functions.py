@@ -16,7 +16,7 @@ import numpy as np
 import scipy.sparse
 from scipy.sparse.csgraph import connected_components
 
-from .circuit_gates import ROUNDING, Gate
+from .gates import ROUNDING, Gate
 
 _MOST_ROWS_WITHOUT_BLAS = 128  # Long doubles have none, so their products are slow.
 _LEADING_BITS = 25  # Two such numbers multiply exactly in a double, and leave room for their sum.

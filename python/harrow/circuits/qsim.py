@@ -14,9 +14,9 @@ from collections.abc import Callable
 
 import numpy as np
 
-from . import circuit_gates as gates
-from .circuit_gates import Circuit, Gate, controlled, rotation
-from .errors import Refused
+from ..errors import Refused
+from . import gates
+from .gates import Circuit, Gate, controlled, rotation
 
 _NUMBER = re.compile(r"[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?")
 

@@ -5,11 +5,11 @@ import re
 from pathlib import Path
 from typing import Any
 
-from .circuit_gates import Circuit
-from .circuit_qasm import from_qasm
-from .circuit_qsim import from_qsim
-from .circuit_quimb import from_quimb
-from .errors import Refused
+from ..errors import Refused
+from .gates import Circuit
+from .qasm import from_qasm
+from .qsim import from_qsim
+from .quimb import from_quimb
 
 
 def as_circuit(circuit: Any) -> Circuit:
@@ -20,7 +20,7 @@ def as_circuit(circuit: Any) -> Circuit:
         # A comment may be in any encoding. Elsewhere, the readers refuse a replaced character.
         return _parse(Path(circuit).read_text(encoding="utf-8-sig", errors="replace"))
     if hasattr(circuit, "find_bit"):
-        from .circuit_qiskit import from_qiskit
+        from .qiskit import from_qiskit
 
         return from_qiskit(circuit)
     if not hasattr(type(circuit), "psi"):

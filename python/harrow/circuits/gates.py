@@ -9,10 +9,10 @@ from typing import Any
 
 import numpy as np
 
-from .circuit_state import exact_state
-from .errors import Refused
+from ..errors import Refused
+from ..network import as_doubles
 from .exact_zeros import Tensor
-from .network import as_doubles
+from .state import exact_state
 
 ROUNDING = 2.0**-53  # The relative error of a double.
 

@@ -15,10 +15,10 @@ from typing import Any
 
 import numpy as np
 
-from .circuit_gates import SWAP, Circuit, Gate, InitialState
-from .errors import Refused
+from ..errors import Refused
+from ..network import as_doubles, real_exponent
 from .exact_zeros import Tensor
-from .network import as_doubles, real_exponent
+from .gates import SWAP, Circuit, Gate, InitialState
 
 # The values of `gate_contract` that give each gate tensors of its own.
 _LAZY = (False, "auto-split-gate", "split-gate", "swap-split-gate")

@@ -6,7 +6,7 @@ import re
 from collections.abc import Callable, Mapping
 from typing import Any
 
-from .errors import Refused
+from ..errors import Refused
 from .qasm_numbers import Number, in_type_of, is_angle, whole
 
 Expression = Callable[[Mapping[str, Any]], Number]  # Of the names' values; an array is a list.

@@ -6,8 +6,8 @@ from typing import Any
 
 import numpy as np
 
-from .circuit_formats import as_circuit
-from .circuit_gates import Circuit
+from .circuits.formats import as_circuit
+from .circuits.gates import Circuit
 from .embedded import contract
 from .errors import Inexact, Refused
 from .network import Network, as_network

@@ -12,9 +12,9 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from . import circuit_gates as gates
-from .circuit_gates import Gate, controlled, general, phase, rotation
-from .errors import Refused
+from ..errors import Refused
+from . import gates
+from .gates import Gate, controlled, general, phase, rotation
 
 
 @dataclass(frozen=True)

@@ -18,7 +18,7 @@ import numpy as np
 from .exact_zeros import Tensor, simplified
 
 if TYPE_CHECKING:
-    from .circuit_gates import Circuit, Gate
+    from .gates import Circuit, Gate
 
 _ZERO = np.array([1.0, 0])
 _AND = np.array([[[1, 0], [1, 0]], [[1, 0], [0, 1]]], float)

@@ -9,7 +9,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-from .errors import Refused
+from ..errors import Refused
 
 Number = int | float  # In version 2 there are only floats.
 NUMBER_TYPES = ("int", "uint", "float", "angle")

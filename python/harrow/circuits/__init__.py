@@ -1,0 +1,1 @@
+"""Reads circuits in every form, and makes the networks of their states."""
