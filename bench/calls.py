@@ -57,6 +57,37 @@ def energy(side: int, gradient: bool) -> tuple[Call, Call]:
     return ours, lambda: state.compute_local_expectation_exact(terms, optimize="auto-hq")
 
 
+def mean_of(samples: Any) -> Any:
+    return samples.mean(axis=0)
+
+
+def samples_of_peps(side: int) -> tuple[Call, Call]:
+    """The peer is our own exact mean of each site."""
+    state = qtn.PEPS.rand(side, side, 2, seed=1, dtype="complex128")
+    terms = dict.fromkeys(state.sites, np.diag([0, 1]))
+    return lambda: mean_of(
+        harrow.sample(state, 1000)
+    ), lambda: harrow.expectations(state, terms).value
+
+
+def samples_of_circuit(side: int, cycles: int) -> tuple[Call, Call]:
+    """The peer is one amplitude of ours. Each qubit of so deep a circuit has the mean 1/2."""
+    rng, circuit = np.random.default_rng(0), qtn.Circuit(side**2)
+    grid = np.arange(side**2).reshape(side, side)
+    for cycle in range(cycles):
+        for qubit in range(side**2):
+            circuit.u3(*rng.uniform(0, 2 * np.pi, 3), qubit)
+        for row in (grid if cycle % 4 < 2 else grid.T).tolist():
+            for pair in zip(row[cycle % 2 :: 2], row[cycle % 2 + 1 :: 2], strict=False):
+                circuit.fsim(np.pi / 2, np.pi / 6, *pair)
+
+    def one_amplitude() -> Any:
+        harrow.amplitude(circuit, "0" * side**2)
+        return np.full(side**2, 0.5)
+
+    return lambda: mean_of(harrow.sample(circuit, 1000)), one_amplitude
+
+
 CALLS: dict[str, Callable[[], tuple[Call, Call]]] = {
     "einsum-4": lambda: product(4),
     "product-2000": lambda: product(2000),
@@ -67,6 +98,8 @@ CALLS: dict[str, Callable[[], tuple[Call, Call]]] = {
     "amplitudes-12x12": lambda: amplitudes(12, 1000),
     "energy-5x5": lambda: energy(5, gradient=False),
     "gradient-5x5": lambda: energy(5, gradient=True),
+    "samples-8x8": lambda: samples_of_peps(8),
+    "samples-25-qubits": lambda: samples_of_circuit(5, 113),
 }
 
 
@@ -86,7 +119,9 @@ def main() -> None:
     arguments = parser.parse_args()
     for name in arguments.only:
         (found, ours), (right, peers) = (timed(call, arguments.seconds) for call in CALLS[name]())
-        np.testing.assert_allclose(found, right, rtol=0, atol=1e-10 * np.abs(right).max())
+        # For samples, five standard deviations.
+        allowed = 0.08 if name.startswith("samples") else 1e-10 * np.abs(right).max()
+        np.testing.assert_allclose(found, right, rtol=0, atol=allowed)
         print(
             json.dumps({"call": name, "seconds": round(ours, 6), "peer": round(peers, 6)}),
             flush=True,

@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+import re
 from unittest import mock
 
 import numpy as np
@@ -281,9 +282,9 @@ def test_all_jobs_of_a_call_share_one_bar(client, on_cluster, capsys, monkeypatc
     monkeypatch.setattr(progress, "QUIET_SECONDS", 0)
     where = client if on_cluster else None
     harrow.correlations(STATES[1], "Z", "Z", where, sites=[0, 1, 2], progress=True)
-    *lines, blank = capsys.readouterr().err.strip("\r").split("\r")
-    percentages = [int(line.split()[1].rstrip("%")) for line in lines]
+    shown = capsys.readouterr().err
+    percentages = list(map(int, re.findall(r"\] (\d+)% job \d of 4", shown)))
     assert percentages == sorted(percentages)
+    assert len(percentages) == shown.count("%")
     assert on_cluster or percentages == [0, 25, 50, 75]
-    assert all(" of 4" in line for line in lines)
-    assert not blank.strip()
+    assert len(re.findall("\r +\r", shown)) <= 1, "it is erased only at the end"
