@@ -33,7 +33,7 @@ def symmetric_arrays(rng, inputs, output, orders, sizes, dtype=float):
     return arrays
 
 
-def random_symmetric_network(seed):
+def random_symmetric_network(seed, closed=False):
     """A small lattice with further bonds, hyper-indices, open legs and traces.
 
     One in four is a near miss: it has a tiny entry that the charges forbid.
@@ -48,7 +48,7 @@ def random_symmetric_network(seed):
         for site in holders:
             inputs[site].insert(rng.integers(len(inputs[site]) + 1), label)
     sizes = {label: int(rng.choice([1, 2, 2, 3, 3, 4, 4, 5])) for label in range(len(bonds))}
-    output = rng.permutation(len(bonds))[: rng.integers(3)].tolist()
+    output = rng.permutation(len(bonds))[: 0 if closed else rng.integers(3)].tolist()
     dtype = complex if rng.integers(2) else float
     arrays = symmetric_arrays(rng, inputs, output, GROUPS[seed % len(GROUPS)], sizes, dtype)
     if rng.integers(4) == 0:

@@ -84,12 +84,48 @@ def test_a_tiny_entry_breaks_the_symmetry_and_flipped_spins_leave_z2():
     assert harrow.plan(arrays, inputs, output, symmetry=True).symmetry is None
 
 
-def test_slices_and_environments_fall_back_to_dense_tensors():
-    network = peps_norm(3, 4, *SPIN)
-    for options in {"min_slices": 4}, {"environments": True}:
-        assert harrow.plan(*network, symmetry=True, **options).symmetry is None
-        result = harrow.contract(*network, symmetry=True, **options)
-        assert result.value == pytest.approx(with_numpy(*network), rel=1e-12)
+def test_random_slices_agree_with_numpy(client):
+    def check(seed):
+        network = random_symmetric_network(seed)
+        labels = sorted({label for own in network[1] for label in own})
+        asked = [
+            {"min_slices": 7},
+            {"max_width": 3},
+            {"sliced_indices": labels[seed % 5 :: 9] + network[2][:1]},
+        ]
+        options = {"symmetry": True, "gang_size": seed // 8 % 3 + 1, **asked[seed % 3]}
+        plan = harrow.plan(*network, nodes=options["gang_size"], **options)
+        if not plan.symmetry or plan.slices > 500:
+            return False
+        assert plan.slices >= options.get("min_slices", 1)
+        assert plan.width <= options.get("max_width", np.inf)
+        right = with_numpy(*network)
+        got = client.submit(*network, **options).result(PATIENCE_SECONDS).value
+        np.testing.assert_allclose(got, right, rtol=0, atol=1e-11 * abs(right).max())
+        return plan.slices > 1
+
+    assert sum(for_each_seed(check, range(CASES // 2), CORES)) > CASES / 5
+
+
+def test_random_environments_agree_with_numpy(client):
+    def check(seed):
+        arrays, inputs, _ = random_symmetric_network(seed, closed=True)
+        options = {"symmetry": True, "environments": True, "gang_size": seed // 8 % 4 + 1}
+        options["min_slices"] = 3 if seed % 3 == 0 else 1
+        result = client.submit(arrays, inputs, (), **options).result(PATIENCE_SECONDS)
+        assert result.value == pytest.approx(with_numpy(arrays, inputs, ()), rel=1e-10)
+        rng = np.random.default_rng(seed)
+        for number, environment in enumerate(result.environments):
+            # A dense direction, which sees the entries that the symmetry forbids too.
+            direction = rng.normal(size=arrays[number].shape)
+            right = with_numpy([*arrays[:number], direction, *arrays[number + 1 :]], inputs, ())
+            error = abs((environment.value * direction).sum() - right)
+            assert error <= 1e-10 * abs(environment.value).max()
+        plan = harrow.plan(arrays, inputs, (), nodes=options["gang_size"], **options)
+        return bool(plan.symmetry), plan.exchanges > 0
+
+    kinds = Counter(for_each_seed(check, range(CASES * 3 // 4), CORES))
+    assert kinds[True, True] > CASES / 5 and kinds[True, False] > CASES / 10
 
 
 @pytest.mark.parametrize(

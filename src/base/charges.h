@@ -50,6 +50,9 @@ using BasisId = std::uint32_t;
 struct ChargeTable {
   ChargeGroup group;
   std::vector<Basis> bases;  // By BasisId.
+  // By index, if the network is a norm: the bra's for the ket's, and the other way round. An image
+  // has the opposite charges.
+  std::vector<std::uint32_t> images;
 };
 
 // Adds bases to a table, each only once. The table must outlive it.

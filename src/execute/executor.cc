@@ -230,6 +230,7 @@ class Executor::Member {
   }
 
   void advance(const RangeTask& task, Position& position, std::size_t end) {
+    context_.slice = position.slice.value_or(0);
     while (position.operation < end) {
       const bool crosses_valley = position.operation + 1 < end && can_cross_valley(position);
       const ExecutionStats before = context_.stats;
@@ -349,6 +350,7 @@ class Executor::Member {
 
   void execute(const Operation& operation, const RangeTask& task, const Position& position) {
     const DitherScope of_operation(dither_at(position));
+    context_.slice = position.slice.value_or(0);
     context_.values.begin_operation(position.operation);
     if (const auto* load = std::get_if<Load>(&operation.action)) {
       loader_.load(*load, position.slice.value_or(0), task.run, task.sample);
@@ -374,8 +376,8 @@ class Executor::Member {
     }
     CompiledPhase compiled(context_, phase);
     compiled.execute();
-    const bool runs_again =
-        (context_.plan.slices > 1 || context_.plan.sampling) && !position.invariant();
+    const bool runs_again = (context_.plan.slices > 1 || context_.plan.sampling) &&
+                            !position.invariant() && compiled.serves_every_slice();
     const Bytes room = context_.program.cache_bytes / kCacheParts * (kCacheParts - 1);
     if (runs_again && phase_bytes_ + compiled.heap_bytes() <= room) {
       phase_bytes_ += compiled.heap_bytes();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "tensor/sectors/slices.h"
 
 namespace harrow {
 
@@ -139,6 +140,28 @@ RunShape run_shape(const Program& program, const Phase& phase) {
     shape.steps.push_back({view, strides_in(view, whole), step.summed});
   }
   return shape;
+}
+
+SectorRunShape shape_in_slice(const Program& program, const SectorRunShape& shape,
+                              std::uint64_t slice) {
+  return in_slice(program.charges, shape, [&](IndexId index) {
+    std::vector<std::uint64_t> strides;
+    for (const Mode mode : program.sliced) {
+      const ModeOrigin origin = program.origins[mode.id];
+      strides.push_back(origin.index == index ? origin.stride : 0);
+    }
+    return Projection(program.sliced, strides)(slice);
+  });
+}
+
+Mode piece_mode(const Program& program, std::uint64_t elements) {
+  return {static_cast<std::uint32_t>(program.modes.size()), static_cast<std::uint32_t>(elements)};
+}
+
+Value packed_value(const Modes& leaving, const Modes& arriving, Mode piece) {
+  if (leaving.empty() || arriving.empty())
+    return {.modes = followed_by(followed_by(leaving, arriving), {piece})};
+  return {.block_modes = arriving, .modes = followed_by(leaving, {piece}), .piece_modes = 1};
 }
 
 }  // namespace harrow

@@ -67,4 +67,15 @@ ExchangeShape exchange_shape(const Program& program, const Phase& phase);
 // The run that each block of the phase goes through. Its output parts are the pieces.
 RunShape run_shape(const Program& program, const Phase& phase);
 
+// The shape of a run in sectors, in one slice.
+SectorRunShape shape_in_slice(const Program& program, const SectorRunShape& shape,
+                              std::uint64_t slice);
+
+// The modes of a symmetric tensor stand for no index, and their ids follow the program's own. This
+// one counts the elements of a piece.
+Mode piece_mode(const Program& program, std::uint64_t elements);
+
+// A symmetric tensor that one set of blocks has written and another will read. Either may be whole.
+Value packed_value(const Modes& leaving, const Modes& arriving, Mode piece);
+
 }  // namespace harrow

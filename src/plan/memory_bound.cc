@@ -169,8 +169,9 @@ Bytes heap_bytes(const Phase& phase) {
 }
 
 Bytes heap_bytes(const SectorPhase& phase) {
-  Bytes bytes =
-      2 * sizeof phase + heap_bytes(phase.shape.input.legs) + heap_bytes(phase.shape.passes);
+  Bytes bytes = 2 * sizeof phase + heap_bytes(phase.shape.input.legs) +
+                heap_bytes(phase.shape.passes) + heap_bytes(phase.shape.sliced) +
+                heap_bytes(phase.tape);
   for (const SectorPassShape& pass : phase.shape.passes) {
     bytes += heap_bytes(pass.steps) + heap_bytes(pass.order);
     for (const SectorStep& step : pass.steps) bytes += heap_bytes(step.operand);
@@ -200,10 +201,13 @@ Bytes plan_bytes(const Program& program) {
   for (const Indices& axes : program.environments) bytes += 2 * sizeof axes + heap_bytes(axes);
   for (const Basis& basis : program.charges.bases) bytes += sizeof(Basis) + heap_bytes(basis);
   Bytes tables = 0;
-  for (const auto& [result, phase] : program.sector_phases) {
-    bytes += heap_bytes(phase);
-    tables = std::max(tables, phase.table_bytes + program.threads * phase.block_bytes);
+  for (const auto* phases : {&program.sector_phases, &program.sector_gradients}) {
+    for (const auto& [value, phase] : *phases) {
+      bytes += heap_bytes(phase);
+      tables = std::max(tables, phase.table_bytes + program.threads * phase.block_bytes);
+    }
   }
+  bytes += heap_bytes(program.charges.images);
   return bytes + tables;
 }
 

@@ -161,6 +161,8 @@ struct SectorPhase {
   std::uint64_t thread_elements = 0;  // Of workspace, for each further one.
   Bytes table_bytes = 0;
   Bytes block_bytes = 0;  // Of further tables, for each block in hand.
+  // Only in a program for environments: a block's elements before each step, and after the last.
+  std::vector<std::uint64_t> tape;
 };
 
 struct Program {
@@ -199,6 +201,17 @@ struct Program {
 
   ChargeTable charges;
   std::map<ValueId, SectorPhase> sector_phases;  // By the value that the phase makes.
+
+  // By the adjoint that the Gradient reads. Each has the forward shape, and its own costs.
+  std::map<ValueId, SectorPhase> sector_gradients;
+
+  // Whether it stores half of each large tensor, which needs every bra to be its ket's conjugate.
+  bool is_mirrored() const { return !charges.images.empty(); }
+
+  const SectorPhase* sectors_of_gradient(const Phase& phase) const {
+    const auto found = sector_gradients.find(phase.result);
+    return found == sector_gradients.end() ? nullptr : &found->second;
+  }
 
   // Null unless such a phase makes the value.
   const SectorPhase* sectors_of(ValueId value) const {

@@ -13,6 +13,7 @@
 #include "plan/geometry.h"
 #include "plan/tunables.h"
 #include "tensor/dither.h"
+#include "tensor/sectors/sector_gradient.h"
 
 namespace harrow {
 namespace {
@@ -21,7 +22,17 @@ namespace {
 // tables, and the others for each use.
 class Runs {
  public:
-  Runs(const GradientShape& shape, unsigned threads) : threads_(threads) {
+  Runs(const Context& context, const Phase& phase, const GradientShape& shape)
+      : threads_(context.program.threads_per_run(phase)) {
+    if (const SectorPhase* sectors = context.program.sectors_of_gradient(phase)) {
+      keep_all(
+          sector_gradient(context.program.charges,
+                          shape_in_slice(context.program, sectors->shape, context.slice),
+                          stored_for_gradient(context.program, phase, context.values.element()),
+                          sectors->tape, threads_),
+          shape);
+      return;
+    }
     keep(shape.last_adjoint);
     for (const GradientStep& step : shape.steps) {
       keep(step.forward);
@@ -34,7 +45,22 @@ class Runs {
     return found != kept_.end() ? found->second : std::make_shared<const Run>(shape, threads_);
   }
 
+  std::vector<sectors::OperandAdjoint> in_sectors;  // By step, if the tensor is symmetric.
+
  private:
+  void keep_all(SectorGradient compiled, const GradientShape& shape) {
+    const auto keep_as = [&](const RunShape* key, Run& run) {
+      kept_.emplace(key, std::make_shared<const Run>(std::move(run)));
+    };
+    keep_as(&shape.last_adjoint, *compiled.last_adjoint);
+    for (std::size_t i = 0; i < shape.steps.size(); ++i) {
+      keep_as(&shape.steps[i].forward, compiled.forward[i]);
+      keep_as(&shape.steps[i].backward, compiled.backward[i]);
+    }
+    keep_as(nullptr, compiled.forward.back());  // For its tables.
+    in_sectors = std::move(compiled.operand_adjoints);
+  }
+
   void keep(const RunShape& shape) {
     if (table_bytes_ > kGradientTableBytes) return;
     auto run = (*this)[shape];
@@ -54,7 +80,7 @@ struct Shared {
   const GradientShape shape{
       gradient_shape(context.program, gradient.phase, context.values.element())};
   const RunCost cost{gradient_cost(context.program, gradient.phase)};
-  const Runs runs{shape, context.program.threads_per_run(gradient.phase)};
+  const Runs runs{context, gradient.phase, shape};
   const bool blocked = !gradient.phase.block_modes.empty();
   const BlockRange blocks{
       blocked ? context.block_map.owned(context.rank, volume(gradient.phase.block_modes))
@@ -144,9 +170,10 @@ class Lane {
     for (std::size_t i = 0; i < tape_.size(); ++i) {
       const GradientStep& step = shape_.steps[i];
       const DitherScope of_step(i);
-      tape_[i] = i == 0 ? take_block(step.forward, phase_.input, block, step.tape_offset)
-                        : execute_run(*shared_.runs[step.forward], {&tape_[i - 1], 1},
-                                      views_of(shape_.steps[i - 1], block), step.tape_offset);
+      tape_[i] = i == 0
+                     ? take_block(step.forward, phase_.input, block, step.tape_offset)
+                     : execute_run(*shared_.runs[step.forward], {&tape_[i - 1], 1},
+                                   views_of(shape_.steps[i - 1], block), block, step.tape_offset);
     }
   }
 
@@ -156,11 +183,15 @@ class Lane {
     for (std::size_t i = tape_.size(); i-- > 0;) {
       const DitherScope of_step(tape_.size() + i);
       Part& sum = operands_[i].adjoint[operands_[i].part(block)];
-      add_product(shape_.steps[i].product, tape_[i], adjoint, sum, workers_);
+      if (shared_.runs.in_sectors.empty()) {
+        add_product(shape_.steps[i].product, tape_[i], adjoint, sum, workers_);
+      } else {
+        shared_.runs.in_sectors[i].add(tape_[i], adjoint, block, sum, runs_workspace(), workers_);
+      }
       if (i == 0 && !shared_.gradient.input_adjoint) return;
       const std::span<Part> views = views_of(shape_.steps[i], block);
       std::ranges::reverse(views);
-      adjoint = execute_run(*shared_.runs[shape_.steps[i].backward], {&adjoint, 1}, views,
+      adjoint = execute_run(*shared_.runs[shape_.steps[i].backward], {&adjoint, 1}, views, block,
                             shape_.adjoint_offsets[i % 2]);
     }
     keep_input_adjoint(block, adjoint);
@@ -184,8 +215,10 @@ class Lane {
   // Brings a block of a value into the workspace, and lets it go unless it is needed later.
   Part take_block(const RunShape& shape, ValueId id, std::uint64_t block, std::uint64_t offset) {
     const std::shared_ptr<const Run> run = shared_.runs[shape];
-    if (!context_.program.values[id].blocked()) {
-      return execute_run(*run, {&values_.replicated(id), 1}, {}, offset);
+    if (const Value& value = context_.program.values[id]; !value.blocked()) {
+      Part own = values_.replicated(id);
+      own.data += values_.bytes(Projection(phase_.block_modes, value.modes)(block));
+      return execute_run(*run, {&own, 1}, {}, block, offset);
     }
     Share& share = values_.share(id);
     std::byte* staging = place(shape_.runs_offset + run->input_staging());
@@ -193,7 +226,7 @@ class Lane {
     for (const Piece& piece : share.block(block)) {
       parts.push_back(piece.contiguous(staging + parts.size() * share.piece_bytes));
     }
-    const Part taken = execute_run(*run, parts, {}, offset);
+    const Part taken = execute_run(*run, parts, {}, block, offset);
     if (values_.kept(id)) return taken;
     shared_.threads.exclusively(
         [&] { std::ranges::generate(share.block(block), [] { return Piece{}; }); });
@@ -210,11 +243,14 @@ class Lane {
   }
 
   Part execute_run(const Run& run, std::span<const Part> input, std::span<const Part> operands,
-                   std::uint64_t offset) {
+                   std::uint64_t block, std::uint64_t offset) {
     Part output{place(offset)};
-    run.execute(input, operands, {&output, 1},
-                workspace_.subspan(values_.bytes(shape_.runs_offset)), workers_);
+    run.execute(input, operands, {&output, 1}, runs_workspace(), workers_, {}, block);
     return output;
+  }
+
+  std::span<std::byte> runs_workspace() const {
+    return workspace_.subspan(values_.bytes(shape_.runs_offset));
   }
 
   std::byte* place(std::uint64_t offset) const { return workspace_.data() + values_.bytes(offset); }

@@ -10,6 +10,7 @@
 #include "execute/stages.h"
 #include "execute/transfers.h"
 #include "tensor/sectors/sector_run.h"
+#include "tensor/sectors/slices.h"
 
 namespace harrow {
 namespace {
@@ -24,12 +25,14 @@ RunCost cost_of(const Program& program, const Phase& phase, const RunShape& shap
   return sectors ? sectors->cost : run_cost(shape, program.threads_per_run(phase));
 }
 
-Run compile(const Program& program, const Phase& phase, const RunShape& shape,
+Run compile(const Context& context, const Phase& phase, const RunShape& shape,
             std::vector<Run::Stop>* stops) {
+  const Program& program = context.program;
   const unsigned threads = program.threads_per_run(phase);
   const SectorPhase* sectors = program.sectors_of(phase.result);
-  return sectors ? sector_run(program.charges, sectors->shape, shape, threads).run
-                 : Run(shape, threads, stops);
+  if (!sectors) return Run(shape, threads, stops);
+  const SectorRunShape own = shape_in_slice(program, sectors->shape, context.slice);
+  return sector_run(program.charges, own, shape, threads).run;
 }
 
 }  // namespace
@@ -46,7 +49,7 @@ CompiledPhase::CompiledPhase(Context& context, const Phase& phase, const RunShap
                              const RunCost& cost, std::vector<Run::Stop> stops)
     : context_(context),
       phase_(phase),
-      run_(compile(context.program, phase, shape, is_guarded(context) ? &stops : nullptr)),
+      run_(compile(context, phase, shape, is_guarded(context) ? &stops : nullptr)),
       flops_per_block_(flops_per_multiply_add(shape.element) * cost.multiply_adds),
       allowance_per_block_(
           allowance_for(cost.weighted_multiply_adds, cost.elements_moved + volume(shape.input))),
@@ -60,6 +63,11 @@ CompiledPhase::CompiledPhase(Context& context, const Phase& phase, const RunShap
   for (const Absorb& step : phase.steps) {
     operand_starts_.emplace_back(phase.block_modes, values[step.operand].modes);
   }
+}
+
+bool CompiledPhase::serves_every_slice() const {
+  const SectorPhase* sectors = context_.program.sectors_of(phase_.result);
+  return !sectors || !varies_by_slice(sectors->shape);
 }
 
 Bytes CompiledPhase::heap_bytes() const {

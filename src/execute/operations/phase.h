@@ -15,7 +15,6 @@ namespace harrow {
 
 class Exchange;
 
-// Compiled once, and then good for every slice.
 class CompiledPhase {
  public:
   CompiledPhase(Context& context, const Phase& phase);
@@ -26,6 +25,8 @@ class CompiledPhase {
   // Executes this phase and the next, one block at a time: see runs_with_next().
   void execute_with(CompiledPhase& next, Dither own_dither, Dither next_dither);
 
+  // False if it was compiled for the charges of the slice in hand.
+  bool serves_every_slice() const;
   Bytes heap_bytes() const;
 
  private:

@@ -264,7 +264,7 @@ std::vector<Term> choose_generators(const Network& network, Equations& equations
 
 // The result rests on this alone, and not on how the equations were solved.
 void check(const Symmetry& found, const Network& network, LeafReader& leaves) {
-  const auto& [group, bases] = found.charges;
+  const auto& [group, bases, images] = found.charges;
   std::vector<Basis> sums(network.sizes.size());
   for (TensorId number = 0; number < found.tensors.size(); ++number) {
     const TensorCharges& tensor = found.tensors[number];

@@ -24,6 +24,7 @@ struct TensorCharges {
 struct Symmetry {
   ChargeTable charges;
   std::vector<TensorCharges> tensors;
+  std::vector<std::uint32_t> conjugates;  // By tensor, if the charges have images.
 };
 
 // The factors of the group that rule out the most entries, checked against every entry. None if

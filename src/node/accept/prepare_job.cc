@@ -44,15 +44,10 @@ Plan find_plan(const Network& network, PlanRequest request, const Planning& plan
   return decode_plan(first);
 }
 
-// Sectors serve neither slices nor environments.
 PlanRequest with_symmetry(PlanRequest request, const Network& network,
                           const std::optional<LeafFile>& leaf_file) {
-  const bool sliced =
-      !request.sliced_indices.empty() || request.min_slices > 1 || request.max_width;
-  if (leaf_file && request.symmetry != false && !sliced && !request.environments &&
-      !request.found_symmetry) {
+  if (leaf_file && request.symmetry != false && !request.found_symmetry)
     request.found_symmetry = find_symmetry(network, *leaf_file);
-  }
   return request;
 }
 

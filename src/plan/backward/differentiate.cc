@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "plan/backward/gradient_shape.h"
 #include "plan/backward/replay.h"
@@ -10,7 +11,9 @@
 #include "plan/memory_bound.h"
 #include "plan/multiply_geometry.h"
 #include "plan/tunables.h"
+#include "tensor/sectors/slices.h"
 #include "tensor/simd/product.h"
+#include "tensor/tunables.h"
 
 namespace harrow::backward {
 namespace {
@@ -29,7 +32,8 @@ class Differentiator {
                  .sliced = forward_.sliced,
                  .element = forward_.element,
                  .threads = forward_.threads,
-                 .cache_bytes = forward_.cache_bytes},
+                 .cache_bytes = forward_.cache_bytes,
+                 .charges = forward_.charges},
         replay_(std::move(replay)),
         copies_(forward_.values.size()),
         on_disk_(forward_.values.size()),
@@ -44,7 +48,8 @@ class Differentiator {
       if (factored_.makes_factor[number]) {
         // Its leaves get their environments from the merged operand.
       } else if (const auto* phase = std::get_if<Phase>(&operation.action)) {
-        reverse(*phase);
+        const SectorPhase* sectors = forward_.sectors_of(phase->result);
+        sectors ? reverse(*phase, *sectors) : reverse(*phase);
       } else if (const auto* multiply = std::get_if<Multiply>(&operation.action)) {
         reverse(*multiply);
       } else {
@@ -69,6 +74,10 @@ class Differentiator {
       }
       if (!saved) value.keeping = Keeping::kRemade;
       copies_[id] = add_value(std::move(value));
+      if (const SectorPhase* sectors = forward_.sectors_of(id);
+          sectors && kind == ReplayStep::Kind::kMake) {
+        program_.sector_phases.emplace(copies_[id], *sectors);
+      }
       program_.operations.push_back(kind == ReplayStep::Kind::kRead
                                         ? Operation{Copy{on_disk_[id], copies_[id]}}
                                         : on_copies(forward_.operations[replay_.maker(id)]));
@@ -128,6 +137,75 @@ class Differentiator {
     }
     const auto steps = static_cast<std::uint32_t>(copy.steps.size());
     program_.operations.push_back({std::move(gradient), steps});
+  }
+
+  // The adjoint goes back through the phase's exchange, and then through its steps.
+  void reverse(const Phase& phase, const SectorPhase& sectors) {
+    const SectorRunShape& shape = sectors.shape;
+    ValueId adjoint = exchanged_back(phase, shape);
+    pieces_of_adjoint_ = shape.output_cut;
+    if (!phase.steps.empty()) {
+      adjoint = add_gradient(phase, sectors, adjoint);
+      pieces_of_adjoint_ = {};
+    }
+    if (shape.dense_input) {
+      adjoint = add_phase({.input = adjoint}, {.modes = forward_.values[phase.input].modes});
+      note_copy(adjoint, {.input = shape.input,
+                          .input_cut = pieces_of_adjoint_,
+                          .dense_output = shape.dense_input,
+                          .sliced = shape.sliced});
+    }
+    adjoints_[phase.input] = adjoint;
+  }
+
+  ValueId exchanged_back(const Phase& phase, const SectorRunShape& shape) {
+    const Value& result = forward_.values[phase.result];
+    const Modes leaving = shape.output_cut.parts > 1 ? Modes{all_modes(result).front()} : Modes();
+    const Mode piece =
+        shape.dense_output ? piece_mode(forward_, kGrainElements) : result.modes.back();
+    const ValueId id = add_phase({.input = adjoints_[phase.result], .block_modes = leaving},
+                                 packed_value(leaving, phase.block_modes, piece));
+    note_copy(id, {.input = output_of(forward_.charges.group, shape),
+                   .input_cut = pieces_of_adjoint_,
+                   .block_cut = shape.output_cut,
+                   .output_cut = shape.block_cut,
+                   .dense_input = shape.dense_output,
+                   .sliced = sliced_after(shape)});
+    return id;
+  }
+
+  // Says that the last operation is a phase in sectors with no steps.
+  void note_copy(ValueId result, SectorRunShape shape) {
+    const RunShape stored = run_shape(program_, std::get<Phase>(program_.operations.back().action));
+    const std::uint64_t elements = volume(stored.input) + volume(stored.output);
+    program_.sector_phases[result] = {
+        std::move(shape), {.workspace_elements = elements, .elements_moved = 1.0 * elements}};
+  }
+
+  // Returns the input's adjoint. Each of its blocks is in one piece.
+  ValueId add_gradient(const Phase& phase, SectorPhase sectors, ValueId adjoint) {
+    obtain(inputs_of({phase}));
+    const ValueId made = add_value({phase.block_modes, run_shape(forward_, phase).input});
+    Gradient gradient{.phase = phase, .input_adjoint = made};
+    gradient.phase.input = copies_[phase.input];
+    gradient.phase.result = adjoint;
+    for (Absorb& step : gradient.phase.steps) {
+      adjoints_[step.operand] = add_value({.modes = forward_.values[step.operand].modes});
+      gradient.operand_adjoints.push_back(adjoints_[step.operand]);
+      step.operand = copies_[step.operand];
+    }
+    program_.operations.push_back(
+        {std::move(gradient), static_cast<std::uint32_t>(phase.steps.size())});
+
+    const double tape = std::reduce(sectors.tape.begin(), sectors.tape.end());
+    RunCost& cost = sectors.cost;
+    cost.weighted_multiply_adds = kSectorGradientGrowth * cost.weighted_multiply_adds +
+                                  kCostOfTapeRow * tape * size_of(forward_.element) / kRowBytes;
+    cost.multiply_adds *= kSectorGradientGrowth;
+    cost.elements_moved += kTripsOfTape * tape;
+    sectors.table_bytes *= kSectorGradientGrowth;
+    program_.sector_gradients.emplace(adjoint, std::move(sectors));
+    return made;
   }
 
   // Several blocks may read the same part of a replicated input, as they do of an operand. So it
@@ -225,6 +303,7 @@ class Differentiator {
   Replay replay_;
   // By forward value: its latest copies, and its adjoint once its user has been reversed.
   std::vector<ValueId> copies_, on_disk_, adjoints_;
+  Cut pieces_of_adjoint_;  // Of the symmetric tensor's latest.
 };
 
 // Asks of the replay what a Differentiator would, and builds nothing. Infinite if the program would
@@ -277,9 +356,11 @@ double working_bytes(const Program& forward, Rank gang_size) {
     const auto* phase = std::get_if<Phase>(&operation.action);
     if (!phase || phase->steps.empty()) continue;
     const RunShape run = run_shape(forward, *phase);
+    const SectorPhase* sectors = forward.sectors_of(phase->result);
     Modes running = run.input;
-    std::uint64_t tape = 0, widest = 0;
-    for (std::size_t i = 0; i < run.steps.size(); ++i) {
+    std::uint64_t tape = sectors ? std::reduce(sectors->tape.begin(), sectors->tape.end()) : 0;
+    std::uint64_t widest = sectors ? std::ranges::max(sectors->tape) : 0;
+    for (std::size_t i = 0; !sectors && i < run.steps.size(); ++i) {
       const RunStep& step = run.steps[i];
       if (i == 0 || !phase->steps[i - 1].joins_next) tape += volume(running);
       running = without(followed_by(running, without(step.operand, running)), step.summed);
@@ -314,10 +395,11 @@ Program differentiate(const Factored& factored, const std::vector<Indices>& axes
 
 double count_multiply_adds(const Program& program) {
   double total = 0;
+  RunCosts runs;
   for (const Operation& operation : program.operations) {
     const double blocks = volume(worked_blocks(program, operation));
     if (const auto* phase = std::get_if<Phase>(&operation.action)) {
-      total += blocks * run_cost(run_shape(program, *phase), program.threads).multiply_adds;
+      total += blocks * runs.of(program, *phase, program.threads).multiply_adds;
     } else if (const auto* gradient = std::get_if<Gradient>(&operation.action)) {
       total += blocks * gradient_cost(program, gradient->phase).multiply_adds;
     } else if (const auto* multiply = std::get_if<Multiply>(&operation.action)) {

@@ -55,9 +55,47 @@ std::uint64_t room_for(const Modes& modes) {
   return round_up(volume(modes), 2 * kGrainElements);
 }
 
+GradientShape with_places(GradientShape shape, const Phase& phase, std::uint64_t tape,
+                          std::uint64_t widest) {
+  shape.adjoint_offsets[0] = tape;
+  shape.adjoint_offsets[1] = tape + widest;
+  shape.runs_offset = tape + 2 * widest;
+  if (phase.blocks_at_once == 1) return shape;
+  for (GradientStep& step : shape.steps) {
+    step.sum_offset = shape.runs_offset;
+    shape.runs_offset += room_for(step.operand_adjoint);
+  }
+  return shape;
+}
+
+GradientShape shape_in_sectors(const Program& program, const Phase& phase,
+                               const SectorPhase& sectors) {
+  GradientShape shape{};
+  std::uint64_t tape = 0;
+  for (std::size_t i = 0; i < phase.steps.size(); ++i) {
+    shape.steps.push_back({.first = i,
+                           .operand_adjoint = program.values[phase.steps[i].operand].modes,
+                           .tape_offset = tape});
+    tape += round_up(sectors.tape[i], 2 * kGrainElements);
+  }
+  return with_places(std::move(shape), phase, tape,
+                     round_up(std::ranges::max(sectors.tape), 2 * kGrainElements));
+}
+
 }  // namespace
 
+RunShape stored_for_gradient(const Program& program, const Phase& phase, ElementType element) {
+  const Value& adjoint = program.values[phase.result];
+  RunShape stored = run_shape(program, phase);
+  stored.output = without(adjoint.modes, phase.block_modes);
+  stored.output_part_modes = adjoint.piece_modes;
+  stored.element = element;
+  return stored;
+}
+
 GradientShape gradient_shape(const Program& program, const Phase& phase, ElementType element) {
+  if (const SectorPhase* sectors = program.sectors_of_gradient(phase))
+    return shape_in_sectors(program, phase, *sectors);
   const Value& input = program.values[phase.input];
   const Value& adjoint = program.values[phase.result];
   RunShape forward{.input = input.modes,
@@ -94,20 +132,17 @@ GradientShape gradient_shape(const Program& program, const Phase& phase, Element
                         .input_part_modes = adjoint.piece_modes,
                         .output = running,
                         .element = element};
-  shape.adjoint_offsets[0] = tape;
-  shape.adjoint_offsets[1] = tape + widest;
-  shape.runs_offset = tape + 2 * widest;
-  if (phase.blocks_at_once == 1) return shape;
-  for (GradientStep& step : shape.steps) {
-    step.sum_offset = shape.runs_offset;
-    shape.runs_offset += room_for(step.operand_adjoint);
-  }
-  return shape;
+  return with_places(std::move(shape), phase, tape, widest);
 }
 
 RunCost gradient_cost(const Program& program, const Phase& phase) {
   const GradientShape shape = gradient_shape(program, phase, program.element);
+  const SectorPhase* sectors = program.sectors_of_gradient(phase);
   RunCost total;
+  if (sectors) {
+    total = sectors->cost;
+    total.workspace_elements += (program.threads_per_run(phase) - 1) * sectors->thread_elements;
+  }
   const auto count = [&](const RunShape& run) {
     const RunCost cost = run_cost(run, program.threads_per_run(phase));
     total.workspace_elements = std::max(total.workspace_elements, cost.workspace_elements);
@@ -115,14 +150,15 @@ RunCost gradient_cost(const Program& program, const Phase& phase) {
     total.weighted_multiply_adds += cost.weighted_multiply_adds;
     total.elements_moved += cost.elements_moved;
   };
-  count(shape.last_adjoint);
+  if (!sectors) count(shape.last_adjoint);
   std::uint64_t operand_adjoints = 0;
   for (const GradientStep& step : shape.steps) {
+    operand_adjoints += room_for(step.operand_adjoint);
+    if (sectors) continue;
     count(step.forward);
     count(step.backward);
     total.multiply_adds += step.product.multiply_adds();
     total.weighted_multiply_adds += weighted_multiply_adds(step.product);
-    operand_adjoints += room_for(step.operand_adjoint);
   }
   // Afterwards the workspace receives another member's share of the operands' adjoints.
   total.workspace_elements = round_up(

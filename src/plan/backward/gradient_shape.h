@@ -41,8 +41,12 @@ struct GradientShape {
   std::uint64_t runs_offset = 0;     // The rest is the runs' own.
 };
 
-// `phase.result` is the adjoint of the result. The phase has a step.
+// `phase.result` is the adjoint of the result. The phase has a step. In sectors it gives only the
+// places, and leaves the runs and the products to tensor/sectors/sector_gradient.h.
 GradientShape gradient_shape(const Program& program, const Phase& phase, ElementType element);
+
+// The block of the input, the operands and the block of the adjoint, for sector_gradient().
+RunShape stored_for_gradient(const Program& program, const Phase& phase, ElementType element);
 
 // Of one block, with all the workspace of one lane.
 RunCost gradient_cost(const Program& program, const Phase& phase);

@@ -31,6 +31,10 @@ inline constexpr double kSnapshotShare = 0.9;
 // A Gradient usually holds so many blocks, with its tape, for each that it runs at once.
 inline constexpr double kBlocksInLane = 16;
 
+// A Gradient in sectors against its phase: its arithmetic and its tables; and for each row of its
+// tape, the work of moving it, in the units of tensor/tunables.h, and its trips through memory.
+inline constexpr double kSectorGradientGrowth = 3, kCostOfTapeRow = 200, kTripsOfTape = 3;
+
 // Its gang is first sized for so many of the widest tensor: the running one, its adjoint, the tape
 // of a block, and a few snapshots.
 inline constexpr double kWidestTensorsHeld = 6;

@@ -101,7 +101,8 @@ void check_values(const Program& program) {
   for (ValueId id = 0; id < program.values.size(); ++id) {
     const Value& value = program.values[id];
     const Modes all = followed_by(value.block_modes, value.modes);
-    if (!program.sectors_of(id)) check_modes(program, all);
+    if (program.sector_phases.empty() || all.empty() || all.front().id < program.modes.size())
+      check_modes(program, all);  // The others are packed: see sectors.h.
     require(shared_with(all, program.sliced).empty(), "a value has a sliced mode");
     require(value.piece_modes <= (value.blocked() ? value.modes.size() : 0),
             "a value has too many piece modes");

@@ -1,7 +1,7 @@
 #include <algorithm>
 
 #include "plan/backward/gradient_shape.h"
-#include "plan/check/rules.h"
+#include "plan/check/sectors.h"
 #include "plan/geometry.h"
 
 namespace harrow::plan_check {
@@ -120,12 +120,11 @@ class Walk {
   }
 
   std::size_t check(const Phase& phase) {
-    Modes running = check_steps(phase);
-    if (program_.sectors_of(phase.result)) {
+    const bool in_sectors = program_.sectors_of(phase.result);
+    const Modes running = check_steps(phase, !in_sectors);
+    if (in_sectors) {
       make(phase.result);
-      check_sector_phase(network_, program_, phase,
-                         [this](const Indices& axes) { return modes_on(axes); });
-      in_sectors_ = {phase.result, std::move(running)};
+      sectors_.check(phase);
     } else {
       check_exchange(phase, running);
     }
@@ -133,8 +132,7 @@ class Walk {
   }
 
   // Returns the modes that remain.
-  Modes check_steps(const Phase& phase) {
-    const bool is_dense = !program_.sectors_of(phase.result);
+  Modes check_steps(const Phase& phase, bool is_dense) {
     if (is_dense) check_modes(program_, phase.block_modes);
     // Two keep the threads from sharing the run of a lone block: see share_among_threads.h.
     require(phase.blocks_at_once >= 1 && phase.blocks_at_once <= program_.threads &&
@@ -144,13 +142,14 @@ class Walk {
     require(!input.blocked() || input.block_modes == phase.block_modes,
             "a phase has other block modes than its input");
     require(shared_with(phase.summed_first, phase.block_modes).empty(), "a block mode is summed");
-    const bool goes_on = !is_dense && in_sectors_.first == phase.input;
-    Modes running = goes_on ? in_sectors_.second : all_modes(input);
-    if (program_.sectors_of(phase.input)) check_modes(program_, running);
+    const bool is_packed = sectors_.is_packed(phase.input);
+    require(!is_packed || !is_dense, "a symmetric tensor is read as if it were dense");
+    Modes running = is_packed ? sectors_.modes_of(phase.input) : all_modes(input);
+    if (!program_.sector_phases.empty()) check_modes(program_, running);
     running = sum(running, phase.summed_first);
     for (const Absorb& step : phase.steps) {
       const Value& operand = use(step.operand);
-      require(!operand.blocked() && !program_.sectors_of(step.operand), "an operand is blocked");
+      require(!operand.blocked() && !sectors_.is_packed(step.operand), "an operand is blocked");
       require(shared_with(step.summed, phase.block_modes).empty(), "a block mode is summed");
       require(shared_with(shared_with(step.summed, operand.modes), running) == step.summed,
               "a summed mode is not on both sides");
@@ -217,13 +216,18 @@ class Walk {
                 std::ranges::search_n(phase.steps, 2, true, {}, &Absorb::joins_next).empty() &&
                 gradient.operand_adjoints.size() + joined == phase.steps.size(),
             "a gradient has the wrong steps, or is out of place");
-    const Modes running = check_steps(phase);
+    const bool in_sectors = program_.sectors_of_gradient(phase);
+    const Modes running = check_steps(phase, !in_sectors);
     const Value &input = program_.values[phase.input], &adjoint = use(phase.result);
-    require(adjoint.block_modes == phase.block_modes && same_set(all_modes(adjoint), running),
-            "a gradient starts from the wrong adjoint");
-    require(
-        gradient.input_adjoint ? input.block_modes == phase.block_modes : all_modes(input).empty(),
-        "a gradient's input is not cut like its phase");
+    if (in_sectors) {
+      sectors_.check(gradient);
+    } else {
+      require(adjoint.block_modes == phase.block_modes && same_set(all_modes(adjoint), running),
+              "a gradient starts from the wrong adjoint");
+      require(gradient.input_adjoint ? input.block_modes == phase.block_modes
+                                     : all_modes(input).empty(),
+              "a gradient's input is not cut like its phase");
+    }
 
     const GradientShape shape = gradient_shape(program_, phase, program_.element);
     const auto make_as = [&](ValueId id, const Modes& block_modes, const Modes& modes) {
@@ -232,7 +236,9 @@ class Walk {
               "an adjoint has the wrong layout");
     };
     if (gradient.input_adjoint) {
-      make_as(*gradient.input_adjoint, phase.block_modes, shape.steps.front().backward.output);
+      make_as(*gradient.input_adjoint, phase.block_modes,
+              in_sectors ? without(input.modes, phase.block_modes)
+                         : shape.steps.front().backward.output);
     }
     for (std::size_t i = 0; i < shape.steps.size(); ++i) {
       make_as(gradient.operand_adjoints[i], {}, shape.steps[i].operand_adjoint);
@@ -257,6 +263,7 @@ class Walk {
     require(input.on_disk() != result.on_disk() && input.block_modes == result.block_modes &&
                 input.modes == result.modes && input.piece_modes == result.piece_modes,
             "a copy is not of one tensor, between memory and disk");
+    sectors_.check(copy);
     return 0;
   }
 
@@ -267,8 +274,7 @@ class Walk {
   std::vector<bool> loaded_;
   std::vector<bool> collected_;
   std::vector<State> states_;
-  // The last value that was made in sectors, and the modes that it would have if it were dense.
-  std::pair<std::optional<ValueId>, Modes> in_sectors_;
+  SectorCheck sectors_{network_, program_, [this](const Indices& axes) { return modes_on(axes); }};
   const bool is_tree_;
   bool invariant_ = false;
   bool copies_ = false;  // Whether the operation in hand is a Copy.

@@ -21,10 +21,4 @@ void check_modes(const Program& program, const Modes& modes);
 // The network, the modes and the values' own modes must have been checked.
 void check_operations(const Network& network, const Program& program);
 
-// Whether the phase's entry in `sector_phases` says the same as its modes do. Its values must
-// exist.
-using ModesOn = std::function<Modes(const Indices&)>;
-void check_sector_phase(const Network& network, const Program& program, const Phase& phase,
-                        const ModesOn& modes_on);
-
 }  // namespace harrow::plan_check

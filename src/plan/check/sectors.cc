@@ -1,38 +1,42 @@
+#include "plan/check/sectors.h"
+
 #include <ranges>
 
-#include "plan/check/rules.h"
 #include "plan/geometry.h"
 #include "plan/liveness.h"
+#include "tensor/sectors/slices.h"
 #include "tensor/tunables.h"
 
 namespace harrow::plan_check {
-namespace {
 
-Modes modes_of_legs(const Network& network, const Program& program, const auto& legs,
-                    const ModesOn& modes_on) {
+Modes SectorCheck::modes_of_legs(const auto& legs) const {
   Indices indices;
   for (const auto& leg : legs) {
-    require(leg.index < network.sizes.size() && leg.basis < program.charges.bases.size() &&
-                program.charges.bases[leg.basis].size() == network.sizes[leg.index] &&
+    require(leg.index < network_.sizes.size() && leg.basis < program_.charges.bases.size() &&
+                program_.charges.bases[leg.basis].size() == network_.sizes[leg.index] &&
                 std::ranges::count(indices, leg.index) == 0,
             "a leg is unknown or repeated, or has the wrong charges");
     indices.push_back(leg.index);
   }
-  return modes_on(indices);
+  return modes_on_(indices);
 }
 
-void check_dense(const Program& program, const Value& value, const Modes& modes,
-                 const SectorLegs& legs, const std::vector<std::uint32_t>& strides) {
+Modes SectorCheck::modes_of(ValueId packed) const {
+  return modes_of_legs(packed_.at(packed).tensor.legs);
+}
+
+void SectorCheck::check_dense(const Value& value, const Modes& modes, const SectorLegs& legs,
+                              const std::vector<std::uint32_t>& strides) const {
   require(!value.blocked() && std::ranges::is_permutation(value.modes, modes) &&
-              strides == strides_of(legs, value.modes, program.origins),
+              strides == strides_of(legs, value.modes, program_.origins),
           "a dense value does not have its legs");
 }
 
 // The charges of a leg add up over the tensors that had it, and to zero once it is summed.
-void check_step(const Network& network, const Program& program, const SectorTensor& before,
-                const SectorStep& step, const Absorb& absorb, const ModesOn& modes_on) {
-  const ChargeTable& charges = program.charges;
-  const Modes modes = modes_of_legs(network, program, step.operand, modes_on);
+void SectorCheck::check_step(const SectorTensor& before, const SectorStep& step,
+                             const Absorb& absorb) const {
+  const ChargeTable& charges = program_.charges;
+  const Modes modes = modes_of_legs(step.operand);
   SectorLegs legs;
   Indices summed;
   std::vector<std::uint32_t> strides;
@@ -51,37 +55,37 @@ void check_step(const Network& network, const Program& program, const SectorTens
                 : leg.after < charges.bases.size() && sum == charges.bases[leg.after],
             "a leg's charges do not add up");
   }
-  require(absorb.summed == modes_on(summed), "a step sums other legs than it has modes for");
-  check_dense(program, program.values[absorb.operand], modes, legs, strides);
+  require(absorb.summed == modes_on_(summed), "a step sums other legs than it has modes for");
+  check_dense(program_.values[absorb.operand], modes, legs, strides);
 }
 
-}  // namespace
+void SectorCheck::check_read(ValueId value, const Packed& expected) const {
+  require(is_packed(value) && packed_.at(value) == expected,
+          "a symmetric tensor is not read as it was written");
+}
 
-void check_sector_phase(const Network& network, const Program& program, const Phase& phase,
-                        const ModesOn& modes_on) {
-  const ChargeGroup& group = program.charges.group;
-  require(program.sliced.empty() && program.environments.empty() && phase.summed_first.empty() &&
-              group.orders.size() <= ChargeGroup::kMostFactors,
+void SectorCheck::check_steps(const Phase& phase, const SectorRunShape& shape) const {
+  const ChargeGroup& group = program_.charges.group;
+  require(phase.summed_first.empty() && group.orders.size() <= ChargeGroup::kMostFactors &&
+              program_.invariant_operations == 0 && program_.operations.front().period == 1,
           "sectors are out of place");
-  const SectorRunShape& shape = program.sector_phases.at(phase.result).shape;
-  const Value &input = program.values[phase.input], &result = program.values[phase.result];
+  for (const SectorLeg& leg : sliced_after(shape)) {
+    require(without(modes_of_legs(std::span(&leg, 1)), program_.sliced).empty(),
+            "a sliced leg is not wholly sliced");
+  }
   SectorTensor tensor = shape.input;
-  const Modes first = modes_of_legs(network, program, tensor.legs, modes_on);
+  const Modes first = modes_of_legs(tensor.legs);
   if (shape.dense_input) {
-    check_dense(program, input, first, tensor.legs, *shape.dense_input);
+    check_dense(program_.values[phase.input], first, tensor.legs, *shape.dense_input);
   } else {
-    const SectorPhase* maker = program.sectors_of(phase.input);
-    require(maker && !maker->shape.dense_output && output_of(group, maker->shape) == tensor &&
-                maker->shape.block_cut == shape.input_cut &&
-                maker->shape.output_cut == shape.block_cut,
-            "a symmetric tensor is not read as it was written");
+    check_read(phase.input, {tensor, shape.sliced, shape.input_cut, shape.block_cut});
   }
   std::span steps(phase.steps);
   for (const SectorPassShape& pass : shape.passes) {
     require(!pass.steps.empty() && pass.steps.size() <= std::min(steps.size(), kStepsPerPass),
             "a pass has the wrong steps");
     for (const SectorStep& step : pass.steps) {
-      check_step(network, program, tensor, step, steps.front(), modes_on);
+      check_step(tensor, step, steps.front());
       tensor = after_step(group, std::move(tensor), step);
       steps = steps.subspan(1);
     }
@@ -89,17 +93,45 @@ void check_sector_phase(const Network& network, const Program& program, const Ph
                                         tensor.legs | std::views::transform(&SectorLeg::index)),
             "a pass has the wrong legs");
   }
-  if (shape.dense_output) {
-    const SectorLegs legs = output_of(group, shape).legs;
-    check_dense(program, result, modes_of_legs(network, program, legs, modes_on), legs,
-                *shape.dense_output);
-  }
+  require(steps.empty(), "a step is in no pass");
+  require(volume(phase.block_modes) == shape.block_cut.parts,
+          "a symmetric tensor's blocks are not those of its cuts");
+}
+
+void SectorCheck::check(const Phase& phase) {
+  const SectorRunShape& shape = program_.sector_phases.at(phase.result).shape;
+  check_steps(phase, shape);
+  const Value& result = program_.values[phase.result];
+  SectorTensor output = output_of(program_.charges.group, shape);
   const std::uint64_t blocks = shape.block_cut.parts, next_blocks = shape.output_cut.parts;
-  require(volume(phase.block_modes) == blocks &&
-              result.blocked() == (blocks > 1 && next_blocks > 1) &&
+  require(result.blocked() == (blocks > 1 && next_blocks > 1) &&
               (!result.blocked() ||
                (volume(result.block_modes) == next_blocks && count_block_pieces(result) == blocks)),
           "a symmetric tensor's blocks are not those of its cuts");
+  if (program_.environments.empty()) packed_.erase(phase.input);
+  if (shape.dense_output)
+    return check_dense(result, modes_of_legs(output.legs), output.legs, *shape.dense_output);
+  packed_[phase.result] = {std::move(output), sliced_after(shape), shape.block_cut,
+                           shape.output_cut};
+}
+
+void SectorCheck::check(const Gradient& gradient) {
+  const Phase& phase = gradient.phase;
+  const SectorPhase& sectors = *program_.sectors_of_gradient(phase);
+  const SectorRunShape& shape = sectors.shape;
+  check_steps(phase, shape);
+  check_read(phase.result, {output_of(program_.charges.group, shape), sliced_after(shape),
+                            shape.output_cut, shape.block_cut});
+  require(gradient.input_adjoint && !program_.is_mirrored() &&
+              gradient.operand_adjoints.size() == phase.steps.size() &&
+              sectors.tape.size() == phase.steps.size() + 1 &&
+              std::ranges::max(sectors.tape) <= UINT32_MAX,
+          "a gradient in sectors has the wrong steps");
+  packed_[*gradient.input_adjoint] = {shape.input, shape.sliced, {}, shape.block_cut};
+}
+
+void SectorCheck::check(const Copy& copy) {
+  if (is_packed(copy.input)) packed_[copy.result] = packed_.at(copy.input);
 }
 
 }  // namespace harrow::plan_check

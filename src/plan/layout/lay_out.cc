@@ -4,10 +4,10 @@
 #include <bit>
 #include <cmath>
 
-#include "plan/backward/differentiate.h"
 #include "plan/backward/tunables.h"
 #include "plan/checkpoint_places.h"
 #include "plan/geometry.h"
+#include "plan/layout/backward_sweep.h"
 #include "plan/layout/build_program.h"
 #include "plan/layout/finish.h"
 #include "plan/layout/fit.h"
@@ -282,7 +282,7 @@ class Search {
     program.element = problem_.network.element;
     assign_threads(program, limits.threads, problem_, size);
     assign_memory(program);
-    if (wants_environments()) return with_backward_sweep(std::move(program));
+    if (wants_environments()) return with_backward_sweep(std::move(program), problem_, gang_size_);
     fill_with_slices(program, problem_);
     return program;
   }
@@ -290,30 +290,6 @@ class Search {
   void assign_memory(Program& program) const {
     program.workspace_elements = needed_workspace(program, problem_.runs);
     place_replicated_values(program);
-  }
-
-  // Snapshots fill the gang that they are planned for, so it leaves the cluster its spare nodes.
-  Program with_backward_sweep(Program merged) const {
-    backward::Factored factored =
-        backward::factor_operands(std::move(merged), problem_.outer_products);
-    Program& forward = factored.program;
-    const ClusterProfile& profile = problem_.profile;
-    const bool fits = gang_size_ <= profile.nodes && !profile.embedded;
-    const Rank holders =
-        fits ? std::clamp<Rank>(nodes_without_spares(profile), 1, gang_size_) : gang_size_;
-    const GangRates rates(profile, forward.element, holders,
-                          count_gangs(profile, holders, problem_.table.slices()));
-    time_operations(forward, CostModel(forward, profile), rates);
-    Program program = backward::differentiate(
-        factored, problem_.environments,
-        {.gang_size = holders,
-         .memory = allowance(profile),
-         .disk = problem_.snapshot_disk,
-         .disk_rate = profile.rates.disk_bytes_per_node,
-         .remake_time = profile.embedded ? Seconds(INFINITY) : kMostRemakeTime});
-    assign_threads(program, forward.threads, problem_, gang_size_);
-    assign_memory(program);
-    return program;
   }
 
   // Periods are no longer than the ranges would have been anyway, and must cost no node more.

@@ -6,20 +6,15 @@
 namespace harrow::sectors {
 namespace {
 
-// Its modes stand for no index, and their ids follow those of the program's own. Two phases in a
-// row must have different block modes.
-Value packed_value(const Program& program, const PlannedPhase& planned, std::size_t number) {
-  const auto mode = [&](std::size_t id, std::uint64_t size) {
-    if (size == 1) return Modes();
-    return Modes{
-        {static_cast<std::uint32_t>(program.modes.size() + id), static_cast<std::uint32_t>(size)}};
+// Two phases in a row must have different block modes. Their ids follow that of piece_mode().
+Value result_of_phase(const Program& program, const PlannedPhase& planned, std::size_t number) {
+  const Mode piece = piece_mode(program, planned.piece_elements);
+  const auto blocks = [&](std::size_t phase, const Cut& cut) {
+    if (cut.parts == 1) return Modes();
+    return Modes{{static_cast<std::uint32_t>(piece.id + 1 + phase % 2), cut.parts}};
   };
-  const Modes leaving = mode(number % 2, planned.phase.shape.block_cut.parts);
-  const Modes arriving = mode((number + 1) % 2, planned.phase.shape.output_cut.parts);
-  const Modes piece = mode(2, planned.piece_elements);
-  if (leaving.empty() || arriving.empty())
-    return {.modes = followed_by(followed_by(leaving, arriving), piece)};
-  return {.block_modes = arriving, .modes = followed_by(leaving, piece), .piece_modes = 1};
+  const SectorRunShape& shape = planned.phase.shape;
+  return packed_value(blocks(number, shape.block_cut), blocks(number + 1, shape.output_cut), piece);
 }
 
 Modes summed_modes(const layout::ModeTable& table, const SectorStep& step) {
@@ -54,7 +49,7 @@ Program build_program(const layout::Problem& problem, const Stem& stem,
       phase.block_modes = {(input.blocked() ? input.block_modes : input.modes).front()};
     if (number == 0) shape.dense_input = strides_of(shape.input.legs, input.modes, program.origins);
     if (number + 1 < phases.size()) {
-      program.values.push_back(packed_value(program, planned, number));
+      program.values.push_back(result_of_phase(program, planned, number));
     } else {
       program.values.push_back({.modes = problem.table.modes_on(problem.network.output)});
       shape.dense_output = strides_of(output_of(stem.charges.group, shape).legs,

@@ -2,7 +2,11 @@
 
 #include <bit>
 
+#include "plan/backward/differentiate.h"
+#include "plan/backward/gradient_shape.h"
+#include "plan/backward/tunables.h"
 #include "plan/geometry.h"
+#include "plan/layout/backward_sweep.h"
 #include "plan/layout/finish.h"
 #include "plan/layout/fit.h"
 #include "plan/layout/gang_size.h"
@@ -11,53 +15,45 @@
 #include "plan/layout/tunables.h"
 #include "plan/memory_bound.h"
 #include "plan/sectors/build_program.h"
-#include "plan/sectors/operands.h"
+#include "plan/sectors/schedule.h"
 #include "plan/sectors/tunables.h"
-#include "tensor/sectors/sector_run.h"
+#include "tensor/sectors/sector_gradient.h"
+#include "tensor/sectors/slices.h"
 #include "tensor/tunables.h"
 
 namespace harrow {
 namespace sectors {
 namespace {
 
-struct Schedule {
-  double sum(double PlannedPass::*figure) const {
-    double total = 0;
-    for (const PlannedPass& pass : passes) total += pass.*figure;
-    return total;
-  }
-  double widest() const {
-    return std::ranges::max_element(passes, {}, &PlannedPass::elements)->elements;
-  }
+// Compiles each of its variants, so that the memory bound rests on no estimate.
+void measure(const ChargeTable& charges, SectorPhase& phase, auto needs_of) {
+  phase.cost.workspace_elements = phase.thread_elements = phase.table_bytes = phase.block_bytes = 0;
+  const auto raise = [](std::uint64_t& most, std::uint64_t own) { most = std::max(most, own); };
+  for_each_variant(charges, phase.shape, [&](const SectorRunShape& shape, double) {
+    const SectorNeeds needs = needs_of(shape);
+    raise(phase.cost.workspace_elements, needs.workspace_elements);
+    raise(phase.thread_elements, needs.thread_elements);
+    raise(phase.table_bytes, needs.heap_bytes);
+    raise(phase.block_bytes, needs.block_bytes);
+  });
+}
 
-  const SsaPath* path = nullptr;
-  Stem stem;
-  std::vector<PlannedPass> passes;
-};
-
-void offer_schedules(const layout::Problem& problem, const Symmetry& symmetry,
-                     std::optional<Schedule>& best) {
-  const std::vector<ModeOrigin> origins = problem.table.empty_program().origins;
-  std::size_t last_count = 0;
-  bool found = false;
-  double leaf = 1;  // With this limit, kets and bras stay apart.
-  for (const Indices& axes : problem.network.inputs)
-    leaf = std::max(leaf, count_elements(problem.network, axes));
-  const std::vector<layout::TreeId> sites = sites_in_turn(problem.tree, problem.table.size(), leaf);
-  for (const double most : {kOperandElements, std::min(leaf, kOperandElements),
-                            std::min<double>(leaf, kMostTileExtent)}) {
-    if (most < std::min(leaf, kOperandElements) && found)
-      break;  // The last is only for sums that are too long.
-    std::vector<layout::TreeId> operands = operands_of(problem.tree, sites, most);
-    if (std::exchange(last_count, operands.size()) == operands.size()) continue;
-    std::optional<Stem> stem =
-        make_stem(problem.network, symmetry, problem.tree, origins, std::move(operands));
-    if (!stem) continue;
-    std::optional passes = plan_passes(problem.network, *stem);
-    if (!passes) continue;
-    found = true;
-    Schedule own{&problem.path, std::move(*stem), std::move(*passes)};
-    if (!best || own.sum(&PlannedPass::work) < best->sum(&PlannedPass::work)) best = std::move(own);
+void measure_all(Program& program) {
+  const ChargeTable& charges = program.charges;
+  for (const Operation& operation : program.operations) {
+    const auto* phase = std::get_if<Phase>(&operation.action);
+    const auto* gradient = std::get_if<Gradient>(&operation.action);
+    if (phase && program.sectors_of(phase->result)) {
+      const RunShape stored = run_shape(program, *phase);
+      measure(charges, program.sector_phases.at(phase->result),
+              [&](const auto& shape) { return sector_run(charges, shape, stored, 1).needs; });
+    } else if (gradient && program.sectors_of_gradient(gradient->phase)) {
+      const RunShape stored = stored_for_gradient(program, gradient->phase, program.element);
+      SectorPhase& own = program.sector_gradients.at(gradient->phase.result);
+      measure(charges, own, [&](const auto& shape) {
+        return sector_gradient(charges, shape, stored, own.tape, 1).needs;
+      });
+    }
   }
 }
 
@@ -90,8 +86,11 @@ class Search {
   // That a program with so many blocks is shaped for.
   Rank gang_for(std::uint32_t blocks) const {
     if (problem_.fixed_gang) return *problem_.fixed_gang;
-    const double for_memory = std::ceil(layout::kMemorySlack * schedule_.widest() / problem_.pool);
-    const double useful = std::max(for_memory, concurrent_nodes(problem_.profile));
+    const double tensors = wants_environments() ? backward::kWidestTensorsHeld : 1;
+    const double for_memory =
+        std::ceil(layout::kMemorySlack * tensors * schedule_.widest() / problem_.pool);
+    const double useful =
+        std::max(for_memory, concurrent_nodes(problem_.profile) / schedule_.slices());
     return static_cast<Rank>(std::clamp<double>(useful, 1, std::min(blocks, problem_.most_nodes)));
   }
 
@@ -103,15 +102,18 @@ class Search {
                                    ? std::min(kSmallBlockElements, schedule_.widest() / blocks)
                                : shared ? kSmallBlockElements
                                         : INFINITY;
-    std::optional phases =
-        plan_phases(schedule_.stem, schedule_.passes, {blocks, small_block}, element, rates);
+    std::optional phases = plan_phases(schedule_.stem, schedule_.passes,
+                                       {blocks, small_block, wants_environments()}, element, rates);
     if (!phases) return std::nullopt;
     Program program = build_program(problem_, schedule_.stem, std::move(*phases), rates);
     layout::assign_threads(program, problem_.profile.threads, problem_, rates.gang_size());
     layout::place_replicated_values(program);
     program.workspace_elements = needed_workspace(program, problem_.runs);
-    return program;
+    if (!wants_environments()) return program;
+    return layout::with_backward_sweep(std::move(program), problem_, rates.gang_size());
   }
+
+  bool wants_environments() const { return !problem_.environments.empty(); }
 
   // The time, with a penalty for the nodes and the memory that it keeps from other jobs. None if it
   // does not fit.
@@ -128,6 +130,13 @@ class Search {
            std::pow(1.0 * *fewest / profile.nodes + layout::kNegligibleShare,
                     layout::kNodesExponent) *
            std::pow(bound_memory(*program, 1).total(), kMemoryExponent);
+  }
+
+  double flops_of_sweep() const {
+    double multiply_adds = schedule_.sum(&PlannedPass::multiply_adds);
+    for (const layout::TreeId id : schedule_.stem.operands)
+      multiply_adds += problem_.tree[id].multiply_adds;
+    return flops_per_multiply_add(problem_.network.element) * multiply_adds;
   }
 
   // The same steps, and the same tensors between passes.
@@ -148,37 +157,23 @@ class Search {
       }
       prediction.dense_width = std::max(prediction.dense_width, std::log2(elements));
     }
+    prediction.dense_flops *= prediction.flops / flops_of_sweep();  // For slices and environments.
   }
 
-  // Compiles each phase once, so that the memory bound rests on no estimate.
   std::optional<Plan> finish(std::uint32_t blocks) const {
     std::optional<Program> program = build(blocks);
     if (!program) return std::nullopt;
-    double multiply_adds = 0;
-    for (const Operation& operation : program->operations) {
-      const auto found = program->sector_phases.find(result_of(operation));
-      if (found == program->sector_phases.end()) continue;
-      SectorPhase& phase = found->second;
-      const SectorRun compiled = sector_run(
-          program->charges, phase.shape, run_shape(*program, std::get<Phase>(operation.action)), 1);
-      phase.cost.workspace_elements = compiled.workspace_elements;
-      phase.thread_elements = compiled.thread_elements;
-      phase.table_bytes = compiled.heap_bytes;
-      phase.block_bytes = compiled.block_bytes;
-      multiply_adds += phase.cost.multiply_adds * phase.shape.block_cut.parts;
-    }
-    for (const layout::TreeId id : schedule_.stem.operands)
-      multiply_adds += problem_.tree[id].multiply_adds;
+    measure_all(*program);
     program->workspace_elements = needed_workspace(*program, problem_.runs);
     const std::optional<Rank> fewest =
         layout::fewest_nodes(*program, problem_.profile, problem_.most_nodes);
     if (!fewest) return std::nullopt;
     Plan plan = layout::finish_plan(problem_, {}, std::move(*program), *fewest);
     Prediction& prediction = plan.prediction;
-    prediction.flops = flops_per_multiply_add(plan.program.element) * multiply_adds;
+    prediction.flops = flops_per_multiply_add(plan.program.element) * plan.slices *
+                       backward::count_multiply_adds(plan.program);
     prediction.width = std::log2(schedule_.widest());
     count_as_dense(prediction);
-    prediction.unsliced_flops = prediction.flops;
     return plan;
   }
 
@@ -194,13 +189,28 @@ std::optional<Plan> lay_out_in_sectors(const Network& network, std::span<const S
                                        const PlanOptions& options) try {
   if (!options.symmetry || count_elements(network, network.output) > sectors::kMostResultElements)
     return std::nullopt;
-  std::optional<sectors::Schedule> best;
+  using namespace sectors;
+  std::optional<Schedule> best;
   for (const SsaPath& path : paths) {
-    const layout::Problem problem(network, path, {}, profile, options);
-    if (!problem.tree.hopeless()) sectors::offer_schedules(problem, *options.symmetry, best);
+    std::optional<Schedule> own = schedule_as_asked(network, path, options);
+    if (own && (!best || own->work() < best->work())) best = std::move(own);
   }
   if (!best) return std::nullopt;
-  return sectors::Search({network, *best->path, {}, profile, options}, *best).run();
+  const double work_as_asked = best->work();
+  double unsliced_work = work_as_asked;
+  if (!best->slicing.empty()) {
+    if (const auto whole = make_schedule(network, *best->path, {}, options))
+      unsliced_work = whole->work();
+  }
+  for (; best && best->work() <= kMostSlicingOverhead * work_as_asked;
+       best = sliced_further(network, *best, SlicingAim::kWidth, options)) {
+    std::optional<Plan> plan =
+        Search({network, *best->path, best->slicing, profile, options}, *best).run();
+    if (!plan) continue;
+    plan->prediction.unsliced_flops = plan->prediction.flops * (unsliced_work / best->work());
+    return plan;
+  }
+  return std::nullopt;
 } catch (const TooWideForTiles&) {
   return std::nullopt;
 }

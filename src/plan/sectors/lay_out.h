@@ -9,8 +9,8 @@
 
 namespace harrow {
 
-// It takes the cheapest of the orders. `options` must have a symmetry, and ask for no slices and no
-// environments. None if it does not fit, or if no order is of a kind that sectors can follow.
+// It takes the cheapest of the orders. `options` must have a symmetry. None if it does not fit,
+// even in slices, or if no order is of a kind that sectors can follow.
 std::optional<Plan> lay_out_in_sectors(const Network& network, std::span<const SsaPath> paths,
                                        const ClusterProfile& profile, const PlanOptions& options);
 

@@ -4,6 +4,7 @@
 
 #include "base/hang_detection/tick.h"
 #include "plan/sectors/tunables.h"
+#include "tensor/sectors/slices.h"
 #include "tensor/sectors/trellis.h"
 #include "tensor/simd/simd.h"
 
@@ -64,7 +65,6 @@ class Scheduler {
     std::vector<std::pair<std::uint32_t, float>> needs;  // Who last had a leg, and its size.
     Steps feeds;
     double read = 1, written = 1;  // The states of its legs on the running tensor.
-                                   // None if a block is too large for the kernel.
     std::uint32_t waiting = 0;
     std::uint32_t pass = 0;
   };
@@ -156,16 +156,18 @@ std::optional<Sectors> entries_of(const ChargeTable& charges, const SectorLegs& 
   return combined(group, entries, Sectors(1));
 }
 
-// Takes `tensor` through the pass. Returns whether a tile can hold it.
-bool count(const Stem& stem, ElementType element, SectorTensor& tensor, PlannedPass& pass) {
-  const ChargeTable& charges = stem.charges;
+// Of a run with one pass, in one slice. None unless a tile can hold it.
+std::optional<PlannedPass> count(const ChargeTable& charges, ElementType element,
+                                 const SectorRunShape& run) {
   const ChargeGroup& group = charges.group;
-  SectorTensor active{.total = tensor.total};
-  for (const std::uint32_t step : pass.steps) {
-    const auto touched = [&](SectorLeg leg) { return is_on(stem.steps[step], leg); };
+  const std::vector<SectorStep>& steps = run.passes.front().steps;
+  SectorTensor tensor = run.input, active{.total = tensor.total};
+  for (const SectorStep& step : steps) {
+    const auto touched = [&](SectorLeg leg) { return is_on(step, leg); };
     std::ranges::copy_if(tensor.legs, std::back_inserter(active.legs), touched);
     std::erase_if(tensor.legs, touched);
   }
+  PlannedPass pass;
   const Sectors spectators = sectors_of(charges, tensor.legs);
   const auto with_spectators = [&](const Sectors& own) {
     double states = 0;
@@ -176,19 +178,19 @@ bool count(const Stem& stem, ElementType element, SectorTensor& tensor, PlannedP
   };
   pass.elements = with_spectators(sectors_of(charges, active.legs));
   pass.work = kCostOfPassRow * pass.elements / 2;
-  for (const std::uint32_t number : pass.steps) {
+  for (const SectorStep& step : steps) {
     hang_detection::tick();
-    const SectorStep& step = stem.steps[number];
     SectorLegs rest = active.legs;
     std::erase_if(rest, [&](SectorLeg leg) { return is_on(step, leg); });
     const Sectors of_rest = sectors_of(charges, rest);
     const std::optional<Sectors> entries = entries_of(charges, active.legs, step);
-    if (!entries) return false;
+    if (!entries) return std::nullopt;
     const double multiply_adds = with_spectators(combined(group, *entries, of_rest));
     const double states = dense_volume(charges, active.legs), read = pass.elements;
     active = after_step(group, std::move(active), step);
     if (std::max<double>(states, dense_volume(charges, active.legs)) > kMostTileStates)
-      return false;
+      return std::nullopt;
+    pass.tape_elements += read;
     pass.elements = with_spectators(
         combined(group, sectors_of(charges, std::span(active.legs).subspan(rest.size())), of_rest));
     pass.work += kCostOfStepRow * (read + pass.elements);
@@ -199,15 +201,35 @@ bool count(const Stem& stem, ElementType element, SectorTensor& tensor, PlannedP
     for (const OperandLeg& leg : step.operand) operand *= charges.bases[leg.basis].size();
     pass.operand_elements += operand;
   }
-  for (const SectorLeg leg : active.legs) {
-    pass.made.push_back({leg});
-    tensor.legs.push_back(leg);
-  }
+  for (const SectorLeg leg : active.legs) pass.made.push_back({leg});
   pass.work += kCostOfPassRow * pass.elements / 2 +
                kCostOfRowTerm * (is_real(element) ? 1 : 2) * pass.multiply_adds;
   pass.work /= lanes_of(element);
-  pass.total = tensor.total = active.total;
-  return true;
+  return pass;
+}
+
+// Takes the run's input through the pass. Returns whether a tile can hold it in every slice.
+bool count_slices(const Stem& stem, ElementType element, SectorRunShape& run, PlannedPass& pass) {
+  run.passes.assign(1, {});
+  for (const std::uint32_t step : pass.steps) run.passes[0].steps.push_back(stem.steps[step]);
+  bool fits = true;
+  for_each_variant(stem.charges, run, [&](const SectorRunShape& variant, double share) {
+    std::optional<PlannedPass> own = fits ? count(stem.charges, element, variant) : std::nullopt;
+    fits = own.has_value();
+    if (!fits) return;
+    pass.made = std::move(own->made);
+    pass.states = own->states;
+    pass.operand_elements = own->operand_elements;
+    pass.elements = std::max(pass.elements, own->elements);
+    pass.tape_elements = std::max(pass.tape_elements, own->tape_elements);
+    pass.multiply_adds += share * own->multiply_adds;
+    pass.work += share * own->work;
+  });
+  run.sliced = sliced_after(run);
+  for (const SectorStep& step : run.passes[0].steps)
+    run.input = after_step(stem.charges.group, std::move(run.input), step);
+  pass.total = run.input.total;
+  return fits;
 }
 
 }  // namespace
@@ -216,9 +238,9 @@ std::optional<std::vector<PlannedPass>> plan_passes(const Network& network, cons
   std::vector<PlannedPass> passes{{.steps = {0}}};
   for (Scheduler scheduler(network, stem); !scheduler.finished();)
     passes.push_back({scheduler.next_pass()});
-  SectorTensor tensor;
+  SectorRunShape run;
   for (PlannedPass& pass : passes) {
-    if (!count(stem, network.element, tensor, pass) || pass.elements == 0) return std::nullopt;
+    if (!count_slices(stem, network.element, run, pass) || pass.elements == 0) return std::nullopt;
   }
   std::vector<std::uint32_t> next_pass(network.sizes.size(), passes.size());
   for (std::uint32_t number = passes.size(); number-- > 0;) {

@@ -14,12 +14,14 @@ struct LiveLeg {
   std::uint32_t next_pass = 0;
 };
 
-// The figures are of the whole tensor, with no padding.
+// The figures are of the whole tensor, with no padding. Sizes are those of the largest slice, and
+// work is the mean.
 struct PlannedPass {
   std::vector<std::uint32_t> steps;  // Of the stem.
   std::vector<LiveLeg> made;         // The legs that it touches and leaves, the next needed first.
   Charge total = 0;                  // Of its output, as are:
   double elements = 0;
+  double tape_elements = 0;  // Before each of its steps, in all.
   double multiply_adds = 0;
   double work = 0;    // As RunCost::weighted_multiply_adds.
   double states = 0;  // Of the legs that it touches, summed over its steps.

@@ -4,6 +4,7 @@
 
 #include "base/hang_detection/tick.h"
 #include "plan/sectors/tunables.h"
+#include "tensor/sectors/slices.h"
 #include "tensor/simd/simd.h"
 
 namespace harrow::sectors {
@@ -133,11 +134,16 @@ class Cutter {
 
   // The latest end that the memory for a phase's tables and operands allows.
   std::size_t last_end() const {
-    double states = 0, operands = 0;
+    double states = 0, operands = 0, tape = 0;
     for (std::size_t end = next_; end < passes_.size(); ++end) {
       states += passes_[end].states + kTileStates;
       operands += passes_[end].operand_elements;
-      if (end > next_ && (states > 2 * kPhaseStates || operands > kPhaseOperandElements))
+      if (blocking_.keeps_tapes) {
+        tape += passes_[end].tape_elements;
+        states += kTablesOfGradient * passes_[end].states;
+      }
+      if (end > next_ && (states > 2 * kPhaseStates || operands > kPhaseOperandElements ||
+                          tape > kTapeTensors * widest_))
         return end;
     }
     return passes_.size();
@@ -198,7 +204,7 @@ class Cutter {
   }
 
   std::uint64_t stored(std::initializer_list<Cut> cuts) const {
-    return count_stored(charges_, {legs_, passes_[next_ - 1].total}, cuts);
+    return most_stored(charges_, {legs_, passes_[next_ - 1].total}, sliced_, cuts);
   }
 
   double padding(std::initializer_list<Cut> cuts) const {
@@ -214,6 +220,8 @@ class Cutter {
       legs_.erase(legs_.begin() + i);
       next_passes_.erase(next_passes_.begin() + i);
     }
+    for (const std::uint32_t step : passes_[next_].steps)
+      std::ranges::copy(stem_.steps[step].sliced, std::back_inserter(sliced_));
     for (const auto& [leg, next_pass] : passes_[next_++].made) {
       std::size_t place = 0;
       while (place < legs_.size() && next_passes_[place] <= next_pass) ++place;
@@ -229,7 +237,8 @@ class Cutter {
     SectorRunShape& shape = planned.phase.shape;
     shape = {.input = {legs_, passes_[next_ - 1].total},
              .input_cut = std::exchange(cut_, cut),
-             .block_cut = cut};
+             .block_cut = cut,
+             .sliced = sliced_};
     count_copy(input, shape.input_cut);
     const double share = padding({cut}) / cut.parts;
     RunCost& cost = planned.phase.cost;
@@ -247,6 +256,21 @@ class Cutter {
       for (const SectorLeg leg : legs_) own.order.push_back(leg.index);
       planned.steps.insert(planned.steps.end(), pass.steps.begin(), pass.steps.end());
     }
+    if (blocking_.keeps_tapes) planned.phase.tape = tape_of(shape);
+  }
+
+  std::vector<std::uint64_t> tape_of(const SectorRunShape& shape) const {
+    SectorTensor tensor = shape.input;
+    SectorLegs sliced = shape.sliced;
+    std::vector tape{most_stored(charges_, tensor, sliced, {cut_})};
+    for (const SectorPassShape& pass : shape.passes) {
+      for (const SectorStep& step : pass.steps) {
+        tensor = after_step(charges_.group, std::move(tensor), step);
+        std::ranges::copy(step.sliced, std::back_inserter(sliced));
+        tape.push_back(most_stored(charges_, tensor, sliced, {cut_}));
+      }
+    }
+    return tape;
   }
 
   // Returns the elements of a piece.
@@ -294,6 +318,7 @@ class Cutter {
   std::size_t next_ = 0;  // Pass.
   SectorLegs legs_;       // Before it, and for each:
   std::vector<std::uint32_t> next_passes_;
+  SectorLegs sliced_;  // Of the passes before it.
   Cut cut_;
   std::vector<PlannedPhase> phases_;
   double largest_block_ = 0;

@@ -21,6 +21,7 @@ struct PlannedPhase {
 struct Blocking {
   std::uint32_t blocks = 1;
   double small_block = 1;
+  bool keeps_tapes = false;  // For a backward sweep.
 };
 
 // The first phase's input and the last one's output are whole. None if a block would be too large.

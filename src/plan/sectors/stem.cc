@@ -10,7 +10,7 @@ using layout::ModeTree;
 using layout::TreeId;
 
 // A product's charges are the sums of those of its leaves.
-void add_charges(const Symmetry& symmetry, const ModeTree& tree, TreeId top,
+void add_charges(const Symmetry& symmetry, const ModeTree& tree, TreeId top, const Indices& sliced,
                  BasisNumbering& numbering, SectorStep& step) {
   for (std::vector<TreeId> left{top}; !left.empty();) {
     const TreeId id = left.back();
@@ -23,15 +23,20 @@ void add_charges(const Symmetry& symmetry, const ModeTree& tree, TreeId top,
     for (const auto& [index, basis] : symmetry.tensors[id].axes) {
       const auto leg = std::ranges::find(step.operand, index, &OperandLeg::index);
       if (leg != step.operand.end()) leg->basis = numbering.sum_of(leg->basis, basis);
+      if (std::ranges::count(sliced, index) > 0) step.sliced.push_back({index, basis});
     }
   }
 }
 
 }  // namespace
 
-std::optional<Stem> make_stem(const Network& network, const Symmetry& symmetry,
-                              const ModeTree& tree, std::span<const ModeOrigin> origins,
+std::optional<Stem> make_stem(const layout::Problem& problem, const Symmetry& symmetry,
                               std::vector<TreeId> operands) {
+  const Network& network = problem.network;
+  const ModeTree& tree = problem.tree;
+  const std::vector<ModeOrigin> origins = problem.table.empty_program().origins;
+  Indices sliced;
+  for (const Mode mode : problem.table.sliced()) sliced.push_back(origins[mode.id].index);
   Stem stem{symmetry.charges, std::move(operands)};
   BasisNumbering numbering(stem.charges);
   std::vector<std::uint32_t> holders(network.sizes.size());
@@ -44,7 +49,7 @@ std::optional<Stem> make_stem(const Network& network, const Symmetry& symmetry,
       ++holders[index];
     }
     step.operand.shrink_to_fit();
-    add_charges(symmetry, tree, id, numbering, step);
+    add_charges(symmetry, tree, id, sliced, numbering, step);
   }
 
   std::vector<std::optional<BasisId>> running(network.sizes.size());

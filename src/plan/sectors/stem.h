@@ -2,7 +2,7 @@
 #pragma once
 
 #include "network/symmetry/symmetry.h"
-#include "plan/layout/mode_tree.h"
+#include "plan/layout/problem.h"
 #include "tensor/sectors/shape.h"
 
 namespace harrow::sectors {
@@ -14,9 +14,9 @@ struct Stem {
   std::vector<SectorStep> steps;
 };
 
-// Each operand has the layout of its node's modes. None if a tensor is too large to count.
-std::optional<Stem> make_stem(const Network& network, const Symmetry& symmetry,
-                              const layout::ModeTree& tree, std::span<const ModeOrigin> origins,
+// Each operand has the layout of its node's modes. An index is sliced wholly or not at all. None if
+// a tensor is too large to count.
+std::optional<Stem> make_stem(const layout::Problem& problem, const Symmetry& symmetry,
                               std::vector<layout::TreeId> operands);
 
 }  // namespace harrow::sectors

@@ -34,8 +34,15 @@ inline constexpr double kSpectatorStates = 512;
 inline constexpr double kPhaseStates = 1 << 19;
 // The elements of a phase's operands, which are all held at once.
 inline constexpr double kPhaseOperandElements = 1 << 19;
+// For a backward sweep: the tensors before a phase's steps, in units of the widest one, and by how
+// many times the phase's own tables those of its Gradient are larger.
+inline constexpr double kTapeTensors = 16, kTablesOfGradient = 2;
 // A pass looks for further steps among so many that are ready.
 inline constexpr std::size_t kStepsInView = 64;
+
+// Slices that only make a job fit may multiply its work by so much. They take the index that is on
+// the largest tensors, going by this power of their sizes.
+inline constexpr double kMostSlicingOverhead = 32, kSlicingPower = 8;
 
 // A tensor is not cut into blocks smaller than this to keep a gang busy.
 inline constexpr double kSmallBlockElements = 1 << 13;

@@ -205,8 +205,19 @@ void DensePass::copy(const PassData& data, unsigned) const {
         self(self, level + 1, edge.next, dense + std::uint64_t{edge.value} * strides_[level]);
       }
     };
-    visit(visit, 0, 0, 0);
+    if (trellis_.nodes[0].states > 0) visit(visit, 0, 0, 0);
   });
+}
+
+std::unique_ptr<CopyingPass> copying_pass(const ChargeTable& charges, const SectorTensor& tensor,
+                                          const Cut& block_cut, const Packing& packing,
+                                          Direction direction, unsigned threads) {
+  if (packing.strides) {
+    return std::make_unique<DensePass>(charges, tensor, *packing.strides, direction,
+                                       packing.elements);
+  }
+  return std::make_unique<PiecePass>(charges, tensor, block_cut, packing.cut, direction,
+                                     packing.elements / packing.cut.parts, threads);
 }
 
 }  // namespace harrow::sectors

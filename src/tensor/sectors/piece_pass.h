@@ -13,6 +13,9 @@ class CopyingPass : public Pass {
  public:
   Magnitude execute(const PassData& data, Workers& workers) const final;
 
+  // That it takes beside its tables while it copies a block.
+  virtual Bytes block_bytes() const { return 0; }
+
  protected:
   // Each of the output's parts has `part_elements`.
   CopyingPass(Direction direction, std::uint64_t part_elements)
@@ -36,8 +39,7 @@ class PiecePass : public CopyingPass {
             const Cut& cut, Direction direction, std::uint64_t piece_elements, unsigned threads);
 
   Bytes table_bytes() const override;
-  // That it takes besides while it copies a block.
-  Bytes block_bytes() const;
+  Bytes block_bytes() const override;
 
  private:
   class Copier;
@@ -75,5 +77,16 @@ class DensePass : public CopyingPass {
   Trellis trellis_;
   std::vector<std::uint32_t> strides_;
 };
+
+// A block outside its run: in the pieces of a cut, or dense with these strides.
+struct Packing {
+  Cut cut;
+  std::optional<std::vector<std::uint32_t>> strides;
+  std::uint64_t elements = 0;
+};
+
+std::unique_ptr<CopyingPass> copying_pass(const ChargeTable& charges, const SectorTensor& tensor,
+                                          const Cut& block_cut, const Packing& packing,
+                                          Direction direction, unsigned threads);
 
 }  // namespace harrow::sectors

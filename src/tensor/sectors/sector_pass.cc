@@ -32,11 +32,9 @@ class Worker {
     tally.before.resize(operands.size() + 1);
   }
 
-  // The tile whose first lane has that state of the sector.
-  void process(std::uint32_t sector, std::uint32_t first) {
-    hang_detection::tick();
-    find_lanes(sector, first);
-    const Dither dither = dither_.at(sector).at(first);
+  void process(const TileLanes& lanes) {
+    lanes_ = &lanes;
+    const Dither dither = dither_.at(lanes.sector).at(lanes.first);
     weighing_ = weigh_ == Weigh::kAllTiles || (weigh_ == Weigh::kHeavyTiles && weighed_input_ == 0);
     apply_steps(dither);
     double& weighed_output = tally.before.back().squares;
@@ -51,47 +49,19 @@ class Worker {
       weighed_output += written_.squares;
     }
     // Only a product of normal numbers is sure not to raise the underflow flag.
-    if (written_.squares > 0x1p-1000) written_.squares *= 1.0 * lanes_.count / width_;
+    if (written_.squares > 0x1p-1000) written_.squares *= 1.0 * lanes.count / width_;
     tally.output.include(written_);
-    moves_.scatter(tables_.output, block_.output, lanes_, tiles_[operands_.size() % 2],
-                   &tables_.output_rows[tables_.output_starts[sector]], data_.output.front().data);
+    moves_.scatter(tables_.output, block_.output, lanes, tiles_[operands_.size() % 2],
+                   &tables_.output_rows[tables_.output_starts[lanes.sector]],
+                   data_.output.front().data);
   }
 
   TileTally tally;
 
  private:
-  // Neighbouring lanes share their first digits, so each search begins at the last lane's edge.
-  void find_lanes(std::uint32_t sector, std::uint32_t first) {
-    const Trellis& trellis = block_.lanes;
-    lanes_.sector = sector;
-    lanes_.count = std::min(width_, trellis.nodes[sector].states - first);
-    std::uint32_t nodes[kMostLanes];
-    for (std::uint32_t i = 0; i < width_; ++i) {
-      nodes[i] = sector;
-      lanes_.digits[0][i].offset = first + std::min(i, lanes_.count - 1);
-    }
-    const std::size_t levels = std::max(tables_.input.spectators, tables_.output.spectators);
-    for (std::size_t level = 0; level < levels; ++level) {
-      const Trellis::Edge* edge = nullptr;
-      for (std::uint32_t i = 0, last_node = UINT32_MAX; i < width_; ++i) {
-        TileLanes::Digit& digit = lanes_.digits[level][i];
-        const std::span edges = trellis.edges_of(nodes[i]);
-        if (std::exchange(last_node, nodes[i]) != nodes[i] || edge->offset > digit.offset)
-          edge = edges.data();
-        while (edge != &edges.back() && edge[1].offset <= digit.offset) ++edge;
-        const std::uint32_t within = digit.offset - edge->offset,
-                            states = trellis.nodes[edge->next].states;
-        digit.value = edge->value;
-        digit.state = within < states ? 0 : within / states;
-        lanes_.digits[level + 1][i].offset = within - digit.state * states;
-        nodes[i] = edge->next;
-      }
-    }
-  }
-
   void apply_steps(const Dither& dither) {
-    std::size_t rows = tables_.input.tile.nodes[lanes_.sector].states;
-    if (rows > 0) moves_.gather(tables_.input, block_.input, lanes_, data_.input, tiles_[0] + 1);
+    std::size_t rows = tables_.input.tile.nodes[lanes_->sector].states;
+    if (rows > 0) moves_.gather(tables_.input, block_.input, *lanes_, data_.input, tiles_[0] + 1);
     const double weight = 1;
     if (weigh_ != Weigh::kNoTiles)
       read_squares_ = simd_.weigh(tiles_[0] + 1, rows, {&weight, 1}).squares;
@@ -110,7 +80,7 @@ class Worker {
   Row* apply_step(std::size_t index, const Row* input, Row* const output, const Dither& dither) {
     const StepTables& step = tables_.steps[index];
     const PackedOperand& operand = operands_[index];
-    const StepTables::Start start = step.starts[lanes_.sector];
+    const StepTables::Start start = step.starts[lanes_->sector];
     const RowNumber* sources = step.sources.data() + start.source;
     const auto& short_products = tile_moves(operand.type).multiply;
     RowProduct call{.input = chunk_,
@@ -118,7 +88,7 @@ class Worker {
                     .batch_rows = std::span(kConsecutiveRows).first(1),
                     .careful = operand.careful,
                     .dither = dither};
-    for (std::uint32_t number = start.product; number < step.starts[lanes_.sector + 1].product;
+    for (std::uint32_t number = start.product; number < step.starts[lanes_->sector + 1].product;
          ++number) {
       const Product product = step.products[number];
       const Matrix& matrix = step.matrices[product.matrix];
@@ -169,7 +139,7 @@ class Worker {
   const Dither dither_ = thread_dither();
   std::array<Row*, 2> tiles_;  // Steps write them in turn.
   Row* chunk_;
-  TileLanes lanes_;
+  const TileLanes* lanes_ = nullptr;  // Of the current tile.
   Weigh weigh_;
   bool weighing_ = false;
   double weighed_input_ = 0;
@@ -179,8 +149,11 @@ class Worker {
 
 }  // namespace
 
-SectorPass::SectorPass(PassTables tables, unsigned threads)
-    : FusedPass(tables.output_elements), tables_(std::move(tables)), threads_(threads) {}
+SectorPass::SectorPass(PassTables tables, unsigned threads, std::uint64_t room)
+    : FusedPass(tables.output_elements),
+      tables_(std::move(tables)),
+      threads_(threads),
+      room_(room) {}
 
 std::uint64_t SectorPass::rows_of_threads() const {
   return threads_ * tables_.thread_rows();
@@ -216,23 +189,19 @@ double SectorPass::pack(ElementType type, std::size_t index, const Part& operand
   return packed.squares;
 }
 
-// Each thread takes an equal stretch of every sector's tiles. Who gets the odd ones goes round.
 TileTally SectorPass::process_tiles(const PassData& data, const PackedOperands& operands,
                                     Weigh weigh, Workers& workers) const {
-  const std::uint64_t width = lanes_of(data.element);
   const BlockTrellises block = tables_.of_block(data.block);
+  if (const std::uint64_t entries = block.output.nodes[0].states; entries < room_) {
+    const Bytes size = size_of(data.element);
+    std::fill_n(data.output.front().data + entries * size, (room_ - entries) * size, std::byte());
+  }
   return tally_tasks<TileTally>(workers, threads_, [&](std::uint64_t task) {
     Worker worker(tables_, block, data, operands, data.scratch + task * tables_.thread_rows(),
                   weigh);
     const UnderflowWatch watch(data.element);
-    for (std::uint32_t sector = 0; sector < tables_.sectors; ++sector) {
-      const std::uint64_t tiles = divide_up(block.lanes.nodes[sector].states, width);
-      const std::uint64_t turn = (task + sector) % threads_;
-      for (std::uint64_t tile = tiles * turn / threads_; tile < tiles * (turn + 1) / threads_;
-           ++tile) {
-        worker.process(sector, tile * width);
-      }
-    }
+    for_each_tile(tables_, block, data.element, {task, threads_},
+                  [&](const TileLanes& lanes) { worker.process(lanes); });
     worker.tally.underflowed |= watch.underflowed();
     return worker.tally;
   });

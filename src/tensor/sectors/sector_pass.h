@@ -8,8 +8,10 @@ namespace harrow::sectors {
 
 class SectorPass : public FusedPass {
  public:
-  // Its input and its output are in one part each.
-  SectorPass(PassTables tables, unsigned threads);
+  // Its input and its output are in one part each. Zeros fill the output up to `room` elements.
+  SectorPass(PassTables tables, unsigned threads, std::uint64_t room = 0);
+
+  const PassTables& tables() const { return tables_; }
 
   // For all its threads, and its operands.
   std::uint64_t scratch_rows(ElementType type) const;
@@ -29,6 +31,7 @@ class SectorPass : public FusedPass {
 
   PassTables tables_;
   unsigned threads_;
+  std::uint64_t room_;
 };
 
 }  // namespace harrow::sectors

@@ -6,6 +6,10 @@
 
 namespace harrow {
 
+unsigned useful_threads(std::uint64_t elements, unsigned threads) {
+  return std::clamp<std::uint64_t>(elements / (kRowsPerThread * kMostLanes), 1, threads);
+}
+
 SectorRun sector_run(const ChargeTable& charges, const SectorRunShape& shape,
                      const RunShape& stored, unsigned threads) {
   using namespace sectors;
@@ -19,17 +23,11 @@ SectorRun sector_run(const ChargeTable& charges, const SectorRunShape& shape,
   };
   SectorTensor tensor = shape.input;
   std::uint64_t elements = count_stored(charges, tensor, {shape.block_cut});
-  const auto useful_threads = [&](std::uint64_t steps) {
-    return static_cast<unsigned>(
-        std::clamp<std::uint64_t>(elements * steps / (kRowsPerThread * kMostLanes), 1, threads));
-  };
   Bytes building_bytes = 0, block_bytes = 0;
   const auto copying = [&](const Cut& cut, const auto& strides, const Modes& modes,
                            Direction direction) -> std::unique_ptr<Pass> {
-    if (strides)
-      return std::make_unique<DensePass>(charges, tensor, *strides, direction, volume(modes));
-    auto pass = std::make_unique<PiecePass>(charges, tensor, shape.block_cut, cut, direction,
-                                            volume(modes) / cut.parts, useful_threads(1));
+    auto pass = copying_pass(charges, tensor, shape.block_cut, {cut, strides, volume(modes)},
+                             direction, useful_threads(elements, threads));
     block_bytes = std::max(block_bytes, pass->block_bytes());
     return pass;
   };
@@ -43,7 +41,8 @@ SectorRun sector_run(const ChargeTable& charges, const SectorRunShape& shape,
     block_bytes = std::max(block_bytes, tables.block_bytes());
     building_bytes = std::max(building_bytes, tables.building_bytes);
     thread_rows = std::max(thread_rows, tables.thread_rows());
-    auto pass = std::make_unique<SectorPass>(std::move(tables), useful_threads(own.steps.size()));
+    auto pass = std::make_unique<SectorPass>(std::move(tables),
+                                             useful_threads(elements * own.steps.size(), threads));
     scratch_rows = std::max(scratch_rows, pass->scratch_rows(stored.element));
     add(std::move(pass), own.steps.size(), elements);
   }
@@ -54,9 +53,9 @@ SectorRun sector_run(const ChargeTable& charges, const SectorRunShape& shape,
   run->scratch = run->second_buffer + round_up(buffers[1], kMostLanes);
   run->workspace_elements = run->scratch + (scratch_rows + 1) * lanes_of(stored.element);
   const std::uint64_t workspace = run->workspace_elements;
-  SectorRun result{Run(std::move(run)), workspace, thread_rows * lanes_of(stored.element)};
-  result.heap_bytes = result.run.table_bytes() + building_bytes;
-  result.block_bytes = block_bytes;
+  SectorRun result{Run(std::move(run))};
+  result.needs = {workspace, thread_rows * lanes_of(stored.element),
+                  result.run.table_bytes() + building_bytes, block_bytes};
   return result;
 }
 

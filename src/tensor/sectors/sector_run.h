@@ -6,13 +6,20 @@
 
 namespace harrow {
 
-struct SectorRun {
-  Run run;
+struct SectorNeeds {
   std::uint64_t workspace_elements = 0;
   std::uint64_t thread_elements = 0;  // That each further thread would add to those.
   Bytes heap_bytes = 0;               // For its tables, and for building them.
   Bytes block_bytes = 0;              // For those of each block in hand.
 };
+
+struct SectorRun {
+  Run run;
+  SectorNeeds needs;
+};
+
+// Those that are worth waking for a pass whose steps write so many elements.
+unsigned useful_threads(std::uint64_t elements, unsigned threads);
 
 // `stored` says how many elements the input and the output have, in how many parts. Throws
 // TooWideForTiles.

@@ -53,12 +53,15 @@ struct OperandLeg {
 struct SectorStep {
   std::vector<OperandLeg> operand;
   Charge total = 0;
+  SectorLegs sliced;  // The total includes their charges: see slices.h.
 };
 
 struct SectorPassShape {
   std::vector<SectorStep> steps;
-  // The indices of its output. Those that no step touches are in the same order as before.
+  // The indices of its output. Those that are not in its tile are in the same order as before.
   std::vector<std::uint32_t> order;
+  // Indices that its tile takes in though no step has them, so that it has more rows.
+  std::vector<std::uint32_t> idle;
 };
 
 struct SectorRunShape {
@@ -68,6 +71,7 @@ struct SectorRunShape {
   std::vector<SectorPassShape> passes;
   // The first and the last tensor of a program are dense, with these strides by leg.
   std::optional<std::vector<std::uint32_t>> dense_input, dense_output;
+  SectorLegs sliced;  // Of all earlier steps.
 };
 
 // A step has more rows or terms than a tile can hold. The planner then does without sectors.

@@ -10,9 +10,10 @@ namespace {
 using Axes = std::vector<StatesByCharge::Axis>;
 
 bool touches(const SectorPassShape& pass, std::uint32_t index) {
-  return std::ranges::any_of(pass.steps, [&](const SectorStep& step) {
-    return std::ranges::count(step.operand, index, &OperandLeg::index) > 0;
-  });
+  return std::ranges::count(pass.idle, index) > 0 ||
+         std::ranges::any_of(pass.steps, [&](const SectorStep& step) {
+           return std::ranges::count(step.operand, index, &OperandLeg::index) > 0;
+         });
 }
 
 SectorTensor active_part(SectorTensor tensor, const SectorPassShape& pass) {
@@ -174,6 +175,7 @@ class RowTracker {
       axes.push_back(own[std::ranges::find(active_.legs, leg) - active_.legs.begin()]);
     tables_.output_rows.reserve(rows_.size());
     for_each_tile(axes, [&](std::span<const std::uint32_t> states) {
+      note_rows(states.size());
       tables_.output_starts.push_back(tables_.output_rows.size());
       for (const std::uint32_t state : states) tables_.output_rows.push_back(rows_[state]);
     });
@@ -268,7 +270,7 @@ PassTables::PassTables(const ChargeTable& charges, const SectorTensor& before, c
   for (Sector& one : by_size)
     one.states *= count_states(rows, group.subtract(after.total, one.charge));
   for (const Sector& one : by_size) output_elements += one.states;
-  output_elements = divide_up(output_elements, block_cut.parts);
+  output_elements = std::max<std::uint64_t>(divide_up(output_elements, block_cut.parts), 1);
   std::ranges::sort(by_size, std::greater(),
                     [](Sector one) { return std::pair(one.states, one.charge); });
   std::vector<Charge> lane_charges;

@@ -1,23 +1,9 @@
 // Moves elements between a symmetric tensor and its tiles or its pieces, for each instruction set.
 #pragma once
 
-#include "tensor/sectors/tables.h"
-#include "tensor/sectors/tunables.h"
+#include "tensor/sectors/tile_lanes.h"
 
 namespace harrow::sectors {
-
-// The state of the spectators in each lane of a tile. Spare lanes repeat the last.
-struct TileLanes {
-  struct Digit {
-    std::uint32_t value = 0;
-    std::uint32_t state = 0;   // Among those of that value, if the level is part of a cut.
-    std::uint32_t offset = 0;  // Among the states of this level and the later ones.
-  };
-
-  std::uint32_t sector = 0;
-  std::uint32_t count = 0;
-  Digit digits[kMostLegs + 1][kMostLanes];  // By level. After the last, the offsets are zero.
-};
 
 // Of a block's elements, which lie together in a piece too.
 struct Stretch {
