@@ -4,6 +4,7 @@ Any drawing gives fermions their right signs. A good one leaves signs only betwe
 close together, which cost next to nothing in any order of contraction.
 """
 
+import itertools
 import re
 from collections import defaultdict
 from collections.abc import Collection, Hashable, Sequence
@@ -15,6 +16,7 @@ Site = tuple[int, ...]
 
 _SITE_TAG = re.compile(r"I\(?-?\d")  # quimb's: I3, I3,4 or I(3, 4, 'A').
 _SITE_WIDTH = 0.25  # Over which a site's tensors are spread. Sites are 1 apart.
+_FIRST_LAYERS_TRIED = 24  # All orders of up to four neighbours.
 
 
 class Place(NamedTuple):
@@ -79,22 +81,39 @@ def _by_layers(graph: dict[Site, set[Site]]) -> dict[Site, float]:
     places: dict[Site, float] = {}
     for site in graph:
         if site not in places:
-            *_, far_end = _layers_from(site, graph)
-            places |= _layers_from(far_end, graph)
+            *_, far_end = _layers_from(site, sorted(graph[site] - {site}), graph).places
+            orders = itertools.permutations(sorted(graph[far_end] - {far_end}))
+            drawings = (
+                _layers_from(far_end, order, graph)
+                for order in itertools.islice(orders, _FIRST_LAYERS_TRIED)
+            )
+            places |= min(drawings, key=lambda drawing: drawing.strain).places
     return places
 
 
-def _layers_from(start: Site, graph: dict[Site, set[Site]]) -> dict[Site, float]:
-    """Each layer is sorted by the mean place of its sites' neighbours in the layer before."""
-    places, layer = {start: 0.0}, [start]
-    while layer:
+class _Drawing(NamedTuple):
+    places: dict[Site, float]
+    strain: float  # How far apart the earlier neighbours of a site are, summed over the sites.
+
+
+def _layers_from(start: Site, first: Sequence[Site], graph: dict[Site, set[Site]]) -> _Drawing:
+    """Each later layer is sorted by the mean place of its sites' neighbours in the layer before.
+
+    A site with neighbours at both ends of that layer closes a ring, and goes to the right end.
+    """
+    places, strain = {start: 0.0}, 0.0
+    means = dict.fromkeys(first, 0.0)
+    while layer := sorted(means, key=means.__getitem__):
+        left = sum(means.values()) / len(layer) - (len(layer) - 1) / 2
+        places |= {site: left + rank for rank, site in enumerate(layer)}
         pulls = defaultdict(list)
         for site in layer:
             for other in sorted(graph[site]):
                 if other not in places:
                     pulls[other].append(places[site])
-        means = {site: sum(own) / len(own) for site, own in pulls.items()}
-        layer = sorted(means, key=means.__getitem__)
-        left = sum(means.values()) / max(len(layer), 1) - (len(layer) - 1) / 2
-        places |= {site: left + rank for rank, site in enumerate(layer)}
-    return places
+        means = {}
+        for site, own in pulls.items():
+            near = [pull for pull in own if own[-1] - pull <= len(layer) / 2]
+            means[site] = sum(near) / len(near) + (len(near) < len(own)) / 2
+            strain += min(own[-1] - own[0], own[0] + len(layer) - near[0])
+    return _Drawing(places, strain)
