@@ -57,6 +57,35 @@ def random_symmetric_network(seed, closed=False):
     return arrays, inputs, output
 
 
+def random_symmetric_norm(seed):
+    """A small lattice of kets with their conjugates, matrices on bonds, and open sites.
+
+    One in six is a near miss: one bra differs a little from its ket's conjugate.
+    """
+    rng = np.random.default_rng(seed)
+    width, length = rng.integers(2, 4), rng.integers(4, 7)
+    sites = range(width * length)
+    kets, matrices = [[site] for site in sites], [[] for _ in sites]
+    sizes = dict.fromkeys(sites, 2)
+    bonds = [(site, site + 1) for site in sites if (site + 1) % width]
+    for first, second in bonds + [(site, site + width) for site in sites[:-width]]:
+        labels = list(range(len(sizes), len(sizes) + rng.choice([1, 1, 1, 2])))
+        sizes |= dict.fromkeys(labels, int(rng.integers(2, 5)))
+        kets[first].insert(rng.integers(2), labels[0])
+        kets[second].insert(rng.integers(2), labels[-1])
+        matrices[first] += [labels] * (len(labels) - 1)
+    kets = [labels for site in sites for labels in (kets[site], *matrices[site])]
+    dtype = complex if rng.integers(3) else float
+    arrays = symmetric_arrays(rng, kets, sites, GROUPS[seed % len(GROUPS)], sizes, dtype)
+    opened = rng.permutation(len(sites))[: rng.integers(3)].tolist()
+    joined = set(sites) - set(opened)
+    bras = [[label if label in joined else ~label for label in ket] for ket in kets]
+    arrays += [array.conj() for array in arrays]
+    if rng.integers(6) == 0:
+        arrays[-1] = arrays[-1] * (1 + 1e-8 * rng.normal(size=arrays[-1].shape))
+    return arrays, kets + bras, opened + [~site for site in opened]
+
+
 def peps_norm(width, length, bond, physical, modulus=2**30, dtype=float):
     """`bond` and `physical` are charges; a + 1000 b stands for two."""
     rng = np.random.default_rng(0)

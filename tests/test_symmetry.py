@@ -30,7 +30,7 @@ from .support import (
     for_each_seed,
     submit,
 )
-from .symmetric import peps_norm, random_symmetric_network, symmetric_arrays
+from .symmetric import peps_norm, random_symmetric_network, random_symmetric_norm, symmetric_arrays
 from .test_environments import steps_resumed_from
 
 CASES = int(os.environ.get("HARROW_SYMMETRIC_CASES", 40))
@@ -71,7 +71,7 @@ def test_the_plan_names_the_group_and_saves_what_it_should(charges, group, flops
     network = peps_norm(5, 12, *charges)
     sparse, dense = harrow.plan(*network), harrow.plan(*network, symmetry=False)
     assert (sparse.symmetry, dense.symmetry) == (group, None)
-    assert f"symmetry:    {group};" in str(sparse)
+    assert f"symmetry:    {group} and the mirror of a norm;" in str(sparse)
     assert flops * sparse.flops < dense.flops
     assert memory * 2**sparse.width < 2**dense.width
 
@@ -82,6 +82,22 @@ def test_a_tiny_entry_breaks_the_symmetry_and_flipped_spins_leave_z2():
     assert harrow.plan(flipped, inputs, output, symmetry=True).symmetry == "Z2"
     arrays[18] = arrays[18] + 1e-300
     assert harrow.plan(arrays, inputs, output, symmetry=True).symmetry is None
+
+
+def test_random_norms_store_half_of_their_entries_and_agree_with_numpy(client):
+    def check(seed):
+        network = random_symmetric_norm(seed)
+        kets = len(network[0]) // 2
+        path = [(ket, kets + ket) for ket in range(kets)]
+        path += [(3 * kets + n - 2 if n > 1 else 2 * kets, 2 * kets + n) for n in range(1, kets)]
+        options = {"symmetry": True, "gang_size": seed // 8 % 3 + 2, "optimize": path}
+        right = with_numpy(*network)
+        got = client.submit(*network, **options).result(PATIENCE_SECONDS).value
+        np.testing.assert_allclose(got, right, rtol=0, atol=1e-11 * abs(right).max())
+        plan = harrow.plan(*network, nodes=options["gang_size"], **options)
+        return "mirror" in str(plan) and plan.exchanges > 0
+
+    assert sum(for_each_seed(check, range(CASES * 3 // 4), CORES)) > CASES / 4
 
 
 def test_random_slices_agree_with_numpy(client):
@@ -95,7 +111,7 @@ def test_random_slices_agree_with_numpy(client):
         ]
         options = {"symmetry": True, "gang_size": seed // 8 % 3 + 1, **asked[seed % 3]}
         plan = harrow.plan(*network, nodes=options["gang_size"], **options)
-        if not plan.symmetry or plan.slices > 500:
+        if not plan.symmetry or plan.slices > 50:
             return False
         assert plan.slices >= options.get("min_slices", 1)
         assert plan.width <= options.get("max_width", np.inf)

@@ -181,12 +181,14 @@ def test_paths_are_over_the_given_tensors_although_signs_add_some(client):
 @pytest.mark.parametrize("cylinder", [False, True])
 def test_signs_do_not_mislead_the_planner(cylinder):
     edges = [*qtn.edges_2d_square(8, 16), *(((0, c), (7, c)) for c in range(16) if cylinder)]
-    bosons, fermions = (
-        harrow.plan(
-            sr.TN_abelian_from_edges_rand("Z2", edges, 2, 2, fermionic=kind, seed=1).make_norm()
-        )
-        for kind in (False, True)
-    )
+
+    def plan(fermionic):
+        state = sr.TN_abelian_from_edges_rand("Z2", edges, 2, 2, fermionic=fermionic, seed=1)
+        network = state.make_norm()
+        network.tensors[0].modify(apply=lambda data: 3 * data)  # Or bosons would use the mirror.
+        return harrow.plan(network)
+
+    bosons, fermions = plan(False), plan(True)
     assert fermions.width <= bosons.width + 1
     assert fermions.flops <= 1.5 * bosons.flops
 

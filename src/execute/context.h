@@ -42,7 +42,8 @@ struct Context {
   ExecutionStats stats;
   Auditing auditing = Auditing::kNone;  // Of the run in hand.
   bool leaves_trail = false;            // Likewise: see tensor/guards/trail.h.
-  std::uint64_t slice = 0;              // Likewise.
+  std::uint32_t run = 0;
+  std::uint64_t slice = 0;
   // An operation calls this with each further share of itself that is done. They add up to 1.
   std::function<void(double share)> count_done = [](double) {};
   // The share of the operation that those are shares of.

@@ -93,6 +93,7 @@ class Executor::Member {
     const Auditing kind = task.strict_audits ? Auditing::kStrict : Auditing::kLenient;
     const Auditing before = context_.auditing;
     context_.auditing = is_audited(context_.plan, task.run) ? kind : Auditing::kNone;
+    context_.run = task.run;
     const Rounding rounding = context_.plan.checks.runs.at(task.run);
     const bool trail = rounding == Rounding::kGauged || rounding == Rounding::kProbe;
     if (std::exchange(context_.leaves_trail, trail) != trail || context_.auditing != before)

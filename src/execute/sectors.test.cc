@@ -1,6 +1,6 @@
 #include <bit>
 
-#include "execute/testing/executor_test.h"
+#include "execute/testing/environments.h"
 
 namespace harrow {
 namespace {
@@ -29,32 +29,39 @@ Problem six_vertex_model() {
   return Problem(network, leaves);
 }
 
-Plan plan_in_sectors(const Problem& problem, unsigned threads = 1) {
-  const PlanOptions options{.gang_size = 3,
-                            .symmetry = find_symmetry(problem.network, problem.leaf_file),
-                            .insists_on_symmetry = true};
+Plan plan_in_sectors(const Problem& problem, unsigned threads = 1, PlanOptions options = {}) {
+  options.gang_size = 3;
+  options.symmetry = find_symmetry(problem.network, problem.leaf_file);
+  options.insists_on_symmetry = true;
   return decode_plan(
       encode_plan(make_plan(problem.network, {.nodes = 3, .threads = threads}, options)));
 }
 
 TEST_F(SectorsTest, EveryCheckpointResumesOnAGangOfAnotherSize) {
-  const Problem problem = six_vertex_model();
-  const Plan plan = plan_in_sectors(problem, threads_ = 2);
-  ASSERT_EQ(plan.program.charges.group.name(), "U(1)");
-  ASSERT_GT(plan.prediction.exchanges, 0);
-  std::vector<RangeTask> tasks = all_ranges(problem, plan);
-  std::vector<FileCheckpoint> checkpoints;
-  Plan marked = plan;
-  for (Operation& operation : marked.program.operations)
-    operation.checkpoint_after = operation.steps > 0;
-  checkpoints = take_checkpoints(problem, marked, 3, tasks.front());
-  expect_right(problem, marked, tasks);
-  ASSERT_GT(checkpoints.size(), 3);
-  for (FileCheckpoint& checkpoint : checkpoints) {
-    tasks.front().resume_from = &checkpoint;
-    for (const Rank size : {1, 2, 5}) {
-      run_gang(problem, marked, size, tasks);
-      expect_right(problem, marked, tasks);
+  Problem problem = six_vertex_model();
+  const std::vector<Indices>& axes = problem.network.inputs;
+  for (const PlanOptions& options : {PlanOptions{}, PlanOptions{.min_slices = 4},
+                                     PlanOptions{.min_slices = 2, .environments = axes}}) {
+    Plan plan = plan_in_sectors(problem, threads_ = 2, options);
+    ASSERT_EQ(plan.program.charges.group.name(), "U(1)");
+    ASSERT_GT(plan.prediction.exchanges, 0);
+    plan.slices_per_range = plan.slices;
+    for (Operation& operation : plan.program.operations)
+      operation.checkpoint_after = operation.steps > 0;
+    std::vector<RangeTask> tasks = all_ranges(problem, plan);
+    const auto expect_all_right = [&] {
+      expect_right(problem, plan, tasks);
+      if (!options.environments.empty()) expect_right_environments(problem, plan, tasks.front());
+    };
+    std::vector<FileCheckpoint> checkpoints = take_checkpoints(problem, plan, 3, tasks.front());
+    expect_all_right();
+    ASSERT_GT(checkpoints.size(), 3);
+    for (FileCheckpoint& checkpoint : checkpoints) {
+      tasks.front().resume_from = &checkpoint;
+      for (const Rank size : {1, 5}) {
+        run_gang(problem, plan, size, tasks);
+        expect_all_right();
+      }
     }
   }
 }

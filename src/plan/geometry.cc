@@ -161,6 +161,7 @@ Mode piece_mode(const Program& program, std::uint64_t elements) {
 Value packed_value(const Modes& leaving, const Modes& arriving, Mode piece) {
   if (leaving.empty() || arriving.empty())
     return {.modes = followed_by(followed_by(leaving, arriving), {piece})};
+  if (leaving == arriving) return {.block_modes = arriving, .modes = {piece}};
   return {.block_modes = arriving, .modes = followed_by(leaving, {piece}), .piece_modes = 1};
 }
 

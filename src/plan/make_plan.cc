@@ -156,10 +156,9 @@ class Planner {
 
  private:
   std::optional<Plan> plan_in_sectors(const SsaPath& dense_order) const {
-    std::vector paths = options_.path ? std::vector<SsaPath>{*options_.path}
-                                      : plain_sweeps(network_, options_.seed, search_deadline_);
-    if (!options_.path && !dense_order.empty()) paths.push_back(dense_order);
-    std::optional<Plan> plan = lay_out_in_sectors(network_, paths, profile_, options_);
+    std::vector orders = sweeps_for_sectors(network_, options_, search_deadline_);
+    if (!options_.path && !dense_order.empty()) orders.push_back({dense_order});
+    std::optional<Plan> plan = lay_out_in_sectors(network_, orders, profile_, options_);
     if (plan && scoring_.limits_time() && plan->prediction.time > kAbsurdTime) return std::nullopt;
     return plan;
   }

@@ -139,8 +139,10 @@ std::string symmetry_text(const Plan& plan) {
   return line(
       "symmetry",
       fmt::format(
-          "{}; dense tensors would take {:.3g} times the flops, and be {:.3g} times as large",
-          plan.program.charges.group.name(), predicted.dense_flops / predicted.flops,
+          "{}{}; dense tensors would take {:.3g} times the flops, and be {:.3g} times as large",
+          plan.program.charges.group.name(),
+          plan.program.is_mirrored() ? " and the mirror of a norm" : "",
+          predicted.dense_flops / predicted.flops,
           std::exp2(predicted.dense_width - predicted.width)));
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/hang_detection/tick.h"
 #include "base/hang_detection/watched_thread.h"
+#include "execute/accuracy/perturbation.h"
 #include "execute/allowance.h"
 #include "execute/operations/exchange.h"
 #include "execute/stages.h"
@@ -25,6 +26,20 @@ RunCost cost_of(const Program& program, const Phase& phase, const RunShape& shap
   return sectors ? sectors->cost : run_cost(shape, program.threads_per_run(phase));
 }
 
+// See sector_run(). A phase in sectors has absorbed all the leaves that were loaded before it.
+Complex twist_after(const Context& context, const Phase& phase) {
+  const Checks& checks = context.plan.checks;
+  if (!context.program.is_mirrored() || !checks.turned || !is_perturbed(checks.runs[context.run]))
+    return 1;
+  std::complex<long double> product = 1;
+  for (const Operation& operation : context.program.operations) {
+    if (std::get_if<Phase>(&operation.action) == &phase) break;
+    if (const auto* load = std::get_if<Load>(&operation.action))
+      product *= leaf_phase(context.run, load->leaf);
+  }
+  return Complex(product / std::conj(product));
+}
+
 Run compile(const Context& context, const Phase& phase, const RunShape& shape,
             std::vector<Run::Stop>* stops) {
   const Program& program = context.program;
@@ -32,7 +47,7 @@ Run compile(const Context& context, const Phase& phase, const RunShape& shape,
   const SectorPhase* sectors = program.sectors_of(phase.result);
   if (!sectors) return Run(shape, threads, stops);
   const SectorRunShape own = shape_in_slice(program, sectors->shape, context.slice);
-  return sector_run(program.charges, own, shape, threads).run;
+  return sector_run(program.charges, own, shape, threads, twist_after(context, phase)).run;
 }
 
 }  // namespace
@@ -67,7 +82,7 @@ CompiledPhase::CompiledPhase(Context& context, const Phase& phase, const RunShap
 
 bool CompiledPhase::serves_every_slice() const {
   const SectorPhase* sectors = context_.program.sectors_of(phase_.result);
-  return !sectors || !varies_by_slice(sectors->shape);
+  return !sectors || !(varies_by_slice(sectors->shape) || context_.program.is_mirrored());
 }
 
 Bytes CompiledPhase::heap_bytes() const {

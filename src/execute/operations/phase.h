@@ -25,7 +25,7 @@ class CompiledPhase {
   // Executes this phase and the next, one block at a time: see runs_with_next().
   void execute_with(CompiledPhase& next, Dither own_dither, Dither next_dither);
 
-  // False if it was compiled for the charges of the slice in hand.
+  // False if it was compiled for the slice or the run in hand.
   bool serves_every_slice() const;
   Bytes heap_bytes() const;
 

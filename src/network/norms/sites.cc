@@ -71,6 +71,14 @@ class Grouper {
   std::vector<bool> taken_;
 };
 
+std::vector<TensorId> tensors_of(const Layer& layer) {
+  std::vector<TensorId> tensors{layer.core};
+  for (const Layer::Absorbed& absorbed : layer.absorbed) tensors.push_back(absorbed.tensor);
+  return tensors;
+}
+
+}  // namespace
+
 bool is_conjugate_of_image(const Network& network, const Mirror& mirror, LeafReader& leaves,
                            TensorId tensor) {
   const TensorId image = mirror.tensors[tensor];
@@ -88,14 +96,6 @@ bool is_conjugate_of_image(const Network& network, const Mirror& mirror, LeafRea
   } while (place.advance());
   return true;
 }
-
-std::vector<TensorId> tensors_of(const Layer& layer) {
-  std::vector<TensorId> tensors{layer.core};
-  for (const Layer::Absorbed& absorbed : layer.absorbed) tensors.push_back(absorbed.tensor);
-  return tensors;
-}
-
-}  // namespace
 
 Indices axes_after(Indices axes, const Network& network, const Layer::Absorbed& absorbed) {
   const auto place = axes.erase(std::ranges::find(axes, absorbed.through));
@@ -118,9 +118,14 @@ std::vector<TensorId> Site::tensors() const {
 }
 
 std::vector<Site> group_into_sites(const Network& network, const Holders& holders,
+                                   const Mirror& mirror, std::size_t most_absorbed) {
+  return Grouper(network, holders, mirror, most_absorbed).sites();
+}
+
+std::vector<Site> group_into_sites(const Network& network, const Holders& holders,
                                    const Mirror& mirror, LeafReader& leaves,
                                    std::size_t most_absorbed) {
-  std::vector<Site> sites = Grouper(network, holders, mirror, most_absorbed).sites();
+  std::vector<Site> sites = group_into_sites(network, holders, mirror, most_absorbed);
   for (Site& site : sites) {
     site.hermitian = std::ranges::all_of(tensors_of(site.ket), [&](TensorId tensor) {
       return is_conjugate_of_image(network, mirror, leaves, tensor);

@@ -35,7 +35,13 @@ struct Site {
   std::vector<TensorId> tensors() const;
 };
 
-// No layer absorbs more than `most_absorbed` tensors.
+// Whether the values are exactly the conjugates of those of the tensor's image.
+bool is_conjugate_of_image(const Network& network, const Mirror& mirror, LeafReader& leaves,
+                           TensorId tensor);
+
+// No layer absorbs more than `most_absorbed` tensors. Without the leaves, all count as Hermitian.
+std::vector<Site> group_into_sites(const Network& network, const Holders& holders,
+                                   const Mirror& mirror, std::size_t most_absorbed);
 std::vector<Site> group_into_sites(const Network& network, const Holders& holders,
                                    const Mirror& mirror, LeafReader& leaves,
                                    std::size_t most_absorbed);

@@ -8,9 +8,10 @@
 #include "base/error.h"
 #include "base/hang_detection/tick.h"
 #include "network/leaf_file.h"
-#include "network/norms/mirror.h"
+#include "network/norms/sites.h"
 #include "network/symmetry/relations.h"
 #include "network/symmetry/tunables.h"
+#include "network/tunables.h"
 
 namespace harrow {
 namespace symmetry {
@@ -287,6 +288,35 @@ void check(const Symmetry& found, const Network& network, LeafReader& leaves) {
   for (const Basis& sum : sums) HARROW_CHECK(std::ranges::count(sum, 0) == std::ssize(sum));
 }
 
+bool has_opposite_image(const Symmetry& found, const norms::Mirror& mirror, TensorId tensor) {
+  const ChargeTable& charges = found.charges;
+  const TensorCharges &own = found.tensors[tensor], &image = found.tensors[mirror.tensors[tensor]];
+  const auto cancel = [&](Charge one, Charge other) { return charges.group.add(one, other) == 0; };
+  return cancel(own.total, image.total) && std::ranges::all_of(own.axes, [&](const auto& axis) {
+           const auto other = std::ranges::find(image.axes, mirror.indices[axis.first],
+                                                &std::pair<IndexId, BasisId>::first);
+           return std::ranges::equal(charges.bases[axis.second], charges.bases[other->second],
+                                     cancel);
+         });
+}
+
+// If the network is a norm, exactly.
+void add_images(Symmetry& found, const Network& network, LeafReader& leaves) {
+  for (TensorId tensor = 0; tensor < network.inputs.size(); ++tensor) {
+    if (leaves.elements(tensor) > kLargestMirroredTensor) return;
+  }
+  auto mirror = norms::find_mirror(network, norms::holders_of(network), leaves);
+  if (!mirror) return;
+  for (TensorId tensor = 0; tensor < network.inputs.size(); ++tensor) {
+    if (tensor > mirror->tensors[tensor]) continue;
+    if (!has_opposite_image(found, *mirror, tensor) ||
+        !norms::is_conjugate_of_image(network, *mirror, leaves, tensor))
+      return;
+  }
+  found.charges.images = std::move(mirror->indices);
+  found.conjugates = std::move(mirror->tensors);
+}
+
 }  // namespace
 }  // namespace symmetry
 
@@ -307,6 +337,7 @@ std::optional<Symmetry> find_symmetry(const Network& network, const LeafFile& le
   std::iota(all.begin(), all.end(), 0);
   Symmetry found = equations.solution(generators, all);
   check(found, network, leaves);
+  add_images(found, network, leaves);
   return found;
 } catch (const symmetry::Relations::TooHard&) {
   return std::nullopt;

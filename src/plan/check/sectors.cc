@@ -59,6 +59,18 @@ void SectorCheck::check_step(const SectorTensor& before, const SectorStep& step,
   check_dense(program_.values[absorb.operand], modes, legs, strides);
 }
 
+void SectorCheck::check_cut(const Cut& cut, const SectorTensor& tensor) const {
+  const ChargeTable& charges = program_.charges;
+  for (const SectorLeg leg : cut.legs) {
+    require(std::ranges::count(tensor.legs, leg) == 1 && std::ranges::count(cut.legs, leg) == 1,
+            "a cut leg is not on its tensor");
+  }
+  if (!program_.is_mirrored() || cut.legs.empty()) return;
+  require(charges.images.size() == network_.sizes.size() && program_.sliced.empty() &&
+              is_own_image(charges, cut.legs) && is_own_image(charges, tensor.legs),
+          "a tensor is halved, but is not its own image");
+}
+
 void SectorCheck::check_read(ValueId value, const Packed& expected) const {
   require(is_packed(value) && packed_.at(value) == expected,
           "a symmetric tensor is not read as it was written");
@@ -75,6 +87,7 @@ void SectorCheck::check_steps(const Phase& phase, const SectorRunShape& shape) c
   }
   SectorTensor tensor = shape.input;
   const Modes first = modes_of_legs(tensor.legs);
+  check_cut(shape.block_cut, tensor);
   if (shape.dense_input) {
     check_dense(program_.values[phase.input], first, tensor.legs, *shape.dense_input);
   } else {
@@ -94,6 +107,9 @@ void SectorCheck::check_steps(const Phase& phase, const SectorRunShape& shape) c
             "a pass has the wrong legs");
   }
   require(steps.empty(), "a step is in no pass");
+  check_cut(shape.block_cut, tensor);
+  tensor.legs = without(tensor.legs, shape.block_cut.legs);
+  if (shape.output_cut != shape.block_cut) check_cut(shape.output_cut, tensor);
   require(volume(phase.block_modes) == shape.block_cut.parts,
           "a symmetric tensor's blocks are not those of its cuts");
 }
@@ -104,9 +120,10 @@ void SectorCheck::check(const Phase& phase) {
   const Value& result = program_.values[phase.result];
   SectorTensor output = output_of(program_.charges.group, shape);
   const std::uint64_t blocks = shape.block_cut.parts, next_blocks = shape.output_cut.parts;
+  const std::uint64_t pieces = shape.output_cut == shape.block_cut ? 1 : blocks;
   require(result.blocked() == (blocks > 1 && next_blocks > 1) &&
               (!result.blocked() ||
-               (volume(result.block_modes) == next_blocks && count_block_pieces(result) == blocks)),
+               (volume(result.block_modes) == next_blocks && count_block_pieces(result) == pieces)),
           "a symmetric tensor's blocks are not those of its cuts");
   if (program_.environments.empty()) packed_.erase(phase.input);
   if (shape.dense_output)

@@ -40,6 +40,7 @@ class SectorCheck {
                    const std::vector<std::uint32_t>& strides) const;
   void check_step(const SectorTensor& before, const SectorStep& step, const Absorb& absorb) const;
   void check_steps(const Phase& phase, const SectorRunShape& shape) const;
+  void check_cut(const Cut& cut, const SectorTensor& tensor) const;
   void check_read(ValueId value, const Packed& expected) const;
 
   const Network& network_;

@@ -6,15 +6,14 @@
 namespace harrow::sectors {
 namespace {
 
-// Two phases in a row must have different block modes. Their ids follow that of piece_mode().
-Value result_of_phase(const Program& program, const PlannedPhase& planned, std::size_t number) {
+// An exchange must change the block mode, so two take turns. Their ids follow that of piece_mode().
+Value result_of_phase(const Program& program, const PlannedPhase& planned, const Modes& blocks) {
   const Mode piece = piece_mode(program, planned.piece_elements);
-  const auto blocks = [&](std::size_t phase, const Cut& cut) {
-    if (cut.parts == 1) return Modes();
-    return Modes{{static_cast<std::uint32_t>(piece.id + 1 + phase % 2), cut.parts}};
-  };
   const SectorRunShape& shape = planned.phase.shape;
-  return packed_value(blocks(number, shape.block_cut), blocks(number + 1, shape.output_cut), piece);
+  if (shape.output_cut == shape.block_cut) return packed_value(blocks, blocks, piece);
+  if (shape.output_cut.parts == 1) return packed_value(blocks, {}, piece);
+  const bool first_is_taken = !blocks.empty() && blocks.front().id == piece.id + 1;
+  return packed_value(blocks, {{piece.id + 1 + first_is_taken, shape.output_cut.parts}}, piece);
 }
 
 Modes summed_modes(const layout::ModeTable& table, const SectorStep& step) {
@@ -36,6 +35,10 @@ Program build_program(const layout::Problem& problem, const Stem& stem,
   Program program = layout::build_small_values(problem.table, problem.tree, operands, rates);
   program.element = problem.network.element;
   program.charges = stem.charges;
+  const auto is_whole = [](const PlannedPhase& one) {
+    return one.phase.shape.block_cut.legs.empty();
+  };
+  if (std::ranges::all_of(phases, is_whole)) program.charges.images = {};
   std::vector<Operation>& operations = program.operations;
 
   ValueId running = 0, operand = 0;
@@ -49,7 +52,7 @@ Program build_program(const layout::Problem& problem, const Stem& stem,
       phase.block_modes = {(input.blocked() ? input.block_modes : input.modes).front()};
     if (number == 0) shape.dense_input = strides_of(shape.input.legs, input.modes, program.origins);
     if (number + 1 < phases.size()) {
-      program.values.push_back(result_of_phase(program, planned, number));
+      program.values.push_back(result_of_phase(program, planned, phase.block_modes));
     } else {
       program.values.push_back({.modes = problem.table.modes_on(problem.network.output)});
       shape.dense_output = strides_of(output_of(stem.charges.group, shape).legs,

@@ -67,7 +67,8 @@ class Search {
     const double widest = schedule_.widest();
     std::vector<std::pair<double, std::uint32_t>> scores;
     const double fewest =
-        std::max<double>(3 * widest / problem_.pool, problem_.fixed_gang.value_or(1));
+        std::max<double>(3 * kept_share(schedule_.stem.charges) * widest / problem_.pool,
+                         problem_.fixed_gang.value_or(1));
     if (fewest > kMostBlocks) return std::nullopt;
     for (auto blocks = std::bit_ceil(static_cast<std::uint32_t>(fewest)); blocks <= kMostBlocks;
          blocks *= 2) {
@@ -76,6 +77,9 @@ class Search {
       if (scores.end() - std::ranges::min_element(scores) > 3) break;
     }
     std::ranges::sort(scores);
+    if (!scores.empty()) {
+      if (auto plan = with_spared_legs(scores[0].second, scores[0].first)) return plan;
+    }
     for (const auto& [own, blocks] : scores) {
       if (std::optional<Plan> plan = finish(blocks)) return plan;
     }
@@ -83,12 +87,23 @@ class Search {
   }
 
  private:
+  // None unless it beats the score.
+  std::optional<Plan> with_spared_legs(std::uint32_t blocks, double score) const {
+    if (blocks == 1 || schedule_.order->by_sites) return std::nullopt;
+    auto passes = plan_passes(problem_.network, schedule_.stem, kSparedStatesPerBlock * blocks);
+    if (!passes) return std::nullopt;
+    const Schedule sparing{schedule_.order, schedule_.slicing, schedule_.stem, std::move(*passes)};
+    const Search other(problem_, sparing);
+    return other.score(blocks).value_or(INFINITY) < score ? other.finish(blocks) : std::nullopt;
+  }
+
   // That a program with so many blocks is shaped for.
   Rank gang_for(std::uint32_t blocks) const {
     if (problem_.fixed_gang) return *problem_.fixed_gang;
     const double tensors = wants_environments() ? backward::kWidestTensorsHeld : 1;
     const double for_memory =
-        std::ceil(layout::kMemorySlack * tensors * schedule_.widest() / problem_.pool);
+        std::ceil(layout::kMemorySlack * tensors * kept_share(schedule_.stem.charges) *
+                  schedule_.widest() / problem_.pool);
     const double useful =
         std::max(for_memory, concurrent_nodes(problem_.profile) / schedule_.slices());
     return static_cast<Rank>(std::clamp<double>(useful, 1, std::min(blocks, problem_.most_nodes)));
@@ -157,7 +172,8 @@ class Search {
       }
       prediction.dense_width = std::max(prediction.dense_width, std::log2(elements));
     }
-    prediction.dense_flops *= prediction.flops / flops_of_sweep();  // For slices and environments.
+    prediction.dense_flops *=
+        wants_environments() ? prediction.flops / flops_of_sweep() : schedule_.slices();
   }
 
   std::optional<Plan> finish(std::uint32_t blocks) const {
@@ -172,7 +188,8 @@ class Search {
     Prediction& prediction = plan.prediction;
     prediction.flops = flops_per_multiply_add(plan.program.element) * plan.slices *
                        backward::count_multiply_adds(plan.program);
-    prediction.width = std::log2(schedule_.widest());
+    prediction.width =
+        std::max(0.0, std::log2(kept_share(plan.program.charges) * schedule_.widest()));
     count_as_dense(prediction);
     return plan;
   }
@@ -184,28 +201,28 @@ class Search {
 }  // namespace
 }  // namespace sectors
 
-std::optional<Plan> lay_out_in_sectors(const Network& network, std::span<const SsaPath> paths,
+std::optional<Plan> lay_out_in_sectors(const Network& network, std::span<const SectorOrder> orders,
                                        const ClusterProfile& profile,
                                        const PlanOptions& options) try {
   if (!options.symmetry || count_elements(network, network.output) > sectors::kMostResultElements)
     return std::nullopt;
   using namespace sectors;
   std::optional<Schedule> best;
-  for (const SsaPath& path : paths) {
-    std::optional<Schedule> own = schedule_as_asked(network, path, options);
+  for (const SectorOrder& order : orders) {
+    std::optional<Schedule> own = schedule_as_asked(network, order, options);
     if (own && (!best || own->work() < best->work())) best = std::move(own);
   }
   if (!best) return std::nullopt;
   const double work_as_asked = best->work();
   double unsliced_work = work_as_asked;
   if (!best->slicing.empty()) {
-    if (const auto whole = make_schedule(network, *best->path, {}, options))
+    if (const auto whole = make_schedule(network, *best->order, {}, options))
       unsliced_work = whole->work();
   }
   for (; best && best->work() <= kMostSlicingOverhead * work_as_asked;
        best = sliced_further(network, *best, SlicingAim::kWidth, options)) {
     std::optional<Plan> plan =
-        Search({network, *best->path, best->slicing, profile, options}, *best).run();
+        Search({network, best->order->path, best->slicing, profile, options}, *best).run();
     if (!plan) continue;
     plan->prediction.unsliced_flops = plan->prediction.flops * (unsliced_work / best->work());
     return plan;

@@ -5,13 +5,13 @@
 // some of whose phases have an entry in Program::sector_phases.
 #pragma once
 
-#include "plan/plan.h"
+#include "plan/sectors/orders.h"
 
 namespace harrow {
 
 // It takes the cheapest of the orders. `options` must have a symmetry. None if it does not fit,
 // even in slices, or if no order is of a kind that sectors can follow.
-std::optional<Plan> lay_out_in_sectors(const Network& network, std::span<const SsaPath> paths,
+std::optional<Plan> lay_out_in_sectors(const Network& network, std::span<const SectorOrder> orders,
                                        const ClusterProfile& profile, const PlanOptions& options);
 
 }  // namespace harrow

@@ -74,11 +74,32 @@ class Front {
 
 }  // namespace
 
-std::vector<TreeId> sites_in_turn(const ModeTree& tree, std::size_t modes, double leaf_elements) {
+std::vector<TreeId> leaves_of(const ModeTree& tree, TreeId top) {
+  std::vector<TreeId> leaves;
+  for (std::vector left{top}; !left.empty();) {
+    const TreeId id = left.back();
+    left.pop_back();
+    if (tree[id].is_leaf()) {
+      leaves.push_back(id);
+    } else {
+      left.insert(left.end(), {tree[id].main, tree[id].operand});
+    }
+  }
+  return leaves;
+}
+
+std::vector<TreeId> sites_in_turn(const ModeTree& tree, std::size_t modes, double leaf_elements,
+                                  std::span<const std::uint32_t> conjugates) {
+  const auto parts_conjugates = [&](TreeId id) {
+    if (conjugates.empty() || tree[id].leaves > kMostLeavesOfOperand) return false;
+    const std::vector<TreeId> leaves = leaves_of(tree, children(tree, id).first);
+    return std::ranges::any_of(
+        leaves, [&](TreeId leaf) { return std::ranges::count(leaves, conjugates[leaf]) == 0; });
+  };
   const double most = std::max(kOperandElements, leaf_elements * leaf_elements / 4);
   std::vector<TreeId> branches;  // The last to be absorbed comes first.
   TreeId foot = tree.root();
-  for (; !tree[foot].is_leaf(); foot = children(tree, foot).first)
+  for (; !tree[foot].is_leaf() && !parts_conjugates(foot); foot = children(tree, foot).first)
     branches.push_back(children(tree, foot).second);
 
   std::vector<TreeId> sites{foot};

@@ -10,9 +10,13 @@
 
 namespace harrow::sectors {
 
-// Subtrees no larger than a ket with its bra, where the largest leaf has `leaf_elements`.
+// Subtrees no larger than a ket with its bra, where the largest leaf has `leaf_elements`. The first
+// is as small as it can be without parting two `conjugates`.
 std::vector<layout::TreeId> sites_in_turn(const layout::ModeTree& tree, std::size_t modes,
-                                          double leaf_elements);
+                                          double leaf_elements,
+                                          std::span<const std::uint32_t> conjugates);
+
+std::vector<layout::TreeId> leaves_of(const layout::ModeTree& tree, layout::TreeId top);
 
 // The same, with those of over `most_elements` taken apart.
 std::vector<layout::TreeId> operands_of(const layout::ModeTree& tree,

@@ -7,8 +7,14 @@
 
 namespace harrow {
 
-// They heed no bound on memory, since they count dense sizes.
-std::vector<SsaPath> plain_sweeps(const Network& network, std::uint64_t seed,
-                                  const Deadline& deadline);
+struct SectorOrder {
+  SsaPath path;
+  bool by_sites = false;  // Of a norm: each ket is meant to be absorbed with its bra.
+};
+
+// Or the user's own order. They heed no bound on memory, since they count dense sizes. `options`
+// must have a symmetry.
+std::vector<SectorOrder> sweeps_for_sectors(const Network& network, const PlanOptions& options,
+                                            const Deadline& deadline);
 
 }  // namespace harrow

@@ -1,5 +1,7 @@
 #include "plan/sectors/passes.h"
 
+#include <bitset>
+#include <map>
 #include <set>
 
 #include "base/hang_detection/tick.h"
@@ -16,23 +18,18 @@ using Steps = std::vector<std::uint32_t>;
 // It goes by dense sizes alone.
 class Scheduler {
  public:
-  Scheduler(const Network& network, const Stem& stem) : tasks_(stem.steps.size()) {
-    std::vector<std::optional<std::uint32_t>> last(network.sizes.size());
+  Scheduler(const Network& network, const Stem& stem, double spared_states)
+      : last_(network.sizes.size()), spared_states_(spared_states) {
     double elements = 1, widest = 1;
-    for (std::uint32_t step = 0; step < tasks_.size(); ++step) {
-      Task& task = tasks_[step];
-      for (const OperandLeg& leg : stem.steps[step].operand) {
-        const auto size = static_cast<double>(network.sizes[leg.index]);
-        if (const auto earlier = std::exchange(last[leg.index], step)) {
-          task.needs.emplace_back(*earlier, size);
-          tasks_[*earlier].feeds.push_back(step);
-          task.read *= size;
-        }
-        if (leg.after != OperandLeg::kSummed) task.written *= size;
-      }
+    for (std::uint32_t step = 0; step < stem.steps.size(); ++step) {
+      if (step <= 1 || stem.may_end[step - 1]) tasks_.emplace_back();
+      Task& task = tasks_.back();
+      add_to_last_task(network, step, stem.steps[step]);
+      if (step > 0 && !stem.may_end[step]) continue;
       task.waiting = task.needs.size();
-      if (task.waiting == 0) ready_.insert(step);
-      widest = std::max(widest, elements *= task.written / task.read);
+      if (task.waiting == 0) ready_.insert(tasks_.size() - 1);
+      widest = std::max(widest, elements * task.tile.most / task.tile.first);
+      elements *= task.tile.last / task.tile.first;
     }
     double cached = kCachedTileRows;  // A small group has few sectors, and so many rows in each.
     for (const std::uint32_t order : stem.charges.group.orders) cached *= order;
@@ -47,48 +44,152 @@ class Scheduler {
   Steps next_pass() {
     ++pass_;
     Steps steps;
+    std::size_t taken = 0;
     Tile tile;
     std::pair<double, std::size_t> best;
-    for (std::optional step = *ready_.begin(); step && steps.size() < kStepsPerPass;
-         step = cheapest_step(tile)) {
+    for (std::optional step = first_step(); step; step = cheapest_step(tile)) {
+      if ((taken += tasks_[*step].steps.size()) > kStepsPerPass) break;
       tile = with(tile, *step);
       take(*step);
       steps.push_back(*step);
       best = std::max(best, {tile.sum / (tile.first + 3 * tile.last), steps.size()});
     }
     for (; steps.size() > best.second; steps.pop_back()) put_back(steps.back());
+    for (const std::uint32_t task : std::exchange(steps, {}))
+      steps.insert(steps.end(), tasks_[task].steps.begin(), tasks_[task].steps.end());
     return steps;
   }
 
  private:
-  struct Task {
-    std::vector<std::pair<std::uint32_t, float>> needs;  // Who last had a leg, and its size.
-    Steps feeds;
-    double read = 1, written = 1;  // The states of its legs on the running tensor.
-    std::uint32_t waiting = 0;
-    std::uint32_t pass = 0;
-  };
-
   // The states of the active legs: before the first step, after the last, at most, and in all.
   struct Tile {
+    // With the other's steps after its own. They need `more` states of legs that it lacks.
+    Tile then(const Tile& other, double more) const {
+      const double beside = last * more / other.first;
+      return {first * more, other.last * beside, std::max(most * more, other.most * beside),
+              sum * more + other.sum * beside};
+    }
+
     double first = 1, last = 1, most = 1, sum = 0;
   };
+
+  // Steps between which no pass may end. To the rest of this class they are one step.
+  struct Task {
+    Steps steps;
+    Tile tile;
+    std::vector<std::pair<std::uint32_t, float>> needs;  // Who last had a leg, and its size.
+    Steps feeds;
+    std::uint32_t waiting = 0;
+    std::uint32_t pass = 0;
+    bool is_taken = false;
+    bool is_held = false;  // It has a spared leg.
+  };
+
+  bool may_come_next(std::uint32_t step) const {
+    const Task& task = tasks_[step];
+    return !task.is_held && (step == *ready_.begin() || task.tile.last <= task.tile.first);
+  }
+
+  std::uint32_t first_step() {
+    for (const bool spares_others : {false, true}) {
+      if (spares_others || held_.empty()) spare_legs();
+      const auto found =
+          std::ranges::find_if(ready_, [&](auto step) { return may_come_next(step); });
+      if (found != ready_.end()) return *found;
+    }
+    release_held();
+    return *ready_.begin();
+  }
+
+  void release_held() {
+    for (const std::uint32_t step : std::exchange(held_, {})) tasks_[step].is_held = false;
+  }
+
+  // A leg of the running tensor.
+  struct Wire {
+    double size = 1;
+    std::uint32_t next_step = 0;
+    std::bitset<kStepsInCone> blocked;  // Of the next steps, those that must wait for that one.
+  };
+
+  std::vector<Wire> wires() const {
+    std::map<std::uint32_t, std::bitset<kStepsInCone>, std::greater<>> cones;
+    for (auto step = *ready_.begin(); step < tasks_.size() && cones.size() < kStepsInCone; ++step) {
+      if (const std::size_t bit = cones.size(); !tasks_[step].is_taken) cones[step].set(bit);
+    }
+    std::vector<Wire> wires;
+    for (auto& [step, cone] : cones) {
+      for (const std::uint32_t later : tasks_[step].feeds) {
+        if (const auto found = cones.find(later); found != cones.end()) cone |= found->second;
+      }
+      for (const auto& [earlier, size] : tasks_[step].needs) {
+        if (tasks_[earlier].is_taken) wires.push_back({size, step, cone});
+      }
+    }
+    return wires;
+  }
+
+  // Greedily, from each first leg. A small tensor needs no cut, and so spares none.
+  void spare_legs() {
+    release_held();
+    if (spared_states_ == 1) return;
+    hang_detection::tick();
+    const std::vector<Wire> all = wires();
+    double all_states = 1;
+    for (const Wire& wire : all) all_states *= wire.size;
+    if (all_states < spared_states_ * tile_states_) return;
+    for (std::size_t first = 0, fewest = SIZE_MAX; first < all.size(); ++first) {
+      std::vector<Wire> left = all;
+      Wire spared;
+      Steps held;
+      for (auto next = left.begin() + static_cast<std::ptrdiff_t>(first);
+           spared.size < spared_states_;) {
+        spared.size *= next->size;
+        spared.blocked |= next->blocked;
+        held.push_back(next->next_step);
+        left.erase(next);
+        next = std::ranges::min_element(
+            left, {}, [&](const Wire& wire) { return (spared.blocked | wire.blocked).count(); });
+      }
+      if (spared.blocked.count() >= fewest) continue;
+      fewest = spared.blocked.count();
+      held_ = std::move(held);
+    }
+    for (const std::uint32_t step : held_) tasks_[step].is_held = true;
+  }
+
+  void add_to_last_task(const Network& network, std::uint32_t number, const SectorStep& step) {
+    const std::uint32_t own = tasks_.size() - 1;
+    Task& task = tasks_.back();
+    double read = 1, written = 1, more = 1;
+    for (const OperandLeg& leg : step.operand) {
+      const auto size = static_cast<double>(network.sizes[leg.index]);
+      if (leg.after != OperandLeg::kSummed) written *= size;
+      const auto earlier = std::exchange(last_[leg.index], own);
+      if (earlier) read *= size;
+      if (!earlier || earlier == own) continue;
+      task.needs.emplace_back(*earlier, size);
+      tasks_[*earlier].feeds.push_back(own);
+      more *= size;
+    }
+    task.steps.push_back(number);
+    task.tile =
+        task.tile.then({read, written, std::max(read, written), (read + written) / 2}, more);
+  }
 
   Tile with(const Tile& tile, std::uint32_t step) const {
     const Task& task = tasks_[step];
     double more = 1;
     for (const auto& [earlier, size] : task.needs) more *= tasks_[earlier].pass == pass_ ? 1 : size;
-    const double before = tile.last * more, after = before * task.written / task.read;
-    return {tile.first * more, after, std::max(tile.most * more, after),
-            tile.sum * more + (before + after) / 2};
+    return tile.then(task.tile, more);
   }
 
   std::optional<std::uint32_t> cheapest_step(const Tile& tile) const {
     std::optional<std::uint32_t> best;
     double least = tile_states_ + 1;
     for (std::size_t seen = 0; const std::uint32_t step : ready_) {
-      if (seen == kStepsInView) break;
-      if (seen++ > 0 && tasks_[step].written > tasks_[step].read) continue;
+      if (seen++ == kStepsInView) break;
+      if (!may_come_next(step)) continue;
       if (const Tile next = with(tile, step); next.most < least && next.sum <= kPhaseStates) {
         least = next.most;
         best = step;
@@ -100,12 +201,14 @@ class Scheduler {
   void take(std::uint32_t step) {
     ready_.erase(step);
     tasks_[step].pass = pass_;
+    tasks_[step].is_taken = true;
     for (const std::uint32_t later : tasks_[step].feeds) {
       if (--tasks_[later].waiting == 0) ready_.insert(later);
     }
   }
 
   void put_back(std::uint32_t step) {
+    tasks_[step].is_taken = false;
     ready_.insert(step);
     for (const std::uint32_t later : tasks_[step].feeds) {
       if (tasks_[later].waiting++ == 0) ready_.erase(later);
@@ -113,6 +216,9 @@ class Scheduler {
   }
 
   std::vector<Task> tasks_;
+  std::vector<std::optional<std::uint32_t>> last_;  // By index: the latest task that has it.
+  double spared_states_;
+  Steps held_;
   std::set<std::uint32_t> ready_;
   std::uint32_t pass_ = 0;
   double tile_states_ = 0;
@@ -234,9 +340,10 @@ bool count_slices(const Stem& stem, ElementType element, SectorRunShape& run, Pl
 
 }  // namespace
 
-std::optional<std::vector<PlannedPass>> plan_passes(const Network& network, const Stem& stem) {
+std::optional<std::vector<PlannedPass>> plan_passes(const Network& network, const Stem& stem,
+                                                    double spared_states) {
   std::vector<PlannedPass> passes{{.steps = {0}}};
-  for (Scheduler scheduler(network, stem); !scheduler.finished();)
+  for (Scheduler scheduler(network, stem, spared_states); !scheduler.finished();)
     passes.push_back({scheduler.next_pass()});
   SectorRunShape run;
   for (PlannedPass& pass : passes) {
@@ -246,8 +353,10 @@ std::optional<std::vector<PlannedPass>> plan_passes(const Network& network, cons
   for (std::uint32_t number = passes.size(); number-- > 0;) {
     PlannedPass& pass = passes[number];
     for (LiveLeg& live : pass.made) live.next_pass = next_pass[live.leg.index];
-    std::ranges::sort(pass.made, {},
-                      [](LiveLeg one) { return std::pair(one.next_pass, one.leg.index); });
+    std::ranges::sort(pass.made, {}, [&images = stem.charges.images](LiveLeg one) {
+      const IndexId index = one.leg.index;
+      return std::tuple(one.next_pass, images.empty() ? 0 : std::min(index, images[index]), index);
+    });
     for (const std::uint32_t step : pass.steps) {
       for (const OperandLeg& leg : stem.steps[step].operand) next_pass[leg.index] = number;
     }

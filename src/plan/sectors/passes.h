@@ -2,6 +2,9 @@
 //
 // A pass takes the next step, and then whichever further ones bring the fewest new legs into its
 // tile. A step may overtake those with which it shares no index, unless it enlarges the tensor.
+//
+// It can also look ahead to the phases. It then *spares* a few legs, on which the fewest steps
+// depend, and takes all other steps first. In a circuit that is a whole light cone.
 #pragma once
 
 #include "plan/sectors/stem.h"
@@ -29,7 +32,8 @@ struct PlannedPass {
 };
 
 // The first has only the stem's first step, and is not executed. None if a step is too wide for a
-// tile, or if the charges allow no entry at all.
-std::optional<std::vector<PlannedPass>> plan_passes(const Network& network, const Stem& stem);
+// tile, or if the charges allow no entry at all. The spared legs have `spared_states`.
+std::optional<std::vector<PlannedPass>> plan_passes(const Network& network, const Stem& stem,
+                                                    double spared_states = 1);
 
 }  // namespace harrow::sectors

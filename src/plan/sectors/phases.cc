@@ -5,15 +5,11 @@
 #include "base/hang_detection/tick.h"
 #include "plan/sectors/tunables.h"
 #include "tensor/sectors/slices.h"
+#include "tensor/sectors/trellis.h"
 #include "tensor/simd/simd.h"
 
 namespace harrow::sectors {
 namespace {
-
-// Of neighbouring legs.
-struct Range {
-  std::size_t begin = 0, end = 0;
-};
 
 struct Choice {
   Cut cut;
@@ -39,13 +35,13 @@ class Cutter {
   }
 
   std::optional<std::vector<PlannedPhase>> run() {
-    add_phase({}, uncut().end);
+    add_phase({}, std::max<std::size_t>(uncut().end, stem_.may_end[0] ? 1 : 2));
     while (next_ < passes_.size()) {
       hang_detection::tick();
       const Choice choice = choose();
       add_phase(choice.cut, choice.end);
     }
-    if (cut_.legs > 0) add_phase({}, next_);
+    if (!cut_.legs.empty()) add_phase({}, next_);
     end_phase({});
     if (largest_block_ > kMostBlockElements) return std::nullopt;
     return std::move(phases_);
@@ -56,16 +52,21 @@ class Cutter {
   // the best cut, a phase with no steps comes between.
   Choice choose() {
     if (const Choice whole = uncut(); whole.end > next_) return whole;
-    const Choice direct = best_cut(outside({cut_}));
-    Choice free = best_cut(outside({}));
+    if (const Choice same = staying(); same.end > next_) return same;
+    const Choice direct = best_cut(without(by_lifetime(), cut_.legs));
+    Choice free = best_cut(by_lifetime());
     if (free.end == 0) return {.end = next_ + 1};
-    free.seconds += exchange_seconds(cut_.parts, free.cut.parts, passes_[next_ - 1].elements);
+    const double elements = passes_[next_ - 1].elements * padding(cut_);
+    free.seconds +=
+        exchange_seconds(cut_.parts, free.cut.parts, elements) +
+        rates_.arithmetic(kCostOfPassRow * rows(elements)) * rates_.turns(cut_.parts) / cut_.parts;
     if (direct.waste() <= free.waste()) return direct;
-    const Range between =
-        std::ranges::max(outside({cut_, free.cut}), {}, [&](Range one) { return states_of(one); });
-    const Cut hop = cut_of(shortened(between), std::max(cut_.parts, free.cut.parts));
-    free.seconds *= padding({cut_, hop});
-    if (direct.end > 0 && (hop.legs == 0 || direct.waste() <= free.waste())) return direct;
+    Cut hop{.parts = std::max(cut_.parts, free.cut.parts)};
+    for_each_cut(without(without(by_lifetime(), cut_.legs), free.cut.legs),
+                 [&](const SectorLegs& legs) { hop.legs = legs; });
+    free.seconds *= padding(cut_, hop) / padding(cut_);
+    if (direct.end > 0 && (hop.legs.empty() || direct.waste() <= free.waste())) return direct;
+    if (hop.legs.empty()) hop = {};
     add_phase(hop, next_);
     return free;
   }
@@ -76,49 +77,64 @@ class Cutter {
     return {.end = end};
   }
 
-  // Each range grows from its longest-lived leg, towards the neighbour that lives longer.
-  Choice best_cut(const std::vector<Range>& within) const {
-    Choice best;
-    // Half of the legs are left for the next cut, unless the blocks then get too few states.
+  // The last phase may have ended only for the size of its tables. The next needs no exchange then.
+  Choice staying() const {
+    std::size_t last = last_end(), end = next_;
+    for (const SectorLeg leg : cut_.legs) last = std::min<std::size_t>(last, next_pass(leg));
+    while (end < last && blocks_for(peak_of(end)) <= cut_.parts) ++end;
+    return {cut_, end};
+  }
+
+  // The longest-lived first.
+  SectorLegs by_lifetime() const {
+    SectorLegs legs(legs_.rbegin(), legs_.rend());
+    std::ranges::stable_sort(legs, std::greater(), [&](SectorLeg leg) { return next_pass(leg); });
+    return legs;
+  }
+
+  // Visits the first few of the candidates, and then ever more. Half of all legs are left for the
+  // next cut, unless the blocks then get too few states.
+  void for_each_cut(const SectorLegs& candidates, auto visit) const {
     const double most =
-        std::min(most_cut_states(),
-                 std::max(std::sqrt(states_of({0, legs_.size()})), 4.0 * blocking_.blocks));
-    for (const Range all : within) {
-      if (all.begin == all.end) continue;
-      std::size_t seed = all.begin;
-      for (std::size_t i = all.begin; i < all.end; ++i) {
-        if (next_passes_[i] >= next_passes_[seed]) seed = i;
-      }
-      std::size_t end = last_end();
-      for (Range range{seed, seed + 1};;) {
-        end = std::min<std::size_t>({end, next_passes_[range.begin], next_passes_[range.end - 1]});
-        if (end == next_) break;
-        weigh(range, end, best);
-        const std::uint32_t before = range.begin > all.begin ? next_passes_[range.begin - 1] : 0;
-        const std::uint32_t after = range.end < all.end ? next_passes_[range.end] : 0;
-        if (std::max(before, after) == 0) break;
-        before > after ? --range.begin : ++range.end;
-        if (states_of(range) > most) break;
-      }
+        std::min(std::max(kCutStates, kCutStatesPerBlock * blocking_.blocks),
+                 std::max(std::sqrt(states_of(legs_)), kLeastCutStatesPerBlock * blocking_.blocks));
+    SectorLegs legs;
+    for (bool visited = false; const SectorLeg leg : candidates) {
+      legs.push_back(leg);
+      if (visited && states_of(legs) > most) return;
+      if (!is_own_image(charges_, legs)) continue;
+      visit(legs);
+      visited = true;
     }
+  }
+
+  Choice best_cut(const SectorLegs& candidates) const {
+    Choice best;
+    const std::size_t last = last_end();
+    for_each_cut(candidates, [&](const SectorLegs& legs) {
+      weigh(legs, std::min<std::size_t>(last, next_pass(legs.back())), best);
+    });
     return best;
   }
 
   // A phase that ends before the tensor has grown needs fewer blocks.
-  void weigh(Range range, std::size_t last, Choice& best) const {
-    const auto most_blocks = std::bit_floor(static_cast<std::uint32_t>(states_of(range)));
+  void weigh(const SectorLegs& legs, std::size_t last, Choice& best) const {
+    const auto most_blocks = std::bit_floor(static_cast<std::uint32_t>(states_of(legs)));
+    const double kept = kept_share(charges_);
     double peak = 0, work = 0;
     for (std::size_t end = next_ + 1; end <= last; ++end) {
       peak = std::max(peak, peak_of(end - 1));
       work += rates_.arithmetic(passes_[end - 1].work);
-      const Cut cut = cut_of(range, std::min(blocks_for(peak), most_blocks));
+      const Cut cut = {legs, std::min(blocks_for(peak), most_blocks)};
       if (end < last && (peak_of(end) <= peak || blocks_for(peak_of(end)) <= cut.parts)) continue;
       const double padded = padding({cut}), turns = rates_.turns(cut.parts) / cut.parts;
       const double seconds =
-          (padded * work + 2 * rates_.arithmetic(cost_of_dealing(cut))) * turns +
-          exchange_seconds(cut.parts, cut.parts, padded * padded * passes_[end - 1].elements);
+          (padded * work + 2 * rates_.arithmetic(cost_of_slabs(cut, cut))) * turns +
+          exchange_seconds(cut.parts, cut.parts,
+                           padded * padded / kept * passes_[end - 1].elements);
       // One phase with large blocks sets the workspace, and so the memory, of the whole job.
-      const double excess = std::max(1.0, padded * peak / cut.parts * blocking_.blocks / widest_);
+      const double excess =
+          std::max(1.0, padded / kept * peak / cut.parts * blocking_.blocks / widest_);
       const Choice choice{cut, end, seconds * excess, work};
       if (choice.waste() < best.waste()) best = choice;
     }
@@ -126,10 +142,7 @@ class Cutter {
 
   double exchange_seconds(std::uint32_t from, std::uint32_t to, double elements) const {
     const Mode leaving{0, from}, arriving{1, to};
-    const double copying =
-        rates_.arithmetic(2 * kCostOfCopiedRow * rows(elements)) + rates_.memory(2 * elements);
-    return rates_.exchange({&leaving, 1}, {&arriving, 1}, elements) +
-           copying * rates_.turns(from) / from;
+    return rates_.exchange({&leaving, 1}, {&arriving, 1}, elements);
   }
 
   // The latest end that the memory for a phase's tables and operands allows.
@@ -162,98 +175,63 @@ class Cutter {
                                    std::max(std::bit_ceil(to_fit), std::bit_floor(to_share)));
   }
 
-  double states_of(Range range) const {
-    double states = 1;
-    for (std::size_t i = range.begin; i < range.end; ++i)
-      states *= charges_.bases[legs_[i].basis].size();
-    return states;
+  double states_of(const SectorLegs& legs) const { return dense_volume(charges_, legs); }
+  std::uint32_t next_pass(SectorLeg leg) const { return next_passes_.at(leg.index); }
+
+  std::uint64_t stored(const Cut& blocks, const std::optional<Cut>& pieces = {}) const {
+    return most_stored(charges_, {legs_, passes_[next_ - 1].total}, sliced_, blocks, pieces);
   }
 
-  double most_cut_states() const {
-    return std::max(kCutStates, kCutStatesPerBlock * blocking_.blocks);
+  // Under 1 if images are left out.
+  double padding(const Cut& blocks, const std::optional<Cut>& pieces = {}) const {
+    return 1.0 * stored(blocks, pieces) * blocks.parts * (pieces ? pieces->parts : 1) /
+           passes_[next_ - 1].elements;
   }
 
-  Range shortened(Range range) const {
-    while (states_of(range) > most_cut_states()) ++range.begin;
-    return range;
-  }
-
-  Cut cut_of(Range range, std::uint32_t parts) const {
-    if (range.begin == range.end) return {};
-    return {legs_[range.begin].index, static_cast<std::uint32_t>(range.end - range.begin), parts};
-  }
-
-  Range range_of(const Cut& cut) const {
-    if (cut.legs == 0) return {};
-    const std::size_t first =
-        std::ranges::find(legs_, cut.first_index, &SectorLeg::index) - legs_.begin();
-    return {first, first + cut.legs};
-  }
-
-  std::vector<Range> outside(std::initializer_list<Cut> cuts) const {
-    std::vector<Range> taken, ranges;
-    for (const Cut& cut : cuts) taken.push_back(range_of(cut));
-    std::ranges::sort(taken, {}, &Range::begin);
-    std::size_t begin = 0;
-    for (const Range range : taken) {
-      if (range.begin > begin) ranges.push_back({begin, range.begin});
-      begin = std::max(begin, range.end);
-    }
-    ranges.push_back({begin, legs_.size()});
-    return ranges;
-  }
-
-  std::uint64_t stored(std::initializer_list<Cut> cuts) const {
-    return most_stored(charges_, {legs_, passes_[next_ - 1].total}, sliced_, cuts);
-  }
-
-  double padding(std::initializer_list<Cut> cuts) const {
-    double elements = stored(cuts);
-    for (const Cut& cut : cuts) elements *= cut.parts;
-    return elements / passes_[next_ - 1].elements;
-  }
-
-  // Past the next pass. Its legs go before the first that is needed later, but not into the cut.
+  // Past the next pass. Its legs go after the last one that is needed no later.
   void advance() {
-    for (std::ptrdiff_t i = std::ssize(legs_); i-- > 0;) {
-      if (next_passes_[i] != next_) continue;
-      legs_.erase(legs_.begin() + i);
-      next_passes_.erase(next_passes_.begin() + i);
-    }
+    std::erase_if(legs_, [&](SectorLeg leg) { return next_pass(leg) == next_; });
+    std::erase_if(next_passes_, [&](const auto& entry) { return entry.second == next_; });
     for (const std::uint32_t step : passes_[next_].steps)
       std::ranges::copy(stem_.steps[step].sliced, std::back_inserter(sliced_));
-    for (const auto& [leg, next_pass] : passes_[next_++].made) {
-      std::size_t place = 0;
-      while (place < legs_.size() && next_passes_[place] <= next_pass) ++place;
-      if (const Range cut = range_of(cut_); place < cut.end) place = std::min(place, cut.begin);
-      legs_.insert(legs_.begin() + static_cast<std::ptrdiff_t>(place), leg);
-      next_passes_.insert(next_passes_.begin() + static_cast<std::ptrdiff_t>(place), next_pass);
+    for (const LiveLeg& made : passes_[next_++].made) {
+      const auto before = std::find_if(legs_.rbegin(), legs_.rend(), [&](SectorLeg leg) {
+        return next_pass(leg) <= made.next_pass;
+      });
+      legs_.insert(before.base(), made.leg);
+      next_passes_[made.leg.index] = made.next_pass;
     }
   }
 
   void add_phase(const Cut& cut, std::size_t end) {
-    const double input = phases_.empty() ? stored({}) : 1.0 * end_phase(cut) * cut_.parts;
+    const double input =
+        phases_.empty() ? stored({}) : 1.0 * end_phase(cut) * (cut == cut_ ? 1 : cut_.parts);
     PlannedPhase& planned = phases_.emplace_back();
     SectorRunShape& shape = planned.phase.shape;
     shape = {.input = {legs_, passes_[next_ - 1].total},
              .input_cut = std::exchange(cut_, cut),
              .block_cut = cut,
              .sliced = sliced_};
-    count_copy(input, shape.input_cut);
-    const double share = padding({cut}) / cut.parts;
+    count_pieces(input, shape.input_cut);
+    const double share = padding(cut) / cut.parts;
+    double dealt_states = 0;
+    for (const Sector& sector : dealt_sectors(charges_, cut)) dealt_states += sector.states;
     RunCost& cost = planned.phase.cost;
+    if (next_ == end) {
+      cost.weighted_multiply_adds += kCostOfPassRow * rows(input);
+      count_trip(input);
+    }
     while (next_ < end) {
       const PlannedPass& pass = passes_[next_];
-      cost.multiply_adds += pass.multiply_adds / cut.parts;
+      cost.multiply_adds += dealt_states / states_of(cut.legs) * pass.multiply_adds / cut.parts;
       cost.weighted_multiply_adds += share * pass.work + kCostOfState * pass.states;
       planned.phase.table_bytes += 2 * pass.states;
-      count_memory(share * peak_of(next_));
+      count_trip(share * peak_of(next_));
       advance();
       SectorPassShape& own = shape.passes.emplace_back();
       own.steps.reserve(pass.steps.size());
-      own.order.reserve(legs_.size());
       for (const std::uint32_t step : pass.steps) own.steps.push_back(stem_.steps[step]);
-      for (const SectorLeg leg : legs_) own.order.push_back(leg.index);
+      own.order = indices_of(legs_);
       planned.steps.insert(planned.steps.end(), pass.steps.begin(), pass.steps.end());
     }
     if (blocking_.keeps_tapes) planned.phase.tape = tape_of(shape);
@@ -262,12 +240,12 @@ class Cutter {
   std::vector<std::uint64_t> tape_of(const SectorRunShape& shape) const {
     SectorTensor tensor = shape.input;
     SectorLegs sliced = shape.sliced;
-    std::vector tape{most_stored(charges_, tensor, sliced, {cut_})};
+    std::vector tape{most_stored(charges_, tensor, sliced, cut_)};
     for (const SectorPassShape& pass : shape.passes) {
       for (const SectorStep& step : pass.steps) {
         tensor = after_step(charges_.group, std::move(tensor), step);
         std::ranges::copy(step.sliced, std::back_inserter(sliced));
-        tape.push_back(most_stored(charges_, tensor, sliced, {cut_}));
+        tape.push_back(most_stored(charges_, tensor, sliced, cut_));
       }
     }
     return tape;
@@ -277,31 +255,40 @@ class Cutter {
   std::uint64_t end_phase(const Cut& next) {
     PlannedPhase& planned = phases_.back();
     planned.phase.shape.output_cut = next;
+    // The next cut's legs go to the front as soon as they are made, and so are not among the lanes.
+    const auto is_cut = [&](IndexId index) {
+      return has_index(next.legs, index) || has_index(cut_.legs, index);
+    };
+    for (SectorPassShape& pass : planned.phase.shape.passes)
+      std::ranges::stable_partition(pass.order, is_cut);
+    if (!planned.steps.empty()) std::ranges::stable_partition(legs_, is_cut, &SectorLeg::index);
     // Pieces that lay a power of two apart would all compete for the same places in the cache.
-    planned.piece_elements = round_up(stored({cut_, next}), kGrainElements) | kGrainElements;
-    count_copy(1.0 * planned.piece_elements * next.parts, next);
+    planned.piece_elements =
+        round_up(next == cut_ ? stored(cut_) : stored(cut_, next), kGrainElements) | kGrainElements;
+    count_pieces(1.0 * planned.piece_elements * (next == cut_ ? 1 : next.parts), next);
     return planned.piece_elements;
   }
 
-  // Of the whole tensor's pieces, beyond a plain copy.
-  double cost_of_dealing(const Cut& cut) const {
-    const Range range = range_of(cut);
-    const double elements = passes_[next_ - 1].elements;
-    if (range.end < legs_.size())
-      return kCostOfCopiedStretch * std::min(elements, states_of({0, range.end}));
-    return kCostOfCopiedStretch * std::min(elements, states_of({0, range.begin}) * (cut.parts + 2));
+  // Of finding all those of the whole tensor, in one of the two phases.
+  double cost_of_slabs(const Cut& one, const Cut& other) const {
+    return kCostOfSlab * states_of(one.legs) * states_of(other.legs);
   }
 
-  // Between a block of so many elements and its pieces.
-  void count_copy(double elements, const Cut& pieces) {
-    phases_.back().phase.cost.weighted_multiply_adds +=
-        kCostOfCopiedRow * rows(elements) + cost_of_dealing(pieces) / cut_.parts;
-    count_memory(elements);
+  // Those of a block, of so many elements in all.
+  void count_pieces(double elements, const Cut& pieces) {
+    if (pieces != cut_)
+      phases_.back().phase.cost.weighted_multiply_adds += cost_of_slabs(cut_, pieces) / cut_.parts;
+    count_room(elements);
   }
 
-  void count_memory(double elements) {
+  void count_trip(double elements) {
+    if (elements * size_of(element_) > kCachedBytes)
+      phases_.back().phase.cost.elements_moved += elements;
+    count_room(elements);
+  }
+
+  void count_room(double elements) {
     RunCost& cost = phases_.back().phase.cost;
-    if (elements * size_of(element_) > kCachedBytes) cost.elements_moved += elements;
     cost.workspace_elements = std::max<std::uint64_t>(
         cost.workspace_elements, 2 * elements + kTileRows * lanes_of(element_));
     largest_block_ = std::max(largest_block_, elements);
@@ -316,8 +303,8 @@ class Cutter {
   double widest_;
 
   std::size_t next_ = 0;  // Pass.
-  SectorLegs legs_;       // Before it, and for each:
-  std::vector<std::uint32_t> next_passes_;
+  SectorLegs legs_;       // Before it, and by their indices:
+  std::map<IndexId, std::uint32_t> next_passes_;
   SectorLegs sliced_;  // Of the passes before it.
   Cut cut_;
   std::vector<PlannedPhase> phases_;

@@ -1,15 +1,19 @@
 // Groups the passes of a stem into phases, and chooses the legs by which each cuts the tensor.
 //
-// Legs are kept in the order in which they will be needed, as far as a pass can arrange that. So a
-// pass reads whole rows, and the legs that live longest are neighbours, ready to be cut. Cutting
-// more legs pads less, but ends the phase sooner. Each phase takes the cut that wastes least for
-// its work.
+// Legs are kept in the order in which they will be needed, as far as a pass can arrange that, so
+// that a pass reads whole rows. Those that live longest are cut. Cutting more of them pads less,
+// but ends the phase sooner. Each phase takes the cut that wastes least for its work.
 #pragma once
 
 #include "plan/cost/gang_rates.h"
 #include "plan/sectors/passes.h"
 
 namespace harrow::sectors {
+
+// Of a large tensor's allowed entries, roughly.
+inline double kept_share(const ChargeTable& charges) {
+  return charges.images.empty() ? 1 : 0.5;
+}
 
 struct PlannedPhase {
   SectorPhase phase;  // Its workspace and its tables are estimates.

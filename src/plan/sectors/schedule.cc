@@ -23,13 +23,22 @@ double Schedule::slices() const {
   return count;
 }
 
-std::optional<Schedule> make_schedule(const Network& network, const SsaPath& path,
+double Schedule::work() const {
+  return slices() * sum(&PlannedPass::work) * (stem.charges.images.empty() ? 1 : kWorkOfHalf);
+}
+
+std::optional<Schedule> make_schedule(const Network& network, const SectorOrder& order,
                                       const Slicing& slicing, const PlanOptions& options) {
-  const layout::Problem problem(network, path, slicing, {}, {});
+  const layout::Problem problem(network, order.path, slicing, {}, {});
   if (problem.tree.hopeless() || problem.table.slices() > order::kMostSlices) return std::nullopt;
   double leaf = 1;  // With this limit, kets and bras stay apart.
   for (const Indices& axes : network.inputs) leaf = std::max(leaf, count_elements(network, axes));
-  const std::vector<layout::TreeId> sites = sites_in_turn(problem.tree, problem.table.size(), leaf);
+  // A slice is not its own image, and the backward sweep knows nothing of images.
+  std::span<const std::uint32_t> conjugates;
+  if (order.by_sites && slicing.empty() && options.environments.empty())
+    conjugates = options.symmetry->conjugates;
+  const std::vector<layout::TreeId> sites =
+      sites_in_turn(problem.tree, problem.table.size(), leaf, conjugates);
   std::optional<Schedule> best;
   std::size_t last_count = 0;
   for (const double most : {kOperandElements, std::min(leaf, kOperandElements),
@@ -38,11 +47,12 @@ std::optional<Schedule> make_schedule(const Network& network, const SsaPath& pat
       break;  // The last is only for sums that are too long.
     std::vector<layout::TreeId> operands = operands_of(problem.tree, sites, most);
     if (std::exchange(last_count, operands.size()) == operands.size()) continue;
-    std::optional<Stem> stem = make_stem(problem, *options.symmetry, std::move(operands));
+    std::optional<Stem> stem =
+        make_stem(problem, *options.symmetry, std::move(operands), !conjugates.empty());
     if (!stem) continue;
     std::optional passes = plan_passes(network, *stem);
     if (!passes) continue;
-    Schedule own{&path, slicing, std::move(*stem), std::move(*passes)};
+    Schedule own{&order, slicing, std::move(*stem), std::move(*passes)};
     if (!best || own.work() < best->work()) best = std::move(own);
   }
   return best;
@@ -72,17 +82,17 @@ std::optional<Schedule> sliced_further(const Network& network, const Schedule& s
   const auto index = static_cast<IndexId>(best - weights.begin());
   Slicing slicing = schedule.slicing;
   slicing.push_back({index, padded_size(network.sizes[index])});
-  return make_schedule(network, *schedule.path, slicing, options);
+  return make_schedule(network, *schedule.order, slicing, options);
 }
 
-std::optional<Schedule> schedule_as_asked(const Network& network, const SsaPath& path,
+std::optional<Schedule> schedule_as_asked(const Network& network, const SectorOrder& order,
                                           const PlanOptions& options) {
   Slicing slicing;
   for (const IndexId index : options.sliced) {
     if (network.sizes[index] > 1 && std::ranges::count(slicing, index, &SlicedIndex::index) == 0)
       slicing.push_back({index, padded_size(network.sizes[index])});
   }
-  std::optional<Schedule> schedule = make_schedule(network, path, slicing, options);
+  std::optional<Schedule> schedule = make_schedule(network, order, slicing, options);
   while (schedule && std::log2(schedule->widest()) > options.max_width.value_or(INFINITY))
     schedule = sliced_further(network, *schedule, SlicingAim::kWidth, options);
   while (schedule && schedule->slices() < options.min_slices)

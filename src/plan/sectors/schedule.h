@@ -1,6 +1,7 @@
 // A stem with its passes, and the choice of the indices that it slices.
 #pragma once
 
+#include "plan/sectors/orders.h"
 #include "plan/sectors/passes.h"
 
 namespace harrow::sectors {
@@ -10,17 +11,17 @@ struct Schedule {
   double sum(double PlannedPass::*figure) const;
   double widest() const;
   double slices() const;
-  double work() const { return slices() * sum(&PlannedPass::work); }
+  double work() const;  // Of all slices.
 
-  const SsaPath* path = nullptr;
+  const SectorOrder* order = nullptr;
   Slicing slicing;
   Stem stem;
   std::vector<PlannedPass> passes;
 };
 
 // Kets and bras merged or apart, whichever is less work. None if sectors cannot follow the order.
-// The path must outlive it.
-std::optional<Schedule> make_schedule(const Network& network, const SsaPath& path,
+// The order must outlive it.
+std::optional<Schedule> make_schedule(const Network& network, const SectorOrder& order,
                                       const Slicing& slicing, const PlanOptions& options);
 
 enum class SlicingAim { kCount, kWidth };
@@ -30,7 +31,7 @@ std::optional<Schedule> sliced_further(const Network& network, const Schedule& s
                                        SlicingAim aim, const PlanOptions& options);
 
 // With the slices that the options ask for.
-std::optional<Schedule> schedule_as_asked(const Network& network, const SsaPath& path,
+std::optional<Schedule> schedule_as_asked(const Network& network, const SectorOrder& order,
                                           const PlanOptions& options);
 
 }  // namespace harrow::sectors

@@ -1,6 +1,7 @@
 #include "plan/sectors/stem.h"
 
 #include "plan/geometry.h"
+#include "plan/sectors/operands.h"
 #include "plan/sectors/tunables.h"
 
 namespace harrow::sectors {
@@ -12,13 +13,7 @@ using layout::TreeId;
 // A product's charges are the sums of those of its leaves.
 void add_charges(const Symmetry& symmetry, const ModeTree& tree, TreeId top, const Indices& sliced,
                  BasisNumbering& numbering, SectorStep& step) {
-  for (std::vector<TreeId> left{top}; !left.empty();) {
-    const TreeId id = left.back();
-    left.pop_back();
-    if (!tree[id].is_leaf()) {
-      left.insert(left.end(), {tree[id].main, tree[id].operand});
-      continue;
-    }
+  for (const TreeId id : leaves_of(tree, top)) {
     step.total = symmetry.charges.group.add(step.total, symmetry.tensors[id].total);
     for (const auto& [index, basis] : symmetry.tensors[id].axes) {
       const auto leg = std::ranges::find(step.operand, index, &OperandLeg::index);
@@ -28,16 +23,35 @@ void add_charges(const Symmetry& symmetry, const ModeTree& tree, TreeId top, con
   }
 }
 
+// By operand: whether it and the earlier ones have the conjugates of all their leaves.
+std::vector<bool> completes_images(const ModeTree& tree, std::span<const TreeId> operands,
+                                   std::span<const std::uint32_t> conjugates) {
+  std::vector<bool> absorbed(conjugates.size()), complete;
+  for (std::ptrdiff_t missing = 0; const TreeId operand : operands) {
+    for (const TreeId leaf : leaves_of(tree, operand)) {
+      if (conjugates[leaf] != leaf) missing += absorbed[conjugates[leaf]] ? -1 : 1;
+      absorbed[leaf] = true;
+    }
+    complete.push_back(missing == 0);
+  }
+  return complete;
+}
+
 }  // namespace
 
 std::optional<Stem> make_stem(const layout::Problem& problem, const Symmetry& symmetry,
-                              std::vector<TreeId> operands) {
+                              std::vector<TreeId> operands, bool mirrored) {
   const Network& network = problem.network;
   const ModeTree& tree = problem.tree;
   const std::vector<ModeOrigin> origins = problem.table.empty_program().origins;
   Indices sliced;
   for (const Mode mode : problem.table.sliced()) sliced.push_back(origins[mode.id].index);
   Stem stem{symmetry.charges, std::move(operands)};
+  if (mirrored) stem.may_end = completes_images(tree, stem.operands, symmetry.conjugates);
+  if (!mirrored || !std::ranges::search_n(stem.may_end, kMostStepsOfSite, false).empty()) {
+    stem.charges.images = {};
+    stem.may_end.assign(stem.operands.size(), true);
+  }
   BasisNumbering numbering(stem.charges);
   std::vector<std::uint32_t> holders(network.sizes.size());
   for (const IndexId index : network.output) ++holders[index];

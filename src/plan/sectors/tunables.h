@@ -39,6 +39,9 @@ inline constexpr double kPhaseOperandElements = 1 << 19;
 inline constexpr double kTapeTensors = 16, kTablesOfGradient = 2;
 // A pass looks for further steps among so many that are ready.
 inline constexpr std::size_t kStepsInView = 64;
+// It looks so many steps ahead for the legs to spare, which have so many states for each block.
+inline constexpr std::size_t kStepsInCone = 512;
+inline constexpr double kSparedStatesPerBlock = 4;
 
 // Slices that only make a job fit may multiply its work by so much. They take the index that is on
 // the largest tensors, going by this power of their sizes.
@@ -50,16 +53,21 @@ inline constexpr double kSmallBlockElements = 1 << 13;
 inline constexpr double kMemoryExponent = 0.25;
 // An exchange has the square of so many pieces.
 inline constexpr std::uint32_t kMostBlocks = 1 << 14;
-// The legs of a cut have at most so many states for each block, or in all if that is more.
-inline constexpr double kCutStatesPerBlock = 16, kCutStates = 4096;
+// The legs of a cut have at most so many states for each block, or in all if that is more. They
+// may always have the third number for each block.
+inline constexpr double kCutStatesPerBlock = 32, kCutStates = 1024, kLeastCutStatesPerBlock = 8;
+
+// A norm that stores half of its entries has about this share of the work. A ket, its bra and what
+// lies between them may be so many steps.
+inline constexpr double kWorkOfHalf = 0.6;
+inline constexpr std::ptrdiff_t kMostStepsOfSite = 4;
 
 // The cost model, in the units of tensor/tunables.h: for each row that a step reads or writes, and
 // that a pass moves; for each state of a step in each block, which stands for building the tables
-// and for the lanes that are left over; and for each row and each stretch that is copied to or from
-// a piece.
+// and for the lanes that are left over; and for each slab of a piece.
 inline constexpr double kCostOfStepRow = 3, kCostOfPassRow = 60, kCostOfState = 20;
 // Sums of more than kPlainTerms must be tested for lopsided terms, and some then need care.
 inline constexpr double kCostOfLongSum = 10;
-inline constexpr double kCostOfCopiedRow = 8, kCostOfCopiedStretch = 15;
+inline constexpr double kCostOfSlab = 150;
 
 }  // namespace harrow::sectors

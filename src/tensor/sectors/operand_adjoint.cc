@@ -5,19 +5,22 @@
 #include <utility>
 
 #include "base/error.h"
-#include "tensor/sectors/tile_moves.h"
+#include "tensor/sectors/tile_mover.h"
 
 namespace harrow::sectors {
 
 // One thread's tiles. Each matrix has a sum with its own exponent.
 class OperandAdjoint::Worker {
  public:
-  Worker(const OperandAdjoint& owner, const BlockTrellises& block, const Part& before,
+  Worker(const OperandAdjoint& owner, const BlockTables& block, const Part& before,
          const Part& adjoint, Row* scratch)
       : owner_(owner),
         tables_(owner.tables_),
         step_(tables_.steps.front()),
-        block_(block),
+        input_(tables_, block, Storage::Side::kInput, owner.element_, {&before, 1},
+               before.magnitude.exp2),
+        output_(tables_, block, Storage::Side::kOutput, owner.element_, {&adjoint, 1},
+                adjoint.magnitude.exp2),
         before_(before),
         adjoint_(adjoint) {
     const auto take = [&](std::uint64_t rows) { return std::exchange(scratch, scratch + rows); };
@@ -37,15 +40,11 @@ class OperandAdjoint::Worker {
 
   template <class T>
   void process(const TileLanes& lanes) {
-    if (tables_.input.tile.nodes[lanes.sector].states == 0) return;
-    const TileMoves& moves = tile_moves(owner_.element_);
-    moves.gather(tables_.input, block_.input, lanes, {{&before_, 1}, before_.magnitude.exp2},
-                 read_ + 1);
-    moves.gather(tables_.output, block_.output, lanes, {{&adjoint_, 1}, adjoint_.magnitude.exp2},
-                 written_);
+    if (tables_.input.rows(lanes.sector) == 0) return;
+    input_.gather(lanes, read_ + 1);
+    output_.gather(lanes, written_);
     const RowNumber* order = &tables_.output_rows[tables_.output_starts[lanes.sector]];
-    for (std::uint32_t i = 0; i < tables_.output.tile.nodes[lanes.sector].states; ++i)
-      places_[order[i]] = i;
+    for (std::uint32_t i = 0; i < tables_.output.rows(lanes.sector); ++i) places_[order[i]] = i;
 
     const Dither dither = thread_dither().at(lanes.sector).at(lanes.first);
     const StepTables::Start start = step_.starts[lanes.sector];
@@ -94,7 +93,7 @@ class OperandAdjoint::Worker {
       for (std::size_t column = 0; column < columns; ++column) {
         const T* const row = reinterpret_cast<const T*>(&written_[*places++]);
 #pragma GCC unroll 16
-        for (std::size_t lane = 0; lane < lanes_of(kTypeOf<T>); ++lane)
+        for (std::size_t lane = 0; lane < sizeof(Row) / sizeof(T); ++lane)
           right[lane * columns + column] = row[lane];  // The next group overwrites spare lanes.
       }
     }
@@ -103,7 +102,7 @@ class OperandAdjoint::Worker {
   const OperandAdjoint& owner_;
   const PassTables& tables_;
   const StepTables& step_;
-  const BlockTrellises& block_;
+  TileMover input_, output_;
   const Part &before_, &adjoint_;
   Row *read_ = nullptr, *written_ = nullptr;  // The tiles of those two.
   Row *left_ = nullptr, *right_ = nullptr;
@@ -132,19 +131,19 @@ void OperandAdjoint::add(const Part& before, const Part& adjoint, std::uint64_t 
   void* scratch = workspace.data();
   std::size_t room = workspace.size();
   HARROW_CHECK(std::align(alignof(Row), threads_ * thread_rows() * sizeof(Row), scratch, room));
-  const BlockTrellises trellises = tables_.of_block(block);
+  const BlockTables of_block = tables_.of_block(block);
   std::vector<Part> terms(threads_);
   workers.for_each(threads_, [&](std::uint64_t task) {
-    Worker worker(*this, trellises, before, adjoint,
+    Worker worker(*this, of_block, before, adjoint,
                   static_cast<Row*>(scratch) + task * thread_rows());
     visit_element(element_, [&]<class T>(T) {
-      for_each_tile(tables_, trellises, element_, {task, threads_},
+      for_each_tile(tables_, of_block, element_, {task, threads_},
                     [&](const TileLanes& lanes) { worker.process<T>(lanes); });
       terms[task] = worker.dense_sum<T>();
     });
   });
   for (const Part& term : terms) {
-    const DitherScope of_term(tables_.sectors + (&term - terms.data()));
+    const DitherScope of_term(tables_.sectors.size() + (&term - terms.data()));
     add_to(element_, sum, term, operand_elements_);
   }
 }

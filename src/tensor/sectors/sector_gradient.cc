@@ -2,18 +2,12 @@
 
 #include "base/error.h"
 #include "tensor/compiled_run.h"
-#include "tensor/sectors/piece_pass.h"
+#include "tensor/sectors/dense_pass.h"
 #include "tensor/sectors/sector_pass.h"
 
 namespace harrow {
 namespace sectors {
 namespace {
-
-std::vector<std::uint32_t> indices_of(const SectorLegs& legs) {
-  std::vector<std::uint32_t> indices;
-  for (const SectorLeg leg : legs) indices.push_back(leg.index);
-  return indices;
-}
 
 class Compiler {
  public:
@@ -27,11 +21,12 @@ class Compiler {
         tensor_(shape.input) {}
 
   SectorGradient run() {
-    result_.forward.push_back(copy_to_block(shape_.input_cut, shape_.dense_input, stored_.input,
-                                            stored_.input_part_modes));
+    result_.forward.push_back(shape_.dense_input ? from_dense()
+                                                 : from_pieces(shape_.input_cut, stored_.input,
+                                                               stored_.input_part_modes));
     for (const SectorPassShape& pass : shape_.passes) add_steps(pass);
     result_.last_adjoint.emplace(
-        copy_to_block(shape_.output_cut, std::nullopt, stored_.output, stored_.output_part_modes));
+        from_pieces(shape_.output_cut, stored_.output, stored_.output_part_modes));
     result_.needs.heap_bytes += building_bytes_;
     return std::move(result_);
   }
@@ -57,14 +52,17 @@ class Compiler {
     const SectorPassShape backward{
         {reversed(forward.steps.front())}, indices_of(tensor_.legs), forward.idle};
     const SectorTensor after = after_pass(charges_.group, tensor_, forward);
-    const PassTables& tables = add_pass(tensor_, forward, tape_[number + 1], result_.forward);
-    add_pass(after, backward, tape_[number], result_.backward);
+    const Packing read{.room = tape_[number]}, written{.room = tape_[number + 1]};
+    std::unique_ptr<SectorPass> pass = compile(tensor_, forward, read, written);
+    const PassTables& tables = pass->tables();
+    result_.forward.push_back(run_of(std::move(pass), {.steps = {{}}}, written.room));
+    result_.backward.push_back(
+        run_of(compile(after, backward, written, read), {.steps = {{}}}, read.room));
     const unsigned threads = useful_threads(tape_[number], threads_);
     const OperandAdjoint& adjoint = result_.operand_adjoints.emplace_back(
         tables, stored_.element, volume(stored_.steps[number].operand), threads);
     need_rows(threads * adjoint.thread_rows(), adjoint.thread_rows());
     tensor_ = after;
-    check_room();
   }
 
   SectorStep reversed(SectorStep step) {
@@ -81,48 +79,46 @@ class Compiler {
     return step;
   }
 
-  const PassTables& add_pass(const SectorTensor& input, const SectorPassShape& shape,
-                             std::uint64_t room, std::vector<Run>& runs) {
-    auto pass = std::make_unique<SectorPass>(PassTables(charges_, input, shape_.block_cut, shape),
-                                             useful_threads(room, threads_), room);
+  std::unique_ptr<SectorPass> compile(const SectorTensor& tensor, const SectorPassShape& shape,
+                                      const Packing& input, const Packing& output) {
+    if (output.room > UINT32_MAX) throw TooWideForTiles();
+    auto pass = std::make_unique<SectorPass>(
+        PassTables(charges_, tensor, shape_.block_cut, shape, input, output), stored_.element,
+        useful_threads(output.room, threads_));
     const PassTables& tables = pass->tables();
-    need_rows(pass->scratch_rows(stored_.element), tables.thread_rows());
-    SectorNeeds& needs = result_.needs;
-    const Bytes sums = threads_ * tables.steps.front().matrices.size() * sizeof(Part);
-    needs.block_bytes = std::max(needs.block_bytes, tables.block_bytes() + 2 * sums);
+    need_rows(pass->scratch_rows(), tables.thread_rows(stored_.element));
+    const Bytes sums = 2 * tables.steps.front().matrices.size() * sizeof(Part);
+    result_.needs.block_bytes = std::max(result_.needs.block_bytes, tables.block_bytes() + sums);
     building_bytes_ = std::max(building_bytes_, tables.building_bytes);
-    auto run = std::make_unique<Run::Compiled>(RunShape{.element = stored_.element});
-    run->operands = 1;
-    run->output_elements = room;
-    run->workspace_elements = (pass->scratch_rows(stored_.element) + 1) * lanes_of(stored_.element);
-    run->passes.push_back({std::move(pass), 1});
-    needs.heap_bytes += runs.emplace_back(std::move(run)).table_bytes();
-    return tables;
+    return pass;
   }
 
-  // It levels what it writes, so the run need not know how much that is.
-  Run copy_to_block(const Cut& cut, const std::optional<std::vector<std::uint32_t>>& strides,
-                    const Modes& modes, std::size_t part_modes) {
-    check_room();
-    auto run = std::make_unique<Run::Compiled>(
-        RunShape{.input = modes, .input_part_modes = part_modes, .element = stored_.element});
-    std::unique_ptr<CopyingPass> pass =
-        copying_pass(charges_, tensor_, shape_.block_cut, {cut, strides, volume(modes)},
-                     Direction::kToBlock, useful_threads(volume(modes), threads_));
-    SectorNeeds& needs = result_.needs;
-    needs.block_bytes = std::max(needs.block_bytes, pass->block_bytes());
-    run->workspace_elements = volume(modes);  // For staging.
-    needs.workspace_elements = std::max(needs.workspace_elements, run->workspace_elements);
-    run->passes.push_back({std::move(pass)});
-    Run result(std::move(run));
-    needs.heap_bytes += result.table_bytes();
-    return result;
+  Run from_dense() {
+    return run_of(std::make_unique<DensePass>(charges_, tensor_, *shape_.dense_input,
+                                              DensePass::Direction::kToSectors, tape_[0]),
+                  {}, tape_[0]);
   }
 
-  void check_room() const {
+  Run from_pieces(const Cut& cut, const Modes& modes, std::size_t part_modes) {
     const std::uint64_t room = tape_[result_.backward.size()];
-    HARROW_CHECK(count_stored(charges_, tensor_, {shape_.block_cut}) <= room);
-    if (room > UINT32_MAX) throw TooWideForTiles();
+    auto pass = compile(tensor_, copying_pass(charges_, tensor_, cut, shape_.block_cut, {}),
+                        Packing::of(cut, shape_.block_cut, volume(modes)), {.room = room});
+    need_rows(divide_up(volume(modes), lanes_of(stored_.element)) + pass->scratch_rows(),
+              pass->tables().thread_rows(stored_.element));
+    return run_of(std::move(pass), {.input = modes, .input_part_modes = part_modes}, room);
+  }
+
+  // Its scratch memory follows the room for staging `shape.input`.
+  Run run_of(std::unique_ptr<Pass> pass, RunShape shape, std::uint64_t written) {
+    shape.element = stored_.element;
+    auto compiled = std::make_unique<Run::Compiled>(shape);
+    compiled->output_elements = written;
+    compiled->scratch = volume(shape.input);
+    compiled->workspace_elements = result_.needs.workspace_elements;
+    compiled->passes.push_back({std::move(pass), shape.steps.size()});
+    Run run(std::move(compiled));
+    result_.needs.heap_bytes += run.table_bytes();
+    return run;
   }
 
   void need_rows(std::uint64_t in_all, std::uint64_t for_each_thread) {

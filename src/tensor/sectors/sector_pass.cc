@@ -2,13 +2,15 @@
 
 #include <utility>
 
-#include "base/hang_detection/tick.h"
 #include "tensor/noise.h"
-#include "tensor/sectors/tile_moves.h"
+#include "tensor/sectors/tile_mover.h"
 #include "tensor/simd/three.h"
 
 namespace harrow::sectors {
 namespace {
+
+// Of a real or an imaginary part, when a number is turned: a little over the root of 2.
+constexpr double kGrowthByTwist = 1.5;
 
 constexpr auto kConsecutiveRows = [] {
   std::array<RowOffset, kMostTileExtent> offsets{};
@@ -19,10 +21,12 @@ constexpr auto kConsecutiveRows = [] {
 // One thread's work in a pass: one tile after another, each through all the steps.
 class Worker {
  public:
-  Worker(const PassTables& tables, const BlockTrellises& block, const PassData& data,
+  Worker(const PassTables& tables, const BlockTables& block, const PassData& data,
          const PackedOperands& operands, Row* scratch, Weigh weigh)
       : tables_(tables),
-        block_(block),
+        input_(tables, block, Storage::Side::kInput, data.element, data.input.parts,
+               data.input.exp2),
+        output_(tables, block, Storage::Side::kOutput, data.element, data.output),
         data_(data),
         operands_(operands),
         tiles_{scratch, scratch + tables.tile_rows},
@@ -48,20 +52,17 @@ class Worker {
       weighed_input_ += read_squares_;
       weighed_output += written_.squares;
     }
-    // Only a product of normal numbers is sure not to raise the underflow flag.
-    if (written_.squares > 0x1p-1000) written_.squares *= 1.0 * lanes.count / width_;
     tally.output.include(written_);
-    moves_.scatter(tables_.output, block_.output, lanes, tiles_[operands_.size() % 2],
-                   &tables_.output_rows[tables_.output_starts[lanes.sector]],
-                   data_.output.front().data);
+    output_.scatter(lanes, tiles_[operands_.size() % 2],
+                    &tables_.output_rows[tables_.output_starts[lanes.sector]]);
   }
 
   TileTally tally;
 
  private:
   void apply_steps(const Dither& dither) {
-    std::size_t rows = tables_.input.tile.nodes[lanes_->sector].states;
-    if (rows > 0) moves_.gather(tables_.input, block_.input, *lanes_, data_.input, tiles_[0] + 1);
+    std::size_t rows = tables_.input.rows(lanes_->sector);
+    input_.gather(*lanes_, tiles_[0] + 1);
     const double weight = 1;
     if (weigh_ != Weigh::kNoTiles)
       read_squares_ = simd_.weigh(tiles_[0] + 1, rows, {&weight, 1}).squares;
@@ -130,12 +131,11 @@ class Worker {
   }
 
   const PassTables& tables_;
-  const BlockTrellises& block_;
+  TileMover input_, output_;
   const PassData& data_;
   const PackedOperands& operands_;
   const SimdKernels& simd_ = simd(data_.element);
   const TileMoves& moves_ = tile_moves(data_.element);
-  const std::uint32_t width_ = lanes_of(data_.element);
   const Dither dither_ = thread_dither();
   std::array<Row*, 2> tiles_;  // Steps write them in turn.
   Row* chunk_;
@@ -149,21 +149,22 @@ class Worker {
 
 }  // namespace
 
-SectorPass::SectorPass(PassTables tables, unsigned threads, std::uint64_t room)
+SectorPass::SectorPass(PassTables tables, ElementType element, unsigned threads, Complex twist)
     : FusedPass(tables.output_elements),
       tables_(std::move(tables)),
+      element_(element),
       threads_(threads),
-      room_(room) {}
+      twist_(twist) {}
 
 std::uint64_t SectorPass::rows_of_threads() const {
-  return threads_ * tables_.thread_rows();
+  return threads_ * tables_.thread_rows(element_);
 }
 
-std::uint64_t SectorPass::scratch_rows(ElementType type) const {
+std::uint64_t SectorPass::scratch_rows() const {
   Bytes bytes = 0;
   for (const StepTables& step : tables_.steps) {
     bytes += step.dense.batch * step.dense.inner * sizeof(double) +
-             round_up(room_for_matrix(type, step.packed_elements), sizeof(double));
+             round_up(room_for_matrix(element_, step.packed_elements), sizeof(double));
   }
   return rows_of_threads() + divide_up(bytes, sizeof(Row));
 }
@@ -191,20 +192,24 @@ double SectorPass::pack(ElementType type, std::size_t index, const Part& operand
 
 TileTally SectorPass::process_tiles(const PassData& data, const PackedOperands& operands,
                                     Weigh weigh, Workers& workers) const {
-  const BlockTrellises block = tables_.of_block(data.block);
-  if (const std::uint64_t entries = block.output.nodes[0].states; entries < room_) {
-    const Bytes size = size_of(data.element);
-    std::fill_n(data.output.front().data + entries * size, (room_ - entries) * size, std::byte());
-  }
-  return tally_tasks<TileTally>(workers, threads_, [&](std::uint64_t task) {
-    Worker worker(tables_, block, data, operands, data.scratch + task * tables_.thread_rows(),
-                  weigh);
+  const BlockTables block = tables_.of_block(data.block);
+  const auto scratch = [&](auto task) {
+    return data.scratch + task * tables_.thread_rows(element_);
+  };
+  TileTally tally = tally_tasks<TileTally>(workers, threads_, [&](std::uint64_t task) {
     const UnderflowWatch watch(data.element);
+    Worker worker(tables_, block, data, operands, scratch(task), weigh);
     for_each_tile(tables_, block, data.element, {task, threads_},
                   [&](const TileLanes& lanes) { worker.process(lanes); });
     worker.tally.underflowed |= watch.underflowed();
     return worker.tally;
   });
+  workers.for_each(threads_, [&](std::uint64_t task) {
+    tables_.stored_output.finish(data.block, data.output, element_, twist_, scratch(task)->bytes,
+                                 {task, threads_});
+  });
+  if (twist_ != 1.0) tally.output.largest *= kGrowthByTwist;
+  return tally;
 }
 
 }  // namespace harrow::sectors

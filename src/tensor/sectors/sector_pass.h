@@ -8,13 +8,13 @@ namespace harrow::sectors {
 
 class SectorPass : public FusedPass {
  public:
-  // Its input and its output are in one part each. Zeros fill the output up to `room` elements.
-  SectorPass(PassTables tables, unsigned threads, std::uint64_t room = 0);
+  // `twist` multiplies the images that it makes: see sector_run().
+  SectorPass(PassTables tables, ElementType element, unsigned threads, Complex twist = 1);
 
   const PassTables& tables() const { return tables_; }
 
   // For all its threads, and its operands.
-  std::uint64_t scratch_rows(ElementType type) const;
+  std::uint64_t scratch_rows() const;
 
   Bytes table_bytes() const override { return sizeof(*this) + tables_.heap_bytes(); }
 
@@ -30,8 +30,9 @@ class SectorPass : public FusedPass {
                           Workers& workers) const override;
 
   PassTables tables_;
+  ElementType element_;
   unsigned threads_;
-  std::uint64_t room_;
+  Complex twist_;
 };
 
 }  // namespace harrow::sectors

@@ -1,8 +1,9 @@
 #include "tensor/sectors/sector_run.h"
 
 #include "tensor/compiled_run.h"
-#include "tensor/sectors/piece_pass.h"
+#include "tensor/sectors/dense_pass.h"
 #include "tensor/sectors/sector_pass.h"
+#include "tensor/sectors/tunables.h"
 
 namespace harrow {
 
@@ -10,8 +11,24 @@ unsigned useful_threads(std::uint64_t elements, unsigned threads) {
   return std::clamp<std::uint64_t>(elements / (kRowsPerThread * kMostLanes), 1, threads);
 }
 
+// The cuts' legs come first, so that the slabs' last legs are left for the lanes.
+SectorPassShape copying_pass(const ChargeTable& charges, const SectorTensor& tensor,
+                             const Cut& input_cut, const Cut& block_cut, const Cut& output_cut) {
+  SectorLegs legs = without(tensor.legs, block_cut.legs);
+  for (const Cut* cut : {&input_cut, &output_cut})
+    std::ranges::stable_partition(legs, [&](auto leg) { return has_index(cut->legs, leg.index); });
+  SectorPassShape pass{.steps = {SectorStep()}, .order = indices_of(tensor.legs)};
+  const std::uint64_t most =
+      std::min(sectors::kCopiedStates, dense_volume(charges, legs) / kMostLanes);
+  for (std::uint64_t states = 1; const SectorLeg leg : legs) {
+    if ((states *= charges.bases[leg.basis].size()) > most) break;
+    pass.idle.push_back(leg.index);
+  }
+  return pass;
+}
+
 SectorRun sector_run(const ChargeTable& charges, const SectorRunShape& shape,
-                     const RunShape& stored, unsigned threads) {
+                     const RunShape& stored, unsigned threads, Complex twist) {
   using namespace sectors;
   auto run = std::make_unique<Run::Compiled>(stored);
   std::array<std::uint64_t, 2> buffers{volume(stored.input), 0};
@@ -22,32 +39,44 @@ SectorRun sector_run(const ChargeTable& charges, const SectorRunShape& shape,
     buffer = std::max(buffer, written);
   };
   SectorTensor tensor = shape.input;
-  std::uint64_t elements = count_stored(charges, tensor, {shape.block_cut});
-  Bytes building_bytes = 0, block_bytes = 0;
-  const auto copying = [&](const Cut& cut, const auto& strides, const Modes& modes,
-                           Direction direction) -> std::unique_ptr<Pass> {
-    auto pass = copying_pass(charges, tensor, shape.block_cut, {cut, strides, volume(modes)},
-                             direction, useful_threads(elements, threads));
-    block_bytes = std::max(block_bytes, pass->block_bytes());
-    return pass;
-  };
+  Packing input = Packing::of(shape.input_cut, shape.block_cut, volume(stored.input));
+  if (shape.dense_input) {
+    input = {.room = count_stored(charges, tensor, {})};
+    add(std::make_unique<DensePass>(charges, tensor, *shape.dense_input,
+                                    DensePass::Direction::kToSectors, input.room),
+        0, input.room);
+  }
 
-  add(copying(shape.input_cut, shape.dense_input, stored.input, Direction::kToBlock), 0, elements);
+  std::vector<SectorPassShape> copy;
+  if (shape.passes.empty())
+    copy = {copying_pass(charges, tensor, shape.input_cut, shape.block_cut, shape.output_cut)};
+  const std::vector<SectorPassShape>& passes = copy.empty() ? shape.passes : copy;
+  Bytes building_bytes = 0, block_bytes = 0;
   std::uint64_t scratch_rows = 0, thread_rows = 0;
-  for (const SectorPassShape& own : shape.passes) {
-    PassTables tables(charges, tensor, shape.block_cut, own);
-    tensor = after_pass(charges.group, std::move(tensor), own);
-    elements = count_stored(charges, tensor, {shape.block_cut});
+  for (const SectorPassShape& own : passes) {
+    SectorTensor after = after_pass(charges.group, tensor, own);
+    const bool sends = &own == &passes.back() && !shape.dense_output;
+    const std::uint64_t written =
+        sends ? volume(stored.output) : count_stored(charges, after, shape.block_cut);
+    Packing output{.room = written};
+    if (sends) output = Packing::of(shape.output_cut, shape.block_cut, written);
+    PassTables tables(charges, tensor, shape.block_cut, own, input, output);
     block_bytes = std::max(block_bytes, tables.block_bytes());
     building_bytes = std::max(building_bytes, tables.building_bytes);
-    thread_rows = std::max(thread_rows, tables.thread_rows());
-    auto pass = std::make_unique<SectorPass>(std::move(tables),
-                                             useful_threads(elements * own.steps.size(), threads));
-    scratch_rows = std::max(scratch_rows, pass->scratch_rows(stored.element));
-    add(std::move(pass), own.steps.size(), elements);
+    thread_rows = std::max(thread_rows, tables.thread_rows(stored.element));
+    auto pass = std::make_unique<SectorPass>(std::move(tables), stored.element,
+                                             useful_threads(written * own.steps.size(), threads),
+                                             sends ? twist : 1.0);
+    scratch_rows = std::max(scratch_rows, pass->scratch_rows());
+    add(std::move(pass), copy.empty() ? own.steps.size() : 0, written);
+    tensor = std::move(after);
+    input = std::move(output);
   }
-  add(copying(shape.output_cut, shape.dense_output, stored.output, Direction::kFromBlock), 0,
-      volume(stored.output));
+  if (shape.dense_output) {
+    add(std::make_unique<DensePass>(charges, tensor, *shape.dense_output,
+                                    DensePass::Direction::kToDense, volume(stored.output)),
+        0, volume(stored.output));
+  }
 
   run->second_buffer = round_up(buffers[0], kMostLanes);
   run->scratch = run->second_buffer + round_up(buffers[1], kMostLanes);

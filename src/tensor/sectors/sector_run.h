@@ -21,9 +21,14 @@ struct SectorRun {
 // Those that are worth waking for a pass whose steps write so many elements.
 unsigned useful_threads(std::uint64_t elements, unsigned threads);
 
-// `stored` says how many elements the input and the output have, in how many parts. Throws
-// TooWideForTiles.
+// A pass that only copies, from the pieces of one cut to those of another.
+SectorPassShape copying_pass(const ChargeTable& charges, const SectorTensor& tensor,
+                             const Cut& input_cut, const Cut& block_cut, const Cut& output_cut);
+
+// `stored` says how many elements the input and the output have, in how many parts. If a norm's
+// output has been multiplied by a phase, an entry's image is its conjugate times that phase's
+// square, the `twist`. Throws TooWideForTiles.
 SectorRun sector_run(const ChargeTable& charges, const SectorRunShape& shape,
-                     const RunShape& stored, unsigned threads);
+                     const RunShape& stored, unsigned threads, Complex twist = 1);
 
 }  // namespace harrow

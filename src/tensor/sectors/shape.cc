@@ -2,26 +2,11 @@
 
 #include <algorithm>
 #include <numeric>
-#include <set>
 
 #include "base/error.h"
+#include "tensor/sectors/hands.h"
 
 namespace harrow {
-namespace {
-
-// A hand differs from the one before only where a sector begins.
-std::vector<Hand> distinct_hands(const Level& level) {
-  std::set<std::uint64_t> parts;
-  std::vector<Hand> hands;
-  for (std::uint64_t dealt = 0; const Sector& sector : level.values) {
-    if (parts.insert(dealt % level.parts).second)
-      hands.push_back(hand_of(level.values, dealt % level.parts, level.parts));
-    dealt += sector.states;
-  }
-  return hands;
-}
-
-}  // namespace
 
 SectorTensor after_step(const ChargeGroup& group, SectorTensor tensor, const SectorStep& step) {
   for (const OperandLeg& leg : step.operand) {
@@ -59,62 +44,78 @@ Sectors sectors_of(const ChargeTable& charges, std::span<const SectorLeg> legs) 
   return sectors;
 }
 
-Sectors sectors_of(const ChargeGroup& group, std::span<const Level> levels) {
-  Sectors sectors(1);
-  for (const Level& level : levels) sectors = combined(group, level.values, sectors);
+bool has_index(std::span<const SectorLeg> legs, std::uint32_t index) {
+  return std::ranges::find(legs, index, &SectorLeg::index) != legs.end();
+}
+
+SectorLegs without(SectorLegs legs, std::span<const SectorLeg> others) {
+  std::erase_if(legs, [&](SectorLeg leg) { return has_index(others, leg.index); });
+  return legs;
+}
+
+std::vector<std::uint32_t> indices_of(std::span<const SectorLeg> legs) {
+  std::vector<std::uint32_t> indices(legs.size());
+  std::ranges::transform(legs, indices.begin(), &SectorLeg::index);
+  return indices;
+}
+
+bool is_own_image(const ChargeTable& charges, std::span<const SectorLeg> legs) {
+  return charges.images.empty() || std::ranges::all_of(legs, [&](SectorLeg leg) {
+           return has_index(legs, charges.images[leg.index]);
+         });
+}
+
+// Each sector keeps half of its states, so that hands stay as even as they are without images.
+Sectors dealt_sectors(const ChargeTable& charges, const Cut& cut) {
+  Sectors sectors = sectors_of(charges, cut.legs);
+  if (charges.images.empty()) return sectors;
+  Sectors own_images(1);
+  for (const SectorLeg leg : cut.legs) {
+    const Basis& basis = charges.bases[leg.basis];
+    const std::uint32_t image = charges.images[leg.index];
+    if (image < leg.index) continue;
+    own_images = combined(charges.group, own_images,
+                          image == leg.index ? values_of(basis) : Sectors{{0, basis.size()}});
+  }
+  for (auto& [charge, states] : sectors) {
+    const bool gets_odd_one = charge < charges.group.subtract(0, charge);
+    states = (states + count_states(own_images, charge) + gets_odd_one) / 2;
+  }
+  std::erase_if(sectors, [](const Sector& one) { return one.states == 0; });
   return sectors;
 }
 
-Hand hand_of(const Sectors& sectors, std::uint64_t part, std::uint64_t parts) {
-  Hand hand;
-  hand.reserve(sectors.size());
-  for (std::uint64_t dealt = parts - 1 - part; const Sector& sector : sectors) {
-    hand.push_back((dealt + sector.states) / parts - dealt / parts);
-    dealt += sector.states;
-  }
-  return hand;
-}
-
-Levels levels_of(const ChargeTable& charges, const SectorLegs& legs,
-                 std::initializer_list<Cut> cuts) {
-  Levels levels;
-  for (std::span rest(legs); !rest.empty();) {
-    const SectorLeg leg = rest.front();
-    const Cut* cut = std::ranges::find_if(
-        cuts, [&](const Cut& one) { return one.legs > 0 && one.first_index == leg.index; });
-    const std::size_t count = cut == cuts.end() ? 1 : cut->legs;
-    HARROW_CHECK(count <= rest.size());
-    levels.push_back(cut == cuts.end()
-                         ? Level{leg.index, values_of(charges.bases[leg.basis])}
-                         : Level{leg.index, sectors_of(charges, rest.first(count)), cut->parts});
-    rest = rest.subspan(count);
-  }
-  return levels;
+bool adds_images(const ChargeTable& charges, const Cut& blocks, const std::optional<Cut>& pieces) {
+  return !charges.images.empty() && pieces && !(blocks.legs.empty() && pieces->legs.empty());
 }
 
 std::uint64_t count_stored(const ChargeTable& charges, const SectorTensor& tensor,
-                           std::initializer_list<Cut> cuts) {
+                           const Cut& blocks, const std::optional<Cut>& pieces) {
   const ChargeGroup& group = charges.group;
-  Levels levels = levels_of(charges, tensor.legs, cuts);
-  levels.insert(levels.end(), 2, {.values = Sectors(1)});
-  std::ranges::sort(levels, {}, &Level::parts);
-  const Level &first = levels.end()[-2], &second = levels.back();
-  const Sectors rest = sectors_of(group, std::span(levels).first(levels.size() - 2));
+  const Cut other_cut = pieces.value_or(Cut());
+  const sectors::Hands own(charges, blocks), others(charges, other_cut);
+  const Sectors &first = own.sectors(), &second = others.sectors();
+  const Sectors rest =
+      sectors_of(charges, without(without(tensor.legs, blocks.legs), other_cut.legs));
+  const bool images = adds_images(charges, blocks, pieces);
   std::vector<std::uint64_t> entries;  // For each pair of their states.
-  for (const Sector& one : first.values) {
-    const Charge left = group.subtract(tensor.total, one.charge);
-    for (const Sector& other : second.values)
+  for (const Sector& one : first) {
+    const Charge left = group.subtract(tensor.total, one.charge),
+                 left_by_image = group.add(tensor.total, one.charge);
+    for (const Sector& other : second) {
       entries.push_back(count_states(rest, group.subtract(left, other.charge)));
+      if (images) entries.back() += count_states(rest, group.subtract(left_by_image, other.charge));
+    }
   }
-  const std::vector<Hand> second_hands = distinct_hands(second);
+  const std::vector second_hands = others.distinct();
   std::uint64_t most = 0;
-  for (const Hand& hand : distinct_hands(first)) {
-    std::vector<std::uint64_t> sums(second.values.size());
+  for (const sectors::Hand& hand : own.distinct()) {
+    std::vector<std::uint64_t> sums(second.size());
     for (std::size_t i = 0; i < hand.size(); ++i) {
       for (std::size_t j = 0; hand[i] > 0 && j < sums.size(); ++j)
         sums[j] += hand[i] * entries[i * sums.size() + j];
     }
-    for (const Hand& other : second_hands) {
+    for (const sectors::Hand& other : second_hands) {
       most = std::max(
           most, std::inner_product(sums.begin(), sums.end(), other.begin(), std::uint64_t{0}));
     }

@@ -4,10 +4,13 @@
 // ones lie in row-major order, with no gaps. Three legs with charges (0, 1) and a total of 1 are
 // stored as 001, 010, 100.
 //
-// To distribute it, a few neighbouring legs are *cut*: their states are sorted by charge, and dealt
+// To distribute it, a few legs are *cut*: their states are sorted by charge, and dealt
 // to B parts like cards. So each part has about as many of every charge, and all are nearly equal
 // in size. The rest of the engine sees equal blocks and pieces, each with room for the largest, and
-// with zeros after its own entries. See docs/engine.md.
+// with zeros after its own entries. See storage.h, and docs/engine.md.
+//
+// In a norm, each entry is the conjugate of its *image*, in which kets and bras are exchanged. If
+// the charges have images, a cut therefore keeps only one of each state and its image.
 #pragma once
 
 #include <optional>
@@ -34,8 +37,7 @@ struct SectorTensor {
 
 // With no legs it is no cut.
 struct Cut {
-  std::uint32_t first_index = 0;
-  std::uint32_t legs = 0;
+  SectorLegs legs;
   std::uint32_t parts = 1;
 
   bool operator==(const Cut&) const = default;
@@ -58,8 +60,7 @@ struct SectorStep {
 
 struct SectorPassShape {
   std::vector<SectorStep> steps;
-  // The indices of its output. Those that are not in its tile are in the same order as before.
-  std::vector<std::uint32_t> order;
+  std::vector<std::uint32_t> order;  // The indices of its output.
   // Indices that its tile takes in though no step has them, so that it has more rows.
   std::vector<std::uint32_t> idle;
 };
@@ -87,25 +88,21 @@ SectorTensor output_of(const ChargeGroup& group, const SectorRunShape& shape);
 
 Sectors sectors_of(const ChargeTable& charges, std::span<const SectorLeg> legs);
 
-// By sector: the states that are dealt to one of so many parts.
-using Hand = std::vector<std::uint32_t>;
-Hand hand_of(const Sectors& sectors, std::uint64_t part, std::uint64_t parts);
+bool has_index(std::span<const SectorLeg> legs, std::uint32_t index);
+SectorLegs without(SectorLegs legs, std::span<const SectorLeg> others);
+std::vector<std::uint32_t> indices_of(std::span<const SectorLeg> legs);
 
-// One digit of a stored tensor: a leg, or all those of a cut. A value of the latter is a sector,
-// and stands for as many states as the part has of it.
-struct Level {
-  std::uint32_t index = 0;  // Of its first leg.
-  std::vector<Sector> values;
-  std::uint32_t parts = 1;
-};
-using Levels = std::vector<Level>;
+// Whether the charges have no images, or each leg's image is among the legs.
+bool is_own_image(const ChargeTable& charges, std::span<const SectorLeg> legs);
 
-Levels levels_of(const ChargeTable& charges, const SectorLegs& legs,
-                 std::initializer_list<Cut> cuts);
-Sectors sectors_of(const ChargeGroup& group, std::span<const Level> levels);
+// Of the states that the cut keeps.
+Sectors dealt_sectors(const ChargeTable& charges, const Cut& cut);
 
-// The elements of the largest part, with up to two cuts.
+// Whether the pieces between these cuts hold the images of the blocks' entries too.
+bool adds_images(const ChargeTable& charges, const Cut& blocks, const std::optional<Cut>& pieces);
+
+// The elements of the largest block, or of the largest piece of one.
 std::uint64_t count_stored(const ChargeTable& charges, const SectorTensor& tensor,
-                           std::initializer_list<Cut> cuts);
+                           const Cut& blocks, const std::optional<Cut>& pieces = {});
 
 }  // namespace harrow

@@ -88,11 +88,12 @@ void for_each_variant(const ChargeTable& charges, const SectorRunShape& shape,
 }
 
 std::uint64_t most_stored(const ChargeTable& charges, const SectorTensor& tensor,
-                          const SectorLegs& sliced, std::initializer_list<Cut> cuts) {
+                          const SectorLegs& sliced, const Cut& blocks,
+                          const std::optional<Cut>& pieces) {
   std::uint64_t most = 0;
   for_each_variant(charges, {.input = tensor, .sliced = sliced},
                    [&](const SectorRunShape& own, double) {
-                     most = std::max(most, count_stored(charges, own.input, cuts));
+                     most = std::max(most, count_stored(charges, own.input, blocks, pieces));
                    });
   return most;
 }

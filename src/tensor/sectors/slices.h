@@ -27,6 +27,7 @@ void for_each_variant(const ChargeTable& charges, const SectorRunShape& shape,
 
 // The most that count_stored() gives in any slice.
 std::uint64_t most_stored(const ChargeTable& charges, const SectorTensor& tensor,
-                          const SectorLegs& sliced, std::initializer_list<Cut> cuts);
+                          const SectorLegs& sliced, const Cut& blocks,
+                          const std::optional<Cut>& pieces = {});
 
 }  // namespace harrow

@@ -21,42 +21,49 @@ SectorTensor active_part(SectorTensor tensor, const SectorPassShape& pass) {
   return tensor;
 }
 
-std::vector<Sector> fused(const ChargeGroup& group, const Level& outer, const Level& inner) {
-  std::vector<Sector> values;
-  for (const Sector& first : outer.values) {
-    for (const Sector& second : inner.values)
-      values.push_back({group.add(first.charge, second.charge)});
+// Those that have rows after the pass. It also counts the elements of the mean block.
+std::vector<Charge> sectors_of_lanes(const ChargeTable& charges, const SectorTensor& after,
+                                     const Cut& block_cut, const SectorPassShape& pass,
+                                     std::uint64_t& elements) {
+  const SectorLegs active = active_part(after, pass).legs;
+  const Sectors rows = sectors_of(charges, active);
+  Sectors by_size =
+      combined(charges.group, dealt_sectors(charges, block_cut),
+               sectors_of(charges, without(without(after.legs, active), block_cut.legs)));
+  for (Sector& one : by_size) {
+    one.states *= count_states(rows, charges.group.subtract(after.total, one.charge));
+    elements += one.states;
   }
-  return values;
+  elements = std::max<std::uint64_t>(divide_up(elements, block_cut.parts), 1);
+  std::ranges::sort(by_size, std::greater(),
+                    [](Sector one) { return std::pair(one.states, one.charge); });
+  std::vector<Charge> sectors;
+  for (const Sector& one : by_size) {
+    if (one.states > 0) sectors.push_back(one.charge);
+  }
+  return sectors;
 }
 
-Walk walk_of(const ChargeTable& charges, const SectorTensor& tensor, const Cut& block_cut,
-             const SectorPassShape& pass, std::vector<Charge> lane_charges) {
-  Levels all = levels_of(charges, tensor.legs, {block_cut}), active;
-  for (std::size_t i = all.size(); i-- > 1;) {
-    if (touches(pass, all[i].index) && touches(pass, all[i - 1].index) &&
-        all[i].values.size() * all[i - 1].values.size() <= kMostFusedValues) {
-      all[i - 1].values = fused(charges.group, all[i - 1], all[i]);
-      all.erase(all.begin() + static_cast<std::ptrdiff_t>(i));
-    }
+Walk walk_of(const ChargeTable& charges, const Storage& storage, const SectorTensor& active,
+             std::vector<Charge> sectors) {
+  for (Charge& charge : sectors) charge = charges.group.subtract(active.total, charge);
+  return {charges, storage, active.legs, sectors};
+}
+
+// In the order of a side on which neighbouring lanes lie together.
+LaneTables lanes_of_pass(const ChargeTable& charges, const Walk& input, const Walk& output) {
+  const SectorLegs& legs = (input.ends_in_rows() ? output : input).spectators();
+  LaneTables lanes{.roots = sectors_of(charges, legs)};
+  std::vector<Basis> bases;
+  for (const std::span own : fused_levels(charges, legs, kFusedSpectators)) {
+    bases.push_back(fused_basis(charges, own));
+    lanes.levels.push_back({fused_sums(charges, own, input.key_strides()),
+                            fused_sums(charges, own, output.key_strides())});
   }
-  Walk walk{.levels = {Walk::kActive}};
-  for (std::uint8_t spectators = 0; const Level& level : all) {
-    walk.levels.push_back(touches(pass, level.index) ? Walk::kActive : spectators++);
-    if (walk.levels.back() != Walk::kActive) walk.first_contiguous = walk.levels.size();
-  }
-  all.insert(all.begin(), {.values = {Sector{}}});
-  while (walk.levels.back() != Walk::kActive) walk.levels.pop_back();
-  for (std::size_t i = 0; i < walk.levels.size(); ++i) {
-    if (walk.levels[i] == Walk::kActive) active.push_back(all[i]);
-  }
-  walk.spectators = walk.levels.size() - active.size();
-  for (Charge& charge : lane_charges) charge = charges.group.subtract(tensor.total, charge);
-  const std::size_t depth = std::min(walk.first_contiguous, walk.levels.size());
-  walk.tensor = Trellis(charges.group, all, {&tensor.total, 1}, Trellis::Edges::kByValue, depth);
-  walk.tile = Trellis(charges.group, active, lane_charges, Trellis::Edges::kAllowed,
-                      depth - walk.spectators);
-  return walk;
+  std::vector<Charge> totals(lanes.roots.size());
+  std::ranges::transform(lanes.roots, totals.begin(), &Sector::charge);
+  lanes.trellis = Trellis(charges.group, bases, totals);
+  return lanes;
 }
 
 // The legs of one step, by what becomes of them, in each of the arrays that has them.
@@ -256,48 +263,48 @@ class RowTracker {
 }  // namespace
 
 PassTables::PassTables(const ChargeTable& charges, const SectorTensor& before, const Cut& block_cut,
-                       const SectorPassShape& shape) {
-  const ChargeGroup& group = charges.group;
-  const SectorTensor after = after_pass(group, before, shape);
-  const SectorLegs active_after = active_part(after, shape).legs;
-  Levels lane_levels = levels_of(charges, before.legs, {block_cut});
-  std::erase_if(lane_levels, [&](const Level& level) { return touches(shape, level.index); });
-  spectators = lane_levels.size();
-  HARROW_CHECK(spectators <= kMostLegs);
-
-  const Sectors rows = sectors_of(charges, active_after);
-  Sectors by_size = sectors_of(group, lane_levels);
-  for (Sector& one : by_size)
-    one.states *= count_states(rows, group.subtract(after.total, one.charge));
-  for (const Sector& one : by_size) output_elements += one.states;
-  output_elements = std::max<std::uint64_t>(divide_up(output_elements, block_cut.parts), 1);
-  std::ranges::sort(by_size, std::greater(),
-                    [](Sector one) { return std::pair(one.states, one.charge); });
-  std::vector<Charge> lane_charges;
-  for (const Sector& one : by_size) {
-    if (one.states > 0) lane_charges.push_back(one.charge);
-  }
-  sectors = lane_charges.size();
-  lanes = Trellis(group, lane_levels, lane_charges, Trellis::Edges::kAllowed);
-  input = walk_of(charges, before, block_cut, shape, lane_charges);
-  output = walk_of(charges, after, block_cut, shape, lane_charges);
-
-  RowTracker tracker(charges, active_part(before, shape), lane_charges, *this);
+                       const SectorPassShape& shape, const Packing& of_input,
+                       const Packing& of_output)
+    : group(charges.group),
+      after(after_pass(group, before, shape)),
+      stored_input(charges, before, block_cut, of_input, Storage::Side::kInput),
+      stored_output(charges, after, block_cut, of_output, Storage::Side::kOutput),
+      sectors(sectors_of_lanes(charges, after, block_cut, shape, output_elements)),
+      input(walk_of(charges, stored_input, active_part(before, shape), sectors)),
+      output(walk_of(charges, stored_output, active_part(after, shape), sectors)),
+      lanes(lanes_of_pass(charges, input, output)) {
+  RowTracker tracker(charges, {input.row_legs(), before.total}, sectors, *this);
   steps.reserve(shape.steps.size());
   for (const SectorStep& step : shape.steps) tracker.add(step);
-  tracker.finish(active_after);
+  tracker.finish(output.row_legs());
 }
 
-BlockTrellises PassTables::of_block(std::uint64_t block) const {
-  return {lanes.of_part(block), input.tensor.of_part(block), output.tensor.of_part(block)};
+BlockTables PassTables::of_block(std::uint64_t block) const {
+  return {stored_input.hand(block), stored_input.slabs(block), stored_output.slabs(block)};
+}
+
+Bytes PassTables::block_bytes() const {
+  constexpr Bytes kPerPiece = 32;
+  Bytes bytes = 0;
+  for (const Storage* stored : {&stored_input, &stored_output})
+    bytes += stored->block_bytes() + stored->pieces() * kPerPiece;
+  for (const Walk* walk : {&input, &output})
+    bytes += walk->most_places() * (walk->ends_in_rows() ? kMostLanes + 1 : 1) * sizeof(Place);
+  return bytes;
+}
+
+std::uint64_t PassTables::thread_rows(ElementType element) const {
+  return std::max<std::uint64_t>(2 * tile_rows + chunk_rows,
+                                 divide_up(stored_output.scratch_elements(), lanes_of(element)));
 }
 
 Bytes PassTables::heap_bytes() const {
   using harrow::heap_bytes;
-  Bytes bytes =
-      lanes.heap_bytes() + heap_bytes(steps) + heap_bytes(output_starts) + heap_bytes(output_rows);
-  for (const Walk* walk : {&input, &output})
-    bytes += walk->tensor.heap_bytes() + walk->tile.heap_bytes();
+  Bytes bytes = stored_input.heap_bytes() + stored_output.heap_bytes() + input.heap_bytes() +
+                output.heap_bytes() + heap_bytes(sectors) + heap_bytes(lanes.roots) +
+                lanes.trellis.heap_bytes() + heap_bytes(steps) + heap_bytes(output_starts) +
+                heap_bytes(output_rows);
+  for (const LaneTables::Level& level : lanes.levels) bytes += 2 * heap_bytes(level.input);
   for (const StepTables& step : steps) {
     bytes += heap_bytes(step.matrices) + heap_bytes(step.starts) + heap_bytes(step.products) +
              heap_bytes(step.sources);

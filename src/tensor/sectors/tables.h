@@ -7,7 +7,7 @@
 #pragma once
 
 #include "tensor/matrix_product.h"
-#include "tensor/sectors/trellis.h"
+#include "tensor/sectors/walk.h"
 #include "tensor/simd/simd.h"
 
 namespace harrow::sectors {
@@ -40,45 +40,45 @@ struct StepTables {
   std::vector<RowNumber> sources;  // By product, group and term.
 };
 
-// Where the rows and lanes of a tile lie in a stored tensor.
-struct Walk {
-  static constexpr std::uint8_t kActive = UINT8_MAX;
+// Lists the states of the spectators, but for the blocks' legs.
+struct LaneTables {
+  struct Level {
+    std::vector<LaneKey> input, output;  // By value.
+  };
 
-  // Each level's number among the spectators, or kActive. It begins with an active level, and
-  // leaves out the spectators after the last.
-  std::vector<std::uint8_t> levels;
-  std::size_t spectators = 0;        // Among those.
-  std::size_t first_contiguous = 0;  // From this level on all are active, if the tensor's last is.
-  Trellis tensor;                    // By value.
-  Trellis tile;  // Of the active levels, with a root for each sector of the spectators.
+  Sectors roots;
+  Trellis trellis;
+  std::vector<Level> levels;
 };
 
 // All that differs from block to block.
-struct BlockTrellises {
-  Trellis lanes, input, output;
+struct BlockTables {
+  std::vector<Charge> hand;
+  std::vector<Storage::Slab> input, output;
 };
 
 struct PassTables {
   PassTables(const ChargeTable& charges, const SectorTensor& before, const Cut& block_cut,
-             const SectorPassShape& shape);
+             const SectorPassShape& shape, const Packing& of_input, const Packing& of_output);
 
-  BlockTrellises of_block(std::uint64_t block) const;
+  BlockTables of_block(std::uint64_t block) const;
 
   Bytes heap_bytes() const;
-  Bytes block_bytes() const {
-    return lanes.heap_bytes() + input.tensor.heap_bytes() + output.tensor.heap_bytes();
-  }
-  // Two tiles and a chunk.
-  std::uint64_t thread_rows() const { return 2 * tile_rows + chunk_rows; }
+  // For each block in hand, and for each thread that works on it.
+  Bytes block_bytes() const;
+  // Two tiles and a chunk, or else a slab.
+  std::uint64_t thread_rows(ElementType element) const;
 
-  std::size_t spectators = 0;  // Levels.
-  std::size_t sectors = 0;     // Of the spectators, the largest first. They are the roots of:
-  Trellis lanes;
+  ChargeGroup group;
+  SectorTensor after;
+  Storage stored_input, stored_output;
+  std::uint64_t output_elements = 0;  // Of a block, on average.
+  std::vector<Charge> sectors;        // Of the spectators, the largest first.
   Walk input, output;
+  LaneTables lanes;
   std::vector<StepTables> steps;
   std::vector<std::uint32_t> output_starts;  // By sector.
   std::vector<RowNumber> output_rows;        // In the order in which the walk meets them.
-  std::uint64_t output_elements = 0;         // Of a block, on average.
   std::uint32_t tile_rows = 1, chunk_rows = 0;
   Bytes building_bytes = 0;  // That the constructor needed besides.
 };

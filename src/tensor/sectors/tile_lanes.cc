@@ -1,57 +1,82 @@
 #include "tensor/sectors/tile_lanes.h"
 
-#include <utility>
-
 #include "base/hang_detection/tick.h"
 
 namespace harrow::sectors {
 namespace {
 
-// Neighbouring lanes share their first digits, so each search begins at the last lane's edge.
-void find_digits(const Trellis& trellis, std::size_t levels, std::uint32_t width,
-                 TileLanes& lanes) {
-  std::uint32_t nodes[kMostLanes];
-  for (std::uint32_t i = 0; i < width; ++i) {
-    nodes[i] = lanes.sector;
-    lanes.digits[0][i].offset = lanes.first + std::min(i, lanes.count - 1);
-  }
-  for (std::size_t level = 0; level < levels; ++level) {
-    const Trellis::Edge* edge = nullptr;
-    for (std::uint32_t i = 0, last_node = UINT32_MAX; i < width; ++i) {
-      TileLanes::Digit& digit = lanes.digits[level][i];
-      const std::span edges = trellis.edges_of(nodes[i]);
-      if (std::exchange(last_node, nodes[i]) != nodes[i] || edge->offset > digit.offset)
-        edge = edges.data();
-      while (edge != &edges.back() && edge[1].offset <= digit.offset) ++edge;
-      const std::uint32_t within = digit.offset - edge->offset,
-                          states = trellis.nodes[edge->next].states;
-      digit.value = edge->value;
-      digit.state = within < states ? 0 : within / states;
-      lanes.digits[level + 1][i].offset = within - digit.state * states;
-      nodes[i] = edge->next;
+// Fills tiles with a stretch of one sector's states.
+class Filler {
+ public:
+  Filler(const LaneTables& tables, std::uint32_t width,
+         const std::function<void(const TileLanes&)>& visit)
+      : tables_(tables), width_(width), visit_(visit) {}
+
+  // `roots` has one for each state of the hand, or none.
+  void fill(std::uint32_t sector, std::span<const Sector* const> roots, std::uint64_t begin,
+            std::uint64_t end) {
+    lanes_.sector = sector;
+    lanes_.first = to_skip_ = begin;
+    left_ = end - begin;
+    for (in_hand_ = 0; in_hand_ < roots.size() && left_ > 0; ++in_hand_) {
+      if (roots[in_hand_]) add(0, roots[in_hand_] - tables_.roots.data(), 0, 0);
     }
   }
-}
+
+ private:
+  void add(std::size_t level, std::uint32_t node, LaneKey input, LaneKey output) {
+    if (const std::uint64_t states = tables_.trellis.nodes[node].states; states <= to_skip_) {
+      to_skip_ -= states;
+      return;
+    }
+    if (level == tables_.levels.size()) return add_lane(input, output);
+    const LaneTables::Level& keys = tables_.levels[level];
+    for (const auto [next, value] : tables_.trellis.edges_of(node)) {
+      if (left_ == 0) return;
+      add(level + 1, next, input + keys.input[value], output + keys.output[value]);
+    }
+  }
+
+  void add_lane(LaneKey input, LaneKey output) {
+    lanes_.in_hand[lanes_.count] = in_hand_;
+    lanes_.input[lanes_.count] = input;
+    lanes_.output[lanes_.count] = output;
+    --left_;
+    if (++lanes_.count < width_ && left_ > 0) return;
+    hang_detection::tick();
+    visit_(lanes_);
+    lanes_.first += width_;
+    lanes_.count = 0;
+  }
+
+  const LaneTables& tables_;
+  const std::uint32_t width_;
+  const std::function<void(const TileLanes&)>& visit_;
+  TileLanes lanes_;
+  std::uint32_t in_hand_ = 0;
+  std::uint64_t to_skip_ = 0, left_ = 0;
+};
 
 }  // namespace
 
-void for_each_tile(const PassTables& tables, const BlockTrellises& block, ElementType element,
+void for_each_tile(const PassTables& tables, const BlockTables& block, ElementType element,
                    Share share, const std::function<void(const TileLanes&)>& visit) {
   const std::uint32_t width = lanes_of(element);
-  const std::size_t levels = std::max(tables.input.spectators, tables.output.spectators);
-  TileLanes lanes;
-  for (; lanes.sector < tables.sectors; ++lanes.sector) {
-    const std::uint32_t states = block.lanes.nodes[lanes.sector].states;
-    const std::uint64_t tiles = divide_up(states, width);
-    const std::uint64_t turn = (share.task + lanes.sector) % share.tasks;
-    for (std::uint64_t tile = tiles * turn / share.tasks; tile < tiles * (turn + 1) / share.tasks;
-         ++tile) {
-      hang_detection::tick();
-      lanes.first = tile * width;
-      lanes.count = std::min(width, states - lanes.first);
-      find_digits(block.lanes, levels, width, lanes);
-      visit(lanes);
+  Filler filler(tables.lanes, width, visit);
+  std::vector<const Sector*> roots(block.hand.size());
+  for (std::uint32_t sector = 0; sector < tables.sectors.size(); ++sector) {
+    std::uint64_t states = 0;
+    for (std::size_t i = 0; i < roots.size(); ++i) {
+      roots[i] = find_sector(tables.lanes.roots,
+                             tables.group.subtract(tables.sectors[sector], block.hand[i]));
+      if (roots[i]) states += roots[i]->states;
     }
+    const std::uint64_t tiles = divide_up(states, width);
+    const std::uint64_t turn = (share.task + sector) % share.tasks;
+    const auto start = [&](auto own) {
+      return std::min(states, tiles * own / share.tasks * width);
+    };
+    filler.fill(sector, roots, start(turn), start(turn + 1));
   }
 }
 

@@ -8,27 +8,17 @@
 
 namespace harrow::sectors {
 
-// The state of the spectators in each lane of a tile. Spare lanes repeat the last.
+// Spare lanes are zeros.
 struct TileLanes {
-  struct Digit {
-    std::uint32_t value = 0;
-    std::uint32_t state = 0;   // Among those of that value, if the level is part of a cut.
-    std::uint32_t offset = 0;  // Among the states of this level and the later ones.
-  };
-
   std::uint32_t sector = 0;
   std::uint32_t first = 0;  // The first lane's state, among those of the sector.
   std::uint32_t count = 0;
-  Digit digits[kMostLegs + 1][kMostLanes];  // By level. After the last, the offsets are zero.
-};
-
-// One of the threads that share a pass.
-struct Share {
-  std::uint64_t task = 0, tasks = 1;
+  std::array<std::uint32_t, kMostLanes> in_hand{};  // The place of the blocks' legs' state.
+  std::array<LaneKey, kMostLanes> input{}, output{};
 };
 
 // Each thread takes an equal stretch of every sector's tiles. Who gets the odd ones goes round.
-void for_each_tile(const PassTables& tables, const BlockTrellises& block, ElementType element,
+void for_each_tile(const PassTables& tables, const BlockTables& block, ElementType element,
                    Share share, const std::function<void(const TileLanes&)>& visit);
 
 }  // namespace harrow::sectors

@@ -3,7 +3,7 @@
 #include <cstring>
 #include <utility>
 
-#include "base/hang_detection/tick.h"
+#include "tensor/sectors/tunables.h"
 
 // As in simd/simd.cc.
 #define HWY_DISABLED_TARGETS \
@@ -22,179 +22,106 @@ namespace {
 
 #include "tensor/sectors/short_product.inc"
 
-// Walks the allowed states of the active levels in order, and follows each lane through the
-// tensor's trellis meanwhile. At the end either some rows are neighbours in the tensor, and are
-// transposed, or the lanes may be.
-template <class T, bool kGather>
-class Walker {
- public:
-  Walker(const Walk& walk, const Trellis& block, const TileLanes& lanes, std::byte* tensor,
-         Row* rows, const RowNumber* order, Scale<RealOf<T>> scale)
-      : walk_(walk),
-        block_(block),
-        lanes_(lanes),
-        tensor_(tensor),
-        rows_(rows),
-        order_(order),
-        scale_(scale) {
-    Places start{};
-    for (std::size_t i = 0; i < kLanes; ++i)
-      start.offsets[i] = lanes.digits[walk.spectators][i].offset;
-    visit(0, lanes.sector, start);
-  }
-
- private:
-  static constexpr std::size_t kLanes = lanes_of(kTypeOf<T>);
-
-  struct Places {
-    std::uint32_t nodes[kLanes], offsets[kLanes];
-  };
-
-  // A copy in local variables, which the compiler knows that no store changes.
-  struct Ends {
-    HWY_INLINE std::byte* in_tile(std::size_t row, std::size_t lane) const {
-      return rows[kGather ? row : order[row]].bytes + lane * sizeof(T);
-    }
-    HWY_INLINE std::byte* in_tensor(std::size_t offset) const {
-      return tensor + offset * sizeof(T);
-    }
-
-    template <std::size_t kBytes>
-    HWY_INLINE void move(std::byte* stored, std::byte* buffer) const {
-      using V = Vector<RealOf<T>, std::min(kBytes, kVectorBytes)>;
-#pragma GCC unroll 4
-      for (std::size_t done = 0; done < kBytes; done += sizeof(V)) {
-        if (kGather) store(load<V>(stored + done) * scale.excess * scale.most, buffer + done);
-        if (!kGather) store(load<V>(buffer + done), stored + done);
-      }
-    }
-
-    std::byte* tensor;
-    Row* rows;
-    const RowNumber* order;
-    Scale<RealOf<T>> scale;
-  };
-
-  HWY_INLINE Ends take_rows(std::size_t count) {
-    const Ends ends{tensor_, rows_, order_, scale_};
-    if (kGather) rows_ += count;
-    if (!kGather) order_ += count;
-    return ends;
-  }
-
-  HWY_INLINE const Trellis::Edge* edges_of(std::uint32_t node) const {
-    return block_.edges.data() + block_.nodes[node].first_edge;
-  }
-
-  void visit(std::size_t level, std::uint32_t tile_node, Places& places) {
-    for (; walk_.levels[level] != Walk::kActive; ++level) {
-      for (std::size_t i = 0; i < kLanes; ++i) {
-        const TileLanes::Digit& digit = lanes_.digits[walk_.levels[level]][i];
-        const Trellis::Edge edge = edges_of(places.nodes[i])[digit.value];
-        places.offsets[i] += edge.offset + digit.state * block_.nodes[edge.next].states;
-        places.nodes[i] = edge.next;
-      }
-    }
-    if (level == walk_.first_contiguous)
-      return move_stretch(walk_.tile.nodes[tile_node].states, places);
-    if (level + 1 == walk_.levels.size()) return move_rows(walk_.tile.edges_of(tile_node), places);
-    for (const Trellis::Edge& own : walk_.tile.edges_of(tile_node)) {
-      Places next;
-      for (std::size_t i = 0; i < kLanes; ++i) {
-        const Trellis::Edge edge = edges_of(places.nodes[i])[own.value];
-        next.offsets[i] = places.offsets[i] + edge.offset;
-        next.nodes[i] = edge.next;
-      }
-      visit(level + 1, own.next, next);
-    }
-  }
-
-  HWY_INLINE void move_rows(std::span<const Trellis::Edge> values, const Places& places) {
-    const Ends ends = take_rows(values.size());
-    for (std::uint32_t lane = 0, end = 1; lane < lanes_.count; lane = end++) {
-      while (end < lanes_.count && places.nodes[end] == places.nodes[lane] &&
-             places.offsets[end] == places.offsets[end - 1] + 1)
-        ++end;
-      move_lanes(ends, values, edges_of(places.nodes[lane]), places.offsets[lane], lane,
-                 end - lane);
-    }
-    for (std::size_t row = 0; kGather && lanes_.count < kLanes && row < values.size(); ++row) {
-      T* const own = reinterpret_cast<T*>(ends.in_tile(row, 0));
-      std::fill(own + lanes_.count, own + kLanes, own[lanes_.count - 1]);
-    }
-  }
-
-  // Lanes that are neighbours. If their number is no power of two, two moves overlap.
-  template <std::size_t kBytes = sizeof(Row)>
-  HWY_INLINE void move_lanes(const Ends& ends, std::span<const Trellis::Edge> values,
-                             const Trellis::Edge* edges, std::size_t start, std::size_t lane,
-                             std::size_t lanes) {
-    if constexpr (kBytes > sizeof(T)) {
-      if (lanes * sizeof(T) < kBytes)
-        return move_lanes<kBytes / 2>(ends, values, edges, start, lane, lanes);
-    }
-    const std::size_t beyond = lanes * sizeof(T) - kBytes;
-    for (std::size_t row = 0; row < values.size(); ++row) {
-      std::byte* const stored = ends.in_tensor(start + edges[values[row].value].offset);
-      constexpr int kIntoL2 = 2;
-      if (kBytes == sizeof(Row))
-        __builtin_prefetch(stored + 2 * sizeof(Row) - 1, 0, kIntoL2);  // For the next tile.
-      std::byte* const buffer = ends.in_tile(row, lane);
-      ends.template move<kBytes>(stored, buffer);
-      if (kBytes > sizeof(T) && kBytes < sizeof(Row))
-        ends.template move<kBytes>(stored + beyond, buffer + beyond);
-    }
-  }
-
-  // The last square may overlap the one before.
-  template <std::size_t kSide = kVectorBytes / sizeof(T)>
-  HWY_INLINE void move_stretch(std::size_t rows, const Places& places) {
-    if constexpr (kSide > 1) {
-      if (rows < kSide) return move_stretch<kSide / 2>(rows, places);
-    }
-    using V = Vector<RealOf<T>, kSide * sizeof(T)>;
-    const Ends ends = take_rows(rows);
-    for (std::size_t done = 0; done < rows; done += kSide) {
-      const std::size_t row = std::min(done, rows - kSide);
-      for (std::size_t lane = 0; lane < kLanes; lane += kSide) {
-        V lines[kSide];
-#pragma GCC unroll 16
-        for (std::size_t i = 0; i < kSide; ++i) {
-          lines[i] = kGather ? load<V>(ends.in_tensor(places.offsets[lane + i] + row)) *
-                                   ends.scale.excess * ends.scale.most
-                             : load<V>(ends.in_tile(row + i, lane));
-        }
-        if constexpr (kSide > 1) transpose(lines);
-#pragma GCC unroll 16
-        for (std::size_t i = 0; i < kSide; ++i) {
-          store(lines[i], kGather ? ends.in_tile(row + i, lane)
-                                  : ends.in_tensor(places.offsets[lane + i] + row));
-        }
-      }
-    }
-  }
-
-  const Walk& walk_;
-  const Trellis& block_;
-  const TileLanes& lanes_;
-  std::byte* tensor_;
-  Row* rows_;
-  const RowNumber* order_;
-  Scale<RealOf<T>> scale_;
-};
-
-template <class T>
-void gather(const Walk& walk, const Trellis& block, const TileLanes& lanes, const Source& tensor,
-            Row* rows) {
-  const Part& part = tensor.parts.front();
-  Walker<T, true>(walk, block, lanes, part.data, rows, nullptr,
-                  scale_for<RealOf<T>>(part.magnitude, tensor.exp2));
+template <bool kGather>
+HWY_INLINE std::byte* row_at(const TileCopy& copy, std::size_t place) {
+  return copy.rows[kGather ? place : copy.order[place]].bytes;
 }
 
+// If the number of lanes is no power of two, two moves overlap.
+template <class T, bool kGather, std::size_t kBytes = sizeof(Row)>
+void move_run(const TileCopy copy, const LaneRun run) {
+  if constexpr (kBytes > sizeof(T)) {
+    if (run.lanes * sizeof(T) < kBytes) return move_run<T, kGather, kBytes / 2>(copy, run);
+  }
+  using V = Vector<RealOf<T>, std::min(kBytes, kVectorBytes)>;
+  const std::size_t beyond = run.lanes * sizeof(T) - kBytes;
+  for (std::size_t i = 0; i < copy.count; ++i) {
+    const PieceStart& piece = copy.pieces[copy.places[i].piece];
+    const RealOf<T> excess = piece.scale.excess, most = piece.scale.most;
+    std::byte* const stored = piece.data + (copy.places[i].offset + run.shift) * sizeof(T);
+    std::byte* const in_tile = row_at<kGather>(copy, i) + run.first * sizeof(T);
+    constexpr int kIntoL2 = 2;
+    __builtin_prefetch(stored + kBytes + beyond + sizeof(Row) - 1, 0, kIntoL2);  // The next tile's.
+    const auto move = [&](std::size_t start) __attribute__((always_inline)) {
+#pragma GCC unroll 4
+      for (std::size_t done = 0; done < kBytes; done += sizeof(V)) {
+        const std::size_t at = start + done;
+        if (kGather) store(load<V>(stored + at) * excess * most, in_tile + at);
+        if (!kGather) store(load<V>(in_tile + at), stored + at);
+      }
+    };
+    move(0);
+    if (kBytes > sizeof(T) && kBytes < sizeof(Row)) move(beyond);
+  }
+}
+
+// One stretch of each lane.
 template <class T>
-void scatter(const Walk& walk, const Trellis& block, const TileLanes& lanes, const Row* rows,
-             const RowNumber* order, std::byte* tensor) {
-  Walker<T, false>(walk, block, lanes, tensor, const_cast<Row*>(rows), order, {});
+struct Stretches {
+  static constexpr std::size_t kLanes = lanes_of(kTypeOf<T>);
+
+  std::byte* stored[kLanes];
+  RealOf<T> excess[kLanes], most[kLanes];
+};
+
+// By squares, of which the last may overlap the one before. Spare lanes share the place of the last
+// true one, which is written after them.
+template <class T, bool kGather, std::size_t kSide = kVectorBytes / sizeof(T)>
+HWY_INLINE void transpose_stretches(const TileCopy& copy, const Stretches<T>& own,
+                                    std::size_t first_row, std::size_t rows) {
+  if constexpr (kSide > 1) {
+    if (rows < kSide) return transpose_stretches<T, kGather, kSide / 2>(copy, own, first_row, rows);
+  }
+  using V = Vector<RealOf<T>, kSide * sizeof(T)>;
+  for (std::size_t done = 0; done < rows; done += kSide) {
+    const std::size_t row = std::min(done, rows - kSide);
+    for (std::size_t lane = own.kLanes; lane > 0;) {
+      lane -= kSide;
+      const auto in_tensor = [&](std::size_t i) { return own.stored[lane + i] + row * sizeof(T); };
+      const auto in_tile = [&](std::size_t i) __attribute__((always_inline)) {
+        return row_at<kGather>(copy, first_row + row + i) + lane * sizeof(T);
+      };
+      V lines[kSide];
+#pragma GCC unroll 16
+      for (std::size_t i = 0; i < kSide; ++i) {
+        lines[i] = kGather ? load<V>(in_tensor(i)) * own.excess[lane + i] * own.most[lane + i]
+                           : load<V>(in_tile(i));
+      }
+      if constexpr (kSide > 1) transpose(lines);
+#pragma GCC unroll 16
+      for (std::size_t i = 1; i <= kSide; ++i)
+        store(lines[kSide - i], kGather ? in_tile(kSide - i) : in_tensor(kSide - i));
+    }
+  }
+}
+
+template <class T, bool kGather>
+void move_stretches(const TileCopy copy, const std::uint32_t* rows, std::uint32_t lanes) {
+  Stretches<T> own;
+  const auto address = [&](Place place) {
+    return copy.pieces[place.piece].data + place.offset * sizeof(T);
+  };
+  // The processor follows a long stretch by itself, but not the jumps between short ones.
+  const auto request = [&](std::size_t i) {
+    const std::size_t bytes = std::min<std::size_t>(rows[i] * sizeof(T), kRequestedBytes);
+    for (std::size_t lane = 0; lane < lanes; ++lane) {
+      const std::byte* const start = address(copy.places[lane * copy.count + i]);
+      for (std::size_t at = 0; at < bytes; at += sizeof(Row)) __builtin_prefetch(start + at);
+      __builtin_prefetch(start + bytes - 1);
+    }
+  };
+  request(0);
+  for (std::size_t i = 0, first_row = 0; i < copy.count; first_row += rows[i++]) {
+    if (i + 1 < copy.count) request(i + 1);
+    for (std::size_t lane = 0; lane < own.kLanes; ++lane) {
+      const Place place = copy.places[std::min<std::size_t>(lane, lanes - 1) * copy.count + i];
+      own.stored[lane] = address(place);
+      if (!kGather) continue;
+      own.excess[lane] = lane < lanes ? copy.pieces[place.piece].scale.excess : 0;
+      own.most[lane] = copy.pieces[place.piece].scale.most;
+    }
+    transpose_stretches<T, kGather>(copy, own, first_row, rows[i]);
+  }
 }
 
 void pick(const Row* rows, std::span<const RowNumber> numbers, Row* picked) {
@@ -208,47 +135,10 @@ void pick(const Row* rows, std::span<const RowNumber> numbers, Row* picked) {
   }
 }
 
-// The last vector may overlap the one before.
-template <class T, bool kToBlock, std::size_t kBytes = kVectorBytes>
-HWY_INLINE void copy_stretch(PieceCursor& cursor, std::byte* block, Bytes bytes) {
-  if constexpr (kBytes > sizeof(T)) {
-    if (bytes < kBytes) return copy_stretch<T, kToBlock, kBytes / 2>(cursor, block, bytes);
-  }
-  using V = Vector<RealOf<T>, kBytes>;
-  std::byte* const piece = std::exchange(cursor.next, cursor.next + bytes);
-  const RealOf<T> excess = cursor.scale.excess, most = cursor.scale.most;
-  const auto copy = [&](Bytes at) __attribute__((always_inline)) {
-    if (kToBlock) store(load<V>(piece + at) * excess * most, block + at);
-    if (!kToBlock) store(load<V>(block + at), piece + at);
-  };
-  copy(0);
-  for (Bytes done = kBytes; kBytes == kVectorBytes && done + kBytes < bytes; done += kBytes) {
-    if (done % kBytesPerTick == 0) hang_detection::tick();
-    copy(done);
-  }
-  if (kBytes > sizeof(T) || kBytes == kVectorBytes) copy(bytes - kBytes);
-}
-
-template <class T, bool kToBlock>
-void copy_slabs(const Slab& slab, std::uint32_t count, std::byte* block, PieceCursor* pieces) {
-  for (const std::span stretches(slab.stretches); count > 0; --count) {
-    hang_detection::tick();
-    for (const Stretch one : stretches) {
-      // There are more pieces than the processor follows by itself.
-      __builtin_prefetch(pieces[one.piece].next + (one.elements * sizeof(T) + 2 * sizeof(Row)));
-      copy_stretch<T, kToBlock>(pieces[one.piece], block + one.offset * sizeof(T),
-                                one.elements * sizeof(T));
-    }
-    block += slab.elements * sizeof(T);
-  }
-}
-
 template <class T>
-const TileMoves kMoves{gather<T>,
-                       scatter<T>,
+const TileMoves kMoves{{move_run<T, true>, move_stretches<T, true>},
+                       {move_run<T, false>, move_stretches<T, false>},
                        pick,
-                       copy_slabs<T, true>,
-                       copy_slabs<T, false>,
                        list_short_products<T>(std::make_index_sequence<kPlainTerms>())};
 
 }  // namespace

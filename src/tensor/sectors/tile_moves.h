@@ -1,24 +1,27 @@
-// Moves elements between a symmetric tensor and its tiles or its pieces, for each instruction set.
+// Moves elements between a symmetric tensor and its tiles, and multiplies those, for each
+// instruction set.
 #pragma once
 
-#include "tensor/sectors/tile_lanes.h"
+#include "tensor/sectors/tables.h"
 
 namespace harrow::sectors {
 
-// Of a block's elements, which lie together in a piece too.
-struct Stretch {
-  std::uint32_t piece = 0, offset = 0, elements = 0;
+struct PieceStart {
+  std::byte* data = nullptr;
+  Scale<> scale;  // Applied on the way to the tile.
 };
 
-// The part of a block after one state of the levels before a cut. It depends only on their charge.
-struct Slab {
-  std::vector<Stretch> stretches;  // Those of each piece are in that piece's order.
-  std::uint64_t elements = 0;
+struct TileCopy {
+  const PieceStart* pieces = nullptr;
+  const Place* places = nullptr;
+  std::size_t count = 0;  // Of places. Stretches have so many for each lane.
+  Row* rows = nullptr;
+  const RowNumber* order = nullptr;  // Only for scattering.
 };
 
-struct PieceCursor {
-  std::byte* next = nullptr;
-  Scale<> scale;  // Applied on the way to the block.
+// Lanes that are neighbours in the tensor, from `shift` after each place.
+struct LaneRun {
+  std::uint32_t shift = 0, first = 0, lanes = 0;
 };
 
 // output[g][c] = the sum over k of rows[sources[g][k]] * matrix[c][k].
@@ -31,14 +34,13 @@ struct ShortProduct {
 };
 
 struct TileMoves {
-  void (*gather)(const Walk& walk, const Trellis& block, const TileLanes& lanes,
-                 const Source& tensor, Row* rows);
-  void (*scatter)(const Walk& walk, const Trellis& block, const TileLanes& lanes, const Row* rows,
-                  const RowNumber* order, std::byte* tensor);
+  struct OneWay {
+    void (*run)(TileCopy copy, LaneRun run);
+    void (*stretches)(TileCopy copy, const std::uint32_t* rows, std::uint32_t lanes);
+  };
+
+  OneWay gather, scatter;
   void (*pick)(const Row* rows, std::span<const RowNumber> numbers, Row* picked);
-  // These copy `count` slabs that follow each other.
-  void (*to_block)(const Slab& slab, std::uint32_t count, std::byte* block, PieceCursor* pieces);
-  void (*from_block)(const Slab& slab, std::uint32_t count, std::byte* block, PieceCursor* pieces);
   // By the number of terms, from 1. Each stops before a group that may need care, and returns how
   // many it has done.
   std::array<std::size_t (*)(const ShortProduct&, const Dither&), kPlainTerms> multiply;

@@ -1,49 +1,49 @@
 #include "tensor/sectors/trellis.h"
 
 #include <ranges>
+#include <utility>
 
 #include "base/error.h"
 #include "base/hang_detection/tick.h"
 
 namespace harrow {
 
-Trellis::Trellis(const ChargeGroup& group, std::span<const Level> levels,
-                 std::span<const Charge> totals, Edges kind, std::size_t depth) {
+Trellis::Trellis(const ChargeGroup& group, std::span<const Basis> levels,
+                 std::span<const Charge> totals, std::size_t depth) {
+  std::vector<Sectors> own(levels.size());
   std::vector<Sectors> from(levels.size() + 1, Sectors(1));  // By level: those of it and all later.
   for (std::size_t level = levels.size(); level-- > 0;) {
-    if (levels[level].parts > 1) depth = std::max(depth, level + 1);
-    from[level] = combined(group, levels[level].values, from[level + 1]);
+    own[level] = combined(group, values_of(levels[level]), from.back());
+    if (level > 0) from[level] = combined(group, own[level], from[level + 1]);
   }
   std::vector<Charge> owed;  // By node.
   const auto add_node = [&](Charge charge, std::uint64_t states) {
     owed.push_back(charge);
-    nodes.push_back({.states = static_cast<std::uint32_t>(states)});
+    nodes.push_back({.states = states});
     return static_cast<std::uint32_t>(nodes.size() - 1);
   };
-  for (const Charge total : totals) add_node(total, count_states(from[0], total));
+  for (const Charge total : totals)
+    add_node(total, levels.empty() ? total == 0 : count_pairs(group, own[0], from[1], total));
 
   for (std::size_t level = 0, node = 0; level < std::min(depth, levels.size()); ++level) {
-    if (levels[level].parts > 1) {
-      cut_ = levels[level];
-      first_cut_node_ = node;
-      end_cut_node_ = nodes.size();
-    }
     hang_detection::tick();
-    const Sectors& later = from[level + 1];
-    std::vector<std::uint32_t> numbers(later.size());  // Of their nodes. Zero is a root's.
+    const Sectors &sectors = own[level], &later = from[level + 1];
+    std::vector<std::uint32_t> sector_of;  // By value.
+    for (const Charge charge : levels[level])
+      sector_of.push_back(find_sector(sectors, charge) - sectors.data());
+    // The next level's nodes, by its sectors and by this level's. Zero is a root, and so none.
+    std::vector<std::uint32_t> numbers(later.size()), next(sectors.size());
     for (const std::size_t end = nodes.size(); node < end; ++node) {
+      std::ranges::transform(sectors, next.begin(), [&](const Sector& one) -> std::uint32_t {
+        const Sector* rest = find_sector(later, group.subtract(owed[node], one.charge));
+        if (!rest) return 0;
+        std::uint32_t& number = numbers[rest - later.data()];
+        if (number == 0) number = add_node(rest->charge, rest->states);
+        return number;
+      });
       nodes[node].first_edge = edges.size();
-      std::uint32_t offset = 0;
-      for (std::uint32_t value = 0; value < levels[level].values.size(); ++value) {
-        const Sector& own = levels[level].values[value];
-        if (const Sector* rest = find_sector(later, group.subtract(owed[node], own.charge))) {
-          std::uint32_t& next = numbers[rest - later.data()];
-          if (next == 0) next = add_node(rest->charge, rest->states);
-          edges.push_back({offset, next, value});
-          offset += own.states * rest->states;
-        } else if (kind == Edges::kByValue) {
-          edges.emplace_back();
-        }
+      for (std::uint32_t value = 0; value < sector_of.size(); ++value) {
+        if (next[sector_of[value]] > 0) edges.push_back({next[sector_of[value]], value});
       }
       nodes[node].end_edge = edges.size();
     }
@@ -52,22 +52,63 @@ Trellis::Trellis(const ChargeGroup& group, std::span<const Level> levels,
   edges.shrink_to_fit();
 }
 
-Trellis Trellis::of_part(std::uint64_t part) const {
-  Trellis own = *this;
-  const Hand hand = hand_of(cut_.values, part, cut_.parts);
-  for (std::uint32_t number = end_cut_node_; number-- > 0;) {
-    Node& node = own.nodes[number];
-    std::uint64_t states = 0;
-    for (Edge& edge :
-         std::span(own.edges).subspan(node.first_edge, node.end_edge - node.first_edge)) {
-      edge.offset = states;
-      const std::uint64_t copies = number >= first_cut_node_ ? hand[edge.value] : 1;
-      if (edge.next > 0) states += copies * own.nodes[edge.next].states;
+Lookup::Lookup(const ChargeGroup& group, std::span<const Basis> levels,
+               std::span<const Charge> totals, std::size_t depth)
+    : root_values(levels.empty() ? 0 : levels[0].size()) {
+  const Trellis trellis(group, levels, totals, depth);
+  depth = std::min(depth, levels.size());
+  for (std::size_t level = 0, node = 0, end = totals.size(); level < depth; ++level) {
+    const std::size_t values = levels[level].size(), next_level = end;
+    const std::size_t next_values = level + 1 < depth ? levels[level + 1].size() : 0;
+    std::size_t first = edges.size();
+    edges.resize(first + (end - node) * values);
+    for (; node < next_level; ++node, first += values) {
+      for (std::uint32_t offset = 0; const auto [next, value] : trellis.edges_of(node)) {
+        edges[first + value] = {
+            offset, static_cast<std::uint32_t>(edges.size() + (next - next_level) * next_values)};
+        offset += trellis.nodes[next].states;
+        end = std::max<std::size_t>(end, next + 1);
+      }
     }
-    HARROW_CHECK(states <= UINT32_MAX);
-    node.states = states;
   }
-  return own;
+  edges.shrink_to_fit();
+}
+
+std::vector<std::span<const SectorLeg>> fused_levels(const ChargeTable& charges,
+                                                     std::span<const SectorLeg> legs,
+                                                     std::uint64_t most_values) {
+  std::vector<std::span<const SectorLeg>> levels;
+  while (!legs.empty()) {
+    std::size_t count = 1;
+    while (count < legs.size() && dense_volume(charges, legs.last(count + 1)) <= most_values)
+      ++count;
+    levels.insert(levels.begin(), legs.last(count));
+    legs = legs.first(legs.size() - count);
+  }
+  return levels;
+}
+
+Basis fused_basis(const ChargeTable& charges, std::span<const SectorLeg> legs) {
+  Basis basis(1);
+  for (const SectorLeg leg : legs) {
+    for (const Charge outer : std::exchange(basis, {})) {
+      for (const Charge inner : charges.bases[leg.basis])
+        basis.push_back(charges.group.add(outer, inner));
+    }
+  }
+  return basis;
+}
+
+std::vector<std::uint64_t> fused_sums(const ChargeTable& charges, std::span<const SectorLeg> legs,
+                                      const std::map<std::uint32_t, std::uint64_t>& stride_of) {
+  std::vector<std::uint64_t> sums(dense_volume(charges, legs));
+  for (std::size_t inner = 1; const SectorLeg leg : legs | std::views::reverse) {
+    const std::size_t end = inner * charges.bases[leg.basis].size();
+    const std::uint64_t stride = stride_of.at(leg.index);
+    for (std::size_t i = inner; i < end; ++i) sums[i] = sums[i - inner] + stride;
+    inner = end;
+  }
+  return sums;
 }
 
 StatesByCharge::StatesByCharge(const ChargeGroup& group, std::span<const Axis> axes) {

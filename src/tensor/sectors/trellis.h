@@ -19,25 +19,18 @@ namespace harrow {
 
 struct Trellis {
   struct Edge {
-    std::uint32_t offset = 0;  // Of its first state. Each further one adds the next node's states.
     std::uint32_t next = 0;
     std::uint32_t value = 0;
   };
   struct Node {
     std::uint32_t first_edge = 0, end_edge = 0;
-    std::uint32_t states = 0;
+    std::uint64_t states = 0;
   };
-  // To look a value up, a node needs an edge for each. To list the entries, only the allowed ones.
-  enum class Edges { kByValue, kAllowed };
 
   Trellis() = default;
-  // The first nodes are the roots, one for each of `totals`. Levels from `depth` on may get no
-  // edges.
-  Trellis(const ChargeGroup& group, std::span<const Level> levels, std::span<const Charge> totals,
-          Edges kind, std::size_t depth = SIZE_MAX);
-
-  // Of one part, if a level is a cut. Some of its edges may then lead to no entry.
-  Trellis of_part(std::uint64_t part) const;
+  // The first nodes are the roots, one for each of `totals`. Levels from `depth` on get no edges.
+  Trellis(const ChargeGroup& group, std::span<const Basis> levels, std::span<const Charge> totals,
+          std::size_t depth = SIZE_MAX);
 
   std::span<const Edge> edges_of(std::uint32_t node) const {
     return {edges.data() + nodes[node].first_edge, edges.data() + nodes[node].end_edge};
@@ -48,11 +41,32 @@ struct Trellis {
 
   std::vector<Node> nodes;
   std::vector<Edge> edges;
-
- private:
-  Level cut_;
-  std::uint32_t first_cut_node_ = 0, end_cut_node_ = 0;
 };
+
+// The same graph, for looking values up. A node has an edge for every value, and is known by the
+// number of its first.
+struct Lookup {
+  struct Edge {
+    std::uint32_t offset = 0;
+    std::uint32_t next = 0;
+  };
+
+  Lookup() = default;
+  Lookup(const ChargeGroup& group, std::span<const Basis> levels, std::span<const Charge> totals,
+         std::size_t depth = SIZE_MAX);
+
+  std::uint32_t root_values = 0;  // From one root to the next.
+  std::vector<Edge> edges;
+};
+
+// Neighbouring legs are walked as one level, of up to `most_values` or else of one leg.
+std::vector<std::span<const SectorLeg>> fused_levels(const ChargeTable& charges,
+                                                     std::span<const SectorLeg> legs,
+                                                     std::uint64_t most_values);
+// For each value of such a level: its charge, and the sum of its legs' values times their strides.
+Basis fused_basis(const ChargeTable& charges, std::span<const SectorLeg> legs);
+std::vector<std::uint64_t> fused_sums(const ChargeTable& charges, std::span<const SectorLeg> legs,
+                                      const std::map<std::uint32_t, std::uint64_t>& stride_of);
 
 // The states of some axes of a dense array, by charge and then in row-major order.
 class StatesByCharge {

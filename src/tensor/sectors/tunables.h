@@ -5,11 +5,17 @@
 
 namespace harrow::sectors {
 
-// Of a tensor. Each has at least two values, and a tensor has fewer than 2^64 dense entries.
-inline constexpr std::size_t kMostLegs = 64;
+// Neighbouring legs are walked as one, up to so many values.
+inline constexpr std::size_t kFusedRows = 256, kFusedSpectators = 64;
 
-// Neighbouring legs of a tile are walked as one, up to so many values.
-inline constexpr std::size_t kMostFusedValues = 256;
+// A norm's cut is dealt by weight if it has at most so many states for each part, and in all.
+inline constexpr std::uint64_t kSmallHand = 24, kMostWeighedStates = 2500;
+
+// The last legs of a slab are turned into their image through one table, of up to so many states.
+inline constexpr double kConjugatedStates = 4096;
+
+// The most states of the tile of a pass that only copies.
+inline constexpr std::uint64_t kCopiedStates = 1024;
 
 // One call of the kernel takes groups up to so many rows, which stay in the L1 cache.
 inline constexpr std::uint32_t kRowsAtOnce = 192;
@@ -17,7 +23,7 @@ inline constexpr std::uint32_t kRowsAtOnce = 192;
 // The different shapes that one run may have in its slices. Planning compiles each.
 inline constexpr std::size_t kMostVariants = 1024;
 
-// A long copy shows that it is alive after so many.
-inline constexpr std::uint32_t kBytesPerTick = 1 << 17;
+// So much of a lane's next stretch is requested while the one before is moved.
+inline constexpr std::size_t kRequestedBytes = 512;
 
 }  // namespace harrow::sectors
