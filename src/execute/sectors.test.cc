@@ -58,10 +58,8 @@ TEST_F(SectorsTest, EveryCheckpointResumesOnAGangOfAnotherSize) {
     ASSERT_GT(checkpoints.size(), 3);
     for (FileCheckpoint& checkpoint : checkpoints) {
       tasks.front().resume_from = &checkpoint;
-      for (const Rank size : {1, 5}) {
-        run_gang(problem, plan, size, tasks);
-        expect_all_right();
-      }
+      run_gang(problem, plan, 1 + problem.below(5), tasks);
+      expect_all_right();
     }
   }
 }
