@@ -87,10 +87,32 @@ def shrunk_within_a_pass(field: Field, digits: float) -> Problem:
     return shrunk_by_noise(field, digits, rounds, 1, beside)
 
 
+def shrunk_first(field: Field, digits: float) -> Problem:
+    """Noise first shrinks a small sector away. Only then does it lose its digits, within a pass."""
+    rng = field.rng
+    small, rows = 2 ** -rng.uniform(12, 22), 2 ** int(rng.integers(3, 11))
+    losses = [*2 ** rng.uniform(23, 24, 30), 2 ** (digits + rng.uniform(26, 36))]
+    copy, matrices = np.array([[1.0, 0, 0], [0, 1, 1], [0, 0, 0]]), []
+    for loss in losses:
+        subtract = np.array([[1, 0, 0], [0, 1 + 1 / loss, 0], [0, -1, 0]])
+        matrices += [copy, subtract, *[np.diag([1, loss**0.125, 0])] * 8]
+        matrices += [np.eye(3)] * int(rng.integers(23))
+    first = np.eye(1, rows)[0]
+    last = np.outer(first, [1, 10 ** -rng.uniform(4.6, 5.3) / small, 0])
+    return unsolved(
+        [
+            (np.outer(first, [1, small, 0]) * _phases(field, 1), ("row", 0)),
+            *((matrix, (step, step + 1)) for step, matrix in enumerate(matrices)),
+            (last, ("row", len(matrices))),
+        ]
+    )
+
+
 FAMILIES = {
     "short sums": short_sums,
     "equal entries": equal_entries,
     "shrunk by noise": shrunk_by_noise,
     "shrunk at any size": shrunk_at_any_size,
     "shrunk within a pass": shrunk_within_a_pass,
+    "shrunk first": shrunk_first,
 }

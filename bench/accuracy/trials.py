@@ -23,6 +23,7 @@ from .plain_numpy import in_double, in_long_double, sweep_path
 # an error near the tolerance, where an alarm is hardest to get right.
 SHARES, DIGITS = [0, 0.4, 0.9, 1], [0, 3.5, 7, 9]
 HARD_DIGITS = [5.5, 7, 8.5, 9]
+HARD_PLANNING_SECONDS, HARD_WIDENED_FLOPS = 0.05, 3e8
 SLICED_INDICES = 3
 GANG_SIZE = 3
 WIDENED_FLOPS = 4e9
@@ -131,6 +132,8 @@ def run_trial(setting: Setting, family: str, number: int) -> Outcome:
     share = (number + rng.random()) / setting.trials
     digits = float(np.interp(share, SHARES, HARD_DIGITS if setting.hard else DIGITS))
     way, (make, fields) = way_of(family, number), FAMILIES[family]
+    if setting.hard:
+        way = way._replace(own_order=True)  # Planning would take most of the time.
     if family.startswith("split"):
         way = Way(split=True)  # A job that shapes its plan is never split.
     exact, tolerance = None, TOLERANCE
@@ -143,7 +146,9 @@ def run_trial(setting: Setting, family: str, number: int) -> Outcome:
         if make in biases.FAMILIES.values():
             widened = "shrunk" in family and number % 3 == 0
             way = Way(own_order=True, distributed=way.distributed, widened=widened)
-        problem, sliced, contract = _as_network(problem, way, rng)
+        problem, sliced, contract = _as_network(
+            problem, way, rng, HARD_WIDENED_FLOPS if setting.hard else WIDENED_FLOPS
+        )
     else:
         amplitude, way, sliced = make(rng, digits), Way(distributed=way.distributed), ()
         circuit = amplitude.circuit()
@@ -170,12 +175,14 @@ def run_trial(setting: Setting, family: str, number: int) -> Outcome:
     )
 
 
-def _as_network(problem: Problem, way: Way, rng: Generator) -> tuple[Problem, Labels, Callable]:
+def _as_network(
+    problem: Problem, way: Way, rng: Generator, widened_flops: float
+) -> tuple[Problem, Labels, Callable]:
     """Returns the problem for numpy, its sliced indices, and the call that gives it to Harrow."""
     if way.own_order:
         problem = replace(problem, ssa_path=sweep_path(len(problem.arrays)))
     if way.widened:
-        doublings = math.log2(WIDENED_FLOPS / _plan(problem, optimize=problem.ssa_path).flops)
+        doublings = math.log2(widened_flops / _plan(problem, optimize=problem.ssa_path).flops)
         given = lossy.widen(problem, 2 ** min(max(round(doublings), 1), 12))
     else:
         given = problem = shuffle(problem, rng)
@@ -204,6 +211,8 @@ def _result_and_alarm(contract: Callable, setting: Setting, way: Way) -> tuple[h
         where = {"client": _client(setting.addresses, setting.token), "gang_size": GANG_SIZE}
     else:
         where = {"threads": 2 if way.widened else 1}
+    if setting.hard:
+        where["planning_seconds"] = HARD_PLANNING_SECONDS
     try:
         return contract(verify=setting.verify, probe=setting.probe, progress=False, **where), False
     except harrow.Inexact as alarm:

@@ -14,6 +14,7 @@
 #include "execute/accuracy/tunables.h"
 #include "execute/environments.h"
 #include "execute/given_environments.h"
+#include "tensor/guards/trail.h"
 
 namespace harrow {
 namespace {

@@ -12,7 +12,7 @@ bool is_auditable(const Program& program) {
 }
 
 bool audits_further_runs(const Plan& plan) {
-  return is_auditable(plan.program) && plan.prediction.flops >= kLeastFlopsToAudit &&
+  return is_auditable(plan.program) && plan.prediction.flops >= kLeastFlopsToProbe &&
          std::ranges::count(plan.checks.runs, Rounding::kPerturbed) >= 3;
 }
 
@@ -41,7 +41,7 @@ double work_of_audits(const Program& program) {
     const unsigned threads = program.threads_per_run(*phase);
     std::vector<Run::Stop> stops;
     const Run run(shape, threads, &stops);
-    const RunAudit audit(shape, stops, threads);
+    const RunAudit audit(shape, run, stops, threads);
     const Bytes workspace = program.workspace_elements * size_of(program.element);
     if (!audit.fits(workspace / phase->blocks_at_once / Pool::kGrain * Pool::kGrain))
       return INFINITY;

@@ -60,17 +60,23 @@ struct PhaseGuard::Guards {
   std::optional<RunTrail> trail;
 };
 
-PhaseGuard::PhaseGuard(Context& context, const Phase& phase, const RunShape& shape,
+PhaseGuard::PhaseGuard(Context& context, const Phase& phase, const RunShape& shape, const Run& run,
                        std::span<const Run::Stop> stops)
     : context_(context), phase_(phase), guards_(new Guards{shape}) {
   const unsigned threads = context.program.threads_per_run(phase);
   if (audits(context) && !is_audited_by_repeating(phase, shape)) {
-    guards_->audit.emplace(guards_->shape, stops, threads);
+    guards_->audit.emplace(guards_->shape, run, stops, threads);
   }
-  if (context.leaves_trail) guards_->trail.emplace(guards_->shape, stops, threads);
+  const double copies = static_cast<double>(volume(phase.block_modes)) * context.plan.slices;
+  if (context.leaves_trail) guards_->trail.emplace(guards_->shape, stops, threads, copies);
 }
 
 PhaseGuard::~PhaseGuard() = default;
+
+void PhaseGuard::finish() {
+  if (guards_->audit) guards_->audit->forget_operands();
+  if (guards_->trail) guards_->trail->forget_operands();
+}
 
 Bytes PhaseGuard::table_bytes() const {
   constexpr Bytes kPerStep = 256, kPerOutputElement = 16, kMostOfOutput = 6 * KiB;
@@ -119,7 +125,8 @@ void PhaseGuard::execute(const Run& run, std::span<const Part> input,
     trail.emplace(*guards.trail, input, operands, workers, place);
   }
   const auto at_stop = [&](std::size_t stop, Part& tensor) {
-    const Signature signature = audit ? audit->stop_at(tensor) : Signature();
+    std::optional<Signature> signature;
+    if (audit) signature = audit->stop_at(tensor);
     if (trail) trail->stop_at(stop, tensor, signature);
   };
   run.execute(input, operands, output, workspace, workers, before_writing, block,
@@ -194,12 +201,22 @@ void ProductGuard::add(const Part& left, const Part& right, Part& sum, std::uint
   total.trail += (left.magnitude.trail * geometry_.blocks(Side::kLeft) +
                   right.magnitude.trail * geometry_.blocks(Side::kRight)) /
                  geometry_.block_products();
-  if (!is_last) return;
   const std::uint64_t elements = shape.batch * shape.rows * shape.columns;
-  const std::uint64_t place = Dither().at(geometry_.value(Side::kLeft)).at(~block).seed;
-  total.trail += mark_of(total, elements, after.first, place) /
-                 std::sqrt(geometry_.block_products() / static_cast<double>(geometry_.terms()));
-  if (is_single(shape.element)) add_probe_floor(shape.element, {&sum, 1}, elements, workers);
+  if (is_last) {
+    const std::uint64_t place = Dither().at(geometry_.value(Side::kLeft)).at(~block).seed;
+    total.trail += mark_of(total, elements, after.first, place) /
+                   std::sqrt(geometry_.block_products() / static_cast<double>(geometry_.terms()));
+  }
+  if (!is_single(shape.element)) return;
+  const auto all_of = [&](Side side) {
+    return static_cast<double>(context_.plan.slices) * geometry_.blocks(side) *
+           geometry_.block_elements(side);
+  };
+  const double floor = probe_floor(total, reach_log2(left.magnitude, all_of(Side::kLeft),
+                                                     right.magnitude, all_of(Side::kRight)));
+  const bool is_needed = is_last || floor > probe_floor(total, -INFINITY);
+  if (is_needed && !add_probe_floor(shape.element, {&sum, 1}, elements, floor, workers))
+    total.trail = INFINITY;
 }
 
 }  // namespace harrow

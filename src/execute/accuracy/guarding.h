@@ -24,7 +24,7 @@ Magnitude magnitude_to_collect(const Context& context, const Part& part, std::ui
 
 class PhaseGuard {
  public:
-  PhaseGuard(Context& context, const Phase& phase, const RunShape& shape,
+  PhaseGuard(Context& context, const Phase& phase, const RunShape& shape, const Run& run,
              std::span<const Run::Stop> stops);
   ~PhaseGuard();
 
@@ -32,6 +32,9 @@ class PhaseGuard {
   void execute(const Run& run, std::span<const Part> input, std::span<const Part> operands,
                std::span<Part> output, std::span<std::byte> workspace, Workers& workers,
                const std::function<void()>& before_writing, std::uint64_t block) const;
+
+  // After the member's last block, if the phase may be executed again.
+  void finish();
 
   Bytes table_bytes() const;
 

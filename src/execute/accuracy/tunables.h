@@ -37,8 +37,6 @@ inline constexpr double kLeastFlopsToTurn = 1e7;
 // A probe's distance, over kSingleRoundoffRatio, stands for the answer's error only in size. So it
 // gets twice the first margin. Beyond the second figure, relative to the result, it says nothing.
 inline constexpr double kProbeMargin = 2 * kMargins[0], kFarthestProbe = 1e-3;
-// Sound trails differ by about 1e-4. See tensor/guards/trail.h.
-inline constexpr double kFarthestTrail = 0x1p-9;
 // Off until the probe has passed its trials (journal/decisions/cheaper-checks.md).
 inline constexpr bool kProbesByDefault = false;
 // A smaller job would gain a fraction of a second by a probe. So would one with fewer flops for

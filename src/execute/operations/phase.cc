@@ -70,7 +70,8 @@ CompiledPhase::CompiledPhase(Context& context, const Phase& phase, const RunShap
           allowance_for(cost.weighted_multiply_adds, cost.elements_moved + volume(shape.input))),
       input_elements_(volume(shape.input)),
       operands_(phase.steps.size()) {
-  if (is_guarded(context)) guard_ = std::make_unique<PhaseGuard>(context, phase, shape, stops);
+  if (is_guarded(context))
+    guard_ = std::make_unique<PhaseGuard>(context, phase, shape, run_, stops);
   if (phase.block_modes.empty()) return;
   const std::vector<Value>& values = context.program.values;
   input_start_ = Projection(phase.block_modes, values[phase.input].modes);
@@ -99,6 +100,7 @@ void CompiledPhase::execute() {
   } else {
     execute_and_gather();
   }
+  if (guard_) guard_->finish();
   context_.values.release(phase_.input);
 }
 

@@ -6,7 +6,9 @@
 
 #include "base/hang_detection/tick.h"
 #include "tensor/passes/pass_plan.h"
-#include "tensor/simd/simd.h"
+#include "tensor/scaling.h"
+#include "tensor/simd/sweeps.h"
+#include "tensor/tunables.h"
 
 namespace harrow {
 namespace {
@@ -15,11 +17,12 @@ namespace {
 constexpr std::uint64_t kMostWeights = 512, kMostOperandElements = 8192;
 // Other modes are closed in steps of this many terms, which are summed plainly.
 constexpr std::uint64_t kClosedAtOnce = kPlainTerms;
-// A shadow that does not fit beside its pass's input may take this much from the heap.
-constexpr Bytes kMostOwnWorkspace = 256 * KiB;
 constexpr Bytes kBytesOfFolds = 12 * KiB;
 
 constexpr std::size_t kMostReorderedSteps = 256;
+
+constinit Complex one = 1;  // Never written. It begins with the real 1.
+const Magnitude kMagnitudeOfOne{.largest = 1, .rms = 1};
 
 // An order of the steps that closes modes early. Steps that share a mode keep their order. Of those
 // that close any, it takes next the one that waits for the fewest others.
@@ -56,6 +59,22 @@ Modes untouched_by(const RunShape& shape) {
   return modes;
 }
 
+// From a scalar to the input's modes.
+RunShape transposed(const RunShape& forwards) {
+  RunShape backwards{.steps = forwards.steps,
+                     .output = forwards.input,
+                     .element = forwards.element,
+                     .stages_input = false};
+  Modes modes = forwards.input;
+  for (RunStep& step : backwards.steps) {
+    Modes fresh = without(step.operand, modes);
+    harrow::apply(step, modes);
+    step.summed = std::move(fresh);
+  }
+  std::ranges::reverse(backwards.steps);
+  return backwards;
+}
+
 // An axis of a product, in modes that are short where its size allows.
 enum Axis : std::uint32_t { kBatch, kRows, kInner, kColumns };
 
@@ -86,12 +105,12 @@ Fold fold_of(const ProductShape& shape, std::initializer_list<Axis> layout,
 
 }  // namespace
 
-PassAudit::PassAudit(const RunShape& shape, std::uint64_t input_offset, unsigned threads)
+PassAudit::PassAudit(const RunShape& shape, unsigned threads)
     : element_(shape.element),
       untouched_(element_, shape.input, shape.input_part_modes, untouched_by(shape),
                  Fold::Keeps::kLongRows),
       rest_(element_, untouched_.kept(), 0, untouched_.kept()),
-      folded_bytes_(round_up(volume(untouched_.kept()) * size_of(element_), kRowBytes)) {
+      shadow_bytes_(round_up(volume(untouched_.kept()) * size_of(element_), kRowBytes)) {
   std::vector<Modes> last_used(shape.steps.size());
   Modes untouched = shape.output;
   for (std::size_t i = shape.steps.size(); i-- > 0;) {
@@ -99,11 +118,13 @@ PassAudit::PassAudit(const RunShape& shape, std::uint64_t input_offset, unsigned
     untouched = without(untouched, last_used[i]);
   }
 
-  RunShape shadow{.input = untouched_.kept(),
-                  .summed_first = shape.summed_first,
-                  .element = element_,
-                  .stages_input = false};
-  close(shared_with(shadow.input, untouched), shadow);
+  // This run would take the folded input to the signature. It sums each mode as early as it can.
+  RunShape forwards{.input = untouched_.kept(), .element = element_};
+  if (const Modes& summed = shape.summed_first; !summed.empty()) {
+    forwards.steps.push_back({summed, std::vector<std::uint64_t>(summed.size()), summed});
+    operands_.emplace_back();
+  }
+  close(shared_with(forwards.input, untouched), forwards);
   Modes modes = without(shape.input, shape.summed_first);
   for (const std::size_t i : closing_order(shape.steps, last_used)) {
     const RunStep& step = shape.steps[i];
@@ -112,45 +133,42 @@ PassAudit::PassAudit(const RunShape& shape, std::uint64_t input_offset, unsigned
         volume(last_used[i]) <= kMostWeights &&
         operand_elements_ + volume(step.operand) / volume(fresh) <= kMostOperandElements;
     if (is_small && !last_used[i].empty()) {
-      add_step(step, i, last_used[i], fresh, shadow);
+      add_step(step, i, last_used[i], fresh, forwards);
     } else {
-      shadow.steps.push_back(step);
+      forwards.steps.push_back(step);
       operands_.push_back({.step = i});
-      close(last_used[i], shadow);
+      close(last_used[i], forwards);
     }
-    apply(step, modes);
+    harrow::apply(step, modes);
   }
-  const RunCost cost = run_cost(shadow, threads);
+  const RunShape backwards = transposed(forwards);
+  std::ranges::reverse(operands_);
+  const RunCost cost = run_cost(backwards, threads);
   weighted_multiply_adds_ = cost.weighted_multiply_adds;
-  shadow_bytes_ = cost.workspace_elements * size_of(element_);
-  shadow_.emplace(shadow, threads);
-
-  shadow_at_ = round_up((input_offset + volume(shape.input)) * size_of(element_), kRowBytes);
-  if (folded_bytes_ > input_offset * size_of(element_)) {
-    folded_at_ = std::exchange(shadow_at_, shadow_at_ + folded_bytes_);
-  }
+  room_bytes_ = std::max(cost.workspace_elements * size_of(element_), shadow_bytes_);
+  backwards_.emplace(backwards, threads);
 }
 
 // Of the `closed` modes, the `fresh` ones are summed within the operand, and the others by the
 // step.
 void PassAudit::add_step(const RunStep& step, std::optional<std::size_t> number,
-                         const Modes& closed, const Modes& fresh, RunShape& shadow) {
+                         const Modes& closed, const Modes& fresh, RunShape& forwards) {
   const Layout source{step.operand, step.strides}, table = Layout::dense(closed);
   const Layout target = Layout::dense(without(step.operand, fresh));
   operands_.push_back({number, loops_over(step.operand, {&source, &target, &table}),
                        weights_of(closed), volume(target.modes)});
   operand_elements_ += operands_.back().elements;
-  shadow.steps.push_back(
+  forwards.steps.push_back(
       {target.modes, target.strides, followed_by(step.summed, without(closed, fresh))});
 }
 
-void PassAudit::close(Modes modes, RunShape& shadow) {
+void PassAudit::close(Modes modes, RunShape& forwards) {
   while (!modes.empty()) {
     Modes some;
     for (const Mode mode : modes) {
       if (some.empty() || volume(some) * mode.size <= kClosedAtOnce) some.push_back(mode);
     }
-    add_step({some, std::vector<std::uint64_t>(some.size())}, std::nullopt, some, {}, shadow);
+    add_step({some, std::vector<std::uint64_t>(some.size())}, std::nullopt, some, {}, forwards);
     modes = without(modes, some);
   }
 }
@@ -159,9 +177,8 @@ void PassAudit::close(Modes modes, RunShape& shadow) {
 std::vector<Part> PassAudit::weigh_operands(std::span<const Part> operands, std::byte* free) const {
   std::vector<Part> parts;
   for (const Operand& operand : operands_) {
-    Complex one = 1;
-    const Part source =
-        operand.step ? operands[*operand.step] : Part{reinterpret_cast<std::byte*>(&one)};
+    const Part source = operand.step ? operands[*operand.step]
+                                     : Part{reinterpret_cast<std::byte*>(&one), kMagnitudeOfOne};
     Part& part = parts.emplace_back(source);
     if (operand.weights.empty()) continue;
     part.data = std::exchange(free, free + operand.elements * size_of(element_));
@@ -178,39 +195,39 @@ std::vector<Part> PassAudit::weigh_operands(std::span<const Part> operands, std:
   return parts;
 }
 
-PassAudit::Reading PassAudit::read(std::span<const Part> input, std::span<const Part> operands,
-                                   std::span<std::byte> workspace, Workers& workers) const {
-  const bool is_beside = shadow_at_ + shadow_bytes_ <= workspace.size();
-  std::vector<Row> own(is_beside ? 0 : divide_up(folded_bytes_ + shadow_bytes_, kRowBytes));
-  if (!is_beside) workspace = std::as_writable_bytes(std::span(own));
-
+void PassAudit::cast_shadow(std::span<const Part> operands, Part& shadow, std::span<std::byte> room,
+                            Workers& workers) const {
   const DitherScope plainly{Dither()};
-  const std::uint64_t elements = volume(untouched_.kept());
-  Reading reading{whole_of(input)};
-  Part folded{workspace.data() + (is_beside ? folded_at_ : 0), {.exp2 = reading.magnitude.exp2}};
-  reading.seal = untouched_.apply(input, folded.magnitude.exp2, folded.data, workers);
-  set_extent(folded.magnitude, simd(element_).measure({folded.data, elements * size_of(element_)}),
-             elements);
-  keep_in_range(element_, {&folded, 1}, elements);
-  reading.of_input = rest_.sign({&folded, 1}, workers).first;
-
   std::vector<std::byte> weighed(operand_elements_ * size_of(element_));
+  const Part start{reinterpret_cast<std::byte*>(&one), kMagnitudeOfOne};
+  backwards_.value().execute({&start, 1}, weigh_operands(operands, weighed.data()), {&shadow, 1},
+                             room, workers);
+}
+
+PassAudit::Reading PassAudit::read(std::span<const Part> input, const Part& shadow,
+                                   std::span<std::byte> room, Workers& workers) const {
+  const DitherScope plainly{Dither()};
+  Reading reading{whole_of(input)};
+  const Part folded{room.data(), reading.magnitude};
+  reading.seal = untouched_.apply(input, folded.magnitude.exp2, folded.data, workers);
+  const double elements = untouched_.elements();
+  reading.of_input =
+      Signature::of(rest_.sign({&folded, 1}, workers).first.sum, reading.magnitude, elements);
+  const Bytes bytes = volume(untouched_.kept()) * size_of(element_);
+  const Magnitude of_terms{.exp2 = reading.magnitude.exp2 + shadow.magnitude.exp2,
+                           .rms = reading.magnitude.rms * shadow.magnitude.rms};
   Complex sum;
-  Part result{reinterpret_cast<std::byte*>(&sum)};
-  shadow_->execute({&folded, 1}, weigh_operands(operands, weighed.data()), {&result, 1},
-                   workspace.subspan(is_beside ? shadow_at_ : folded_bytes_), workers);
-  reading.of_output = Signature::of(sum, result.magnitude, 1);
+  hang_detection::in_portions(bytes, [&](Bytes first, Bytes count) {
+    sum += sweeps(element_).inner_product({folded.data + first, count}, shadow.data + first);
+  });
+  reading.of_output = Signature::of(sum, of_terms, elements);
   return reading;
 }
 
-bool PassAudit::fits(Bytes workspace) const {
-  return shadow_at_ + shadow_bytes_ <= workspace ||
-         folded_bytes_ + shadow_bytes_ <= kMostOwnWorkspace;
-}
-
 Bytes PassAudit::table_bytes() const {
-  Bytes bytes = sizeof(*this) + kBytesOfFolds + (shadow_ ? shadow_->table_bytes() : 0);
-  for (const Operand& one : operands_) bytes += sizeof(one) + std::span(one.weights).size_bytes();
+  Bytes bytes = sizeof(*this) + kBytesOfFolds + (backwards_ ? backwards_->table_bytes() : 0);
+  for (const Operand& each : operands_)
+    bytes += sizeof(each) + std::span(each.weights).size_bytes();
   return bytes;
 }
 

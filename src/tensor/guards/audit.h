@@ -1,9 +1,9 @@
 // Audits find a processor that miscalculates, for a small share of the work that they guard.
 //
-// The signature of a pass's output (fold.h) can also be had from its input. Fold the modes that the
-// pass does not touch, and take the small tensor that is left through a *shadow* of the pass, which
-// folds each other mode as soon as no later step needs it. For a matrix product that is Freivalds'
-// test. They serve only runs in doubles.
+// The signature of a pass's output (fold.h) can also be had from its input: fold the modes that the
+// pass does not touch, and multiply the small tensor that is left by the pass's *shadow*. That is
+// what the steps, taken backwards, make of the other modes' weights, and it serves all blocks with
+// the same operands. For a matrix product this is Freivalds' test. Audits serve only doubles.
 #pragma once
 
 #include <optional>
@@ -17,8 +17,15 @@ namespace harrow {
 
 class PassAudit {
  public:
-  // The shape is that of the pass alone, whose input may lie in the workspace from `input_offset`.
-  PassAudit(const RunShape& shape, std::uint64_t input_offset, unsigned threads);
+  // The shape is that of the pass alone.
+  PassAudit(const RunShape& shape, unsigned threads);
+
+  Bytes shadow_bytes() const { return shadow_bytes_; }
+  Bytes room_bytes() const { return room_bytes_; }  // What the next two need.
+
+  // The arguments are those of Run::execute().
+  void cast_shadow(std::span<const Part> operands, Part& shadow, std::span<std::byte> room,
+                   Workers& workers) const;
 
   struct Reading {
     Magnitude magnitude;  // Of the whole input, as is the seal.
@@ -26,13 +33,11 @@ class PassAudit {
     Signature of_input;
     Signature of_output;  // What it must be.
   };
+  Reading read(std::span<const Part> input, const Part& shadow, std::span<std::byte> room,
+               Workers& workers) const;
 
-  // The arguments are those of Run::execute(), whose workspace it must fit.
-  Reading read(std::span<const Part> input, std::span<const Part> operands,
-               std::span<std::byte> workspace, Workers& workers) const;
-
-  bool fits(Bytes workspace) const;
-  double weighted_multiply_adds() const { return weighted_multiply_adds_; }  // As in RunCost.
+  // Of casting the shadow, as in RunCost.
+  double weighted_multiply_adds() const { return weighted_multiply_adds_; }
   Bytes table_bytes() const;
 
  private:
@@ -45,19 +50,17 @@ class PassAudit {
   };
 
   void add_step(const RunStep& step, std::optional<std::size_t> number, const Modes& closed,
-                const Modes& fresh, RunShape& shadow);
-  void close(Modes modes, RunShape& shadow);
+                const Modes& fresh, RunShape& forwards);
+  void close(Modes modes, RunShape& forwards);
   std::vector<Part> weigh_operands(std::span<const Part> operands, std::byte* free) const;
 
   ElementType element_;
   Fold untouched_, rest_;
-  // Places in the workspace, around the input. If they do not fit it, they are on the heap.
-  Bytes folded_at_ = 0, shadow_at_ = 0;
-  Bytes folded_bytes_ = 0, shadow_bytes_ = 0;
+  Bytes shadow_bytes_ = 0, room_bytes_ = 0;
   double weighted_multiply_adds_ = 0;
   std::vector<Operand> operands_;
   std::uint64_t operand_elements_ = 0;
-  std::optional<Run> shadow_;
+  std::optional<Run> backwards_;
 };
 
 // For the arguments of add_product().

@@ -71,13 +71,16 @@ TEST(Audit, SharesOfASealAddUpToIt) {
 }
 
 TEST(Audit, TheGrowthOfAUnitaryIsOneAndThatOfAProjectorItsNorm) {
-  const RunStep step{{{0, 2}, {1, 2}}, {2, 1}, {{0, 2}}};
+  const Mode a{0, 2}, b{1, 2};
+  const RunShape shape{.input = {a},
+                       .steps = {{{a, b}, {2, 1}, {a}}},
+                       .output = {b},
+                       .element = ElementType::kFloat32};
   for (const auto& [last, norm] : {std::pair(-8.0, 8 * std::sqrt(2)), std::pair(8.0, 16.0)}) {
     Elements matrix(ElementType::kFloat32, std::vector<Complex>{8, 8, 8, last});
     const Part operand = matrix.normalized();
-    EXPECT_NEAR(growth_log2(ElementType::kFloat32, {&step, 1}, {&operand, 1}), std::log2(norm),
-                1e-9);
-    EXPECT_GE(rough_growth_log2({&step, 1}, {&operand, 1}), std::log2(norm));
+    EXPECT_NEAR(Growth(shape).log2(0, 1, {&operand, 1}), std::log2(norm), 1e-6);
+    EXPECT_GE(Growth(shape).rough_log2(0, 1, {&operand, 1}), std::log2(norm));
   }
 }
 
@@ -98,7 +101,7 @@ TEST(Audit, FindsOneWrongNumberAfterAnyPassOfARun) {
     std::vector<std::byte> workspace(run_cost(shape, 1).workspace_elements * size_of(type));
     std::vector<harrow::Run::Stop> stops;
     const harrow::Run run(shape, 1, &stops);
-    const RunAudit audit(shape, stops, 1);
+    const RunAudit audit(shape, run, stops, 1);
     ASSERT_TRUE(!stops.empty() && audit.fits(workspace.size()));
     const Fold signer(type, shape.output, 0, shape.output);
     for (std::size_t spoilt = 0; spoilt <= stops.size(); ++spoilt) {

@@ -59,7 +59,7 @@ double weight_of(const Modes& modes, std::uint64_t digits) {
 Seal seal_of(std::span<const std::byte> numbers) {
   Seal seal;
   hang_detection::in_portions(numbers.size(), [&](std::uint64_t first, std::uint64_t count) {
-    seal += sweeps(ElementType::kFloat64).seal(numbers.subspan(first, count));
+    seal += sweeps(ElementType::kFloat64).seal(numbers.subspan(first, count), &numbers[first]);
   });
   return seal;
 }
@@ -154,14 +154,19 @@ Seal Fold::fold_patch(std::span<const Part> parts, std::int64_t exp2, const Patc
              top.target + digit * stride};
       digits /= mode.size;
     }
+    const std::byte* const end = part.data + rows_in_part * groups_ * group_bytes;
+    const std::byte* const next_part = &part == &parts.back() ? part.data : (&part + 1)->data;
     row.source = part.data + (in_part * groups_ + patch.first_group) * group_bytes;
     for (const RowFold& own : std::span(tabled_).subspan(in_table, count)) {
       hang_detection::tick();
-      if (!is_single(element_)) seal += kernels.seal({row.source, row.groups * group_bytes});
+      const std::byte* const next = row.source + groups_ * group_bytes;
+      if (!is_single(element_))
+        seal +=
+            kernels.seal({row.source, row.groups * group_bytes}, next == end ? next_part : next);
       row.factor = top.weight * own.weight;
       row.target = target + (top.target + own.target) * numbers;
       kernels.fold(row);
-      row.source += groups_ * group_bytes;
+      row.source = next;
     }
   }
   return seal;
@@ -195,7 +200,7 @@ std::pair<Signature, Seal> Fold::sign(std::span<const Part> parts, Workers& work
   const Magnitude& magnitude = parts.front().magnitude;
   Complex sum;
   const Seal seal = apply(parts, magnitude.exp2, reinterpret_cast<std::byte*>(&sum), workers);
-  return {Signature::of(sum, magnitude, volume(top_) * tabled_.size() * terms_), seal};
+  return {Signature::of(sum, magnitude, elements()), seal};
 }
 
 }  // namespace harrow

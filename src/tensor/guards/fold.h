@@ -41,6 +41,7 @@ class Fold {
   Fold(ElementType element, const Modes& layout, std::size_t part_modes, const Modes& unwanted,
        Keeps keeps = Keeps::kNoMore);
 
+  std::uint64_t elements() const { return volume(top_) * tabled_.size() * groups_ * terms_; }
   // The layout of the result.
   const Modes& kept() const { return kept_.modes; }
 

@@ -1,18 +1,40 @@
-// Upper bounds on the factor by which steps can enlarge the 2-norm of any tensor.
+// The factors by which the steps of a run can enlarge the 2-norm of any tensor.
 #pragma once
+
+#include <mutex>
 
 #include "tensor/run.h"
 
 namespace harrow {
 
-// From the operands' magnitudes alone.
-double rough_growth_log2(std::span<const RunStep> steps, std::span<const Part> operands);
-
-// From their elements. It is exact for small isometries.
-double growth_log2(ElementType element, std::span<const RunStep> steps,
-                   std::span<const Part> operands);
-
 // Of so many elements with this magnitude.
-double norm_log2(const Magnitude& magnitude, std::uint64_t elements);
+double norm_log2(const Magnitude& magnitude, double elements);
+double largest_log2(const Magnitude& magnitude);
+
+class Growth {
+ public:
+  // The shape must outlive it.
+  explicit Growth(const RunShape& shape) : shape_(shape) {}
+
+  // Both are for the steps from `first` to `end`, and take all the run's operands. The first is an
+  // upper bound from their magnitudes. The second is their largest singular values, to some
+  // percent.
+  double rough_log2(std::size_t first, std::size_t end, std::span<const Part> operands) const;
+  double log2(std::size_t first, std::size_t end, std::span<const Part> operands) const;
+
+  // A figure is kept while its operand lies in the same place. Call this once they have changed.
+  void forget();
+
+ private:
+  struct Step {
+    Modes batch;
+    const std::byte* operand = nullptr;
+    double log2 = 0;
+  };
+
+  const RunShape& shape_;
+  mutable std::mutex mutex_;
+  mutable std::vector<Step> steps_;  // Guarded by the mutex, and empty until it is needed.
+};
 
 }  // namespace harrow

@@ -2,33 +2,68 @@
 
 #include <cmath>
 
-#include "tensor/guards/growth.h"
-#include "tensor/scaling.h"
+#include "tensor/simd/simd.h"
 
 namespace harrow {
+namespace {
 
-RunAudit::RunAudit(const RunShape& shape, std::span<const Run::Stop> stops, unsigned threads)
-    : shape_(shape) {
+// From the heap: for a pass whose audit does not fit beside its input, and for all kept shadows.
+constexpr Bytes kMostOwnRoom = 256 * KiB, kMostKeptShadows = 256 * KiB;
+// A sound node must not be left out, so a failure must be this far beyond any rounding.
+constexpr double kMarginOfGrowthLog2 = 4;
+
+}  // namespace
+
+struct RunAudit::KeptShadow {
+  std::vector<Part> operands;
+  std::vector<Row> elements;
+  Part part;
+};
+
+RunAudit::RunAudit(const RunShape& shape, const Run& run, std::span<const Run::Stop> stops,
+                   unsigned threads)
+    : shape_(shape), shadows_(stops.size() + 1) {
   RunShape pass{.input = shape.input,
                 .input_part_modes = shape.input_part_modes,
                 .summed_first = shape.summed_first,
                 .element = shape.element};
-  const Run::Stop start, finish{shape.steps.size(), shape.output};
+  const Run::Stop start{0, shape.input},
+      finish{shape.steps.size(), shape.output, run.output_staging()};
+  const Bytes size = size_of(shape.element);
+  const auto end_of = [&](const Run::Stop& stop) {
+    return round_up((stop.offset + volume(stop.layout)) * size, kRowBytes);
+  };
+  first_output_end_ = end_of(stops.empty() ? finish : stops.front());
+  Bytes kept = 0;
   for (std::size_t i = 0; i <= stops.size(); ++i) {
-    const Run::Stop &from = i == 0 ? start : stops[i - 1],
-                    &to = i < stops.size() ? stops[i] : finish;
+    const Run::Stop& from = i == 0 ? start : stops[i - 1];
+    const Run::Stop& to = i < stops.size() ? stops[i] : finish;
     const auto steps = std::span(shape.steps).first(to.steps_done).subspan(from.steps_done);
     pass.steps.assign(steps.begin(), steps.end());
     pass.output = to.layout;
-    passes_.push_back(
-        {PassAudit(pass, from.offset, threads), from.steps_done, steps.size(), volume(pass.input)});
+    Audited& own =
+        passes_.emplace_back(Audited{PassAudit(pass, threads), from.steps_done, steps.size(),
+                                     volume(pass.input), from.offset * size, end_of(from)});
+    own.keeps_shadow = kept + own.audit.shadow_bytes() <= kMostKeptShadows;
+    if (own.keeps_shadow) kept += own.audit.shadow_bytes();
     pass = {.input = to.layout, .element = shape.element};
   }
 }
 
+std::span<std::byte> RunAudit::Audited::room_in(std::span<std::byte> workspace) const {
+  const std::span after = workspace.subspan(std::min(input_end, workspace.size()));
+  return after.size() >= input_at ? after : workspace.first(input_at);
+}
+
+Bytes RunAudit::Audited::need() const {
+  return audit.room_bytes() + (keeps_shadow ? 0 : audit.shadow_bytes());
+}
+
 bool RunAudit::fits(Bytes workspace) const {
-  return std::ranges::all_of(passes_,
-                             [&](const Audited& one) { return one.audit.fits(workspace); });
+  return std::ranges::all_of(passes_, [&](const Audited& pass) {
+    return pass.need() <= std::max(pass.input_at, kMostOwnRoom) ||
+           pass.input_end + pass.need() <= workspace;
+  });
 }
 
 double RunAudit::weighted_multiply_adds() const {
@@ -43,44 +78,87 @@ Bytes RunAudit::table_bytes() const {
   return bytes;
 }
 
+void RunAudit::forget_operands() {
+  growth_.forget();
+  std::ranges::fill(shadows_, nullptr);
+}
+
+std::shared_ptr<const RunAudit::KeptShadow> RunAudit::kept_shadow(std::size_t pass,
+                                                                  std::span<const Part> operands,
+                                                                  std::span<std::byte> room,
+                                                                  Workers& workers) const {
+  {
+    const std::lock_guard lock(mutex_);
+    std::shared_ptr<const KeptShadow>& kept = shadows_[pass];
+    if (kept && std::ranges::equal(kept->operands, operands, {}, &Part::data, &Part::data))
+      return kept;
+    kept.reset();
+  }
+  const PassAudit& audit = passes_[pass].audit;
+  const auto made = std::make_shared<KeptShadow>();
+  made->operands.assign(operands.begin(), operands.end());
+  made->elements.resize(audit.shadow_bytes() / sizeof(Row));
+  made->part.data = made->elements.front().bytes;
+  audit.cast_shadow(operands, made->part, room, workers);
+  const std::lock_guard lock(mutex_);
+  return shadows_[pass] = made;
+}
+
+// If there is room, the input is read after the first pass, which has brought it into the cache.
 RunAudit::Execution::Execution(const RunAudit& audit, std::span<const Part> input,
                                std::span<const Part> operands, std::span<std::byte> workspace,
                                Workers& workers)
-    : audit_(audit), operands_(operands), workspace_(workspace), workers_(workers) {
-  const PassAudit::Reading reading = read(0, input);
-  seal_of_input = reading.seal;
-  input_ = reading.magnitude;
-  expected_ = reading.of_output;
+    : audit_(audit), input_(input), operands_(operands), workspace_(workspace), workers_(workers) {
+  const Audited& first = audit.passes_.front();
+  if (audit.first_output_end_ + first.need() > workspace.size())
+    read_first(first.room_in(workspace));
 }
 
-PassAudit::Reading RunAudit::Execution::read(std::size_t pass, std::span<const Part> input) const {
+void RunAudit::Execution::read_first(std::span<std::byte> room) {
+  seal_of_input = reading_.emplace(read(0, input_, room)).seal;
+}
+
+PassAudit::Reading RunAudit::Execution::read(std::size_t pass, std::span<const Part> input,
+                                             std::span<std::byte> room) const {
   const Audited& own = audit_.passes_[pass];
-  return own.audit.read(input, operands_.subspan(own.first_step, own.steps), workspace_, workers_);
+  std::vector<Row> own_room(own.need() <= room.size() ? 0 : divide_up(own.need(), sizeof(Row)));
+  if (!own_room.empty()) room = std::as_writable_bytes(std::span(own_room));
+  const std::span operands = operands_.subspan(own.first_step, own.steps);
+  if (own.keeps_shadow) {
+    return own.audit.read(input, audit_.kept_shadow(pass, operands, room, workers_)->part, room,
+                          workers_);
+  }
+  Part shadow{room.data()};
+  room = room.subspan(own.audit.shadow_bytes());
+  own.audit.cast_shadow(operands, shadow, room, workers_);
+  return own.audit.read(input, shadow, room, workers_);
 }
 
 Signature RunAudit::Execution::stop_at(const Part& tensor) {
-  const PassAudit::Reading reading = read(pass_ + 1, {&tensor, 1});
-  const double elements = audit_.passes_[pass_ + 1].input_elements;
-  compare(reading.of_input + Signature::of(0, tensor.magnitude, elements));
+  if (!reading_) read_first(workspace_.subspan(audit_.first_output_end_));
+  const Audited& next = audit_.passes_[pass_ + 1];
+  const PassAudit::Reading reading = read(pass_ + 1, {&tensor, 1}, next.room_in(workspace_));
+  compare(reading.of_input);
   ++pass_;
-  input_ = reading.magnitude;
-  expected_ = reading.of_output;
+  reading_ = reading;
   return reading.of_input;
 }
 
 AuditOutcome RunAudit::Execution::finish(const Signature& of_output) {
+  if (!reading_) read_first(workspace_.subspan(audit_.first_output_end_));
   compare(of_output);
   return outcome_;
 }
 
 void RunAudit::Execution::compare(const Signature& found) {
-  if (agree(expected_, found)) return;
+  const auto& [input, seal, of_input, expected] = reading_.value();
+  if (agree(expected, found)) return;
   const Audited& pass = audit_.passes_[pass_];
-  const double growth = growth_log2(
-      audit_.shape_.element, std::span(audit_.shape_.steps).subspan(pass.first_step, pass.steps),
-      operands_.subspan(pass.first_step, pass.steps));
-  const Magnitude grown{.exp2 = input_.exp2 + std::llround(growth), .rms = input_.rms};
-  const bool is_explained = agree(expected_, found + Signature::of(0, grown, pass.input_elements));
+  const double growth =
+      audit_.growth_.log2(pass.first_step, pass.first_step + pass.steps, operands_) +
+      kMarginOfGrowthLog2;
+  const Magnitude grown{.exp2 = input.exp2 + std::llround(growth), .rms = input.rms};
+  const bool is_explained = agree(expected, found + Signature::of(0, grown, pass.input_elements));
   outcome_ = std::max(outcome_, is_explained ? AuditOutcome::kDoubtful : AuditOutcome::kFailed);
 }
 

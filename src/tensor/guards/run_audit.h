@@ -1,7 +1,11 @@
 // The audits of all the passes of a run. Each tensor is read once more than the run reads it.
 #pragma once
 
+#include <memory>
+#include <mutex>
+
 #include "tensor/guards/audit.h"
+#include "tensor/guards/growth.h"
 
 namespace harrow {
 
@@ -14,11 +18,15 @@ enum class AuditOutcome : std::uint8_t {
 class RunAudit {
  public:
   // The shape must outlive it.
-  RunAudit(const RunShape& shape, std::span<const Run::Stop> stops, unsigned threads);
+  RunAudit(const RunShape& shape, const Run& run, std::span<const Run::Stop> stops,
+           unsigned threads);
 
   bool fits(Bytes workspace) const;
   double weighted_multiply_adds() const;  // As in RunCost.
   Bytes table_bytes() const;
+
+  // A shadow is kept while its operands lie in the same places. Call this once they have changed.
+  void forget_operands();
 
   // Follows one execution of the run, whose arguments it takes.
   class Execution {
@@ -33,18 +41,19 @@ class RunAudit {
     Seal seal_of_input;
 
    private:
-    PassAudit::Reading read(std::size_t pass, std::span<const Part> input) const;
+    PassAudit::Reading read(std::size_t pass, std::span<const Part> input,
+                            std::span<std::byte> room) const;
+    void read_first(std::span<std::byte> room);
     void compare(const Signature& found);
 
     const RunAudit& audit_;
-    std::span<const Part> operands_;
+    std::span<const Part> input_, operands_;
     std::span<std::byte> workspace_;
     Workers& workers_;
     AuditOutcome outcome_ = AuditOutcome::kPassed;
     // Of the pass in hand.
     std::size_t pass_ = 0;
-    Magnitude input_;
-    Signature expected_;
+    std::optional<PassAudit::Reading> reading_;
   };
 
  private:
@@ -52,10 +61,24 @@ class RunAudit {
     PassAudit audit;
     std::size_t first_step, steps;
     std::uint64_t input_elements;
+    Bytes input_at, input_end;  // In the workspace, if it lies there.
+    bool keeps_shadow = false;
+
+    Bytes need() const;
+    std::span<std::byte> room_in(std::span<std::byte> workspace) const;
   };
+  struct KeptShadow;
+
+  std::shared_ptr<const KeptShadow> kept_shadow(std::size_t pass, std::span<const Part> operands,
+                                                std::span<std::byte> room, Workers& workers) const;
 
   const RunShape& shape_;
+  Growth growth_{shape_};
   std::vector<Audited> passes_;
+  Bytes first_output_end_ = 0;
+  mutable std::mutex mutex_;
+  mutable std::vector<std::shared_ptr<const KeptShadow>>
+      shadows_;  // By pass. Guarded by the mutex.
 };
 
 }  // namespace harrow

@@ -3,35 +3,51 @@
 //
 // A probe's roundings stand for the answer's only while it rounds about the same numbers. A part of
 // a tensor that is all noise can shrink away, and take with it the evidence that it was noise. So a
-// run is cut into *legs* of a few steps, and three things happen at the end of each:
+// run is cut into *legs* of a few steps, and two things happen at the end of each:
 //
-// - The probe adds a *floor* of noise to each entry, which does not shrink with that entry.
-// - Both runs add a *mark*, which depends on the whole tensor, to their *trails*. A difference that
-//   the floor does not cover is large enough to show there. The trails in the magnitudes of a
-//   tensor's parts add up to the marks of all that went into it.
-// - The probe makes sure that the leg was too tame for a part to grow and shrink again within it.
+// - Both runs add a *mark*, which depends on the whole tensor, to their *trails*. If those agree,
+// no
+//   two tensors differed by more than kFarthestTrail of their norm. The trails in the magnitudes of
+//   a tensor's parts add up to the marks of all that went into it.
+// - The probe adds a *floor* of noise to each entry. It stands for the roundings of whatever the
+//   answer had, and the probe has lost, within that limit.
 #pragma once
 
 #include <optional>
 
 #include "tensor/guards/fold.h"
-#include "tensor/run.h"
+#include "tensor/guards/growth.h"
 
 namespace harrow {
+
+// Sound trails differ by 1e-6 to 1e-4.
+inline constexpr double kFarthestTrail = 0x1p-9;
 
 // Of so many elements with this magnitude and this signature. It is about 1 in size, and changes by
 // about as much as they do, relative to their norm. Equal tensors should have different `place`s.
 double mark_of(const Magnitude& magnitude, std::uint64_t elements, const Signature& signature,
                std::uint64_t place);
 
-// The parts are in single precision, have one magnitude, and have `elements` each.
-void add_probe_floor(ElementType element, std::span<Part> parts, std::uint64_t elements,
-                     Workers& workers);
+// The floor for a tensor, in its units. `reach_log2` is the most that the terms of an entry could
+// be, were all of a factor's norm in the worst place. Its norm counts all blocks and slices.
+double probe_floor(const Magnitude& magnitude, double reach_log2);
+
+// That figure for one product of two factors, with so many elements in all blocks and slices.
+double reach_log2(const Magnitude& left, double left_elements, const Magnitude& right,
+                  double right_elements);
+
+// The parts are in single precision, have one magnitude, and have `elements` each. Returns false if
+// the floor would bury them.
+[[nodiscard]] bool add_probe_floor(ElementType element, std::span<Part> parts,
+                                   std::uint64_t elements, double floor, Workers& workers);
 
 class RunTrail {
  public:
-  // The shape must outlive it.
-  RunTrail(const RunShape& shape, std::span<const Run::Stop> stops, unsigned threads);
+  // The shape must outlive it. It is run for so many `copies`: blocks times slices.
+  RunTrail(const RunShape& shape, std::span<const Run::Stop> stops, unsigned threads,
+           double copies);
+
+  void forget_operands() { growth_.forget(); }
 
   // Follows one execution of the run, whose arguments it takes.
   class Execution {
@@ -39,12 +55,13 @@ class RunTrail {
     Execution(const RunTrail& trail, std::span<const Part> input, std::span<const Part> operands,
               Workers& workers, std::uint64_t place);
 
-    // The answer's audit has found the signature already.
-    void stop_at(std::size_t stop, Part& tensor, Signature signature);
-    // Returns the sum of the marks, which is infinite if a leg was not tame.
+    // An audit may have found the signature already.
+    void stop_at(std::size_t stop, Part& tensor, const std::optional<Signature>& signature);
+    // Returns the sum of the marks.
     double finish(std::span<Part> output, const Signature& signature);
 
    private:
+    double floor_of_leg(const Magnitude& end) const;
     void end_leg(std::span<Part> parts, const Signature& signature);
 
     const RunTrail& trail_;
@@ -52,7 +69,7 @@ class RunTrail {
     Workers& workers_;
     std::uint64_t place_;
     std::size_t leg_ = 0;
-    double norm_log2_ = 0;  // At its start.
+    Magnitude start_;  // Of that leg.
     double marks_ = 0;
   };
 
@@ -60,10 +77,12 @@ class RunTrail {
   struct LegEnd {
     std::size_t stop, steps_done;
     std::uint64_t elements;
-    std::optional<Fold> signer;  // For a probe's stop.
+    std::optional<Fold> signer;  // Unless it is the last.
   };
 
   const RunShape& shape_;
+  double copies_;
+  Growth growth_{shape_};
   std::vector<LegEnd> legs_;
 };
 

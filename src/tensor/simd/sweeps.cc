@@ -90,15 +90,35 @@ void fold(const FoldedRow& given) {
   fold_groups<T>(row, done / sizeof(T), bytes);
 }
 
+template <class T>
+Complex inner_product(std::span<const std::byte> first, const std::byte* second) {
+  using V = Vector<double>;
+  V straight = {}, crossed = {};
+  for (std::size_t done = 0; done < first.size(); done += sizeof(V)) {
+    const std::size_t count = (first.size() - done) / sizeof(double);
+    const V one = summation::read<V>(&first[done], count),
+            other = summation::read<V>(second + done, count);
+    straight += one * other;
+    crossed += one * swap_parts(other);
+  }
+  const auto same = halved_to<sizeof(Complex)>(straight),
+             mixed = halved_to<sizeof(Complex)>(crossed);
+  return is_real(kTypeOf<T>) ? same[0] + same[1] : Complex(same[0] - same[1], mixed[0] + mixed[1]);
+}
+
 // The sum of the words overflows. With that of their high halves, it gives that of their low ones.
-Seal seal(std::span<const std::byte> numbers) {
+Seal seal(std::span<const std::byte> numbers, const std::byte* next) {
   using Words = summation::Numbers<std::uint64_t, kVectorBytes>;
   Words words = {}, highs = {};
   std::size_t done = 0;
-  for (; done + 2 * sizeof(Words) <= numbers.size(); done += 2 * sizeof(Words)) {
-    const Words one = load<Words>(&numbers[done]), next = load<Words>(&numbers[done + sizeof one]);
-    words += one + next;
-    highs += (one >> 32) + (next >> 32);
+  for (; done + kRowBytes <= numbers.size(); done += kRowBytes) {
+    __builtin_prefetch(next + done, 0, 2);
+#pragma GCC unroll 4
+    for (std::size_t v = 0; v < kRowVectors; ++v) {
+      const Words some = load<Words>(&numbers[done + v * sizeof(Words)]);
+      words += some;
+      highs += some >> 32;
+    }
   }
   std::uint64_t all = halved_to<sizeof all>(words)[0], high = halved_to<sizeof all>(highs)[0];
   for (; done < numbers.size(); done += sizeof all) {
@@ -126,7 +146,7 @@ void roughen(std::span<std::byte> numbers, float width, const Dither& dither) {
 }
 
 template <class T>
-const Sweeps kSweeps{fold<T>, seal, roughen};
+const Sweeps kSweeps{fold<T>, inner_product<T>, seal, roughen};
 
 }  // namespace
 

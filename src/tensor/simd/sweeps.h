@@ -21,8 +21,10 @@ struct FoldedRow {
 
 struct Sweeps {
   void (*fold)(const FoldedRow& row);
-  // Of fewer than 2^32 doubles.
-  Seal (*seal)(std::span<const std::byte> numbers);
+  // Of doubles, and with no conjugate.
+  Complex (*inner_product)(std::span<const std::byte> first, const std::byte* second);
+  // Of fewer than 2^32 doubles. It requests as many bytes from `next` on.
+  Seal (*seal)(std::span<const std::byte> numbers, const std::byte* next);
   // Adds up to half of `width`, with either sign, to each float that is not zero.
   void (*roughen)(std::span<std::byte> numbers, float width, const Dither& dither);
 };
