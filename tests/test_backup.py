@@ -136,6 +136,18 @@ def test_another_cluster_goes_on_from_a_backup_and_revives_nothing_with_it(backu
         succeed("restore", again, cluster)
 
 
+def test_a_job_that_needed_many_small_nodes_goes_on_on_fewer_large_ones(tmp_path):
+    problem = strip(10, 24)
+    with harrow.LocalCluster(nodes=9, memory="32MiB", max_flops=3e8) as cluster:
+        job = submit(cluster.client(), problem, verify=False, planning_seconds=0.1)
+        assert job.status().plan.min_nodes > 5
+        eventually(lambda: job.status().steps_done)
+        succeed("backup", tmp_path, cluster)
+    with harrow.LocalCluster(nodes=5, memory="128MiB") as cluster:
+        succeed("restore", tmp_path, cluster)
+        assert_right(problem, cluster.client().job(job.id).result(PATIENCE_SECONDS))
+
+
 def test_a_backup_is_closed_to_other_users_and_holds_no_token(backup):
     for path in [backup.folder, *backup.folder.rglob("*")]:
         assert not path.stat().st_mode & (stat.S_IRWXG | stat.S_IRWXO)

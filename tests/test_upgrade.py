@@ -97,7 +97,7 @@ def test_tokens_revocations_and_quotas_are_kept(upgraded):
 
 
 def stop(node):
-    os.kill(int(Path(node["pid_file"]).read_text()), signal.SIGTERM)
+    os.kill(int(Path(node["pid_file"]).read_text()), signal.SIGINT)
     eventually(lambda: not processes_naming(Path(node["data"])))
 
 

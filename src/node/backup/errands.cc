@@ -5,6 +5,7 @@
 #include "base/confinement.h"
 #include "base/file_chunks.h"
 #include "node/backup/tunables.h"
+#include "schedule/job_shape.h"
 #include "schedule/member/job_files.h"
 #include "store/folders.h"
 #include "store/transfer/spread.h"
@@ -85,6 +86,17 @@ class Runner {
         store::in_random_order(files.sample_staying_peers()), stop_);
     if (placement.size != task.piece.size) throw mismatch(task.piece);
     return {task.piece, placement.holders};
+  }
+
+  Errand::Reply operator()(const Errand::Fit& task) const {
+    const Bytes needed = task.plan.size * kMemoryPerPlanByte;
+    const auto loan = parts_.gang_memory.borrow(needed, needed, std::stop_source());
+    if (!loan) throw Unreadable("this node has no memory to spare for the plan");
+    const Plan plan = decode_checked_plan(read_file(folder_.path_of(task.plan)));
+    // Equal nodes would be taken for those that the plan was made for.
+    std::vector<Bytes> caps = task.caps;
+    --*std::ranges::min_element(caps);
+    return {.shape = shape_of(plan, std::move(caps))};
   }
 
  private:

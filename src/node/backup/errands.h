@@ -34,14 +34,20 @@ struct Errand {
     CheckpointId checkpoint;
     Rank rank = 0;
   };
+  // Finds how a plan fits nodes with these memory caps.
+  struct Fit {
+    Piece plan;
+    std::vector<Bytes> caps;
+  };
 
   struct Reply {
     Piece piece;
     std::vector<NodeId> holders;  // Of what was loaded.
     std::string unreadable;       // Why the store could not give what was to be saved.
+    std::optional<JobShape> shape;
   };
 
-  using Task = std::variant<SaveBlob, SaveCapture, Check, LoadBlob, LoadCapture>;
+  using Task = std::variant<SaveBlob, SaveCapture, Check, LoadBlob, LoadCapture, Fit>;
 
   std::string folder;
   Task task;

@@ -1,6 +1,7 @@
 #include "node/backup/folder.h"
 
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include "base/own_folder.h"
 #include "base/random.h"
@@ -28,6 +29,12 @@ void make_closed_folder(const Path& folder) {
     return;
   throw Refused("the nodes cannot make the folder {}: {}", folder.string(),
                 std::generic_category().message(errno));
+}
+
+void require_readable(const Path& file) {
+  if (::access(file.c_str(), R_OK) == 0 || errno != EACCES) return;
+  throw Refused("the nodes may not read {}; give the folder to their user, number {}",
+                file.string(), ::geteuid());
 }
 
 }  // namespace
@@ -95,6 +102,7 @@ void Folder::refuse_without_head() const {
 }
 
 Head Folder::read_head() const {
+  require_readable(head_path());
   if (!has_head()) refuse_without_head();
   check_not_planted(head_path());  // Whoever can write a backup can give themselves a token.
   Head head;
@@ -119,6 +127,7 @@ Refused Folder::damaged(const Path& file, std::string_view how) const {
 
 void Folder::require(const Piece& piece) const {
   const Path file = path_of(piece);
+  require_readable(file);
   if (!fs::is_regular_file(file)) throw damaged(file, "is missing");
   if (const Bytes size = fs::file_size(file); size != piece.size) {
     throw damaged(file, fmt::format("has {} bytes instead of {}", size, piece.size));

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <ranges>
 
 #include "ledger/entries.h"
 #include "ledger/jobs/blobs.h"
@@ -13,6 +14,8 @@
 #include "node/backup/tunables.h"
 #include "node/backup/turn.h"
 #include "schedule/coordinator/claim.h"
+#include "schedule/rooms.h"
+#include "schedule/tunables.h"
 
 namespace harrow::backup {
 namespace {
@@ -117,6 +120,7 @@ class Restorer {
     for (Item& item : added) {
       adapt(item.snapshot);
       if (item.job() && item.snapshot.stage == archive::kCreated) {
+        fit_plans(item);
         add_unfinished(item);
       } else {
         summary_.count(plain.emplace_back(std::move(item.snapshot)));
@@ -181,6 +185,47 @@ class Restorer {
         if (replace_holders(ledger_, *entry, loaded.holders, {})) break;
       }
     }
+  }
+
+  // A job's shape counts nodes of the sizes that it was planned for, and ours may be others.
+  void fit_plans(Item& item) {
+    const JobId job = item.job().value();
+    auto& entries = item.snapshot.entries;
+    auto record = decode<JobRecord>(entries.at(job_keys::record(job)));
+    fit(item, Digest::from_hex(entries.at(job_keys::plan_hash(job))), record.shape);
+    entries[job_keys::record(job)] = encode(record);
+    if (auto second = archive::record_at<Fallback>(item.snapshot, job_keys::fallback(job))) {
+      fit(item, second->plan, second->record.shape);
+      entries[job_keys::fallback(job)] = encode(*second);
+    }
+  }
+
+  void fit(const Item& item, const Digest& plan, JobShape& shape) {
+    if (caps_.empty()) {
+      for (const LiveNode& node : read_live_nodes(ledger_))
+        caps_.push_back(node.profile.memory_cap);
+      std::ranges::sort(caps_, std::greater());
+    }
+    schedule::GangCapacity after_failures(shape);
+    for (const Bytes cap : caps_ | std::views::drop(schedule::kFaultyNodes))
+      after_failures.add(cap);
+    if (after_failures.holds_job() || caps_.empty() || item.lost.contains(plan)) return;
+    const JobId job = item.job().value();
+    const Piece file = piece_of(job, item.blobs().at(job_keys::plan_blob(job, plan)));
+    const std::optional<JobShape> fitted =
+        dispatcher_.run({Errand::Fit{file, caps_}}).front().shape;
+    if (!fitted) {
+      return summary_.warn(
+          fmt::format("job {}: it still needs nodes like its former ones, since "
+                      "none here had the memory to read its plan",
+                      job));
+    }
+    shape.rooms = fitted->rooms;
+    shape.min_nodes = fitted->min_nodes;
+    shape.gang_size = fitted->gang_size;
+    shape.aligned_sizes = fitted->aligned_sizes;
+    shape.member_bytes = fitted->member_bytes;
+    shape.peak_node_bytes = fitted->peak_node_bytes;
   }
 
   // Its work may not fit one transaction, so that goes first, and the job then appears at once.
@@ -262,6 +307,7 @@ class Restorer {
   const Turn turn_;
   Dispatcher dispatcher_{parts_, folder_, stop_};
   std::vector<Errand::Task> checks_;
+  std::vector<Bytes> caps_;  // Of the live nodes, descending, once they are needed.
   Summary summary_;
 };
 

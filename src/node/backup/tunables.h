@@ -17,6 +17,9 @@ inline constexpr Bytes kCapPerErrand = 4 * MiB;
 // A file is given up once so many nodes have failed with it.
 inline constexpr unsigned kTriesOfAFile = 4;
 
+// A plan in memory, with the walks that bound it, against its file.
+inline constexpr Bytes kMemoryPerPlanByte = 24;
+
 // How often the node in charge looks at what it waits for.
 inline constexpr Seconds kPollPeriod{0.1};
 // The most that it waits for gangs to save. A job that has not is backed up at its last checkpoint.

@@ -30,9 +30,10 @@ Seconds CheckpointPolicy::interval(Seconds gang_time, std::uint64_t failures,
   const Seconds own = failures == 0 ? std::max(gang_time, kAssumedFailureInterval)
                                     : (gang_time + kCalmBeforeLosses) / failures;
   const double rate = std::max(1 / own.count(), node_failure_rate_ * static_cast<double>(members));
-  const Seconds whole = fixed_interval_.value_or(best_interval(Seconds{1 / rate}));
-  // A new gang first restores, and then does at least as much work as saving it costs.
-  return std::max(whole - lost_, std::min(whole, regroup_time()));
+  const Seconds best = best_interval(Seconds{1 / rate});
+  const Seconds whole = fixed_interval_.value_or(best);
+  // A save at once would hold next to nothing, so that comes only after loss upon loss.
+  return std::clamp(best * (best / (best + lost_)), whole - lost_, whole);
 }
 
 Seconds CheckpointPolicy::regroup_time() const {

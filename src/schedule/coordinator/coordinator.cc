@@ -55,7 +55,7 @@ Coordinator::Coordinator(const Claim& claim, CoordinatorSettings settings, Secon
   }
   if (claim.gangs_cut_short > 0) {
     ++progress_.recoveries;
-    checkpoints_.note_lost(kAssumedFailureInterval);  // How long is not known.
+    checkpoints_.note_lost(kLeastDefaultCheckpointInterval);  // How long is not known.
   }
   // Tasks are handed out in order, so those that were running are the first pending ones. One was
   // cut short even if the last coordinator had lost its gang before its own end.

@@ -6,6 +6,7 @@
 
 #include "base/counters.h"
 #include "base/hang_detection/watched_thread.h"
+#include "base/rest.h"
 #include "base/seats/seat.h"
 #include "plan/geometry.h"
 #include "plan/liveness.h"
@@ -52,6 +53,7 @@ void MemberSupervisor::begin(const Assignment& assignment) {
   awaited_step_ = assignment.resumed_at;
   began_at_ = saved_at_ = Clock::now();
   has_captured_ = false;
+  is_restoring_ = assignment.resume_from.has_value();
   if (assignment.resume_from) {
     Bytes shards = 0;
     for (const CapturePlacement& one : assignment.resume_from->captures) {
@@ -92,6 +94,7 @@ void MemberSupervisor::reached(const Position& position, const ExecutionStats& s
   speed_limit_.keep(so_far.flops, stop_);
   hang_detection::beat();
   const Clock::time_point now = Clock::now();
+  if (std::exchange(is_restoring_, false)) began_at_ = saved_at_ = now;  // That added no work.
   if (!awaited_step_ && now - sampled_at_ < kStepSampleInterval) return;
   sampled_at_ = now;
   const std::uint64_t step = step_at(position);
@@ -309,6 +312,10 @@ void MemberSupervisor::captured(const Position& position, std::unique_ptr<Captur
     protector_ = std::jthread(&MemberSupervisor::protect, this, capture, std::move(image),
                               std::move(saving), saved_at_, abandon);
   });
+  // The gang ends with this one. Further work would be thrown away, and its spills slow the save.
+  while (!mailbox_.leaving().empty() && mailbox_.capturing() && rest(kStepSampleInterval, stop_)) {
+    hang_detection::beat();
+  }
 }
 
 std::uint64_t MemberSupervisor::step_at(const Position& position) const {

@@ -81,9 +81,10 @@ class MemberSupervisor : public Supervisor {
   Clock::time_point sampled_at_;
   Clock::time_point headway_sampled_at_;
   Headway headway_;
-  double work_run_ = 0;               // By the gang, since it began.
-  Clock::time_point saved_at_;        // When the assignment, or the last capture, began.
-  Clock::time_point began_at_;        // This assignment.
+  double work_run_ = 0;         // By the gang, since it began.
+  Clock::time_point saved_at_;  // When the assignment, or the last capture, began.
+  Clock::time_point began_at_;  // This assignment.
+  bool is_restoring_ = false;
   bool has_captured_ = false;         // In this assignment.
   std::atomic<Seconds> last_cost_{};  // Of saving this member's part, if that succeeded.
   std::atomic<Seconds> earlier_cost_{};

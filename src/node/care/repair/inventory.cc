@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "base/hang_detection/watched_thread.h"
+#include "ledger/entries.h"
 #include "ledger/nodes/keys.h"
 #include "ledger/tunables.h"
 #include "node/care/policy.h"
@@ -12,6 +13,8 @@
 #include "store/tunables.h"
 
 namespace harrow::repair {
+
+constexpr char kScrubbedKey[] = "care/scrubbed";
 
 bool scrub_is_due(const std::string& key, Seconds interval, Seconds after, Seconds until) {
   const Seconds own = std::chrono::milliseconds(checksum(bytes_of(key)) >> 32);
@@ -26,7 +29,8 @@ Inventory::Inventory(const NodeParts& parts, const LiveNodes& live, const HalfDe
       half_dead_(half_dead),
       in_office_(in_office),
       mover_(parts, in_office),
-      scrubbed_until_(wall_now() - kResignationGap) {}
+      recorded_scrub_(decode_entry<Seconds>(parts.ledger.get(kScrubbedKey)).value_or(wall_now())),
+      scrubbed_until_(std::min(recorded_scrub_, wall_now() - kResignationGap)) {}
 
 bool Inventory::is_due() {
   return Clock::now() >= next_ || live_.snapshot() != live_at_start_ ||
@@ -82,6 +86,11 @@ void Inventory::take(const std::stop_token& stop) {
   std::erase_if(silences_, [&](const auto& one) { return !not_to_ask_.contains(one.first); });
   scrubbed_until_ = scrub_until_;
   weight_ = weight;
+  if (scrubbed_until_ - recorded_scrub_ >= kScrubRecordPeriod) {
+    parts_.ledger.commit(
+        {.conditions = {in_office_}, .puts = {{kScrubbedKey, encode(scrubbed_until_)}}});
+    recorded_scrub_ = scrubbed_until_;
+  }
   left_files_out_ = !had_room;
   next_ = after_rest(Clock::now() - began - waited, live_at_start_->size() * kInventoryGapPerNode);
 }

@@ -52,6 +52,7 @@ class Inventory {
   Seconds scrub_until_{};
 
   // Of the last that came to its end.
+  Seconds recorded_scrub_;  // As the ledger has it, for a successor.
   Seconds scrubbed_until_;
   Bytes weight_ = 0;
   bool left_files_out_ = false;

@@ -14,6 +14,9 @@ inline constexpr std::size_t kMovesPerCommit = 256;
 // Inventories of a cluster that does not change are this far apart for each of its nodes.
 inline constexpr Seconds kInventoryGapPerNode{0.02};
 
+// How often the ledger is told how far the scrub has come. A successor repeats that much of it.
+inline constexpr Seconds kScrubRecordPeriod{60};
+
 // Copying or checking a file takes about as long as moving this much more.
 inline constexpr Bytes kWeightOfAFile = 1 * MiB;
 // A node is given files of this weight at a time, or one that is heavier.
