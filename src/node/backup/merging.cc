@@ -3,7 +3,6 @@
 #include "ledger/jobs/keys.h"
 #include "ledger/jobs/lifecycle.h"
 #include "ledger/users/tokens.h"
-#include "node/backup/folder.h"
 #include "schedule/coordinator/claim.h"
 
 namespace harrow::backup {
@@ -39,12 +38,21 @@ void require_no_conflict(const Snapshot& saved, const Snapshot& present) {
   throw Refused("the backup conflicts with this cluster, which has another {}", saved.subject);
 }
 
-bool adds_to(const Snapshot& saved, const Snapshot& present) {
-  if (saved.stage <= present.stage) return false;
-  const auto job = job_of(saved);
-  if (!job || present.stage == archive::kUnknown) return true;
-  const auto end = record_at<JobEnd>(saved, job_keys::end(*job));
-  return end && end->result;
+bool adds_to(const Item& saved, const Snapshot& present) {
+  if (saved.snapshot.stage <= present.stage) return false;
+  return !saved.job() || present.stage == archive::kUnknown ||
+         worth_of(saved).kind == Worth::Kind::kResult;
+}
+
+Worth worth_of(const Item& item) {
+  using enum Worth::Kind;
+  const auto job = item.job();
+  if (!job || !item.lost.empty()) return {kNothing};
+  if (item.snapshot.stage == archive::kDeleted) return {kDeletion};
+  if (const auto end = record_at<JobEnd>(item.snapshot, job_keys::end(*job))) {
+    return {end->result ? kResult : kEnd};
+  }
+  return {kInputs, !item.snapshot.entries.contains(job_keys::fallback(*job))};
 }
 
 void adapt(Snapshot& saved) {

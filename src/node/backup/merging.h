@@ -1,7 +1,7 @@
-// What a restore makes of a job, a token or a quota, given the cluster's own snapshot of it. Pure.
+// What stands when both a backup and the cluster have a job, a token or a quota. Pure.
 #pragma once
 
-#include "ledger/archive/snapshot.h"
+#include "node/backup/folder.h"
 #include "schedule/coordinator/task_set.h"
 
 namespace harrow::backup {
@@ -11,7 +11,29 @@ void require_no_conflict(const archive::Snapshot& saved, const archive::Snapshot
 
 // Whether `saved` is to take the place of `present`. A restore only adds: of a job that the cluster
 // knows, it changes only one that is unfinished, by giving it its result.
-bool adds_to(const archive::Snapshot& saved, const archive::Snapshot& present);
+bool adds_to(const Item& saved, const archive::Snapshot& present);
+
+// How much of a job an item of a backup could bring back. The greater has more.
+struct Worth {
+  enum class Kind { kNothing, kInputs, kEnd, kResult, kDeletion };
+
+  Kind kind = Kind::kNothing;
+  bool has_last_plan = false;
+  std::uint64_t sums = 0;
+  double checkpoint_steps = 0;
+
+  auto operator<=>(const Worth&) const = default;
+};
+
+// Apart from its work.
+Worth worth_of(const Item& item);
+
+// Whether a backup keeps the folder's earlier item of a job, in place of what the cluster has now.
+inline bool outlasts(const Worth& earlier, const Worth& now) {
+  const bool has_files =
+      earlier.kind == Worth::Kind::kInputs || earlier.kind == Worth::Kind::kResult;
+  return has_files && earlier > now;
+}
 
 // Marks a token as one that another cluster may have signed.
 void adapt(archive::Snapshot& saved);

@@ -104,8 +104,7 @@ class Restorer {
     Volume added;
     Transaction marking, unmarking;
     for (std::size_t i = 0; i < volume.size(); ++i) {
-      if (!adds_to(volume[i].snapshot, present[i])) continue;
-      if (!volume[i].lost.empty() && present[i].stage != archive::kUnknown) continue;
+      if (!adds_to(volume[i], present[i])) continue;
       const Item& item = added.emplace_back(std::move(volume[i]));
       if (item.blobs().empty()) continue;
       // It keeps the files from being collected until the ledger names them.

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <deque>
 
 #include "base/random.h"
 #include "base/rest.h"
@@ -8,6 +9,7 @@
 #include "node/archive/tunables.h"
 #include "node/backup/backup.h"
 #include "node/backup/errands.h"
+#include "node/backup/merging.h"
 #include "node/backup/tunables.h"
 #include "node/backup/turn.h"
 #include "schedule/tunables.h"
@@ -34,7 +36,10 @@ class Writer {
       : parts_(parts), folder_(folder), stop_(stop), turn_(parts.ledger, stop) {}
 
   Summary write() {
-    if (folder_.has_head()) require_no_loss();
+    if (folder_.has_head()) {
+      std::ranges::copy(folder_.read_head().volumes, std::back_inserter(earlier_volumes_));
+    }
+    require_no_loss();
     folder_.prepare();
     await_saves();
     for (archive::Subject after;;) {
@@ -50,11 +55,11 @@ class Writer {
 
  private:
   void require_no_loss() const {
-    for (const Piece& piece : folder_.read_head().volumes) {
+    for (const Piece& piece : earlier_volumes_) {
       const auto volume = folder_.read<Volume>(piece);
       const std::vector<Snapshot> present = read_snapshots(parts_.ledger, volume);
       for (std::size_t i = 0; i < volume.size(); ++i) {
-        if (present[i].stage >= volume[i].snapshot.stage) continue;
+        if (!adds_to(volume[i], present[i])) continue;
         throw Refused(
             "{} holds a backup with {}, which this cluster lacks; restore it first, or "
             "name another folder",
@@ -227,11 +232,59 @@ class Writer {
       summary_.warn(fmt::format("job {}: no live node has its {}", item.job().value(),
                                 plan_of(item).empty() ? "result" : "network or its plan"));
     }
+    if (auto earlier = take_earlier(item.snapshot.subject); earlier && has_more(*earlier, item)) {
+      summary_.warn(
+          fmt::format("job {}: the folder had more of it, and keeps that", item.job().value()));
+      item = std::move(*earlier);
+    }
     summary_.count(item.snapshot);
     summary_.checkpoints += folder_.visit_files(item, [&](const Piece& piece) { keep(piece); });
     volume_bytes_ += encode(item).size();
     volume_.push_back(std::move(item));
     if (volume_bytes_ >= kVolumeBytes) end_volume();
+  }
+
+  // Both backups are in the order of their subjects.
+  std::optional<Item> take_earlier(const archive::Subject& subject) {
+    while (!earlier_items_.empty() || !earlier_volumes_.empty()) {
+      if (earlier_items_.empty()) {
+        std::ranges::move(folder_.read<Volume>(earlier_volumes_.front()),
+                          std::back_inserter(earlier_items_));
+        earlier_volumes_.pop_front();
+        continue;
+      }
+      if (earlier_items_.front().snapshot.subject > subject) break;
+      Item item = std::move(earlier_items_.front());
+      earlier_items_.pop_front();
+      if (item.snapshot.subject == subject) return item;
+    }
+    return std::nullopt;
+  }
+
+  Worth with_work(const Item& item) const {
+    Worth worth = worth_of(item);
+    for (const Piece& piece : item.work) {
+      const auto work = folder_.read<Work>(piece);
+      worth.sums += work.sums.size();
+      if (const auto& saved = work.checkpoint) {
+        worth.checkpoint_steps += static_cast<double>(saved->step) + saved->steps_within;
+      }
+    }
+    return worth;
+  }
+
+  // One that is damaged would spoil the whole backup.
+  bool has_more(const Item& earlier, const Item& now) try {
+    if (!outlasts(with_work(earlier), with_work(now))) return false;
+    std::vector<Errand::Task> checks;
+    folder_.visit_files(earlier, [&](const Piece& piece) {
+      folder_.require(piece);
+      checks.emplace_back(Errand::Check{piece});
+    });
+    Dispatcher(parts_, folder_, stop_).run(checks);
+    return true;
+  } catch (const Refused&) {
+    return false;
   }
 
   // Another host may have a folder of its own under the same path.
@@ -275,6 +328,9 @@ class Writer {
   const std::uint64_t number_ = random_word();
   Dispatcher dispatcher_{parts_, folder_, stop_};
   Head head_{own_version().format, wall_now()};
+  // Of the backup that this replaces, as far as they have not been passed.
+  std::deque<Piece> earlier_volumes_;
+  std::deque<Item> earlier_items_;
   Volume volume_;
   Bytes volume_bytes_ = 0;
   std::vector<Checksum> kept_;  // Of the files' paths.

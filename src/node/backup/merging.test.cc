@@ -1,0 +1,80 @@
+#include "node/backup/merging.h"
+
+#include <gtest/gtest.h>
+
+#include "ledger/jobs/keys.h"
+
+namespace harrow::backup {
+namespace {
+
+JobId job() {
+  return {"j2000000000100000000"};
+}
+
+Item item_at(archive::Stage stage, const std::string& owner = "ada") {
+  Item item{{archive::subject_of(job()), stage}};
+  if (stage == archive::kCreated || stage == archive::kEnded) {
+    item.snapshot.entries[job_keys::record(job())] = encode(JobRecord{job(), owner});
+  }
+  return item;
+}
+
+Item ended(const std::optional<JobResult>& result) {
+  Item item = item_at(archive::kEnded);
+  item.snapshot.entries[job_keys::end(job())] = encode(JobEnd{.result = result});
+  return item;
+}
+
+Item with_a_lost_file(Item item) {
+  item.lost.emplace();
+  return item;
+}
+
+struct Merging : testing::Test {
+  const Item unknown = item_at(archive::kUnknown);
+  const Item unfinished = item_at(archive::kCreated);
+  const Item cancelled = ended(std::nullopt);
+  const Item done = ended(JobResult{});
+  const Item deleted = item_at(archive::kDeleted);
+};
+
+TEST_F(Merging, ARestoreAddsUnknownJobsAndResultsAndNothingElse) {
+  for (const Item* saved : {&unfinished, &cancelled, &done, &deleted}) {
+    for (const Item* present : {&unknown, &unfinished, &cancelled, &done, &deleted}) {
+      EXPECT_EQ(adds_to(*saved, present->snapshot),
+                present == &unknown || (saved == &done && present == &unfinished));
+    }
+  }
+  EXPECT_FALSE(adds_to(with_a_lost_file(done), unfinished.snapshot));
+}
+
+TEST_F(Merging, AnotherJobOfTheSameIdIsAConflict) {
+  EXPECT_NO_THROW(require_no_conflict(unfinished.snapshot, done.snapshot));
+  EXPECT_THROW(require_no_conflict(item_at(archive::kCreated, "bob").snapshot, done.snapshot),
+               Refused);
+}
+
+TEST_F(Merging, ASnapshotCanPutNoKeyButItsOwn) {
+  archive::Snapshot snapshot = done.snapshot;
+  EXPECT_NO_THROW(archive::check_snapshot(snapshot));
+  snapshot.entries["ledger/roster"] = "";
+  EXPECT_THROW(archive::check_snapshot(snapshot), Corrupt);
+}
+
+TEST_F(Merging, ALaterBackupErasesNothingThatOnlyTheFolderHasUnlessTheJobWasDeleted) {
+  const auto stays = [](const Item& earlier, const Item& now) {
+    return outlasts(worth_of(earlier), worth_of(now));
+  };
+  EXPECT_TRUE(stays(done, cancelled));
+  EXPECT_TRUE(stays(unfinished, with_a_lost_file(done)));
+  EXPECT_FALSE(stays(unfinished, done));
+  EXPECT_FALSE(stays(unfinished, cancelled));
+  EXPECT_FALSE(stays(done, deleted));
+  EXPECT_FALSE(stays(deleted, done));
+  Worth further = worth_of(unfinished);
+  further.checkpoint_steps = 1;
+  EXPECT_TRUE(outlasts(further, worth_of(unfinished)));
+}
+
+}  // namespace
+}  // namespace harrow::backup
