@@ -82,13 +82,21 @@ def main() -> None:
 
     problem = Recipe("strip", Lattice("square", given.width, given.rows)).make(seed=0)
     with harrow.LocalCluster(given.nodes, given.memory, max_flops=given.max_flops) as cluster:
-        job = cluster.client().submit(problem.arrays, problem.inputs, problem.output, verify=False)
-        while job.status().fraction_done < 0.02:
+        job = cluster.client().submit(
+            problem.arrays, problem.inputs, problem.output, verify=False, planning_seconds=3
+        )
+        while job.status().steps_done < 10 * given.width:
             time.sleep(POLL_SECONDS)
-        quiet = pace(cluster, job, given.seconds / 3, 0, 0)
-        figures = {"gang": len(job.status().gangs[0].nodes), "quiet_steps_a_second": quiet}
+        # Each stream is compared with the calms on both sides of it.
+        quiet = [pace(cluster, job, given.seconds / 5, 0, 0)]
+        figures: dict[str, object] = {
+            "gang": len(job.status().gangs[0].nodes),
+            "quiet_steps_a_second": quiet,
+        }
         for notice in given.notice:
-            kept = pace(cluster, job, given.seconds, given.gap, notice) / quiet
+            struck = pace(cluster, job, given.seconds, given.gap, notice)
+            quiet.append(pace(cluster, job, given.seconds / 5, 0, 0))
+            kept = 2 * struck / sum(quiet[-2:])
             figures[f"pace_with_{notice:g}_s_of_notice"] = kept
         if given.logs:
             for entry in cluster.layout["nodes"]:

@@ -26,7 +26,7 @@ struct Losses {
 };
 
 // A rate is taken over this much more time than was seen, so that one loss proves little.
-inline constexpr Seconds kCalmBeforeLosses{30};
+inline constexpr Seconds kCalmBeforeLosses{10};
 
 // Both throw Unavailable.
 void record_loss(Ledger& ledger, const Losses::Loss& loss, const Condition& in_office);

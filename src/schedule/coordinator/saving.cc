@@ -12,7 +12,13 @@ namespace harrow::schedule {
 Seconds Coordinator::checkpoint_interval(const Gang& gang) const {
   const JobCosts& costs = progress_.costs;
   const Seconds gang_time = (costs.computing + costs.waiting + costs.checkpointing) / gang.size();
-  return checkpoints_.interval(gang_time, progress_.recoveries, gang.size()) + gang.held_up;
+  Seconds interval = checkpoints_.interval(gang_time, progress_.recoveries, gang.size());
+  // A long calm must not hide a stream of failures that has just begun.
+  if (const Breaks& lately = progress_.breaks; lately.count > 0) {
+    const Seconds stretch = std::chrono::abs(wall_time() - lately.first_at);
+    interval = std::min(interval, checkpoints_.interval(stretch, lately.count, gang.size()));
+  }
+  return interval + gang.held_up;
 }
 
 void Coordinator::add_saving(const Gang& gang, Order& order) const {

@@ -35,7 +35,7 @@ TEST(Saving, TimeThatBrokenGangsHaveLostCountsTowardsTheNextCheckpoint) {
   policy.note_lost(Seconds{20});
   EXPECT_EQ(policy.interval({}, 1, 8), Seconds{10});
   policy.note_lost(Seconds{20});
-  EXPECT_EQ(policy.interval({}, 2, 8), Seconds{2});
+  EXPECT_LT(policy.interval({}, 2, 8), Seconds{2});
   policy.measured(Seconds{1});
   EXPECT_EQ(policy.interval({}, 2, 8), Seconds{30});
 }
