@@ -87,7 +87,7 @@ def main() -> None:
         )
         while job.status().steps_done < 10 * given.width:
             time.sleep(POLL_SECONDS)
-        # Each stream is compared with the calms on both sides of it.
+        # Each stream is compared with the faster of the calms on its two sides.
         quiet = [pace(cluster, job, given.seconds / 5, 0, 0)]
         figures: dict[str, object] = {
             "gang": len(job.status().gangs[0].nodes),
@@ -96,7 +96,7 @@ def main() -> None:
         for notice in given.notice:
             struck = pace(cluster, job, given.seconds, given.gap, notice)
             quiet.append(pace(cluster, job, given.seconds / 5, 0, 0))
-            kept = 2 * struck / sum(quiet[-2:])
+            kept = struck / max(quiet[-2:])
             figures[f"pace_with_{notice:g}_s_of_notice"] = kept
         if given.logs:
             for entry in cluster.layout["nodes"]:
