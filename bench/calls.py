@@ -93,7 +93,7 @@ CALLS: dict[str, Callable[[], tuple[Call, Call]]] = {
     "product-2000": lambda: product(2000),
     "product-2000-unchecked": lambda: product(2000, verify=False),
     "norm-6x6": lambda: norm(6, 6),
-    "norm-4x100": lambda: norm(4, 100),
+    "norm-4x60": lambda: norm(4, 60),
     "amplitudes-4x4": lambda: amplitudes(4, 10),
     "amplitudes-12x12": lambda: amplitudes(12, 1000),
     "energy-5x5": lambda: energy(5, gradient=False),
