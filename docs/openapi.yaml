@@ -666,6 +666,7 @@ components:
         pid: {type: integer}
         alive: {type: boolean}
         draining: {type: boolean}
+        quarantined: {type: boolean, description: "It has failed its peers, and gets work and files only at need."}
         voter: {type: boolean}
         etcd_pid: {type: [integer, "null"]}
         memory: {type: integer, description: Its cap.}

@@ -104,6 +104,7 @@ class Node:
     rates: dict[str, float]  # As measured on its host, or pinned. Empty until then.
     jobs: list[str]  # The ids of those that it is computing for.
     rack: str | None = None  # If its operator has named one.
+    quarantined: bool = False  # It has failed its peers, and gets work and files only at need.
 
 
 @dataclass(frozen=True)

@@ -10,7 +10,12 @@
 namespace harrow {
 
 inline Peer peer_of(const NodeProfile& node) {
-  return {node.id, node.host, Address::parse(node.address), node.draining, node.rack};
+  return {.id = node.id,
+          .host = node.host,
+          .address = Address::parse(node.address),
+          .draining = node.draining,
+          .rack = node.rack,
+          .quarantined = node.standing >= Standing::kQuarantined};
 }
 
 inline Peer peer_of(const Borrowed& member) {

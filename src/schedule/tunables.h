@@ -23,25 +23,21 @@ inline constexpr std::size_t kLeastBusyPerHost = 32;
 // work, unless they have more than this share of the nodes.
 inline constexpr std::size_t kNodesToSpareVotersHosts = 600;
 inline constexpr double kMostSparedForVoters = 0.125;
-// A job with less work than this starts on idle nodes even if the processors are busy.
-inline constexpr Seconds kSmallWork{5};
-// A job goes before those with less work once it has waited this many times its own run,
+// A job with less work than this is *quick*: it starts though the processors are busy.
+inline constexpr Seconds kQuickWork{5};
+// A job is due once it has waited this many times its own running time, or at most this long. It
+// may then preempt jobs that are this many times longer.
 inline constexpr double kWaitPerRunTime = 10;
-// but within these limits. Making way for a wide job idles nodes, so it should not happen often.
-inline constexpr Seconds kLeastQueuePatience{10};
 inline constexpr Seconds kQueuePatience{120};
-// A job runs this many times as long as yielding to another would cost it, before it does so.
-inline constexpr double kStintPerYieldTime = 10;
-// And this many times, between two nodes that it gives up for planning.
-inline constexpr double kStintPerYieldTimeForPlanning = 2;
-// A struck job stops jobs that ran before the failure only once its wait and its predicted resume
-// add up to this. Most failures are over, or some job has ended, by then; and the other half of the
-// promised minute is left for noticing a hang, and for those jobs' checkpoints.
-inline constexpr Seconds kStruckPatience{30};
-// Room is made for this many at once.
-inline constexpr std::size_t kStruckJobsPerRound = 8;
-// One whose tries have failed for this long goes on trying, but no longer at others' expense.
-inline constexpr Seconds kVainTriesTime{60};
+// One that a failure has interrupted is due once its wait and its predicted resume add up to this.
+// The other half of the promised minute is for noticing a hang, and for other jobs' checkpoints.
+inline constexpr Seconds kResumePatience{30};
+// A job's least running time is this many times what it costs to stop it.
+inline constexpr double kRunningTimePerRestart = 5;
+// So many waiting jobs have a reservation, which backfill must not delay.
+inline constexpr std::size_t kReservations = 8;
+// At most one node in so many is quarantined, or kFaultyNodes.
+inline constexpr std::size_t kNodesPerQuarantined = 20;
 // Of the disks' room that the job with the largest sums leaves, other jobs' sums may take this
 // share; the rest is for the results and checkpoints that come meanwhile. Small sums can always use
 // the room that the large job needs only at its end.

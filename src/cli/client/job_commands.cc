@@ -291,6 +291,7 @@ ExitCode ListCommand::nodes() const {
   for (const json& node : reply.at("nodes")) {
     std::string state = node.at("alive") != true ? "gone" : node.at("voter") ? "voter" : "alive";
     if (node.at("draining") == true) state += ",draining";
+    if (node.value("quarantined", false)) state += ",quarantined";
     rows.push_back({text(node, "id"), text(node, "address"), text(node, "host"), text(node, "pid"),
                     state, format_bytes(node.at("memory")), text(node, "threads"),
                     rate(node, "flops_per_core", 1e9 / node.at("threads").get<double>()),

@@ -296,14 +296,16 @@ struct Borrowed {
   bool operator==(const Borrowed&) const = default;
 };
 
-// What a running job gave up for another: see schedule/allocator/preemption.h.
-enum class Yield { kNone, kBriefly, kItsPlace };
+// Whether a job was stopped for another. Any value but kNone means that it was.
+enum class Yield { kNone, kPreempted };
 
 // Who is waiting for a job's recalled nodes, which decides how long their gangs may take to stop.
 enum class Haste { kNobody, kWaitingJob, kStruckJob };
 
 // The allocator's answer. Only it writes this.
 struct Loan {
+  static constexpr std::size_t kFirstFields = 22;
+
   std::uint64_t number = 0;  // Rises with each write.
   std::optional<NodeRef> coordinator;
   std::uint64_t placement = 0;  // The loan's number when that coordinator was placed.
@@ -315,14 +317,13 @@ struct Loan {
   std::optional<WallTime> running_since;
   WallTime stopped_at{};              // When it last ceased to run.
   Yield yield = Yield::kNone;         // Until it runs again.
-  std::optional<JobId> made_way_for;  // Likewise.
-  std::optional<JobId> yielding_to;   // Until that job runs.
-  // It last ran with a suspect, and saved no work, so it keeps its `yield`. See
-  // schedule/allocator/suspects.h.
+  std::optional<JobId> preempted_by;  // Likewise.
+  std::optional<JobId> unused_job;    // Stored fields stay in their places.
+  // It last ran with a suspect, and saved no work, so it keeps its `yield`.
   bool on_trial = false;
-  std::set<NodeRef> heeded;           // The shared suspects, for as long as it has a `yield`.
+  std::set<NodeRef> unused_nodes;
   bool could_leave_suspects = false;  // It has some, but the other live nodes could hold it.
-  bool resumed = false;               // Its stint began after a failure.
+  bool resumed = false;               // It was last given nodes after a failure.
   bool displaced = false;  // It was stopped by a drain, or for planning, and has not run since.
   std::optional<WallTime> recovering_since;  // As Demand::held_up_since, by the allocator's clock.
   std::optional<WallTime> spared_a_node_at;  // The last time that one was recalled for planning.
@@ -330,6 +331,7 @@ struct Loan {
   // Coordinators that were replaced because they committed nothing, each with the placement of its
   // successor.
   std::map<NodeRef, std::uint64_t> deposed;
+  Seconds ran_for{};  // Before `running_since`.
 
   // The nodes that may be computing for the job: those lent, and those not yet given back.
   std::set<NodeId> nodes_out() const;

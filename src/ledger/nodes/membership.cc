@@ -194,6 +194,16 @@ std::optional<Condition> while_none_is_drained(Ledger& ledger, const std::set<No
   return no_drain_begins;
 }
 
+void set_standing(Ledger& ledger, const LiveNode& node, Standing standing) {
+  amend(ledger, node.profile.id, [&](NodeProfile& profile) { profile.standing = standing; }, {},
+        {.conditions = {still_live(node)}});
+}
+
+void set_misses_echoes(Ledger& ledger, const LiveNode& node, bool misses) {
+  amend(ledger, node.profile.id, [&](NodeProfile& profile) { profile.misses_echoes = misses; }, {},
+        {.conditions = {still_live(node)}});
+}
+
 void set_disk_room(Ledger& ledger, const NodeId& id, const DiskRoom& room) {
   amend(ledger, id, [&](NodeProfile& profile) { profile.disk_room = room; });
 }

@@ -25,6 +25,15 @@ struct DiskRoom {
   bool operator==(const DiskRoom&) const = default;
 };
 
+// The cluster's one verdict on a node's health: see schedule/allocator/health.h. Each includes what
+// follows from those before it.
+enum class Standing {
+  kSound,
+  kSuspect,      // It is lent only to a job that would otherwise wait. This one is not stored.
+  kQuarantined,  // It is given a file only if no other node will take it.
+  kUnreachable,  // Its copies and shards are made anew.
+};
+
 // What a node says about itself.
 struct NodeProfile {
   static constexpr std::size_t kFirstFields = 12;
@@ -44,6 +53,9 @@ struct NodeProfile {
   std::uint32_t format = 6;  // Of its build.
   std::string rack;          // Its hosts fail together. Empty if the operator names none.
   bool leaving = false;      // It has set `draining` itself, since it is about to stop.
+  // These two are set in the ledger, by the allocator and the repairer, for one incarnation.
+  Standing standing = Standing::kSound;
+  bool misses_echoes = false;
 
   bool operator==(const NodeProfile&) const = default;
 };
@@ -97,7 +109,9 @@ void mark_as_leaving(Ledger& ledger, const NodeId& id);
 // then. Nothing if one of them is being drained, and so may have been called safe to stop.
 std::optional<Condition> while_none_is_drained(Ledger& ledger, const std::set<NodeId>& holders);
 
-// Nor does this change the incarnation.
+// Nor do these change the incarnation. The first two throw Unavailable if it is over.
+void set_standing(Ledger& ledger, const LiveNode& node, Standing standing);
+void set_misses_echoes(Ledger& ledger, const LiveNode& node, bool misses);
 void set_disk_room(Ledger& ledger, const NodeId& id, const DiskRoom& room);
 
 class NameTaken : public Unavailable {

@@ -208,6 +208,7 @@ json node_json(const NodeStatus& node, const Rates& rates, const NodeLoad& load)
           {"pid", profile.pid},
           {"alive", node.alive},
           {"draining", profile.draining},
+          {"quarantined", node.alive && profile.standing >= Standing::kQuarantined},
           {"voter", node.voter},
           {"etcd_pid", node.voter ? json(node.etcd_pid) : json()},
           {"memory", profile.memory_cap},

@@ -43,9 +43,8 @@ std::vector<JobId> started_jobs(Ledger& ledger) {
   return jobs;
 }
 
-CheckpointCare::CheckpointCare(const NodeParts& parts, const LiveNodes& live,
-                               const HalfDead* half_dead)
-    : parts_(parts), live_(live), half_dead_(half_dead), thread_([this](std::stop_token stop) {
+CheckpointCare::CheckpointCare(const NodeParts& parts, const LiveNodes& live)
+    : parts_(parts), live_(live), thread_([this](std::stop_token stop) {
         while (rest(kIntervalScaling.stretch(kCheckpointCarePeriod, parts_.cluster_size()), stop)) {
           try {
             if (live_.snapshot()) tend_all(stop);
@@ -297,7 +296,7 @@ void CheckpointCare::record_loss(Entry& entry, Manifest& manifest, Rank rank, bo
 std::vector<Peer> CheckpointCare::answering(const LiveNodes::Snapshot& live) const {
   std::vector<Peer> peers = peers_of(live);
   std::erase_if(peers, [&](const Peer& peer) {
-    return silent_.contains(peer.id) || (half_dead_ && half_dead_->includes(peer.id));
+    return silent_.contains(peer.id) || live.at(peer.id).profile.standing == Standing::kUnreachable;
   });
   return peers;
 }

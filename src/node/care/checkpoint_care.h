@@ -20,7 +20,6 @@
 #include <thread>
 
 #include "ledger/nodes/live_nodes.h"
-#include "node/care/half_dead.h"
 #include "node/care/rebuilds.h"
 #include "schedule/messages.h"
 #include "schedule/node_parts.h"
@@ -32,8 +31,7 @@ std::vector<JobId> started_jobs(Ledger& ledger);
 
 class CheckpointCare {
  public:
-  CheckpointCare(const NodeParts& parts, const LiveNodes& live,
-                 const HalfDead* half_dead = nullptr);
+  CheckpointCare(const NodeParts& parts, const LiveNodes& live);
 
   // Whether a repair has failed, since the last call, that another node might manage.
   bool take_failure() { return failed_.exchange(false); }
@@ -82,7 +80,6 @@ class CheckpointCare {
 
   const NodeParts& parts_;
   const LiveNodes& live_;
-  const HalfDead* const half_dead_;
   std::optional<std::map<CheckpointId, Record>> records_;  // From the first round on.
   std::set<NodeId> silent_, silent_before_;                // In this round, and in the last.
   Rebuilds rebuilds_;

@@ -30,8 +30,8 @@ void Repairer::tend(std::stop_token stop) {
   // The office is held with small messages, but the work takes large ones.
   std::optional<Clock::time_point>& failing_since = duties_->failing_since;
   if (!failing_since) failing_since = Clock::now();
-  const bool is_unable = Clock::now() - *failing_since >= kLongestVainRepairing ||
-                         duties_->half_dead.may_include_self();
+  const bool is_unable =
+      Clock::now() - *failing_since >= kLongestVainRepairing || duties_->echoes.may_include_self();
   if (is_unable && office_.step_aside()) {
     spdlog::warn("leaving repairs to another voter, since large messages may not reach this node");
     return duties_.reset();

@@ -10,6 +10,7 @@
 
 #include "ledger/roles/office.h"
 #include "node/care/checkpoint_care.h"
+#include "node/care/echo_test.h"
 #include "node/care/repair/inventory.h"
 #include "node/survey/surveyor.h"
 
@@ -31,9 +32,9 @@ class Repairer {
     const NodeParts& parts;
     const Condition in_office;
     LiveNodes live{parts.ledger};
-    HalfDead half_dead{parts, live};
-    repair::Inventory inventory{parts, live, half_dead, in_office};
-    CheckpointCare checkpoints{parts, live, &half_dead};
+    EchoTest echoes{parts, live};
+    repair::Inventory inventory{parts, live, in_office};
+    CheckpointCare checkpoints{parts, live};
     survey::Surveyor surveyor{parts, live};
     std::shared_ptr<const LiveNodes::Snapshot> counted;  // In the last census.
     std::shared_ptr<const LiveNodes::Snapshot> seen;     // When it last looked for losses.

@@ -3,14 +3,14 @@
 //
 // Each round goes through these steps:
 //   1. Drop from each loan the nodes that have died, failed the job, or been given back.
-//   2. Order the jobs (shares.h), and stop running ones for one that must not wait (preemption.h).
-//   3. Admit jobs at the fewest nodes that they need, and share out the rest (shares.h).
-//   4. Lend idle nodes up to those targets (idle_nodes.h). If too few are idle, recall some.
+//   2. Order the jobs (priority.h).
+//   3. Admit them at the fewest nodes that they need, with backfill and preemption (admission.h).
+//   4. Share out the other nodes (shares.h).
 //   5. Place coordinators, and estimate when the waiting jobs start (expected_starts.h).
 //
 // No node is in two loans. A node that is taken back stays `recalled`, and is lent to nobody else,
 // until the job's coordinator says that it has let go, which it must do in time if another job
-// waits for the node. See journal/decisions/scheduling.md.
+// waits for the node. See journal/decisions/one-priority.md.
 #pragma once
 
 #include <map>
@@ -25,6 +25,7 @@ using Queue = std::map<JobId, QueueEntry>;
 using Loans = std::map<JobId, Loan>;
 using Nodes = std::map<NodeId, LiveNode>;
 using FullDisks = std::set<NodeId>;
+using Verdicts = std::map<NodeRef, Standing>;  // On the nodes that are not sound: see health.h.
 
 // Step 1: drops from the job's loan what has died, failed the job, or been given back.
 void prune(Applicant& job, const Nodes& nodes);
@@ -32,9 +33,8 @@ void prune(Applicant& job, const Nodes& nodes);
 // Returns a loan for each job in the queue. One that differs from before has the next number.
 // The `allocator` keeps work off its own node where it can: losing both roles at once takes a whole
 // lease to repair. The coordinators of the `silent` jobs are replaced: see commit_watch.h.
-// For `past_suspects`, see past_suspects.h.
-Loans allocate(const Queue& queue, const Loans& before, const Nodes& nodes, const FullDisks& full,
+Loans allocate(const Queue& queue, const Loans& before, const Nodes& live, const FullDisks& full,
                const NodeId& allocator, WallTime now, const std::set<JobId>& silent = {},
-               const std::set<NodeRef>& past_suspects = {});
+               const Verdicts& verdicts = {});
 
 }  // namespace harrow::schedule

@@ -6,7 +6,7 @@
 #include <set>
 
 #include "plan/memory_bound.h"
-#include "schedule/allocator/past_suspects.h"
+#include "schedule/allocator/health.h"
 #include "schedule/allocator/wanted_nodes.h"
 #include "schedule/tunables.h"
 
@@ -52,9 +52,9 @@ class Allocate : public testing::Test {
   }
 
   void decide() {
-    const std::set<NodeRef> past = past_suspects_.look(queue_, loans_, nodes_, now_);
+    const Verdicts verdicts = health_.judge(queue_, loans_, nodes_, now_);
     loans_ = spare_wanted_nodes(wanted_, queue_, nodes_, loans_, now_, [&](const Nodes& nodes) {
-      return allocate(queue_, loans_, nodes, full_, NodeId{"n0000"}, now_, {}, past);
+      return allocate(queue_, loans_, nodes, full_, NodeId{"n0000"}, now_, {}, verdicts);
     });
   }
 
@@ -76,7 +76,7 @@ class Allocate : public testing::Test {
   std::set<NodeId> wanted_;
   Queue queue_;
   Loans loans_;
-  PastSuspects past_suspects_;
+  HealthJudge health_;
   WallTime now_{};
   std::size_t named_ = 0;
 };
@@ -118,8 +118,8 @@ TEST_F(Allocate, AJobThatHasMadeWaySaysSoThoughANodeIsIdleThatIsTooSmallForIt) {
   submit_for_mixed_nodes("second", 1, 3);
   settle();
   ASSERT_EQ(held("second"), 0u);
-  loans_[JobId{"second"}].yield = Yield::kBriefly;
-  loans_[JobId{"second"}].made_way_for = JobId{"first"};
+  loans_[JobId{"second"}].yield = Yield::kPreempted;
+  loans_[JobId{"second"}].preempted_by = JobId{"first"};
   settle();
   EXPECT_THAT(loan("second").reason, HasSubstr("it has made way for another job"));
 }
@@ -331,10 +331,11 @@ TEST_F(Allocate, WithTooFewNodesAJobPausesWithFiguresAndGoesOnWhenTheyReturn) {
 
 TEST_F(Allocate, OnlyJobsThatWillNotDelayAWideOnePassIt) {
   add_nodes(16);
-  submit("running", "ann", 8, 8, 800);  // Ends in 100 s.
+  Demand& running = submit("running", "ann", 8, 8, 8 * 340).demand;
   settle();
   submit("wide", "bob", 16, 16, 1e5);
-  now_ += 2 * kQueuePatience;
+  now_ += Seconds{240};
+  running.remaining_work = Seconds{800};  // It ends in 100 s.
   submit("short", "cat", 2, 2, 100);
   submit("long", "dan", 2, 2, 1000);
   settle();
@@ -412,21 +413,85 @@ TEST_F(Allocate, ALaterJobGivesUpTheLargeNodeThatAWideOneNeeds) {
 }
 
 TEST_F(Allocate, JobsThatPassedAStruckOneMakeWayAsSoonAsThatGivesItRoom) {
-  add_nodes(7);
+  add_nodes(6);
   submit("struck", "ann", 6, 6);
-  submit("older", "bob", 1, 1, 20);
   wait(Seconds{5});
   nodes_.erase(loan("struck").nodes.back().node.id);
   wait(Seconds{1});
   submit("slow to restore", "cat", 1, 1, 10).shape.resume_time = Seconds{20};
-  wait(Seconds{10});  // Any longer, and the older job would have to make way.
+  wait(Seconds{15});
   submit("just begun", "dan", 1, 1, 1);
   settle();
   ASSERT_EQ(held("slow to restore") + held("just begun"), 2u);
 
-  queue_.erase(JobId{"older"});
+  add_nodes(1);
   settle();
   EXPECT_EQ(held("struck"), 6u);
+}
+
+TEST_F(Allocate, NoJobIsPreemptedForAResumeThatAnothersEndAllowsInTime) {
+  add_nodes(8);
+  submit("struck", "ann", 4, 4, 1e6);
+  submit("long", "bob", 2, 2, 1e6);
+  submit("ends soon", "cat", 2, 2, 10);
+  settle();
+  nodes_.erase(loan("struck").nodes.back().node.id);
+  wait(Seconds{5});
+  EXPECT_EQ(held("long") + held("ends soon"), 4u);
+}
+
+TEST_F(Allocate, APreemptionIsCalledOffIfTheNodeReturnsBeforeTheGangHasStopped) {
+  add_nodes(8);
+  submit("struck", "ann", 4, 4, 1e6);
+  Demand& other = submit("other", "bob", 4, 4, 1e6).demand;
+  wait(Seconds{5});
+  const std::set<NodeId> gang = loan("other").nodes_out();
+  other.in_use = {gang.begin(), gang.end()};
+  nodes_.erase(loan("struck").nodes.back().node.id);
+  wait(Seconds{2});
+  ASSERT_EQ(loan("other").recalled.size(), 4u);
+  add_nodes(1);
+  settle();
+  EXPECT_EQ(held("struck") + held("other"), 8u);
+  EXPECT_EQ(loan("other").nodes_out(), gang);
+}
+
+TEST_F(Allocate, QuickJobsRunOnTheSparesOfAFullCluster) {
+  add_nodes(256);
+  submit("a", "ann", 127, 127, 1e6);
+  submit("b", "bob", 127, 127, 1e6);
+  wait(Seconds{60});
+  submit("quick", "cat", 1, 1, 0.5);
+  decide();
+  EXPECT_EQ(held("quick") + held("a") + held("b"), 255u);
+}
+
+TEST_F(Allocate, AShortJobDoesNotWaitForALongOnesProcessors) {
+  add_nodes(512, 64 * MiB, "host", 32);
+  submit("long", "ann", 200, 200, 1e6);
+  wait(kQueuePatience);
+  submit("short", "ann", 8, 8, 16);
+  wait(Seconds{21});
+  EXPECT_EQ(held("short") + held("long"), 208u);
+}
+
+TEST_F(Allocate, AWideJobAndAStreamOfQuickOnesThatOverlapBothGetOn) {
+  add_nodes(16);
+  submit("wide", "ann", 16, 16, 1e6);
+  wait(kQueuePatience);
+  std::size_t wide_ran = 0;
+  for (int second = 0; second < 300; ++second) {
+    submit(fmt::format("quick{}", second), fmt::format("owner{}", second % 5), 1, 1, 0.01);
+    wait(Seconds{1});
+    wide_ran += held("wide") > 0;
+    // Each takes far longer than was predicted.
+    std::erase_if(queue_, [&](const auto& job) {
+      if (job.first.value == "wide") return false;
+      EXPECT_LE(now_ - job.second.accepted_at, Seconds{12});
+      return now_ - loans_[job.first].running_since.value_or(now_) > Seconds{1.5};
+    });
+  }
+  EXPECT_GE(wide_ran, 150u);
 }
 
 TEST_F(Allocate, InAFullClusterTheNewestJobMakesWayForAStruckOneAndTheyTakeNoTurns) {
@@ -440,9 +505,7 @@ TEST_F(Allocate, InAFullClusterTheNewestJobMakesWayForAStruckOneAndTheyTakeNoTur
     }
     const std::string displaced = struck == std::string("newest") ? "middle" : "newest";
     nodes_.erase(loan(struck).nodes.back().node.id);
-    wait(Seconds{10});
-    EXPECT_EQ(held(displaced), 4u) << "the node may yet return";
-    wait(Seconds{10});
+    settle();
     for (int minute = 0; minute < 10; ++minute, wait(Seconds{60})) {
       ASSERT_EQ(held(struck), 4u);
       ASSERT_THAT(loan(displaced).reason, HasSubstr("made way"));
@@ -461,7 +524,7 @@ TEST_F(Allocate, AStruckJobGetsALargeDiskFromOneThatCouldUseASmallOne) {
   add_nodes(1);
   nodes_.rbegin()->second.profile.disk_size = MiB;
   nodes_.erase(loan("struck").nodes[0].node.id);
-  wait(kStruckPatience);
+  wait(kResumePatience);
   EXPECT_EQ(held("struck"), 1u);
   EXPECT_EQ(held("other"), 1u);
 }
@@ -476,7 +539,7 @@ TEST_F(Allocate, RoomIsMadeForTwoStruckJobsAtOnce) {
     for (const Borrowed& one : loan(job).nodes) nodes_.erase(one.node.id);
   }
   decide();
-  now_ += kStruckPatience;
+  now_ += kResumePatience;
   decide();
   EXPECT_EQ(loan("third").recalled.size() + loan("fourth").recalled.size(), 4u);
 }
@@ -489,7 +552,7 @@ TEST_F(Allocate, AJobThatIsItselfRecoveringIsTheLastToMakeWay) {
   }
   queue_[JobId{"recovering"}].demand.held_up_since = now_;
   nodes_.erase(loan("struck").nodes[0].node.id);
-  wait(kStruckPatience);
+  wait(kResumePatience);
   EXPECT_EQ(held("struck"), 2u);
   EXPECT_EQ(held("recovering"), 2u);
 }
@@ -500,6 +563,8 @@ TEST_F(Allocate, TheSuspectOfAWaitingJobIsNotLentToAndFro) {
   submit("struck", "ann", 3, 3);
   wait(Seconds{5});
   queue_[JobId{"struck"}].demand.excluded = {loan("struck").nodes.back().node};
+  settle();
+  EXPECT_EQ(held("struck"), 3u);
   std::size_t recalls = 0;
   for (int round = 0; round < 20; ++round) {
     decide();
@@ -507,7 +572,7 @@ TEST_F(Allocate, TheSuspectOfAWaitingJobIsNotLentToAndFro) {
     for (auto& [job, entry] : queue_) entry.demand.loan_number = loans_[job].number;
   }
   EXPECT_EQ(recalls, 0u);
-  EXPECT_EQ(held("grows"), 3u);
+  EXPECT_EQ(held("grows"), 1u);
 }
 
 TEST_F(Allocate, AJobThatPassedAWideOneBeforeThatWasDueMakesWayForItToo) {
@@ -593,13 +658,12 @@ TEST_F(Allocate, AJobThatLacksNodesHalfwayKeepsNoRoomForSumsThatItHasNotMade) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(held("later"), 1u), "later");
 }
 
-// A known issue, which is expected to fail: see journal/bugs/N871-made-way-waits-to-the-end.md.
 TEST_F(Allocate, AJobThatMadeWayForAStruckOneGoesOnWithinAMinute) {
   add_nodes(7);
   submit("wide", "ann", 7, 7, 1e5);
   wait(Seconds{5});
   nodes_.erase(std::prev(nodes_.end()));
-  wait(Seconds{1});
+  wait(Seconds{15});
   submit("small", "bob", 1, 1, 5);
   wait(Seconds{2});
   ASSERT_EQ(held("small"), 1u);
@@ -613,8 +677,8 @@ TEST_F(Allocate, AJobThatMadeWayForAStruckOneGoesOnWithinAMinute) {
     small_ran += held("small");
     tiny_ran += held("tiny");
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(small_ran, 0u), "small_ran");
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(tiny_ran, 0u), "tiny_ran");
+  EXPECT_GT(small_ran, 0u);
+  EXPECT_GT(tiny_ran, 0u);
 }
 
 // A known issue, which is expected to fail: see journal/bugs/N873-waits-for-disk.md.

@@ -7,8 +7,8 @@
 #include "ledger/nodes/keys.h"
 #include "ledger/nodes/live_nodes.h"
 #include "schedule/allocator/commit_watch.h"
+#include "schedule/allocator/health.h"
 #include "schedule/allocator/loan_book.h"
-#include "schedule/allocator/past_suspects.h"
 #include "schedule/allocator/voters_hosts.h"
 #include "schedule/allocator/wanted_nodes.h"
 #include "schedule/follower.h"
@@ -129,7 +129,7 @@ void Allocator::serve(std::stop_token stop) {
   LoanBook book(ledger_, tenure);
   Inputs inputs(ledger_);
   CommitWatch commits;
-  PastSuspects past_suspects;
+  HealthJudge health;
   const auto read_by = Clock::now() + kLedgerPatience;
   spdlog::info("allocating, in epoch {}", tenure.epoch);
   while (!stop.stop_requested() && office_.held()) {
@@ -140,12 +140,12 @@ void Allocator::serve(std::stop_token stop) {
       continue;
     }
     const auto silent = commits.look(ledger_, book.loans(), Clock::now().time_since_epoch());
-    const auto past =
-        past_suspects.look(*queue, book.loans(), *nodes, Clock::now().time_since_epoch());
+    const Verdicts verdicts =
+        health.judge(*queue, book.loans(), *nodes, Clock::now().time_since_epoch());
     const auto fewer = without_voters_hosts(*nodes, inputs.voters(), *queue, book.loans());
     const auto allocate_among = [&](const Nodes& some) {
       return allocate(*queue, book.loans(), some, inputs.full_disks(), tenure.holder, wall_now(),
-                      silent, past);
+                      silent, verdicts);
     };
     const Loans loans = spare_wanted_nodes(wanted_for_planning(), *queue, fewer ? *fewer : *nodes,
                                            book.loans(), wall_now(), allocate_among);
@@ -153,6 +153,11 @@ void Allocator::serve(std::stop_token stop) {
       const Outcome outcome = ledger_.commit_or_throw(*change);
       if (!outcome.committed()) return;
       book.committed(outcome.revision);
+    }
+    try {
+      publish(verdicts, *nodes, ledger_);
+    } catch (const Unavailable& error) {
+      spdlog::debug("publishing the nodes' health: {}", error.what());
     }
     const std::lock_guard lock(mutex_);
     if (!submissions_) submissions_.emplace();

@@ -20,10 +20,10 @@ class Future {
 
   // Returns how far from the present that is.
   Seconds wait_for_room(const Applicant& job) {
-    while (!endings_.empty() &&
-           (!capacity_.has_nodes_for(job, needed_) || needed_ >= capacity_.busy_limit_for(job))) {
-      end_a_job();
-    }
+    const std::size_t open = capacity_.live() - capacity_.spares_beside(job) -
+                             (job.takes_full_nodes ? 0 : capacity_.full_disks());
+    const std::size_t busy = capacity_.waits_for_processors(job) ? capacity_.busy_limit() : open;
+    while (!endings_.empty() && (needed_ + job.need() > open || needed_ >= busy)) end_a_job();
     return elapsed_;
   }
 
@@ -62,7 +62,7 @@ void revise(Applicant& job, WallTime start) {
 void estimate_starts(std::vector<Applicant>& jobs, const Capacity& capacity, WallTime now) {
   Future future(capacity);
   for (const Applicant& job : jobs) {
-    if (job.target > 0) future.start(job, std::max(job.held(), job.need()), job.ends_in(now));
+    if (job.target > 0) future.start(job, std::max(job.held(), job.need()), job.time_left());
   }
   for (Applicant& job : jobs) {
     if (job.running() || job.stranded()) {

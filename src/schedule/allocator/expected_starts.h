@@ -10,7 +10,7 @@
 
 namespace harrow::schedule {
 
-// Takes jobs in their order of precedence, with their targets. A job that runs, or is stranded, has
+// Takes jobs in their order, with their targets. A job that runs, or is stranded, has
 // no expected start. An earlier estimate stands while it is roughly right, since each change is a
 // write to the ledger.
 void estimate_starts(std::vector<Applicant>& jobs, const Capacity& capacity, WallTime now);

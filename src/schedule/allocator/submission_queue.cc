@@ -4,7 +4,6 @@
 #include <ranges>
 #include <tuple>
 
-#include "schedule/allocator/preemption.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
@@ -21,7 +20,7 @@ void SubmissionQueue::observe(const Nodes& nodes, const Queue& jobs, const Loans
       planner.lent = true;
       planner.needed_by_its_job = loan.nodes.size() <= shape.min_nodes;
       planner.recall_cost =
-          yield_time(shape) * std::min<double>(shape.gang_size, loan.nodes.size());
+          restart_time(shape) * std::min<double>(shape.gang_size, loan.nodes.size());
     }
   }
   planners_.clear();

@@ -13,7 +13,7 @@
 
 namespace harrow::schedule {
 
-// Takes jobs in their order of precedence, and says of each that must wait why it must.
+// Takes jobs in their order, and says of each that must wait why it must.
 void hold_back_for_disks(std::vector<Applicant>& jobs, const Nodes& nodes);
 
 }  // namespace harrow::schedule

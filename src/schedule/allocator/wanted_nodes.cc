@@ -1,15 +1,15 @@
 #include "schedule/allocator/wanted_nodes.h"
 
-#include "schedule/allocator/preemption.h"
+#include "schedule/tunables.h"
 
 namespace harrow::schedule {
 namespace {
 
-// Or submission after submission could keep a job saving and restoring.
+// Or submission after submission could keep a job saving and restoring for over a third of its
+// time.
 bool must_get_on_first(const Loan& loan, const JobShape& shape, WallTime now) {
   if (!loan.spared_a_node_at || !loan.running_since) return false;
-  return now - std::max(*loan.spared_a_node_at, *loan.running_since) <
-         kStintPerYieldTimeForPlanning * yield_time(shape);
+  return now - std::max(*loan.spared_a_node_at, *loan.running_since) < 2 * restart_time(shape);
 }
 
 }  // namespace

@@ -7,8 +7,8 @@
 #include "base/hang_detection/diagnosis.h"
 #include "ledger/nodes/full_disks.h"
 #include "schedule/allocator/commit_watch.h"
+#include "schedule/allocator/health.h"
 #include "schedule/allocator/loan_book.h"
-#include "schedule/allocator/past_suspects.h"
 #include "schedule/simulation/members.h"
 
 namespace harrow::simulation {
@@ -70,7 +70,7 @@ class Cluster {
     hang_detection::Diagnosis diagnosis;
     std::optional<schedule::LoanBook> book;
     schedule::CommitWatch commits;
-    schedule::PastSuspects past_suspects;
+    schedule::HealthJudge health;
     bool allocating = false;
     bool claims_again = false;
     std::map<JobId, Duty> duties;

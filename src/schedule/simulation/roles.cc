@@ -36,7 +36,7 @@ void Cluster::campaign(MachineNumber machine) {
       if (ref_of(self) != NodeRef{tenure.holder, tenure.incarnation}) return;
       process.book.emplace(link, tenure);
       process.commits = {};
-      process.past_suspects = {};
+      process.health = {};
     }
     allocate(machine);
   } catch (const Unavailable&) {
@@ -56,11 +56,10 @@ void Cluster::allocate(MachineNumber machine) {
   ledger_.scan(kFullDiskPrefix,
                [&](Entry entry) { full.insert({entry.key.substr(kFullDiskPrefix.size())}); });
   const std::set<JobId> silent = process.commits.look(ledger_, process.book->loans(), world_.now());
-  const std::set<NodeRef> past =
-      process.past_suspects.look(queue, process.book->loans(), nodes, world_.now());
+  const Verdicts verdicts = process.health.judge(queue, process.book->loans(), nodes, world_.now());
   const auto change = process.book->change_to(
       schedule::allocate(queue, process.book->loans(), nodes, full,
-                         world_.machines[machine].self.profile.id, world_.now(), silent, past),
+                         world_.machines[machine].self.profile.id, world_.now(), silent, verdicts),
       world_.now());
   if (!change) return;
   process.allocating = true;
@@ -69,6 +68,12 @@ void Cluster::allocate(MachineNumber machine) {
     const Outcome outcome = world_.commit_from(machine, *change);
     if (!outcome.committed()) return process.book.reset();
     process.book->committed(outcome.revision);
+    try {
+      LedgerLink link(world_, ledger_, machine);
+      publish(verdicts, nodes, link);
+    } catch (const Unavailable&) {
+      // The next round tries again.
+    }
     allocate(machine);
   });
 }

@@ -1,7 +1,6 @@
 #include "schedule/simulation/schedules.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include <atomic>
@@ -82,26 +81,14 @@ TEST_F(Simulation, AJobThatTriesASuspectInVainLetsANarrowerOneHaveItsSoundNodes)
     EXPECT_NO_THROW(run_full_cluster_with_lasting_faults(seed)) << seed;
 }
 
-// Known issues, which are expected to fail: see journal/bugs/N465-vain-tries-keep-a-job-waiting.md.
-void expect_some_to_fail(const std::vector<std::uint64_t>& seeds, std::string_view only_with) {
-  int failures = 0;
-  for (const std::uint64_t seed : seeds) {
-    try {
-      run_full_cluster_with_lasting_faults(seed);
-    } catch (const std::exception& error) {
-      EXPECT_NE(std::string_view(error.what()).find(only_with), std::string::npos) << error.what();
-      ++failures;
-    }
-  }
-  EXPECT_GT(failures, 0);
+TEST_F(Simulation, FullClustersThatWereSlowToSettleComeToRest) {
+  for (const std::uint64_t seed : {463, 550, 2259, 3133, 4434})
+    EXPECT_NO_THROW(run_full_cluster_with_lasting_faults(seed)) << seed;
 }
 
-TEST_F(Simulation, InAFewFullClustersJobsStillTakeTurns) {
-  expect_some_to_fail({463, 550, 2259, 3133, 4434}, "takes turns");
-}
-
-TEST_F(Simulation, InAFewFullClustersWithTwoFaultsAStruckJobIsLate) {
-  expect_some_to_fail({1991, 2548, 3318, 4877, 5222}, "has not resumed");
+TEST_F(Simulation, InFullClustersWithTwoFaultsNoStruckJobIsLate) {
+  for (const std::uint64_t seed : {1991, 2548, 3318, 4877, 5222})
+    EXPECT_NO_THROW(run_full_cluster_with_lasting_faults(seed)) << seed;
 }
 
 TEST_F(Simulation, ASeedReplaysExactly) {

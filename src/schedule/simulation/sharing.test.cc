@@ -178,23 +178,24 @@ TEST_F(Sharing, AFailureDoesNotHandAJobsNodesToOneThatMadeWayForIt) {
   EXPECT_EQ(status(patient).state, JobState::kPaused);
 }
 
-TEST_F(Sharing, AFailureDoesNotHandAJobsNodesToOneThatWasStruckBefore) {
+TEST_F(Sharing, OfTwoStruckJobsThatDoNotFitTogetherOneGoesOnAndTheyTakeNoTurns) {
   start({.nodes = 9});
   const JobId first = submit("ann", 6, 2'000), second = submit("bob", 3, 4'000);
   run_for(20);
   kill_a_member(first);
-  run_for(8);
-  ASSERT_EQ(status(first).state, JobState::kPaused);
   kill_a_member(second);
-  run_for(5);
-  EXPECT_EQ(status(second).state, JobState::kRunning);
-  EXPECT_EQ(status(second).progress.recoveries, 1u);
 
-  // The first is owed its resume too, and seven nodes do not hold both.
-  run_for(40);
-  EXPECT_EQ(status(first).state, JobState::kRunning);
-  EXPECT_EQ(status(first).progress.recoveries, 1u);
-  EXPECT_THAT(status(second).reason, HasSubstr("made way for another job"));
+  run_for(8);
+  EXPECT_EQ(count({first, second}, JobState::kRunning), 1u);
+
+  // The other is owed its resume too, and seven nodes do not hold both.
+  run_for(45);
+  EXPECT_EQ(status(second).state, JobState::kRunning);
+  const Epoch gang = status(second).gangs.at(0).epoch;
+  run_for(1000);
+  EXPECT_EQ(status(second).gangs.at(0).epoch, gang);
+  EXPECT_EQ(status(first).progress.recoveries + status(second).progress.recoveries, 2u);
+  EXPECT_THAT(status(first).reason, HasSubstr("made way for another job"));
   EXPECT_TRUE(all_get_done_within(7000));
 }
 

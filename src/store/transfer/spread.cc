@@ -92,7 +92,7 @@ class Spreader {
       // Of many parts a rack takes two as readily as one, or a small rack would get one of each
       // whole.
       if (parts_.size() > 1 + kSpareParts) crowding.in_rack /= kSpareParts;
-      return std::tuple(place.draining, silences.in_rack >= kSilencesOfALostHost,
+      return std::tuple(place.draining, place.quarantined, silences.in_rack >= kSilencesOfALostHost,
                         silences.on_host >= kSilencesOfALostHost, crowding);
     };
     const Candidate chosen = std::ranges::min(unused_, {}, crowd);

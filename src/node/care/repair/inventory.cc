@@ -22,11 +22,9 @@ bool scrub_is_due(const std::string& key, Seconds interval, Seconds after, Secon
 }
 
 // What fell due while no node had the office is made up for.
-Inventory::Inventory(const NodeParts& parts, const LiveNodes& live, const HalfDead& half_dead,
-                     const Condition& in_office)
+Inventory::Inventory(const NodeParts& parts, const LiveNodes& live, const Condition& in_office)
     : parts_(parts),
       live_(live),
-      half_dead_(half_dead),
       in_office_(in_office),
       mover_(parts, in_office),
       recorded_scrub_(decode_entry<Seconds>(parts.ledger.get(kScrubbedKey)).value_or(wall_now())),
@@ -110,7 +108,8 @@ std::vector<FileState> Inventory::ask_holders(std::vector<BlobEntry> page,
   }
   std::vector<Peer> asked;
   for (const NodeId& holder : holders) {
-    if (live.contains(holder) && !not_to_ask_.contains(holder) && !half_dead_.includes(holder)) {
+    if (live.contains(holder) && !not_to_ask_.contains(holder) &&
+        live.at(holder).profile.standing != Standing::kUnreachable) {
       asked.push_back(peer_of(live.at(holder).profile));
     }
   }
@@ -156,7 +155,7 @@ Health Inventory::health_of(const LiveNodes::Snapshot& live) const {
       const bool is_gone = silence.is_dead || Clock::now() - silence.since >= kLongestHolderSilence;
       verdict.fitness = is_gone ? Fitness::kUnfit : Fitness::kSuspect;
     }
-    if (half_dead_.includes(id)) verdict.fitness = Fitness::kUnfit;
+    if (node.profile.standing == Standing::kUnreachable) verdict.fitness = Fitness::kUnfit;
   }
   return health;
 }

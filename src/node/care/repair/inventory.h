@@ -4,7 +4,6 @@
 #pragma once
 
 #include "ledger/nodes/live_nodes.h"
-#include "node/care/half_dead.h"
 #include "node/care/repair/mover.h"
 
 namespace harrow::repair {
@@ -16,8 +15,7 @@ bool scrub_is_due(const std::string& key, Seconds interval, Seconds after, Secon
 // For one thread.
 class Inventory {
  public:
-  Inventory(const NodeParts& parts, const LiveNodes& live, const HalfDead& half_dead,
-            const Condition& in_office);
+  Inventory(const NodeParts& parts, const LiveNodes& live, const Condition& in_office);
 
   // Within its share of the time; or at once if the nodes have changed, or the mover wants more.
   bool is_due();
@@ -40,7 +38,6 @@ class Inventory {
 
   const NodeParts& parts_;
   const LiveNodes& live_;
-  const HalfDead& half_dead_;
   const Condition in_office_;
   Mover mover_;
   std::map<NodeId, Silence> silences_;

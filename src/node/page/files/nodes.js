@@ -22,7 +22,7 @@ function stateOf(node) {
 }
 
 const marksOf = (node) =>
-  ["voter", "draining", "disk_full"].filter((mark) => node.alive && node[mark]);
+  ["voter", "draining", "quarantined", "disk_full"].filter((mark) => node.alive && node[mark]);
 
 function healthOf(node) {
   const words = { gone: "drained and stopped", busy: "computing", disk_full: "disk full" };

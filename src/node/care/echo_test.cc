@@ -1,4 +1,4 @@
-#include "node/care/half_dead.h"
+#include "node/care/echo_test.h"
 
 #include <spdlog/spdlog.h>
 
@@ -12,7 +12,7 @@
 
 namespace harrow {
 
-HalfDead::HalfDead(const NodeParts& parts, const LiveNodes& live)
+EchoTest::EchoTest(const NodeParts& parts, const LiveNodes& live)
     : parts_(parts), thread_([this, &live](std::stop_token stop) {
         while (rest(kHolderEchoPeriod, stop)) {
           try {
@@ -23,13 +23,8 @@ HalfDead::HalfDead(const NodeParts& parts, const LiveNodes& live)
         }
       }) {}
 
-bool HalfDead::includes(const NodeId& node) const {
-  const std::lock_guard lock(mutex_);
-  return misses_.contains(node) && misses_.at(node) >= kMissedEchoes;
-}
-
 // If half of them miss it, the fault may as well be this node's, or the whole network's.
-void HalfDead::test_some(const LiveNodes::Snapshot& live, std::stop_token stop) {
+void EchoTest::test_some(const LiveNodes::Snapshot& live, std::stop_token stop) {
   const std::vector<Peer> peers = choose(live);
   if (peers.empty()) return;
   const std::vector<HttpResult> answers = parts_.client.send_all(
@@ -38,20 +33,31 @@ void HalfDead::test_some(const LiveNodes::Snapshot& live, std::stop_token stop) 
   const auto is_missed = [](const HttpResult& answer) { return answer.failure != nullptr; };
   const bool telling = 2 * std::ranges::count_if(answers, is_missed) < std::ssize(answers);
   vain_tests_ = telling ? 0 : vain_tests_ + 1;
-  const std::lock_guard lock(mutex_);
   for (std::size_t i = 0; i < peers.size(); ++i) {
     if (!is_missed(answers[i])) {
       misses_.erase(peers[i].id);
-    } else if (telling && ++misses_[peers[i].id] == kMissedEchoes) {
-      spdlog::warn("node {} passes no large messages, so its copies are made anew", peers[i].id);
+    } else if (telling) {
+      ++misses_[peers[i].id];
     }
+  }
+  report(live);
+}
+
+void EchoTest::report(const LiveNodes::Snapshot& live) {
+  for (const auto& [id, node] : live) {
+    const bool misses = misses_.contains(id) && misses_.at(id) >= kMissedEchoes;
+    if (misses != node.profile.misses_echoes) set_misses_echoes(parts_.ledger, node, misses);
   }
 }
 
 // Those that missed the last one, and some others in turn.
-std::vector<Peer> HalfDead::choose(const LiveNodes::Snapshot& live) {
-  const std::lock_guard lock(mutex_);
+std::vector<Peer> EchoTest::choose(const LiveNodes::Snapshot& live) {
   std::erase_if(misses_, [&](const auto& one) { return !live.contains(one.first); });
+  for (const auto& [id, node] : live) {
+    // An earlier repairer's report stands until the node answers.
+    if (node.profile.misses_echoes) misses_.try_emplace(id, kMissedEchoes);
+    if (node.profile.standing != Standing::kSound) next_round_ = {};
+  }
   std::vector<Peer> peers;
   for (const auto& [id, misses] : misses_) peers.push_back(peer_of(live.at(id).profile));
   if (untested_.empty() && (!misses_.empty() || vain_tests_ > 0 || Clock::now() >= next_round_)) {

@@ -1,0 +1,247 @@
+#include "schedule/allocator/admission.h"
+
+#include <ranges>
+
+#include "schedule/allocator/reasons.h"
+#include "schedule/tunables.h"
+
+namespace harrow::schedule {
+namespace {
+
+// A job that runs or is about to, with the nodes that it cannot do without.
+struct Seat {
+  Applicant* job = nullptr;
+  NodeList nodes;
+  Seconds time_left{};
+};
+using Seats = std::vector<const Seat*>;
+
+struct Reservation {
+  Seconds starts_in{};
+  std::size_t nodes_to_spare = 0;  // Once its job has started.
+
+  // Whether the job will have ended by then, or have run for long enough to be preempted.
+  // Strictly, or each of a stream of like jobs would let in the next.
+  bool is_after(const Applicant& job) const {
+    return std::min(job.time_left(), kQueuePatience + job.least_running_time()) < starts_in;
+  }
+};
+
+// Whether a job comes after one that has this long to `wait`, or else has ten times as long left.
+// Jobs lie in memory in their order.
+bool gives_way(const Seat& seat, const Applicant& waiting, Seconds wait) {
+  if (seat.job > &waiting) return true;
+  // One that has begun must be about to end, or it could take turns with the others.
+  if (waiting.demand().started) wait = std::min(wait, kQueuePatience);
+  return !seat.job->recovering() &&
+         std::min(seat.time_left, wait) > kWaitPerRunTime * waiting.time_left();
+}
+
+// How long a job is still safe from this one. A resume cannot wait for that; but a job that has
+// been stopped before gets the time to read its checkpoint, or it might never get on.
+Seconds safe_for(const Applicant& holder, const Applicant& waiting) {
+  const bool restores = holder.loan.stopped_at != WallTime{};
+  const Seconds least = !waiting.urgent() ? holder.least_running_time()
+                        : restores        ? restart_time(holder.entry->shape)
+                                          : Seconds{};
+  return least - holder.running_for();
+}
+
+// One that will end within its least running time is left to.
+bool can_be_stopped(const Seat& seat, const Applicant& waiting) {
+  const Applicant& holder = *seat.job;
+  return holder.running() && safe_for(holder, waiting) <= Seconds{} &&
+         (waiting.urgent() || seat.time_left > holder.least_running_time());
+}
+
+void preempt(Applicant& holder, const Applicant& waiting) {
+  holder.recall_down_to(0);
+  holder.note_stop();
+  holder.loan.yield = Yield::kPreempted;
+  holder.loan.preempted_by = *waiting.id;
+  holder.loan.on_trial = false;
+}
+
+class Admission {
+ public:
+  Admission(const Capacity& capacity, NodePool& pool) : capacity_(capacity), pool_(pool) {}
+
+  bool run(std::vector<Applicant>& jobs) {
+    for (Applicant& job : jobs) {
+      job.target = 0;
+      job.takes_suspects = false;
+      if (job.running()) seat(job, needed_nodes(job));
+    }
+    for (Applicant& job : jobs) {
+      if (!job.running() && !consider(job)) return false;
+    }
+    // These go last, so that a try which may be in vain holds no node that another job could use.
+    for (Applicant* job : may_try_suspects_) {
+      job->takes_suspects = true;
+      if (pool_.size() >= job->need() && serves(pool_.room_for(*job), *job)) start(*job);
+    }
+    return true;
+  }
+
+ private:
+  NodeList needed_nodes(const Applicant& job) const {
+    NodeList nodes;
+    for (const Borrowed& one : job.in_order_of_keeping()) {
+      if (nodes.size() < job.need()) nodes.push_back(&capacity_.nodes().at(one.node.id));
+    }
+    return nodes;
+  }
+
+  void seat(Applicant& job, NodeList nodes) {
+    job.target = job.need();
+    job.loan.reason.clear();
+    seats_.push_back({&job, std::move(nodes), job.time_left()});
+    busy_ += job.need();
+    longest_ = std::max(longest_, job.time_left());
+    last_seated_ = std::max<const Applicant*>(last_seated_, &job, std::less());
+  }
+
+  void start(Applicant& job) {
+    seat(job, pool_.claim(job));
+    ++started_;
+  }
+
+  // Returns false if it has preempted others.
+  bool consider(Applicant& job) {
+    if (job.stranded()) {
+      job.loan.reason = why_stranded(job, capacity_);
+      return true;
+    }
+    const bool may_fit = pool_.size() >= job.need() + capacity_.spares_beside(job);
+    job.loan.reason = waiting_for_its_turn(job, capacity_);
+    // This keeps a round short, however long the queue is.
+    const bool may_preempt = last_seated_ > &job || longest_ > kWaitPerRunTime * job.time_left();
+    const bool is_worth_a_look =
+        reservations_.size() < kReservations || (may_preempt && blocked_ < kJobsPerRound);
+    if (started_ == kJobsPerRound || !(may_fit || is_worth_a_look)) return true;
+
+    job.takes_suspects = capacity_.needs_suspects(job);
+    const GangCapacity room = pool_.room_for(job);
+    if (!serves(room, job)) return make_room(job, room);
+    if (lacks_processors(job)) {
+      job.loan.reason = waiting_for_processors(capacity_);
+    } else if (may_backfill(job)) {
+      for (Reservation& one : reservations_) {
+        if (!one.is_after(job)) one.nodes_to_spare -= std::min(one.nodes_to_spare, job.need());
+      }
+      start(job);
+    }
+    return true;
+  }
+
+  bool make_room(Applicant& job, const GangCapacity& room) {
+    ++blocked_;
+    const Seconds wait = reserve(job, room, &Seat::time_left).starts_in;
+    // A node that is wanted for a drain or for planning may soon be back, or be replaced.
+    const bool late = job.now > job.due || (wait > job.due - job.now && !job.only_displaced());
+    const bool may_start = may_backfill(job) && !lacks_processors(job);
+    // No job is stopped for another try at a suspect.
+    const bool tries_again = job.takes_suspects && job.loan.on_trial;
+    Seats yielding;
+    for (const Seat& one : seats_) {
+      if (late && gives_way(one, job, wait)) yielding.push_back(&one);
+    }
+    if (may_start && !serves(room_without(yielding, job, room), job)) {
+      may_try_suspects_.push_back(&job);
+    } else if (may_start && !tries_again && preempt_some(std::move(yielding), job, room)) {
+      return false;
+    }
+    if (reservations_.size() == kReservations) return true;
+    // A job that must give way gets no more time for having overrun, or others would pass in that.
+    reservations_.push_back(reserve(job, room, [&](const Seat& one) {
+      if (!late || !gives_way(one, job, wait)) return one.time_left;
+      const Seconds predicted = one.job->time_on(one.nodes.size()) - one.job->running_for();
+      return std::min(predicted, safe_for(*one.job, job));
+    }));
+    return true;
+  }
+
+  // Stops as few of `seats` as give the job room, or none.
+  bool preempt_some(Seats seats, const Applicant& job, const GangCapacity& room) const {
+    std::erase_if(seats, [&](const Seat* one) { return !can_be_stopped(*one, job); });
+    std::ranges::sort(seats, std::greater(), &Seat::job);
+    Seats chosen;
+    for (GangCapacity more = room; !serves(more, job); add(*chosen.back(), job, more)) {
+      if (chosen.size() == seats.size()) return false;
+      chosen.push_back(seats[chosen.size()]);
+    }
+    for (std::size_t i = chosen.size(); i-- > 0;) {
+      Seats fewer = chosen;
+      fewer.erase(fewer.begin() + i);
+      if (serves(room_without(fewer, job, room), job)) chosen = std::move(fewer);
+    }
+    HARROW_CHECK(!chosen.empty());
+    for (const Seat* one : chosen) preempt(*one->job, job);
+    return true;
+  }
+
+  template <typename EndsIn>
+  Reservation reserve(const Applicant& job, GangCapacity room, EndsIn ends_in) const {
+    std::vector<std::pair<Seconds, const Seat*>> endings;
+    for (const Seat& one : seats_) endings.emplace_back(std::invoke(ends_in, one), &one);
+    std::ranges::sort(endings);
+    for (const auto& [time, one] : endings) {
+      add(*one, job, room);
+      if (serves(room, job)) return {time, room.nodes() - std::min(room.nodes(), job.need())};
+    }
+    return {Seconds::max()};
+  }
+
+  // Where nodes share processors, a job that is overdue does not wait for those that would have
+  // to give way to it. It starts beside them, which costs no checkpoint.
+  bool lacks_processors(const Applicant& job) const {
+    const std::size_t limit = capacity_.busy_limit();
+    if (busy_ < limit || limit == capacity_.live() || !capacity_.waits_for_processors(job)) {
+      return false;
+    }
+    if (job.now <= job.due) return true;
+    std::size_t busy = busy_;
+    for (const Seat& one : seats_) busy -= gives_way(one, job, one.time_left) ? one.job->need() : 0;
+    return busy >= limit;
+  }
+
+  bool may_backfill(const Applicant& job) const {
+    return job.interrupted() || std::ranges::all_of(reservations_, [&](const Reservation& one) {
+             return one.is_after(job) || job.need() <= one.nodes_to_spare;
+           });
+  }
+
+  bool serves(const GangCapacity& room, const Applicant& job) const {
+    const std::size_t spares = capacity_.spares_beside(job);
+    return job.is_served_by(room) && (spares == 0 || room.nodes() >= job.need() + spares);
+  }
+
+  void add(const Seat& seat, const Applicant& job, GangCapacity& room) const {
+    for (const LiveNode* node : seat.nodes) {
+      if (pool_.suits(job, *node)) room.add(node->profile.memory_cap);
+    }
+  }
+
+  GangCapacity room_without(const Seats& seats, const Applicant& job, GangCapacity room) const {
+    for (const Seat* one : seats) add(*one, job, room);
+    return room;
+  }
+
+  const Capacity& capacity_;
+  NodePool& pool_;
+  std::vector<Seat> seats_;
+  std::size_t busy_ = 0;  // The nodes that those need.
+  Seconds longest_{};
+  const Applicant* last_seated_ = nullptr;
+  std::size_t started_ = 0, blocked_ = 0;
+  std::vector<Reservation> reservations_;
+  std::vector<Applicant*> may_try_suspects_;
+};
+
+}  // namespace
+
+bool admit(std::vector<Applicant>& jobs, const Capacity& capacity, NodePool& pool) {
+  return Admission(capacity, pool).run(jobs);
+}
+
+}  // namespace harrow::schedule

@@ -1,0 +1,63 @@
+#include "schedule/allocator/coordinator_places.h"
+
+#include <tuple>
+#include <utility>
+
+#include "schedule/tunables.h"
+
+namespace harrow::schedule {
+namespace {
+
+// Each part is zero, or else the higher the more lately the node committed nothing, seemed cut off,
+// or failed as a member.
+using Suspicion = std::tuple<std::uint64_t, std::size_t, std::size_t>;
+
+Suspicion suspicion_of(const NodeRef& node, const Applicant& job, const Capacity& capacity) {
+  const std::vector<NodeRef>& cut_off = job.demand().maybe_cut_off;
+  const auto place = std::ranges::find(cut_off, node);
+  return {job.loan.deposed.contains(node) ? job.loan.deposed.at(node) : 0,
+          place == cut_off.end() ? 0 : place - cut_off.begin() + 1, capacity.doubt(job, node)};
+}
+
+}  // namespace
+
+void depose_coordinator(Loan& loan) {
+  if (!loan.coordinator) return;
+  loan.deposed[*std::exchange(loan.coordinator, std::nullopt)] = loan.number + 1;
+  if (loan.deposed.size() <= kFaultyNodes) return;
+  loan.deposed.erase(
+      std::ranges::min_element(loan.deposed, {}, [](const auto& one) { return one.second; }));
+}
+
+// On one of the job's own nodes if possible: that spreads coordinators, and a failure that strikes
+// one would have stopped a gang of the job anyway. A job with no nodes needs a coordinator only to
+// stop excluding nodes, or resting, in due time. A node that had to give the office up may be cut
+// off, or else the members that it lost, and any of them would take long to find that out again.
+void place_coordinators(std::vector<Applicant>& jobs, const Capacity& capacity,
+                        const NodeId& allocator) {
+  std::map<NodeId, std::size_t> duties;
+  for (const Applicant& job : jobs) {
+    if (job.loan.coordinator) ++duties[job.loan.coordinator->id];
+  }
+  for (Applicant& job : jobs) {
+    if (job.loan.coordinator) continue;
+    std::vector<NodeRef> candidates;
+    for (const Borrowed& borrowed : job.loan.nodes) candidates.push_back(borrowed.node);
+    if (candidates.empty() && job.demand().excluded.empty() && !job.demand().resting) continue;
+    const auto suspicion = [&](const NodeRef& node) { return suspicion_of(node, job, capacity); };
+    const auto doubtful = [&](const NodeRef& node) { return suspicion(node) != Suspicion{}; };
+    if (std::ranges::all_of(candidates, doubtful)) {
+      for (const auto& [id, node] : capacity.nodes()) candidates.push_back(ref_of(node));
+    }
+    if (candidates.empty()) continue;
+    job.loan.coordinator = std::ranges::min(candidates, {}, [&](const NodeRef& node) {
+      // A coordinator may have excluded every other node before it fell silent.
+      return std::tuple(job.loan.deposed.contains(node), job.excludes(node), suspicion(node),
+                        node.id == allocator, duties[node.id]);
+    });
+    job.loan.placement = job.loan.number + 1;
+    ++duties[job.loan.coordinator->id];
+  }
+}
+
+}  // namespace harrow::schedule

@@ -1,0 +1,42 @@
+// Judges the nodes' health from what their peers report. A lease proves only that small packets
+// pass, so a node can keep one and yet fail every job.
+//
+// A job *accuses* the nodes that it blames for its failures. One accusation makes a node a suspect.
+// Two quarantine it, and so does its having to be deposed as a coordinator. A node is sound again
+// when a job gets on with it, when it restarts, or after kFailureMemory. One that keeps missing the
+// repairer's large echoes (node/care/echo_test.h) is unreachable, for as long as it does.
+//
+// Few nodes fail at once. So where many are accused, or many but not all of one host's, the cause
+// is the network or an overloaded host, and they are not held to blame.
+#pragma once
+
+#include "schedule/allocator/allocate.h"
+
+namespace harrow::schedule {
+
+// The most that are ever quarantined.
+std::size_t most_quarantined(std::size_t nodes);
+
+class HealthJudge {
+ public:
+  // To be called in each round.
+  Verdicts judge(const Queue& queue, const Loans& loans, const Nodes& nodes, Seconds now);
+
+ private:
+  struct Record {
+    std::set<JobId> accusers;
+    bool convicted = false;  // As a coordinator, or by an earlier allocator.
+    Seconds accused_at{};
+    Seconds excluded_for{};  // By all jobs together. It tells the likeliest of too many.
+  };
+
+  std::set<NodeRef> hear(const Queue& queue, const Loans& loans, Seconds now);
+
+  std::map<NodeRef, Record> records_;
+  std::optional<Seconds> judged_at_;
+};
+
+// Brings the nodes' records in the ledger into line, for repair and placement. Throws Unavailable.
+void publish(const Verdicts& verdicts, const Nodes& nodes, Ledger& ledger);
+
+}  // namespace harrow::schedule

@@ -1,0 +1,176 @@
+#include "schedule/allocator/node_pool.h"
+
+#include <algorithm>
+#include <set>
+#include <tuple>
+
+namespace harrow::schedule {
+namespace {
+
+// A job whose own gangs still run has lost nothing yet. No work is thrown away for a drain.
+Haste haste_of(const Applicant& waiting) {
+  if (waiting.only_displaced()) return Haste::kNobody;
+  return waiting.urgent() && waiting.loan.recalled.empty() ? Haste::kStruckJob : Haste::kWaitingJob;
+}
+
+}  // namespace
+
+NodePool::NodePool(std::vector<Applicant>& jobs, const Capacity& capacity, const NodeId& allocator)
+    : capacity_(capacity) {
+  std::set<const LiveNode*> lent;
+  std::map<std::string_view, double> busy_threads;
+  // The jobs that come last are the first to give up their surplus.
+  for (auto job = jobs.rbegin(); job != jobs.rend(); ++job) {
+    const auto add = [&](const NodeRef& ref, std::size_t place, bool offered) {
+      const LiveNode* node = find_live(capacity.nodes(), ref);
+      if (!node) return;  // It is being drained.
+      lent.insert(node);
+      busy_threads[node->profile.host] += node->profile.threads;
+      if (offered) offers_.push_back({node, &*job, place});
+    };
+    for (const NodeRef& node : job->loan.recalled) add(node, 0, true);
+    const std::size_t kept = job->running() ? job->need() : 0;
+    std::size_t place = 0;
+    for (const Borrowed& one : job->in_order_of_keeping()) {
+      ++place;
+      add(one.node, job->uses(one.node) || !job->running() ? place : 0, place > kept);
+    }
+  }
+  NodeList idle;
+  for (const auto& [id, node] : capacity.nodes()) {
+    if (!lent.contains(&node)) idle.push_back(&node);
+  }
+  offer_idle(std::move(idle), busy_threads, allocator);
+  unclaimed_ = offers_.size();
+}
+
+// The allocator's node comes last, and before it those on crowded hosts and those with much memory.
+// Nodes that are equally good go rack by rack, the emptiest first, so that a gang spans few.
+void NodePool::offer_idle(NodeList idle, const std::map<std::string_view, double>& busy_threads,
+                          const NodeId& allocator) {
+  std::map<std::string_view, std::size_t> in_rack;
+  for (const LiveNode* node : idle) ++in_rack[node->profile.rack];
+  std::ranges::stable_sort(idle, std::greater(), [&](const LiveNode* node) {
+    return std::pair(in_rack[node->profile.rack], std::string_view(node->profile.rack));
+  });
+  std::map<std::string_view, double> threads = busy_threads;
+  std::multimap<std::tuple<bool, double, Bytes>, const LiveNode*> ranked;
+  for (const LiveNode* node : idle) {
+    const NodeProfile& its = node->profile;
+    const double crowding = (threads[its.host] += its.threads) / std::max(its.host_cores, 1u);
+    ranked.emplace(std::tuple(its.id == allocator, crowding, its.memory_cap), node);
+  }
+  for (const auto& [rank, node] : ranked) offers_.push_back({node});
+}
+
+bool NodePool::suits(const Applicant& job, const LiveNode& node) const {
+  return job.can_use(node) && (job.takes_full_nodes || !capacity_.is_full(node.profile.id)) &&
+         (job.takes_suspects || capacity_.doubt(job, ref_of(node)) == 0);
+}
+
+bool NodePool::suits(const Applicant& job, const NodeRef& node) const {
+  return suits(job, capacity_.nodes().at(node.id));
+}
+
+GangCapacity NodePool::room_for(const Applicant& job) const {
+  GangCapacity room(job.entry->shape);
+  for (const Offer& offer : offers_) {
+    if (!offer.claimed && suits(job, *offer.node)) room.add(offer.node->profile.memory_cap);
+  }
+  return room;
+}
+
+// Suspects come last, the latest to fail the job last of all, so that every node is tried before
+// any is tried again. Of the others, it takes those that it can have soonest; and of those, the
+// ones whose disks could add up its sums, and whose memory holds an equal part.
+auto NodePool::cost(const Applicant& job, const Offer& offer) const {
+  enum Source { kOwn, kIdle, kUnused, kBeyondShare, kWithinShare };
+  const Source source = offer.holder == &job                 ? kOwn
+                        : !offer.holder                      ? kIdle
+                        : offer.place == 0                   ? kUnused
+                        : offer.place > offer.holder->target ? kBeyondShare
+                                                             : kWithinShare;
+  const NodeProfile& node = offer.node->profile;
+  const JobShape& shape = job.entry->shape;
+  const Bytes ample_disk = (shape.runs > 1 ? 3 : 2) * shape.result_bytes + shape.sum_bytes;
+  return std::tuple(capacity_.doubt(job, ref_of(*offer.node)), capacity_.is_full(node.id), source,
+                    !has_disk(node, ample_disk),
+                    !has_even_room(shape, node.memory_cap, shape.gang_size));
+}
+
+template <typename Wanted>
+std::vector<NodePool::Offer*> NodePool::best_first(const Applicant& job, Wanted wanted) {
+  std::map<decltype(cost(job, Offer{})), std::vector<Offer*>> by_cost;
+  for (Offer& offer : offers_) {
+    if (!offer.claimed && wanted(offer)) by_cost[cost(job, offer)].push_back(&offer);
+  }
+  std::vector<Offer*> sorted;
+  for (const auto& [its_cost, some] : by_cost)
+    sorted.insert(sorted.end(), some.begin(), some.end());
+  return sorted;
+}
+
+std::vector<NodePool::Offer*> NodePool::claim_offers(const Applicant& job, GangCapacity& gang) {
+  std::vector<Offer*> claimed;
+  for (Offer* offer : best_first(job, [&](const Offer& one) { return suits(job, *one.node); })) {
+    if (job.is_served_by(gang)) break;
+    gang.add(offer->node->profile.memory_cap);
+    offer->claimed = true;
+    claimed.push_back(offer);
+  }
+  unclaimed_ -= claimed.size();
+  return claimed;
+}
+
+NodeList NodePool::claim(const Applicant& job) {
+  GangCapacity gang(job.entry->shape);
+  NodeList nodes;
+  for (const Offer* offer : claim_offers(job, gang)) nodes.push_back(offer->node);
+  return nodes;
+}
+
+void NodePool::release_all() {
+  for (Offer& offer : offers_) offer.claimed = false;
+  unclaimed_ = offers_.size();
+}
+
+bool NodePool::lend_gang(Applicant& job) {
+  GangCapacity gang(job.entry->shape);
+  const std::vector<Offer*> claimed = claim_offers(job, gang);
+  if (!job.is_served_by(gang)) return false;
+  bool at_hand = true;
+  for (const Offer* offer : claimed) {
+    Applicant* holder = offer->holder;
+    if (!holder || holder == &job) continue;
+    at_hand = false;
+    // It has to regroup, so it gives up at once all that is beyond its share.
+    if (offer->place > 0) holder->recall_down_to(holder->target);
+    const bool was_running = holder->running();
+    holder->recall(ref_of(*offer->node));
+    HARROW_CHECK(holder->running() == was_running);
+    holder->loan.haste = std::max(holder->loan.haste, haste_of(job));
+  }
+  if (!at_hand) return false;
+  job.recall_down_to(0);
+  for (const Offer* offer : claimed) job.lend(*offer->node);
+  return true;
+}
+
+// No job grows onto the cluster's suspects. Its coordinator knows to use any others last.
+void NodePool::lend_idle(Applicant& job, std::size_t spares) {
+  if (job.held() >= job.target) return;
+  const auto is_idle = [&](const Offer& one) {
+    return !one.holder && !one.claimed && capacity_.is_sound(ref_of(*one.node)) &&
+           (job.takes_full_nodes || !capacity_.is_full(one.node->profile.id));
+  };
+  std::size_t idle = std::ranges::count_if(offers_, is_idle);
+  for (Offer* offer :
+       best_first(job, [&](const Offer& one) { return is_idle(one) && job.can_use(*one.node); })) {
+    if (job.held() == job.target || idle-- <= spares) break;
+    offer->claimed = true;
+    --unclaimed_;
+    job.lend(*offer->node);
+  }
+}
+
+}  // namespace harrow::schedule

@@ -1,0 +1,20 @@
+// The one order of all jobs, running or waiting. By this:
+//
+//   1. A job that is resuming after a failure goes first.
+//   2. Owners take turns: a job's *turn* is the number of nodes that its owner's earlier jobs need.
+//      An owner's own jobs go by their `priority`, and then as in 3.
+//   3. The job that is *due* first. That is at its acceptance plus ten times its running time, and
+//      after kQueuePatience at the latest. So short jobs go first, but pass no job for long.
+//
+// A job that has preempted another stands just before it, for as long as that one waits. Otherwise
+// the order depends neither on the time nor on who runs, so jobs do not take turns.
+#pragma once
+
+#include "schedule/allocator/capacity.h"
+
+namespace harrow::schedule {
+
+// Also sets each job's `due`.
+void sort_by_priority(std::vector<Applicant>& jobs, const Capacity& capacity);
+
+}  // namespace harrow::schedule
