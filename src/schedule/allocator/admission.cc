@@ -54,7 +54,8 @@ bool can_be_stopped(const Seat& seat, const Applicant& waiting) {
          (waiting.urgent() || seat.time_left > holder.least_running_time());
 }
 
-void preempt(Applicant& holder, const Applicant& waiting) {
+void preempt(Applicant& holder, Applicant& waiting) {
+  if (&holder < &waiting) waiting.loan.preempted_by.reset();  // Or each could stand before the other.
   holder.recall_down_to(0);
   holder.note_stop();
   holder.loan.yield = Yield::kPreempted;
@@ -162,7 +163,7 @@ class Admission {
   }
 
   // Stops as few of `seats` as give the job room, or none.
-  bool preempt_some(Seats seats, const Applicant& job, const GangCapacity& room) const {
+  bool preempt_some(Seats seats, Applicant& job, const GangCapacity& room) const {
     std::erase_if(seats, [&](const Seat* one) { return !can_be_stopped(*one, job); });
     std::ranges::sort(seats, std::greater(), &Seat::job);
     Seats chosen;

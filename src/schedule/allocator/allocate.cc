@@ -50,14 +50,19 @@ void start_admitted(std::vector<Applicant>& jobs, NodePool& pool, const Nodes& l
   pool.release_all();
   for (Applicant& job : jobs) {
     if (job.running()) continue;
-    if (job.target > 0 && !pool.lend_gang(job)) job.loan.reason = waiting_for_a_recall(job);
-    if (job.loan.reason.empty()) {
-      // Those that it got may be smaller than those that it was admitted with.
-      job.enough_nodes = job.held();
-      job.target = std::max(job.target, job.need());
+    if (job.target > 0 && is_moving(job, live)) {
+      pool.claim(job);
+      job.loan.reason = moving_off_a_drain(job);
+    } else if (job.target > 0 && !pool.lend_gang(job)) {
+      job.loan.reason = waiting_for_a_recall(job);
     }
-    hold_back_if_moving(job, live);
-    if (!job.loan.reason.empty()) job.recall_down_to(0);
+    if (!job.loan.reason.empty()) {
+      job.recall_down_to(0);
+      continue;
+    }
+    // Those that it got may be smaller than those that it was admitted with.
+    job.enough_nodes = job.held();
+    job.target = std::max(job.target, job.need());
   }
 }
 
@@ -65,8 +70,7 @@ void start_admitted(std::vector<Applicant>& jobs, NodePool& pool, const Nodes& l
 // work. Or the suspect would fail it, and it would preempt a third job, which would get the node.
 void note_outcome(Applicant& job, const Capacity& capacity, bool was_urgent) {
   Loan& loan = job.loan;
-  const bool has_suspect = std::ranges::any_of(
-      loan.nodes, [&](const Borrowed& one) { return capacity.doubt(job, one.node) > 0; });
+  const bool has_suspect = capacity.has_suspect(job);
   loan.could_leave_suspects = has_suspect && !capacity.needs_suspects(job);
   if (!job.running()) return job.note_stop();
   if (!loan.running_since) {

@@ -14,8 +14,8 @@ std::optional<Nodes> without_draining(const Nodes& nodes);
 // relieved once they are back. The loan must have only live nodes.
 void recall_draining(Applicant& job, const Nodes& nodes);
 
-// After the shares are made: such a job gets none meanwhile.
-void hold_back_if_moving(Applicant& job, const Nodes& nodes);
+// Such a job is lent no nodes meanwhile.
+bool is_moving(const Applicant& job, const Nodes& nodes);
 
 // The reason of a job that is paused, or that node after node has failed, speaks only of the nodes
 // that stay. Ending a drain is what the operator can do.

@@ -156,11 +156,13 @@ bool NodePool::lend_gang(Applicant& job) {
   return true;
 }
 
-// No job grows onto the cluster's suspects. Its coordinator knows to use any others last.
+// No job grows onto the cluster's suspects. But one that has to put up with a suspect may be lent
+// others, which its coordinator tries in that one's place.
 void NodePool::lend_idle(Applicant& job, std::size_t spares) {
   if (job.held() >= job.target) return;
+  const bool has_suspect = capacity_.has_suspect(job);
   const auto is_idle = [&](const Offer& one) {
-    return !one.holder && !one.claimed && capacity_.is_sound(ref_of(*one.node)) &&
+    return !one.holder && !one.claimed && (has_suspect || capacity_.is_sound(ref_of(*one.node))) &&
            (job.takes_full_nodes || !capacity_.is_full(one.node->profile.id));
   };
   std::size_t idle = std::ranges::count_if(offers_, is_idle);

@@ -69,6 +69,10 @@ std::string waiting_for_processors(const Capacity& capacity) {
                      capacity.busy_limit());
 }
 
+std::string moving_off_a_drain(const Applicant& job) {
+  return fmt::format("it is moving off node {}, which is being drained", job.loan.coordinator->id);
+}
+
 std::string waiting_for_a_recall(const Applicant& job) {
   return waiting_for(job, fmt::format("{} that it can use, which other jobs hold",
                                       format_count(job.need(), "node")));

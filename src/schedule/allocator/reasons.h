@@ -9,6 +9,7 @@ namespace harrow::schedule {
 std::string why_stranded(const Applicant& job, const Capacity& capacity);
 std::string waiting_for_its_turn(const Applicant& job, const Capacity& capacity);
 std::string waiting_for_processors(const Capacity& capacity);
+std::string moving_off_a_drain(const Applicant& job);
 std::string waiting_for_a_recall(const Applicant& job);
 
 }  // namespace harrow::schedule

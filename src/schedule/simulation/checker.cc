@@ -1,5 +1,8 @@
 #include "schedule/simulation/checker.h"
 
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
 #include "ledger/jobs/keys.h"
 
 namespace harrow::simulation {
@@ -123,11 +126,13 @@ void Checker::see_end(const JobId& id, JobEnd end) {
 void Checker::see_loan(const JobId& id, const Loan& loan) {
   Job& job = jobs_.at(id);
   job.loan = loan;
+  spdlog::debug("job {}: has {} nodes, and {} recalled; {}", id, loan.nodes.size(), loan.recalled.size(), loan.reason);
   for (const Borrowed& borrowed : loan.nodes) job.given_back.erase(borrowed.node.id);
 }
 
 void Checker::see_demand(const JobId& id, const Demand& demand) {
   Job& job = jobs_.at(id);
+  spdlog::debug("job {}: wants {}, and uses {}", id, demand.wanted, fmt::join(demand.in_use, " "));
   if (demand.loan_number < job.loan.number) return;
   for (const NodeRef& node : job.loan.recalled) {
     if (std::ranges::count(demand.in_use, node.id) == 0) job.given_back.insert(node.id);
