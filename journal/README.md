@@ -91,6 +91,8 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | **[Exactly-once commits](decisions/exactly-once.md)** | Each range's sum has a key of its own, which one coordinator writes under four conditions. |
 | **[Scheduling](decisions/scheduling.md)** | One allocator lends nodes through the ledger, least work first, and each job has a coordinator. |
 | [Sharing a full cluster](decisions/sharing.md) | Plan for a share of the cores, let long jobs yield at a checkpoint, and keep two nodes spare. |
+| [One priority](decisions/one-priority.md) | One order that does not change with time, one pool of nodes, and one rule of preemption. |
+| [One verdict on health](decisions/one-verdict.md) | The allocator judges from all reports, and writes its verdict into the node's record. |
 | [A wide job that was passed](decisions/passing.md) | A start out of turn is taken back after two minutes, so no prediction can starve a job. |
 | [Uneven shares](decisions/uneven-shares.md) | Give each member blocks in proportion to its memory and speed, and run the last ranges twice. |
 | [Control on 1,000 nodes](decisions/control-at-scale.md) | Members relay a job's inputs, and a large cluster begins only so many submissions at once. |
@@ -375,7 +377,7 @@ N marks one that was found while the others were being fixed, and F one that was
 | [N462](bugs/N462-lost-shards-hold-up-a-drain.md) | The shards of a lost checkpoint kept their holders' drains from ending |
 | [N463](bugs/N463-alarms-on-long-evolutions.md) | A long evolution of eight qubits or more raised `Inexact` for amplitudes that were right |
 | [N464](bugs/N464-two-tests-shared-a-name.md) | Two tests gave their jobs one name on the cluster that they share |
-| [N465](bugs/N465-vain-tries-keep-a-job-waiting.md) | In a full cluster with half-dead nodes, one job's vain tries kept another waiting (fixed; other failures of its search are open) |
+| [N465](bugs/N465-vain-tries-keep-a-job-waiting.md) | In a full cluster with half-dead nodes, one job's vain tries kept another waiting |
 | [N466](bugs/N466-bound-left-no-margin.md) | A node held more than its plan's bound, though less than its cap |
 | [N467](bugs/N467-no-request-as-python-ends.md) | Under Python 3.12 a client that was a minute old sent no request once the main thread had ended |
 | [N468](bugs/N468-rest-of-a-lost-checkpoint.md) | The remaining shards of a lost checkpoint kept their holders' drains from ending |
@@ -501,7 +503,7 @@ N marks one that was found while the others were being fixed, and F one that was
 | [N842](bugs/N842-two-edges-of-the-connectors.md) | A QASM input named tau, and einsum's narrow floats |
 | [N843](bugs/N843-config-on-a-host-of-another-cluster.md) | On a host of another cluster, `--config` acted on that one |
 | [N870](bugs/N870-large-packets-lost-between-members.md) | A leader that lost large packets one way, or only at its port for peers, still stopped the cluster |
-| [N871](bugs/N871-made-way-waits-to-the-end.md) | A job that has made way waits until the struck one ends (open) |
+| [N871](bugs/N871-made-way-waits-to-the-end.md) | A job that has made way waits until the struck one ends |
 | [N872](bugs/N872-submissions-do-not-queue.md) | Submissions did not queue while every node was planning (mended with F14) |
 | [N873](bugs/N873-waits-for-disk.md) | Jobs wait for disk beside idle nodes (open) |
 | [N874](bugs/N874-unequal-shares-stay.md) | Users' shares stayed unequal after a failure |

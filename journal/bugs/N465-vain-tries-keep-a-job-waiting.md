@@ -1,4 +1,4 @@
-# N465. In a full cluster with half-dead nodes, one job's vain tries kept another waiting (fixed; other failures of its search are open)
+# N465. In a full cluster with half-dead nodes, one job's vain tries kept another waiting
 
 Found by a tester, in the simulator only.
 
@@ -47,3 +47,7 @@ No fix has been tried for these. The causes are read from the replays' logs.
 - In seeds 463 and 550 there is one fault. About five minutes after it, when suspicions are forgotten, a waiting job is started on that node, and another job ends up making way.
 - In seed 2259 a job that had made way before any fault takes its place back at 138 s, on a gang with the half-dead node, and loses it again. At 264 s it takes it back on sound nodes, and keeps it.
 - Seeds 3133 and 4434 have not been studied.
+
+## Since then
+
+All ten seeds pass with [one priority](../decisions/one-priority.md) and [one verdict](../decisions/one-verdict.md), and their tests now require that.

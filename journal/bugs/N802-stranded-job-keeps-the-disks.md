@@ -28,3 +28,7 @@ The allocator does not know of the runs that a doubt has added, and leaves their
 A job that lacks nodes *before* it has made all its sums keeps its whole share. If that were lent, and the nodes returned, there would be two choices. Either both jobs run, and can deadlock as in S1.
 Or the first waits for the whole life of the second, and breaks the promise to resume. `Allocate.AJobThatLacksNodesHalfwayKeepsNoRoomForSumsThatItHasNotMade` is expected to fail.
 Jobs with small results are not held back.
+
+## Since then
+
+The second choice was taken for a job that has had no nodes for five minutes. It keeps the room of what it has made, and waits for the rest when its nodes return. That delays one job by the life of others, where it had delayed all others without end. The test passes.

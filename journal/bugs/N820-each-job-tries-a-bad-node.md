@@ -32,3 +32,7 @@ The first job still finds the nodes out one after the other, and so does one job
 A shorter limit on a coordinator's silence would depose sound ones whenever the ledger is slow. `Standstill.TwoHalfDeadNodesLeaveAJobTheTimeForTheLedgersLeadToMove` is expected to fail.
 
 Nothing was changed about the learner, and it has no test. It has no vote, is removed after 60 s, and then comes after all other candidates. In the run after the fix a sound node voted in its place 103 s after the fault.
+
+## Since then
+
+[The verdict](../decisions/one-verdict.md) outlasts an allocator, and a node that misses large echoes stays quarantined with no job trying it. The coordinator of a job that has never committed is replaced after 10 s, twice at most, and the test passes.

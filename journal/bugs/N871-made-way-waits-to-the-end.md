@@ -1,4 +1,4 @@
-# N871. A job that has made way waits until the struck one ends (open)
+# N871. A job that has made way waits until the struck one ends
 
 Found by a tester.
 
@@ -37,3 +37,7 @@ In both, jobs of one node keep trying half-dead nodes. Probably each vain try ma
 ## Test
 
 `Allocate.AJobThatMadeWayForAStruckOneGoesOnWithinAMinute`, which is expected to fail.
+
+## Since then
+
+With [one priority](../decisions/one-priority.md), short jobs preempt whoever else waits, and so does a preempted job with under 12 s left. The test passes. Of two long jobs that do not fit together, one still waits, by design.

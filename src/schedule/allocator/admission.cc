@@ -55,7 +55,8 @@ bool can_be_stopped(const Seat& seat, const Applicant& waiting) {
 }
 
 void preempt(Applicant& holder, Applicant& waiting) {
-  if (&holder < &waiting) waiting.loan.preempted_by.reset();  // Or each could stand before the other.
+  if (&holder < &waiting)
+    waiting.loan.preempted_by.reset();  // Or each could stand before the other.
   holder.recall_down_to(0);
   holder.note_stop();
   holder.loan.yield = Yield::kPreempted;

@@ -647,7 +647,6 @@ TEST_F(Allocate, AJobThatCannotAddUpItsSumsKeepsNoMoreRoomThanTheyTake) {
   EXPECT_THAT(loan("does not").reason, HasSubstr("keeps its room until it ends or is cancelled"));
 }
 
-// A known issue, which is expected to fail: see journal/bugs/N802-stranded-job-keeps-the-disks.md.
 TEST_F(Allocate, AJobThatLacksNodesHalfwayKeepsNoRoomForSumsThatItHasNotMade) {
   add_nodes(6);
   submit("wide", "ann", 6, 6).shape.share_of_disks = 0.8;
@@ -655,7 +654,14 @@ TEST_F(Allocate, AJobThatLacksNodesHalfwayKeepsNoRoomForSumsThatItHasNotMade) {
   nodes_.erase(std::prev(nodes_.end()));
   submit("later", "bob", 1, 1).shape.share_of_disks = 0.4;
   wait(Seconds{600});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(held("later"), 1u), "later");
+  EXPECT_EQ(held("later"), 1u);
+
+  add_nodes(2);
+  wait(Seconds{1});
+  EXPECT_THAT(loan("wide").reason, HasSubstr("waiting for disk"));
+  queue_.erase(JobId{"later"});
+  settle();
+  EXPECT_EQ(held("wide"), 6u);
 }
 
 TEST_F(Allocate, AJobThatMadeWayForAStruckOneGoesOnWithinAMinute) {

@@ -40,7 +40,8 @@ class Capacity {
   // failed this very job, and the most for the latest.
   std::size_t doubt(const Applicant& job, const NodeRef& node) const;
   bool has_suspect(const Applicant& job) const {
-    return std::ranges::any_of(job.loan.nodes, [&](const Borrowed& one) { return doubt(job, one.node) > 0; });
+    return std::ranges::any_of(job.loan.nodes,
+                               [&](const Borrowed& one) { return doubt(job, one.node) > 0; });
   }
 
   std::size_t with_memory_for(const Applicant& job) const;

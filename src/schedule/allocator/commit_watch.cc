@@ -20,7 +20,9 @@ std::set<JobId> CommitWatch::look(Ledger& ledger, const Loans& loans, Seconds no
   for (const auto& [job, watched] : jobs_) {
     const auto loan = loans.find(job);
     if (loan == loans.end() || loan->second.placement != watched.placement) continue;
-    if (watched.silence >= kCommitSilenceLimit) silent.insert(job);
+    // A job that has never committed loses nothing by the change, unless all nodes are that slow.
+    const bool is_new = watched.progress == 0 && loan->second.deposed.size() < kFaultyNodes;
+    if (watched.silence >= kCommitSilenceLimit / (is_new ? 2 : 1)) silent.insert(job);
   }
   return silent;
 }

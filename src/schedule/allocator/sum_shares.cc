@@ -26,12 +26,23 @@ bool has_begun(const Applicant& job) {
   return job.demand().started || job.held() > 0;
 }
 
+// It may wait for good, so it keeps only the room of the sums that it has made. It gets the rest
+// back as a new job would. Whichever job was let in last can then always end.
+bool is_dormant(const Applicant& job) {
+  return job.demand().started && !job.loan.running_since &&
+         job.now - job.loan.stopped_at > kFailureMemory;
+}
+
 // A job that has stored all its sums, and finds no node to add them up, may wait for good. It needs
 // no more room than they take until it does, and a failed attempt leaves nothing behind.
 double share_kept_by(const Applicant& job, double all_disks) {
   const JobShape& shape = job.entry->shape;
   const bool only_adding_is_left = job.demand().least_disk > shape.result_bytes;
-  if (!job.stranded() || !only_adding_is_left || all_disks == 0) return shape.share_of_disks;
+  if (!job.stranded() || !only_adding_is_left || all_disks == 0) {
+    if (!is_dormant(job) || shape.work <= Seconds{}) return shape.share_of_disks;
+    const double left = std::min(1.0, job.demand().remaining_work / shape.work);
+    return shape.share_of_disks * (1 - kRemainingWorkStep * left);
+  }
   const double stored = 1.0 * kBlobCopies * shape.tasks() * shape.sum_bytes;
   return std::min(shape.share_of_disks, stored / all_disks);
 }
@@ -67,9 +78,12 @@ void hold_back_for_disks(std::vector<Applicant>& jobs, const Nodes& nodes) {
   // together, it waits only for earlier jobs.
   std::optional<SumShares> reserved;
   for (Applicant& job : jobs) {
-    if (has_begun(job) || job.loan.paused || job.entry->shape.share_of_disks == 0) continue;
-    if (taken.with(job).fit() && (!reserved || reserved->with(job).fit())) {
-      taken = taken.with(job);
+    const bool has_its_room = has_begun(job) && !is_dormant(job);
+    if (has_its_room || job.loan.paused || job.entry->shape.share_of_disks == 0) continue;
+    SumShares with_it = taken.with(job);
+    if (has_begun(job)) with_it.total -= share_kept_by(job, all_disks);
+    if (with_it.fit() && (has_begun(job) || !reserved || reserved->with(job).fit())) {
+      taken = with_it;
       if (reserved) reserved = reserved->with(job);
       continue;
     }

@@ -88,9 +88,7 @@ void Coordinator::exclude_deposed(const Loan& loan) {
   for (const auto& [node, successor] : loan.deposed) {
     const bool is_known = successor != loan.placement && faults_.excluded().suspects(node);
     if (is_known || node == settings_.self) continue;
-    const std::string cause =
-        fmt::format("node {}, its coordinator, committed nothing for {:.0f} s", node.id,
-                    kCommitSilenceLimit.count());
+    const std::string cause = fmt::format("node {}, its coordinator, committed nothing", node.id);
     spdlog::warn("job {}: {}", job_, cause);
     progress_.breaks.add(cause, wall_time());
     note_held_up(kCommitSilenceLimit);

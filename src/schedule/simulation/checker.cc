@@ -126,7 +126,8 @@ void Checker::see_end(const JobId& id, JobEnd end) {
 void Checker::see_loan(const JobId& id, const Loan& loan) {
   Job& job = jobs_.at(id);
   job.loan = loan;
-  spdlog::debug("job {}: has {} nodes, and {} recalled; {}", id, loan.nodes.size(), loan.recalled.size(), loan.reason);
+  spdlog::debug("job {}: has {} nodes, and {} recalled; {}", id, loan.nodes.size(),
+                loan.recalled.size(), loan.reason);
   for (const Borrowed& borrowed : loan.nodes) job.given_back.erase(borrowed.node.id);
 }
 

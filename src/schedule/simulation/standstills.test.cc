@@ -115,7 +115,6 @@ TEST_F(Standstill, ShortJobsDoNotEachFindOutTheSameHalfDeadNodes) {
   }
 }
 
-// A known issue, which is expected to fail: see journal/bugs/N820-each-job-tries-a-bad-node.md.
 TEST_F(Standstill, TwoHalfDeadNodesLeaveAJobTheTimeForTheLedgersLeadToMove) {
   constexpr Seconds kMovingTheLead{25};  // The simulated ledger has no leader.
   start(7);
@@ -124,7 +123,7 @@ TEST_F(Standstill, TwoHalfDeadNodesLeaveAJobTheTimeForTheLedgersLeadToMove) {
   const JobId job = cluster_->submit("ann", long_job(1, 1), {kPace});
   const bool in_time = cluster_->run_until([&] { return status(job).progress.steps_done > 0; },
                                            Seconds{60} - kMovingTheLead);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(in_time), "in_time");
+  EXPECT_TRUE(in_time);
 }
 
 // A known issue, which is expected to fail: see journal/bugs/N962-a-dead-gang-stays-listed.md.
