@@ -132,7 +132,9 @@ Loans allocate(const Queue& queue, const Loans& before, const Nodes& live, const
   for (const auto& [id, entry] : queue) {
     Applicant& job = jobs.emplace_back(Applicant{&id, &entry, loan_before(id), now});
     job.loan.haste = Haste::kNobody;
-    if (silent.contains(id)) depose_coordinator(job.loan);
+    const auto verdict = verdicts.find(job.loan.coordinator.value_or(NodeRef{}));
+    const bool unreachable = verdict != verdicts.end() && verdict->second == Standing::kUnreachable;
+    if (silent.contains(id) || unreachable) depose_coordinator(job.loan);
     if (job.preempted() && has_met_a_failure(job, live)) end_preemption(job.loan);
     prune(job, live);
     recall_draining(job, live);
