@@ -2,7 +2,9 @@
 
 import json
 import math
+import os
 import pickle
+import signal
 from fractions import Fraction
 
 import numpy as np
@@ -12,7 +14,8 @@ import harrow
 from bench.workloads.crowd import glass_weights, partition_function
 from bench.workloads.lattice import Lattice
 
-from .support import run_command
+from .support import PATIENCE_SECONDS, eventually, run_command
+from .test_absent_holders import resumed_from
 
 # Tiny samples share the lanes of a vector, unless they are given a gang.
 WAYS = ["embedded", "cluster", "gang"]
@@ -190,3 +193,45 @@ def test_the_command_prints_and_saves_each_sample(tmp_path):
     saved = np.load(tmp_path / "out.npy")
     assert saved["inexact"].tolist() == [0, 1, 0]
     assert np.ldexp(saved["mantissa"], saved["exp2"])[::2].tolist() == [6, 2e300]
+
+
+@pytest.fixture(scope="module")
+def slow_cluster():
+    with harrow.LocalCluster(7, "64MiB", checkpoint_seconds=0.5, max_flops=1e9) as cluster:
+        yield cluster
+
+
+def kill(client: harrow.Client, victim: str) -> None:
+    os.killpg(next(node.pid for node in client.nodes() if node.id == victim), signal.SIGKILL)
+
+
+def test_a_kill_changes_no_tiny_sample_and_repeats_none_that_was_saved(slow_cluster):
+    slow_client = slow_cluster.client()
+    lattice = Lattice("square", 12, 12)
+    shared = glass_weights(lattice, 1, seed=1)[:, 0]
+    scales = np.arange(1.0, 30_001)
+    arrays = [*(scales[:, None, None] * bond for bond in shared[:8]), *shared[8:]]
+    job = slow_client.submit_many(arrays, list(lattice.sizes), ())
+    eventually(lambda: job.status().slices_done)
+    kill(slow_client, eventually(lambda: job.status().gangs)[0].nodes[0])
+    results = job.result(PATIENCE_SECONDS)
+    np.testing.assert_allclose(
+        results.value, scales**8 * partition_function(lattice, shared), 1e-12
+    )
+    assert job.status().slices_done == len(scales)
+    assert results.stats.flops < 1.7 * harrow.contract_many(arrays, lattice.sizes, ()).stats.flops
+
+
+def test_a_long_sample_goes_on_from_its_checkpoint(slow_cluster):
+    slow_client = slow_cluster.client()
+    rng = np.random.default_rng(0)
+    starts, turn = rng.uniform(0, 1, (2, 256, 256)), rng.uniform(0, 1, (256, 256)) / 128
+    arrays = [starts, *[turn] * 400]
+    inputs = [("rows", 0), *((i, i + 1) for i in range(400))]
+    path = [(0, 1), *((399 + i, i) for i in range(2, 401))]
+    job = slow_client.submit_many(arrays, inputs, ("rows", 400), optimize=path, gang_size=2)
+    saved = eventually(lambda: [gang for gang in job.status().gangs if gang.checkpoint_step])
+    kill(slow_client, saved[0].nodes[1])
+    due = starts @ np.linalg.matrix_power(turn, 400)
+    np.testing.assert_allclose(job.result(PATIENCE_SECONDS).value, due, rtol=1e-11)
+    assert max(resumed_from(slow_cluster)) > 0

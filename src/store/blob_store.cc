@@ -273,6 +273,17 @@ Path BlobStore::fetch_through(const Peer& relay, const Blob& blob, const std::ve
   return download_copy(blob, sources, std::move(stop));
 }
 
+void BlobStore::read_part(const Blob& blob, std::vector<Peer>& holders, Bytes offset,
+                          std::span<std::byte> into, std::stop_token stop) {
+  const auto began = Clock::now();
+  store::download_piece(client_, blob, holders, offset, into, std::move(stop));
+  // One that was later still has been passed over already.
+  const Seconds taken = Clock::now() - began;
+  if (store::kReadPatience / 10 < taken && taken < store::kReadPatience) {
+    std::ranges::rotate(holders, holders.begin() + 1);
+  }
+}
+
 BodySource BlobStore::read_from_holders(const StoredBlob& stored, const std::vector<Peer>& live,
                                         std::stop_token stop) {
   std::vector<Peer> holders = store::in_random_order(ask_holders(stored, live, stop).confirmed);

@@ -132,6 +132,10 @@ class BlobStore {
   BodySource read_from_holders(const StoredBlob& stored, const std::vector<Peer>& live,
                                std::stop_token stop = {});
 
+  // Some of its bytes, which the caller must check. It puts the holder to ask next first.
+  void read_part(const Blob& blob, std::vector<Peer>& holders, Bytes offset,
+                 std::span<std::byte> into, std::stop_token stop = {});
+
   HoldersWord ask_holders(const StoredBlob& stored, const std::vector<Peer>& live,
                           std::stop_token stop = {});
 

@@ -4,6 +4,7 @@
 #include "base/deadline.h"
 #include "base/hang_detection/watched_thread.h"
 #include "base/rest.h"
+#include "execute/leaf_share.h"
 #include "execute/samples/records.h"
 #include "network/network_file.h"
 #include "node/accept/fingerprint.h"
@@ -42,10 +43,13 @@ Bytes room_for_leaves(const ClusterCensus& census, Bytes own_room, Rank gang_siz
   return kLeafShareOfDisk * std::min(own_room, census.disks.room_of_member(gang_size));
 }
 
-// Every node that has worked for a job keeps its leaves until the job ends.
-Bytes storage_of_leaves(Bytes size, const JobShape& shape, const ClusterCensus& census) {
+// Every node that has worked for a job keeps its leaves until the job ends, or its part of them.
+Bytes storage_of_leaves(Bytes size, const Plan& plan, const JobShape& shape,
+                        const ClusterCensus& census) {
   const double members =
       std::min<double>(1.0 * shape.tasks() * shape.gang_size, census.disk_sizes.all.size());
+  if (fetches_leaves_in_parts(plan))
+    return size * (1 + std::max(members * share_of_leaves(plan), 1.0) / kBlobCopies);
   return size * std::max(members / kBlobCopies, 1.0);
 }
 
@@ -175,12 +179,13 @@ PlannedJob JobPlanner::prepare_in(PlanningMemory& memory, const Task& task) {
              .fingerprints = fingerprints,
              .call = upload.call};
   const auto size = [](const Path& file) { return File::open(file).size(); };
-  job.storage = storage_of_leaves(size(folder / kLeafFile), job.record.shape, census) +
-                size(folder / kPlanFile) + result_file_size(prepared.plan);
+  job.storage =
+      storage_of_leaves(size(folder / kLeafFile), prepared.plan, job.record.shape, census) +
+      size(folder / kPlanFile) + result_file_size(prepared.plan);
   if (prepared.fallback) {
     job.fallback =
         write_plan(*prepared.fallback, folder / kFallbackPlanFile, common, census, disk_used);
-    job.storage += storage_of_leaves(size(fallback_leaves(folder / kLeafFile)),
+    job.storage += storage_of_leaves(size(fallback_leaves(folder / kLeafFile)), *prepared.fallback,
                                      job.fallback->record.shape, census) +
                    size(folder / kFallbackPlanFile);
   }

@@ -8,11 +8,14 @@
 
 #include "base/hang_detection/watched_thread.h"
 #include "base/rest.h"
+#include "execute/leaf_share.h"
 #include "ledger/jobs/keys.h"
 #include "ledger/tunables.h"
+#include "schedule/member/distant_leaves.h"
 #include "schedule/tunables.h"
 #include "store/roll_call.h"
 #include "store/shards/shard_code.h"
+#include "store/transfer/spread.h"
 #include "store/tunables.h"
 
 namespace harrow::schedule {
@@ -169,9 +172,27 @@ JobFiles::JobFiles(const NodeParts& parts, JobId job, std::span<const Borrowed> 
     : parts_(parts), job_(std::move(job)), gang_(gang), stop_(std::move(stop)) {}
 
 JobFiles::Inputs JobFiles::fetch_inputs(const Digest& plan, const std::optional<Borrowed>& relay) {
-  const std::vector<Path> files =
-      fetch_all({job_keys::plan_blob(job_, plan), job_keys::leaves_blob(job_, plan)}, relay);
-  return {read_plan(files[0], plan), files[1]};
+  Plan found = read_plan(fetch_all({job_keys::plan_blob(job_, plan)}, relay).front(), plan);
+  std::optional<LeafFile> leaves = open_distant_leaves(plan, found);
+  if (!leaves) leaves = fetch_all({job_keys::leaves_blob(job_, plan)}, relay).front();
+  return {std::move(found), std::move(*leaves)};
+}
+
+std::optional<LeafFile> JobFiles::open_distant_leaves(const Digest& hash, const Plan& plan) {
+  if (!fetches_leaves_in_parts(plan)) return std::nullopt;
+  const BlobRecord record = read_records({job_keys::leaves_blob(job_, hash)}).front();
+  const Blob blob = stored_blob(job_, record).blob;
+  if (parts_.blobs.find(blob)) return std::nullopt;
+  std::vector<Peer> holders =
+      store::in_random_order(reachable_among({record.holders.begin(), record.holders.end()}));
+  LeafFile leaves(fmt::format("the leaf file of job {}", job_));
+  leaves.source = std::make_shared<DistantLeaves>(
+      parts_.disk, blob.size,
+      [this, blob, holders](Bytes offset, std::span<std::byte> into) mutable {
+        parts_.blobs.read_part(blob, holders, offset, into, stop_);
+      },
+      [this, hash] { return fetch_leaves(hash); });
+  return leaves;
 }
 
 Plan JobFiles::fetch_plan(const Digest& plan) {

@@ -67,7 +67,7 @@ class JobFiles {
 
   struct Inputs {
     Plan plan;
-    Path leaf_file;
+    LeafFile leaf_file;  // It may read through this object.
   };
   // The plan must be the one with this hash. These three may throw InputMissing.
   Inputs fetch_inputs(const Digest& plan, const std::optional<Borrowed>& relay = {});
@@ -115,6 +115,7 @@ class JobFiles {
  private:
   std::vector<Path> fetch_all(const std::vector<std::string>& keys,
                               const std::optional<Borrowed>& relay = {});
+  std::optional<LeafFile> open_distant_leaves(const Digest& hash, const Plan& plan);
   std::vector<Peer> all_staying_peers();
   void check_not_missing(const std::string& key);
   std::vector<BlobRecord> read_records(const std::vector<std::string>& keys);
