@@ -1,7 +1,9 @@
 find_package(CURL REQUIRED)
 pkg_check_modules(ISAL REQUIRED IMPORTED_TARGET libisal)
+pkg_check_modules(NGHTTP2 REQUIRED IMPORTED_TARGET libnghttp2)
 
-harrow_layer(ledger harrow_plan harrow_wire nlohmann_json::nlohmann_json CURL::libcurl PkgConfig::ISAL)
+harrow_layer(ledger harrow_plan harrow_wire nlohmann_json::nlohmann_json CURL::libcurl
+             PkgConfig::ISAL PkgConfig::NGHTTP2)
 
 # A node with nothing but its ledger, for the voters' tests to kill.
 add_executable(ledger_test_node testing/main.cc)

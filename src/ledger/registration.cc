@@ -113,11 +113,12 @@ void Registration::find_cluster(std::stop_token stop) {
 
 // A voter learns it from its own member, and the other nodes from those that know.
 bool Registration::look_for_cluster(std::stop_token stop) {
-  const GatewayReply own = context_.gateway.send({.url = client_url(context_.node) + "/v3/kv/txn",
-                                                  .body = etcd::transaction_request({}),
-                                                  .timeout = kProbeTimeout,
-                                                  .stop = stop});
-  if (const std::uint64_t cluster = own.ok() ? etcd::read_cluster(own.body) : 0) {
+  const RpcReply own = context_.gateway.call({.to = client_address(context_.node),
+                                              .method = etcd::kTransactionCall,
+                                              .message = etcd::transaction_request({}),
+                                              .timeout = kProbeTimeout,
+                                              .stop = stop});
+  if (const std::uint64_t cluster = own.ok() ? etcd::read_cluster(own.message) : 0) {
     stamp_.set({cluster});
     return true;
   }

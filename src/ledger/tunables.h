@@ -55,8 +55,13 @@ inline constexpr Seconds kLongestSilence{30};
 // node has one.
 inline constexpr Seconds kWatchLifetime{600};
 
-// Each saves a TLS handshake, and costs about 100 KiB here and 60 KiB in etcd.
-inline constexpr std::size_t kIdleConnections = 3;
+// Each saves a TLS handshake, and costs about 45 KiB here and 60 KiB in etcd. They are enough for
+// six threads with three witnesses each, and for renewals.
+inline constexpr std::size_t kIdleRpcConnections = 20;
+// All but one to each member are closed once they have gone unused for this long.
+inline constexpr Seconds kSpareConnectionTime{60};
+// Sets of connections for HTTPS, which only voters use.
+inline constexpr std::size_t kIdleGatewayConnections = 2;
 
 // ---- Membership ----
 

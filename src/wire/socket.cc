@@ -149,6 +149,13 @@ bool Socket::wait(Direction direction, Seconds patience) const {
   return ::poll(&entry, 1, std::ceil(std::max(patience.count(), 0.0) * 1000)) > 0;
 }
 
+bool Socket::was_refused() const {
+  int error = 0;
+  socklen_t size = sizeof error;
+  ::getsockopt(descriptor_, SOL_SOCKET, SO_ERROR, &error, &size);
+  return error == ECONNREFUSED;
+}
+
 bool Socket::peer_has_closed() const {
   pollfd entry{.fd = descriptor_, .events = POLLRDHUP};
   return ::poll(&entry, 1, 0) > 0;

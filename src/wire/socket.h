@@ -43,6 +43,8 @@ class Socket {
   // Whether it became ready, or failed, within `patience`.
   bool wait(Direction direction, Seconds patience) const;
 
+  // Whether connecting has failed because nothing listens there. Ask once, when it is ready.
+  bool was_refused() const;
   // Whether the other end has closed or reset the connection, even if data is still unread.
   bool peer_has_closed() const;
 

@@ -12,7 +12,7 @@
 namespace harrow {
 namespace {
 
-using Fate = GatewayReply::Fate;
+using Kind = RpcRequest::Kind;
 
 // A write that a member may have taken.
 class OutcomeUnknown : public Unavailable {
@@ -20,35 +20,35 @@ class OutcomeUnknown : public Unavailable {
   using Unavailable::Unavailable;
 };
 
-bool says(const GatewayReply& reply, std::string_view phrase) {
+bool says(const RpcReply& reply, std::string_view phrase) {
   return reply.fate == Fate::kAnswered && !reply.ok() &&
-         reply.body.find(phrase) != std::string::npos;
+         reply.message.find(phrase) != std::string::npos;
 }
 
-bool lease_has_ended(const GatewayReply& reply) {
+bool lease_has_ended(const RpcReply& reply) {
   return says(reply, "lease not found");
 }
 
 // A read waits for all that has committed. So if this member does not know the revision, either it
 // or the member that named that revision is corrupt.
-bool lacks_revision(const GatewayReply& reply) {
+bool lacks_revision(const RpcReply& reply) {
   return says(reply, "is a future revision");
 }
 
 // Every member would give the same answer.
-bool is_final(const GatewayReply& reply) {
-  // A renewal is a stream, so its errors come with the status 200.
-  if (reply.ok()) return !reply.body.starts_with(R"({"error")");
+bool is_final(const RpcReply& reply) {
+  if (reply.ok()) return true;
   if (lacks_revision(reply)) return false;
-  return reply.status == 400 || lease_has_ended(reply) || says(reply, "larger than max");
+  return reply.code == RpcReply::kInvalidArgument || reply.code == RpcReply::kOutOfRange ||
+         lease_has_ended(reply) || says(reply, "larger than max");
 }
 
 // Why another member should be asked, if one should.
-std::optional<std::string> fault_of(const GatewayReply& reply,
+std::optional<std::string> fault_of(const RpcReply& reply,
                                     const std::function<void(std::string_view)>& read) {
-  if (!is_final(reply)) return etcd::read_error(reply.body);
+  if (!is_final(reply)) return reply.message;
   try {
-    if (reply.ok() && read) read(reply.body);
+    if (reply.ok() && read) read(reply.message);
     return std::nullopt;
   } catch (const Unavailable& error) {
     return error.what();
@@ -56,7 +56,7 @@ std::optional<std::string> fault_of(const GatewayReply& reply,
 }
 
 // Only errors that etcd raises before it proposes anything belong here.
-bool had_no_effect(const GatewayReply& reply) {
+bool had_no_effect(const RpcReply& reply) {
   return reply.fate == Fate::kRefused || reply.fate == Fate::kNotSent ||
          says(reply, "etcdserver: no leader") || says(reply, "not supported for learner") ||
          says(reply, "etcdserver: too many requests") || says(reply, "raft proposal dropped");
@@ -102,11 +102,11 @@ void EtcdLedger::shut_down() {
 }
 
 template <typename Read>
-auto EtcdLedger::ask(std::string_view path, std::string body, Read read, Route& route) {
+auto EtcdLedger::ask(std::string_view method, std::string message, Read read, Route& route) {
   decltype(read(std::string_view{})) answer{};
   const auto take = [&](std::string_view text) { answer = read(text); };
-  const GatewayReply reply = send(path, {.body = std::move(body)}, take, route);
-  if (!reply.ok()) throw Unavailable("the ledger declined: {}", etcd::read_error(reply.body));
+  const RpcReply reply = send({.method = method, .message = std::move(message)}, take, route);
+  if (!reply.ok()) throw Unavailable("the ledger declined: {}", reply.message);
   return answer;
 }
 
@@ -122,27 +122,28 @@ Page EtcdLedger::read_page(const PageRequest& request) {
 
 Outcome EtcdLedger::commit(const Transaction& transaction, Route& route, const std::string& token) {
   const bool harmless = transaction.only_reads() && token.empty();
-  GatewayRequest request{.body = etcd::transaction_request(transaction, 0, token),
-                         .repeat = harmless ? Repeat::kHarmless : Repeat::kNever};
-  GatewayReply reply;
+  RpcRequest request{.method = etcd::kTransactionCall,
+                     .message = etcd::transaction_request(transaction, 0, token),
+                     .kind = harmless ? Kind::kRead : Kind::kWrite};
+  RpcReply reply;
   Outcome outcome;
   const auto take = [&](std::string_view body) {
     outcome = etcd::read_outcome(body, transaction.reads.size());
   };
   try {
-    reply = send("/v3/kv/txn", std::move(request), take, route);
+    reply = send(std::move(request), take, route);
   } catch (const OutcomeUnknown& error) {
     return {.verdict = Verdict::kUnknown, .reason = error.what()};
   } catch (const Unavailable& error) {
     return {.verdict = Verdict::kNotSent, .reason = error.what()};
   }
   if (lease_has_ended(reply)) return {.verdict = Verdict::kRejected};
-  if (!reply.ok()) throw Bug("etcd cannot take a transaction: {}", etcd::read_error(reply.body));
+  if (!reply.ok()) throw Bug("etcd cannot take a transaction: {}", reply.message);
   return outcome;
 }
 
 Page EtcdLedger::read_page(const PageRequest& request, Route& route) {
-  Page page = ask("/v3/kv/range", etcd::page_request(request), etcd::read_page, route);
+  Page page = ask(etcd::kRangeCall, etcd::page_request(request), etcd::read_page, route);
   if (request.revision != 0) page.revision = request.revision;
   return page;
 }
@@ -151,7 +152,8 @@ Reads EtcdLedger::read_at(const std::vector<std::string>& keys, Revision revisio
   const auto read = [&](std::string_view body) {
     return etcd::read_outcome(body, keys.size()).reads;
   };
-  return ask("/v3/kv/txn", etcd::transaction_request({.reads = keys}, revision), read, route);
+  return ask(etcd::kTransactionCall, etcd::transaction_request({.reads = keys}, revision), read,
+             route);
 }
 
 Reads EtcdLedger::glance(const std::vector<std::string>& keys) {
@@ -159,7 +161,7 @@ Reads EtcdLedger::glance(const std::vector<std::string>& keys) {
     return etcd::read_outcome(body, keys.size()).reads;
   };
   Route any;
-  return ask("/v3/kv/txn", etcd::local_reads_request(keys), read, any);
+  return ask(etcd::kTransactionCall, etcd::local_reads_request(keys), read, any);
 }
 
 void EtcdLedger::watch(const std::string& prefix, Revision after, const ChangeVisitor& visit,
@@ -170,17 +172,19 @@ void EtcdLedger::watch(const std::string& prefix, Revision after, const ChangeVi
   const std::stop_callback if_stopped(stop, end_it);
   const std::stop_callback if_left(choice.left, end_it);
   const std::stop_callback if_shut_down(shutdown_.get_token(), end_it);
-  const auto take_line = [&](std::string_view line) {
-    if (foreignness(choice.voter, line)) return false;
-    auto changes = etcd::read_changes(line);
+  const auto take_message = [&](std::string_view message) {
+    if (foreignness(choice.voter, message)) return false;
+    auto changes = etcd::read_changes(message);
     if (changes && !changes->empty()) visit(std::move(*changes));
     return changes.has_value();
   };
-  gateway_.send({.url = client_url(choice.voter) + "/v3/watch",
-                 .body = etcd::watch_request(prefix, after),
+  gateway_.call({.to = client_address(choice.voter),
+                 .method = etcd::kWatchCall,
+                 .message = etcd::watch_request(prefix, after),
                  .timeout = kWatchLifetime,
                  .connect_timeout = kConnectTimeout * kMostTimeoutScale,
-                 .take_line = take_line,
+                 .kind = Kind::kWatch,
+                 .take_message = take_message,
                  .stop = end.get_token()});
   rest(timeout_scale_.pause(Clock::now()), stop);
 }
@@ -188,7 +192,7 @@ void EtcdLedger::watch(const std::string& prefix, Revision after, const ChangeVi
 LeaseId EtcdLedger::grant_lease(std::chrono::seconds lifetime) {
   // Asking twice is harmless: the lease that nobody heard of expires.
   Route any;
-  return ask("/v3/lease/grant", etcd::grant_request(lifetime), etcd::read_grant, any);
+  return ask(etcd::kGrantCall, etcd::grant_request(lifetime), etcd::read_grant, any);
 }
 
 bool EtcdLedger::renew_lease(LeaseId lease) {
@@ -213,13 +217,13 @@ bool EtcdLedger::renew_lease_in_turn(LeaseId lease, std::size_t members) {
 
 bool EtcdLedger::renew_lease(LeaseId lease, Route& route) {
   bool renewed = false;
-  const GatewayReply reply = send(
-      "/v3/lease/keepalive",
-      {.body = etcd::id_request(lease),
+  const RpcReply reply = send(
+      {.method = etcd::kRenewalCall,
+       .message = etcd::lease_request(lease),
        .timeout = kRenewalTimeout,
-       .connections = Connections::kReserved},
+       .kind = Kind::kRenewal},
       [&](std::string_view body) { renewed = etcd::read_renewal(body); }, route);
-  if (!reply.ok()) throw Unavailable("the ledger declined: {}", etcd::read_error(reply.body));
+  if (!reply.ok()) throw Unavailable("the ledger declined: {}", reply.message);
   std::lock_guard lock(mutex_);
   std::erase(renewed_at_, route.answered);
   renewed_at_.insert(renewed_at_.begin(), route.answered);
@@ -229,39 +233,38 @@ bool EtcdLedger::renew_lease(LeaseId lease, Route& route) {
 
 void EtcdLedger::revoke_lease(LeaseId lease) {
   Route any;
-  const GatewayReply reply = send("/v3/lease/revoke", {.body = etcd::id_request(lease)}, {}, any);
+  const RpcReply reply =
+      send({.method = etcd::kRevocationCall, .message = etcd::lease_request(lease)}, {}, any);
   HARROW_CHECK(reply.ok() || lease_has_ended(reply));
 }
 
-GatewayReply EtcdLedger::send(std::string_view path, GatewayRequest request, const Reader& read,
-                              Route& route) {
+RpcReply EtcdLedger::send(RpcRequest request, const Reader& read, Route& route) {
   const auto deadline = Clock::now() + kLedgerPatience;
   const Seconds least_timeout =
-      request.repeat == Repeat::kNever ? kWriteTimeout * timeout_scale_.least() : request.timeout;
+      request.kind == Kind::kWrite ? kWriteTimeout * timeout_scale_.least() : request.timeout;
   request.stop = shutdown_.get_token();
-  if (request.repeat == Repeat::kHarmless) request.if_late = IfLate::kLeave;
   for (std::size_t attempts = 1;; ++attempts) {
     const Choice choice = choose_along(route, attempts);
     route.answered = choice.voter;
-    request.url = client_url(choice.voter).append(path);
+    request.to = client_address(choice.voter);
     // Only an answer shows whose member this is, which is too late for a write.
-    GatewayReply reply;
+    RpcReply reply;
     std::optional<std::string> fault;
-    if (request.repeat == Repeat::kNever && !was_ours_lately(choice.voter)) {
-      GatewayRequest read_first{.url = client_url(choice.voter) + "/v3/kv/txn",
-                                .body = etcd::transaction_request({}),
-                                .stop = request.stop};
+    if (request.kind == Kind::kWrite && !was_ours_lately(choice.voter)) {
+      RpcRequest read_first{.to = request.to,
+                            .method = etcd::kTransactionCall,
+                            .message = etcd::transaction_request({}),
+                            .stop = request.stop};
       reply = send_once(read_first, {});
-      fault = reply.ok() ? foreignness(choice.voter, reply.body) : etcd::read_error(reply.body);
+      fault = reply.ok() ? foreignness(choice.voter, reply.message) : reply.message;
     }
     const bool sent = !fault;
     const auto began = Clock::now();
     if (sent) reply = send_once(request, least_timeout);
-    if (reply.ok() && request.repeat == Repeat::kHarmless &&
-        request.connections == Connections::kShared) {
+    if (reply.ok() && request.kind == Kind::kRead) {
       note_pace(choice.voter, Clock::now() - began);
     }
-    if (sent && reply.ok()) fault = foreignness(choice.voter, reply.body);
+    if (sent && reply.ok()) fault = foreignness(choice.voter, reply.message);
     const bool unreadable = !fault && reply.ok() && is_final(reply);
     if (!fault) fault = fault_of(reply, read);
     if (!fault) return reply;
@@ -273,11 +276,11 @@ GatewayReply EtcdLedger::send(std::string_view path, GatewayRequest request, con
     } else {
       leave(choice.voter);
     }
-    if (sent && request.repeat == Repeat::kNever && !had_no_effect(reply)) {
+    if (sent && request.kind == Kind::kWrite && !had_no_effect(reply)) {
       throw OutcomeUnknown("the voter at {} did not confirm a write to the ledger: {}",
                            choice.voter.text(), *fault);
     }
-    if (reply.timed_out && request.connections == Connections::kShared) {
+    if (reply.timed_out && request.kind != Kind::kRenewal) {
       rest(timeout_scale_.pause(Clock::now()), request.stop);
     }
     if (attempts % choice.among == 0) rest(kRetryInterval, request.stop);
@@ -288,11 +291,11 @@ GatewayReply EtcdLedger::send(std::string_view path, GatewayRequest request, con
   }
 }
 
-GatewayReply EtcdLedger::send_once(GatewayRequest& request, Seconds least_timeout) {
+RpcReply EtcdLedger::send_once(RpcRequest& request, Seconds least_timeout) {
   const double factor = timeout_scale_.factor(Clock::now());
   request.connect_timeout = kConnectTimeout * factor;
   request.timeout = std::max(least_timeout, kReadTimeout * factor);
-  GatewayReply reply = gateway_.send(request);
+  RpcReply reply = gateway_.call(request);
   if (reply.timed_out) timeout_scale_.note_timeout(factor, Clock::now());
   return reply;
 }

@@ -95,12 +95,11 @@ class EtcdLedger : public Ledger {
 
   // Returns the first answer that settles the matter. Throws Unavailable if there is none. A
   // successful one goes through `read`; if that throws Unavailable, the member has failed the call.
-  GatewayReply send(std::string_view path, GatewayRequest request, const Reader& read,
-                    Route& route);
+  RpcReply send(RpcRequest request, const Reader& read, Route& route);
   bool renew_lease(LeaseId lease, Route& route);
-  GatewayReply send_once(GatewayRequest& request, Seconds least_timeout);
+  RpcReply send_once(RpcRequest& request, Seconds least_timeout);
   template <typename Read>
-  auto ask(std::string_view path, std::string body, Read read, Route& route);
+  auto ask(std::string_view method, std::string message, Read read, Route& route);
   Choice choose(const std::vector<Address>& except = {}) const;
   Choice choose_along(const Route& route, std::size_t attempt) const;  // Attempts count from 1.
   void note_pace(const Address& voter, Seconds took);

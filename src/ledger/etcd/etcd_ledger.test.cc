@@ -53,7 +53,7 @@ TEST_F(EtcdTest, AWriteThatAMemberMayHaveTakenIsUnknownAndOneThatNoneTookIsNot) 
   kill(process_->pid(), SIGCONT);
   ASSERT_TRUE(eventually([&] { return ledger_.commit({}).committed(); }));
 
-  // libcurl would send this one again, be refused, and report only that.
+  // Sent again, this one would be refused, and so seem never to have been sent.
   pause();
   auto dying = std::async([&] { return ledger_.commit({.puts = {{"in flight"}}}); });
   dying.wait_for(Seconds(1));
@@ -63,25 +63,25 @@ TEST_F(EtcdTest, AWriteThatAMemberMayHaveTakenIsUnknownAndOneThatNoneTookIsNot) 
 }
 
 TEST_F(EtcdTest, ARequestThatIsLeftIsStillServedAndTheNextWaitsForIt) {
-  using Fate = GatewayReply::Fate;
+  // They pass for reads, so that they are left.
   const auto put = [&](const std::string& key, Seconds timeout) {
-    return gateway_.send({.url = client_url(node_) + "/v3/kv/txn",
-                          .body = etcd::transaction_request({.puts = {{key}}}),
-                          .timeout = timeout,
-                          .if_late = IfLate::kLeave});
+    return gateway_.call({.to = client_address(node_),
+                          .method = etcd::kTransactionCall,
+                          .message = etcd::transaction_request({.puts = {{key}}}),
+                          .timeout = timeout});
   };
   ASSERT_TRUE(put("connected", Seconds(30)).ok());
   pause();
   EXPECT_EQ(put("left", Seconds(0.1)).fate, Fate::kUnanswered);
-  const GatewayReply behind = put("behind", Seconds(0.1));
+  const RpcReply behind = put("behind", Seconds(0.1));
   EXPECT_EQ(behind.fate, Fate::kNotSent);
   EXPECT_TRUE(behind.timed_out);
   kill(process_->pid(), SIGCONT);
 
   // It gets its own reply, not the one that was left.
-  const GatewayReply next = put("next", Seconds(30));
+  const RpcReply next = put("next", Seconds(30));
   ASSERT_TRUE(next.ok());
-  EXPECT_EQ(etcd::read_outcome(next.body, 0).revision, ledger_.get("next").value().modified);
+  EXPECT_EQ(etcd::read_outcome(next.message, 0).revision, ledger_.get("next").value().modified);
   EXPECT_TRUE(ledger_.get("left"));
   EXPECT_FALSE(ledger_.get("behind"));
 }
@@ -130,12 +130,44 @@ TEST_F(EtcdTest, AStrangerGetsNothingAtEitherPort) {
   for (const std::string& url : {client_url(node_), peer_url(node_)}) {
     const GatewayRequest request{.url = url + "/version", .timeout = Seconds(30), .method = "GET"};
     EXPECT_TRUE(eventually([&] { return gateway_.send(request).ok(); }));
-    EXPECT_NE(stranger.send(request).fate, GatewayReply::Fate::kAnswered);
+    EXPECT_NE(stranger.send(request).fate, Fate::kAnswered);
     const Address port = Address::parse(url.substr(url.rfind('/') + 1));
     const auto ask = [&](std::size_t) { return HttpCall{.to = port, .target = "/version"}; };
     EXPECT_FALSE(plain.send_all(1, ask)[0].ok());
   }
+  EXPECT_FALSE(MemberClient(stranger, node_).probe().status);
   EXPECT_TRUE(process_->running());
+}
+
+TEST_F(EtcdTest, NothingIsSentToAMemberThatOurAuthorityDoesNotVouchFor) {
+  Credentials wary = gateway_.credentials();
+  wary.authority = ledger_credentials("another secret", node_.ip).authority;
+  const RpcRequest status{.to = client_address(node_),
+                          .method = etcd::kStatusCall,
+                          .timeout = Seconds(30),
+                          .connect_timeout = Seconds(30)};
+  EXPECT_TRUE(gateway_.call(status).ok());
+  EXPECT_EQ(Gateway(wary).call(status).fate, Fate::kNotSent);
+}
+
+TEST_F(EtcdTest, ARenewalNeverGetsTheAnswerToAnEarlierOne) {
+  const LeaseId live = ledger_.grant_lease(std::chrono::hours{1}), unknown{live.value + 1};
+  const auto renew = [&](LeaseId lease, Seconds timeout) {
+    return gateway_.call({.to = client_address(node_),
+                          .method = etcd::kRenewalCall,
+                          .message = etcd::lease_request(lease),
+                          .timeout = timeout,
+                          .connect_timeout = timeout,
+                          .kind = RpcRequest::Kind::kRenewal});
+  };
+  ASSERT_TRUE(etcd::read_renewal(renew(live, Seconds(30)).message));
+  pause();
+  EXPECT_EQ(renew(live, Seconds(0.1)).fate, Fate::kUnanswered);
+  kill(process_->pid(), SIGCONT);
+  const RpcReply next = renew(unknown, Seconds(30));
+  ASSERT_TRUE(next.ok());
+  EXPECT_FALSE(etcd::read_renewal(next.message));
+  EXPECT_TRUE(etcd::read_renewal(renew(live, Seconds(30)).message));
 }
 
 TEST_F(EtcdTest, TheLogOnDiskSaysWhatTheMemberDid) {

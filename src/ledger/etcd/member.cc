@@ -30,6 +30,10 @@ std::vector<Address> etcd_addresses(const Address& node) {
   return {shifted(node, kClientPortOffset), shifted(node, kPeerPortOffset)};
 }
 
+Address client_address(const Address& node) {
+  return shifted(node, kClientPortOffset);
+}
+
 std::string client_url(const Address& node) {
   return fmt::format("{}{}", kScheme, shifted(node, kClientPortOffset).text());
 }

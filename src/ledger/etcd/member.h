@@ -33,6 +33,7 @@ struct Member {
 using Members = std::vector<Member>;  // By id.
 
 std::vector<Address> etcd_addresses(const Address& node);
+Address client_address(const Address& node);
 std::string client_url(const Address& node);
 std::string peer_url(const Address& node);
 std::string tagged_peer_url(const Member& member);

@@ -9,12 +9,14 @@
 namespace harrow {
 
 Probe MemberClient::probe(Bytes padding) {
-  const GatewayReply reply = gateway_.send({.url = client_url(node_) + "/v3/maintenance/status",
-                                            .body = "{" + std::string(padding, ' ') + "}",
-                                            .timeout = kProbeTimeout,
-                                            .needs = Needs::kOnlyThisMember});
-  if (!reply.ok()) return {.refused = reply.fate == GatewayReply::Fate::kRefused};
-  return {.status = etcd::read_status(reply.body)};
+  const RpcReply reply = gateway_.call({.to = client_address(node_),
+                                        .method = etcd::kStatusCall,
+                                        .message = etcd::status_request(padding),
+                                        .timeout = kProbeTimeout,
+                                        .kind = RpcRequest::Kind::kProbe,
+                                        .needs = Needs::kOnlyThisMember});
+  if (!reply.ok()) return {.refused = reply.fate == Fate::kRefused};
+  return {.status = etcd::read_status(reply.message)};
 }
 
 bool MemberClient::peer_port_responds() {
@@ -22,7 +24,7 @@ bool MemberClient::peer_port_responds() {
                                             .timeout = kProbeTimeout,
                                             .needs = Needs::kOnlyThisMember,
                                             .method = "GET"});
-  return reply.fate == GatewayReply::Fate::kAnswered || reply.fate == GatewayReply::Fate::kRefused;
+  return reply.fate == Fate::kAnswered || reply.fate == Fate::kRefused;
 }
 
 // Nothing there has a large answer, but the redirection from a doubled slash repeats the query.
@@ -47,13 +49,12 @@ std::optional<Bytes> MemberClient::quota() {
 }
 
 Members MemberClient::members() {
-  return etcd::read_members(order("cluster/member/list", "{}"));
+  return etcd::read_members(ask({.method = etcd::kMembersCall, .timeout = kWriteTimeout}));
 }
 
 Page MemberClient::read_page(const PageRequest& request, Seconds timeout) {
-  return etcd::read_page(body_of(gateway_.send({.url = client_url(node_) + "/v3/kv/range",
-                                                .body = etcd::page_request(request),
-                                                .timeout = timeout})));
+  return etcd::read_page(ask(
+      {.method = etcd::kRangeCall, .message = etcd::page_request(request), .timeout = timeout}));
 }
 
 ContentHash MemberClient::hash(Revision revision, Seconds timeout) {
@@ -65,24 +66,26 @@ ContentHash MemberClient::hash(Revision revision, Seconds timeout) {
   // For a revision at which it has compacted, etcd 3.5 repeats the hash that it took then, which
   // misses any damage since. Reading the revision before fails in just that case, as 3.4's hash
   // does.
-  body_of(gateway_.send({.url = client_url(node_) + "/v3/kv/range",
-                         .body = etcd::local_read_request(revision - 1),
-                         .timeout = kOrderTimeout,
-                         .needs = Needs::kOnlyThisMember}));
+  ask({.method = etcd::kRangeCall,
+       .message = etcd::key_request("-", true, revision - 1),
+       .timeout = kOrderTimeout,
+       .needs = Needs::kOnlyThisMember});
   return etcd::read_hash(reply);
 }
 
 std::optional<Entry> MemberClient::entry(const std::string& key, bool local) {
-  const Page page = etcd::read_page(order("kv/range", etcd::key_request(key, local)));
+  const Page page = etcd::read_page(ask({.method = etcd::kRangeCall,
+                                         .message = etcd::key_request(key, local),
+                                         .timeout = kWriteTimeout}));
   return page.entries.empty() ? std::nullopt : std::optional(page.entries[0]);
 }
 
 bool MemberClient::holds_damaged_entry(std::stop_token stop) {
   for (PageRequest request{.limit = kAuditedPerPage};;) {
-    const std::string reply = body_of(gateway_.send({.url = client_url(node_) + "/v3/kv/range",
-                                                     .body = etcd::page_request(request),
-                                                     .timeout = kUnauditedAllowance,
-                                                     .stop = stop}));
+    const std::string reply = ask({.method = etcd::kRangeCall,
+                                   .message = etcd::page_request(request),
+                                   .timeout = kUnauditedAllowance,
+                                   .stop = stop});
     try {
       const Page page = etcd::read_page(reply);
       if (!page.more || page.entries.empty()) return false;
@@ -94,7 +97,10 @@ bool MemberClient::holds_damaged_entry(std::stop_token stop) {
 }
 
 Members MemberClient::add_learner(const Member& learner) {
-  return etcd::read_members(order("cluster/member/add", etcd::learner_request(learner)));
+  return etcd::read_members_after_adding(ask({.method = etcd::kAddMemberCall,
+                                              .message = etcd::learner_request(learner),
+                                              .timeout = kWriteTimeout,
+                                              .kind = RpcRequest::Kind::kWrite}));
 }
 
 void MemberClient::promote(MemberId id) {
@@ -151,12 +157,11 @@ void MemberClient::end_space_alarms() {
 std::map<std::string, double> MemberClient::metrics(std::string_view prefix) {
   std::map<std::string, double> values;
   const auto take_line = [&](std::string_view line) {
-    if (!line.starts_with(prefix)) return true;
+    if (!line.starts_with(prefix)) return;
     line.remove_prefix(prefix.size());
     const std::size_t space = line.find(' ');
     std::from_chars(line.data() + space + 1, line.data() + line.size(),
                     values[std::string(line.substr(0, space))]);
-    return true;
   };
   const GatewayReply reply = gateway_.send({.url = client_url(node_) + "/metrics",
                                             .timeout = kProbeTimeout,
@@ -165,6 +170,14 @@ std::map<std::string, double> MemberClient::metrics(std::string_view prefix) {
                                             .take_line = take_line});
   if (!reply.ok()) values.clear();
   return values;
+}
+
+std::string MemberClient::ask(RpcRequest request) {
+  request.to = client_address(node_);
+  if (request.kind == RpcRequest::Kind::kRead) request.kind = RpcRequest::Kind::kProbe;
+  RpcReply reply = gateway_.call(request);
+  if (!reply.ok()) throw Unavailable("etcd at {}: {}", node_.text(), reply.message);
+  return std::move(reply.message);
 }
 
 std::string MemberClient::order(std::string_view path, std::string body) {

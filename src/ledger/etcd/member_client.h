@@ -66,6 +66,7 @@ class MemberClient {
   // Those whose names begin with `prefix`, by the rest of their names. Empty if it does not answer.
   std::map<std::string, double> metrics(std::string_view prefix);
   void send_as_peer(const MemberStatus& own, std::string message);
+  std::string ask(RpcRequest request);
   std::string order(std::string_view path, std::string body);
   std::string body_of(GatewayReply reply) const;
 

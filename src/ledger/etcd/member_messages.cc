@@ -19,10 +19,36 @@ Members by_id(Members members) {
   return members;
 }
 
+Members members_in(std::string_view reply, int field) try {
+  enum { kId = 1, kPeerUrl = 3, kIsLearner = 5 };
+  Members members;
+  for (const std::string_view text : protobuf::repeated(reply, field)) {
+    const protobuf::Message each = protobuf::parse(text);
+    members.push_back(member_at({each.number[kId]}, std::string(each.bytes[kPeerUrl])));
+    members.back().learner = each.number[kIsLearner] != 0;
+  }
+  if (members.empty()) throw Corrupt("it is empty");
+  return by_id(members);
+} catch (const Error& error) {
+  throw Unavailable("etcd's list of members cannot be used: {}", error.what());
+}
+
 }  // namespace
 
 std::string learner_request(const Member& member) {
-  return Json{{"peerURLs", Json::array({tagged_peer_url(member)})}, {"isLearner", true}}.dump();
+  enum { kPeerUrl = 1, kIsLearner = 2 };
+  return protobuf::bytes_field(kPeerUrl, tagged_peer_url(member)) +
+         protobuf::number_field(kIsLearner, 1);
+}
+
+std::string read_error(std::string_view reply) {
+  const Json json = Json::parse(reply, nullptr, /*allow_exceptions=*/false);
+  const bool usual = json.contains("error") && json["error"].is_string();
+  return usual ? json["error"].get<std::string>() : std::string(reply.substr(0, 200));
+}
+
+std::string id_request(MemberId id) {
+  return fmt::format(R"({{"ID":"{}"}})", id);
 }
 
 std::string update_request(const Member& member) {
@@ -53,35 +79,40 @@ std::string commit_message(const MemberStatus& to, MemberId from, LogIndex commi
 }
 
 Members read_members(std::string_view reply) {
-  return parse(reply, [](const Json& json) {
-    Members members;
-    for (const Json& each : json.at("members")) {
-      members.push_back(member_of(MemberId{number(each, "ID")}, each));
-    }
-    return by_id(members);
-  });
+  return members_in(reply, /*field=*/2);
 }
 
-MemberStatus read_status(std::string_view reply) {
-  return parse(reply, [](const Json& json) {
-    // From version 3.5 on, etcd grows its file up to this far beyond the size that it reports.
-    const Bytes unreported = json.value("version", "").starts_with("3.4.") ? 0 : 16 * MiB;
-    return MemberStatus{
-        .id = {number(json.at("header"), "member_id")},
-        .leader = {number(json, "leader")},
-        .applied = number(json, "raftAppliedIndex"),
-        .revision = number(json.at("header"), "revision"),
-        .learner = json.value("isLearner", false),
-        .database_size = number(json, "dbSize") + unreported,
-        .database_in_use = number(json, "dbSizeInUse"),
-        .cluster = number(json.at("header"), "cluster_id"),
-        .term = number(json, "raftTerm"),
-        .out_of_space = list(json, "errors").dump().find("NOSPACE") != std::string::npos};
-  });
+Members read_members_after_adding(std::string_view reply) {
+  return members_in(reply, /*field=*/3);
 }
 
-std::string local_read_request(Revision revision) {
-  return Json{{"key", "AA=="}, {"revision", revision}, {"serializable", true}}.dump();
+// etcd skips a field that it does not know.
+std::string status_request(Bytes padding) {
+  return protobuf::bytes_field(1, std::string(padding, ' '));
+}
+
+MemberStatus read_status(std::string_view reply) try {
+  enum { kHeader = 1, kVersion, kSize, kLeader, kTerm = 6, kApplied, kErrors, kInUse, kIsLearner };
+  enum { kCluster = 1, kMember, kRevision };
+  const protobuf::Message status = protobuf::parse(reply);
+  const protobuf::Message header = protobuf::parse(status.bytes[kHeader]);
+  // From version 3.5 on, etcd grows its file up to this far beyond the size that it reports.
+  const Bytes unreported = status.bytes[kVersion].starts_with("3.4.") ? 0 : 16 * MiB;
+  const auto is_about_space = [](std::string_view error) {
+    return error.find("NOSPACE") != error.npos;
+  };
+  return {.id = {header.number[kMember]},
+          .leader = {status.number[kLeader]},
+          .applied = status.number[kApplied],
+          .revision = header.number[kRevision],
+          .learner = status.number[kIsLearner] != 0,
+          .database_size = status.number[kSize] + unreported,
+          .database_in_use = status.number[kInUse],
+          .cluster = header.number[kCluster],
+          .term = status.number[kTerm],
+          .out_of_space = std::ranges::any_of(protobuf::repeated(reply, kErrors), is_about_space)};
+} catch (const Corrupt& error) {
+  throw Unavailable("etcd's status cannot be used: {}", error.what());
 }
 
 std::string compaction_request(Revision revision) {

@@ -1,5 +1,5 @@
-// The JSON in which etcd speaks of its own members: through its gateway, and in its log. Readers of
-// replies throw Unavailable on what they cannot understand.
+// How etcd speaks of its own members: in calls, in the JSON of its gateway, and in its log. Readers
+// of replies throw Unavailable on what they cannot understand.
 #pragma once
 
 #include <optional>
@@ -39,23 +39,31 @@ struct ContentHash {
 
 namespace etcd {
 
+inline constexpr char kStatusCall[] = "/etcdserverpb.Maintenance/Status";
+inline constexpr char kMembersCall[] = "/etcdserverpb.Cluster/MemberList";
+inline constexpr char kAddMemberCall[] = "/etcdserverpb.Cluster/MemberAdd";
+
+std::string status_request(Bytes padding);
+MemberStatus read_status(std::string_view reply);
+Members read_members(std::string_view reply);
 std::string learner_request(const Member& member);
+Members read_members_after_adding(std::string_view reply);
+
+// The sentence in an error of the gateway.
+std::string read_error(std::string_view reply);
+std::string id_request(MemberId id);
 std::string update_request(const Member& member);
 std::string successor_request(MemberId successor);
 // Raft's own message from a leader to its chosen successor: stand for election now.
 std::string campaign_message(const MemberStatus& follower);
 // The Raft message by which a leader tells how far the log has committed.
 std::string commit_message(const MemberStatus& to, MemberId from, LogIndex committed);
-Members read_members(std::string_view reply);
-MemberStatus read_status(std::string_view reply);
 
 std::string compaction_request(Revision revision);
 // One for each alarm for lack of space, in a list of alarms.
 std::vector<std::string> disarming_requests(std::string_view alarms);
 
 std::string hash_request(Revision revision);
-// Reads no key, from the member's own copy, as of `revision`.
-std::string local_read_request(Revision revision);
 ContentHash read_hash(std::string_view reply);
 
 // The member that a log entry adds (none, for a promotion), and those in a snapshot. Throw Corrupt.

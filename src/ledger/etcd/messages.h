@@ -1,4 +1,4 @@
-// The JSON that etcd's gateway speaks about keys and leases. Readers throw Unavailable on what they
+// etcd's calls about keys and leases, as Protocol Buffers. Readers throw Unavailable on what they
 // cannot understand, since another member may do better.
 #pragma once
 
@@ -10,6 +10,13 @@
 
 namespace harrow::etcd {
 
+inline constexpr char kTransactionCall[] = "/etcdserverpb.KV/Txn";
+inline constexpr char kRangeCall[] = "/etcdserverpb.KV/Range";
+inline constexpr char kWatchCall[] = "/etcdserverpb.Watch/Watch";
+inline constexpr char kGrantCall[] = "/etcdserverpb.Lease/LeaseGrant";
+inline constexpr char kRenewalCall[] = "/etcdserverpb.Lease/LeaseKeepAlive";
+inline constexpr char kRevocationCall[] = "/etcdserverpb.Lease/LeaseRevoke";
+
 // A transaction with a token writes its receipt here, whether or not its conditions hold. So the
 // key's history shows which transaction each revision was, and how a member judged it.
 inline constexpr char kReceiptKey[] = "ledger/receipt";
@@ -19,33 +26,25 @@ std::string receipt(const std::string& token, Verdict verdict);
 std::string transaction_request(const Transaction& transaction, Revision read_at = 0,
                                 const std::string& token = "");
 // The member answers from its own copy, and does not ask a quorum whether that is the latest.
-std::string local_reads_request(const std::vector<std::string>& keys);
+std::string local_reads_request(const std::vector<std::string>& keys, Revision read_at = 0);
 Outcome read_outcome(std::string_view reply, std::size_t reads);
 
 std::string page_request(const PageRequest& request);
 // A page of that one key. If `local`, it is from the member's own copy, however stale.
-std::string key_request(const std::string& key, bool local);
+std::string key_request(const std::string& key, bool local, Revision read_at = 0);
 Page read_page(std::string_view reply);
 
 std::string watch_request(const std::string& prefix, Revision after);
-// Nothing if the line ends the watch.
-std::optional<std::vector<Change>> read_changes(std::string_view line);
+// Nothing if the message ends the watch.
+std::optional<std::vector<Change>> read_changes(std::string_view message);
 
 std::string grant_request(std::chrono::seconds lifetime);
 LeaseId read_grant(std::string_view reply);
+// To renew or revoke it.
+std::string lease_request(LeaseId lease);
 bool read_renewal(std::string_view reply);
 
-// For a lease or a member.
-template <typename Tag, typename Number>
-std::string id_request(Id<Tag, Number> id) {
-  return fmt::format(R"({{"ID":"{}"}})", id);
-}
-
-// The sentence in an error reply.
-// The id of the ledger that has answered, from the header with which a reply begins. Zero if it has
-// none.
+// The id of the ledger that has answered. Zero if the reply does not say.
 std::uint64_t read_cluster(std::string_view reply);
-
-std::string read_error(std::string_view reply);
 
 }  // namespace harrow::etcd

@@ -25,6 +25,18 @@ Message parse(std::string_view text) try {
   throw Corrupt("one of etcd's records cannot be read: {}", error.what());
 }
 
+std::vector<std::string_view> repeated(std::string_view text, int field) try {
+  std::vector<std::string_view> values;
+  for (protozero::pbf_reader reader(text.data(), text.size());
+       reader.next(field, protozero::pbf_wire_type::length_delimited);) {
+    const protozero::data_view bytes = reader.get_view();
+    values.emplace_back(bytes.data(), bytes.size());
+  }
+  return values;
+} catch (const protozero::exception& error) {
+  throw Corrupt("one of etcd's records cannot be read: {}", error.what());
+}
+
 std::string number_field(int field, std::uint64_t value) {
   std::string text;
   protozero::pbf_writer(text).add_uint64(field, value);

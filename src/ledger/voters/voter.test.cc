@@ -329,7 +329,7 @@ TEST_F(VoterTest, SpaceThatTheLedgerNoLongerNeedsGoesBackToEveryDisk) {
                .send({.url = client_url(cluster_->address(0)) + "/v3/kv/compaction",
                       .body = fmt::format(R"({{"revision":{}}})", last),
                       .timeout = kOrderTimeout})
-               .fate == GatewayReply::Fate::kAnswered;
+               .fate == Fate::kAnswered;
   }));
   EXPECT_TRUE(eventually(
       [&] { return all_databases([](Bytes size) { return size < kLeastWasteToDefragment; }); }));

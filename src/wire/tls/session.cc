@@ -38,6 +38,19 @@ TlsContext::TlsContext(const Credentials& credentials, const std::string& cluste
   accept_peer_key(context, peer_key_);
 }
 
+TlsContext::TlsContext(const ClientIdentity& identity, std::string_view protocol)
+    : context_(SSL_CTX_new(TLS_client_method()), SSL_CTX_free) {
+  SSL_CTX* context = context_.get();
+  HARROW_CHECK(identity.apply_to(context));
+  HARROW_CHECK(SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION) == 1);  // As etcd 3.4.
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
+  SSL_CTX_set_options(context, SSL_OP_NO_TICKET);
+  SSL_CTX_set_read_ahead(context, 1);
+  std::vector<unsigned char> offer(protocol.begin(), protocol.end());
+  offer.insert(offer.begin(), protocol.size());
+  HARROW_CHECK(SSL_CTX_set_alpn_protos(context, offer.data(), offer.size()) == 0);
+}
+
 TlsSession::TlsSession(const TlsContext& context, Socket& socket)
     : socket_(socket), ssl_(SSL_new(context.context_.get()), SSL_free) {
   static BIO_METHOD* const kThroughSession = [] {
@@ -54,6 +67,16 @@ TlsSession::TlsSession(const TlsContext& context, Socket& socket)
   BIO_set_init(bio, 1);
   SSL_set_bio(ssl_.get(), bio, bio);
   SSL_set_accept_state(ssl_.get());
+}
+
+TlsSession::TlsSession(const TlsContext& context, Socket& socket, const std::string& server_ip)
+    : TlsSession(context, socket) {
+  if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(ssl_.get()), server_ip.c_str()) != 1) fail();
+  SSL_set_connect_state(ssl_.get());
+}
+
+bool TlsSession::is_established() const {
+  return SSL_is_init_finished(ssl_.get());
 }
 
 std::size_t TlsSession::read(std::span<std::byte> into) {
@@ -100,8 +123,8 @@ int TlsSession::on_read(BIO* bio, char* into, int size) try {
   const auto room = std::as_writable_bytes(std::span(into, size));
   const std::size_t count = self.socket_.read(room);
   if (count == 0) BIO_set_retry_read(bio);
-  const bool welcome =
-      SSL_is_init_finished(self.ssl_.get()) || self.guard_.allows(room.first(count));
+  const bool welcome = !SSL_is_server(self.ssl_.get()) || self.is_established() ||
+                       self.guard_.allows(room.first(count));
   return count > 0 && welcome ? count : -1;
 } catch (const std::exception&) {
   return -1;

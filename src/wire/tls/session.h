@@ -1,4 +1,4 @@
-// The server's side of TLS 1.3 on one socket that never blocks. The handshake is part of the first
+// One end of TLS 1.3 on one socket that never blocks. The handshake is part of the first
 // reads. Whatever the other end sends, a session holds a bounded amount of memory.
 #pragma once
 
@@ -10,6 +10,7 @@
 #include "wire/tls/credentials.h"
 #include "wire/tls/hello_guard.h"
 #include "wire/tls/peer_key.h"
+#include "wire/tls/trust.h"
 
 struct bio_st;
 struct ssl_st;
@@ -20,15 +21,18 @@ namespace harrow::wire {
 // Every TLS connection begins with it.
 inline constexpr std::byte kTlsFirstByte{0x16};
 
-// A server's certificate, key and settings.
+// One end's certificate, key and settings.
 class TlsContext {
  public:
+  // A server's.
   TlsContext(const Credentials& credentials, const std::string& cluster_secret);
+  // A client's, which asks its servers to speak `protocol`.
+  TlsContext(const ClientIdentity& identity, std::string_view protocol);
   TlsContext(const TlsContext&) = delete;
 
  private:
   friend class TlsSession;
-  const Digest peer_key_;
+  const Digest peer_key_{};
   std::unique_ptr<ssl_ctx_st, void (*)(ssl_ctx_st*)> context_;
 };
 
@@ -36,6 +40,8 @@ class TlsContext {
 class TlsSession {
  public:
   TlsSession(const TlsContext& context, Socket& socket);
+  // A client's. The server's certificate must be for `server_ip`.
+  TlsSession(const TlsContext& context, Socket& socket, const std::string& server_ip);
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
 
@@ -43,6 +49,7 @@ class TlsSession {
   // Takes at most a record, and may keep back what the socket has no room for.
   std::size_t write(std::span<const std::byte> from);
 
+  bool is_established() const;
   // Whether input is here already, of which the socket knows nothing.
   bool has_unread() const;
   bool has_unsent() const { return !unsent_.empty(); }
