@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/counters.h"
 #include "base/heap_holes.h"
 #include "base/priority.h"
 #include "base/rest.h"
@@ -110,6 +111,10 @@ LedgerConfig ledger_config(const NodeConfig& config, const HangWatch& hang_watch
           .has_archive = true};
 }
 
+// Trimming the heap interrupts the cores of all threads, so it is rare unless the process has
+// grown.
+constexpr unsigned kRoundsPerTrim = 10;
+
 // A chore that fails is simply due again in the next round.
 void attempt(std::string_view chore, const std::function<void()>& work) {
   try {
@@ -145,6 +150,8 @@ void do_chores(const NodeParts& parts, const NodeConfig& config, const LedgerSer
   std::jthread repairs;  // Only a node that has voted needs it.
   pthread_setname_np(pthread_self(), "chores");
   Collector collector(parts, config.id, stop, [&] { return ledger.era(); });
+  Bytes trimmed_to = 0;
+  unsigned rounds = 0;
   bool store_is_marked = false;
   Upgrade upgrade(config.data);
   DiskWatch disk_watch(parts, config.disk_budget);
@@ -162,7 +169,11 @@ void do_chores(const NodeParts& parts, const NodeConfig& config, const LedgerSer
       attempt("repair", [&] { repairs = std::jthread(keep_repairing, std::cref(parts)); });
     }
     attempt("collection", [&] { collector.collect(); });
-    release_free_memory();
+    if (private_memory() > trimmed_to + config.memory_cap / kCapPerHole ||
+        ++rounds % kRoundsPerTrim == 0) {
+      release_free_memory();
+      trimmed_to = private_memory();
+    }
   }
 }
 

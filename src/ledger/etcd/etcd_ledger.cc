@@ -148,12 +148,15 @@ Page EtcdLedger::read_page(const PageRequest& request, Route& route) {
   return page;
 }
 
+// A member that has reached the revision needs no quorum to tell what it was.
 Reads EtcdLedger::read_at(const std::vector<std::string>& keys, Revision revision, Route& route) {
-  const auto read = [&](std::string_view body) {
-    return etcd::read_outcome(body, keys.size()).reads;
-  };
-  return ask(etcd::kTransactionCall, etcd::transaction_request({.reads = keys}, revision), read,
-             route);
+  Reads reads;
+  const RpcReply reply = send(
+      {.method = etcd::kTransactionCall, .message = etcd::local_reads_request(keys, revision)},
+      [&](std::string_view body) { reads = etcd::read_outcome(body, keys.size()).reads; }, route,
+      [&] { return etcd::transaction_request({.reads = keys}, revision); });
+  if (!reply.ok()) throw Unavailable("the ledger declined: {}", reply.message);
+  return reads;
 }
 
 Reads EtcdLedger::glance(const std::vector<std::string>& keys) {
@@ -238,7 +241,8 @@ void EtcdLedger::revoke_lease(LeaseId lease) {
   HARROW_CHECK(reply.ok() || lease_has_ended(reply));
 }
 
-RpcReply EtcdLedger::send(RpcRequest request, const Reader& read, Route& route) {
+RpcReply EtcdLedger::send(RpcRequest request, const Reader& read, Route& route,
+                          const std::function<std::string()>& if_behind) {
   const auto deadline = Clock::now() + kLedgerPatience;
   const Seconds least_timeout =
       request.kind == Kind::kWrite ? kWriteTimeout * timeout_scale_.least() : request.timeout;
@@ -261,6 +265,10 @@ RpcReply EtcdLedger::send(RpcRequest request, const Reader& read, Route& route) 
     const bool sent = !fault;
     const auto began = Clock::now();
     if (sent) reply = send_once(request, least_timeout);
+    if (if_behind && lacks_revision(reply)) {
+      request.message = if_behind();
+      reply = send_once(request, least_timeout);
+    }
     if (reply.ok() && request.kind == Kind::kRead) {
       note_pace(choice.voter, Clock::now() - began);
     }

@@ -95,7 +95,9 @@ class EtcdLedger : public Ledger {
 
   // Returns the first answer that settles the matter. Throws Unavailable if there is none. A
   // successful one goes through `read`; if that throws Unavailable, the member has failed the call.
-  RpcReply send(RpcRequest request, const Reader& read, Route& route);
+  // A member that lacks the revision is first sent the message `if_behind`.
+  RpcReply send(RpcRequest request, const Reader& read, Route& route,
+                const std::function<std::string()>& if_behind = {});
   bool renew_lease(LeaseId lease, Route& route);
   RpcReply send_once(RpcRequest& request, Seconds least_timeout);
   template <typename Read>

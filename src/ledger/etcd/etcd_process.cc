@@ -26,6 +26,10 @@ using Strings = std::vector<std::string>;
 // system permits, other programs must too.
 constexpr int kNiceness = -10;
 
+// Whenever etcd has any work, Go's monitor thread wakes every 20 us. With timers that may be this
+// late, it wakes a few times instead of dozens.
+constexpr std::chrono::nanoseconds kTimerSlack = std::chrono::milliseconds(2);
+
 // Those of Debian 12 and 13. docs/formats/ledger.md says what to run before adding another.
 constexpr std::array kTestedEtcdVersions = {"3.4.23", "3.5.16"};
 
@@ -115,6 +119,7 @@ File open_log(const Path& folder) {
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);
   setpriority(PRIO_PROCESS, 0, kNiceness);
+  prctl(PR_SET_TIMERSLACK, kTimerSlack.count());
   dup2(log, STDOUT_FILENO);
   dup2(log, STDERR_FILENO);
   close_range(STDERR_FILENO + 1, ~0U, 0);
