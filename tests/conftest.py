@@ -1,3 +1,5 @@
+import os
+
 import pytest
 
 import harrow
@@ -7,6 +9,10 @@ from bench.memory import MemoryWatch
 pytest.register_assert_rewrite("tests.support")
 
 from .support import SANITIZED, assert_within_caps  # noqa: E402
+
+# Most tests let tiny networks stand for large ones, which are queued, stored and run by gangs.
+# Those of instant jobs give their clusters `instant_flops`.
+os.environ.setdefault("HARROW_INSTANT_FLOPS", "0")
 
 
 @pytest.fixture(scope="session")

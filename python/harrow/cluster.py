@@ -27,7 +27,8 @@ class LocalCluster:
         threads: For computing, on each node.
         cores: That the nodes share, which limits how many work at once. By default this host's.
         disk: Each node's disk budget, such as "10GiB".
-        queue_limit: Submissions are refused while this many jobs are unfinished (1,000).
+        queue_limit: Submissions wait while this many jobs are unfinished (1,000).
+        instant_flops: A job of up to this many (1e9) is contracted by the node that receives it.
         directory: For the nodes' disks and logs. By default a temporary one.
         core_flops, network_rate, disk_rate: Per second. They take the place of measured rates.
         max_flops: Holds each node to this many a second, so that a small job lasts.
@@ -47,6 +48,7 @@ class LocalCluster:
         cores: int | None = None,
         disk: str | int | None = None,
         queue_limit: int | None = None,
+        instant_flops: float | None = None,
         directory: str | Path | None = None,
         core_flops: float | None = None,
         network_rate: float | None = None,
@@ -75,6 +77,7 @@ class LocalCluster:
             disk_rate=disk_rate,
             max_flops=max_flops,
             queue_limit=queue_limit,
+            instant_flops=instant_flops,
             parent=os.getpid(),
         )
         switches = {"--tls": tls, "--tcp-only": tcp_only, "--allow-http": allow_http}

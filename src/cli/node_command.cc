@@ -154,6 +154,9 @@ NodeConfig make_config(const NodeCommand& command) {
   if (resources.checkpoint_seconds) {
     config.checkpoint_interval = Seconds(*resources.checkpoint_seconds);
   }
+  // A pace is set so that small jobs last.
+  config.instant_flops =
+      resources.instant_flops.value_or(resources.max_flops ? 0 : kDefaultInstantFlops);
   if (resources.queue_limit) config.queue_limit = *resources.queue_limit;
   find_founders(command, config);
   check_reachable(config);

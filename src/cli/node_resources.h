@@ -24,6 +24,7 @@ struct NodeResources {
   std::optional<Bytes> disk;
   std::optional<double> checkpoint_seconds;
   std::optional<unsigned> queue_limit;
+  std::optional<double> instant_flops;
   PinnedRates pinned;
   std::optional<double> max_flops;  // See schedule/member/speed_limit.h.
   // Nodes of one host talk as if they were apart: by TCP, and encrypted. It gains nothing, and is

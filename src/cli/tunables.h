@@ -61,6 +61,8 @@ inline constexpr Seconds kDrainPollPeriod{0.5};
 
 // After every known node has declined a request.
 inline constexpr Seconds kRoundPause{0.2};
+// A submission that must wait for room is sent again at least this often.
+inline constexpr Seconds kLongestPauseForRoom{5};
 
 // How long one request waits for a job to end: while showing its progress, and otherwise.
 inline constexpr Seconds kWatchPeriod{1};

@@ -43,7 +43,8 @@ EmbeddedResult run_until_judged(const Plan& plan, const MakeRun& make_run, const
   for (std::vector<std::uint32_t> further;;) {
     const auto [summary, verdict] =
         conclude(plan, further, sums, leaf_file, result_file, scratch_folder / "check");
-    if (const auto* accuracy = std::get_if<Accuracy>(&verdict)) return {summary, *accuracy, runs};
+    if (const auto* accuracy = std::get_if<Accuracy>(&verdict))
+      return {summary, *accuracy, runs, {}, further};
     add_run(further.emplace_back(std::get<NextRun>(verdict).run));
   }
 }

@@ -10,7 +10,8 @@ struct EmbeddedResult {
   ResultSummary summary;
   Accuracy accuracy;
   std::uint32_t runs = 1;
-  ExecutionStats stats;  // Of all runs.
+  ExecutionStats stats;                     // Of all runs.
+  std::vector<std::uint32_t> further_runs;  // Those that a doubt has called for.
 };
 
 // Does one run's tasks, and returns their fingerprints.

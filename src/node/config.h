@@ -20,8 +20,11 @@ inline constexpr std::size_t kLeastNodes = 5;
 
 inline constexpr std::uint16_t kDefaultPort = 7411;
 
-// Unfinished jobs, beyond which submissions are refused. Each takes the allocator 4.5 KiB.
+// Unfinished jobs, beyond which submissions must wait. Each takes the allocator 4.5 KiB.
 inline constexpr unsigned kDefaultQueueLimit = 1000;
+
+// A job of up to so many flops, a tenth of a second's work, is contracted by the node that gets it.
+inline constexpr double kDefaultInstantFlops = 1e9;
 
 struct NodeConfig {
   NodeId id;
@@ -42,6 +45,7 @@ struct NodeConfig {
   std::vector<unsigned> bound_cores;  // For its work in gangs. Empty for any.
   std::optional<Seconds> checkpoint_interval;
   std::size_t queue_limit = kDefaultQueueLimit;
+  double instant_flops = kDefaultInstantFlops;
   Rates pinned;  // Those that it knows take the place of measured ones.
 
   std::string secret;

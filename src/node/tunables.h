@@ -77,6 +77,16 @@ inline constexpr std::chrono::seconds kQuarantineTime{3600};
 // Where caps differ, a shorter job is not worth a second search with their memory pooled.
 inline constexpr Seconds kLeastTimeToPool{1};
 
+// An upload of up to this size may be an instant job (accept/instant_job.h).
+inline constexpr Bytes kMostInstantUpload = 512 * KiB;
+// It is given up after this much processor time, which is about what scheduling it would take.
+inline constexpr Seconds kMostInstantPlanning{0.3};
+// No plan is laid out if the rough order would do even the most flops at less than this rate.
+inline constexpr double kSlowestInstantRate = 2e9;
+// Its engine has this share of the memory for planning, whose holes may take the rest.
+inline constexpr double kInstantShareOfMemory = 0.75;
+inline constexpr Bytes kMostInstantMemory = 64 * MiB;
+
 // Memory for each byte of a line of options, which becomes a tree.
 inline constexpr Bytes kOptionsExpansion = 32;
 // That holds only if no list has more plain values than this, and if the parser's own buffers,
@@ -137,6 +147,13 @@ inline constexpr double kRateDeadBand = 3;
 
 // A page of the list of jobs ends after this long, well before a client takes the node for silent.
 inline constexpr Seconds kJobPageTime{0.5};
+
+// All users together make at most two lists at once on a node, and each user one.
+inline constexpr unsigned kListThreads = 3;
+// While other lists wait, a thread rests so many times as long as its last one took.
+inline constexpr double kRestsOfAList = 4;
+// Statuses are read together, up to those of about 16 jobs.
+inline constexpr std::size_t kKeysPerSharedRead = 128;
 
 // Of names, owners and idempotency keys, which lie in the ledger.
 inline constexpr std::size_t kMaxNameLength = 200;

@@ -22,7 +22,13 @@ void add_node_resources(CLI::App& flags, NodeResources& resources) {
   add_positive(flags, "--checkpoint-seconds", resources.checkpoint_seconds,
                "The time between checkpoints; by default it follows from their cost");
   add_positive(flags, "--queue-limit", resources.queue_limit,
-               "Refuse jobs while this many are unfinished");
+               "Submissions wait while this many jobs are unfinished");
+  flags
+      .add_option(
+          "--instant-flops", resources.instant_flops,
+          "A job of up to this many is contracted by the node that receives it; by default 1e9")
+      ->check(CLI::NonNegativeNumber)
+      ->envname("HARROW_INSTANT_FLOPS");
   add_positive(flags, "--max-flops", resources.max_flops,
                "For trials: hold a node to this many flops a second");
   flags.add_flag("--tcp-only", resources.tcp_only,

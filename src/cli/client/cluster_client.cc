@@ -11,8 +11,10 @@
 #include "base/error.h"
 #include "base/random.h"
 #include "cli/local/cluster_folder.h"
+#include "cli/printable.h"
 #include "cli/tunables.h"
 #include "ledger/cluster_stamp.h"
+#include "node/api/json_forms.h"
 #include "node/config.h"
 
 namespace harrow {
@@ -219,6 +221,7 @@ HttpResult ClusterClient::send(const std::function<HttpCall()>& make_call, Secon
   std::optional<Clock::time_point> failing_since;
   std::vector<HttpResult> untrusted;                  // In this round of the nodes.
   std::array<Seconds, kLongAttempts> longest_work{};  // In the attempts since the first failure.
+  Seconds pause_for_room{};
   Seconds silence_limit = kFirstSilenceLimit;
   Clock::time_point reachable_is_due = Clock::now();
   may_have_been_served_before_ = false;
@@ -241,6 +244,14 @@ HttpResult ClusterClient::send(const std::function<HttpCall()>& make_call, Secon
       result.failure = std::current_exception();
     }
     if (result.ok()) return std::move(result);
+    if (!result.failure && result.status == kNoRoomYetStatus) {
+      if (pause_for_room == Seconds{})
+        fmt::print(stderr, "waiting for room: {}\n", printable(result.error_message()));
+      pause_for_room = std::clamp(2 * pause_for_room, kRoundPause, kLongestPauseForRoom);
+      std::this_thread::sleep_for(pause_for_room + duration);
+      failing_since.reset();
+      continue;
+    }
     is_untrusted(result) ? untrusted.push_back(result) : throw_if_final(result);
     // One impostor is no reason to give up. If no node serves and most seem so, our token or our
     // ca.pem is wrong.

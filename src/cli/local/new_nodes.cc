@@ -67,6 +67,7 @@ CommandLine node_command(const UpCommand& up, const ClusterFolder& folder, const
   add("--threads", resources.threads);
   if (resources.checkpoint_seconds) add("--checkpoint-seconds", *resources.checkpoint_seconds);
   if (resources.disk) add("--disk", *resources.disk);
+  if (resources.instant_flops) add("--instant-flops", *resources.instant_flops);
   if (resources.queue_limit) add("--queue-limit", *resources.queue_limit);
   if (resources.max_flops) add("--max-flops", *resources.max_flops);
   if (up.cores) add("--cores", *up.cores);

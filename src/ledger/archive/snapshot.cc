@@ -177,12 +177,14 @@ Transaction putting_back(Ledger& ledger, std::span<const Snapshot> snapshots) {
 
 }  // namespace
 
+std::vector<std::string> keys_of_standing(const Subject& subject) {
+  std::vector<std::string> keys = keys_of(subject);
+  keys.insert(keys.end(), {kDue + subject, kStale + subject});
+  return keys;
+}
+
 std::vector<Standing> read_standings(Ledger& ledger, const std::vector<Subject>& subjects) {
-  const auto keys_and_marks_of = [](const Snapshot& snapshot) {
-    std::vector<std::string> keys = keys_of(snapshot.subject);
-    keys.insert(keys.end(), {kDue + snapshot.subject, kStale + snapshot.subject});
-    return keys;
-  };
+  const auto keys_and_marks_of = [](const Snapshot& one) { return keys_of_standing(one.subject); };
   // The second read fails if a job has ended since the first, which each does only once.
   for (std::size_t attempt = 0; attempt <= subjects.size(); ++attempt) {
     std::vector<Standing> standings;

@@ -52,6 +52,9 @@ struct ArchiveFile {
 // In the order of `subjects`.
 std::vector<Standing> read_standings(Ledger& ledger, const std::vector<Subject>& subjects);
 
+// All that this reads of one subject, unless that is an unfinished job.
+std::vector<std::string> keys_of_standing(const Subject& subject);
+
 // The first `limit` of those that follow `after`, in order. Deleted jobs are among them.
 std::vector<Subject> list_subjects(Ledger& ledger, const Subject& after, std::size_t limit);
 

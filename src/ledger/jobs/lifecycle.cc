@@ -43,6 +43,27 @@ QueueEntry queue_entry_of(const JobRecord& record) {
           .demand = {.wanted = wanted, .remaining_work = shape.work}};
 }
 
+namespace {
+
+void add_work(const NewJob& job, Transaction& transaction) {
+  const JobId& id = job.record.id;
+  std::ranges::move(queueing(job.record), std::back_inserter(transaction.puts));
+  transaction.puts.push_back({job_keys::storage(id), encode(job.storage)});
+  transaction.puts.push_back({job_keys::plan_hash(id), job.plan.digest.hex()});
+  const auto put_blobs = [&](const BlobRecord& leaves, const BlobRecord& plan) {
+    transaction.puts.push_back({job_keys::leaves_blob(id, plan.digest), encode(leaves)});
+    transaction.puts.push_back({job_keys::plan_blob(id, plan.digest), encode(plan)});
+  };
+  put_blobs(job.leaves, job.plan);
+  if (const auto& second = job.fallback) {
+    put_blobs(second->leaves, second->plan);
+    transaction.puts.push_back(
+        {job_keys::fallback(id), encode(Fallback{second->record, second->plan.digest})});
+  }
+}
+
+}  // namespace
+
 JobId new_job_id(Ledger& ledger) {
   return {fmt::format("j{:0{}x}{}", read_id_clock(ledger).now, kIdPrefixDigits, random_hex(4))};
 }
@@ -73,19 +94,12 @@ std::optional<JobId> try_to_create_job(Ledger& ledger, const NewJob& job, Transa
   transaction.conditions.push_back(absent(job_keys::record(id)));
   transaction.puts.push_back({job_keys::record(id), encode(job.record)});
   transaction.puts.push_back({job_keys::jobs_of(job.record.owner) + id.value, ""});
-  std::ranges::move(queueing(job.record), std::back_inserter(transaction.puts));
   transaction.puts.push_back(archive::due_mark(archive::subject_of(id)));
-  transaction.puts.push_back({job_keys::storage(id), encode(job.storage)});
-  transaction.puts.push_back({job_keys::plan_hash(id), job.plan.digest.hex()});
-  const auto put_blobs = [&](const BlobRecord& leaves, const BlobRecord& plan) {
-    transaction.puts.push_back({job_keys::leaves_blob(id, plan.digest), encode(leaves)});
-    transaction.puts.push_back({job_keys::plan_blob(id, plan.digest), encode(plan)});
-  };
-  put_blobs(job.leaves, job.plan);
-  if (const auto& second = job.fallback) {
-    put_blobs(second->leaves, second->plan);
-    transaction.puts.push_back(
-        {job_keys::fallback(id), encode(Fallback{second->record, second->plan.digest})});
+  if (job.finish) {
+    transaction.puts.push_back({job_keys::progress(id), encode(job.finish->progress)});
+    transaction.puts.push_back({job_keys::end(id), encode(job.finish->end)});
+  } else {
+    add_work(job, transaction);
   }
   transaction.reads = {job_keys::record(id)};
   const auto claim = [&](const std::string& key) {

@@ -25,6 +25,11 @@ struct KeyOfJob {
   Fingerprints fingerprints;
 };
 
+struct JobFinish {
+  Progress progress;
+  JobEnd end;  // Its result is in the ledger itself.
+};
+
 struct NewJob {
   JobRecord record;
   BlobRecord leaves;  // As in StoredPlan.
@@ -35,6 +40,7 @@ struct NewJob {
   // Empty for none. Shared by the attempts of one call of a client, and never used again.
   std::string call;
   Bytes storage = 0;  // Of one copy of its leaves, its plans and its result: see users/storage.h.
+  std::optional<JobFinish> finish;  // If it is done already. It then has no files.
 };
 
 // Ids rise with the ledger's revision, so a job that is submitted after another has been accepted

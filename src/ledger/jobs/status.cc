@@ -105,6 +105,22 @@ void visit_unfinished(Ledger& ledger, std::span<const JobId> jobs,
   }
 }
 
+void visit_wanted(Ledger& ledger, const std::vector<Entry>& records,
+                  const std::function<bool(const JobRecord&)>& wanted,
+                  const std::function<void(JobStatus)>& visit) {
+  std::vector<JobId> batch;
+  const auto flush = [&] {
+    for (JobStatus& status : read_statuses(ledger, batch)) visit(std::move(status));
+    batch.clear();
+  };
+  for (const Entry& entry : records) {
+    const auto record = decode<JobRecord>(entry.value);
+    if (wanted(record)) batch.push_back(record.id);
+    if (batch.size() == kJobsPerRead) flush();
+  }
+  if (!batch.empty()) flush();
+}
+
 }  // namespace
 
 // The times come from different nodes' clocks, so a difference may be a little below zero.
@@ -116,6 +132,10 @@ Seconds JobStatus::queued_time(WallTime now) const {
 Seconds JobStatus::running_time(WallTime now) const {
   if (!progress.started_at) return {};
   return std::max(Seconds{0}, ended_at.value_or(now) - *progress.started_at);
+}
+
+std::vector<std::string> keys_of_status(const JobId& job) {
+  return reading_of({&job, 1}).reads;
 }
 
 std::optional<JobStatus> read_job_status(Ledger& ledger, const JobId& job) {
@@ -136,21 +156,29 @@ StatusAndEntry read_job_status_and(Ledger& ledger, const JobId& job, const std::
 std::optional<JobId> list_jobs_after(Ledger& ledger, const JobId& after,
                                      const std::function<bool(const JobRecord&)>& wanted,
                                      const std::function<void(JobStatus)>& visit) {
-  std::vector<JobId> batch;
-  const auto flush = [&] {
-    for (JobStatus& status : read_statuses(ledger, batch)) visit(std::move(status));
-    batch.clear();
-  };
   const Page page =
       ledger.read_page({job_keys::kRecords, job_keys::record(after) + '\0', kRecordsPerPage});
-  for (const Entry& entry : page.entries) {
-    const auto record = decode<JobRecord>(entry.value);
-    if (wanted(record)) batch.push_back(record.id);
-    if (batch.size() == kJobsPerRead) flush();
-  }
-  if (!batch.empty()) flush();
+  visit_wanted(ledger, page.entries, wanted, visit);
   if (!page.more) return std::nullopt;
   return job_keys::job_in(page.entries.back().key, job_keys::kRecords);
+}
+
+std::optional<JobId> list_jobs_of(Ledger& ledger, const std::string& owner, const JobId& after,
+                                  const std::function<bool(const JobRecord&)>& wanted,
+                                  const std::function<void(JobStatus)>& visit) {
+  const std::string prefix = job_keys::jobs_of(owner);
+  const Page page = ledger.read_page({prefix, prefix + after.value + '\0', kRecordsPerPage});
+  if (page.entries.empty()) return std::nullopt;
+  std::vector<std::string> keys;
+  for (const Entry& entry : page.entries)
+    keys.push_back(job_keys::record(job_keys::job_in(entry.key, prefix)));
+  std::vector<Entry> records;
+  for (std::optional<Entry>& record : ledger.get_all(std::move(keys))) {
+    if (record) records.push_back(std::move(*record));
+  }
+  visit_wanted(ledger, records, wanted, visit);
+  if (!page.more) return std::nullopt;
+  return job_keys::job_in(page.entries.back().key, prefix);
 }
 
 void list_unfinished_jobs(Ledger& ledger, const std::function<void(JobStatus)>& visit) {

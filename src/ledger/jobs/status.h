@@ -32,6 +32,8 @@ struct JobStatus {
 };
 
 std::optional<JobStatus> read_job_status(Ledger& ledger, const JobId& job);
+// Those that it reads.
+std::vector<std::string> keys_of_status(const JobId& job);
 
 // The same, with any other key in the same round trip.
 using StatusAndEntry = std::pair<std::optional<JobStatus>, std::optional<Entry>>;
@@ -42,6 +44,11 @@ StatusAndEntry read_job_status_and(Ledger& ledger, const JobId& job, const std::
 std::optional<JobId> list_jobs_after(Ledger& ledger, const JobId& after,
                                      const std::function<bool(const JobRecord&)>& wanted,
                                      const std::function<void(JobStatus)>& visit);
+
+// The same among one owner's jobs, at a cost that does not grow with the others'.
+std::optional<JobId> list_jobs_of(Ledger& ledger, const std::string& owner, const JobId& after,
+                                  const std::function<bool(const JobRecord&)>& wanted,
+                                  const std::function<void(JobStatus)>& visit);
 
 // Visits all the jobs that have not ended, at a cost that does not grow with the others.
 void list_unfinished_jobs(Ledger& ledger, const std::function<void(JobStatus)>& visit);

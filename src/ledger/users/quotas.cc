@@ -29,6 +29,16 @@ std::optional<JobId> unless_made_already(Ledger& ledger, const NewJob& job, Clai
   throw;
 }
 
+// It takes no place in the queue, and no room on the disks.
+std::optional<JobId> create_finished_job(Ledger& ledger, const NewJob& job, const TokenId& token,
+                                         Transaction with) {
+  const std::optional<Entry> entry = ledger.get(token_key(token));
+  const auto record = decode_entry<TokenRecord>(entry);
+  if (!record || record->revoked_at) return std::nullopt;
+  with.conditions.push_back(unchanged(token_key(token), entry));
+  return create_job(ledger, job, std::move(with));
+}
+
 }  // namespace
 
 std::string quota_key(const std::string& user) {
@@ -67,6 +77,25 @@ Quota change_quota(Ledger& ledger, const std::string& user,
   return read_quota(ledger, user);
 }
 
+std::size_t count_unfinished_jobs(Ledger& ledger) {
+  return ledger.read_page({.prefix = job_keys::kQueue, .limit = 1}).total;
+}
+
+void require_room_in_queue(Ledger& ledger, std::size_t limit,
+                           const std::optional<std::string>& user) {
+  const std::size_t jobs = count_unfinished_jobs(ledger), free = limit - std::min(limit, jobs);
+  if (jobs < free) return;
+  const std::size_t own = user ? count_unfinished_jobs_of(ledger, *user) : 0;
+  if (own < free || (user && own == 0 && jobs < 2 * limit)) return;
+  throw NoRoomYet(
+      "the cluster has {} unfinished jobs, and takes at most {}{}; submit again when some have "
+      "ended",
+      jobs, limit,
+      free == 0
+          ? ""
+          : fmt::format(", and {} has {} of them, which is no fewer than are free", *user, own));
+}
+
 std::size_t count_unfinished_jobs_of(Ledger& ledger, const std::string& user) {
   return std::ranges::count(read_unfinished_jobs(ledger), user,
                             [](const auto& job) { return job.second; });
@@ -75,11 +104,13 @@ std::size_t count_unfinished_jobs_of(Ledger& ledger, const std::string& user) {
 std::optional<JobId> require_room_for_job(Ledger& ledger, const std::string& user,
                                           const std::string& idempotency_key) {
   const std::uint64_t limit = read_quota(ledger, user).jobs;
+  if (count_unfinished_jobs(ledger) < limit) return std::nullopt;  // Without reading the queue.
   const std::size_t jobs = count_unfinished_jobs_of(ledger, user);
   if (jobs < limit) return std::nullopt;
   // After counting, since the job that filled the quota may be this same submission.
   if (const auto earlier = find_job_by_key(ledger, user, idempotency_key)) return earlier;
-  throw Refused(
+  if (limit == 0) throw Refused("{} has a quota of 0 jobs; ask an administrator for more", user);
+  throw NoRoomYet(
       "{} has {} unfinished jobs, and a quota of {}; submit again when some have ended, or ask an "
       "administrator for more",
       user, jobs, limit);
@@ -92,6 +123,7 @@ std::optional<JobId> require_storage_for_job(Ledger& ledger, const NewJob& job, 
 std::optional<JobId> create_users_job(Ledger& ledger, const NewJob& job, const TokenId& token,
                                       const Transaction& with, Bytes capacity) {
   const std::string& user = job.record.owner;
+  if (job.finish) return create_finished_job(ledger, job, token, with);
   const std::string fence = fence_key(user);
   for (std::optional<Revision> tried;;) {
     const auto entries = ledger.get_all({fence, token_key(token)});

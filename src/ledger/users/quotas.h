@@ -8,6 +8,12 @@
 
 namespace harrow {
 
+// The queue or a quota is full until some job ends. Clients wait for that.
+class NoRoomYet : public Refused {
+ public:
+  using Refused::Refused;
+};
+
 struct Quota {
   Bytes upload_bytes = kDefaultUploadQuota;  // Of one submission: as sent, and as complex doubles.
   std::uint64_t jobs = kDefaultJobQuota;     // That have not ended.
@@ -25,7 +31,15 @@ Quota read_quota(Ledger& ledger, const std::string& user);
 Quota change_quota(Ledger& ledger, const std::string& user,
                    const std::function<void(Quota&)>& change, const std::string& call = {});
 
+std::size_t count_unfinished_jobs(Ledger& ledger);
 std::size_t count_unfinished_jobs_of(Ledger& ledger, const std::string& user);
+
+// The allocator holds every unfinished job in its memory, so their number has a limit. A user must
+// leave as many places free as they hold, and one who holds none gets one even beyond it, up to
+// twice the limit. The administrator, who is no `user`, may fill it. Nodes that plan at the same
+// moment may each add one more. Throws NoRoomYet.
+void require_room_in_queue(Ledger& ledger, std::size_t limit,
+                           const std::optional<std::string>& user);
 
 // Nothing if `user` has room for one more job, or else the job that `idempotency_key` has already
 // made, which needs none. Throws Refused if neither.

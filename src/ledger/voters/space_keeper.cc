@@ -8,11 +8,6 @@
 #include "ledger/voters/calls.h"
 
 namespace harrow {
-namespace {
-
-constexpr char kFullKey[] = "ledger/full";  // Only while it is: the limit, in bytes.
-
-}  // namespace
 
 void require_room_in_ledger(Ledger& ledger) {
   const auto limit = decode_entry<Bytes>(ledger.get(kFullKey));

@@ -11,6 +11,8 @@
 
 namespace harrow {
 
+inline constexpr char kFullKey[] = "ledger/full";  // Only while it is: the limit, in bytes.
+
 // Throws Refused while the ledger is full, or Unavailable.
 void require_room_in_ledger(Ledger& ledger);
 

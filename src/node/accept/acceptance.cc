@@ -10,10 +10,12 @@
 #include "ledger/durable_ledger.h"
 #include "ledger/jobs/keys.h"
 #include "ledger/nodes/census.h"
+#include "ledger/nodes/keys.h"
 #include "ledger/users/ledger_share.h"
 #include "ledger/users/quotas.h"
 #include "ledger/voters/space_keeper.h"
 #include "network/leaf_file.h"
+#include "node/accept/instant_job.h"
 #include "node/accept/prepare_job.h"
 #include "node/accept/quarantine.h"
 #include "node/tunables.h"
@@ -42,14 +44,26 @@ void refer_to_larger_node(Ledger& ledger, const Upload& upload, Bytes own_cap,
                     largest->profile.address, format_bytes(largest->profile.memory_cap));
 }
 
-// The allocator holds every unfinished job in its memory. Nodes that plan at the same moment may
-// each add one beyond the limit.
-void require_room_in_queue(Ledger& ledger, std::size_t limit) {
-  const std::size_t jobs = count_unfinished_jobs(ledger);
-  if (jobs < limit) return;
-  throw Refused(
-      "the cluster has {} unfinished jobs, and takes at most {}; submit again when some have ended",
-      jobs, limit);
+// All that an instant job reads, but for its id.
+std::vector<std::string> keys_for_instant(const Upload& upload, const NodeId& self) {
+  std::vector<std::string> keys = Quarantine::keys_of(upload);
+  keys.insert(keys.end(), {kGrowingKey, kFullKey, kKnownPrefix + self.value});
+  if (const Caller& caller = upload.caller; !caller.administrator) {
+    keys.insert(keys.end(),
+                {kLedgerShareKey, quota_key(caller.owner), token_key({caller.token_id})});
+  }
+  return keys;
+}
+
+// Otherwise the usual way says why not, or finds the job that the upload has made already.
+bool admits_instant(Ledger& ledger, const Caller& caller, const NodeId& self) try {
+  require_room_in_ledger(ledger);
+  if (!caller.administrator) require_share_for_job(ledger, caller.owner);
+  const std::optional<NodeProfile> node = find_known_node(ledger, self);
+  return node && !node->draining && !ledger.get(kGrowingKey) &&
+         (caller.administrator || read_quota(ledger, caller.owner).jobs > 0);
+} catch (const Refused&) {
+  return false;
 }
 
 JobId create_for(const Caller& caller, Ledger& ledger, const PlannedJob& planned,
@@ -92,14 +106,15 @@ class AcceptanceMark {
 Acceptance::Acceptance(const NodeConfig& config, const NodeParts& parts)
     : config_(config), parts_(parts), marks_(parts.ledger), planner_(config, parts) {}
 
-JobId Acceptance::accept(const Upload& upload, std::stop_token stop) {
+JobId Acceptance::accept(const Upload& upload, ReadAhead& ledger, std::stop_token stop) {
   // A large upload takes minutes to check.
   Confinement until_stopped([](Bytes needed) { return needed; }, stop);
   {
     const Confined confined(&until_stopped);
     check_as_it_was_sent(upload);
   }
-  const Quarantine quarantine(parts_.ledger, config_.id, upload);
+  if (upload.may_be_instant) ledger.fetch(keys_for_instant(upload, config_.id));
+  const Quarantine quarantine(ledger, config_.id, upload);
   const Bytes cap = config_.memory_cap, whole = upload.body->size();
   std::string options;
   // A refusal is final, so it must not come from damage on our own disk, or from our own cap.
@@ -119,6 +134,13 @@ JobId Acceptance::accept(const Upload& upload, std::stop_token stop) {
     const Submission submission = read_submission(upload, options);
     Upload rest = upload;
     if (upload.body->size() < whole) rest.options = options;
+    if (upload.may_be_instant && admits_instant(ledger, upload.caller, config_.id)) {
+      if (auto job = contract_instantly(config_, parts_, rest, submission, stop)) {
+        return commit_instant(std::move(*job), rest, submission, ledger, stop);
+      }
+    }
+    if (upload.turn.planner.value.empty()) throw Unsuited(Unsuited::Reason::kNotInstant);
+    ledger.forget();
     return find_or_create(rest, submission, stop);
   } catch (const Unsuited&) {
     restore();
@@ -132,6 +154,19 @@ JobId Acceptance::accept(const Upload& upload, std::stop_token stop) {
     rule_out_damage();
     throw;
   }
+}
+
+// A repeated submission shows only here, since contracting it again costs less than asking first.
+JobId Acceptance::commit_instant(NewJob job, const Upload& upload, const Submission& submission,
+                                 ReadAhead& ledger, std::stop_token stop) {
+  const JobId id = job.record.id = new_job_id(ledger);
+  ledger.presume_unused(id.value);
+  const JobId accepted = create_for(upload.caller, ledger, {.job = std::move(job)}, {});
+  if (accepted != id) return repeat(accepted, upload, submission, std::move(stop));
+  counters.jobs_accepted += 1;
+  counters.jobs_done += 1;
+  spdlog::info("job {}: accepted from {}, and done at once", id, submission.owner);
+  return id;
 }
 
 JobId Acceptance::find_or_create(const Upload& upload, const Submission& submission,
@@ -149,7 +184,9 @@ JobId Acceptance::find_or_create(const Upload& upload, const Submission& submiss
         require_room_for_job(parts_.ledger, submission.owner, upload.idempotency_key);
     if (earlier) return repeat(*earlier, upload, submission, stop);
   }
-  require_room_in_queue(parts_.ledger, config_.queue_limit);
+  require_room_in_queue(
+      parts_.ledger, config_.queue_limit,
+      upload.caller.administrator ? std::nullopt : std::optional(submission.owner));
   require_room_in_ledger(parts_.ledger);
   if (!upload.caller.administrator) require_share_for_job(parts_.ledger, submission.owner);
   const TemporaryFolder folder(parts_.disk.scratch_path().parent_path());

@@ -3,11 +3,12 @@
 // A job exists from one ledger transaction, made after its leaf file and plan are synced on three
 // nodes. From before the first copy until that transaction, a mark under this node's lease keeps
 // collectors away. The transaction needs the mark, so a job whose copies may have been collected
-// can never be created.
+// can never be created. An instant job (instant_job.h) has no files, and is that one transaction.
 #pragma once
 
 #include <stop_token>
 
+#include "ledger/read_ahead.h"
 #include "node/accept/job_planner.h"
 #include "node/accept/marks.h"
 
@@ -20,10 +21,12 @@ class Acceptance {
 
   // The new job, or the one that the upload's key or call has already made. Throws Refused if the
   // key's job is of another network; and Unsuited, with the upload as it was, if it needs another
-  // turn.
-  JobId accept(const Upload& upload, std::stop_token stop);
+  // turn. After an instant job, `ledger` has all of its keys at hand.
+  JobId accept(const Upload& upload, ReadAhead& ledger, std::stop_token stop);
 
  private:
+  JobId commit_instant(NewJob job, const Upload& upload, const Submission& submission,
+                       ReadAhead& ledger, std::stop_token stop);
   JobId find_or_create(const Upload& upload, const Submission& submission, std::stop_token stop);
   JobId repeat(const JobId& earlier, const Upload& upload, const Submission& submission,
                std::stop_token stop) const;

@@ -6,8 +6,8 @@
 #include "base/hang_detection/watched_thread.h"
 #include "base/rest.h"
 #include "ledger/durable_ledger.h"
-#include "ledger/jobs/keys.h"
 #include "ledger/nodes/census.h"
+#include "ledger/users/quotas.h"
 #include "node/accept/profile.h"
 #include "node/config.h"
 #include "node/tunables.h"
@@ -74,10 +74,6 @@ Bytes blob_capacity_of(const std::vector<NodeStatus>& nodes) {
   double copies = 0;
   for (const Bytes room : rooms) copies += std::min(room, rooms[kBlobCopies - 1]);
   return copies / kBlobCopies;
-}
-
-std::size_t count_unfinished_jobs(Ledger& ledger) {
-  return ledger.read_page({.prefix = job_keys::kQueue, .limit = 1}).total;
 }
 
 ClusterCensus take_census(const NodeParts& parts, const NodeId& self) {

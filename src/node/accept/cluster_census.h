@@ -28,8 +28,6 @@ struct DiskSizes {
 // There are at least kBlobCopies nodes.
 Bytes blob_capacity_of(const std::vector<NodeStatus>& nodes);
 
-std::size_t count_unfinished_jobs(Ledger& ledger);
-
 struct ClusterCensus {
   ClusterView live;
   ClusterView known;  // With the nodes that have gone or are being drained, and may return.

@@ -6,6 +6,7 @@
 #include "base/rest.h"
 #include "execute/leaf_share.h"
 #include "execute/samples/records.h"
+#include "ledger/users/quotas.h"
 #include "network/network_file.h"
 #include "node/accept/fingerprint.h"
 #include "node/accept/prepare_job.h"
@@ -164,13 +165,9 @@ PlannedJob JobPlanner::prepare_in(PlanningMemory& memory, const Task& task) {
       .stop = memory.stop(),
       .disks = census.disks};
   const PreparedJob prepared = prepare_job(std::move(given), leaf_file, submission, planning);
-  const JobRecord common{.id = task.id,
-                         .owner = submission.owner,
-                         .name = submission.name,
-                         .priority = submission.priority,
-                         .tolerance = submission.accuracy.tolerance,
-                         .submitted_at = upload.arrived_at,
-                         .planning_time = Clock::now() - began};
+  JobRecord common = record_of(submission, upload);
+  common.id = task.id;
+  common.planning_time = Clock::now() - began;
   const Bytes disk_used = used_disk();
   StoredPlan first = write_plan(prepared.plan, folder / kPlanFile, common, census, disk_used);
   NewJob job{.record = std::move(first.record),

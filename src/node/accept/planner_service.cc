@@ -22,6 +22,7 @@ struct Envelope {
   std::string sha256;
   WallTime arrived_at{};
   schedule::PlanningTurn turn;
+  bool may_be_instant = false;
 };
 
 Upload upload_in(const HttpRequest& request) {
@@ -44,7 +45,8 @@ Upload upload_in(const HttpRequest& request) {
           .call = envelope.call,
           .sha256 = envelope.sha256,
           .arrived_at = envelope.arrived_at,
-          .turn = envelope.turn};
+          .turn = envelope.turn,
+          .may_be_instant = envelope.may_be_instant};
 }
 
 }  // namespace
@@ -72,14 +74,15 @@ PlannerService::PlannerService(const NodeParts& parts, const NodeId& self, Bytes
                               });
 }
 
-PlannerService::~PlannerService() {
+void PlannerService::stop() {
   stop_.request_stop();
+  thread_.stop();
 }
 
 HttpCall PlannerService::call_for(const Upload& upload) {
-  const Envelope envelope{upload.checksum, upload.caller, upload.idempotency_key,
-                          upload.call,     upload.sha256, upload.arrived_at,
-                          upload.turn};
+  const Envelope envelope{upload.checksum, upload.caller,        upload.idempotency_key,
+                          upload.call,     upload.sha256,        upload.arrived_at,
+                          upload.turn,     upload.may_be_instant};
   return {
       .to = Address::parse(upload.turn.address),
       .method = "POST",
@@ -91,15 +94,37 @@ HttpCall PlannerService::call_for(const Upload& upload) {
 
 void PlannerService::plan(const Upload& upload, std::stop_token abandoned, const HttpReply& reply) {
   if (busy_.exchange(true)) return reply(setback(Unsuited::Reason::kBusy));
+  take_turn(upload, std::move(abandoned), reply);
+}
+
+// The instant jobs that are waiting go first, since a search may take an hour.
+void PlannerService::take_turn(const Upload& upload, std::stop_token abandoned,
+                               const HttpReply& reply) {
   thread_.post([this, upload, abandoned = std::move(abandoned), reply] {
-    step_back_to(Priority::kPlanning);
+    if (instants_ > 0) return take_turn(upload, abandoned, reply);
     HttpResponse response = serve(upload, abandoned);
     busy_ = false;  // Before the reply, which leads to the next turn.
     reply(std::move(response));
   });
 }
 
+void PlannerService::try_instantly(const Upload& upload, std::stop_token abandoned,
+                                   const HttpReply& reply) {
+  ++instants_;  // First, so that a turn which begins now sees it.
+  if (busy_) {
+    --instants_;
+    return reply(setback(Unsuited::Reason::kBusy));
+  }
+  thread_.post({wire::Party::kUser, upload.caller.owner},
+               [this, upload, abandoned = std::move(abandoned), reply] {
+                 reply(serve(upload, abandoned));
+                 --instants_;
+               });
+  thread_.await_thread();
+}
+
 HttpResponse PlannerService::serve(const Upload& upload, const std::stop_token& abandoned) const {
+  step_back_to(Priority::kPlanning);
   const hang_detection::WatchedThread watched;
   std::stop_source stop;
   const auto request_stop = [&] { stop.request_stop(); };

@@ -29,21 +29,29 @@ class PlannerService {
 
   // Adds its route, so before server.start(). Stop the server before destroying this.
   PlannerService(const NodeParts& parts, const NodeId& self, Bytes memory_cap, Work work);
-  ~PlannerService();
+  ~PlannerService() { stop(); }
+
+  // Waits for the submission at hand, and drops the others.
+  void stop();
 
   // Replies on another thread. After a setback the upload is as it was.
   void plan(const Upload& upload, std::stop_token abandoned, const HttpReply& reply);
+
+  // The same without a turn, for what may be an instant job. Users' uploads alternate.
+  void try_instantly(const Upload& upload, std::stop_token abandoned, const HttpReply& reply);
 
   // The request that has the planner of the upload's turn do the same. Hanging up abandons it.
   static HttpCall call_for(const Upload& upload);
 
  private:
+  void take_turn(const Upload& upload, std::stop_token abandoned, const HttpReply& reply);
   HttpResponse serve(const Upload& upload, const std::stop_token& abandoned) const;
   HttpResponse setback(Unsuited::Reason reason) const;
 
   const Bytes memory_cap_;
   const Work work_;
-  std::atomic<bool> busy_ = false;
+  std::atomic<bool> busy_ = false;  // With a turn.
+  std::atomic<std::size_t> instants_ = 0;
   std::stop_source stop_;
   wire::ThreadLane thread_{"planner", 1};
 };

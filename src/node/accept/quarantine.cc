@@ -80,9 +80,14 @@ void report(Ledger& ledger, const std::string& key, bool guilty, const NodeId& s
 
 }  // namespace
 
+std::vector<std::string> Quarantine::keys_of(const Upload& upload) {
+  const std::string key = key_of(upload);
+  return {key, key + kSuspect};
+}
+
 Quarantine::Quarantine(Ledger& ledger, const NodeId& self, const Upload& upload) {
   const std::string key = key_of(upload);
-  const auto marks = ledger.get_all({key, key + kSuspect});
+  const auto marks = ledger.get_all(keys_of(upload));
   if (const std::optional<Entry>& victim = marks[0]) {
     throw Refused(
         "node {} crashed while it planned this very submission, so no node takes it for {} "

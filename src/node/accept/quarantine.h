@@ -25,6 +25,9 @@ class Quarantine {
   Quarantine(const Quarantine&) = delete;
   ~Quarantine();
 
+  // Those that the constructor reads.
+  static std::vector<std::string> keys_of(const Upload& upload);
+
  private:
   stack_t stack_before_{};
   // A signal handler may not use the ledger, so this thread does it.

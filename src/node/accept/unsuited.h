@@ -13,6 +13,7 @@ class Unsuited : public Unavailable {
     kMemoryInUse,  // A gang has the memory that planning needs, or has asked for it back.
     kTooSmall,     // It has too little memory, and a larger node lives.
     kLongSearch,   // The submission asks for a longer search than its turn allows.
+    kNotInstant,   // It came without a turn, and needs one.
   };
 
   explicit Unsuited(Reason why)

@@ -90,4 +90,12 @@ Submission read_submission(const Upload& upload, const std::string& options) {
   return submission;
 }
 
+JobRecord record_of(const Submission& submission, const Upload& upload) {
+  return {.owner = submission.owner,
+          .name = submission.name,
+          .priority = submission.priority,
+          .tolerance = submission.accuracy.tolerance,
+          .submitted_at = upload.arrived_at};
+}
+
 }  // namespace harrow

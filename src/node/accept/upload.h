@@ -21,7 +21,8 @@ struct Upload {
   std::string call;             // Likewise. See NewJob.
   std::string sha256;           // Likewise.
   WallTime arrived_at{};
-  schedule::PlanningTurn turn;
+  schedule::PlanningTurn turn;  // Without a planner, it is only tried as an instant job.
+  bool may_be_instant = false;
   std::string_view options;  // Their line, once it has been cut from `body`.
 };
 
@@ -46,5 +47,8 @@ Network unpack_upload(const Upload& upload, const LeafFile& leaf_file, const Net
 
 // With its owner filled in. Throws Refused, or a 403 for what only an administrator may ask.
 Submission read_submission(const Upload& upload, const std::string& options);
+
+// As far as it is known before planning.
+JobRecord record_of(const Submission& submission, const Upload& upload);
 
 }  // namespace harrow

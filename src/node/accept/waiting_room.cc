@@ -25,6 +25,8 @@ void note_setback(const Setback& setback, const NodeId& planner, schedule::Plann
     case Unsuited::Reason::kLongSearch:
       needs.long_search = true;
       break;
+    case Unsuited::Reason::kNotInstant:
+      break;
   }
 }
 
@@ -36,6 +38,7 @@ WaitingRoom::WaitingRoom(const NodeParts& parts, NodeId self, Bytes memory_cap,
 
 WaitingRoom::~WaitingRoom() {
   stop_.request_stop();
+  planner_.stop();  // It may still be queueing a submission here.
 }
 
 void WaitingRoom::require_room(const Caller& caller) const {
@@ -50,6 +53,16 @@ void WaitingRoom::require_room(const Caller& caller) const {
 }
 
 void WaitingRoom::add(Upload upload, std::stop_token abandoned, HttpReply reply) {
+  if (!upload.may_be_instant)
+    return queue(std::move(upload), std::move(abandoned), std::move(reply));
+  planner_.try_instantly(upload, abandoned, [=, this](HttpResponse response) mutable {
+    if (response.status != kSetbackStatus) return reply(std::move(response));
+    upload.may_be_instant = decode<Setback>(response.body).reason == Unsuited::Reason::kBusy;
+    queue(upload, abandoned, reply);
+  });
+}
+
+void WaitingRoom::queue(Upload upload, std::stop_token abandoned, HttpReply reply) {
   const Bytes size = upload.body->size();
   schedule::Ticket ticket{random_word(), upload.caller.administrator ? "" : upload.caller.owner};
   std::unique_lock lock(mutex_);

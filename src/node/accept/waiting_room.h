@@ -1,9 +1,10 @@
 // The submissions that clients have sent to this node, from their arrival until their reply.
 //
-// Each waits on this node's disk, with its client on the line, for a turn in the cluster's queue
-// (schedule/allocator/submission_queue.h). It is then planned here, or sent to the node that the
-// turn names. Nothing is promised before the reply, so if this node fails, the client sends the
-// upload to another. While no allocator answers, a node plans its own submissions.
+// A small one is first tried as an instant job. Any other waits on this node's disk, with its
+// client on the line, for a turn in the cluster's queue (schedule/allocator/submission_queue.h). It
+// is then planned here, or sent to the node that the turn names. Nothing is promised before the
+// reply, so if this node fails, the client sends the upload to another. While no allocator answers,
+// a node plans its own submissions.
 #pragma once
 
 #include <condition_variable>
@@ -45,6 +46,7 @@ class WaitingRoom {
     bool may_repeat = false;  // The planner failed, and another cannot make the job a second time.
   };
 
+  void queue(Upload upload, std::stop_token abandoned, HttpReply reply);
   void serve();
   void serve_until_empty(HttpBatch& forwarded);
   bool take_news();

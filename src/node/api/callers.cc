@@ -60,11 +60,12 @@ void Callers::confirm(const Caller& caller) {
   throw revoked();
 }
 
-std::optional<JobStatus> Callers::read_job_for(const Caller& caller, const JobId& job) {
-  if (caller.administrator) return read_job_status(ledger_, job);
+std::optional<JobStatus> Callers::read_job_for(const Caller& caller, const JobId& job,
+                                               Ledger& ledger) {
+  if (caller.administrator) return read_job_status(ledger, job);
   const TokenId id{caller.token_id};
   const Clock::time_point began = options_.now();
-  auto [status, entry] = read_job_status_and(ledger_, job, token_key(id));
+  auto [status, entry] = read_job_status_and(ledger, job, token_key(id));
   const Standing standing{.token = decode_entry<TokenRecord>(entry), .read_at = began};
   if (!standing.valid()) {
     remember(id, standing);

@@ -48,7 +48,7 @@ class Callers {
 
   // The job, if there is one and the caller may see it. The same read confirms the token, so a
   // route that begins with this may say `confirms_token`, and costs users no read of their own.
-  std::optional<JobStatus> read_job_for(const Caller& caller, const JobId& job);
+  std::optional<JobStatus> read_job_for(const Caller& caller, const JobId& job, Ledger& ledger);
 
  private:
   struct Standing {

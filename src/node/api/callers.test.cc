@@ -54,14 +54,14 @@ TEST_F(WhoIsAsking, AStatusCostsOneReadWhichSeesARevocationAtOnce) {
   const Route status{.confirms_token = true};
   ledger_.calls = 0;
   const Caller ada = callers_.identify(token_, status).value();
-  EXPECT_TRUE(callers_.read_job_for(ada, {"j1"}));
+  EXPECT_TRUE(callers_.read_job_for(ada, {"j1"}, ledger_));
   EXPECT_EQ(ledger_.calls, 1);
-  EXPECT_FALSE(callers_.read_job_for(ada, {"j2"}));
+  EXPECT_FALSE(callers_.read_job_for(ada, {"j2"}, ledger_));
 
   const Caller never_issued = callers_.identify(make_token("ada.l", "secret"), status).value();
-  EXPECT_THROW(callers_.read_job_for(never_issued, {"j1"}), HttpError);
+  EXPECT_THROW(callers_.read_job_for(never_issued, {"j1"}, ledger_), HttpError);
   revoke_token(ledger_, record_.id());
-  EXPECT_THROW(callers_.read_job_for(ada, {"j1"}), HttpError);
+  EXPECT_THROW(callers_.read_job_for(ada, {"j1"}, ledger_), HttpError);
   EXPECT_EQ(owner(token_, status), "nobody");
 }
 

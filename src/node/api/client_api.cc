@@ -19,6 +19,7 @@
 #include "node/care/drain.h"
 #include "node/tunables.h"
 #include "schedule/peers.h"
+#include "wire/tunables.h"
 
 namespace harrow {
 namespace {
@@ -33,12 +34,13 @@ HttpResponse job_response(const JobStatus& job) {
 
 // Whether the job has nodes to spare changes with the cluster, so its record does not say.
 HttpResponse acceptance_response(Ledger& ledger, const JobStatus& job) {
+  if (job.ended_at) return job_response(job);
   nlohmann::json reply = job_json(job);
   std::vector<Bytes> caps;
   for (const NodeStatus& node : read_census(ledger)) {
     if (node.alive) caps.push_back(node.profile.memory_cap);
   }
-  if (const auto lack = spare_nodes_warning(job.record.shape, caps); lack && !job.ended_at) {
+  if (const auto lack = spare_nodes_warning(job.record.shape, caps)) {
     nlohmann::json& warning = reply.at("plan").at("warning");
     warning = warning.is_null() ? *lack : warning.get<std::string>() + "; and " + *lack;
   }
@@ -89,6 +91,7 @@ ClientApi::ClientApi(const NodeConfig& config, const NodeParts& parts,
       ledger_service_(ledger_service),
       callers_(callers),
       archive_(archive),
+      takes_instant_jobs_(config.instant_flops > 0),
       fetch_notes_(config.data),
       admission_(parts),
       acceptance_(config, parts),
@@ -97,7 +100,9 @@ ClientApi::ClientApi(const NodeConfig& config, const NodeParts& parts,
       submissions_(
           parts, config.id, config.memory_cap,
           {std::bind_front(&ClientApi::accept, this), std::bind_front(&ClientApi::failure, this)}),
-      fetchers_("results", kResultFetches) {
+      fetchers_("results", kResultFetches),
+      securers_("securing", wire::kSlowThreads, wire::kReservedSlowThreads),
+      statuses_(parts.ledger) {
   add_routes(config.disk_budget);
 }
 
@@ -132,8 +137,9 @@ void ClientApi::add_routes(Bytes largest_upload) {
        .watches_client = true},
       &ClientApi::submit);
   add({"GET", "/v1/jobs"}, &ClientApi::list_jobs);
-  add({.method = "GET", .path = "/v1/jobs/{id}", .confirms_token = true}, &ClientApi::get_job);
-  add({"GET", "/v1/jobs/{id}/result"}, &ClientApi::get_result);
+  add({.method = "GET", .path = "/v1/jobs/{id}", .confirms_token = true},
+      &ClientApi::with_job<&ClientApi::get_job>);
+  add({"GET", "/v1/jobs/{id}/result"}, &ClientApi::with_job<&ClientApi::get_result>);
   add({"POST", "/v1/jobs/{id}/cancel"}, &ClientApi::cancel);
   add({"DELETE", "/v1/jobs/{id}"}, &ClientApi::remove);
   add({"GET", "/v1/nodes"}, &ClientApi::list_nodes);
@@ -153,6 +159,7 @@ HttpResponse ClientApi::failure(const std::exception& error) const {
   HttpResponse response = HttpResponse::error(error);
   // Damage that we find in our own data is not the client's, and another node can serve it.
   if (dynamic_cast<const Corrupt*>(&error)) response.status = 503;
+  if (dynamic_cast<const NoRoomYet*>(&error)) response.status = kNoRoomYetStatus;
   if (response.status == 500) spdlog::error("a client's request failed: {}", error.what());
   const std::string trouble = response.status == 503 ? ledger_service_.trouble() : "";
   return trouble.empty() ? response : HttpResponse::error(503, trouble);
@@ -200,7 +207,7 @@ JobStatus ClientApi::secured(const JobId& id, std::optional<JobStatus> job) cons
 
 JobStatus ClientApi::visible_job(const HttpRequest& request) const {
   const JobId id{request.parameter("id")};
-  return secured(id, callers_.read_job_for(request.caller, id));
+  return secured(id, callers_.read_job_for(request.caller, id, parts_.ledger));
 }
 
 File ClientApi::open_upload(const HttpRequest& request) const {
@@ -217,26 +224,56 @@ File ClientApi::open_upload(const HttpRequest& request) const {
 }
 
 void ClientApi::submit(const HttpRequest& request, const HttpReply& reply) {
-  const Upload upload{.body = request.upload,
-                      .checksum = request.upload_checksum,
-                      .caller = request.caller,
-                      .idempotency_key = header_or_empty(request, "idempotency-key"),
-                      .call = header_or_empty(request, "harrow-call"),
-                      .sha256 = header_or_empty(request, "harrow-sha256"),
-                      .arrived_at = wall_now()};
+  const Upload upload{
+      .body = request.upload,
+      .checksum = request.upload_checksum,
+      .caller = request.caller,
+      .idempotency_key = header_or_empty(request, "idempotency-key"),
+      .call = header_or_empty(request, "harrow-call"),
+      .sha256 = header_or_empty(request, "harrow-sha256"),
+      .arrived_at = wall_now(),
+      .may_be_instant = takes_instant_jobs_ && request.upload->size() <= kMostInstantUpload};
   submissions_.add(upload, request.abandoned, reply);
 }
 
 HttpResponse ClientApi::accept(const Upload& upload, std::stop_token stop) {
   require_ledger();
-  const JobId id = acceptance_.accept(upload, stop);
-  archive_.secure(archive::subject_of(id), stop);
-  return acceptance_response(parts_.ledger, secured(id, read_job_status(parts_.ledger, id)));
+  ReadAhead ledger(parts_.ledger);
+  const JobId id = acceptance_.accept(upload, ledger, stop);
+  const archive::Subject subject = archive::subject_of(id);
+  upload.may_be_instant ? archive_.secure_quickly(ledger, subject, stop)
+                        : archive_.secure(subject, stop);
+  return acceptance_response(parts_.ledger, secured(id, read_job_status(ledger, id)));
 }
 
-void ClientApi::get_job(const HttpRequest& request, const HttpReply& reply) {
+// What must be archived first, or noted on the disk, takes too long for the thread that all share.
+template <ClientApi::JobHandler kHandler>
+void ClientApi::with_job(const HttpRequest& request, const HttpReply& reply) {
+  const JobId id{request.parameter("id")};
+  const Caller& caller = request.caller;
+  const std::string due = archive::kDue + archive::subject_of(id);
+  std::vector<std::string> keys = keys_of_status(id);
+  if (!caller.administrator) keys.push_back(token_key({caller.token_id}));
+  const auto fail = [this, reply](const std::exception& error) { reply(failure(error)); };
+  const auto go_on = [=, this, &request](Ledger& ledger) {
+    std::optional<JobStatus> job = callers_.read_job_for(request.caller, id, ledger);
+    if (!ledger.get(due) && !request.parameters.contains("fetched")) {
+      if (!job) throw no_such_job(id);
+      return (this->*kHandler)(request, *job, reply);
+    }
+    securers_.post({wire::Party::kUser, request.caller.owner}, [=, this, &request] {
+      try {
+        (this->*kHandler)(request, secured(id, job), reply);
+      } catch (const std::exception& error) {
+        fail(error);
+      }
+    });
+  };
+  statuses_.add(caller.owner, {std::move(keys), go_on, fail});
+}
+
+void ClientApi::get_job(const HttpRequest& request, const JobStatus& job, const HttpReply& reply) {
   const Seconds wait = std::min(seconds_or_zero(request, "wait"), kMaxWait);
-  const JobStatus job = visible_job(request);
   const JobId id = job.record.id;
   if (job.result && parameter_or_empty(request, "fetched") == "true") fetch_notes_.note(id);
   if (job.ended_at || wait == Seconds::zero()) return reply(job_response(job));
@@ -253,8 +290,8 @@ void ClientApi::get_job(const HttpRequest& request, const HttpReply& reply) {
       request.recalled);
 }
 
-void ClientApi::get_result(const HttpRequest& request, const HttpReply& reply) {
-  const JobStatus job = visible_job(request);
+void ClientApi::get_result(const HttpRequest& request, const JobStatus& job,
+                           const HttpReply& reply) {
   if (!job.result) {
     throw HttpError(409, "job {} has no result: it is {}", job.record.id, name_of(job.state));
   }
@@ -309,11 +346,17 @@ void ClientApi::remove(const HttpRequest& request, const HttpReply& reply) {
 }
 
 void ClientApi::list_jobs(const HttpRequest& request, const HttpReply& reply) {
+  check_state_filter(parameter_or_empty(request, "state"));
+  const HttpRequest question{.parameters = request.parameters, .caller = request.caller};
+  lists_.add(
+      question, [=, this] { return answer([&] { return job_list(question); }); }, reply);
+}
+
+HttpResponse ClientApi::job_list(const HttpRequest& request) const {
   const auto passes = [&](std::string_view filter, std::string_view value) {
     const std::string wanted = parameter_or_empty(request, filter);
     return wanted.empty() || wanted == value;
   };
-  check_state_filter(parameter_or_empty(request, "state"));
   const bool only_own = parameter_or_empty(request, "mine") == "true";
   const WallTime since = seconds_or_zero(request, "since");
   std::map<JobId, std::string> unfinished;
@@ -332,14 +375,18 @@ void ClientApi::list_jobs(const HttpRequest& request, const HttpReply& reply) {
     secure(job);
     list.add(to_text(job_json(job, detail)));
   };
+  const std::string owner = only_own || !request.caller.administrator
+                                ? request.caller.owner
+                                : parameter_or_empty(request, "owner");
   const bool paged = parameter_or_empty(request, "paged") == "true";
   const auto began = Clock::now();
   std::optional<JobId> after = JobId{parameter_or_empty(request, "after")};
   do {
-    after = list_jobs_after(parts_.ledger, *after, wanted, add);
+    after = owner.empty() ? list_jobs_after(parts_.ledger, *after, wanted, add)
+                          : list_jobs_of(parts_.ledger, owner, *after, wanted, add);
   } while (after && (!paged || Clock::now() - began < kJobPageTime));
   if (after) list.add_field("next", to_text(after->value));
-  reply(list.finish());
+  return list.finish();
 }
 
 void ClientApi::list_nodes(const HttpRequest& request, const HttpReply& reply) {

@@ -12,6 +12,8 @@
 #include "node/api/fetch_notes.h"
 #include "node/api/job_waiters.h"
 #include "node/api/result_copies.h"
+#include "node/api/shared_lists.h"
+#include "node/api/shared_reads.h"
 #include "node/archive/writer.h"
 
 namespace harrow {
@@ -36,12 +38,17 @@ class ClientApi {
   File open_upload(const HttpRequest& request) const;
   void submit(const HttpRequest& request, const HttpReply& reply);
   HttpResponse accept(const Upload& upload, std::stop_token stop);
-  void get_job(const HttpRequest& request, const HttpReply& reply);
-  void get_result(const HttpRequest& request, const HttpReply& reply);
+  using JobHandler = void (ClientApi::*)(const HttpRequest&, const JobStatus&, const HttpReply&);
+  // Reads the request's job, together with those of other requests, and goes on with `kHandler`.
+  template <JobHandler kHandler>
+  void with_job(const HttpRequest& request, const HttpReply& reply);
+  void get_job(const HttpRequest& request, const JobStatus& job, const HttpReply& reply);
+  void get_result(const HttpRequest& request, const JobStatus& job, const HttpReply& reply);
   HttpResponse fetch_result(const Caller& caller, const StoredBlob& result);
   void cancel(const HttpRequest& request, const HttpReply& reply);
   void remove(const HttpRequest& request, const HttpReply& reply);
   void list_jobs(const HttpRequest& request, const HttpReply& reply);
+  HttpResponse job_list(const HttpRequest& request) const;
   void list_nodes(const HttpRequest& request, const HttpReply& reply);
   HttpResponse node_list(const HttpRequest& request) const;
   void list_routes(const HttpRequest& request, const HttpReply& reply);
@@ -63,6 +70,7 @@ class ClientApi {
   const LedgerService& ledger_service_;
   Callers& callers_;
   const archive::Writer& archive_;
+  const bool takes_instant_jobs_;
   const FetchNotes fetch_notes_;
   AdmissionControl admission_;
   Acceptance acceptance_;
@@ -71,6 +79,9 @@ class ClientApi {
   ResultCopies copies_;
   WaitingRoom submissions_;
   wire::ThreadLane fetchers_;
+  wire::ThreadLane securers_;
+  SharedLists lists_;
+  SharedReads statuses_;
 };
 
 }  // namespace harrow

@@ -10,6 +10,9 @@
 
 namespace harrow {
 
+// Of a submission that must wait until some job has ended.
+inline constexpr int kNoRoomYetStatus = 423;
+
 enum class JobDetail { kBrief, kWithGangs };
 
 nlohmann::json job_json(const JobStatus& job, JobDetail detail = JobDetail::kWithGangs);

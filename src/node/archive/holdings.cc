@@ -6,6 +6,7 @@
 
 #include "ledger/durable_ledger.h"
 #include "ledger/jobs/keys.h"
+#include "ledger/read_ahead.h"
 #include "node/archive/tunables.h"
 #include "node/archive/writer.h"
 #include "node/care/policy.h"
@@ -91,26 +92,47 @@ void Holdings::review_files(const NodeId& self, const std::function<bool(Seconds
     std::vector<std::string> keys;
     for (const LocalBlob& file : batch) keys.push_back(blob_key(file.blob.job));
     const Reads entries = parts_.ledger.get_all(std::move(keys));
+    std::vector<Blob> unnamed;
     for (std::size_t i = 0; i < batch.size(); ++i) {
       const auto named = decode_entry<BlobRecord>(entries[i]);
       if (!named || named->digest != batch[i].blob.digest) {
-        review_unnamed(batch[i].blob);
+        unnamed.push_back(batch[i].blob);
       } else if (std::ranges::count(named->holders, self) == 0) {
         parts_.blobs.remove_if_older(batch[i].blob, kSurplusCopyAge);
       }
     }
+    review_unnamed(unnamed);
   });
 }
 
-void Holdings::review_unnamed(const Blob& blob) {
-  const std::optional<ArchiveFile> file = read_archive_file(parts_.blobs, blob);
-  if (!file) return;
+// The single files among them share one read. Each volume is read by itself, for its size.
+void Holdings::review_unnamed(const std::vector<Blob>& blobs) {
+  std::vector<std::pair<Blob, ArchiveFile>> singles;
+  std::vector<std::string> keys{kGrowingKey};
+  for (const Blob& blob : blobs) {
+    std::optional<ArchiveFile> file = read_archive_file(parts_.blobs, blob);
+    if (!file) continue;
+    if (file->snapshots.size() != 1) {
+      review_unnamed(parts_.ledger, blob, *file);
+      continue;
+    }
+    std::ranges::move(keys_of_standing(file->snapshots[0].subject), std::back_inserter(keys));
+    keys.insert(keys.end(), {file->guard, blob_key(blob.job)});
+    singles.emplace_back(blob, std::move(*file));
+  }
+  if (singles.empty()) return;
+  ReadAhead ledger(parts_.ledger);
+  ledger.fetch(keys);
+  for (const auto& [blob, file] : singles) review_unnamed(ledger, blob, file);
+}
+
+void Holdings::review_unnamed(Ledger& ledger, const Blob& blob, const ArchiveFile& file) {
   bool superseded = true;
   std::size_t restored = 0;
-  in_batches(file->snapshots, [&](std::span<const Snapshot> batch) {
+  in_batches(file.snapshots, [&](std::span<const Snapshot> batch) {
     std::vector<Subject> subjects;
     for (const Snapshot& snapshot : batch) subjects.push_back(snapshot.subject);
-    const std::vector<Standing> standings = read_standings(parts_.ledger, subjects);
+    const std::vector<Standing> standings = read_standings(ledger, subjects);
     for (std::size_t i = 0; i < batch.size(); ++i) {
       const bool is_ahead = batch[i].stage > standings[i].snapshot.stage;
       if (is_ahead && put_back(unguarded_, batch[i])) ++restored;
@@ -122,9 +144,9 @@ void Holdings::review_unnamed(const Blob& blob) {
                  restored, blob.job);
   }
   if (!superseded) return;
-  const Reads now = parts_.ledger.get_all({file->guard, blob_key(blob.job), kGrowingKey});
+  const Reads now = ledger.get_all({file.guard, blob_key(blob.job), kGrowingKey});
   const auto named = decode_entry<BlobRecord>(now[1]);
-  const bool may_be_named = revision_of(now[0]) == file->guard_revision;
+  const bool may_be_named = revision_of(now[0]) == file.guard_revision;
   if (may_be_named || (named && named->digest == blob.digest) || now[2]) return;
   parts_.blobs.remove(blob);
 }

@@ -32,7 +32,8 @@ class Holdings {
  private:
   void review_all(const LiveNode& self);
   void review_files(const NodeId& self, const std::function<bool(Seconds age)>& is_due);
-  void review_unnamed(const Blob& blob);
+  void review_unnamed(const std::vector<Blob>& blobs);
+  void review_unnamed(Ledger& ledger, const Blob& blob, const ArchiveFile& file);
   void claim_copies(const NodeId& self, const std::stop_token& stop);
   void claim_copy(const NodeId& self, const BlobEntry& entry, const std::stop_token& stop);
 

@@ -16,6 +16,11 @@ inline constexpr std::size_t kSubjectsPerRead = 32;
 // How often single files are packed into volumes. Until then each needs a repair of its own.
 inline constexpr Seconds kPackingPeriod{10};
 
+// A node sends a stream of single files to the same holders for this long.
+inline constexpr Seconds kUsualHoldersTime{10};
+// So many nodes that do not vote take three copies even if two fail, so no voter is considered.
+inline constexpr std::size_t kAmpleHolders = 5;
+
 // With so many subjects due, writing their volumes is cheaper than a file for each.
 inline constexpr std::size_t kManyDue = 16;
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "ledger/jobs/keys.h"
+#include "ledger/nodes/keys.h"
 #include "node/archive/tunables.h"
 
 namespace harrow::archive {
@@ -14,6 +15,14 @@ JobId name_for(const std::string& key) {
 
 JobId single_name(const Subject& subject) {
   return name_for(kDue + subject);
+}
+
+ArchiveFile single_file(const Standing& standing) {
+  return {kDue + standing.snapshot.subject, standing.due, {standing.snapshot}};
+}
+
+Transaction securing(const Subject& subject) {
+  return {.puts = {{kStale + subject, ""}}, .deletes = {kDue + subject}};
 }
 
 // As many of `subjects`, from the first on, as one volume takes.
@@ -51,10 +60,49 @@ void Writer::secure(const Subject& subject, const std::stop_token& stop) const {
   while (true) {
     const Standing now = read_standings(parts_.ledger, {subject}).front();
     if (now.due == 0) return;
-    const Transaction marks{.puts = {{kStale + subject, ""}}, .deletes = {kDue + subject}};
-    if (publish(single_name(subject), {kDue + subject, now.due, {now.snapshot}}, marks, stop))
-      return;
+    if (publish(single_name(subject), single_file(now), securing(subject), stop)) return;
   }
+}
+
+void Writer::secure_quickly(Ledger& ledger, const Subject& subject,
+                            const std::stop_token& stop) const {
+  const Standing now = read_standings(ledger, {subject}).front();
+  if (now.due == 0) return;
+  std::unique_lock lock(mutex_);
+  std::optional<Holders> holders = std::exchange(usual_, std::nullopt);
+  lock.unlock();
+  const std::vector<Address> voters = voters_();
+  const auto votes = [&](const Peer& peer) { return std::ranges::count(voters, peer.address) > 0; };
+  if (!holders || Clock::now() - holders->chosen_at > kUsualHoldersTime ||
+      holders->voters != voters) {
+    holders = {.voters = voters, .stay = unchanged(kDrainsKey, parts_.ledger.get(kDrainsKey))};
+    holders->first_choice = holders->others = staying(sample_peers(parts_.ledger));
+    std::erase_if(holders->first_choice, votes);
+    if (holders->first_choice.size() >= kAmpleHolders) holders->others = holders->first_choice;
+  }
+
+  const JobId name = single_name(subject);
+  const ArchiveFile file = single_file(now);
+  StoredBlob stored;
+  try {
+    stored = parts_.blobs.put_bytes(
+        name, encode(file), holders->first_choice, [&] { return holders->others; }, stop);
+  } catch (const Unavailable&) {
+    return secure(subject, stop);
+  }
+  Transaction naming = securing(subject);
+  naming.conditions = {modified_at(file.guard, file.guard_revision), holders->stay};
+  naming.puts.push_back({blob_key(name), encode(record_of(stored))});
+  if (!ledger.commit_or_throw(naming).committed()) return secure(subject, stop);
+
+  if (std::ranges::none_of(holders->others, votes)) {
+    holders->first_choice = holders->others;
+    std::erase_if(holders->first_choice, [&](const Peer& peer) {
+      return std::ranges::count(stored.holders, peer.id) == 0;
+    });
+  }
+  lock.lock();
+  usual_ = std::move(holders);
 }
 
 void Writer::write_volume(const Subject& subject, const std::stop_token& stop) const {

@@ -5,6 +5,8 @@
 // *volume* for its range of subjects, so that a million jobs are not a million files.
 #pragma once
 
+#include <mutex>
+
 #include "ledger/archive/snapshot.h"
 #include "schedule/node_parts.h"
 
@@ -23,6 +25,10 @@ class Writer {
   // nodes that do not vote if there are such. Call it before telling a client.
   void secure(const Subject& subject, const std::stop_token& stop = {}) const;
 
+  // The same, but quicker in a stream of them: it reads from `ledger`, and keeps to the same
+  // holders for a while, to which it then has connections.
+  void secure_quickly(Ledger& ledger, const Subject& subject, const std::stop_token& stop) const;
+
   // Writes afresh the volume in whose range `subject` lies. If that has outgrown one file, writes
   // its first part, and leaves the rest stale.
   void write_volume(const Subject& subject, const std::stop_token& stop = {}) const;
@@ -31,12 +37,22 @@ class Writer {
   static JobId volume_name(const Subject& last);
 
  private:
+  struct Holders {
+    std::vector<Address> voters;  // When they were chosen.
+    Condition stay;               // None of them is drained while it holds.
+    std::vector<Peer> first_choice;
+    std::vector<Peer> others;  // These include the first, and voters only in a small cluster.
+    Clock::time_point chosen_at = Clock::now();
+  };
+
   bool publish(const JobId& name, const ArchiveFile& file, Transaction with,
                const std::stop_token& stop) const;
   void clear_marks(std::span<const Standing> packed) const;
 
   const NodeParts& parts_;
   const std::function<std::vector<Address>()> voters_;
+  mutable std::mutex mutex_;
+  mutable std::optional<Holders> usual_;  // Guarded by it.
 };
 
 }  // namespace harrow::archive

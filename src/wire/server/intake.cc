@@ -116,7 +116,9 @@ void Intake::open_body() {
 
 void Intake::open_upload() {
   const Caller& caller = request_.caller;
-  if (!caller.administrator && !(upload_place_ = core_.uploaders.enter(caller.owner))) {
+  const bool is_small = request_.content_length.value_or(UINT64_MAX) <= kTransferBuffer;
+  if (!caller.administrator && !is_small &&
+      !(upload_place_ = core_.uploaders.enter(caller.owner))) {
     throw HttpError(429, "this node is receiving another upload from {}; try another node",
                     caller.owner);
   }

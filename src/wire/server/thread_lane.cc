@@ -41,6 +41,10 @@ void ThreadLane::post(const Party& party, std::function<void()> task) {
 
 void ThreadLane::post(std::function<void()> task) {
   post({}, std::move(task));
+  await_thread();
+}
+
+void ThreadLane::await_thread() {
   std::unique_lock lock(mutex_);
   while (!stopped_ && queued_ > 0 && std::ranges::none_of(slots_, &Slot::running)) {
     lock.unlock();

@@ -25,6 +25,7 @@ class ThreadLane {
   void post(const Party& party, std::function<void()> task);
   // For a task after which no other may come: waits until the lane has a thread.
   void post(std::function<void()> task);
+  void await_thread();
   bool has_backlog();
 
   // Waits for running tasks and drops the rest.

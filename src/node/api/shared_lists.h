@@ -1,0 +1,32 @@
+// Makes the lists that clients ask for, on threads of its own, so that a crowd that lists holds up
+// no other request. Users take turns, and while any list waits, a thread rests between two.
+//
+// Equal requests of one user get one list. It serves only those that arrived before it was begun,
+// so progress never goes back.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "wire/http_server.h"
+#include "wire/server/thread_lane.h"
+
+namespace harrow {
+
+// For any number of threads.
+class SharedLists {
+ public:
+  SharedLists();
+
+  // `make` must not throw.
+  void add(const HttpRequest& request, std::function<HttpResponse()> make, HttpReply reply);
+
+ private:
+  using Question = std::pair<wire::Party, decltype(HttpRequest::parameters)>;
+
+  std::mutex mutex_;
+  std::map<Question, std::vector<HttpReply>> waiting_;
+  wire::ThreadLane threads_;
+};
+
+}  // namespace harrow
