@@ -2,6 +2,7 @@
 
 import collections
 import re
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -23,15 +24,25 @@ def test_a_burst_of_submissions_loses_nothing_while_nodes_are_killed():
         assert_within_caps(watch)
 
 
-def test_a_full_queue_refuses_with_its_figures_until_a_job_ends():
+def test_at_a_full_queue_a_submission_waits_until_a_job_ends_but_a_new_user_gets_in():
     with harrow.LocalCluster(nodes=5, memory="64MiB", queue_limit=1) as cluster:
         client = cluster.client()
         job = submit_endless_job(client, idempotency_key="first")
-        with pytest.raises(harrow.Refused, match="has 1 unfinished jobs, and takes at most 1"):
-            client.submit([np.ones(2)], ["a"], "")
-        assert submit_endless_job(client, idempotency_key="first").id == job.id
-        job.cancel()
-        assert client.submit([np.ones(2)], ["a"], "").result(PATIENCE_SECONDS).value == 2
+        with ThreadPoolExecutor(1) as pool:
+            waiting = pool.submit(client.submit, [np.ones(2)], ["a"], "")
+            try:
+                with pytest.raises(harrow.Refused, match="1 unfinished jobs, and takes at most 1"):
+                    client.submit([np.ones(2)], ["a"], "", wait_for_room=False)
+                assert submit_endless_job(client, idempotency_key="first").id == job.id
+                newcomer = harrow.connect(cluster.addresses, client.issue_token("ada").token)
+                first = submit_endless_job(newcomer, wait_for_room=False)
+                with pytest.raises(harrow.Refused, match="2 unfinished jobs"):
+                    submit_endless_job(newcomer, wait_for_room=False)
+                first.cancel()
+                assert not waiting.done()
+            finally:
+                job.cancel()
+            assert waiting.result().result(PATIENCE_SECONDS).value == 2
 
 
 def test_a_network_reaches_many_nodes_mostly_from_each_other():

@@ -147,7 +147,7 @@ def test_the_job_quota_holds_when_every_node_is_asked_at_once(cluster, client, n
     def submit_through(address):
         with harrow.connect(address, token.token, pinned=True) as pinned:
             try:
-                return submit_endless_job(pinned, idempotency_key=address).id
+                return submit_endless_job(pinned, idempotency_key=address, wait_for_room=False).id
             except harrow.Refused as refusal:
                 assert "has 3 unfinished jobs, and a quota of 3" in str(refusal)
 

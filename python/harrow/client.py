@@ -1,6 +1,7 @@
 """Submitting to a cluster, and asking about it."""
 
 import contextlib
+import functools
 import hashlib
 import json
 import os
@@ -18,7 +19,7 @@ from urllib.parse import quote
 
 import httpx
 
-from .connection import Connection
+from .connection import Connection, when_there_is_room
 from .errors import HarrowError, NotFound, Refused
 from .job import Job
 from .network import Labels, as_network
@@ -82,6 +83,7 @@ class Client:
         *,
         optimize: Any = None,
         idempotency_key: str | None = None,
+        wait_for_room: bool = True,
         **options: Any,
     ) -> Job:
         """Returns once the job is planned and safely stored, or raises Refused.
@@ -97,6 +99,8 @@ class Client:
                 supplies a missing `inputs` or `output`, if it was made for this order of axes.
             idempotency_key: Submissions with the same key make one job. A key whose job has
                 another network, name or accuracy is refused.
+            wait_for_room: At your quota or a full queue, wait until some job has ended. False
+                raises Refused instead.
             **options: Any of these; docs/openapi.yaml has the details.
                 name: For `job` to find it by. It need not be unique.
                 owner, priority: Only an administrator may name another owner, or raise a
@@ -137,11 +141,14 @@ class Client:
                 network.write(file)
             file.flush()
             try:
-                job = self._upload(options, file, key)
+                upload = functools.partial(self._upload, options, file, key)
+                job = when_there_is_room(upload) if wait_for_room else upload()
             except KeyboardInterrupt:
                 print("\nThe job may yet be accepted: see client.jobs().", file=sys.stderr)
                 raise
-        return Job(self._connection, job["id"], job["name"], network.structure)
+        if warning := job["plan"]["warning"]:
+            warnings.warn(f"job {job['id']}: {warning}", stacklevel=2)
+        return Job(self._connection, job["id"], job["name"], network.structure, job["result"])
 
     def submit_many(
         self,
@@ -157,7 +164,9 @@ class Client:
         An array with one more axis than it has labels has the samples on its first axis. Any other
         is shared by all samples. The rest is as for `submit`, and speaks of one sample.
         """
-        check_keywords("submit_many", options, SUBMIT_OPTIONS | {"idempotency_key"})
+        check_keywords(
+            "submit_many", options, SUBMIT_OPTIONS | {"idempotency_key", "wait_for_room"}
+        )
         network = as_samples(arrays, inputs, output, optimize)
         if count_samples(network) == 0:
             raise Refused("there are no samples, so there is no job to run")
@@ -295,10 +304,7 @@ class Client:
             )
 
         with planning_notice() as sent:
-            job = self._connection.on_any_node(attempt).json()
-        if warning := job["plan"]["warning"]:
-            warnings.warn(f"job {job['id']}: {warning}", stacklevel=3)
-        return job
+            return dict(self._connection.on_any_node(attempt).json())
 
 
 def connect(

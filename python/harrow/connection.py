@@ -12,6 +12,7 @@ import math
 import queue
 import random
 import re
+import sys
 import threading
 import time
 import uuid
@@ -22,7 +23,7 @@ from typing import Any, TypeVar
 import httpcore
 import httpx
 
-from .errors import HarrowError, NotFound, Refused, Unauthorized, Unavailable
+from .errors import HarrowError, NotFound, Refused, Unauthorized, Unavailable, printable
 from .tls import SpeaksOnlyTls, Unverified, is_private, is_untrusted, require_privacy, trusting
 from .transport import FAILURES, BreakableTransport, PerProcess, Transport
 
@@ -38,6 +39,8 @@ SILENT_HOST_SECONDS = 300
 # Attempts made one after the other, before the first pause between them.
 EAGER_ATTEMPTS = 4
 LONGEST_PAUSE_SECONDS = 0.5
+# A submission that waits for room in a quota or the queue is sent again at least this often.
+LONGEST_PAUSE_FOR_ROOM_SECONDS = 5
 # While a node plans a submission, it is asked this often whether it is still there.
 PROBE_SECONDS = 2
 # The time for which nodes worked on a request is no part of our patience, in so many attempts. A
@@ -58,6 +61,10 @@ Answer = TypeVar("Answer")
 
 class _Busy(Unavailable):
     """The node is well, but it or the cluster is busy with other submissions."""
+
+
+class _NoRoomYet(Refused):
+    """A quota or the queue is full until some job ends."""
 
 
 class _Silent(Unavailable):
@@ -81,6 +88,7 @@ _ERROR_BY_STATUS = {
     404: NotFound,
     413: Refused,
     422: Unavailable,
+    423: _NoRoomYet,
     429: _Busy,
     503: Unavailable,
 }
@@ -316,6 +324,22 @@ class Connection:
     def _on_sound_hosts(self, addresses: list[str], now: float) -> list[str]:
         sound = [one for one in addresses if self._avoided_until.get(_host_of(one), 0) <= now]
         return sound if 2 * len(sound) >= len(addresses) else addresses
+
+
+def when_there_is_room(submit: Callable[[], Answer]) -> Answer:
+    """Repeats a submission for as long as a quota or the queue is full."""
+    pause, has_told = 0.1, False
+    while True:
+        began = time.monotonic()
+        try:
+            return submit()
+        except _NoRoomYet as lack:
+            pause = min(2 * pause, LONGEST_PAUSE_FOR_ROOM_SECONDS)
+            if pause == LONGEST_PAUSE_FOR_ROOM_SECONDS and not has_told:
+                has_told = True
+                sys.stderr.write(f"harrow: waiting for room: {printable(str(lack))}\n")
+        # A large upload rests for as long as it took.
+        time.sleep(pause * _RANDOM.uniform(0.5, 1) + time.monotonic() - began)
 
 
 def _time_worked(error: Unavailable, duration: float, timeout: float) -> float:

@@ -40,11 +40,17 @@ class Job:
     """The job lives in the cluster, whatever becomes of this object: see `Client.job`."""
 
     def __init__(
-        self, connection: Connection, id: str, name: str = "", structure: Structure | None = None
+        self,
+        connection: Connection,
+        id: str,
+        name: str = "",
+        structure: Structure | None = None,
+        summary: dict[str, Any] | None = None,
     ):
         self.id = id
         self.name = name
         self._structure = structure  # For its labels, which the cluster does not keep.
+        self._summary = summary  # Of its result, if it was done when it was accepted.
         self._connection = connection
         self._path = f"/v1/jobs/{id}"
 
@@ -68,10 +74,12 @@ class Job:
         the result.
         """
         deadline = time.monotonic() + (math.inf if timeout is None else timeout)
-        job = self._wait(timeout, progress)
-        if job["state"] != "done":
-            raise JobFailed(JobStatus.from_json(job))
-        summary = job["result"]
+        summary = self._summary
+        if not summary:
+            job = self._wait(timeout, progress)
+            if job["state"] != "done":
+                raise JobFailed(JobStatus.from_json(job))
+            summary = dict(job["result"])
         content = self._download(summary, deadline)
         with contextlib.suppress(HarrowError, TimeoutError):  # Then `harrow down` merely keeps it.
             self._read(0, fetched="true")

@@ -40,7 +40,6 @@ Plan plan_briefly(const Network& network, const PlanRequest& request, const Clus
 }
 
 void require_instant(const PreparedJob& job) {
-  if (job.plan.sampling) throw Refused("it has samples");
   if (job.fallback) throw Refused("it may need a second plan");
   if (result_file_size(job.plan) > schedule::kInlineBytes) {
     throw Refused("its result is too large for the ledger");
@@ -111,6 +110,7 @@ std::optional<NewJob> contract_instantly(const NodeConfig& config, const NodePar
     Network network = unpack_upload(
         upload, leaves,
         {.memory = memory.size(), .value_bytes = room, .quota_bytes = upload.caller.upload_quota});
+    if (network.sample_index) throw Refused("it has samples");
     job.fingerprints = {upload.checksum, fingerprint_of(network, leaves, submission)};
     prepared = prepare_job(std::move(network), leaves, submission, planning);
     require_instant(prepared);

@@ -1,0 +1,108 @@
+"""A tiny job is contracted by the node that receives it, and is a job like any other afterwards."""
+
+import numpy as np
+import pytest
+
+import harrow
+from bench.burst import run_burst
+from bench.memory import MemoryWatch
+
+from .support import (
+    PATIENCE_SECONDS,
+    assert_right,
+    assert_within_caps,
+    eventually,
+    run_command,
+    strip,
+    submit,
+    submit_endless_job,
+)
+from .test_archive import VECTOR, destroy, product
+
+
+def new_cluster(nodes: int) -> harrow.LocalCluster:
+    return harrow.LocalCluster(nodes, memory="64MiB", instant_flops=1e9, queue_limit=1)
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    """Its queue is full and its nodes are busy, so only an instant job can be accepted."""
+    with new_cluster(6) as cluster, MemoryWatch(cluster.client().nodes()) as watch:
+        endless = submit_endless_job(cluster.client())
+        eventually(lambda: endless.status().state == "running")
+        yield cluster
+        assert_within_caps(watch)
+
+
+def test_it_is_done_when_it_is_accepted(client):
+    problem = strip(4, 6)
+    job = submit(client, problem, name="instant", verify=True, wait_for_room=False)
+    status = client.job("instant").status()
+    assert (status.id, status.state) == (job.id, "done")
+    assert status.steps_done == status.steps_total > 0
+    assert status.slices_done == status.slices_total > 0
+    result = job.result()
+    assert_right(problem, result)
+    assert result.assurance == "measured" and result.stats.flops > 0
+
+
+def test_it_gives_environments_and_reports_cancellation(client):
+    a, b = np.random.default_rng(0).uniform(1, 2, (2, 3, 3))
+    result = client.submit(
+        [a, b], ["ij", "ij"], "", environments=True, wait_for_room=False
+    ).result()
+    np.testing.assert_allclose(result.environments[0].value, b, rtol=1e-12)
+    terms = [np.array([1e20, 1.1, -1e20]), np.full(3, 0.7)]
+    with pytest.raises(harrow.Inexact):
+        client.submit(terms, ["i", "i"], "", wait_for_room=False).result()
+
+
+def test_other_jobs_go_the_usual_way(client):
+    for submit_it in (
+        lambda: submit(client, strip(10, 12), wait_for_room=False),
+        lambda: product(client, "ab", wait_for_room=False),
+        lambda: product(client, "", min_slices=4, wait_for_room=False),
+    ):
+        with pytest.raises(harrow.Refused, match="takes at most 1"):
+            submit_it()
+
+
+def test_a_key_makes_one_job(client):
+    job = product(client, "", idempotency_key="once", wait_for_room=False)
+    assert product(client, "", idempotency_key="once", wait_for_room=False).id == job.id
+    with pytest.raises(harrow.Refused, match="belongs to job"):
+        product(client, "a", idempotency_key="once", wait_for_room=False)
+    job.delete()
+    with pytest.raises(harrow.NotFound):
+        client.job(job.id)
+
+
+def test_a_user_sees_only_their_own_and_is_held_to_their_limits(cluster, client):
+    token = client.issue_token("ada")
+    user = harrow.connect(cluster.addresses, token.token)
+    own, foreign = (product(one, "", wait_for_room=False) for one in (user, client))
+    assert [job.id for job in user.jobs()] == [own.id]
+    with pytest.raises(harrow.NotFound):
+        user.job(foreign.id)
+    client.set_quota("ada", jobs=0)
+    with pytest.raises(harrow.Refused, match="quota of 0"):
+        product(user, "")
+    client.set_quota("ada", jobs=1)
+    client.revoke_token(token.id)
+    with pytest.raises(harrow.Unauthorized):
+        product(user, "", wait_for_room=False)
+
+
+def test_none_is_lost_or_doubled_by_kills_or_with_all_the_voters():
+    with new_cluster(14) as cluster:
+        figures = run_burst(cluster, 150, clients=8, kills=2)
+        assert figures["ok"] and figures["correct"] == 150, figures
+    with new_cluster(12) as cluster:
+        client = cluster.client()
+        jobs = [product(client, "") for _ in range(20)]
+        destroy([node for node in cluster.layout["nodes"] if node["voter"]])
+        assert (
+            run_command("recover", "--dir", cluster.directory, "--accept-the-risk").returncode == 0
+        )
+        for job in jobs:
+            assert client.job(job.id).result(PATIENCE_SECONDS).value == VECTOR.sum() ** 2
