@@ -45,6 +45,7 @@ paths:
         "404": {$ref: "#/components/responses/NotFound"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Damaged"}
+        "423": {$ref: "#/components/responses/NoRoomYet"}
         "429": {$ref: "#/components/responses/Busy"}
         "503": {$ref: "#/components/responses/Unavailable"}
     get:
@@ -464,6 +465,7 @@ components:
     NoResult: {description: The job is not done., content: *error}
     TooLarge: {description: The body is beyond the user's quota., content: *error}
     Damaged: {description: The upload does not match its checksum. Send it again., content: *error}
+    NoRoomYet: {description: Your quota or the queue is full. Submit again when some job has ended., content: *error}
     Busy: {description: "This node or the cluster is busy. Try another, and pause if that repeats.", content: *error}
     Unavailable: {description: This node cannot serve now; it may have lost the ledger. Try another., content: *error}
 

@@ -63,6 +63,27 @@ TEST_F(Quotas, OnlyTheUsersOwnUnfinishedJobsCount) {
   EXPECT_EQ(create("j2"), JobId{"j2"});
 }
 
+TEST_F(Quotas, GreedyUsersNeverKeepANewcomerOutOfTheQueue) {
+  constexpr std::size_t kLimit = 32;
+  const auto take_all = [&](const std::string& user) {
+    for (int taken = 0;; ++taken) {
+      try {
+        require_room_in_queue(ledger_, kLimit, user);
+      } catch (const NoRoomYet&) {
+        return taken;
+      }
+      NewJob job;
+      job.record.id = {user + std::to_string(taken)};
+      job.record.owner = user;
+      create_job(ledger_, job);
+    }
+  };
+  std::vector<int> taken;
+  for (const char* user : {"a", "b", "c", "d", "e", "f", "g", "a"}) taken.push_back(take_all(user));
+  EXPECT_EQ(taken, (std::vector{16, 8, 4, 2, 1, 1, 1, 0}));
+  EXPECT_THROW(require_room_in_queue(ledger_, kLimit, std::nullopt), NoRoomYet);
+}
+
 TEST_F(Quotas, OfTwoThatSawTheLastPlaceOneGetsIt) {
   ledger_.before_write = [&] { create("rival"); };
   EXPECT_THROW(create("j1"), Refused);
