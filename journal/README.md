@@ -96,6 +96,9 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [A wide job that was passed](decisions/passing.md) | A start out of turn is taken back after two minutes, so no prediction can starve a job. |
 | [Uneven shares](decisions/uneven-shares.md) | Give each member blocks in proportion to its memory and speed, and run the last ranges twice. |
 | [Control on 1,000 nodes](decisions/control-at-scale.md) | Members relay a job's inputs, and a large cluster begins only so many submissions at once. |
+| [A cheap control plane](decisions/cheap-control-plane.md) | gRPC to etcd, with renewals on a stream. It takes 4.7% of the night, and the aim of 4% with the nodes' threads was missed. |
+| [Tiny jobs, full queues and crowds](decisions/instant-jobs.md) | The node that receives a tiny job contracts it. Clients wait for room, and pollers share reads. |
+| [Wide gangs](decisions/wide-gangs.md) | Links are made when they are needed, and reports are relayed. |
 | [The ledger under load](decisions/ledger-under-load.md) | In a large cluster, followers serve the nodes, and the voters' hosts do not compute. |
 | [The control plane](decisions/control-plane.md) | etcd took 6.7% of a night's cores. Where a stale answer costs only time, ask one member. |
 | [Gangs that broke on sound machines](decisions/busy-members.md) | A coordinator forms a new gang before it dismisses the old, and is more patient in a large cluster. |

@@ -1,0 +1,49 @@
+# A cheap control plane
+
+**Problem.** In the night (512 nodes on 32 cores) etcd took 7% of the processor's time, and the nodes' threads that do not compute took 10%. The aim was 4% together.
+
+**Decision.** Speak gRPC to etcd, and renew each lease on a stream that stays open. Give etcd's timers 2 ms of slack. Let a write's witnesses answer from their own copies. Trim the heap only when it has grown.
+No timeout changed, so failures are noticed as soon as before. **The aim was missed:** etcd now takes 4.7%, and the other threads 7.1%, of which 2.9% is planning and saving checkpoints.
+
+## What the time goes to
+
+One night, seed 81201, on 32 cores of an EPYC, with `perf record -F 99`, after the changes: 5,592 CPU seconds, including the cluster's start. The 7% and 10% are from another machine, so the comparison is rough.
+
+| thread | % | |
+|---|---|---|
+| compute | 85.1 | |
+| etcd | 4.7 | 35% of it in the kernel |
+| the benchmark's Python | 3.0 | |
+| planner | 1.25 | |
+| saving, transfers and disk lanes | 1.7 | bulk data, not control |
+| chores | 0.70 | 14% of it interrupts to other cores, from trimming |
+| HTTP loop | 0.67 | |
+| hang watch | 0.58 | reading /proc |
+| members' reports | 0.48 | |
+| lease | 0.36 | |
+| allocator | 0.24 | mostly 507 nodes that wake twice a second and find that they do not vote |
+
+etcd served about 140,000 calls: 51,800 renewals; 20,900 reads of statuses, two thirds of them the benchmark's own probe; 21,000 from chores; 12,700 from registering; 12,600 of the voters' probes; and only 1,400 commits of coordinators. There were 5,300 handshakes.
+So progress commits, the first suspect, are not the cost.
+
+An idle etcd's profile (64 nodes): Raft's streams 30%, Go's scheduler 22%, Go's monitor thread 18%, garbage collection 3%, the leader's metrics 2%. Every linearizable read is a round of heartbeats, and a witnessed read is three of them.
+
+## Options
+
+Four idle clusters of 128 nodes ran side by side on five busy cores, for 30 s:
+
+| | etcd, cores | a node's lease thread, µs a second |
+|---|---|---|
+| JSON gateway | 0.65 | 346 |
+| gRPC, renewals on a stream | 0.44 | 205 |
+| and `GOMAXPROCS=2` | 0.44 | |
+| and `GOMAXPROCS=1` | 0.41 | |
+
+- **gRPC through nghttp2, with a connection for each concurrent call.** Chosen. The gateway turns each request into a second one, through TLS on loopback. libcurl can speak HTTP/2, but has no good way to keep a stream open both ways.
+- **One multiplexed connection to each member** would save some memory. Not built: whichever thread drives the socket would hold up all the others when it is starved or hung.
+- **Fewer Go threads** gain 7% at best, and would cap a leader at one core. Not taken.
+- **One round of Raft for a witnessed read,** with two witnesses that answer from their own copies. It would remove about a third of etcd's work. Not built: if the first member is damaged and the other two lag, a read could be stale while six members vote, or for a key that was created and deleted.
+- **Renewals through a neighbour** would tie one node's lease to another's health. With a stream, a renewal is one small frame each way.
+- **Not reading the state of a thread that has just run,** in the hang watch, would hide a disk that crawls under an unwatched thread. Not taken.
+
+The timer slack, the local witnesses and the rarer trimming went in together.

@@ -1,0 +1,37 @@
+# Tiny jobs, full queues and crowds
+
+**Problem.** A tiny job took 14 commits and 250 to 380 ms, and 32 nodes finished 20 a second. Five users within their quotas could fill the queue, and everybody else was refused. 500 clients that polled took a bystander's p99 to 6.7 s, and 200 that listed took it past 30 s.
+
+## Tiny jobs
+
+**Decision.** The node that receives a tiny job contracts it at once, and creates it already done.
+
+| option | |
+|---|---|
+| Batch the 14 commits, and carry the inputs in the ledger | Not built. The job would still pass the submission queue, the allocator, a coordinator, a gang and an assembly, each a hop with a watch or a tick. On a full cluster it would still wait for a node. |
+| **Contract first, commit afterwards** | Two reads and two commits. Nothing is promised until the job is done, so its inputs need no copies: its record and result are on three disks of the archive, and in the ledger, before the reply. |
+| One commit, with the archive's file written before it | The archive may hold only what has committed, or a recovery would bring back a job that was rejected. |
+
+Three things keep it to that:
+
+- `ReadAhead` fetches the eight or so keys of the checks in one read, and then serves the job's own keys from its own commit. So the usual code for quotas, archiving and statuses runs unchanged.
+- A node keeps to the same three holders for 10 s. Random ones would cost a page of 64 nodes and three TLS handshakes a job.
+- A repeated submission is found only by the commit's conditions. Contracting it again is cheaper than asking first.
+
+The attempt either makes a finished job or changes nothing, so every refusal still comes from the usual way. It runs on the planner's thread, under the same quarantine and memory. A small upload of a large job loses at most 0.3 s.
+
+Most tests let tiny networks stand for large ones, and would have stopped testing gangs and stored files. So they run with `HARROW_INSTANT_FLOPS=0`.
+
+## A full queue
+
+A user must leave as many places free as they hold. Greedy users one after another then take 16, 8, 4, 2, 1 and 1 of 32, so six would still fill it. Hence a user with no job is admitted beyond the limit, up to twice it.
+
+The client waits and submits again, on the status 423. Holding its request in the node was the other option, but that keeps an upload and a connection for each waiter. Waiters are not served in order.
+
+## Crowds
+
+- **Statuses.** One thread of a node reads for all requests that arrived during its last read. A cache would be cheaper, but progress could go back between two nodes.
+- **Lists** read only the user's own jobs, by the index that the ledger's shares already kept. They have threads of their own, equal requests share one list, and a thread rests four times as long as it has worked while others wait.
+
+## Figures
+
