@@ -27,10 +27,11 @@ def new_cluster(nodes: int) -> harrow.LocalCluster:
 @pytest.fixture(scope="module")
 def cluster():
     """Its queue is full and its nodes are busy, so only an instant job can be accepted."""
-    with new_cluster(6) as cluster, MemoryWatch(cluster.client().nodes()) as watch:
-        endless = submit_endless_job(cluster.client())
-        eventually(lambda: endless.status().state == "running")
-        yield cluster
+    with new_cluster(6) as cluster:
+        with MemoryWatch(cluster.client().nodes()) as watch:
+            endless = submit_endless_job(cluster.client())
+            eventually(lambda: endless.status().state == "running")
+            yield cluster
         assert_within_caps(watch)
 
 
