@@ -2,6 +2,7 @@
 #pragma once
 
 #include "tensor/generated/kernel_cache.h"
+#include "tensor/simd/chunk_copy.h"
 
 namespace harrow::generated {
 
@@ -19,13 +20,16 @@ class GeneratedProduct {
   static bool serves(ElementType rows, RowForm form);
 
   // `factors` is the matrix's type, which is that of the rows or the real one.
-  GeneratedProduct(ElementType factors, const RowProduct& like, Zeros zeros = {});
+  GeneratedProduct(ElementType factors, const RowProduct& like, Zeros zeros = {},
+                   Outbox* outbox = nullptr);
 
   // Its sums are plain, even if the product is `careful`.
-  void multiply(const RowProduct& product);
+  // Meanwhile it sends the outbox's lines, up to this share of them.
+  void multiply(const RowProduct& product, float sent = 0);
 
  private:
   KernelCache* cache_;
+  Outbox* outbox_;
   KernelSpec spec_;
   Kernel kernel_ = nullptr;
   std::uint64_t clearings_ = 0;
