@@ -195,11 +195,12 @@ void Pool::drop_exceptions() {
 std::span<std::byte> Pool::take(FreeList::iterator stretch, Bytes bytes) {
   hang_detection::tick();
   const Bytes rounded = round_up(bytes, kGrain);
+  const auto next = std::next(stretch);
   auto entry = free_.extract(stretch);
   const std::span<std::byte> taken(entry.key(), bytes);
   entry.key() += rounded;
   entry.mapped() -= rounded;
-  if (entry.mapped() > 0) free_.insert(std::move(entry));
+  if (entry.mapped() > 0) free_.insert(next, std::move(entry));
   free_bytes_ -= rounded;
   ASAN_UNPOISON_MEMORY_REGION(taken.data(), taken.size());
   return taken;
@@ -212,19 +213,24 @@ void Pool::give_back(std::span<std::byte> stretch) {
   Bytes length = round_up(stretch.size(), kGrain);
   free_bytes_ += length;
 
+  // A neighbour's entry is used again, which spares the heap.
   auto next = free_.lower_bound(start);
+  FreeList::node_type entry;
   if (next != free_.end() && next->first == start + length) {
-    length += next->second;
-    next = free_.erase(next);
+    entry = free_.extract(next++);
+    length += entry.mapped();
   }
-  if (next != free_.begin()) {
-    const auto [previous_start, previous_length] = *std::prev(next);
-    if (previous_start + previous_length == start) {
-      start = previous_start;
-      length += previous_length;
-    }
+  const auto previous = next == free_.begin() ? free_.end() : std::prev(next);
+  if (previous != free_.end() && previous->first + previous->second == start) {
+    start = previous->first;
+    length = previous->second += length;
+  } else if (entry) {
+    entry.key() = start;
+    entry.mapped() = length;
+    free_.insert(next, std::move(entry));
+  } else {
+    free_.emplace_hint(next, start, length);
   }
-  free_.insert_or_assign(next, start, length);
   if (length >= sought_) note_exception(start);
 }
 
