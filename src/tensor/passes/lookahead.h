@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <boost/container/static_vector.hpp>
 
 #include "tensor/passes/tile_tables.h"
 
@@ -12,7 +13,7 @@ class Lookahead {
  public:
   explicit Lookahead(ElementType type) : element_bytes_(size_of(type)) {}
 
-  void clear() { count_ = 0; }
+  void clear() { count_ = lanes_ = 0; }
 
   // `lanes` has one location for each cache line of a row.
   void add(std::span<const Part> parts, const Chunks& chunks, std::size_t chunk,
@@ -26,9 +27,19 @@ class Lookahead {
   }
 
  private:
+  // What some of the addresses were last found for.
+  struct Lane {
+    const Chunks* chunks = nullptr;
+    Location start = 0;
+  };
+
+  void find(std::span<const Part> parts, const Lane& lane);
+  void shift(std::size_t count, std::ptrdiff_t bytes);
+
   Bytes element_bytes_;
+  boost::container::static_vector<Lane, 2 * kMostLanes> found_;
   std::array<const std::byte*, 2 * kMostLinesAhead> addresses_;
-  std::uint32_t count_ = 0;
+  std::uint32_t count_ = 0, lanes_ = 0;
 };
 
 }  // namespace harrow

@@ -203,10 +203,11 @@ TileTables::TileTables(const PassPlan& plan, const Layout& input, const Layout& 
   output_chunks = chunks_of(last_across, next, output, type);
   streams = plan.output_elements * size_of(type) >= kStreamedBytes &&
             goes_in_whole_lines(output, output_chunks, outer, type);
-  const auto make_room = [&](std::size_t stage, std::uint64_t rows) {
+  const auto make_room = [&](std::size_t stage, std::uint64_t rows, bool is_chunk) {
+    if (is_chunk && rows * form.lines <= kChunkRows) return;
     tile_lines[stage % 2] = std::max(tile_lines[stage % 2], rows * form.lines);
   };
-  make_room(cuts.size() - 1, output_chunks.rows.size());
+  make_room(cuts.size() - 1, output_chunks.rows.size(), true);
   steps.resize(plan.steps.size());
   stages.resize(cuts.size());
   for (std::size_t s = cuts.size(); s-- > 0;) {
@@ -228,7 +229,7 @@ TileTables::TileTables(const PassPlan& plan, const Layout& input, const Layout& 
       if (i == 0) input_chunks = chunks_of(across, next, input, type);
     }
     next = dense_rows(followed_by(across, next.modes), form);
-    make_room(s + 1, s == 0 ? input_chunks.rows.size() : volume(next.modes));
+    make_room(s + 1, s == 0 ? input_chunks.rows.size() : volume(next.modes), s == 0);
   }
 }
 
