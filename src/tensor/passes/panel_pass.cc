@@ -3,9 +3,7 @@
 #include <atomic>
 
 #include "base/hang_detection/tick.h"
-#include "tensor/generated/generated_product.h"
 #include "tensor/noise.h"
-#include "tensor/passes/arrangement.h"
 #include "tensor/simd/three.h"
 
 namespace harrow {
@@ -16,18 +14,6 @@ enum Tensor { kRowFactor, kColumnFactor, kOutput };
 // The size of the fewest equal pieces of at most `most`.
 std::uint64_t even_piece(std::uint64_t size, std::uint64_t most) {
   return divide_up(size, divide_up(size, most));
-}
-
-// As a rule the larger factor has the rows. But if the output's lines have only modes of the other,
-// its elements might be written one by one, and in a short sum that costs more than packing.
-bool operand_has_rows(const Layout& input, const Layout& operand, const Layout& output,
-                      const ProductShape& shape) {
-  if (shape.inner < std::min(shape.rows, shape.columns) &&
-      std::min(shape.rows, shape.columns) >= kRaggedLaneRows * lanes_of(shape.element)) {
-    const Modes line = line_modes(output, shape.element);
-    if (shared_with(line, operand.modes).empty()) return false;
-  }
-  return volume(operand.modes) > volume(input.modes);
 }
 
 }  // namespace
@@ -78,7 +64,6 @@ class PanelPass::Panel {
         column_terms_[k] = term[kColumnFactor];
       }
       pack_columns(column_factor);
-      generated_.reset();
       for (std::uint64_t group = 0; group < groups_; group += kChunkGroups) {
         hang_detection::tick();
         pack_rows(row_factor, group);
@@ -131,28 +116,17 @@ class PanelPass::Panel {
     const std::uint64_t groups = groups_in_chunk(first_group);
     const Dither dither = dither_.at(first_term).at(first_group);
     Row* const sums = sums_ + first_group * columns_;
-    const RowProduct product{.input = packed_rows_,
-                             .matrix = packed_columns_,
-                             .shared = shared_,
-                             .output = first_term == 0 ? sums : later_terms_.data(),
-                             .inner = inner_,
-                             .batch_rows = kOneBatch,
-                             .group_rows = std::span(group_rows_).first(groups),
-                             .column_rows = std::span(column_rows_).first(columns_),
-                             .careful = careful_,
-                             .dither = dither,
-                             .ahead = ahead};
-    if (!generated_ && first_group == 0 &&
-        pass_.whole_.multiply_adds() >= kLeastGeneratedMultiplyAdds &&
-        generated::GeneratedProduct::serves(pass_.whole_.element, {})) {
-      generated_.emplace(pass_.whole_.element, product);
-    }
-    if (generated_ && groups == groups_in_chunk(0) && !careful_ &&
-        !simd_.has_lopsided_rows(product)) {
-      generated_->multiply(product);
-    } else {
-      simd_.multiply(product);
-    }
+    simd_.multiply({.input = packed_rows_,
+                    .matrix = packed_columns_,
+                    .shared = shared_,
+                    .output = first_term == 0 ? sums : later_terms_.data(),
+                    .inner = inner_,
+                    .batch_rows = kOneBatch,
+                    .group_rows = std::span(group_rows_).first(groups),
+                    .column_rows = std::span(column_rows_).first(columns_),
+                    .careful = careful_,
+                    .dither = dither,
+                    .ahead = ahead});
     if (first_term == 0) return;
     simd_.add(std::as_writable_bytes(std::span(sums, groups * columns_)), {},
               later_terms_.front().bytes, {}, dither.at(0));
@@ -207,7 +181,6 @@ class PanelPass::Panel {
   std::byte* packed_columns_;
   const std::byte* shared_ = nullptr;  // As in RowProduct.
   bool careful_ = false;               // Likewise.
-  std::optional<generated::GeneratedProduct> generated_;
   std::array<Row, kChunkGroups * kPanelColumns> later_terms_;
   RowLocations factor_lanes_, output_lanes_;
   std::array<Location, kPanelColumns> factor_columns_;
@@ -242,7 +215,7 @@ PanelPass::PanelPass(const PassPlan& plan, const Layout& input, const Layout& ou
     : thread_rows_(plan.scratch_rows / plan.threads), threads_(plan.threads) {
   const RunStep& step = plan.steps.front();
   const Layout operand{step.operand, step.strides};
-  operand_has_rows_ = operand_has_rows(input, operand, output, plan.first_shape);
+  operand_has_rows_ = volume(step.operand) > volume(input.modes);
   const Layout& row_factor = operand_has_rows_ ? operand : input;
   const Layout& column_factor = operand_has_rows_ ? input : operand;
   const StepModes modes(row_factor.modes, column_factor.modes, step.summed);
