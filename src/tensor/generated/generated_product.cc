@@ -69,9 +69,8 @@ bool GeneratedProduct::serves(ElementType rows, RowForm form) {
   return (is_real(rows) || form.parts_apart) && KernelCache::of_this_thread();
 }
 
-GeneratedProduct::GeneratedProduct(ElementType factors, const RowProduct& like, Zeros zeros,
-                                   Outbox* outbox)
-    : cache_(KernelCache::of_this_thread()), outbox_(outbox) {
+GeneratedProduct::GeneratedProduct(ElementType factors, const RowProduct& like, Zeros zeros)
+    : cache_(KernelCache::of_this_thread()) {
   using enum Multiplications;
   spec_.zeros = like.stretches == 1 ? zeros : Zeros();
   spec_.inner = like.inner;
@@ -80,13 +79,12 @@ GeneratedProduct::GeneratedProduct(ElementType factors, const RowProduct& like, 
   spec_.stretches = like.stretches;
   spec_.row_bytes = like.form.lines * kRowBytes;
   spec_.vector_bytes = simd().vector_width * sizeof(double);
-  spec_.sends = outbox != nullptr;
   spec_.single = is_single(factors);
   spec_.multiplications = is_real(factors) ? kOne : like.shared ? kThree : kFour;
   spec_ = with_best_blocks(spec_);
 }
 
-void GeneratedProduct::multiply(const RowProduct& product, float sent) {
+void GeneratedProduct::multiply(const RowProduct& product) {
   if (!kernel_ || clearings_ != cache_->clearings()) {
     kernel_ = cache_->find(spec_);
     clearings_ = cache_->clearings();
@@ -102,19 +100,8 @@ void GeneratedProduct::multiply(const RowProduct& product, float sent) {
   call.batches = product.batch_rows.size();
   call.lines = product.ahead.data();
   call.line_count = product.ahead.size();
-  if (outbox_) {
-    const std::size_t end = std::max<std::size_t>(
-        outbox_->sent, static_cast<int>(sent * static_cast<int>(outbox_->count)));
-    call.lines_end = call.lines + call.line_count;
-    call.unsent = outbox_->lines + outbox_->sent;
-    call.unsent_end = outbox_->lines + end;
-    call.addresses = std::bit_cast<std::uintptr_t>(+outbox_->addresses) -
-                     std::bit_cast<std::uintptr_t>(+outbox_->lines) / 8;
-    call.line_count = std::max(call.line_count, end - outbox_->sent);
-  }
   if (call.batches > 1) call.line_count /= call.batches;
   kernel_(&call);
-  if (outbox_) outbox_->sent = call.unsent - outbox_->lines;
 }
 
 }  // namespace harrow::generated

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "tensor/generated/kernel_cache.h"
-#include "tensor/simd/chunk_copy.h"
 
 namespace harrow::generated {
 
@@ -20,16 +19,13 @@ class GeneratedProduct {
   static bool serves(ElementType rows, RowForm form);
 
   // `factors` is the matrix's type, which is that of the rows or the real one.
-  GeneratedProduct(ElementType factors, const RowProduct& like, Zeros zeros = {},
-                   Outbox* outbox = nullptr);
+  GeneratedProduct(ElementType factors, const RowProduct& like, Zeros zeros = {});
 
   // Its sums are plain, even if the product is `careful`.
-  // Meanwhile it sends the outbox's lines, up to this share of them.
-  void multiply(const RowProduct& product, float sent = 0);
+  void multiply(const RowProduct& product);
 
  private:
   KernelCache* cache_;
-  Outbox* outbox_;
   KernelSpec spec_;
   Kernel kernel_ = nullptr;
   std::uint64_t clearings_ = 0;

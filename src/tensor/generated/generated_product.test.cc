@@ -103,7 +103,7 @@ class Reformed {
   void expect_output(const std::vector<Row>& expected) {
     std::vector<Row> plain(expected.size());
     const Part target{plain[0].bytes};
-    chunk_kernels(type_).write(output_.data(), places_of(output_), {&target, 1}, nullptr);
+    chunk_kernels(type_).write(output_.data(), places_of(output_), {&target, 1}, false);
     for (std::size_t i = 0; i < plain.size() * lanes_of(type_); ++i) {
       ASSERT_EQ(stored_value(type_, target.data, i), stored_value(type_, expected[0].bytes, i));
     }

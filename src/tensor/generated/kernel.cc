@@ -287,31 +287,11 @@ class KernelAssembler : VectorAssembler {
     sub(credit_, HARROW_FIELD(line_count));
     unless(Condition::kNotLess, [&] {
       repeat_while(Condition::kLess, [&] {
-        spec_.sends ? request_and_send() : request();
+        mov(rax, ptr[lines_]);
+        prefetcht1(ptr[rax]);
+        add(lines_, sizeof(void*));
         add(credit_, HARROW_FIELD(request_sites));
       });
-    });
-  }
-
-  void request() {
-    mov(rax, ptr[lines_]);
-    prefetcht1(ptr[rax]);
-    add(lines_, sizeof(void*));
-  }
-
-  void request_and_send() {
-    cmp(lines_, HARROW_FIELD(lines_end));
-    unless(Condition::kEqual, [&] { request(); });
-    mov(rax, HARROW_FIELD(unsent));
-    cmp(rax, HARROW_FIELD(unsent_end));
-    unless(Condition::kEqual, [&] {
-      const int vectors = static_cast<int>(kRowBytes) / spec_.vector_bytes;
-      for (int v = 0; v < vectors; ++v) load(spare(v), rax + v * spec_.vector_bytes);
-      add(HARROW_FIELD(unsent), kRowBytes);
-      shr(rax, 3);
-      add(rax, HARROW_FIELD(addresses));
-      mov(rax, ptr[rax]);
-      for (int v = 0; v < vectors; ++v) vmovntps(ptr[rax + v * spec_.vector_bytes], spare(v));
     });
   }
 

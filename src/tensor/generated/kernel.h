@@ -37,8 +37,7 @@ struct KernelSpec {
 
   Zeros zeros;
   std::uint16_t inner = 0, columns = 0, groups = 0, stretches = 1, row_bytes = kRowBytes;
-  std::uint8_t vector_bytes = 0;
-  bool sends = false;                  // Lines of an Outbox.
+  std::uint16_t vector_bytes = 0;
   std::uint8_t height = 0, width = 0;  // The most groups in a turn, and columns in a block.
   bool single = false;
   Multiplications multiplications = Multiplications::kOne;
@@ -52,10 +51,7 @@ struct KernelCall {
   const RowOffset *batch_rows, *group_rows, *column_rows;
   std::uint64_t batches;
   const std::byte* const* lines;
-  std::uint64_t line_count;  // Of a batch: those to request or those to send, whichever are more.
-  const std::byte* const* lines_end;
-  const Row *unsent, *unsent_end;
-  std::uintptr_t addresses;  // Plus an eighth of an unsent line's own address.
+  std::uint64_t line_count;
 
   std::uint64_t batch_output, request_sites, turns_left, blocks_left;
   Row shared_sums[32];

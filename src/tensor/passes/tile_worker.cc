@@ -57,9 +57,7 @@ TileWorker::TileWorker(const TileTables& tables, const PassData& data,
       chunks_{scratch + 2 * tile_rows, scratch + 2 * tile_rows + std::min(tile_rows, kChunkRows)},
       weigh_(weigh),
       weighing_(weigh != Weigh::kNoTiles),
-      streams_(tables.streams &&
-               tables.output_chunks.rows.size() * tables.form.lines <= Outbox::kLines &&
-               std::ranges::all_of(data.output, starts_a_line, &Part::data)) {
+      streams_(tables.streams && std::ranges::all_of(data.output, starts_a_line, &Part::data)) {
   tally.before.resize(operands.size() + 1);
   for (const auto& [begin, end, chunk_rows] : tables.stages) {
     float work = 0;
@@ -88,8 +86,7 @@ void TileWorker::prepare_step(std::size_t index) {
       operand.careful || (!is_single(data_.element) && (dither_.checks() || is_long));
   if (!tables_.form.parts_apart && !tables.is_large()) return;
   if (generated::GeneratedProduct::serves(data_.element, tables_.form)) {
-    const bool sends = streams_ && index >= tables_.stages.back().first_step;
-    step.generated.emplace(operand.type, step.product, operand.zeros, sends ? &outbox_ : nullptr);
+    step.generated.emplace(operand.type, step.product, operand.zeros);
   } else if (tables_.form.parts_apart) {
     throw Unavailable("the system lets only some of this process's threads run generated code");
   }
@@ -123,7 +120,7 @@ void TileWorker::process(std::uint64_t first_spectator, std::uint64_t end) {
     next = take_tile();
     process(tile, next);
   }
-  if (streams_) copies_.finish(outbox_);
+  if (streams_) copies_.finish_streaming();
 }
 
 void TileWorker::process(const Tile& tile, const Tile& next) {
@@ -190,8 +187,7 @@ void TileWorker::apply_stage(std::size_t index, std::size_t chunk, const Tile& t
   }
   if (!last) return;
   const ChunkPlaces places = places_of(tile.output, tables_.output_chunks, chunk, targets_);
-  written_.include(copies_.write(steps_.back().product.output, places, data_.output,
-                                 streams_ ? &outbox_ : nullptr));
+  written_.include(copies_.write(steps_.back().product.output, places, data_.output, streams_));
 }
 
 void TileWorker::apply_step(std::size_t index, std::size_t chunk) {
@@ -215,15 +211,15 @@ void TileWorker::apply_step(std::size_t index, std::size_t chunk) {
 void TileWorker::multiply(Step& step, const PackedOperand& operand) const {
   const RowProduct& product = step.product;
   if (!step.generated) return operand.multiply(product);
-  if (!step.may_need_care) return step.generated->multiply(product, step.requested);
+  if (!step.may_need_care) return step.generated->multiply(product);
   const SimdKernels& kernels = simd(operand.type);
   if (kernels.may_sample_care(product)) {
-    step.generated->multiply(product, step.requested);
+    step.generated->multiply(product);
     kernels.correct_some_groups(product);
   } else if (product.careful || kernels.has_lopsided_rows(product)) {
     kernels.multiply_carefully(product);
   } else {
-    step.generated->multiply(product, step.requested);
+    step.generated->multiply(product);
   }
 }
 

@@ -101,7 +101,6 @@ class TileWorker {
   const Dither dither_ = thread_dither();
   Weigh weigh_;
   bool weighing_, streams_;
-  Outbox outbox_;
   double read_squares_ = 0;  // Of the current tile, as is the next.
   Extent written_;
 };

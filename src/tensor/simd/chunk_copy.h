@@ -18,24 +18,13 @@ struct ChunkPlaces {
   const PartAddress* parts = nullptr;  // The copy is slower without them.
 };
 
-// Lines that wait to be written past the caches. Memory takes them slowly, so a generated kernel
-// sends them one at a time while it multiplies.
-struct Outbox {
-  static constexpr std::size_t kLines = 512;
-
-  Row lines[kLines];
-  std::byte* addresses[kLines];
-  std::size_t sent = 0, count = 0;
-};
-
 struct ChunkKernels {
   // Returns the sum of the squares.
   double (*read)(const Source& source, const ChunkPlaces& chunk, Row* rows);
-  // Spoils the rows. With an outbox, the target's lines must be aligned.
-  Extent (*write)(Row* rows, const ChunkPlaces& chunk, std::span<const Part> target,
-                  Outbox* outbox);
-  // Sends the rest, and lets other threads see all that was sent.
-  void (*finish)(Outbox& outbox);
+  // Spoils the rows. If it `streams`, the target's lines must be aligned, and bypass the caches.
+  Extent (*write)(Row* rows, const ChunkPlaces& chunk, std::span<const Part> target, bool streams);
+  // Other threads see what was streamed only after this.
+  void (*finish_streaming)();
 };
 
 const ChunkKernels& chunk_kernels(ElementType type);

@@ -87,66 +87,45 @@ double read_chunk(const Source& source, const ChunkPlaces& chunk, Row* rows) {
   return measure<RealOf<T>>(std::as_bytes(lines)).squares;
 }
 
-void send_all(Outbox& outbox) {
-  for (std::size_t i = outbox.sent; i < outbox.count; ++i) {
-    std::byte* const line = outbox.addresses[i];
-#pragma GCC unroll 4
-    for (std::size_t done = 0; done < kRowBytes; done += kVectorBytes) {
-      stream(load<Vector<double>>(outbox.lines[i].bytes + done), line + done);
-    }
-  }
-  outbox.sent = outbox.count = 0;
-}
-
 // Stores vectors, and finds their extent.
 template <class Real, bool kStreams>
 class Writer {
  public:
   using V = Vector<Real>;
 
-  HWY_INLINE explicit Writer(Outbox* outbox) : outbox_(outbox) {}
-
   HWY_INLINE void measure(std::size_t chain, V numbers) {
     largest_[chain % 2] = larger(largest_[chain % 2], absolute(numbers));
     squares_[chain % 2] = multiply_add(numbers, numbers, squares_[chain % 2]);
   }
 
-  // Where to write the line that belongs at this address.
-  HWY_INLINE std::byte* room_for(std::byte* line) {
-    if (!kStreams) return line;
-    outbox_->addresses[count_] = line;
-    return outbox_->lines[count_++].bytes;
+  HWY_INLINE static void write(V numbers, std::byte* memory) {
+    kStreams ? stream(numbers, memory) : store(numbers, memory);
   }
 
   HWY_INLINE Extent extent() const {
-    if (kStreams) outbox_->count = count_;
     return {reduce<false, Real>(larger(largest_[0], largest_[1])),
             reduce<true, Real>(squares_[0] + squares_[1] - 2 * kSquaresFloor<Real>)};
   }
 
  private:
-  Outbox* outbox_;
-  std::size_t count_ = 0;
   V largest_[2] = {}, squares_[2] = {V() + kSquaresFloor<Real>, V() + kSquaresFloor<Real>};
 };
 
 template <class T, bool kApart, bool kStreams>
-Extent write_lines(const Row* rows, const TilePlaces& places, const PartAddress* parts, Outbox* outbox) {
+Extent write_lines(const Row* rows, const TilePlaces& places, const PartAddress* parts) {
   using Own = TileRow<RealOf<T>, kApart>;
   const auto starts = line_starts<T, Own::kVectors>(places);
-  Writer<RealOf<T>, kStreams> writer(outbox);
+  Writer<RealOf<T>, kStreams> writer;
   for_each_row(places.rows, [&](RowPlace place, std::size_t parity) HARROW_INLINE_LAMBDA {
-    std::byte* lines[2] = {writer.room_for(address_of<T>(parts, starts[0] + place.location))};
-    if (Own::kVectors > kRowVectors) {
-      lines[1] = writer.room_for(address_of<T>(parts, starts[1] + place.location));
-    }
+    std::byte* const lines[] = {address_of<T>(parts, starts[0] + place.location),
+                                address_of<T>(parts, starts[1] + place.location)};
     typename Own::V plain[Own::kVectors];
 #pragma GCC unroll 4
     for (std::size_t v = 0; v < Own::kVectors; ++v) plain[v] = Own::get(rows[place.row].bytes, v);
 #pragma GCC unroll 4
     for (std::size_t v = 0; v < Own::kVectors; ++v) {
       writer.measure(parity + v, plain[v]);
-      store(plain[v], lines[v / kRowVectors] + v % kRowVectors * kVectorBytes);
+      writer.write(plain[v], lines[v / kRowVectors] + v % kRowVectors * kVectorBytes);
     }
   });
   return writer.extent();
@@ -155,11 +134,11 @@ Extent write_lines(const Row* rows, const TilePlaces& places, const PartAddress*
 // The rows of a square fill one line for each lane. The last square of a stretch may overlap the
 // one before, whose rows it does not measure again.
 template <class T, bool kApart, bool kStreams>
-Extent write_squares(const Row* rows, const TilePlaces& given, const PartAddress* parts, Outbox* outbox) {
+Extent write_squares(const Row* rows, const TilePlaces& given, const PartAddress* parts) {
   using Own = TileRow<RealOf<T>, kApart>;
   constexpr std::size_t kRows = lanes_of(kTypeOf<T>), kSide = kVectorBytes / sizeof(T);
   const TilePlaces places = given;  // So that the compiler knows that no store changes it.
-  Writer<RealOf<T>, kStreams> writer(outbox);
+  Writer<RealOf<T>, kStreams> writer;
   const auto write = [&](const RowPlace* square, std::size_t measured) HARROW_INLINE_LAMBDA {
     const Location start = places.start + square->location;
 #pragma GCC unroll 2
@@ -175,11 +154,10 @@ Extent write_squares(const Row* rows, const TilePlaces& given, const PartAddress
       }
 #pragma GCC unroll 16
       for (std::size_t lane = 0; lane < kSide; ++lane) {
-        std::byte* const line =
-            writer.room_for(address_of<T>(parts, start + places.lanes[v * kSide + lane]));
+        std::byte* const line = address_of<T>(parts, start + places.lanes[v * kSide + lane]);
 #pragma GCC unroll 4
         for (std::size_t i = 0; i < kRowVectors; ++i) {
-          store(sides[i][lane], line + i * kVectorBytes);
+          writer.write(sides[i][lane], line + i * kVectorBytes);
         }
       }
     }
@@ -194,25 +172,24 @@ Extent write_squares(const Row* rows, const TilePlaces& given, const PartAddress
 }
 
 template <class T, bool kApart, bool kStreams>
-Extent write_at_once(const Row* rows, const ChunkPlaces& chunk, Outbox* outbox) {
-  return chunk.whole_lines ? write_lines<T, kApart, kStreams>(rows, chunk.places, chunk.parts, outbox)
-                           : write_squares<T, kApart, kStreams>(rows, chunk.places, chunk.parts, outbox);
+Extent write_at_once(const Row* rows, const ChunkPlaces& chunk) {
+  return chunk.whole_lines ? write_lines<T, kApart, kStreams>(rows, chunk.places, chunk.parts)
+                           : write_squares<T, kApart, kStreams>(rows, chunk.places, chunk.parts);
 }
 
 template <class T>
-Extent write_chunk(Row* rows, const ChunkPlaces& chunk, std::span<const Part> target, Outbox* outbox) {
+Extent write_chunk(Row* rows, const ChunkPlaces& chunk, std::span<const Part> target, bool streams) {
   constexpr bool kComplex = !is_real(kTypeOf<T>);
   constexpr std::size_t kLanes = lanes_of(kTypeOf<T>);
-  if (outbox) send_all(*outbox);
   const bool has_squares =
       chunk.places.stretch >= kLanes && chunk.places.lanes.size() == kLanes * chunk.form.lines;
   if (chunk.parts && (chunk.whole_lines || has_squares)) {
     if (chunk.form.parts_apart) {
-      return outbox ? write_at_once<T, kComplex, true>(rows, chunk, outbox)
-                     : write_at_once<T, kComplex, false>(rows, chunk, outbox);
+      return streams ? write_at_once<T, kComplex, true>(rows, chunk)
+                     : write_at_once<T, kComplex, false>(rows, chunk);
     }
-    return outbox ? write_at_once<T, false, true>(rows, chunk, outbox)
-                   : write_at_once<T, false, false>(rows, chunk, outbox);
+    return streams ? write_at_once<T, false, true>(rows, chunk)
+                   : write_at_once<T, false, false>(rows, chunk);
   }
   const std::span lines(rows, chunk.places.rows.size() * chunk.form.lines);
   if (chunk.form.parts_apart) put_rows_together<RealOf<T>>(lines);
@@ -222,7 +199,6 @@ Extent write_chunk(Row* rows, const ChunkPlaces& chunk, std::span<const Part> ta
   return measure<RealOf<T>>(std::as_bytes(lines));
 }
 
-void finish(Outbox& outbox) {
-  send_all(outbox);
+void finish_streaming() {
   hwy::FlushStream();
 }
