@@ -312,6 +312,10 @@ def made_of(options: dict, *gates: tuple) -> qtn.Circuit:
     return circuit
 
 
+def cut_swap(first: int, second: int, how: str = "swap+split") -> tuple:
+    return "SWAP", first, second, {"contract": how, "max_bond": 1}
+
+
 CONTRACTED = {
     "a PEPS": lambda: with_gates(qtn.CircuitPEPSSimpleUpdate(edges=[(0, 1), (1, 2)], max_bond=8)),
     "an MPS": lambda: with_gates(qtn.CircuitMPS(3)),
@@ -322,6 +326,9 @@ CONTRACTED = {
     "a swap": lambda: made_of(
         {"psi0": chain()}, ("SWAP", 0, 1, {"contract": "swap+split", "max_bond": 1}), WEAK
     ),
+    "swaps that undo each other": lambda: made_of({"psi0": chain()}, *2 * [cut_swap(0, 1)]),
+    "a round of swaps": lambda: made_of({"psi0": chain()}, *3 * [cut_swap(0, 1), cut_swap(1, 2)]),
+    "distant swaps": lambda: made_of({"psi0": chain()}, *2 * [cut_swap(0, 2, "nonlocal")], WEAK),
     "beside a weak gate": lambda: made_of({}, WEAK, ("Z", 2, MERGE)),
     "into both halves": lambda: made_of({}, CUT, ("CZ", 0, 1, MERGE)),
     "into one half": lambda: made_of(WHOLE, CUT, ("CZ", 0, 2, MERGE)),

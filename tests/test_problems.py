@@ -169,3 +169,11 @@ def test_einsum_allows_for_chance_in_a_large_batch_but_not_for_a_loss():
     rows[5] = [1 + 5e-8, -1]
     with pytest.raises(harrow.Inexact):
         harrow.einsum("bi,bi->b", rows, np.ones_like(rows))
+
+
+def test_einsum_excuses_no_problem_of_the_usual_size():
+    rows = np.random.default_rng(3).uniform(1, 2, (100_000, 2))
+    rows[0] = 1e8
+    rows[5] = [1e8 / 3 + 3, -1e8 / 3]
+    with pytest.raises(harrow.Inexact):
+        harrow.einsum("bi,bi->b", rows, np.full_like(rows, 0.7))

@@ -22,6 +22,10 @@ Rebuilding a `CircuitMPS` from `circuit.gates` was rejected: that list lacks `ps
 
 Of 16,491 random circuits of up to five gates, with weak angles and random options of their own, none was wrong, and none that had only defaults was refused.
 
-## What is left
+## SWAPs that undo each other
 
-Contracted SWAPs that undo each other, each given `contract="swap+split"` of its own on an MPS `psi0`, leave what cannot be told from another `psi0`.
+Contracted SWAPs that undo each other, each given `contract="swap+split"` of its own on an MPS `psi0`, leave what cannot be told from another `psi0`. So the truncated state was taken.
+Leaving some SWAPs out keeps the permutation only if they form a cycle among the wires. So a cycle among the wires of `psi0`, before any other gate on them, is refused, whether or not it was contracted.
+quimb's `gate_opts["info"]` might tell the two apart, but a gate can be given another.
+
+Of 2,239 random circuits on an MPS, three quarters of whose gates were SWAPs, all 932 with a contracted one were refused. So were 285 of the others, and the other 1,022 were right.

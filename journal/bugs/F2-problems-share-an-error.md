@@ -25,7 +25,7 @@ In Python the result has no `mantissa`, so that every use raises but indexing, a
 ## What it costs
 
 - Exact zeros in a simplified circuit put an open *qubit* on several tensors, and a state vector with zeros would have raised. Networks can now name such indices as `joint`.
-- The least of n random real sums is n times smaller than the usual, so a batch of 10,000 now and then has one that truly misses 1e-10. `contract` raises for it. `einsum` stands in for numpy, and allows for chance. That first meant n² times the tolerance, which let an error of 3e-7 pass among 100 problems. Now the problem's size must be one that chance explains too.
+- The least of n random real sums is n times smaller than the usual, so a batch of 10,000 now and then has one that truly misses 1e-10. `contract` raises for it. `einsum` stands in for numpy, and allows for chance. That first meant n² times the tolerance, which let an error of 3e-7 pass among 100 problems. Then the problem's size had to be one that chance explains too. That still passed an error of 1e-9 in a problem of the usual size, among 100,000 of which one was huge. Now its error must also be within the tolerance of the median problem. A small problem that has truly lost digits, and stays within that, cannot be told from chance.
 - At first `.value` raised for any batch with a forbidden amplitude, which is most batches of a Clifford circuit. Amplitudes that cannot be told from zero are now given along with the others, and raise only by themselves or in a logarithm.
 - Checked independently of the code, 27 other sweeps were judged rightly. But a density matrix with Schmidt weights on its open legs raised, so that rule now holds for every result. And a sum or a negation forgot that it held problems, so its square could underflow unnoticed.
 - A batch whose smallest problem is in doubt takes further runs.

@@ -97,13 +97,16 @@ def _allowing_for_chance(result: Result, arrays: Any, tolerance: float | None) -
     """Raises Inexact if a problem of a batch has lost more digits than chance explains.
 
     One batch in a hundred of n random sums has one that is 100 n times smaller than their median,
-    and so may miss the tolerance. Sums of whole numbers are often exactly zero.
+    and so may miss the tolerance. Its error is still within the tolerance of that median.
+    Sums of whole numbers are often exactly zero.
     """
     if (problems := result._problems) and problems.inexact.any() and not problems.are_zeros:
         alarm = result._alarm()
         tolerance = DEFAULT_TOLERANCE if tolerance is None else tolerance
         sizes = np.abs(alarm.result.mantissa)
-        is_chance = 100 * problems.count * sizes[problems.inexact].min() >= np.median(sizes) > 0
+        usual = np.median(sizes)
+        is_chance = 100 * problems.count * sizes[problems.inexact].min() >= usual > 0
+        is_chance &= 2 ** (problems.log2_error_of_inexact - alarm.result.exp2) <= tolerance * usual
         most = min(tolerance * problems.count, tolerance**0.5)
         if is_chance and problems.error_of_inexact <= most:
             return alarm.result

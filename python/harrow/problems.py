@@ -93,6 +93,7 @@ class Problems:
     are_zeros: bool = False
     want_own_exponents: bool = False  # Contracting them apart may cure the inexact ones.
     own: OwnExponents | None = None  # If some are too far apart to share the result's exponent.
+    log2_error_of_inexact: float = math.inf  # The worst, absolute.
 
     def taken(self, select: Callable[[NDArray[Any]], Any]) -> "Problems":
         """For the entries that `select` takes from an array."""
@@ -160,4 +161,5 @@ def read_problems(summary: dict[str, Any], mantissa: NDArray[Any]) -> Problems |
         are_zeros,
         summary["inexact_cause"] == "underflow"
         or error("log2_error_of_inexact") - summary["exp2"] < _LOG2_FAINT,
+        log2_error_of_inexact=error("log2_error_of_inexact"),
     )

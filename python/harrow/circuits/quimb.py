@@ -73,11 +73,29 @@ def _read(circuit: Any, psi: Any) -> Circuit:
         for site, wire in enumerate(rest.wires):
             if initial.isdisjoint(psi.ind_map[wire] & psi.tag_map[psi.site_tag(site)]):
                 raise _contracted("a SWAP")
+        # Contracted SWAPs that undo each other leave what could be another initial state.
+        if _has_cycle([pair for pair in rest.swapped if set(pair) <= set(rest.wires)]):
+            raise Refused(
+                "SWAPs that act directly on an MPS psi0 may undo each other, so it cannot be told "
+                "whether quimb has contracted and truncated them. For exact amplitudes, apply them "
+                "with apply_gate_raw(quimb.swap(), qubits), and gate_contract=False. For the state "
+                "as quimb holds it, use harrow.contract(circuit.psi)"
+            )
 
     read = Circuit(circuit.N, InitialState(rest.tensors, rest.wires, real_exponent(psi.exponent)))
     for gate in reversed(gates):
         read.apply("a gate", gate)
     return read
+
+
+def _has_cycle(edges: list[tuple[Hashable, Hashable]]) -> bool:
+    joined: dict[Hashable, set[Hashable]] = {}
+    for first, second in edges:
+        if second in (group := joined.get(first, {first})):
+            return True
+        group = group | joined.get(second, {second})
+        joined |= dict.fromkeys(group, group)
+    return False
 
 
 def _contracted(what: str) -> Refused:
@@ -99,6 +117,7 @@ class _Rest:
         if not all(np.isfinite(array).all() for array, _ in self.tensors):
             raise Refused("a tensor of the circuit's state is not finite")
         self.wires = list(wires)
+        self.swapped: list[tuple[Hashable, Hashable]] = []  # The wires of each SWAP taken off.
         self._ids = list(psi.tensor_map)
         self._is_parametrized = [hasattr(tensor, "params") for tensor in psi]
         self._site_ind = psi.site_ind
@@ -120,6 +139,7 @@ class _Rest:
             if gate.label == "SWAP":
                 first, second = qubits
                 self.wires[first], self.wires[second] = self.wires[second], self.wires[first]
+                self.swapped.append((self.wires[first], self.wires[second]))
                 return [Gate(SWAP, qubits)]
             return [] if gate.label == "IDEN" else None
         array = as_doubles(_array(gate), f"the matrix of {gate.label}")
