@@ -60,6 +60,13 @@ def parse_arguments() -> argparse.Namespace:
         metavar="NAME",
         help="just these, in each cluster; a fault log has their names",
     )
+    parser.add_argument(
+        "--clients",
+        nargs="+",
+        default=[],
+        metavar="NAME",
+        help="gives every trial these clients of a varied one, such as `symmetries`",
+    )
     # Gives an old seed its old episodes, so turn it on only to replay one. It is off because it
     # tries fewer kinds of fault. Its gain was not measured.
     # See journal/bugs/T4-what-the-soak-lacked.md.
@@ -97,6 +104,7 @@ def main() -> None:
     if arguments.episodes:
         options = ["--episodes", *arguments.episodes]
     options += ["--seconds", arguments.seconds, "--nodes-per-host", arguments.nodes_per_host]
+    options += ["--clients", *arguments.clients]
     options += ["--without-added"] * arguments.without_added
     options += ["--power-cuts"] * arguments.power_cuts
 

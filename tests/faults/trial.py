@@ -62,6 +62,7 @@ def main() -> None:
     parser.add_argument("--with-user", dest="options", action="append_const", const="--with-user")
     parser.add_argument("--varied", dest="options", action="append_const", const="--varied")
     parser.add_argument("--long-runs", dest="options", action="append_const", const="--long-runs")
+    parser.add_argument("--clients", nargs="*")
     parser.add_argument("--without-added", action="store_true")
     parser.add_argument("--power-cuts", action="store_true")
     parser.add_argument("--nodes-per-host", type=int, default=1)
@@ -70,6 +71,7 @@ def main() -> None:
 
     folder, seed = arguments.folder, arguments.seed
     options = arguments.options or []
+    options += ["--clients", *arguments.clients] if arguments.clients else []
     varied = "--varied" in options
     sizes = MIXED_SIZES if varied else NODES * [(MEMORY_CAP, 1)]
     episodes, disk_type = draw_episodes(seed, varied, not arguments.without_added), Disk

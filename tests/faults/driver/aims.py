@@ -225,6 +225,16 @@ def sliced_environments(scene: Scene) -> list[str]:
     return _at_work_on(scene, ("-sliced-environments",))
 
 
+def sectors(scene: Scene) -> list[str]:
+    """Members of a gang whose tensors are stored by symmetry sectors, and has a checkpoint."""
+
+    def nodes(job: dict) -> list[str]:
+        return [node for gang in job["gangs"] if gang["checkpoint_step"] for node in gang["nodes"]]
+
+    job = scene.running(lambda job: "-symmetric-" in job["name"] and nodes(job))
+    return scene.shuffled(nodes(job)) if job else []
+
+
 def observables(scene: Scene) -> list[str]:
     """Members of a gang that works for a call of `expectations` or `amplitudes`."""
     return _at_work_on(scene, ("-expectations", "-amplitudes"))

@@ -29,7 +29,7 @@ from .clients import (
     use_the_library,
 )
 from .users import issue_tokens, pry
-from .workloads import prepared
+from .workloads import KINDS, prepared
 
 DRAIN_SECONDS = 300
 AUDITORS = 3
@@ -48,6 +48,7 @@ VARIED_SUBMITTERS = {
     "doubts": (["doubtful", "doubtful", "lossy"], 1),
     "splits": (["split", "falling-back"], 1),
     "diagonals-and-disks": (["joined", "environments-on-disk-norm"], 2),
+    "symmetries": ([kind for kind in KINDS if kind.startswith("symmetric-")], 0.5),
 }
 LONG_RUNS_SUBMITTERS = {"runs": (["long-runs"], 0)}
 USERS_KINDS = ["fat-long", "small-slices"]
@@ -69,6 +70,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--with-user", action="store_true", help="adds a second owner's clients")
     parser.add_argument("--long-runs", action="store_true", help="adds a client with such jobs")
     parser.add_argument("--varied", action="store_true", help="adds clients with more kinds of job")
+    parser.add_argument(
+        "--clients", nargs="*", choices=VARIED_SUBMITTERS, help="adds only these of those clients"
+    )
     parser.add_argument("--folders", type=json.loads, default={}, help='{"NODE": "DATA", ...}')
     return parser.parse_args()
 
@@ -148,6 +152,7 @@ def main() -> None:
         arguments.address, arguments.token_file.read_text().strip(), arguments.ca_file
     )
     clients = SUBMITTERS | (VARIED_SUBMITTERS if arguments.varied else {})
+    clients |= {name: VARIED_SUBMITTERS[name] for name in arguments.clients or ()}
     clients |= LONG_RUNS_SUBMITTERS if arguments.long_runs else {}
     for kind in itertools.chain(USERS_KINDS, *(kinds for kinds, _ in clients.values())):
         prepared(kind)

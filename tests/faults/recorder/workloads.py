@@ -17,6 +17,8 @@ from bench.workloads.disguise import gaussian, shuffle
 from bench.workloads.lattice import Bond, Lattice
 from bench.workloads.problem import Cost, Problem, Scaled
 from bench.workloads.standard import Recipe, Shape
+from bench.workloads.symmetric.circuits import HalfFilled
+from bench.workloads.symmetric.states import SymmetricState, symmetric_norm
 
 PLANNING_SECONDS = 0.5
 RING_TENSORS = 16
@@ -94,6 +96,19 @@ def _real_lattice(shape: Lattice) -> Callable[[Generator], Problem]:
     return lambda rng: recipe.make(seed=int(rng.integers(1 << 30)))
 
 
+def _symmetric(
+    group: str, width: int, length: int, bond: int, opened: int = 0
+) -> Callable[[Generator], Problem]:
+    state = SymmetricState(group, Lattice("square", width, length, (bond,)))
+
+    def make(rng: Generator) -> Problem:
+        from bench.record_values import density_matrix  # Only this needs numba.
+
+        return shuffle(symmetric_norm(state, density_matrix(state, opened), rng, opened), rng)
+
+    return make
+
+
 # By kind: how to make the network, and the options that it is submitted with.
 KINDS: dict[str, tuple[Callable[[Generator], Problem], dict]] = {
     "long": (_standard(Lattice("square", 9, 130)), {"gang_size": 3}),
@@ -147,6 +162,15 @@ KINDS: dict[str, tuple[Callable[[Generator], Problem], dict]] = {
     "falling-back": (_doubtful_if_split, {}),
     # Its gates are in their own basis, so their indices are joined. Any option would prevent that.
     "joined": (_plain(Grid(3, 7, 120), opened=2), {}),
+    # These conserve charges, and so are stored by sectors.
+    "symmetric-spin-norm": (_symmetric("u1", 6, 30, bond=3), {"gang_size": 3}),
+    "symmetric-hubbard-norm": (_symmetric("u1xu1", 5, 66, bond=4, opened=2), {"gang_size": 2}),
+    "symmetric-fermions": (_symmetric("fermionic", 9, 70, bond=2), {"gang_size": 4}),
+    "symmetric-circuit": (_standard(HalfFilled(Grid(4, 6, 26))), {}),
+    "symmetric-environments-norm": (
+        _symmetric("u1", 5, 20, bond=3),
+        {"gang_size": 3, **ENVIRONMENTS},
+    ),
 }
 
 
