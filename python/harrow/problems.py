@@ -62,6 +62,7 @@ class OwnExponents:
             and bool(np.all(is_zero, where=self.inexact))
             and np.max(self.log2_errors, initial=-math.inf) < log2_largest + _LOG2_ERROR_OF_ZEROS,
             own=self if lost.any() else None,
+            log2_error_of_inexact=np.max(self.log2_errors, initial=-math.inf, where=self.inexact),
         )
         return entries, exp2, problems
 

@@ -235,6 +235,18 @@ def sectors(scene: Scene) -> list[str]:
     return scene.shuffled(nodes(job)) if job else []
 
 
+def samples(scene: Scene) -> list[str]:
+    """The coordinator and the members of a job of many samples, some of which are done."""
+
+    def suits(job: dict) -> bool:
+        return job["name"].endswith("-samples") and job["gangs"] and job["fraction_done"] > 0.1
+
+    if not (job := scene.running(lambda job: job["coordinator"] and suits(job))):
+        return []
+    nodes = {job["coordinator"], *(node for gang in job["gangs"] for node in gang["nodes"])}
+    return scene.shuffled(sorted(nodes))
+
+
 def observables(scene: Scene) -> list[str]:
     """Members of a gang that works for a call of `expectations` or `amplitudes`."""
     return _at_work_on(scene, ("-expectations", "-amplitudes"))

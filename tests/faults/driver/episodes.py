@@ -413,7 +413,8 @@ VARIED = _aimed(
     (blackout, [aims.falling_back, aims.snapshots_on_disk]),
     (at_work, [aims.snapshots_on_disk]),
     (any_two, [aims.snapshots_on_disk]),
-    *((story, [aims.sectors]) for story in (at_work, any_two, blackout, throttle_then_fail)),
+    *((story, [aims.sectors, aims.samples]) for story in (at_work, any_two, blackout)),
+    (throttle_then_fail, [aims.sectors, aims.samples]),
 )
 DRAWN = SPECIAL | STORIES | HANGS | AIMED
 # These take five minutes each, so they run only when named.

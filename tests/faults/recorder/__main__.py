@@ -49,6 +49,7 @@ VARIED_SUBMITTERS = {
     "splits": (["split", "falling-back"], 1),
     "diagonals-and-disks": (["joined", "environments-on-disk-norm"], 2),
     "symmetries": ([kind for kind in KINDS if kind.startswith("symmetric-")], 0.5),
+    "samples": (["tiny-samples", "short-samples", "long-samples"], 0.5),
 }
 LONG_RUNS_SUBMITTERS = {"runs": (["long-runs"], 0)}
 USERS_KINDS = ["fat-long", "small-slices"]

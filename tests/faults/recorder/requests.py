@@ -10,6 +10,7 @@ import numpy as np
 from ..api import Api, Reply
 from ..events import EventLog
 from .environments import worst_error_of_outputs
+from .samples import worst_error_of_samples
 from .workloads import Submission
 
 READ_SECONDS = 3
@@ -81,6 +82,8 @@ class Requests:
 def _error_of(mantissa: bytes, result: dict, submission: Submission) -> float:
     if "environments" in submission.kind:
         return worst_error_of_outputs(mantissa, result, submission)
+    if submission.kind.endswith("-samples"):
+        return worst_error_of_samples(mantissa, result, submission.reference)
     if len(mantissa) != np.dtype(result["dtype"]).itemsize * math.prod(result["shape"]):
         return math.inf
     array = np.frombuffer(mantissa, dtype=result["dtype"]).reshape(result["shape"])

@@ -4,7 +4,7 @@ import io
 import json
 import zipfile
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cache, cached_property, partial
 
 import numpy as np
@@ -25,6 +25,7 @@ RING_TENSORS = 16
 RING_BOND = 16
 UNKNOWN_COST = Cost(flops=0, largest=0)
 ENVIRONMENTS = {"environments": True}
+SAMPLE = "sample"
 
 
 def ring_of_slices(rng: Generator) -> Problem:
@@ -109,6 +110,20 @@ def _symmetric(
     return make
 
 
+def _samples(shape: Shape, count: int) -> Callable[[Generator], Problem]:
+    """Two tensors have a factor for each sample, so that no sample passes for another."""
+
+    def make(rng: Generator) -> Problem:
+        problem = _standard(shape)(rng)
+        factors = gaussian(rng, 2, count)
+        for number, own in zip((1, -1), factors, strict=True):
+            problem.arrays[number] = np.multiply.outer(own, problem.arrays[number])
+            problem.inputs[number] = (SAMPLE, *problem.inputs[number])
+        return replace(problem, reference=problem.reference.times(factors.prod(axis=0)))
+
+    return make
+
+
 # By kind: how to make the network, and the options that it is submitted with.
 KINDS: dict[str, tuple[Callable[[Generator], Problem], dict]] = {
     "long": (_standard(Lattice("square", 9, 130)), {"gang_size": 3}),
@@ -171,6 +186,10 @@ KINDS: dict[str, tuple[Callable[[Generator], Problem], dict]] = {
         _symmetric("u1", 5, 20, bond=3),
         {"gang_size": 3, **ENVIRONMENTS},
     ),
+    # Samples that share the kernels' lanes, that each take a node, and that each take a gang.
+    "tiny-samples": (_samples(Lattice("square", 3, 40), 3000), {}),
+    "short-samples": (_samples(Lattice("square", 6, 20), 100), {}),
+    "long-samples": (_samples(Lattice("square", 9, 30), 3), {"gang_size": 2}),
 }
 
 
@@ -215,6 +234,8 @@ def prepared(kind: str) -> tuple[Problem, bytes]:
     """The problem, and its file without the tensors that take a factor."""
     problem = KINDS[kind][0](np.random.default_rng(0))
     structure = {"inputs": problem.inputs, "output": problem.output, "size_dict": problem.size_dict}
+    if kind.endswith("-samples"):
+        structure["sample_index"] = SAMPLE
     scaled = _tensors_to_scale(kind, problem)
     arrays = {f"t{n}": array for n, array in enumerate(problem.arrays) if n not in scaled}
     npz = io.BytesIO()

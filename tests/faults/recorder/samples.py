@@ -1,0 +1,24 @@
+"""Checks a result of scalar samples, read as docs/formats/samples.md describes it."""
+
+import math
+
+import numpy as np
+
+from bench.workloads.problem import Scaled
+
+HEAD = [("verdict", "V8"), ("exp2", "<i8"), ("error_estimate", "<f8"), ("log2_error", "<f8")]
+TABLE = np.array([0, 1], "<i8").tobytes()
+
+
+def worst_error_of_samples(content: bytes, result: dict, reference: Scaled) -> float:
+    """Each sample's error is relative to itself."""
+    record = np.dtype([*HEAD, ("mantissa", result["dtype"])])
+    count = len(reference.mantissa)
+    if content[count * record.itemsize :] != TABLE:
+        return math.inf
+    return max(
+        Scaled(np.asarray(own), reference.exp2).error_of(found["mantissa"], int(found["exp2"]))
+        for own, found in zip(
+            reference.mantissa, np.frombuffer(content, record, count), strict=True
+        )
+    )
