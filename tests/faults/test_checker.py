@@ -204,7 +204,7 @@ PAUSED = job(50, state="paused", reason="needs 6 nodes, but 5 are alive")
 BREACHES = {
     "accepted_jobs_are_on_three_disks": [
         story(copies=event("copies", 1.1, job="j", key="key", holders=holders))
-        for holders in (THREE_COPIES | {"plan": NODES[:2]}, {"network": NODES[:3]})
+        for holders in (THREE_COPIES | {"plan": NODES[:2]}, {"network": NODES[:3]}, {})
     ],
     "accepted_jobs_are_never_lost": [
         story(lost=request("status", 12, 404)),
@@ -463,3 +463,15 @@ def test_any_one_of_the_65536_slices_would_show():
     assert slices.size == 65536
     assert problem.reference.error_of(slices.sum(), 0) < 1e-13
     assert slices.min() / slices.sum() > 1e-6
+
+
+def test_a_job_that_is_done_when_it_is_accepted_needs_no_copy_of_its_network():
+    history = [
+        event("start", 0, unix=1e9, nodes=NODES),
+        event("sending", 0.5, key="key"),
+        request("submit", 1, reply=done()),
+        event("copies", 1.1, job="j", key="key", holders={}),
+        request("result", 2, sha256="abc", error=1e-14),
+        event("end", 3),
+    ]
+    assert not list(check(Record(history, [])))

@@ -30,6 +30,8 @@ def accepted_jobs_are_on_three_disks(record: Record) -> Breaches:
     for id, look in first_looks.items():
         sent, looked = first_sent[look["key"]], look["time"]
         sights = record.jobs[id].sights
+        if not look["holders"] and all(sight.status["state"] == "done" for sight in sights):
+            continue  # An instant job has only its result, which other checks watch.
         under_way = any(s.invoked > looked and not has_ended(s.status) for s in sights)
         if not under_way and looked - sent >= COLLECTION_SECONDS:
             continue
