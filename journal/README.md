@@ -92,6 +92,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | **[Scheduling](decisions/scheduling.md)** | One allocator lends nodes through the ledger, least work first, and each job has a coordinator. |
 | [Sharing a full cluster](decisions/sharing.md) | Plan for a share of the cores, let long jobs yield at a checkpoint, and keep two nodes spare. |
 | [One priority](decisions/one-priority.md) | One order that does not change with time, one pool of nodes, and one rule of preemption. |
+| [The parts of a coordinator](decisions/coordinator-parts.md) | Four advisers share one view of the job. |
 | [One verdict on health](decisions/one-verdict.md) | The allocator judges from all reports, and writes its verdict into the node's record. |
 | [A wide job that was passed](decisions/passing.md) | A start out of turn is taken back after two minutes, so no prediction can starve a job. |
 | [Uneven shares](decisions/uneven-shares.md) | Give each member blocks in proportion to its memory and speed, and run the last ranges twice. |

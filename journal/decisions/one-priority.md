@@ -47,3 +47,4 @@ Each was found by the simulator's full clusters with lasting faults.
 | `InAFullClusterTheNewestJobMakesWay…` | The resume must come at once. Two new tests have the other side: no preemption if a job ends in time, and none carried out if the node returns. |
 | `TheSuspectOfAWaitingJobIsNotLentToAndFro` | The job that was preempted gets the suspect. There is still no recall afterwards. |
 | `AFailureDoesNotHandAJobsNodesToOneThatWasStruckBefore` | Of two such jobs the earlier now goes first. Both must still resume once, and then rest for 1,000 s. |
+| `AJobThatMadeWayForAStruckOneGoesOnWithinAMinute` | The node stays away for 15 s, and not 1 s. Before the wide job is due, it now lets the small one end, so there would be no preemption to test. |

@@ -60,7 +60,7 @@ inline constexpr Seconds kCampaignInterval{0.5};
 
 // A recalled gang has this long to save its work and stop, if a job that a failure struck waits for
 // its nodes. With the time to notice that failure, it leaves half of the 60 s for a restore.
-inline constexpr Seconds kRecallLimitForAStruckJob{15};
+inline constexpr Seconds kRecallLimitForAStruckJob = kResumePatience / 2;
 // For any other job it has this long, beyond what a checkpoint should take.
 inline constexpr Seconds kRecallLimit{20};
 
@@ -85,20 +85,19 @@ inline constexpr Seconds kMemberReportInterval{1};
 // Those of a job with more nodes, in however many gangs, report only this often. A small node
 // cannot keep a TLS session for each, so many of their reports cost it a handshake.
 inline constexpr std::size_t kMostMembersReportingOften = 128;
-inline constexpr Seconds kCrowdReportInterval{2};
+inline constexpr Seconds kCrowdReportInterval = 2 * kMemberReportInterval;
 // A job with more gangs than this hears from their ranks 0 no more often than from the others.
 inline constexpr std::size_t kCloselyFollowedGangs = 64;
 // A member that has not been heard for this long is given up.
 inline constexpr Seconds kSilenceLimit{5};
 // A member that has not reached its coordinator for this long gives up. By then it was given up.
-inline constexpr Seconds kAbandonAfter{10};
+inline constexpr Seconds kAbandonAfter = 2 * kSilenceLimit;
 // Both limits are this much longer for a member that still exchanges bytes with its peers.
-inline constexpr Seconds kGraceWhilePeersHear{20};
+inline constexpr Seconds kGraceWhilePeersHear = 4 * kSilenceLimit;
 inline constexpr Seconds kCallTimeout{2};
 inline constexpr Seconds kCallRetryInterval{0.1};
-inline constexpr Seconds kJoinRequestInterval{1};
 // Longer than kSilenceLimit, so that a silent member is named before its peers are suspected.
-inline constexpr Seconds kFormingTimeout{7};
+inline constexpr Seconds kFormingTimeout = kSilenceLimit + kCallTimeout;
 // A large cluster has large gangs on crowded machines, where a call may wait seconds for its turn.
 // So the limits on silence, calls and forming are longer there. At their longest, silence is found
 // about as soon as a lease ends. See journal/decisions/busy-members.md.
@@ -106,26 +105,17 @@ inline constexpr ClusterScaling kTimeoutScaling{.from_nodes = 128, .most = 2};
 // A gang whose members have all waited this long for each other is stalled. The limit doubles, up
 // to twice, after a stall that no cut link explains, since a slow network looks the same.
 inline constexpr Seconds kStallLimit{8};
-// How long the members of a broken gang have to say what they saw.
-inline constexpr Seconds kInquiryTime{1};
-// How long a new gang waits for the allocator to replace a failed node, before it does without.
-inline constexpr Seconds kReplacementWait{1};
 // A node that failed a job is kept from it this long; doubled, up to twice, if it does so again.
-inline constexpr Seconds kExclusionTime{10};
+inline constexpr Seconds kExclusionTime = 2 * kSilenceLimit;
 // For this long afterwards, a further failure counts as a repeat, and no running gang is regrouped
 // to take the node in.
 inline constexpr Seconds kFailureMemory{300};
 // A job's broken gangs are forgotten when it saves work this long after the last of them.
 inline constexpr Seconds kSteadyTime{120};
-// A coordinator whose gangs have fallen silent on it for this long may itself be the one cut off.
-inline constexpr Seconds kResignAfter{10};
 // A coordinator commits this often even without news, as does the allocator while any job runs. And
 // the allocator looks for a coordinator's commits this often.
 inline constexpr Seconds kSignOfLifeInterval{4};
-inline constexpr Seconds kLookAtCommitsInterval{2};
-// One that has committed nothing for this long is replaced. It is twice a lease, so that a ledger
-// which is merely slow replaces none.
-inline constexpr Seconds kCommitSilenceLimit{20};
+inline constexpr Seconds kLookAtCommitsInterval = kSignOfLifeInterval / 2;
 // A round of the allocator or of a coordinator that takes this much of a processor will never end.
 inline constexpr Seconds kMostCpuPerRound{15};
 // A checkpoint is given up, or a job failed, at this many attempts: one might have been bad luck.
@@ -135,8 +125,6 @@ inline constexpr unsigned kAttempts = 2;
 inline constexpr std::size_t kFaultyNodes = 2;
 // The job then pauses this long before it tries again; doubled, up to twice.
 inline constexpr Seconds kRestTime{5};
-// Jobs heed each other's suspects while those are this few. Either end of a link may be blamed.
-inline constexpr std::size_t kMostSharedSuspects = 2 * kFaultyNodes;
 
 // A job waits this long for the holders of a checkpoint or a sum, since machines do not all boot at
 // once. It leaves time to resume within 60 s without them.
@@ -145,7 +133,7 @@ inline constexpr Seconds kWaitForHolders{35};
 inline constexpr Seconds kLookForHoldersInterval{1};
 inline constexpr double kLookForHoldersShare = 0.2;
 
-// --- Gangs that hardly get on: see coordinator/health.cc
+// --- Gangs that hardly get on: see coordinator/gang_monitor.h
 
 // A gang's pace is taken over this long.
 inline constexpr Seconds kPaceWindow{4};
@@ -156,7 +144,6 @@ inline constexpr double kCollapseAgainstPrediction = 20;
 inline constexpr Seconds kLateCheckpoint{10};
 // The pause between a gang's tests; doubled, up to twice. And the least between any two of a job.
 inline constexpr Seconds kLinkTestInterval{6};
-inline constexpr Seconds kLeastLinkTestGap{0.5};
 // A member tests its links to this many peers at most, since each takes 50 KiB meanwhile.
 inline constexpr std::size_t kTestedPeers = 8;
 // A smaller gang also tests those to this many other nodes, of which most must be sound.
@@ -168,37 +155,34 @@ inline constexpr Bytes kEchoBytes = 64 * KiB;
 inline constexpr unsigned kEchoes = 8;
 inline constexpr Seconds kEchoLimit{3};
 // Two tries, and one by the witnesses, and the reports that carry the order and the answer.
-inline constexpr Seconds kLinkTestLimit{15};
+inline constexpr Seconds kLinkTestLimit = 5 * kEchoLimit;
 // A link is bad if it takes this long in two tries, and this many times as long as sound ones do.
 // Sharing a link with a gang's own traffic slows it less than that.
 inline constexpr Seconds kSlowLink{0.5};
 inline constexpr double kBadLinkRatio = 20;
 // Where even the sound ones take this long, a busy node's queue can outlast the test.
-inline constexpr Seconds kSlowNetwork{1};
+inline constexpr Seconds kSlowNetwork = 2 * kSlowLink;
 // A gang is *idle* while all its members wait, one for this long, and it sends under this rate
 // (bytes/s). If its links then take less than the last figure, its connections are at fault.
 inline constexpr Seconds kIdleWait{0.25};
 inline constexpr double kIdleTraffic = 4e6;
-inline constexpr Seconds kIdleLimit{16};
+inline constexpr Seconds kIdleLimit = 2 * kStallLimit;
 inline constexpr Seconds kFastLink{0.1};
 // A member is left once all the others have waited this long for it in the middle of their work. It
 // doubles each time, since a block may really take longer. A node finds its own spinning thread in
 // about 17 s of processor time. That goes first, since only such findings end a job that spins
 // wherever it runs.
 inline constexpr Seconds kLongestWaitForOne{45};
-// A job's status mentions a gang that has shown no progress for this long.
-inline constexpr Seconds kStandstillWorthMentioning{45};
-// And one that has been adding up its sums for this long.
+// A job's status mentions a node that has been adding up its sums for this long.
 inline constexpr Seconds kAssemblyWorthMentioning{5};
 
 // --- Commits
 
 // Finished ranges and progress wait this long to share a transaction. The job's last does not.
 inline constexpr Seconds kCommitInterval{0.2};
-// Mere progress waits for this share of the newest gang's age, if that is longer, up to the limit.
+// Mere progress waits for this share of the newest gang's age, if that is longer, up to a second.
 // A commit costs the five members about 25 ms of processor time.
 inline constexpr double kProgressIntervalPerAge = 0.1;
-inline constexpr Seconds kLongestProgressInterval{1};
 // `fraction_done` never goes back, so it keeps a part for the work that a doubt may add: for a
 // second plan if the job has one, and for further runs.
 inline constexpr double kFractionOfFirstPlan = 0.9;
@@ -266,7 +250,7 @@ inline constexpr double kLeastGrowth = 1.15;
 // A node's room is found to within this share of itself. Each halving walks the program once more.
 inline constexpr double kRoomPrecision = 1.0 / 32;
 // Members are compared over spells of this length, which has a report from each,
-inline constexpr Seconds kSpell{1.25};
+inline constexpr Seconds kSpell = 1.25 * kMemberReportInterval;
 // and an opinion of one changes only if this many in a row agree.
 inline constexpr std::size_t kSpellsToJudge = 3;
 // A sound member is one that this share of its gang outruns.
@@ -278,8 +262,6 @@ inline constexpr double kLeastSlownessOnSharedHost = 1.75;
 // A host is crowded if most of its members wait for a core for this share of their work. Such waits
 // then do not count: they befall one node and then another, and leave no core idle.
 inline constexpr double kCrowdedShare = 0.1;
-// A throttled node looks faster once it has less to do, so it must improve by this factor.
-inline constexpr double kLeastRecovery = 1.5;
 // A gang is rebalanced only to save this share of its time.
 inline constexpr double kLeastGain = 0.08;
 // The usual pace of a job's gangs is the median over this many ranges.
@@ -301,7 +283,7 @@ inline constexpr double kSlowRestoreRatio = 3;
 // them. 1,000 nodes are then reached in four steps.
 inline constexpr std::size_t kFetchersPerRelay = 8;
 // A member that needs the ledger tries for this long. Longer than a lease, which ends the wait of a
-// node that alone is cut off.
+// node that alone is cut off. A coordinator that commits nothing for as long is replaced.
 inline constexpr Seconds kLedgerStallLimit{20};
 // A new gang waits this long for a slow disk to release the last one's work. Under kSilenceLimit.
 inline constexpr Seconds kWindDownLimit{3};
@@ -311,5 +293,14 @@ inline constexpr Seconds kMostCpuBesideSteps{600};
 inline constexpr Seconds kStepSampleInterval{0.02};
 // And how often it reports from inside a long operation.
 inline constexpr Seconds kHeadwaySampleInterval{0.1};
+
+// --- How they must relate
+
+static_assert(2 * kCrowdReportInterval < kSilenceLimit, "one lost report loses no member");
+static_assert(kWindDownLimit < kSilenceLimit, "nor does the wait for its last gang");
+static_assert(kSilenceLimit < kStallLimit, "a silent member is named before its gang stalls");
+static_assert(2 * kSignOfLifeInterval < kLedgerStallLimit / 2, "one lost commit deposes nobody");
+static_assert(kLinkTestLimit + kLinkTestInterval < kLongestWaitForOne, "links are tested first");
+static_assert(kRunningTimePerRestart > 1, "a job that is preempted again and again gets on");
 
 }  // namespace harrow::schedule

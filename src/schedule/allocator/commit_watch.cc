@@ -22,7 +22,7 @@ std::set<JobId> CommitWatch::look(Ledger& ledger, const Loans& loans, Seconds no
     if (loan == loans.end() || loan->second.placement != watched.placement) continue;
     // A job that has never committed loses nothing by the change, unless all nodes are that slow.
     const bool is_new = watched.progress == 0 && loan->second.deposed.size() < kFaultyNodes;
-    if (watched.silence >= kCommitSilenceLimit / (is_new ? 2 : 1)) silent.insert(job);
+    if (watched.silence >= kLedgerStallLimit / (is_new ? 2 : 1)) silent.insert(job);
   }
   return silent;
 }

@@ -146,6 +146,7 @@ void FaultPolicy::note_step_done() {
 void FaultPolicy::note_work_saved() {
   if (trusts_audits()) failed_audits_ = 0;
   unexplained_failures_ = 0;
+  suspects_tried_ = 0;
   troubled_.clear();
   rests_ = 0;
   rest_until_ = {};
@@ -183,7 +184,7 @@ Seconds FaultPolicy::stall_limit() const {
 
 void FaultPolicy::exclude(const NodeRef& node, Seconds now) {
   excluded_.add(node, now);
-  replacement_due_ = now + kReplacementWait;
+  replacement_due_ = now + kRegroupTime;
 }
 
 // When node after node fails, the whole cluster lacks something, usually disk space. Trying all the
@@ -207,7 +208,7 @@ bool FaultPolicy::seems_cut_off(const std::vector<NodeRef>& lost, std::size_t ga
     losing_members_since_ = now;
     reaches_others_ = false;
   }
-  const bool gets_nowhere = now - *losing_members_since_ >= kResignAfter && gangs_left == 0;
+  const bool gets_nowhere = now - *losing_members_since_ >= kAbandonAfter && gangs_left == 0;
   return hears_nobody || gets_nowhere;
 }
 

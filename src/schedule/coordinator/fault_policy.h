@@ -52,6 +52,9 @@ class FaultPolicy {
   bool should_leave_for_bad_link(const NodeId& node, bool nothing_to_lose, Seconds now);
   // No gang is to grow onto it for a while.
   void suspect(const NodeRef& node, Seconds now) { excluded_.add_suspect(node, now); }
+  // In place of slow members, since work was saved.
+  void note_suspect_tried() { ++suspects_tried_; }
+  unsigned suspects_tried() const { return suspects_tried_; }
   // The allocator has deposed it.
   void exclude_predecessor(const NodeRef& node, std::string cause, Seconds now);
 
@@ -127,6 +130,7 @@ class FaultPolicy {
   // Since work was last saved.
   unsigned unexplained_failures_ = 0;
   unsigned failed_audits_ = 0;
+  unsigned suspects_tried_ = 0;
   std::set<NodeId> troubled_;  // Nodes that failed with troubles of their own.
   unsigned rests_ = 0;         // How often the job has paused for that.
   Seconds rest_until_{};

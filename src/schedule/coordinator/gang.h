@@ -29,11 +29,12 @@ struct GangMember {
   bool disk_crawls = false;
   std::string bad_link;
 
+  bool has_bad_link() const { return !bad_link.empty(); }
   // What a member's running totals have gained since the last ones.
   JobCosts account(const JobCosts& totals);
 };
 
-// How a gang is getting on: see health.cc.
+// How a gang is getting on: see gang_monitor.h.
 struct Health {
   Seconds window_began{};  // Of the time over which its pace is being taken.
   JobCosts before_window;

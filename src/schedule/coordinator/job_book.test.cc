@@ -121,7 +121,7 @@ class CoordinatorInALedger : public BookInALedger {
   }
 
   void write() {
-    coordinator_.on_tick(now_ += kLongestProgressInterval);
+    coordinator_.on_tick(now_ += kMemberReportInterval);
     while (const auto write = coordinator_.take_actions().write) {
       coordinator_.on_written(ledger_.commit(*write), now_);
     }

@@ -22,9 +22,9 @@ std::string describe_unsaved(const Gang& gang, const std::vector<Capture>& captu
 }  // namespace
 
 Order Coordinator::on_report(const Report& report, Seconds now) {
-  const auto found = gangs_.find(report.gang);
-  if (found == gangs_.end() || report.rank >= found->second.size()) return {};
-  now_ = now;
+  const auto found = job_.gangs.find(report.gang);
+  if (found == job_.gangs.end() || report.rank >= found->second.size()) return {};
+  job_.now = now;
   Gang& gang = found->second;
   GangMember& member = gang.members[report.rank];
   if (member.nonce.value_or(report.nonce) != report.nonce) {
@@ -38,7 +38,7 @@ Order Coordinator::on_report(const Report& report, Seconds now) {
   for (const Rank peer : report.heard) {
     if (peer < gang.size()) gang.members[peer].heard_by_peer_at = now;
   }
-  faults_.note_report(member.borrowed.node, now);
+  job_.faults.note_report(member.borrowed.node, now);
   member.waiting = report.waiting;
   member.waits = report.waits;
   member.overrun = report.overrun;
@@ -46,36 +46,47 @@ Order Coordinator::on_report(const Report& report, Seconds now) {
   member.disk_crawls = report.disk_crawls;
   gang.sample_effort(member, interval);
   if (report.leaving) note_leaving(gang, report.rank);
-  if (report.link_test) note_link_test(gang, report.rank, *report.link_test);
+  if (report.link_test) monitor_.note_link_test(gang, report.rank, *report.link_test);
   if (report.block_work.time > member.block_work.time) member.block_work = report.block_work;
-  progress_.costs.add(member.account(report.costs));
+  job_.progress.costs.add(member.account(report.costs));
   if (report.rank == 0 && report.serial == gang.assignment.serial) note_step(gang, report.step);
 
   // Each of these may end the gang.
-  const auto lives = [&] { return gangs_.contains(report.gang); };
+  const auto lives = [&] { return job_.gangs.contains(report.gang); };
   if (report.capture) note_capture(gang, report.rank, *report.capture);
   if (lives() && report.finished) note_finished(gang, *report.finished);
   if (lives() && report.failure) {
     member.failure = report.failure;
     open_inquiry(gang);
   }
-  if (lives() && report.disk_crawls) drop_member_with_slow_disk(gang, member);
+  if (lives() && report.disk_crawls && monitor_.has_failed_for_slow_disk(gang, member)) {
+    close_inquiry(gang.epoch);
+  }
   const Order order = lives() ? order_for(gang, report) : Order{};
   write_if_due();
   return order;
 }
 
+// The others must hear of it before they choose holders for their shards.
+void Coordinator::note_leaving(Gang& gang, Rank rank) {
+  if (std::ranges::count(gang.leaving, rank) > 0) return;
+  gang.leaving.push_back(rank);
+  if (gang.leaving.size() > 1) return;
+  for (Rank other = 0; other < gang.size(); ++other) {
+    if (other != rank) ask_member(gang, other, JoinRequest::Purpose::kReport);
+  }
+}
+
 void Coordinator::note_step(Gang& gang, std::uint64_t step) {
   if (!gang.has_task()) return;
-  std::uint64_t& invariant = invariant_steps_done_[gang.assignment.task / shape_.ranges()];
-  invariant = std::max(invariant, std::min(step, shape_.invariant_steps));
+  tally_.note_step(gang.assignment.task, step);
   if (step <= gang.step) return;
   step = std::min(step, gang.last_step);
   gang.steps_worked += step - std::exchange(gang.step, step);
-  faults_.note_step_done();
+  job_.faults.note_step_done();
   if (!gang.duplicate && interrupted_.erase(gang.assignment.task) > 0) {
-    gang.resumed_time = wall_time();
-    spdlog::info("job {}: gang {} has resumed from step {}", job_, gang.epoch, gang.first_step);
+    gang.resumed_time = job_.wall_time();
+    spdlog::info("job {}: gang {} has resumed from step {}", job_.id, gang.epoch, gang.first_step);
     write_within({});
   }
 }
@@ -85,21 +96,22 @@ void Coordinator::note_capture(Gang& gang, Rank rank, const Capture& capture) {
   const std::vector<Capture> captures = gang.add_capture(rank, capture);
   if (captures.empty()) return;
   const Seconds cost = std::ranges::max(captures, {}, &Capture::cost).cost;
-  gang.captured_at = now_ - cost;
-  progress_.unsaved = describe_unsaved(gang, captures);
-  Manifest manifest{plan_, {job_, gang.epoch, capture.number}, capture.position, capture.step};
+  gang.captured_at = job_.now - cost;
+  job_.progress.unsaved = describe_unsaved(gang, captures);
+  Manifest manifest{plan_, {job_.id, gang.epoch, capture.number}, capture.position, capture.step};
   manifest.weights = gang.weights;
   manifest.steps_within = capture.steps_within;
   for (const Capture& one : captures) {
     std::ranges::copy(one.sections, std::back_inserter(manifest.captures));
   }
   const bool invariant = capture.position.invariant();
-  const std::uint64_t slot = invariant ? invariant_slot(capture.task) : capture.task;
+  const std::uint64_t slot = invariant ? saved_.invariant_slot(capture.task) : capture.task;
   if (lacked_room && std::ranges::any_of(captures, &Capture::unwritten) &&
       !std::ranges::all_of(captures, &Capture::saved)) {
-    make_room_for(slot, manifest.position);
+    saved_.make_room_for(slot, manifest.position);
+    write_within({});
   }
-  const Manifest* older = checkpoint_in(slot);
+  const Manifest* older = saved_.checkpoint_in(slot);
   const bool useful = std::ranges::all_of(captures, &Capture::saved) && !gang.duplicate &&
                       (invariant || capture.task == gang.assignment.task) &&
                       (!older || older->position < manifest.position);
@@ -109,14 +121,14 @@ void Coordinator::note_capture(Gang& gang, Rank rank, const Capture& capture) {
   // The gang has computed for this long since. If a silent holder made that far longer than usual,
   // a gang that is to retire waits for the next checkpoint instead of throwing the work away.
   const bool fresh =
-      !gang.leaving.empty() || cost - gang.held_up <= 2 * checkpoints_.regroup_time();
-  checkpoints_.measured(cost);
-  gang.saved_at = now_;
+      !gang.leaving.empty() || cost - gang.held_up <= 2 * saved_.policy().regroup_time();
+  saved_.policy().measured(cost);
+  gang.saved_at = job_.now;
   if (capture.task == gang.assignment.task) {
     gang.own_checkpoint = capture.step + capture.steps_within;
   }
   if (cost >= kLoggedCheckpointTime) {
-    spdlog::info("job {}: its checkpoint at step {} took {:.1f} s to save", job_, capture.step,
+    spdlog::info("job {}: its checkpoint at step {} took {:.1f} s to save", job_.id, capture.step,
                  cost.count());
   }
   note_work_saved(gang);
@@ -130,7 +142,7 @@ void Coordinator::note_capture(Gang& gang, Rank rank, const Capture& capture) {
 void Coordinator::note_finished(Gang& gang, const Finished& finished) {
   if (finished.serial != gang.assignment.serial) return;
   for (Rank rank = 0; rank < std::min<std::size_t>(gang.size(), finished.costs.size()); ++rank) {
-    progress_.costs.add(gang.members[rank].account(finished.costs[rank]));
+    job_.progress.costs.add(gang.members[rank].account(finished.costs[rank]));
   }
   if (!gang.has_task()) {
     if (finished.result && fallback_ &&
@@ -145,12 +157,12 @@ void Coordinator::note_finished(Gang& gang, const Finished& finished) {
   const std::uint64_t task = gang.assignment.task;
   note_step(gang, gang.last_step);
   interrupted_.erase(task);
-  absent_.remove(task);
+  saved_.absent().remove(task);
   book_.add_sum(task, finished.sum);
   write_within(kCommitInterval);
-  slices_finished_[task / shape_.ranges()] += slices_in(shape_, task);
+  tally_.add(task);
   note_work_saved(gang);
-  note_pace(gang);
+  stragglers_.note_pace(gang);
   end_twin_of(gang);
   gang.duplicate = gang.duplicated = false;
   const bool goes_on = !gang.retiring && !gang.broken_at;
@@ -158,7 +170,7 @@ void Coordinator::note_finished(Gang& gang, const Finished& finished) {
   if (goes_on && help_a_laggard(gang)) return;
 
   gang.assignment.kind = Assignment::Kind::kNone;
-  if (pending_.empty() && gangs_.size() == 1) write_within({});
+  if (job_.pending.empty() && job_.gangs.size() == 1) write_within({});
   if (gang.broken_at) return close_inquiry(gang.epoch);
   disband(gang.epoch);
   staff();
@@ -168,54 +180,41 @@ void Coordinator::note_finished(Gang& gang, const Finished& finished) {
 // coordinator is replaced before that, its successor adds up the sums again, finds the same doubt,
 // and adds the same run.
 void Coordinator::add_run(std::uint32_t run) {
-  shape_ = shape_.with_further_runs(1);
-  progress_.further_runs.push_back(run);
+  job_.shape = job_.shape.with_further_runs(1);
+  job_.progress.further_runs.push_back(run);
   add_tasks(run, {});
-  demand_.remaining_work = shape_.work / shape_.work_of_runs();
-  spdlog::info("job {}: its accuracy is in doubt, so it is run again", job_);
+  demand_.remaining_work = job_.shape.work / job_.shape.work_of_runs();
+  spdlog::info("job {}: its accuracy is in doubt, so it is run again", job_.id);
   write_within({});
   staff();
 }
 
 void Coordinator::add_tasks(std::uint32_t run, const TaskSet& done) {
-  for (auto task = run * shape_.ranges(); task < (run + 1) * shape_.ranges(); ++task) {
-    if (!done.contains(task)) pending_.insert(task);
+  for (auto task = run * job_.shape.ranges(); task < (run + 1) * job_.shape.ranges(); ++task) {
+    if (!done.contains(task)) job_.pending.insert(task);
   }
 }
 
 Order Coordinator::order_for(const Gang& gang, const Report& report) const {
   // With many gangs, their finished ranges show progress well enough.
-  const bool followed_closely = report.rank == 0 && gangs_.size() <= kCloselyFollowedGangs;
-  const bool crowd = loan_.nodes.size() + loan_.recalled.size() > kMostMembersReportingOften;
+  const bool followed_closely = report.rank == 0 && job_.gangs.size() <= kCloselyFollowedGangs;
+  const bool crowd =
+      job_.loan.nodes.size() + job_.loan.recalled.size() > kMostMembersReportingOften;
   const Seconds usual_interval = crowd ? kCrowdReportInterval : kMemberReportInterval;
   Order order{
       .dismissed = false,
       .report_interval = followed_closely ? kLeaderReportInterval : usual_interval,
       .link_test = gang.health.testing_since ? gang.health.tests : 0,
   };
-  add_saving(gang, order);
+  saved_.add_saving(gang, order);
   if (!report.has_setup) {
-    order.setup = GangSetup{plan_, gang.nodes(), gang.weights, relay_for(gang, report.rank),
-                            shape_.peak_node_bytes};
+    order.setup = GangSetup{plan_, gang.nodes(), gang.weights, job_.relay_for(gang, report.rank),
+                            job_.shape.peak_node_bytes};
   }
   if (report.rank == 0 && report.serial < gang.assignment.serial) {
     order.assignment = gang.assignment;
   }
   return order;
-}
-
-// The members of all gangs, in the order of their join requests, form a tree whose roots go to the
-// holders. A relay always comes earlier, so none waits for itself.
-std::optional<Borrowed> Coordinator::relay_for(const Gang& gang, Rank rank) const {
-  std::size_t place = rank;
-  for (auto earlier = gangs_.begin(); earlier->first != gang.epoch; ++earlier) {
-    place += earlier->second.size();
-  }
-  if (place < kFetchersPerRelay) return std::nullopt;
-  std::size_t relay = place / kFetchersPerRelay - 1;
-  auto holder = gangs_.begin();
-  for (; relay >= holder->second.size(); ++holder) relay -= holder->second.size();
-  return holder->second.members[relay].borrowed;
 }
 
 }  // namespace harrow::schedule

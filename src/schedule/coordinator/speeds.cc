@@ -89,7 +89,7 @@ void Speeds::History::add(double seen, double least_slowness) {
     slowness = usual;
   } else if (worst < kLeastSlowness) {
     slowness = 1;
-  } else if (worst * kLeastRecovery < slowness) {
+  } else if (worst * kLeastLag < slowness) {
     slowness = usual < least_slowness ? 1 : usual;
   }
 }

@@ -257,7 +257,7 @@ void work_in_gang(const NodeParts& parts, const JoinRequest& join_request, const
   const Clock::time_point asked_at = Clock::now();
   const GangMemory::Hold memory = parts.gang_memory.take(setup.usual_memory, stop);
   // Its peers can only tell that it does not join them.
-  if (const Seconds waited = Clock::now() - asked_at; waited > kJoinRequestInterval) {
+  if (const Seconds waited = Clock::now() - asked_at; waited > kMemberReportInterval) {
     spdlog::info("job {}: waited {:.1f} s for memory that was lent to planning or a survey",
                  join_request.job, waited.count());
   }

@@ -194,7 +194,7 @@ TEST_F(Sharing, OfTwoStruckJobsThatDoNotFitTogetherOneGoesOnAndTheyTakeNoTurns) 
   const Epoch gang = status(second).gangs.at(0).epoch;
   run_for(1000);
   EXPECT_EQ(status(second).gangs.at(0).epoch, gang);
-  EXPECT_EQ(status(first).progress.recoveries + status(second).progress.recoveries, 2u);
+  for (const JobId& job : {first, second}) EXPECT_EQ(status(job).progress.recoveries, 1u);
   EXPECT_THAT(status(first).reason, HasSubstr("made way for another job"));
   EXPECT_TRUE(all_get_done_within(7000));
 }

@@ -79,9 +79,9 @@ MUTATIONS = {
     "no_progress_mark": Mutation(
         edits=[
             Edit(
-                "src/schedule/coordinator/coordinator.cc",
-                "std::max(progress_.steps_done, progress_.first_attempt.steps + steps_done())",
-                "progress_.first_attempt.steps + steps_done()",
+                "src/schedule/coordinator/tally.cc",
+                "std::max(progress.steps_done, steps)",
+                "steps",
             ),
             # This would stop the coordinator before it wrote the lower count.
             Edit(

@@ -1,0 +1,292 @@
+#include "schedule/coordinator/gang_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+#include <utility>
+
+#include "schedule/coordinator/bad_links.h"
+#include "schedule/rooms.h"
+#include "schedule/silence.h"
+#include "schedule/tunables.h"
+
+namespace harrow::schedule {
+namespace {
+
+bool blame(GangMember& member, std::string trouble) {
+  member.failure = Failure{Failure::Kind::kOwn, std::move(trouble)};
+  return true;
+}
+
+// Nodes fail in ones and twos, or a whole host at once. So if more than two members of a host are
+// late while others there still report, that host is starved of processors, and vouches for them.
+void excuse_starved_hosts(Gang& gang, const NodeRef& self, Seconds now, Seconds late_after) {
+  struct Host {
+    std::vector<GangMember*> late;
+    bool reports = false;
+  };
+  const auto is_late = [&](const GangMember& one) { return now - one.heard_at > late_after; };
+  if (std::cmp_less_equal(std::ranges::count_if(gang.members, is_late), kFaultyNodes)) return;
+  std::map<std::string_view, Host> hosts;
+  for (GangMember& member : gang.members) {
+    Host& host = hosts[member.borrowed.host];
+    if (is_late(member)) {
+      host.late.push_back(&member);
+    } else {
+      host.reports |= member.nonce && member.borrowed.node != self;
+    }
+  }
+  for (const auto& [name, host] : hosts) {
+    if (!host.reports || host.late.size() <= kFaultyNodes) continue;
+    for (GangMember* member : host.late) member->heard_by_peer_at = now;
+  }
+}
+
+}  // namespace
+
+// The members of a stalled gang, or of one with a silent member, have nothing more to tell.
+bool GangMonitor::has_failed(Gang& gang) {
+  if (has_silent_member(gang) || gang.stalled(job_.faults.stall_limit())) return true;
+  if (gang.broken_at) return job_.now - *gang.broken_at >= kMemberReportInterval;
+  take_pace(gang);
+  return has_bad_link(gang) || has_holdout(gang) || has_overrunner(gang) ||
+         has_slow_restorer(gang) || has_full_disk(gang);
+}
+
+bool GangMonitor::has_failed_for_slow_disk(const Gang& gang, GangMember& member) {
+  std::vector<Borrowed> others = gang.nodes();
+  std::erase(others, member.borrowed);
+  const bool needed =
+      gang.size() > 1 && !job_.loan.could_leave_suspects &&
+      !GangCapacity(job_.shape, others).holds_job() &&
+      !job_.can_do_without(gang, [](const GangMember& one) { return one.disk_crawls; });
+  return job_.faults.should_drop_for_slow_disk(member.borrowed.node.id, needed, job_.now) &&
+         !gang.broken_at && blame(member, "its disk is too slow");
+}
+
+bool GangMonitor::has_silent_member(Gang& gang) const {
+  const Seconds limit = kTimeoutScaling.stretch(kSilenceLimit, job_.settings.cluster_size);
+  excuse_starved_hosts(gang, job_.settings.self, job_.now, limit / 2);
+  for (GangMember& member : gang.members) {
+    const Seconds among_peers = job_.now - member.heard_by_peer_at.value_or(member.heard_at);
+    member.lost |= is_given_up(job_.now - member.heard_at, among_peers, limit);
+  }
+  return std::ranges::any_of(gang.members, &GangMember::lost);
+}
+
+// Its own node finds a thread that spins only by its processor time, of which it may get little.
+bool GangMonitor::has_holdout(Gang& gang) {
+  const Seconds limit = kLongestWaitForOne * std::exp2(holdouts_);
+  if (gang.health.still_for < limit - 2 * kPaceWindow) return false;
+  const std::optional<Rank> rank = gang.holdout(limit);
+  if (!rank) return false;
+  ++holdouts_;
+  return blame(gang.members[*rank],
+               fmt::format("its gang has waited {:.0f} s for it", limit.count()));
+}
+
+// Processor time tells an endless loop from a busy host or a slow network, but not from numbers
+// that are slow to compute with. So this counts as no spin, and the limit doubles each time.
+bool GangMonitor::has_overrunner(Gang& gang) {
+  const std::optional<Rank> rank = gang.overrunner(std::exp2(overruns_));
+  if (!rank) return false;
+  ++overruns_;
+  return blame(gang.members[*rank],
+               "a piece of its work has taken many times its predicted processor time");
+}
+
+bool GangMonitor::has_slow_restorer(Gang& gang) {
+  const std::vector<Rank> slow = members_that_delay_resuming(gang);
+  const auto is_slow = [&](const GangMember& one) {
+    return std::ranges::count(slow, &one - gang.members.data()) > 0;
+  };
+  if (slow.empty() || job_.twin_of(gang) || !job_.can_do_without(gang, is_slow)) return false;
+  for (const Rank rank : slow) {
+    blame(gang.members[rank], "it is far slower than the others to restore its part");
+  }
+  job_.note_held_up(job_.now - gang.assigned_at);
+  return true;
+}
+
+// A member without room holds up its gang at each checkpoint, or keeps it from them. Going on
+// without it costs the work since the last one, so the sooner the better; but the job must still
+// have its fewest nodes. Rank 0 cannot save at all, so it goes even so. If it comes back, it gets
+// another rank.
+bool GangMonitor::has_full_disk(Gang& gang) const {
+  const std::size_t dropped = members_worth_dropping(gang);
+  if (dropped == 0) return false;
+  const GangMember& first = gang.members.front();
+  const bool must_go =
+      first.cannot_save && dropped == 1 && !job_.faults.excluded().suspects(first.borrowed.node);
+  if (!must_go && !job_.can_do_without(gang, &GangMember::cannot_save)) return false;
+  for (GangMember& member : gang.members) {
+    if (member.cannot_save) blame(member, "its disk has no room for a checkpoint");
+  }
+  return true;
+}
+
+bool GangMonitor::start_a_link_test() {
+  Health* next = nullptr;
+  for (auto& [epoch, gang] : job_.gangs) {
+    Health& health = gang.health;
+    if (gang.broken_at || health.testing_since || !health.ailing || job_.now < health.test_due)
+      continue;
+    if (!next || health.test_due < next->test_due) next = &health;
+  }
+  if (!next || job_.now < link_test_due_) return false;
+  link_test_due_ = job_.now + kSlowLink;
+  next->testing_since = job_.now;
+  ++next->tests;
+  return true;
+}
+
+std::size_t GangMonitor::replacements_wanted(const Gang& gang) const {
+  const std::size_t slow_disks = std::ranges::count_if(gang.members, &GangMember::disk_crawls);
+  return members_worth_dropping(gang) + members_that_delay_resuming(gang).size() +
+         std::min(kFaultyNodes, slow_disks) +
+         std::ranges::count_if(gang.members, &GangMember::has_bad_link);
+}
+
+void GangMonitor::take_pace(Gang& gang) {
+  Health& health = gang.health;
+  ++health.looks;
+  health.idle_looks += gang.all_wait(kIdleWait);
+  const Seconds window = job_.now - health.window_began;
+  if (window < kPaceWindow) return;
+
+  const JobCosts costs = gang.costs();
+  const double work = costs.work - health.before_window.work;
+  const double traffic = (costs.bytes_sent - health.before_window.bytes_sent) / window.count();
+  const bool collapsed = work <= least_pace() * (window * gang.size()).count();
+  const bool unsaved = !gang.duplicate && job_.now - gang.saved_at >
+                                              saved_.checkpoint_interval(gang) + kLateCheckpoint;
+  const bool idle =
+      collapsed && traffic < kIdleTraffic && 5 * health.idle_looks >= 4 * health.looks;
+  health.ailing = collapsed || unsaved;
+  health.collapsed_for = collapsed ? health.collapsed_for + window : Seconds{};
+  if (!collapsed && !job_.faults.has_rested()) job_.held_up_since.reset();
+  health.idle_for = idle ? health.idle_for + window : Seconds{};
+  health.still_for = work > 0 || !gang.has_task() ? Seconds{} : health.still_for + window;
+  health.window_began = job_.now;
+  health.before_window = costs;
+  health.looks = health.idle_looks = 0;
+  if (health.ailing) return;
+  health.vain_tests = 0;
+  health.test_due = job_.now;
+  for (GangMember& member : gang.members) member.bad_link.clear();
+}
+
+// In runs of the job for each second of a member.
+double GangMonitor::least_pace() const {
+  const JobCosts& costs = job_.progress.costs;
+  const Seconds spent = costs.computing + costs.waiting + costs.checkpointing;
+  const double own = spent > Seconds{} ? costs.work / spent.count() : 0;
+  const double predicted =
+      job_.shape.work > Seconds{} ? job_.shape.work_of_runs() / job_.shape.work.count() : 0;
+  return std::max(own / kCollapse, predicted / kCollapseAgainstPrediction);
+}
+
+void GangMonitor::note_link_test(Gang& gang, Rank rank, const LinkTest& test) {
+  Health& health = gang.health;
+  if (!health.testing_since || test.number != health.tests) return;
+  if (!health.answered.insert(rank).second) return;
+  health.links.insert(health.links.end(), test.links.begin(), test.links.end());
+}
+
+bool GangMonitor::has_bad_link(Gang& gang) {
+  Health& health = gang.health;
+  if (!health.testing_since) return false;
+  const bool all_in = health.answered.size() == gang.size();
+  if (!all_in && job_.now - *health.testing_since < kLinkTestLimit) return false;
+  const std::vector<LinkTime> links = std::exchange(health.links, {});
+  health.answered.clear();
+  health.testing_since.reset();
+  health.test_due = job_.now + backed_off(kLinkTestInterval, health.vain_tests++);
+  if (!health.ailing) return false;
+  for (const LinkTime& link : links) {
+    spdlog::debug("job {}: the link from {} to {} takes {:.2f} s", job_.id, link.from, link.to,
+                  link.time.count());
+  }
+
+  std::map<NodeId, GangMember*> members;
+  for (GangMember& member : gang.members) {
+    members[member.borrowed.node.id] = &member;
+    member.bad_link.clear();
+  }
+  const auto doubt = [&](const NodeId& id) {
+    return 2 * job_.faults.excluded().suspects(members.at(id)->borrowed.node) +
+           (id != job_.settings.self.id);
+  };
+  const auto ids = std::views::keys(members);
+  const std::vector<BadlyLinked> blamed = judge_links(links, {ids.begin(), ids.end()}, doubt);
+  for (const BadlyLinked& one : blamed) members.at(one.node)->bad_link = one.trouble;
+  // A suspect may have got better, and so may the nodes that have used up the job's blame. But bad
+  // ones must not take turns faster than work is saved.
+  const bool tries_suspects = health.vain_tests >> job_.faults.suspects_tried() > 1;
+  const bool replaceable = job_.can_do_without(gang, &GangMember::has_bad_link,
+                                               tries_suspects ? Spares::kAny : Spares::kTrusted);
+  bool broken = false;
+  for (const BadlyLinked& one : blamed) {
+    const bool has_waited = tries_suspects && replaceable;
+    const bool nothing_to_lose = one.dead || replaceable || job_.loan.could_leave_suspects;
+    if (!job_.faults.should_leave_for_bad_link(one.node, nothing_to_lose, job_.now) && !has_waited)
+      continue;
+    members.at(one.node)->failure = Failure{Failure::Kind::kOwn, one.trouble};
+    broken = true;
+  }
+  if (broken && tries_suspects) job_.faults.note_suspect_tried();
+  // New connections get through where the gang's own do not.
+  broken |= blamed.empty() && health.idle_for >= kIdleLimit && links_are_fast(links) &&
+            job_.faults.may_regroup_on_a_guess();
+  if (!broken && blamed.empty() && health.vain_tests == 1) {
+    spdlog::info("job {}: gang {} is slow to advance or to save, with no link to blame", job_.id,
+                 gang.epoch);
+  }
+  return broken;
+}
+
+std::vector<Rank> GangMonitor::members_that_delay_resuming(const Gang& gang) const {
+  if (!job_.should_have_resumed(gang) || gang.broken_at || gang.duplicate) return {};
+  const std::vector<Rank> slow = gang.slow_to_restore(job_.shape.sum_bytes);
+  return job_.faults.could_blame(slow.size()) ? slow : std::vector<Rank>{};
+}
+
+// None if so many lack room that others would too, or if more would be redone than is left to do.
+std::size_t GangMonitor::members_worth_dropping(const Gang& gang) const {
+  const std::size_t count = std::ranges::count_if(gang.members, &GangMember::cannot_save);
+  if (count == 0 || !job_.faults.could_blame(count)) return 0;
+  if (!gang.has_task() || gang.broken_at) return 0;
+  const std::uint64_t unsaved =
+      gang.step - std::min(gang.step, saved_.saved_step(gang.assignment.task));
+  return unsaved < gang.last_step - gang.step ? count : 0;
+}
+
+// For the job's status. It has no figures that change, since each change is a write.
+std::string GangMonitor::hindrance() const {
+  for (const auto& [epoch, gang] : job_.gangs) {
+    if (gang.duplicate) continue;
+    for (const GangMember& member : gang.members) {
+      if (member.bad_link.empty() && !member.disk_crawls) continue;
+      return fmt::format("it is slowed by node {}, and has found no better one: {}",
+                         member.borrowed.node.id,
+                         member.disk_crawls ? "its disk is too slow" : member.bad_link);
+    }
+    // Such a gang has no steps to show, and is not listed.
+    if (gang.assignment.kind == Assignment::Kind::kAssembly &&
+        job_.now - gang.formed_at >= kAssemblyWorthMentioning) {
+      return fmt::format("its sums are being added up and stored, by node {}",
+                         gang.members.front().borrowed.node.id);
+    }
+    if (gang.health.still_for < kLongestWaitForOne) continue;
+    return fmt::format("a gang has shown no progress for over {:.0f} s, {}",
+                       kLongestWaitForOne.count(),
+                       gang.step == gang.first_step
+                           ? "while reading its inputs or a checkpoint, or in its first step"
+                           : "within one step, or while storing its sum");
+  }
+  return "";
+}
+
+}  // namespace harrow::schedule
