@@ -6,6 +6,20 @@
 #include "tensor/simd/three.h"
 
 namespace harrow {
+namespace {
+
+// Of an operand that needs no care, and so has no column that is lopsided.
+int spread_log2(std::span<const double> numbers) {
+  double most = 0, least = INFINITY;
+  for (const double number : numbers) {
+    most = std::max(most, std::abs(number));
+    if (number != 0) least = std::min(least, std::abs(number));
+  }
+  return static_cast<int>(std::clamp<std::int64_t>(exponent_of(most) - exponent_of(least) + 1, 0,
+                                                   exponent_of(kLopsidedInChecks)));
+}
+
+}  // namespace
 
 ProductShape TilePass::shape_of(std::size_t step) const {
   const TileStep& own = tables_.steps[step];
@@ -45,6 +59,11 @@ double TilePass::pack(ElementType type, std::size_t index, const Part& operand,
   packed.careful = simd(packed.type)
                        .needs_care(packed.elements, matrices * step.column_offsets.size(),
                                    step.inner, thread_dither());
+  if (thread_dither().role == Role::kDoubleCheck && !is_single(type)) {
+    const Bytes bytes = matrices * matrix_bytes / size_of(type) * size_of(packed.type);
+    packed.spread_log2 =
+        spread_log2({reinterpret_cast<const double*>(packed.elements), bytes / sizeof(double)});
+  }
   if (step.multiply_adds >= kLeastSparseMultiplyAdds) {
     packed.zeros =
         generated::zeros_of(packed.type, packed.elements, matrices, matrix_bytes / size_of(type));

@@ -216,11 +216,18 @@ void TileWorker::multiply(Step& step, const PackedOperand& operand) const {
   if (kernels.may_sample_care(product)) {
     step.generated->multiply(product);
     kernels.correct_some_groups(product);
-  } else if (product.careful || kernels.has_lopsided_rows(product)) {
-    kernels.multiply_carefully(product);
-  } else {
-    step.generated->multiply(product);
+    return;
   }
+  if (product.careful) return kernels.multiply_carefully(product);
+  // The rows are screened afterwards, when they are in the cache. Only if they and the operand are
+  // too spread as a whole is each sum looked at by itself.
+  step.generated->multiply(product);
+  const std::size_t lines =
+      product.batch_rows.size() * product.group_rows.size() * product.inner * product.form.lines;
+  const bool is_spread = dither_.role != Role::kDoubleCheck ||
+                         copies_.spread_log2({product.input, lines}) + operand.spread_log2 >
+                             2 * exponent_of(kLopsidedInChecks);
+  if (is_spread && kernels.has_lopsided_rows(product)) kernels.multiply_carefully(product);
 }
 
 // The chunk is read where it lies if it can be, and otherwise is copied.

@@ -27,6 +27,7 @@ struct PackedOperand {
   std::int64_t level_log2 = 0;  // It was packed so much larger than the tile's growth asks.
   std::int64_t boost_log2 = 0;  // The step's output is enlarged by this power of two.
   generated::Zeros zeros;
+  int spread_log2 = 0;  // In a check: its numbers, but for zeros, lie within this power of two.
 };
 using PackedOperands = boost::container::static_vector<PackedOperand, kStepsPerPass>;
 

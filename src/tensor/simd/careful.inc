@@ -77,30 +77,6 @@ bool needs_care(const std::byte* matrix, std::size_t columns, std::size_t terms,
   return false;
 }
 
-// Whether all these doubles that are not zero lie within `ratio` of each other, going by their high
-// words. That is four times faster than looking at each sum, and nearly always says yes.
-HWY_INLINE bool are_all_alike(const Row* rows, std::size_t count, double ratio) {
-  using Words = summation::Numbers<std::uint32_t, kVectorBytes>;
-  constexpr std::size_t kWords = kVectorBytes / sizeof(std::uint32_t);
-  constexpr int kBelowExponent = 21;  // Once the sign is shifted out.
-  const std::byte* const last = rows[count - 1].bytes + sizeof(Row) - kVectorBytes;
-  Words most = {}, least = ~most;
-  for (const std::byte* next = rows->bytes; next <= last; next += 2 * kVectorBytes) {
-    const Words high = [&]<std::size_t... kPlaces>(std::index_sequence<kPlaces...>)
-                           HARROW_INLINE_LAMBDA {
-      return __builtin_shufflevector(load<Words>(next),
-                                     load<Words>(std::min(next + kVectorBytes, last)),
-                                     (2 * kPlaces + 1)...) << 1;
-    }(std::make_index_sequence<kWords>());
-    most = most > high ? most : high;
-    const Words below = high - 1;  // Zero becomes the largest.
-    least = least < below ? least : below;
-  }
-  const std::uint32_t top = summation::among<kWords, false>(most)[0];
-  const std::uint32_t bottom = ~summation::among<kWords, false>(~least)[0];
-  return top - bottom < static_cast<std::uint32_t>(exponent_of(ratio)) << kBelowExponent;
-}
-
 template <class T>
 bool has_lopsided_rows(const RowProduct& product) {
   using V = Vector<RealOf<T>>;
@@ -108,7 +84,8 @@ bool has_lopsided_rows(const RowProduct& product) {
   if (product.stretches > 1 || !lopsided.matters<T>(product.inner)) return false;
   const std::size_t groups = product.batch_rows.size() * product.group_rows.size();
   const std::size_t lines = product.inner * product.form.lines;  // Of a group.
-  if (product.dither.checks() && are_all_alike(product.input, groups * lines, lopsided.ratio)) {
+  if (product.dither.checks() &&
+      spread_log2({product.input, groups * lines}) <= exponent_of(lopsided.ratio)) {
     return false;
   }
   const Bytes row_bytes = product.form.lines * sizeof(Row);

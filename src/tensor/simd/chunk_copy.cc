@@ -27,7 +27,7 @@ namespace {
 #include "tensor/simd/chunk_copy.inc"
 
 template <class T>
-const ChunkKernels kKernels{read_chunk<T>, write_chunk<T>, finish_streaming};
+const ChunkKernels kKernels{read_chunk<T>, write_chunk<T>, finish_streaming, spread_log2};
 
 }  // namespace
 

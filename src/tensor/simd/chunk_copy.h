@@ -25,6 +25,8 @@ struct ChunkKernels {
   Extent (*write)(Row* rows, const ChunkPlaces& chunk, std::span<const Part> target, bool streams);
   // Other threads see what was streamed only after this.
   void (*finish_streaming)();
+  // These doubles, but for zeros, lie within this power of two.
+  int (*spread_log2)(std::span<const Row> lines);
 };
 
 const ChunkKernels& chunk_kernels(ElementType type);

@@ -98,3 +98,31 @@ WeighedRows weigh(const Row* rows, std::size_t groups, std::span<const double> w
   }
   return {reduce<true, Real>(all), weighted.total()};
 }
+
+// These doubles, but for zeros, lie within this power of two.
+// It goes by the high words, with their signs shifted out.
+int spread_log2(std::span<const Row> lines) {
+  using Words = Vector<std::uint32_t>;
+  constexpr int kBelowExponent = 21;
+  constexpr std::size_t kAtOnce = 8 * kVectorBytes;
+  Words most = {}, least = ~most;
+  const auto include = [&](const std::byte* first, const std::byte* second) HARROW_INLINE_LAMBDA {
+    const Words signed_high = Words(parts_of<1>(load<Vector<float>>(first), load<Vector<float>>(second),
+                                                std::make_index_sequence<kNumbersIn<Words>>()));
+    const Words high = signed_high + signed_high, below = high - 1;  // Zero becomes the largest.
+    most = most > high ? most : high;
+    least = least < below ? least : below;
+  };
+  const std::span bytes = std::as_bytes(lines);
+  const std::byte *next = bytes.data(), *const end = next + bytes.size();
+  for (std::size_t left = bytes.size() / kAtOnce; left > 0; --left) {
+#pragma GCC unroll 4
+    for (std::size_t i = 0; i < kAtOnce; i += 2 * kVectorBytes, next += 2 * kVectorBytes) {
+      include(next, next + kVectorBytes);
+    }
+  }
+  for (; next != end; next += kVectorBytes) include(next, next);
+  const auto top = static_cast<std::uint32_t>(reduce<false, std::uint32_t>(most));
+  const auto bottom = ~static_cast<std::uint32_t>(reduce<false, std::uint32_t>(~least));
+  return top == 0 ? 0 : static_cast<int>((top - bottom) >> kBelowExponent) + 1;
+}

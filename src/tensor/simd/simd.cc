@@ -25,10 +25,11 @@ namespace {
 #include "tensor/simd/summation.inc"
 #include "tensor/simd/vector.inc"
 
+#include "tensor/simd/measure.inc"
+
 #include "tensor/simd/block.inc"
 #include "tensor/simd/careful.inc"
 #include "tensor/simd/copy.inc"
-#include "tensor/simd/measure.inc"
 #include "tensor/simd/multiply.inc"
 #include "tensor/simd/pack.inc"
 #include "tensor/simd/three.inc"
