@@ -47,6 +47,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [One kernel for four element types](decisions/one-kernel.md) | Rows of one cache line, and lanes changed by transposing. Real and single runs are 2 to 5 times as fast; complex doubles are no faster. |
 | [Three multiplications in the passes](decisions/three-in-passes.md) | For well-mixed operands, rounded so that their sums are exact. With tighter loops, complex passes are 7 to 13% faster. |
 | [Generated kernels](decisions/generated-kernels.md) | Generate the code for each step of a pass. Passes are 1.2 times as fast with AVX-512; the aim was 1.5. |
+| [Parts apart](decisions/parts-apart.md) | Keep real and imaginary parts apart in tiles. Passes are another 1.2 times as fast with AVX2. |
 | [Sector tiles](decisions/sector-tiles.md) | Store only the entries that a symmetry allows, and deal them evenly to blocks. Exchanges and checkpoints are unchanged. |
 | [Element types outside the kernels](decisions/element-types.md) | The executor moves bytes. A plan is for real or complex doubles, and any run of it can be in single precision. |
 | [Environments](decisions/environments.md) | Differentiate the finished program, keep snapshots at narrow places, and read expectation values off identities. |

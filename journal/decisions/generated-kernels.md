@@ -1,6 +1,7 @@
 # Generated kernels
 
 **Passes became about 1.2 times as fast with AVX-512, and 1.07 times with AVX2. The aim of 1.5 was missed.** Odd bonds gained most, and dense circuits nothing.
+These kernels were later [replaced](parts-apart.md).
 
 ## The problem
 
