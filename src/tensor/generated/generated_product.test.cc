@@ -183,6 +183,50 @@ TEST(GeneratedProduct, InItsFormACheckFindsOneTinyNumberButPassesOverZeros) {
   });
 }
 
+// Small whole numbers make every sum exact.
+template <class T>
+void expect_large_run(bool transposes) {
+  constexpr std::uint32_t kSide = 16;
+  const Mode row{0, std::bit_ceil<std::uint32_t>(kStreamedBytes / sizeof(T) / kSide)};
+  const Mode term{1, kSide}, column{2, kSide};
+  const RunShape shape{.input = {term, row},
+                       .steps = {harrow::testing::dense_step({term, column}, {term})},
+                       .output = transposes ? Modes{row, column} : Modes{column, row},
+                       .element = kTypeOf<T>};
+  Random random(4);
+  std::vector<T> input(volume(shape.input)), matrix(std::size_t{kSide} * kSide);
+  const auto small = [&] { return static_cast<double>(random() % 9); };
+  const auto draw = [&] { return cast_element<T>(Complex{small(), small()}); };
+  std::ranges::generate(input, draw);
+  std::ranges::generate(matrix, draw);
+  const auto part_of = [](std::vector<T>& elements) {
+    return std::array{
+        Part{reinterpret_cast<std::byte*>(elements.data()), {.largest = 8, .rms = 5}}};
+  };
+  std::vector<Row> lines(input.size() * sizeof(T) / sizeof(Row));
+  std::vector<std::byte> workspace(run_cost(shape, 1).workspace_elements * sizeof(T));
+  Part output{lines[0].bytes};
+  Workers workers(1);
+  Run(shape, 1).execute(part_of(input), part_of(matrix), {&output, 1}, workspace, workers);
+  for (std::size_t i = 0; i < input.size(); i += 7) {
+    const std::size_t r = transposes ? i / kSide : i % row.size;
+    const std::size_t c = transposes ? i % kSide : i / row.size;
+    T sum{};
+    for (std::size_t k = 0; k < kSide; ++k) sum += input[k * row.size + r] * matrix[k * kSide + c];
+    ASSERT_EQ(Complex(harrow::testing::true_value(output, i, shape.element)), Complex(sum));
+  }
+}
+
+TEST(GeneratedProduct, ATensorThatIsWrittenPastTheCachesIsRight) {
+  with_every_instruction_set([] {
+    for (const ElementType type : harrow::testing::kAllTypes) {
+      for (const bool transposes : {false, true}) {
+        visit_element(type, [&]<class T>(T) { expect_large_run<T>(transposes); });
+      }
+    }
+  });
+}
+
 TEST(GeneratedProductDeathTest, ARunIsRightWhereNoGeneratedCodeMayRun) {
   constexpr int kSetMdwe = 65, kGetMdwe = 66;  // What systemd's MemoryDenyWriteExecute uses.
   if (prctl(kGetMdwe, 0L, 0L, 0L, 0L) < 0) GTEST_SKIP() << "this needs Linux 6.3";
