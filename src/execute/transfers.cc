@@ -1,5 +1,7 @@
 #include "execute/transfers.h"
 
+#include <bit>
+
 #include "base/hang_detection/tick.h"
 
 namespace harrow {
@@ -56,6 +58,18 @@ void append_piece(Transport::Buffers& buffers, Piece& piece) {
 void append_part(Transport::Buffers& buffers, Part& part, Bytes size) {
   buffers.push_back(bytes_at(part.magnitude));
   buffers.push_back({part.data, size});
+}
+
+void broadcast(Context& context, const Transport::Buffers& buffers) {
+  Transfers transfers(context);
+  const Rank rank = context.rank, from_above = std::bit_floor(rank);
+  if (rank > 0) transfers.receive(rank - from_above, buffers);
+  transfers.finish();
+  for (Rank distance = std::max<Rank>(2 * from_above, 1); rank + distance < context.gang_size;
+       distance *= 2) {
+    transfers.send(rank + distance, buffers);
+  }
+  transfers.finish();
 }
 
 std::uint8_t or_across_gang(Context& context, std::uint8_t flags) {

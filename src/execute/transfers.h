@@ -46,6 +46,9 @@ std::span<std::byte> bytes_at(T& value) {
 void append_piece(Transport::Buffers& buffers, Piece& piece);
 void append_part(Transport::Buffers& buffers, Part& part, Bytes size);
 
+// Fills every member's buffers from rank 0's, along a binomial tree.
+void broadcast(Context& context, const Transport::Buffers& buffers);
+
 // The bitwise or of every member's flags. Each member sends about log2(gang size) messages.
 std::uint8_t or_across_gang(Context& context, std::uint8_t flags);
 

@@ -34,6 +34,12 @@ GangPort::~GangPort() = default;
 std::unique_ptr<Transport> GangPort::form(const GangSpec& spec, Seconds timeout,
                                           std::stop_token stop) {
   auto presence = host_ ? std::make_unique<wire::HostPresence>(*host_) : nullptr;
+  if (is_wide(spec.members.size())) {
+    auto linker = std::make_unique<wire::Linker>(spec, own_ip_, *lobby_, presence.get());
+    auto links = linker->link_to_rank_0(timeout, stop);
+    return wire::make_transport(spec, std::move(links), stop, std::move(presence),
+                                std::move(linker));
+  }
   auto links = wire::link_up(spec, own_ip_, *lobby_, timeout, stop, presence.get());
   return wire::make_transport(spec, std::move(links), stop, std::move(presence));
 }

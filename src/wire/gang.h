@@ -53,7 +53,8 @@ class GangPort {
   explicit GangPort(HttpServer& server, LinkPolicy policy = {});
   ~GangPort();
 
-  // Returns when this member is linked to all the others, which may call it earlier or later.
+  // Returns when this member is linked to all the others, which may call it earlier or later; in a
+  // wide gang, only to rank 0.
   // Throws GangNotFormed after `timeout`, and GangBroken at once if a member's process is gone or
   // when stopped. Once it has returned, `stop` aborts the transport, which must not outlive this
   // port.

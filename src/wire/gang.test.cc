@@ -2,6 +2,7 @@
 
 #include <arpa/inet.h>
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 
 #include <random>
 #include <thread>
@@ -111,6 +112,42 @@ TEST_P(AnyLinks, MessagesArriveInOrderHoweverTheyAreCut) {
     gang.set_threads(threads);
     exchange_everywhere(gang, {1, 8, 16 * KiB, 256 * KiB, 256 * KiB + 9, 3, 4 * MiB + 1, 100});
   }
+}
+
+constexpr Rank kWide = 33;
+static_assert(is_wide(kWide));
+
+TEST_P(AnyLinks, AWideGangMakesItsLinksWhileItsMessagesWait) {
+  rlimit descriptors{};
+  ::getrlimit(RLIMIT_NOFILE, &descriptors);
+  descriptors.rlim_cur = descriptors.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &descriptors);
+  LocalGang gang(kWide, {}, GetParam());
+  for (const unsigned threads : {1, 2}) {
+    gang.set_threads(threads);
+    exchange_everywhere(gang, {1, 20 * KiB, 100});
+  }
+}
+
+TEST_P(AnyLinks, AWideGangHasOnlyTheLinksThatItUsesAndBreaksIfOneCannotBeMade) {
+  LocalGang gang(kWide, {}, GetParam());
+  const std::size_t before = open_descriptors();
+  const auto members = gang.form();
+  Message sent = random_message(1, 1 * MiB), received(sent.size());
+  members[20]->send(7, {sent}, 0);
+  members[7]->receive(20, {received}, 0);
+  const auto sending = std::async(std::launch::async, [&] { wait_for(*members[20], 1); });
+  wait_for(*members[7], 1);
+  sending.wait();
+  EXPECT_TRUE(received == sent);
+  EXPECT_LT(open_descriptors() - before, kWide * (kWide - 1) / 2);
+
+  gang.kill(30);
+  members[7]->send(30, {sent}, 0);
+  EXPECT_EQ(failure_of([&] { members[7]->wait(); }).peer, 30u);
+  members[20]->receive(8, {received}, 0);
+  const std::jthread aborter([&] { members[20]->abort(); });
+  failure_of([&] { members[20]->wait(); });
 }
 
 TEST(Gang, ALinkHasAsManyStreamsAsItsSmallerEndHasThreads) {

@@ -31,6 +31,11 @@ class GangBroken : public Unavailable {
   bool damaged = false;
 };
 
+// A wide gang makes each link only when it is needed, so no step should use them all in passing.
+constexpr bool is_wide(Rank gang_size) {
+  return gang_size > 32;
+}
+
 class Transport {
  public:
   using Ticket = std::uint64_t;  // The caller's name for a transfer.

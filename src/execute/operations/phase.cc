@@ -190,7 +190,8 @@ void CompiledPhase::execute_replicated() {
   if (context_.rank == 0) context_.stats.flops += flops_per_block_;
 }
 
-// Each block is computed straight into its place in the result, and sent from there to all.
+// Each block is computed straight into its place in the result, and sent from there to all: in a
+// wide gang through rank 0, so that no link is made for this alone.
 void CompiledPhase::execute_and_gather() {
   const Rank size = context_.gang_size;
   const std::uint64_t blocks = volume(phase_.block_modes);
@@ -205,7 +206,8 @@ void CompiledPhase::execute_and_gather() {
 
   // Members that finish early need not wait for this one to take their blocks.
   Transfers transfers(context_);
-  for (Rank peer = 0; peer < size; ++peer) {
+  const bool through_rank_0 = is_wide(size);
+  for (Rank peer = 0; peer < size && (!through_rank_0 || context_.rank == 0); ++peer) {
     const BlockRange theirs = context_.block_map.owned(peer, blocks);
     if (peer != context_.rank && theirs.size() > 0) transfers.receive(peer, buffers_of(theirs));
   }
@@ -231,9 +233,11 @@ void CompiledPhase::execute_and_gather() {
   });
 
   for (Rank distance = 1; distance < size && mine.size() > 0; ++distance) {
-    transfers.send((context_.rank + distance) % size, buffers_of(mine));
+    const Rank peer = (context_.rank + distance) % size;
+    if (!through_rank_0 || peer == 0) transfers.send(peer, buffers_of(mine));
   }
   transfers.finish();
+  if (through_rank_0) broadcast(context_, buffers_of({0, blocks}));
 
   std::vector<Part> parts(blocks);
   for (std::uint64_t block = 0; block < blocks; ++block) {

@@ -111,12 +111,15 @@ void Member::report_until_dismissed(const std::shared_ptr<Enlistment>& enlistmen
     if (Clock::now() - joined_at >= 2 * hang_detection::kLookInterval) {
       add_symptoms(parts_.symptoms(), report);
     }
+    const Clock::time_point sent_at = Clock::now();
+    const std::optional<Order> relayed = report_through_relay(*enlistment, report);
     Order order;
     try {
       // A call that timed out leaves a new connection to be made, so the next one gets longer.
       const Seconds unanswered = Clock::now() - answered_at;
-      order = call(parts_.client, coordinator, report,
-                   {std::clamp(unanswered, timeout, 2 * timeout), stop});
+      order = relayed ? *relayed
+                      : call(parts_.client, coordinator, report,
+                             {std::clamp(unanswered, timeout, 2 * timeout), stop});
     } catch (const ConnectionRefused&) {
       if (report.has_setup) evict_dead(parts_.ledger, enlistment->join_request.coordinator);
       throw;
@@ -149,8 +152,24 @@ void Member::report_until_dismissed(const std::shared_ptr<Enlistment>& enlistmen
         test_links_of(*enlistment, link_tests);
       });
     }
-    mailbox.wait_to_report(order.report_interval, stop);
+    mailbox.wait_to_report(order.report_interval - (relayed ? answered_at - sent_at : Seconds{}),
+                           stop);
   }
+}
+
+// An order with the gang's setup is too large to share a reply.
+std::optional<Order> Member::report_through_relay(Enlistment& enlistment,
+                                                  const Report& report) const try {
+  const std::optional<Rank> relay = relay_of(report.rank, enlistment.members.size());
+  const bool is_routine = report.has_setup && !report.failure && !report.leaving;
+  if (!relay || !is_routine || enlistment.relay_has_failed) return std::nullopt;
+  return call(
+      parts_.client, Address::parse(enlistment.members[*relay].address),
+      RelayReport{enlistment.join_request.address, report},
+      {kTimeoutScaling.stretch(kRelayTimeout, parts_.cluster_size()), enlistment.end.get_token()});
+} catch (const Error&) {
+  enlistment.relay_has_failed = true;
+  return std::nullopt;
 }
 
 // In a large gang, those to the peers that it waits for, or else to the next ranks.

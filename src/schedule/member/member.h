@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "schedule/member/mailbox.h"
+#include "schedule/member/report_relay.h"
 #include "schedule/node_parts.h"
 
 namespace harrow::schedule {
@@ -28,6 +29,7 @@ class Member {
     Mailbox mailbox;
     std::stop_source end;
     std::vector<Borrowed> members;  // Once it has the gang's setup.
+    bool relay_has_failed = false;
   };
 
   void on_join_request(const JoinRequest& join_request);
@@ -35,9 +37,11 @@ class Member {
   void await_last_work(std::future<void>& work, Mailbox& mailbox) const;
   void report_until_dismissed(const std::shared_ptr<Enlistment>& enlistment,
                               std::future<void>& work);
+  std::optional<Order> report_through_relay(Enlistment& enlistment, const Report& report) const;
   void test_links_of(Enlistment& enlistment, std::uint64_t number) const;
 
   const NodeParts& parts_;
+  ReportRelay relay_{parts_};
   std::atomic<bool> leaving_ = false;
   std::mutex mutex_;
   std::condition_variable_any asked_to_join_;

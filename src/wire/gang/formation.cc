@@ -1,8 +1,11 @@
 #include "wire/gang/formation.h"
 
+#include <pthread.h>
+
 #include <algorithm>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
+#include <thread>
 
 #include "wire/gang/sizing.h"
 #include "wire/tunables.h"
@@ -43,6 +46,8 @@ struct Attempt {
   Proof proof;
   std::optional<Neighbour> neighbour;
   std::size_t heard = 0;
+  bool is_over = false;
+  std::list<Attempt>::iterator place;
 };
 
 class Formation {
@@ -56,23 +61,46 @@ class Formation {
         signer_(lobby.signer()),
         member_(name_of(spec), spec.rank),
         links_(spec.members.size()),
-        unlinked_(spec.members.size() - 1) {
+        linked_(spec.members.size()) {
     lobby_.expect(member_, [this] { boost::asio::post(loop_, [this] { answer_visitors(); }); });
   }
 
   ~Formation() { lobby_.stop_expecting(member_); }
 
-  std::vector<ProvenLink> run(Seconds timeout, std::stop_token stop) {
+  enum class Awaited { kAll, kThoseOfRank0 };
+
+  std::vector<ProvenLink> run(Awaited awaited, Seconds timeout, std::stop_token stop) {
     const auto patience = std::chrono::duration_cast<Clock::duration>(timeout);
-    const auto keep_running = boost::asio::make_work_guard(loop_);
     const std::stop_callback on_stop(stop, [this] { loop_.stop(); });
-    for (Rank peer = spec_.rank + 1; peer < links_.size(); ++peer) dial(peer, 0);
+    const Rank end = awaited == Awaited::kAll || spec_.rank == 0 ? links_.size() : 1;
+    std::size_t unlinked = end - (spec_.rank < end);
+    std::vector<ProvenLink> made(links_.size());
+    // The timeout runs from the last link that was made: a gang on busy hosts is slow, not broken.
+    Clock::time_point linked_at = Clock::now();
+    on_link_ = [&](Rank peer, ProvenLink link) {
+      made[peer] = std::move(link);
+      unlinked -= peer < end;
+      linked_at = Clock::now();
+    };
+    for (Rank peer = spec_.rank + 1; peer < end; ++peer) dial(peer, 0);
     answer_visitors();
-    while (unlinked_ > 0 && loop_.run_one_until(linked_at_ + patience) > 0) {
+    // What has come is read before giving up, since this thread may have waited for a core.
+    while (unlinked > 0 &&
+           (loop_.run_one_until(linked_at + patience) > 0 || loop_.poll_one() > 0)) {
     }
     if (stop.stop_requested()) throw GangBroken("the gang was stopped while it formed");
-    if (unlinked_ > 0) throw timed_out(timeout);
-    return std::move(links_);
+    if (unlinked > 0) throw timed_out(end, timeout);
+    return made;
+  }
+
+  void go_on(Linker::OnLink on_link, std::stop_token stop) {
+    on_link_ = std::move(on_link);
+    const std::stop_callback on_stop(stop, [this] { loop_.stop(); });
+    loop_.run();
+  }
+
+  void want(Rank peer) {
+    if (peer > spec_.rank) boost::asio::post(loop_, [this, peer] { dial(peer, 0); });
   }
 
  private:
@@ -118,16 +146,18 @@ class Formation {
   }
 
   void complete_dialled(Attempt& attempt) {
+    for (std::uint8_t next = 1; attempt.hello.stream == 0 && next < attempt.answer.streams;
+         ++next) {
+      dial(attempt.peer, next);
+    }
     complete(attempt);
-    if (attempt.hello.stream > 0) return;
-    for (std::uint8_t next = 1; next < attempt.answer.streams; ++next) dial(attempt.peer, next);
   }
 
   void answer_visitors() {
     for (Visitor& visitor : lobby_.take(member_)) {
-      if (visitor.hello.dialler >= spec_.rank || is_answered(visitor.hello)) continue;
-      take_step(begin(visitor.hello.dialler, std::move(visitor.socket), visitor.hello),
-                &Formation::say_answer);
+      const Rank peer = visitor.hello.dialler;
+      if (peer >= spec_.rank || linked_[peer] || is_answered(visitor.hello)) continue;
+      take_step(begin(peer, std::move(visitor.socket), visitor.hello), &Formation::say_answer);
     }
   }
 
@@ -163,7 +193,9 @@ class Formation {
   Attempt& begin(Rank peer, Socket socket, const Hello& hello) {
     socket.limit_buffers(stream_buffer_bytes(spec_));
     socket.limit_backoff(kLongestLinkBackoff);
-    return attempts_.emplace_back(loop_, peer, std::move(socket), hello);
+    const auto place = attempts_.emplace(attempts_.end(), loop_, peer, std::move(socket), hello);
+    place->place = place;
+    return *place;
   }
 
   void when_ready(Attempt& attempt, Direction direction, Step step) {
@@ -177,33 +209,34 @@ class Formation {
     } catch (const Unavailable& error) {
       const Rank peer = attempt.peer;
       if (peer > spec_.rank) throw lost_link(peer, spec_.members[peer], error);
-      attempts_.remove_if([&](const Attempt& other) { return &other == &attempt; });
+      attempt.is_over = true;
     }
+    if (attempt.is_over) attempts_.erase(attempt.place);
   }
 
   void complete(Attempt& attempt) {
     ProvenLink& link = links_[attempt.peer];
     if (link.empty()) link.resize(attempt.answer.streams);
     const std::size_t stream = attempt.hello.stream;
-    if (stream >= link.size() || is_open(link[stream])) throw Unavailable("it is linked already");
+    if (linked_[attempt.peer] || stream >= link.size() || is_open(link[stream]))
+      throw Unavailable("it is linked already");
     attempt.watcher.stop();
     link[stream] = {std::move(attempt.socket),
                     signer_.seal_key(attempt.hello, attempt.answer, spec_.rank),
                     signer_.seal_key(attempt.hello, attempt.answer, attempt.peer),
                     std::move(attempt.neighbour)};
-    if (linked(attempt.peer)) --unlinked_;
-    linked_at_ = Clock::now();
+    attempt.is_over = true;
+    if (!std::ranges::all_of(link, is_open)) return;
+    linked_[attempt.peer] = true;
+    on_link_(attempt.peer, std::exchange(link, {}));
   }
 
   static bool is_open(const ProvenStream& stream) { return stream.socket.descriptor() >= 0; }
-  bool linked(Rank peer) const {
-    return !links_[peer].empty() && std::ranges::all_of(links_[peer], is_open);
-  }
 
-  GangNotFormed timed_out(Seconds timeout) const {
+  GangNotFormed timed_out(Rank end, Seconds timeout) const {
     std::vector<Rank> missing;
-    for (Rank peer = 0; peer < links_.size(); ++peer) {
-      if (peer != spec_.rank && !linked(peer)) missing.push_back(peer);
+    for (Rank peer = 0; peer < end; ++peer) {
+      if (peer != spec_.rank && !linked_[peer]) missing.push_back(peer);
     }
     GangNotFormed error("{} of {} members did not join within {:.3g} s, the first at {}",
                         missing.size(), links_.size(), timeout.count(),
@@ -220,12 +253,12 @@ class Formation {
   const Signer& signer_;
   const Lobby::Member member_;
   boost::asio::io_context loop_{1};
+  const boost::asio::executor_work_guard<boost::asio::io_context::executor_type> keep_running_{
+      loop_.get_executor()};
   std::list<Attempt> attempts_;
-  std::vector<ProvenLink> links_;
-  std::size_t unlinked_;
-  // The timeout runs from the last link that was made: a wide gang on busy hosts is slow, not
-  // broken.
-  Clock::time_point linked_at_ = Clock::now();
+  std::vector<ProvenLink> links_;  // Until each has all its streams.
+  std::vector<bool> linked_;
+  Linker::OnLink on_link_;
 };
 
 }  // namespace
@@ -235,10 +268,53 @@ std::vector<ProvenLink> link_up(const GangSpec& spec, const std::string& own_ip,
                                 const HostPresence* presence) {
   HARROW_CHECK(spec.rank < spec.members.size());
   try {
-    return Formation(spec, own_ip, lobby, presence).run(timeout, std::move(stop));
+    return Formation(spec, own_ip, lobby, presence)
+        .run(Formation::Awaited::kAll, timeout, std::move(stop));
   } catch (const boost::system::system_error& error) {
     throw GangBroken("this node cannot join a gang: {}", error.what());
   }
+}
+
+struct Linker::Parts {
+  Parts(GangSpec gang, const std::string& own_ip, Lobby& lobby, const HostPresence* presence)
+      : spec(std::move(gang)), formation(spec, own_ip, lobby, presence) {}
+
+  const GangSpec spec;
+  Formation formation;
+  std::jthread thread;
+};
+
+Linker::Linker(GangSpec spec, const std::string& own_ip, Lobby& lobby,
+               const HostPresence* presence) try
+    : parts_(std::make_unique<Parts>(std::move(spec), own_ip, lobby, presence)) {
+} catch (const boost::system::system_error& error) {
+  throw GangBroken("this node cannot join a gang: {}", error.what());
+}
+
+Linker::~Linker() = default;
+
+std::vector<ProvenLink> Linker::link_to_rank_0(Seconds timeout, std::stop_token stop) try {
+  return parts_->formation.run(Formation::Awaited::kThoseOfRank0, timeout, std::move(stop));
+} catch (const boost::system::system_error& error) {
+  throw GangBroken("this node cannot join a gang: {}", error.what());
+}
+
+void Linker::go_on(OnLink on_link, std::function<void(const GangBroken&)> on_failure) {
+  parts_->thread = std::jthread([&formation = parts_->formation, on_link = std::move(on_link),
+                                 on_failure = std::move(on_failure)](std::stop_token stop) {
+    pthread_setname_np(pthread_self(), "linker");
+    try {
+      formation.go_on(on_link, std::move(stop));
+    } catch (const GangBroken& error) {
+      on_failure(error);
+    } catch (const std::exception& error) {
+      on_failure(GangBroken("this node cannot make a link: {}", error.what()));
+    }
+  });
+}
+
+void Linker::want(Rank peer) {
+  parts_->formation.want(peer);
 }
 
 GangBroken lost_link(Rank peer, const Address& address, const std::exception& cause) {

@@ -18,8 +18,10 @@
 
 namespace harrow::wire {
 
+// With a `linker`, links may be missing. What is posted for one waits until it has been made.
 std::unique_ptr<Transport> make_transport(const GangSpec& spec, std::vector<ProvenLink> links,
                                           std::stop_token stop,
-                                          std::unique_ptr<HostPresence> presence = nullptr);
+                                          std::unique_ptr<HostPresence> presence = nullptr,
+                                          std::unique_ptr<Linker> linker = nullptr);
 
 }  // namespace harrow::wire

@@ -51,6 +51,14 @@ SendLimiter::SendLimiter(std::vector<int> descriptors, Bytes largest_window)
   apply_windows();
 }
 
+void SendLimiter::add(int descriptor) {
+  if (is_on_loopback(descriptor)) return;
+  descriptors_.push_back(descriptor);
+  windows_.add_link();
+  applied_.push_back(0);
+  apply_windows();
+}
+
 void SendLimiter::adjust_if_due() {
   if (descriptors_.empty() || Clock::now() - measured_at_ < kSendWindowPeriod) return;
   std::vector<Delivery> totals;

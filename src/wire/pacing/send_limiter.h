@@ -13,7 +13,7 @@ class SendLimiter {
   // Leaves out connections on loopback, which has no queue in which bytes could wait.
   SendLimiter(std::vector<int> descriptors, Bytes largest_window);
 
-  bool has_connections() const { return !descriptors_.empty(); }
+  void add(int descriptor);
 
   // To be called at least every kSendWindowPeriod while they send, and never once one is closed.
   void adjust_if_due();
@@ -21,7 +21,7 @@ class SendLimiter {
  private:
   void apply_windows();
 
-  const std::vector<int> descriptors_;
+  std::vector<int> descriptors_;
   SendWindows windows_;
   std::vector<Bytes> applied_;
   Clock::time_point measured_at_ = Clock::now();

@@ -7,11 +7,15 @@
 
 namespace harrow::wire {
 
-SendWindows::SendWindows(std::size_t links, Bytes largest)
-    : largest_(largest),
-      capacity_(links * kFirstSendWindow / kTimeInFlight.count()),
-      last_(links),
-      windows_(links, std::min(kFirstSendWindow, largest)) {}
+SendWindows::SendWindows(std::size_t links, Bytes largest) : largest_(largest) {
+  while (windows_.size() < links) add_link();
+}
+
+void SendWindows::add_link() {
+  capacity_ += kFirstSendWindow / kTimeInFlight.count();
+  last_.emplace_back();
+  windows_.push_back(std::min(kFirstSendWindow, largest_));
+}
 
 void SendWindows::update(std::span<const Delivery> totals, Seconds elapsed) {
   std::vector<double> rates;

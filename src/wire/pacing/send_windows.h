@@ -35,6 +35,7 @@ class SendWindows {
   // No window exceeds `largest`.
   SendWindows(std::size_t links, Bytes largest);
 
+  void add_link();
   Bytes of(std::size_t link) const { return windows_[link]; }
 
   // Takes each link's totals, `elapsed` after the last ones.

@@ -1,5 +1,6 @@
 #include "schedule/coordinator/shell/coordinators.h"
 
+#include "schedule/member/report_relay.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
@@ -12,9 +13,15 @@ Coordinators::Coordinators(const NodeParts& parts)
                   shell->on_unreachable(message, failure);
               }),
       starter_([this](std::stop_token stop) { follow_duties(stop); }) {
-  serve<Report>(parts.server, Lane::kQuick, [this](const Report& report) {
+  const auto answer = [this](const Report& report) {
     const auto shell = find(report.job);
     return shell ? shell->on_report(report) : Order{};
+  };
+  serve<Report>(parts.server, Lane::kQuick, answer);
+  serve<Reports>(parts.server, Lane::kQuick, [answer](const Reports& batch) {
+    std::vector<Order> orders;
+    std::ranges::transform(batch.reports, std::back_inserter(orders), answer);
+    return orders;
   });
   serve<SaveRequest>(parts.server, Lane::kQuick, [this](const SaveRequest& request) {
     const auto shell = find(request.job);

@@ -11,18 +11,8 @@
 
 namespace harrow::wire {
 
-HostLinks::HostLinks(const GangSpec& spec, std::unique_ptr<HostPresence> presence,
-                     std::vector<ProvenLink>& links)
-    : spec_(spec), presence_(std::move(presence)), entries_(links.size()) {
-  const std::size_t window = std::clamp(kOffersToAMember / links.size(), kLeastOffers, kMostOffers);
-  for (Rank peer = 0; peer < links.size(); ++peer) {
-    if (!leads_to_neighbour(links[peer])) continue;
-    ProvenStream& stream = links[peer].front();
-    entries_[peer].link = std::make_unique<HostLink>(spec.rank, peer, std::move(stream.socket),
-                                                     std::move(*stream.neighbour), window);
-    links[peer].clear();
-    watch(peer);
-  }
+HostLinks::HostLinks(const GangSpec& spec, std::unique_ptr<HostPresence> presence)
+    : spec_(spec), presence_(std::move(presence)), entries_(spec.members.size()) {
   if (link_threads(spec) > 1) {
     helpers_ = std::make_unique<boost::asio::thread_pool>(link_threads(spec) - 1);
   }
@@ -30,6 +20,17 @@ HostLinks::HostLinks(const GangSpec& spec, std::unique_ptr<HostPresence> presenc
 
 HostLinks::~HostLinks() {
   close();
+}
+
+void HostLinks::add(Rank peer, ProvenStream stream) {
+  const std::size_t window =
+      std::clamp(kOffersToAMember / entries_.size(), kLeastOffers, kMostOffers);
+  const std::lock_guard lock(mutex_);
+  Entry& entry = entries_[peer];
+  entry.link = std::make_unique<HostLink>(spec_.rank, peer, std::move(stream.socket),
+                                          std::move(stream.neighbour.value()), window);
+  for (const Note& note : std::exchange(entry.early, {})) entry.link->hear(note);
+  watch(peer);
 }
 
 HostLinks::Tickets HostLinks::post(Direction direction, Rank peer, Transport::Buffers buffers,
@@ -91,11 +92,14 @@ void HostLinks::read_notes() {
   for (std::size_t count = notes.size(); count == notes.size();) {
     count = presence_->read_notes(std::as_writable_bytes(std::span(notes))) / sizeof(Note);
     for (const Note& note : std::span(notes).first(count)) {
-      if (note.from >= entries_.size() || !entries_[note.from].link) {
-        throw GangBroken("member {} disagrees about the kind of its link", note.from);
+      if (note.from >= entries_.size()) throw GangBroken("a note has come from no member");
+      Entry& entry = entries_[note.from];
+      entry.heard_at.store(now, std::memory_order_relaxed);
+      if (!entry.link) {
+        entry.early.push_back(note);
+        continue;
       }
-      entries_[note.from].link->hear(note);
-      entries_[note.from].heard_at.store(now, std::memory_order_relaxed);
+      entry.link->hear(note);
       mark_due(note.from);
     }
   }

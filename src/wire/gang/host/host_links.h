@@ -20,10 +20,11 @@ class HostLinks {
  public:
   using Tickets = std::vector<Transport::Ticket>;
 
-  // Takes over those of `links` that lead to a neighbour, and leaves them empty.
-  HostLinks(const GangSpec& spec, std::unique_ptr<HostPresence> presence,
-            std::vector<ProvenLink>& links);
+  HostLinks(const GangSpec& spec, std::unique_ptr<HostPresence> presence);
   ~HostLinks();
+
+  // It must lead to a neighbour. Throws Unavailable.
+  void add(Rank peer, ProvenStream stream);
 
   // These return the transfers that they have completed.
   Tickets post(Direction direction, Rank peer, Transport::Buffers buffers,
@@ -46,6 +47,7 @@ class HostLinks {
  private:
   struct Entry {
     std::unique_ptr<HostLink> link;
+    std::vector<Note> early;  // From a peer that had its end of the link first.
     std::atomic<Clock::time_point> heard_at{};
     bool is_due = false;
     Directions socket_watched;
