@@ -86,6 +86,8 @@ inline constexpr double kSlowestInstantRate = 2e9;
 // Its engine has this share of the memory for planning, whose holes may take the rest.
 inline constexpr double kInstantShareOfMemory = 0.75;
 inline constexpr Bytes kMostInstantMemory = 64 * MiB;
+// So much of its scratch files needs no disk.
+inline constexpr Bytes kInstantScratchMemory = 256 * KiB;
 
 // Memory for each byte of a line of options, which becomes a tree.
 inline constexpr Bytes kOptionsExpansion = 32;

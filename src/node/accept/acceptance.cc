@@ -60,7 +60,8 @@ bool admits_instant(Ledger& ledger, const Caller& caller, const NodeId& self) tr
   require_room_in_ledger(ledger);
   if (!caller.administrator) require_share_for_job(ledger, caller.owner);
   const std::optional<NodeProfile> node = find_known_node(ledger, self);
-  return node && !node->draining && !ledger.get(kGrowingKey) &&
+  return node && !node->draining && node->standing < Standing::kQuarantined &&
+         !ledger.get(kGrowingKey) &&
          (caller.administrator || read_quota(ledger, caller.owner).jobs > 0);
 } catch (const Refused&) {
   return false;

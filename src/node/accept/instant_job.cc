@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/counters.h"
+#include "base/scratch_volume.h"
 #include "execute/embedded.h"
 #include "execute/samples/records.h"
 #include "execute/sum_file.h"
@@ -89,7 +90,7 @@ std::optional<NewJob> contract_instantly(const NodeConfig& config, const NodePar
                                          const Upload& upload, const Submission& submission,
                                          const std::stop_token& stop) try {
   if (!leaves_it_to_the_planner(submission.plan)) return std::nullopt;
-  const TemporaryFolder folder(parts.disk.scratch_path().parent_path());
+  const ScratchVolume folder(parts.disk.folder(), kInstantScratchMemory);
   const LeafFile leaves = LeafFile::fresh(folder.path() / "leaves");
   PlanningMemory memory(config, parts.gang_memory, stop);
   const Bytes room = std::min<Bytes>(kInstantShareOfMemory * memory.size(), kMostInstantMemory);
