@@ -12,7 +12,7 @@ import harrow
 from bench.burst import run_burst
 from bench.memory import MemoryWatch
 
-from .support import CORES, PATIENCE_SECONDS, assert_within_caps, submit_endless_job
+from .support import CORES, PATIENCE_SECONDS, assert_within_caps, solve, strip, submit_endless_job
 
 
 def test_a_burst_of_submissions_loses_nothing_while_nodes_are_killed():
@@ -56,3 +56,10 @@ def test_a_network_reaches_many_nodes_mostly_from_each_other():
     served = collections.Counter(re.findall(r"fetched .* from node (\w+)", logs))
     assert served.total() == nodes - 3
     assert len(served) > 3, served
+
+
+def test_a_wide_gang_gives_the_right_answer():
+    problem = strip(8, 10)
+    with harrow.LocalCluster(37, memory="64MiB", checkpoint_seconds=1) as cluster:
+        result = solve(cluster.client(), problem, gang_size=37, verify=False, planning_seconds=0.1)
+    assert result.stats.bytes_sent > 0

@@ -35,3 +35,5 @@ The client waits and submits again, on the status 423. Holding its request in th
 
 ## Figures
 
+`bench/run tiny --nodes 16 --clients 12`, on five cores that other work also used: a job alone took 33.5 ms from Python, with its result (p99 75 ms), and the crowd finished 91 a second.
+A job cost the nodes 10 ms of processor time, and etcd 23 ms. Two of its four reads are for fetching the result, which the reply to the submission could carry.

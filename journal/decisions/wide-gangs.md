@@ -9,8 +9,18 @@ A coordinator of 64 MiB keeps 161 TLS sessions, so most of its 512 reports a sec
 - **A late link has no timeout.** It is a silent link like any other, which the coordinator finds. A new link counts as a sign of its peer's life.
 - **Small gangs stay eager,** since a failure to form names exactly the members that cannot be reached.
 - **A gather would have undone it.** When a tensor becomes small, every member sent its blocks to every other, which needs the whole mesh for a few bytes a link. A wide gang now gathers at rank 0, and broadcasts along a binomial tree, whose links the vote on checkpoints has already.
-- **A relay only saves work.** A member for which it fails once reports directly from then on, after at most 1 s. The 0.25 s for which a relay gathers is taken off the time to the next report, so silence is noticed no later.
+- **A relay only saves work.** A member for which it fails reports directly for 10 s, after at most 1 s. At first it did so for good, but then one slow moment of the coordinator ended all relaying, just when it was needed. The 0.25 s for which a relay gathers is taken off the time to the next report, so silence is noticed no later.
   Reports over the gang's own links were the other option, but those are served by the compute thread, whose hang a report must tell of.
 
 ## Figures
 
+`bench/run wide`, on five cores that other work also used, with one kill:
+
+| gang | lattice | first step after | a member's sockets | |
+|---|---|---|---|---|
+| 128 | 10 × 30 | 1.1 s | 122 | Kept its size, and was right. |
+| 256 | 11 × 14 | 2.2 s | 115 | The same. 167 reports timed out on the way. |
+| 512 | 11 × 16 | 2.8 s | 160 | Formed at once, where 480 had broken three times. It later broke once with no fault, for a silent member, and went on with 511, since the coordinator did not wait for the replacement. It was stopped at 41%, after 150 s. |
+
+A wrong guess: that a member would use only a few links. A lattice's exchanges reach over 100 peers, so a gang of 128 still ends with its whole mesh, only later. The gain begins above that.
+The links and the relay were not measured apart.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/deadline.h"
 #include "base/hang_detection/tunables.h"
 #include "base/hang_detection/watched_thread.h"
 #include "base/rest.h"
@@ -162,13 +163,13 @@ std::optional<Order> Member::report_through_relay(Enlistment& enlistment,
                                                   const Report& report) const try {
   const std::optional<Rank> relay = relay_of(report.rank, enlistment.members.size());
   const bool is_routine = report.has_setup && !report.failure && !report.leaving;
-  if (!relay || !is_routine || enlistment.relay_has_failed) return std::nullopt;
+  if (!relay || !is_routine || Clock::now() < enlistment.direct_until) return std::nullopt;
   return call(
       parts_.client, Address::parse(enlistment.members[*relay].address),
       RelayReport{enlistment.join_request.address, report},
       {kTimeoutScaling.stretch(kRelayTimeout, parts_.cluster_size()), enlistment.end.get_token()});
 } catch (const Error&) {
-  enlistment.relay_has_failed = true;
+  enlistment.direct_until = deadline_after(kTimeWithoutRelay);
   return std::nullopt;
 }
 

@@ -28,8 +28,8 @@ class Member {
     const JoinRequest join_request;
     Mailbox mailbox;
     std::stop_source end;
-    std::vector<Borrowed> members;  // Once it has the gang's setup.
-    bool relay_has_failed = false;
+    std::vector<Borrowed> members;   // Once it has the gang's setup.
+    Clock::time_point direct_until;  // After its relay has failed.
   };
 
   void on_join_request(const JoinRequest& join_request);

@@ -2,7 +2,7 @@
 // *squad* of consecutive ranks give their routine reports to its first, which passes them on
 // together.
 //
-// The relay only saves work. A member for which it fails once reports directly from then on, and a
+// The relay only saves work. A member for which it fails reports directly for a while, and a
 // report that so arrives twice or late is like any other that does.
 #pragma once
 
@@ -34,6 +34,7 @@ struct RelayReport {
 
 // A member waits this long for its relay, which leaves it the time to report directly.
 inline constexpr Seconds kRelayTimeout{1};
+inline constexpr Seconds kTimeWithoutRelay = 10 * kRelayTimeout;
 
 // The rank that relays for a member, if any does.
 std::optional<Rank> relay_of(Rank rank, std::size_t gang_size);
