@@ -551,7 +551,7 @@ N marks one that was found while the others were being fixed, and F one that was
 | [F12](bugs/F12-tensors-in-the-clear.md) | Tensors crossed the network in the clear |
 | [F13](bugs/F13-nested-memory-limits.md) | A limit in a nested control group was ignored |
 | [F14](bugs/F14-a-valid-job-was-never-accepted.md) | A valid job was never accepted |
-| [F15](bugs/F15-a-gang-broke-with-no-fault.md) | A gang broke again and again with no fault (open in part: a gang of 480 on five cores can still fail to form) |
+| [F15](bugs/F15-a-gang-broke-with-no-fault.md) | A gang broke again and again with no fault (open in part: a gang of 512 on five cores can still drop a starved member) |
 | [Slurm](bugs/slurm-without-ntasks.md) | The Slurm script stopped where `SLURM_NTASKS` is unset |
 
 ## Older names

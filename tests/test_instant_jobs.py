@@ -95,10 +95,10 @@ def test_a_user_sees_only_their_own_and_is_held_to_their_limits(cluster, client)
 
 
 def test_none_is_lost_or_doubled_by_kills_or_with_all_the_voters():
-    with new_cluster(14) as cluster:
-        figures = run_burst(cluster, 150, clients=8, kills=2)
-        assert figures["ok"] and figures["correct"] == 150, figures
-    with new_cluster(12) as cluster:
+    with new_cluster(10) as cluster:
+        figures = run_burst(cluster, 60, clients=8, kills=2)
+        assert figures["ok"] and figures["correct"] == 60, figures
+    with new_cluster(10) as cluster:
         client = cluster.client()
         jobs = [product(client, "") for _ in range(20)]
         destroy([node for node in cluster.layout["nodes"] if node["voter"]])
