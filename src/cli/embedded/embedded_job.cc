@@ -14,6 +14,11 @@ namespace {
 // Of what is free, beside kEmbeddedMemoryShare.
 constexpr double kScratchMemoryShare = 0.05;
 
+// Even weighing how to share it among threads would take longer than it does.
+bool is_tiny(const Plan& plan) {
+  return !plan.sampling && plan.prediction.flops < 1e5;
+}
+
 // Its five leading bits, so that the next call most likely finds the same plan in a cache.
 Bytes roughly(Bytes size) {
   return size - size % std::max<Bytes>(std::bit_floor(size) / 16, 1);
@@ -79,7 +84,7 @@ JobStatus EmbeddedJob::run(const Unpack& unpack, const ScratchVolume& scratch,
   planning.recall_rough = recall_rough;
   const auto began = Clock::now();
   PreparedJob prepared = prepare_job(std::move(given), leaves, submission, planning);
-  if (planned_for.threads < profile.threads) {
+  if (planned_for.threads < profile.threads && !is_tiny(prepared.plan)) {
     share_among_threads(prepared.plan, profile);
     if (prepared.fallback) share_among_threads(*prepared.fallback, profile);
   }
