@@ -13,6 +13,8 @@ from .support import SANITIZED, assert_within_caps  # noqa: E402
 # Most tests let tiny networks stand for large ones, which are queued, stored and run by gangs.
 # Those of instant jobs give their clusters `instant_flops`.
 os.environ.setdefault("HARROW_INSTANT_FLOPS", "0")
+# On no processor may a job end before its test has struck it (journal/decisions/speed-limit.md).
+os.environ.setdefault("HARROW_MAX_FLOPS", "35e9")
 
 
 @pytest.fixture(scope="session")

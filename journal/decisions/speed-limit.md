@@ -11,3 +11,5 @@ ended rightly without the spinning member, but before any status had shown the n
 | **`--max-flops`**: a member rests until its flops have had their time | A job lasts at least a known time on any processor, and uses less of it. The tests' limits and assertions stay as they were. |
 
 A member rests after each operation and each block, so its peers see an evenly slow node.
+
+The tests of hangs have 15 GFlop/s. All others have 35, which is about what a Xeon of 2021 reaches anyway, so that they meet the same timing on a faster processor.

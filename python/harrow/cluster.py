@@ -31,7 +31,7 @@ class LocalCluster:
         instant_flops: A job of up to this many (1e9) is contracted by the node that receives it.
         directory: For the nodes' disks and logs. By default a temporary one.
         core_flops, network_rate, disk_rate: Per second. They take the place of measured rates.
-        max_flops: Holds each node to this many a second, so that a small job lasts.
+        max_flops: Holds each thread to this many a second, so that a small job lasts.
         tls: Speak only TLS, as a cluster across hosts must. Every client then needs `ca_file`.
         tcp_only: The nodes talk as if they were on separate hosts, encryption included.
         allow_http: Serve curl and browsers without TLS. Unsafe if other users share the host.

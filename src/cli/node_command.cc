@@ -266,7 +266,9 @@ ExitCode NodeCommand::run() const {
   const sigset_t stop_signals = block_stop_signals();
   NodeConfig config = make_config(*this);
   wire::loopback_counts_as_far = resources.tcp_only;
-  schedule::max_flops_per_second = resources.max_flops;
+  if (resources.max_flops) {
+    schedule::max_flops_per_second = *resources.max_flops * resources.threads;
+  }
   find_etcd();  // Any node may be made a voter, and by then a refusal would harm the cluster.
   const File lock = lock_folder(config.data);
   require_fit_etcd(config.address, config.data);

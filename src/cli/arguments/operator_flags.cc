@@ -30,7 +30,8 @@ void add_node_resources(CLI::App& flags, NodeResources& resources) {
       ->check(CLI::NonNegativeNumber)
       ->envname("HARROW_INSTANT_FLOPS");
   add_positive(flags, "--max-flops", resources.max_flops,
-               "For trials: hold a node to this many flops a second");
+               "For trials: hold a node to this many flops a second for each thread")
+      ->envname("HARROW_MAX_FLOPS");
   flags.add_flag("--tcp-only", resources.tcp_only,
                  "Nodes of one host talk as if they were apart, encryption included");
 }
