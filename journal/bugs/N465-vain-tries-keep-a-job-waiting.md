@@ -51,3 +51,4 @@ No fix has been tried for these. The causes are read from the replays' logs.
 ## Since then
 
 All ten seeds pass with [one priority](../decisions/one-priority.md) and [one verdict](../decisions/one-verdict.md), and their tests now require that.
+Of seeds 0 to 1,249, none has a late resume. In one, 845, jobs change places minutes after the last fault, which has not been studied. That is too few seeds to show that either has become rarer.

@@ -31,6 +31,10 @@ Each was found by the simulator's full clusters with lasting faults.
 | A job lost its rank as soon as it overran its prediction. | Where nodes share cores, all do. | Only at ten times the prediction. |
 | A job that was leaving a drained coordinator was lent nodes, and then had them recalled. | It never got free (6 of 1,000 schedules with drains). | It only claims them. |
 
+## What it gains
+
+All of N465's ten seeds pass. The standard night's length is unchanged in the forecast: 379 s against 380 s on 512 nodes and 32 cores, where the work alone takes 376 s. So in that model there was no idle tail to remove.
+
 ## What it costs
 
 - A job that a failure stops preempts at once, if no other should end in time. It used to wait 15 s for the node to return. So a node that is back within seconds can cost another job a checkpoint and a restore.

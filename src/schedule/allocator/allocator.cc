@@ -114,6 +114,8 @@ void Allocator::stand(std::stop_token stop) {
       failed = true;
       serve(stop);
       failed = false;
+    } catch (const Bug& bug) {
+      spdlog::error("allocator: {}", bug.what());
     } catch (const Error& error) {
       spdlog::debug("allocator: {}", error.what());
     }

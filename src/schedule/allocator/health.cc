@@ -90,7 +90,7 @@ Verdicts HealthJudge::judge(const Queue& queue, const Loans& loans, const Nodes&
   // A job that waits tries a suspect at no cost to others. If it took one for sound, it would
   // preempt them.
   const bool one_waits = std::ranges::any_of(std::views::values(loans), [](const Loan& loan) {
-    return loan.nodes.empty() || loan.on_trial;
+    return (loan.nodes.empty() && !loan.paused) || loan.on_trial;
   });
   std::erase_if(records_, [&](const auto& one) {
     const bool lapsed = now - one.second.accused_at > kFailureMemory &&

@@ -30,6 +30,19 @@ TEST(Coordinator, AGangIsNotRetiredOntoACheckpointThatWasLongDelayed) {
   EXPECT_TRUE(dismissed_by(2, 900, Seconds{7})) << "that is what checkpoints cost here";
 }
 
+TEST(Coordinator, InALargeClusterAGangWaitsForALateReplacement) {
+  const Borrowed first{{{"n0"}}}, lost{{{"n1"}}}, spare{{{"n2"}}};
+  Coordinator coordinator({.epoch = {1}, .entry = {.shape = {.slice_steps = 10, .gang_size = 2}}},
+                          {.self = first.node, .cluster_size = 512}, {});
+  coordinator.on_loan({.nodes = {first, lost}}, 1, {});
+  coordinator.on_unreachable(coordinator.take_actions().messages.at(1), SendFailure::kRefused, {});
+  for (int second = 0; second < 4; ++second) coordinator.on_tick(Seconds{second});
+  coordinator.on_loan({.nodes = {first, spare}}, 2, Seconds{4});
+  const Message last = coordinator.take_actions().messages.back();
+  EXPECT_EQ(last.to, spare);
+  EXPECT_EQ(last.join_request.rank, 1u);
+}
+
 // The last `late` of a gang's eight members say nothing, and the last four are on `second_host`.
 Seconds life_of_gang(Rank late, const std::string& second_host) {
   Loan loan;

@@ -184,7 +184,9 @@ Seconds FaultPolicy::stall_limit() const {
 
 void FaultPolicy::exclude(const NodeRef& node, Seconds now) {
   excluded_.add(node, now);
-  replacement_due_ = now + kRegroupTime;
+  // A wide gang would never be regrouped for one more node, so it waits longer for that.
+  const bool is_large = cluster_size_ > kTimeoutScaling.from_nodes;
+  replacement_due_ = now + (is_large ? kAbandonAfter : kRegroupTime);
 }
 
 // When node after node fails, the whole cluster lacks something, usually disk space. Trying all the

@@ -68,8 +68,8 @@ MUTATIONS = {
         edits=[
             Edit(
                 "src/schedule/member/member_supervisor.cc",
-                "return ours_to_save && since",
-                "return task_ < plan_.ranges() && ours_to_save && since",
+                "return ours_to_save && due",
+                "return task_ < plan_.ranges() && ours_to_save && due",
             )
         ],
         episodes=6 * ["in_a_gang:kill"],
