@@ -114,7 +114,8 @@ def errors_are_bounded_or_measured(record: Record) -> Breaches:
     results = _announced_results(record)
     for request in (request for request in record.events("result") if "error" in request):
         result, what = results[request["job"]], f"job {request['job']}"
-        assurance, runs = result["assurance"], result["stats"]["runs"]
+        assurance = result["assurance"]
+        runs = request.get("runs", result["stats"]["runs"])  # Samples each count their own.
         if runs < FEWEST_RUNS.get(assurance, math.inf):
             yield request["time"], f"{what} is {assurance}, after {runs} runs"
         estimate = math.inf if result["error_estimate"] is None else result["error_estimate"]

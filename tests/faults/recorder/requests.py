@@ -10,7 +10,7 @@ import numpy as np
 from ..api import Api, Reply
 from ..events import EventLog
 from .environments import worst_error_of_outputs
-from .samples import worst_error_of_samples
+from .samples import fewest_runs, worst_error_of_samples
 from .workloads import Submission
 
 READ_SECONDS = 3
@@ -56,6 +56,8 @@ class Requests:
         if reply.ok:
             line["sha256"] = hashlib.sha256(reply.body).hexdigest()
             line["error"] = _error_of(reply.body, done["result"], submission)
+            if submission.kind.endswith("-samples"):
+                line["runs"] = fewest_runs(reply.body, done["result"])
         self._history.write("result", job=done["id"], **line)
         return reply
 

@@ -6,8 +6,16 @@ import numpy as np
 
 from bench.workloads.problem import Scaled
 
-HEAD = [("verdict", "V8"), ("exp2", "<i8"), ("error_estimate", "<f8"), ("log2_error", "<f8")]
+HEAD = [("verdict", "V4"), ("runs", "<u4")]
+HEAD += [("exp2", "<i8"), ("error_estimate", "<f8"), ("log2_error", "<f8")]
 TABLE = np.array([0, 1], "<i8").tobytes()
+
+
+def fewest_runs(content: bytes, result: dict) -> int:
+    record = np.dtype([*HEAD, ("mantissa", result["dtype"])])
+    return int(
+        min(np.frombuffer(content, record, len(content) // record.itemsize)["runs"], default=0)
+    )
 
 
 def worst_error_of_samples(content: bytes, result: dict, reference: Scaled) -> float:
