@@ -41,10 +41,8 @@ class OperandAdjoint::Worker {
   template <class T>
   void process(const TileLanes& lanes) {
     if (tables_.input.rows(lanes.sector) == 0) return;
-    input_.locate(lanes);
-    input_.gather(read_ + 1);
-    output_.locate(lanes);
-    output_.gather(written_);
+    input_.gather(lanes, read_ + 1);
+    output_.gather(lanes, written_);
     const RowNumber* order = &tables_.output_rows[tables_.output_starts[lanes.sector]];
     for (std::uint32_t i = 0; i < tables_.output.rows(lanes.sector); ++i) places_[order[i]] = i;
 

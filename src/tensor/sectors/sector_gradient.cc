@@ -88,8 +88,7 @@ class Compiler {
     const PassTables& tables = pass->tables();
     need_rows(pass->scratch_rows(), tables.thread_rows(stored_.element));
     const Bytes sums = 2 * tables.steps.front().matrices.size() * sizeof(Part);
-    result_.needs.block_bytes =
-        std::max(result_.needs.block_bytes, tables.block_bytes(stored_.element) + sums);
+    result_.needs.block_bytes = std::max(result_.needs.block_bytes, tables.block_bytes() + sums);
     building_bytes_ = std::max(building_bytes_, tables.building_bytes);
     return pass;
   }

@@ -36,19 +36,8 @@ class Worker {
     tally.before.resize(operands.size() + 1);
   }
 
-  // Each tile waits for the next, whose cache lines it requests. Null says that none will come.
-  void take(const TileLanes* next) {
-    if (lanes_) process(*lanes_, next);
-    if (!lanes_ && next) input_.locate(*next);
-    if (next) lanes_ = *next;
-  }
-
-  TileTally tally;
-
- private:
-  void process(const TileLanes& lanes, const TileLanes* next) {
-    output_.locate(lanes);
-    read(next);
+  void process(const TileLanes& lanes) {
+    lanes_ = &lanes;
     const Dither dither = dither_.at(lanes.sector).at(lanes.first);
     weighing_ = weigh_ == Weigh::kAllTiles || (weigh_ == Weigh::kHeavyTiles && weighed_input_ == 0);
     apply_steps(dither);
@@ -57,8 +46,6 @@ class Worker {
         (read_squares_ > kHeavierTile * weighed_input_ ||
          written_.squares > kHeavierTile * weighed_output)) {
       weighing_ = true;
-      input_.locate(lanes);
-      read(next);
       apply_steps(dither);
     }
     if (weighing_) {
@@ -66,25 +53,16 @@ class Worker {
       weighed_output += written_.squares;
     }
     tally.output.include(written_);
-    output_.scatter(tiles_[operands_.size() % 2],
+    output_.scatter(lanes, tiles_[operands_.size() % 2],
                     &tables_.output_rows[tables_.output_starts[lanes.sector]]);
   }
 
-  // Gathers the tile, and lists the lines that it will write and that the next one will read.
-  void read(const TileLanes* next) {
-    input_.gather(tiles_[0] + 1);
-    if (next) input_.locate(*next);
-    std::size_t lines = 0;
-    lines += output_.list_lines(lines_);
-    if (next) lines += input_.list_lines(std::span(lines_).subspan(lines));
-    std::uint64_t rows_read = 1;
-    for (const StepTables& step : tables_.steps)
-      rows_read += step.starts[lanes_->sector + 1].source - step.starts[lanes_->sector].source;
-    requests_ = {lines_.data(), 0, (lines << Requests::kFractionBits) / rows_read};
-  }
+  TileTally tally;
 
+ private:
   void apply_steps(const Dither& dither) {
     std::size_t rows = tables_.input.rows(lanes_->sector);
+    input_.gather(*lanes_, tiles_[0] + 1);
     const double weight = 1;
     if (weigh_ != Weigh::kNoTiles)
       read_squares_ = simd_.weigh(tiles_[0] + 1, rows, {&weight, 1}).squares;
@@ -127,8 +105,7 @@ class Worker {
         const bool is_short = !weighing_ && !operand.careful && call.inner <= short_products.size();
         if (is_short) {
           pass_over(short_products[call.inner - 1](
-              {input, sources, call.matrix, call.output, left, matrix.columns.size(), &requests_},
-              dither));
+              {input, sources, call.matrix, call.output, left, matrix.columns.size()}, dither));
           if (left == 0) break;
         }
         const std::size_t groups = std::min(left, matrix.group_rows.size());
@@ -162,9 +139,7 @@ class Worker {
   const Dither dither_ = thread_dither();
   std::array<Row*, 2> tiles_;  // Steps write them in turn.
   Row* chunk_;
-  std::optional<TileLanes> lanes_;  // Of the current tile.
-  std::vector<const std::byte*> lines_{tables_.most_lines()};
-  Requests requests_;
+  const TileLanes* lanes_ = nullptr;  // Of the current tile.
   Weigh weigh_;
   bool weighing_ = false;
   double weighed_input_ = 0;
@@ -225,8 +200,7 @@ TileTally SectorPass::process_tiles(const PassData& data, const PackedOperands& 
     const UnderflowWatch watch(data.element);
     Worker worker(tables_, block, data, operands, scratch(task), weigh);
     for_each_tile(tables_, block, data.element, {task, threads_},
-                  [&](const TileLanes& lanes) { worker.take(&lanes); });
-    worker.take(nullptr);
+                  [&](const TileLanes& lanes) { worker.process(lanes); });
     worker.tally.underflowed |= watch.underflowed();
     return worker.tally;
   });

@@ -61,7 +61,7 @@ SectorRun sector_run(const ChargeTable& charges, const SectorRunShape& shape,
     Packing output{.room = written};
     if (sends) output = Packing::of(shape.output_cut, shape.block_cut, written);
     PassTables tables(charges, tensor, shape.block_cut, own, input, output);
-    block_bytes = std::max(block_bytes, tables.block_bytes(stored.element));
+    block_bytes = std::max(block_bytes, tables.block_bytes());
     building_bytes = std::max(building_bytes, tables.building_bytes);
     thread_rows = std::max(thread_rows, tables.thread_rows(stored.element));
     auto pass = std::make_unique<SectorPass>(std::move(tables), stored.element,

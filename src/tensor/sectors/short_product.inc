@@ -71,24 +71,14 @@ HWY_INLINE bool multiply_groups(const ShortProduct& product, RealOf<T> ratio) {
   return true;
 }
 
-HWY_INLINE void request_lines(Requests& requests, std::size_t rows_read) {
-  constexpr int kIntoL2 = 2;
-  std::size_t next = requests.done >> Requests::kFractionBits;
-  requests.done += rows_read * requests.per_row;
-  for (; next < requests.done >> Requests::kFractionBits; ++next)
-    __builtin_prefetch(requests.lines[next], 0, kIntoL2);
-}
-
 template <class T, std::size_t kTerms>
 std::size_t multiply_short(const ShortProduct& given, const Dither& dither) {
   const summation::Lopsidedness lopsided(dither);
   const RealOf<T> ratio = lopsided.matters<T>(kTerms) ? lopsided.ratio : 0;
   // A copy, so that the compiler knows that no store changes it.
   ShortProduct left = given;
-  Requests requests = *given.requests;
   const auto take = [&]<std::size_t kGroups>() __attribute__((always_inline)) {
     while (left.groups >= kGroups && multiply_groups<T, kTerms, kGroups>(left, ratio)) {
-      request_lines(requests, kGroups * kTerms);
       left.groups -= kGroups;
       left.sources += kGroups * kTerms;
       left.output += kGroups * left.columns;
@@ -97,7 +87,6 @@ std::size_t multiply_short(const ShortProduct& given, const Dither& dither) {
   constexpr std::size_t kAtOnce = std::min<std::size_t>((kRowVectors == 1 ? 24 : 12) / kTerms, 4);
   if constexpr (kAtOnce > 1) take.template operator()<kAtOnce>();
   take.template operator()<1>();
-  *given.requests = requests;
   return given.groups - left.groups;
 }
 

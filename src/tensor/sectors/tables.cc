@@ -283,13 +283,13 @@ BlockTables PassTables::of_block(std::uint64_t block) const {
   return {stored_input.hand(block), stored_input.slabs(block), stored_output.slabs(block)};
 }
 
-Bytes PassTables::block_bytes(ElementType element) const {
+Bytes PassTables::block_bytes() const {
   constexpr Bytes kPerPiece = 32;
-  Bytes bytes = most_lines() * sizeof(void*);
+  Bytes bytes = 0;
   for (const Storage* stored : {&stored_input, &stored_output})
     bytes += stored->block_bytes() + stored->pieces() * kPerPiece;
   for (const Walk* walk : {&input, &output})
-    bytes += walk->most_places() * (lanes_of(element) + 1) * sizeof(Place);
+    bytes += walk->most_places() * (walk->ends_in_rows() ? kMostLanes + 1 : 1) * sizeof(Place);
   return bytes;
 }
 

@@ -65,9 +65,7 @@ struct PassTables {
 
   Bytes heap_bytes() const;
   // For each block in hand, and for each thread that works on it.
-  Bytes block_bytes(ElementType element) const;
-  // That are requested during one tile's steps.
-  std::size_t most_lines() const { return 3 * std::size_t{tile_rows}; }
+  Bytes block_bytes() const;
   // Two tiles and a chunk, or else a slab.
   std::uint64_t thread_rows(ElementType element) const;
 

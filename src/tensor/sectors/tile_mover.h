@@ -13,13 +13,9 @@ class TileMover {
             ElementType element, std::span<const Part> parts,
             std::optional<std::int64_t> exp2 = {});
 
-  // The other calls are about the tile that was last located.
-  void locate(const TileLanes& lanes);
-  void gather(Row* rows) const;
+  void gather(const TileLanes& lanes, Row* rows);
   // `order` has the row for each place.
-  void scatter(Row* rows, const RowNumber* order) const;
-  // Lists its cache lines, as far as there is room. Returns how many.
-  std::size_t list_lines(std::span<const std::byte*> room) const;
+  void scatter(const TileLanes& lanes, Row* rows, const RowNumber* order);
 
  private:
   // Lanes with the same places.
@@ -30,8 +26,8 @@ class TileMover {
     bool operator==(const Run&) const = default;
   };
 
-  void locate_stretches(const TileLanes& lanes);
-  void move(const TileMoves::OneWay& kernels, TileCopy copy) const;
+  void move(const TileLanes& lanes, const TileMoves::OneWay& kernels, TileCopy copy);
+  void move_stretches(const TileLanes& lanes, const TileMoves::OneWay& kernels, TileCopy copy);
   const Storage::Slab* slabs_of(std::uint32_t in_hand) const {
     return slabs_.data() + std::size_t{in_hand} * slabs_per_state_;
   }
@@ -43,11 +39,8 @@ class TileMover {
   const TileMoves& moves_;
   std::uint32_t width_;
   std::vector<PieceStart> pieces_;
-  std::uint32_t lanes_ = 0, rows_ = 0;
-  std::vector<Place> places_;  // A list for each lane, or a ring of them for the runs.
-  std::vector<std::pair<LaneRun, const Place*>> runs_;
-  Run listed_;  // Last, as this list of the ring:
-  std::uint32_t list_ = 0;
+  Run listed_;  // In:
+  std::vector<Place> places_;
   std::vector<std::uint32_t> stretches_;
 };
 

@@ -3,6 +3,8 @@
 #include <cstring>
 #include <utility>
 
+#include "tensor/sectors/tunables.h"
+
 // As in simd/simd.cc.
 #define HWY_DISABLED_TARGETS \
   (HWY_SSSE3 | HWY_SSE4 | HWY_SVE | HWY_SVE2 | HWY_SVE_256 | HWY_SVE2_128 | HWY_RVV)
@@ -38,6 +40,8 @@ void move_run(const TileCopy copy, const LaneRun run) {
     const RealOf<T> excess = piece.scale.excess, most = piece.scale.most;
     std::byte* const stored = piece.data + (copy.places[i].offset + run.shift) * sizeof(T);
     std::byte* const in_tile = row_at<kGather>(copy, i) + run.first * sizeof(T);
+    constexpr int kIntoL2 = 2;
+    __builtin_prefetch(stored + kBytes + beyond + sizeof(Row) - 1, 0, kIntoL2);  // The next tile's.
     const auto move = [&](std::size_t start) __attribute__((always_inline)) {
 #pragma GCC unroll 4
       for (std::size_t done = 0; done < kBytes; done += sizeof(V)) {
@@ -97,7 +101,18 @@ void move_stretches(const TileCopy copy, const std::uint32_t* rows, std::uint32_
   const auto address = [&](Place place) {
     return copy.pieces[place.piece].data + place.offset * sizeof(T);
   };
+  // The processor follows a long stretch by itself, but not the jumps between short ones.
+  const auto request = [&](std::size_t i) {
+    const std::size_t bytes = std::min<std::size_t>(rows[i] * sizeof(T), kRequestedBytes);
+    for (std::size_t lane = 0; lane < lanes; ++lane) {
+      const std::byte* const start = address(copy.places[lane * copy.count + i]);
+      for (std::size_t at = 0; at < bytes; at += sizeof(Row)) __builtin_prefetch(start + at);
+      __builtin_prefetch(start + bytes - 1);
+    }
+  };
+  request(0);
   for (std::size_t i = 0, first_row = 0; i < copy.count; first_row += rows[i++]) {
+    if (i + 1 < copy.count) request(i + 1);
     for (std::size_t lane = 0; lane < own.kLanes; ++lane) {
       const Place place = copy.places[std::min<std::size_t>(lane, lanes - 1) * copy.count + i];
       own.stored[lane] = address(place);

@@ -24,14 +24,6 @@ struct LaneRun {
   std::uint32_t shift = 0, first = 0, lanes = 0;
 };
 
-// Cache lines that the arithmetic requests as it goes, so that they arrive meanwhile.
-struct Requests {
-  static constexpr int kFractionBits = 16;
-
-  const std::byte* const* lines = nullptr;
-  std::uint64_t done = 0, per_row = 0;  // In fixed point. The second is for each row that is read.
-};
-
 // output[g][c] = the sum over k of rows[sources[g][k]] * matrix[c][k].
 struct ShortProduct {
   const Row* rows = nullptr;
@@ -39,7 +31,6 @@ struct ShortProduct {
   const std::byte* matrix = nullptr;
   Row* output = nullptr;
   std::size_t groups = 0, columns = 0;
-  Requests* requests = nullptr;
 };
 
 struct TileMoves {

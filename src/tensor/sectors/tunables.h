@@ -23,4 +23,7 @@ inline constexpr std::uint32_t kRowsAtOnce = 192;
 // The different shapes that one run may have in its slices. Planning compiles each.
 inline constexpr std::size_t kMostVariants = 1024;
 
+// So much of a lane's next stretch is requested while the one before is moved.
+inline constexpr std::size_t kRequestedBytes = 512;
+
 }  // namespace harrow::sectors
