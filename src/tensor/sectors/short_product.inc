@@ -28,36 +28,10 @@ HWY_INLINE bool may_be_lopsided(const V (&values)[kGroups][kTerms], RealOf<T> ra
   return found;
 }
 
-// From `column` on, so many at a time, and then fewer.
-template <class T, std::size_t kColumns, class V, std::size_t kGroups, std::size_t kTerms>
-HWY_INLINE void write_columns(const ShortProduct& product, const V (&values)[kGroups][kTerms],
-                              std::size_t at, std::size_t column) {
-  constexpr std::size_t kParts = sizeof(T) / sizeof(RealOf<T>);
-  for (; column + kColumns <= product.columns; column += kColumns) {
-    const auto* factors = reinterpret_cast<const RealOf<T>*>(product.matrix) + column * kTerms * kParts;
-    V sums[kColumns][kGroups];
-#pragma GCC unroll 256
-    for (std::size_t i = 0; i < kParts * kTerms * kColumns * kGroups; ++i) {
-      const std::size_t g = i % kGroups, c = i / kGroups % kColumns;
-      const std::size_t k = i / kGroups / kColumns % kTerms, round = i / kGroups / kColumns / kTerms;
-      const V factor = broadcast(factors[(c * kTerms + k) * kParts + kParts - 1 - round]);
-      V& sum = sums[c][g];
-      sum = k > 0        ? multiply_add(values[g][k], factor, sum)
-            : round == 0 ? values[g][k] * factor
-                         : multiply_alternate(values[g][k], factor, swap_parts(sum));
-    }
-#pragma GCC unroll 16
-    for (std::size_t i = 0; i < kColumns * kGroups; ++i) {
-      const std::size_t g = i / kColumns, c = i % kColumns;
-      store(sums[c][g], product.output[g * product.columns + column + c].bytes + at);
-    }
-  }
-  if constexpr (kColumns > 1) write_columns<T, kColumns / 2>(product, values, at, column);
-}
-
 template <class T, std::size_t kTerms, std::size_t kGroups>
 HWY_INLINE bool multiply_groups(const ShortProduct& product, RealOf<T> ratio) {
   using V = Vector<RealOf<T>>;
+  constexpr std::size_t kParts = sizeof(T) / sizeof(RealOf<T>);
   for (std::size_t at = 0; at < sizeof(Row); at += sizeof(V)) {
     V values[kGroups][kTerms];
 #pragma GCC unroll 24
@@ -65,8 +39,22 @@ HWY_INLINE bool multiply_groups(const ShortProduct& product, RealOf<T> ratio) {
       values[i / kTerms][i % kTerms] = load<V>(product.rows[product.sources[i]].bytes + at);
     }
     if (ratio != 0 && may_be_lopsided<T>(values, ratio)) return false;
-    // Four sums at once, so that few additions wait for the one before.
-    write_columns<T, kGroups == 1 ? 4 : kGroups == 2 ? 2 : 1>(product, values, at, 0);
+    const auto* factors = reinterpret_cast<const RealOf<T>*>(product.matrix);
+    for (std::size_t c = 0; c < product.columns; ++c, factors += kTerms * kParts) {
+      V sums[kGroups];
+#pragma GCC unroll 48
+      for (std::size_t i = 0; i < kParts * kTerms * kGroups; ++i) {
+        const std::size_t g = i % kGroups, k = i / kGroups % kTerms, round = i / kGroups / kTerms;
+        const V factor = broadcast(factors[k * kParts + kParts - 1 - round]);
+        sums[g] = k > 0        ? multiply_add(values[g][k], factor, sums[g])
+                  : round == 0 ? values[g][k] * factor
+                               : multiply_alternate(values[g][k], factor, swap_parts(sums[g]));
+      }
+#pragma GCC unroll 4
+      for (std::size_t g = 0; g < kGroups; ++g) {
+        store(sums[g], product.output[g * product.columns + c].bytes + at);
+      }
+    }
   }
   return true;
 }
