@@ -14,6 +14,7 @@
 #include "node/accept/splitting.h"
 #include "node/tunables.h"
 #include "plan/order/tunables.h"
+#include "plan/sectors/tunables.h"
 
 namespace harrow {
 namespace {
@@ -176,12 +177,20 @@ std::optional<PreparedJob> prepare_rounded(const Network& given, Network split,
 }
 
 // The real form keeps only the factors Z2 of a symmetry, and a split may keep nothing. Any other
-// factor gains more than those forms do.
+// factor gains more than those forms do. So does a norm's mirror, if its sites are costly to merge.
+bool beats_other_forms(const Symmetry& found, const Network& network, const PlanRequest& request) {
+  if (std::ranges::max(found.charges.group.orders) > 2) return true;
+  return !found.conjugates.empty() && !request.environments &&
+         std::ranges::any_of(network.inputs, [&](const Indices& axes) {
+           return count_elements(network, axes) > sectors::kMostElementsOfMergedKet;
+         });
+}
+
 std::optional<Plan> plan_if_highly_symmetric(const Network& network, const LeafFile& leaf_file,
                                              Submission submission, const Planning& planning) {
   submission.plan = with_symmetry(std::move(submission.plan), network, leaf_file);
   const std::optional<Symmetry>& found = submission.plan.found_symmetry;
-  if (!found || std::ranges::max(found->charges.group.orders) == 2) return std::nullopt;
+  if (!found || !beats_other_forms(*found, network, submission.plan)) return std::nullopt;
   try {
     Plan plan = plan_as_given(network, leaf_file, submission, planning);
     if (!plan.program.sector_phases.empty()) return plan;

@@ -31,10 +31,7 @@ class Scheduler {
       widest = std::max(widest, elements * task.tile.most / task.tile.first);
       elements *= task.tile.last / task.tile.first;
     }
-    double cached = kCachedTileRows;  // A small group has few sectors, and so many rows in each.
-    for (const std::uint32_t order : stem.charges.group.orders) cached *= order;
-    tile_states_ =
-        std::min({kTileStates, cached, std::max(widest / kSpectatorStates, std::sqrt(widest))});
+    tile_states_ = std::min(kTileStates, std::max(widest / kSpectatorStates, std::sqrt(widest)));
     take(0);
   }
 

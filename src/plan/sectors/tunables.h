@@ -10,6 +10,9 @@ inline constexpr double kLeastDenseFlops = 1e9;
 // A plan in sectors that beats the rough estimate of the dense one by this factor is taken at once.
 inline constexpr double kClearGain = 1.5;
 
+// A norm with only Z2 is left to its real form, unless a ket is larger than this.
+inline constexpr double kMostElementsOfMergedKet = 128;
+
 // Besides the dense order, so many sweeps are tried, each with up to so many rounds of repairs.
 inline constexpr std::size_t kSweeps = 2, kRepairsOfSweep = 2;
 

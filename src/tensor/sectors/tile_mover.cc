@@ -12,6 +12,7 @@ TileMover::TileMover(const PassTables& tables, const BlockTables& block, Storage
       keys_(side == Storage::Side::kInput ? &TileLanes::input : &TileLanes::output),
       moves_(tile_moves(element)),
       width_(lanes_of(element)),
+      streams_(tables.output_elements * size_of(element) >= kLeastStreamedBytes),
       places_(std::size_t{walk_.most_places()} * (walk_.ends_in_rows() ? width_ : 1)) {
   const Storage& stored =
       side == Storage::Side::kInput ? tables.stored_input : tables.stored_output;
@@ -30,7 +31,7 @@ void TileMover::gather(const TileLanes& lanes, Row* rows) {
 }
 
 void TileMover::scatter(const TileLanes& lanes, Row* rows, const RowNumber* order) {
-  move(lanes, moves_.scatter, {.rows = rows, .order = order});
+  move(lanes, moves_.scatter, {.rows = rows, .order = order, .streams = streams_});
 }
 
 // A run often goes on in the next tile, which then needs no walk.

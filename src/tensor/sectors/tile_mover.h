@@ -38,6 +38,7 @@ class TileMover {
   std::array<LaneKey, kMostLanes> TileLanes::*keys_;
   const TileMoves& moves_;
   std::uint32_t width_;
+  bool streams_;
   std::vector<PieceStart> pieces_;
   Run listed_;  // In:
   std::vector<Place> places_;

@@ -10,6 +10,7 @@
   (HWY_SSSE3 | HWY_SSE4 | HWY_SVE | HWY_SVE2 | HWY_SVE_256 | HWY_SVE2_128 | HWY_RVV)
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "tensor/sectors/tile_moves.cc"
+#include <hwy/cache_control.h>
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
@@ -55,6 +56,17 @@ void move_run(const TileCopy copy, const LaneRun run) {
   }
 }
 
+// Writes past the caches, and so need not first read the line.
+template <class V>
+HWY_INLINE void stream(V vector, std::byte* memory) {
+  namespace hn = hwy::HWY_NAMESPACE;
+  const hn::CappedTag<float, sizeof(V) / sizeof(float)> tag;
+  float numbers[sizeof(V) / sizeof(float)];
+  std::memcpy(numbers, &vector, sizeof(V));
+  for (std::size_t i = 0; i < std::size(numbers); i += hn::Lanes(tag))
+    hn::Stream(hn::LoadU(tag, numbers + i), tag, reinterpret_cast<float*>(memory) + i);
+}
+
 // One stretch of each lane.
 template <class T>
 struct Stretches {
@@ -95,6 +107,33 @@ HWY_INLINE void transpose_stretches(const TileCopy& copy, const Stretches<T>& ow
   }
 }
 
+// Scatters stretches of whole cache lines, each line at once.
+template <class T>
+HWY_INLINE void stream_stretches(const TileCopy& copy, const Stretches<T>& own,
+                                 std::size_t first_row, std::size_t rows) {
+  using V = Vector<RealOf<T>>;
+  constexpr std::size_t kSide = sizeof(V) / sizeof(T);
+  for (std::size_t row = 0; row < rows; row += own.kLanes) {
+    for (std::size_t lane = 0; lane < own.kLanes; lane += kSide) {
+      V squares[kRowVectors][kSide];
+#pragma GCC unroll 16
+      for (std::size_t i = 0; i < own.kLanes; ++i) {
+        squares[i / kSide][i % kSide] =
+            load<V>(row_at<false>(copy, first_row + row + i) + lane * sizeof(T));
+      }
+      if constexpr (kSide > 1) {
+#pragma GCC unroll 4
+        for (auto& square : squares) transpose(square);
+      }
+#pragma GCC unroll 16
+      for (std::size_t i = 0; i < own.kLanes; ++i) {
+        const std::size_t line = i / kRowVectors, part = i % kRowVectors;
+        stream(squares[part][line], own.stored[lane + line] + row * sizeof(T) + part * sizeof(V));
+      }
+    }
+  }
+}
+
 template <class T, bool kGather>
 void move_stretches(const TileCopy copy, const std::uint32_t* rows, std::uint32_t lanes) {
   Stretches<T> own;
@@ -110,9 +149,16 @@ void move_stretches(const TileCopy copy, const std::uint32_t* rows, std::uint32_
       __builtin_prefetch(start + bytes - 1);
     }
   };
-  request(0);
+  const auto is_whole = [](std::uintptr_t bytes) { return bytes % sizeof(Row) == 0; };
+  const bool streams = !kGather && copy.streams && lanes == own.kLanes &&
+                       std::all_of(rows, rows + copy.count,
+                                   [&](auto count) { return is_whole(count * sizeof(T)); }) &&
+                       std::all_of(copy.places, copy.places + lanes * copy.count, [&](Place place) {
+                         return is_whole(reinterpret_cast<std::uintptr_t>(address(place)));
+                       });
+  if (!streams) request(0);
   for (std::size_t i = 0, first_row = 0; i < copy.count; first_row += rows[i++]) {
-    if (i + 1 < copy.count) request(i + 1);
+    if (!streams && i + 1 < copy.count) request(i + 1);
     for (std::size_t lane = 0; lane < own.kLanes; ++lane) {
       const Place place = copy.places[std::min<std::size_t>(lane, lanes - 1) * copy.count + i];
       own.stored[lane] = address(place);
@@ -120,8 +166,10 @@ void move_stretches(const TileCopy copy, const std::uint32_t* rows, std::uint32_
       own.excess[lane] = lane < lanes ? copy.pieces[place.piece].scale.excess : 0;
       own.most[lane] = copy.pieces[place.piece].scale.most;
     }
-    transpose_stretches<T, kGather>(copy, own, first_row, rows[i]);
+    if (streams) stream_stretches(copy, own, first_row, rows[i]);
+    if (!streams) transpose_stretches<T, kGather>(copy, own, first_row, rows[i]);
   }
+  if (streams) hwy::FlushStream();
 }
 
 void pick(const Row* rows, std::span<const RowNumber> numbers, Row* picked) {

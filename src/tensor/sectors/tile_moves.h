@@ -16,7 +16,8 @@ struct TileCopy {
   const Place* places = nullptr;
   std::size_t count = 0;  // Of places. Stretches have so many for each lane.
   Row* rows = nullptr;
-  const RowNumber* order = nullptr;  // Only for scattering.
+  const RowNumber* order = nullptr;  // Only for scattering, as is the next.
+  bool streams = false;              // Whole cache lines may go past the caches.
 };
 
 // Lanes that are neighbours in the tensor, from `shift` after each place.
