@@ -10,6 +10,7 @@ from collections import Counter
 import numpy as np
 import opt_einsum
 import pytest
+import symmray as sr
 
 import harrow
 from bench.memory import MemoryWatch
@@ -161,6 +162,25 @@ def test_a_norm_has_the_same_bits_on_any_number_of_threads(group, lattice, open_
     one, several = (contract(problem, symmetry=True, threads=threads) for threads in (1, 3))
     assert_right(problem, one)
     assert np.array_equal(one.mantissa, several.mantissa)
+
+
+def test_a_job_that_fits_only_in_slices_keeps_its_symmetry():
+    network = peps_norm(5, 5, *SPIN, dtype=complex)
+    plan = harrow.plan(*network, memory="28MiB", symmetry=True)
+    assert plan.symmetry == "U(1)" and plan.slices > 1
+
+
+def test_an_energy_takes_far_fewer_flops_in_sectors(client):
+    spins = [(1, 0), (0, 1)]
+    state = sr.PEPS_fermionic_rand(
+        "U1U1", 4, 3, bond_dim=4, phys_dim=4, site_charge=lambda site: spins[sum(site) % 2], seed=1
+    )
+    terms = sr.ham_fermi_hubbard_from_edges("U1U1", [((1, 0), (1, 1)), ((1, 2), (2, 2))], t=1, U=8)
+    sparse, dense = (
+        harrow.expectations(state, terms, client, symmetry=symmetry) for symmetry in (True, False)
+    )
+    np.testing.assert_allclose(sparse.value, dense.value, rtol=0, atol=1e-9)
+    assert 5 * sparse.stats.flops < dense.stats.flops
 
 
 def test_a_half_filled_circuit_multiplies_what_its_plan_says():

@@ -12,7 +12,7 @@ TileMover::TileMover(const PassTables& tables, const BlockTables& block, Storage
       keys_(side == Storage::Side::kInput ? &TileLanes::input : &TileLanes::output),
       moves_(tile_moves(element)),
       width_(lanes_of(element)),
-      streams_(tables.output_elements * size_of(element) >= kLeastStreamedBytes),
+      streams_(tables.output_elements * size_of(element) >= kStreamedBytes),
       places_(std::size_t{walk_.most_places()} * (walk_.ends_in_rows() ? width_ : 1)) {
   const Storage& stored =
       side == Storage::Side::kInput ? tables.stored_input : tables.stored_output;

@@ -56,17 +56,6 @@ void move_run(const TileCopy copy, const LaneRun run) {
   }
 }
 
-// Writes past the caches, and so need not first read the line.
-template <class V>
-HWY_INLINE void stream(V vector, std::byte* memory) {
-  namespace hn = hwy::HWY_NAMESPACE;
-  const hn::CappedTag<float, sizeof(V) / sizeof(float)> tag;
-  float numbers[sizeof(V) / sizeof(float)];
-  std::memcpy(numbers, &vector, sizeof(V));
-  for (std::size_t i = 0; i < std::size(numbers); i += hn::Lanes(tag))
-    hn::Stream(hn::LoadU(tag, numbers + i), tag, reinterpret_cast<float*>(memory) + i);
-}
-
 // One stretch of each lane.
 template <class T>
 struct Stretches {

@@ -23,9 +23,6 @@ inline constexpr std::uint32_t kRowsAtOnce = 192;
 // The different shapes that one run may have in its slices. Planning compiles each.
 inline constexpr std::size_t kMostVariants = 1024;
 
-// A block of this size would have left the caches before the next pass reads it.
-inline constexpr std::uint64_t kLeastStreamedBytes = 2 << 20;
-
 // So much of a lane's next stretch is requested while the one before is moved.
 inline constexpr std::size_t kRequestedBytes = 512;
 
