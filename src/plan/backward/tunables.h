@@ -33,7 +33,7 @@ inline constexpr double kBlocksInLane = 16;
 
 // A Gradient in sectors against its phase: its arithmetic and its tables; and for each row of its
 // tape, the work of moving it, in the units of tensor/tunables.h, and its trips through memory.
-inline constexpr double kSectorGradientGrowth = 3, kCostOfTapeRow = 200, kTripsOfTape = 3;
+inline constexpr double kSectorGradientGrowth = 3, kCostOfTapeRow = 400, kTripsOfTape = 3;
 
 // Its gang is first sized for so many of the widest tensor: the running one, its adjoint, the tape
 // of a block, and a few snapshots.

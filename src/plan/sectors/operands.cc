@@ -88,7 +88,7 @@ std::vector<TreeId> leaves_of(const ModeTree& tree, TreeId top) {
   return leaves;
 }
 
-std::vector<TreeId> sites_in_turn(const ModeTree& tree, std::size_t modes, double leaf_elements,
+std::vector<TreeId> sites_in_turn(const ModeTree& tree, std::size_t modes, double most,
                                   std::span<const std::uint32_t> conjugates) {
   const auto parts_conjugates = [&](TreeId id) {
     if (conjugates.empty() || tree[id].leaves > kMostLeavesOfOperand) return false;
@@ -96,7 +96,6 @@ std::vector<TreeId> sites_in_turn(const ModeTree& tree, std::size_t modes, doubl
     return std::ranges::any_of(
         leaves, [&](TreeId leaf) { return std::ranges::count(leaves, conjugates[leaf]) == 0; });
   };
-  const double most = std::max(kOperandElements, leaf_elements * leaf_elements / 4);
   std::vector<TreeId> branches;  // The last to be absorbed comes first.
   TreeId foot = tree.root();
   for (; !tree[foot].is_leaf() && !parts_conjugates(foot); foot = children(tree, foot).first)
@@ -164,6 +163,29 @@ std::vector<TreeId> operands_of(const ModeTree& tree, std::span<const TreeId> si
     }
   }
   return operands;
+}
+
+void narrow_locally(const ModeTree& tree, std::size_t modes, std::span<TreeId> operands) {
+  Front front(tree, modes, operands);
+  const auto cost_of = [&](std::span<const TreeId> order) {
+    const double cost = front.absorb(order);
+    front.give_back(order);
+    return cost;
+  };
+  for (; !operands.empty(); operands = operands.subspan(1)) {
+    hang_detection::tick();
+    const std::span near = operands.first(std::min(operands.size(), kReorderedOperands));
+    double least = cost_of(near);
+    std::vector order(near.begin(), near.end());
+    std::ranges::sort(order);
+    do {
+      if (const double cost = cost_of(order); cost * kClearlyCheaper < least) {
+        least = cost;
+        std::ranges::copy(order, near.begin());
+      }
+    } while (std::ranges::next_permutation(order).found);
+    front.absorb(near.first(1));
+  }
 }
 
 }  // namespace harrow::sectors

@@ -10,11 +10,10 @@
 
 namespace harrow::sectors {
 
-// Subtrees no larger than a ket with its bra, where the largest leaf has `leaf_elements`. The first
+// Subtrees of up to `most` elements, or leaves. The first
 // is as small as it can be without parting two `conjugates`.
 std::vector<layout::TreeId> sites_in_turn(const layout::ModeTree& tree, std::size_t modes,
-                                          double leaf_elements,
-                                          std::span<const std::uint32_t> conjugates);
+                                          double most, std::span<const std::uint32_t> conjugates);
 
 std::vector<layout::TreeId> leaves_of(const layout::ModeTree& tree, layout::TreeId top);
 
@@ -22,5 +21,9 @@ std::vector<layout::TreeId> leaves_of(const layout::ModeTree& tree, layout::Tree
 std::vector<layout::TreeId> operands_of(const layout::ModeTree& tree,
                                         std::span<const layout::TreeId> sites,
                                         double most_elements);
+
+// Reorders each few neighbours, where that makes the tensors between them smaller.
+void narrow_locally(const layout::ModeTree& tree, std::size_t modes,
+                    std::span<layout::TreeId> operands);
 
 }  // namespace harrow::sectors

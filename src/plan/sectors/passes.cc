@@ -293,7 +293,7 @@ std::optional<PlannedPass> count(const ChargeTable& charges, ElementType element
     active = after_step(group, std::move(active), step);
     if (std::max<double>(states, dense_volume(charges, active.legs)) > kMostTileStates)
       return std::nullopt;
-    pass.tape_elements += read;
+    pass.tape_rows += read / lanes_of(element);
     pass.elements = with_spectators(
         combined(group, sectors_of(charges, std::span(active.legs).subspan(rest.size())), of_rest));
     pass.work += kCostOfStepRow * (read + pass.elements);
@@ -324,7 +324,7 @@ bool count_slices(const Stem& stem, ElementType element, SectorRunShape& run, Pl
     pass.states = own->states;
     pass.operand_elements = own->operand_elements;
     pass.elements = std::max(pass.elements, own->elements);
-    pass.tape_elements = std::max(pass.tape_elements, own->tape_elements);
+    pass.tape_rows = std::max(pass.tape_rows, own->tape_rows);
     pass.multiply_adds += share * own->multiply_adds;
     pass.work += share * own->work;
   });

@@ -24,7 +24,7 @@ struct PlannedPass {
   std::vector<LiveLeg> made;         // The legs that it touches and leaves, the next needed first.
   Charge total = 0;                  // Of its output, as are:
   double elements = 0;
-  double tape_elements = 0;  // Before each of its steps, in all.
+  double tape_rows = 0;  // Of the tensors before each of its steps, in all.
   double multiply_adds = 0;
   double work = 0;    // As RunCost::weighted_multiply_adds.
   double states = 0;  // Of the legs that it touches, summed over its steps.

@@ -152,11 +152,11 @@ class Cutter {
       states += passes_[end].states + kTileStates;
       operands += passes_[end].operand_elements;
       if (blocking_.keeps_tapes) {
-        tape += passes_[end].tape_elements;
+        tape += passes_[end].tape_rows;
         states += kTablesOfGradient * passes_[end].states;
       }
       if (end > next_ && (states > 2 * kPhaseStates || operands > kPhaseOperandElements ||
-                          tape > kTapeTensors * widest_))
+                          tape > kTapeTensors * rows(widest_)))
         return end;
     }
     return passes_.size();

@@ -1,5 +1,8 @@
 #include "plan/sectors/schedule.h"
 
+#include <set>
+
+#include "plan/backward/tunables.h"
 #include "plan/order/tunables.h"
 #include "plan/sectors/operands.h"
 #include "plan/sectors/tunables.h"
@@ -24,7 +27,12 @@ double Schedule::slices() const {
 }
 
 double Schedule::work() const {
-  return slices() * sum(&PlannedPass::work) * (stem.charges.images.empty() ? 1 : kWorkOfHalf);
+  double own = sum(&PlannedPass::work);
+  if (sweeps_back) {
+    own += backward::kSectorGradientGrowth * own +
+           backward::kCostOfTapeRow * sum(&PlannedPass::tape_rows);
+  }
+  return slices() * own * (stem.charges.images.empty() ? 1 : kWorkOfHalf);
 }
 
 std::optional<Schedule> make_schedule(const Network& network, const SectorOrder& order,
@@ -37,23 +45,29 @@ std::optional<Schedule> make_schedule(const Network& network, const SectorOrder&
   std::span<const std::uint32_t> conjugates;
   if (order.by_sites && slicing.empty() && options.environments.empty())
     conjugates = options.symmetry->conjugates;
-  const std::vector<layout::TreeId> sites =
-      sites_in_turn(problem.tree, problem.table.size(), leaf, conjugates);
   std::optional<Schedule> best;
-  std::size_t last_count = 0;
-  for (const double most : {kOperandElements, std::min(leaf, kOperandElements),
-                            std::min<double>(leaf, kMostTileExtent)}) {
-    if (most < std::min(leaf, kOperandElements) && best)
-      break;  // The last is only for sums that are too long.
-    std::vector<layout::TreeId> operands = operands_of(problem.tree, sites, most);
-    if (std::exchange(last_count, operands.size()) == operands.size()) continue;
-    std::optional<Stem> stem =
-        make_stem(problem, *options.symmetry, std::move(operands), !conjugates.empty());
-    if (!stem) continue;
-    std::optional passes = plan_passes(network, *stem);
-    if (!passes) continue;
-    Schedule own{&order, slicing, std::move(*stem), std::move(*passes)};
-    if (!best || own.work() < best->work()) best = std::move(own);
+  std::vector<std::vector<layout::TreeId>> tried;
+  // A site is as large as a ket with its bra may be, or else only as an operand.
+  for (const double site :
+       std::set{std::max(kOperandElements, leaf * leaf / 4), kOperandElements}) {
+    const std::vector sites = sites_in_turn(problem.tree, problem.table.size(), site, conjugates);
+    for (const double most : {kOperandElements, std::min(leaf, kOperandElements),
+                              std::min<double>(leaf, kMostTileExtent)}) {
+      if (most < std::min(leaf, kOperandElements) && best)
+        break;  // The last is only for sums that are too long.
+      std::vector<layout::TreeId> operands = operands_of(problem.tree, sites, most);
+      if (!options.environments.empty())
+        narrow_locally(problem.tree, problem.table.size(), operands);
+      if (std::ranges::count(tried, operands) > 0) continue;
+      tried.push_back(operands);
+      std::optional<Stem> stem =
+          make_stem(problem, *options.symmetry, std::move(operands), !conjugates.empty());
+      std::optional passes = stem ? plan_passes(network, *stem) : std::nullopt;
+      if (!passes) continue;
+      Schedule own{&order, slicing, std::move(*stem), std::move(*passes),
+                   !options.environments.empty()};
+      if (!best || own.work() < best->work()) best = std::move(own);
+    }
   }
   return best;
 }

@@ -17,6 +17,7 @@ struct Schedule {
   Slicing slicing;
   Stem stem;
   std::vector<PlannedPass> passes;
+  bool sweeps_back = false;  // For environments.
 };
 
 // Kets and bras merged or apart, whichever is less work. None if sectors cannot follow the order.

@@ -24,6 +24,8 @@ inline constexpr std::uint32_t kMostLeavesOfOperand = 256;
 // The greedy order chooses among so many sites, and must beat the tree's own by this factor.
 inline constexpr std::size_t kSitesInView = 128;
 inline constexpr double kClearlyCheaper = 1.05;
+// For a backward sweep, which stores the tensor after each step, all orders of so many are tried.
+inline constexpr std::size_t kReorderedOperands = 4;
 // The result is dense too, and every member holds it.
 inline constexpr double kMostResultElements = 1 << 20;
 // Sizes are counted in 64 bits, and offsets within a block in 32.

@@ -32,16 +32,17 @@ class Compiler {
   }
 
  private:
-  // Each step is a pass with the tile of the whole one. Between them, the tile's legs come first.
+  // Each step is a pass with the tile of the whole one. Between them, the tile's legs come last, so
+  // that each lane is one stretch.
   void add_steps(const SectorPassShape& pass) {
     std::vector<std::uint32_t> in_tile = pass.idle;
     for (const SectorStep& step : pass.steps) {
       for (const OperandLeg& leg : step.operand) in_tile.push_back(leg.index);
     }
-    const auto is_in_tile = [&](auto index) { return std::ranges::count(in_tile, index) > 0; };
+    const auto is_spectator = [&](auto index) { return std::ranges::count(in_tile, index) == 0; };
     for (const SectorStep& step : pass.steps) {
       std::vector order = indices_of(after_step(charges_.group, tensor_, step).legs);
-      std::ranges::stable_partition(order, is_in_tile);
+      std::ranges::stable_partition(order, is_spectator);
       add_step({{step}, &step == &pass.steps.back() ? pass.order : order, in_tile});
     }
   }
