@@ -11,27 +11,6 @@ unsigned useful_threads(std::uint64_t elements, unsigned threads) {
   return std::clamp<std::uint64_t>(elements / (kRowsPerThread * kMostLanes), 1, threads);
 }
 
-SectorPassShape with_filled_tile(const ChargeTable& charges, const SectorTensor& tensor,
-                                 const Cut& block_cut, SectorPassShape pass) {
-  SectorTensor running{without(tensor.legs, block_cut.legs)};
-  SectorLegs spectators = running.legs;
-  std::uint64_t widest = dense_volume(charges, running.legs);
-  for (const SectorStep& step : pass.steps) {
-    for (const OperandLeg& leg : step.operand)
-      spectators = without(spectators, SectorLegs{{leg.index}});
-    running = after_step(charges.group, std::move(running), step);
-    widest = std::max(widest, dense_volume(charges, running.legs));
-  }
-  const std::uint64_t most =
-      std::min(sectors::kFilledStates, sectors::kFilledStatesOfSteps / pass.steps.size());
-  for (std::span left(spectators); !left.empty(); left = left.subspan(1)) {
-    const std::uint64_t lanes = dense_volume(charges, left.subspan(1));
-    if (lanes < sectors::kLeastLaneStates || widest / lanes > most) break;
-    pass.idle.push_back(left.front().index);
-  }
-  return pass;
-}
-
 // The cuts' legs come first, so that the slabs' last legs are left for the lanes.
 SectorPassShape copying_pass(const ChargeTable& charges, const SectorTensor& tensor,
                              const Cut& input_cut, const Cut& block_cut, const Cut& output_cut) {
@@ -81,9 +60,7 @@ SectorRun sector_run(const ChargeTable& charges, const SectorRunShape& shape,
         sends ? volume(stored.output) : count_stored(charges, after, shape.block_cut);
     Packing output{.room = written};
     if (sends) output = Packing::of(shape.output_cut, shape.block_cut, written);
-    PassTables tables(charges, tensor, shape.block_cut,
-                      copy.empty() ? with_filled_tile(charges, tensor, shape.block_cut, own) : own,
-                      input, output);
+    PassTables tables(charges, tensor, shape.block_cut, own, input, output);
     block_bytes = std::max(block_bytes, tables.block_bytes());
     building_bytes = std::max(building_bytes, tables.building_bytes);
     thread_rows = std::max(thread_rows, tables.thread_rows(stored.element));

@@ -21,10 +21,6 @@ struct SectorRun {
 // Those that are worth waking for a pass whose steps write so many elements.
 unsigned useful_threads(std::uint64_t elements, unsigned threads);
 
-// With idle legs added, if its tiles would have too few rows to repay starting them.
-SectorPassShape with_filled_tile(const ChargeTable& charges, const SectorTensor& tensor,
-                                 const Cut& block_cut, SectorPassShape pass);
-
 // A pass that only copies, from the pieces of one cut to those of another.
 SectorPassShape copying_pass(const ChargeTable& charges, const SectorTensor& tensor,
                              const Cut& input_cut, const Cut& block_cut, const Cut& output_cut);

@@ -14,11 +14,6 @@ inline constexpr std::uint64_t kSmallHand = 24, kMostWeighedStates = 2500;
 // The last legs of a slab are turned into their image through one table, of up to so many states.
 inline constexpr double kConjugatedStates = 4096;
 
-// A small tile takes in spectators up to so many states, or so many over all its steps, as long as
-// so many are left for its lanes.
-inline constexpr std::uint64_t kFilledStates = 4096, kFilledStatesOfSteps = 16384,
-                               kLeastLaneStates = 256;
-
 // The most states of the tile of a pass that only copies.
 inline constexpr std::uint64_t kCopiedStates = 1024;
 
