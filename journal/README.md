@@ -49,6 +49,8 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Generated kernels](decisions/generated-kernels.md) | Generate the code for each step of a pass. Passes are 1.2 times as fast with AVX-512; the aim was 1.5. |
 | [Parts apart](decisions/parts-apart.md) | Keep real and imaginary parts apart in tiles. Passes are another 1.2 times as fast with AVX2. |
 | [Sector tiles](decisions/sector-tiles.md) | Store only the entries that a symmetry allows, and deal them evenly to blocks. Exchanges and checkpoints are unchanged. |
+| [Slabs and the mirror](decisions/sector-slabs.md) | Passes use pieces in place, a norm stores half, and circuits follow light cones. Memory is the limit. |
+| [Environments and slices in sectors](decisions/sector-environments.md) | An adjoint is stored like its tensor, and each slice has its own charges. |
 | [Element types outside the kernels](decisions/element-types.md) | The executor moves bytes. A plan is for real or complex doubles, and any run of it can be in single precision. |
 | [Environments](decisions/environments.md) | Differentiate the finished program, keep snapshots at narrow places, and read expectation values off identities. |
 | [Snapshots on disk](decisions/snapshots-on-disk.md) | A plain file that is lost with its gang; the next gang computes again whatever a checkpoint left out. |

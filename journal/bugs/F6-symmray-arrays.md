@@ -32,5 +32,5 @@ Converting 2,016 tensors takes 0.5 s.
 ## Left to do
 
 - **The real form is hidden,** since a crossed bond is on three tensors. A merged fermionic site is real after a phase of 45° on its odd double bonds, so `network/norms/` would need to know parities.
-- **Without tags** the drawing is by breadth-first layers, which cross on a cylinder. A planar embedding should mend that.
+- **Without tags** the drawing is by breadth-first layers, which cross on a cylinder. Closing them as rings, from the best order of the first, took that of 7 × 16 from width 24 and 9.7e9 flops to 21 and 1.1e9. With tags it has 18 and 5.5e8. A planar embedding should mend the rest.
 - Distant fermionic pairs share no anchor, because the string depends on the partner.

@@ -1,5 +1,7 @@
 # Sector tiles: symmetric tensors in the one engine
 
+*[Slabs and the mirror](sector-slabs.md) and [environments and slices](sector-environments.md) came later, and have the present figures.*
+
 **The problem.** On symmetric networks the dense engine did 4 (Z2) to 335 (U(1)×U(1)) times the nonzero flops. Real sectors are tiny and unequal, such as (1,2,1), so blocks for BLAS are no help.
 
 All times here are from a machine that was shared and overloaded, so that the same run varied by 30% and more. They are single runs unless a range is given. Flops, bytes and padding are exact.
