@@ -52,6 +52,7 @@ The copies became separate sweeps again, of a chunk in the L1 cache. Each scales
 | `prefetchnta`; unrolling 4 or 16 terms; other shapes of blocks | Within 1% on Zen 3. |
 | A spare line after each piece, against cache conflicts | 1.03 to 1.05 on Ice Lake. Not built: it raises the bound of stored plans, and cuts messages into more stretches. |
 | Emptier lanes, to write whole lines of odd bonds | 1.03 in real numbers, 0.98 in complex floats. |
+| Wide tiles that take in as many modes as plain ones | 1.01 |
 
 **Wrong guesses.** We first blamed the small L2 cache, and then the decoder. And for a while the new kernel seemed no faster than the old: it was taking four multiplications, by a mistake in setting it up.
 

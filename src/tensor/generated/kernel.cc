@@ -310,7 +310,7 @@ class KernelAssembler : VectorAssembler {
   const Xbyak::Reg64 outputs_[KernelSpec::kMostHeight] = {r12, r13, r14, r15};
 };
 
-std::byte buffer[48 * KiB];
+std::byte buffer[64 * KiB];  // The longest kernel has about 44 KiB.
 KernelAssembler assembler(buffer);
 
 }  // namespace
