@@ -25,6 +25,9 @@ The Zen 3 (AVX2) ran nothing else. The Ice Lake was heavily loaded, and there eq
 Real doubles gained 1.15 on the Zen 3. Passes in complex floats cost 0.46 of those in doubles there, and 0.55 with AVX-512.
 Runs of `harrow.contract` that were not tuned for gained 1.14 (D=4), 1.04 (D=8), 1.14 (plain gates, with random values) and 1.02 (small slices).
 
+Against e27441a8, `strip`, `strip-3` and `deep`, each `--small` and unchecked on four cores of the loaded Ice Lake, took 20.8, 23.6 and 4.8 s in place of 34.1, 35.2 and 6.2 s.
+Those are single runs, and include the quieter ledger. Their computing threads gained only 1.12, 1.18 and 1.10.
+
 ## The design
 
 A complex row is one vector of real parts and one of imaginary parts. A step is then one, three or four real matrix products of the same shape, each with all the registers for its sums,
