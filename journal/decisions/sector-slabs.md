@@ -33,6 +33,7 @@ Real norms of 16 rows on two threads of the same machine, single runs, with plan
 | U(1)×U(1), D=4, 6 | 0.99 | 5.6 | 12.7 |
 
 The peers' times are the earlier ones, from two cores of another machine. YASTN could not be installed again.
+Two rows were repeated for both on one overloaded machine, in CPU seconds: U(1), D=3 took 2.9 against symmray's 24 or more, and U(1)×U(1) 4.2 against 37.
 
 ## The changes
 
@@ -74,7 +75,7 @@ So it wins for D=2 on a few cores, where it gets the dense kernels. On 32 cores 
 ## What remains
 
 1. **Padding is sent.** With 136 states on 32 blocks, pieces are padded by a fifth. Sending only their entries would bring `u1` to 5.8 times fewer bytes.
-2. **Fermions get no mirror,** nor the real form, so a fermionic norm now takes 1.6 times the flops of a bosonic one (a cylinder of 8 × 16), where the aim was 1.2 times its time.
+2. **Fermions get no mirror,** nor the real form, so a fermionic Z2 norm of 11 × 20 takes 1.7 times the flops of a bosonic one, and took 1.9 times the CPU time in one run. The aim was 1.2. Without the mirror the flops differ by 7%, but the time by nearly as much as with it.
    By a calculation that was not checked, a crossing (-1)^(P k) is Hermitian after a factor i^(P P'), where P and P' are the double bonds' parities, and those factors are a gauge. But `find_mirror` refuses a bond on three tensors.
 3. A norm whose charges have a factor that the mirror does not negate gets no mirror either.
 4. Open legs in the middle of a strip are carried to its end.

@@ -45,7 +45,8 @@ class Scheduler {
     Tile tile;
     std::pair<double, std::size_t> best;
     for (std::optional step = first_step(); step; step = cheapest_step(tile)) {
-      if ((taken += tasks_[*step].steps.size()) > kStepsPerPass) break;
+      taken += tasks_[*step].steps.size();
+      if (taken > kStepsPerPass) break;
       tile = with(tile, *step);
       take(*step);
       steps.push_back(*step);

@@ -51,9 +51,9 @@ class Cutter {
   // Legs that are cut now cannot be cut otherwise by the same exchange. If they would make by far
   // the best cut, a phase with no steps comes between.
   Choice choose() {
-    if (const Choice whole = uncut(); whole.end > next_) return whole;
-    if (const Choice same = staying(); same.end > next_) return same;
-    const Choice direct = best_cut(without(by_lifetime(), cut_.legs));
+    if (Choice whole = uncut(); whole.end > next_) return whole;
+    if (Choice same = staying(); same.end > next_) return same;
+    Choice direct = best_cut(without(by_lifetime(), cut_.legs));
     Choice free = best_cut(by_lifetime());
     if (free.end == 0) return {.end = next_ + 1};
     const double elements = passes_[next_ - 1].elements * padding(cut_);
@@ -87,8 +87,10 @@ class Cutter {
 
   // The longest-lived first.
   SectorLegs by_lifetime() const {
-    SectorLegs legs(legs_.rbegin(), legs_.rend());
-    std::ranges::stable_sort(legs, std::greater(), [&](SectorLeg leg) { return next_pass(leg); });
+    std::multimap<std::uint32_t, SectorLeg> by_pass;
+    for (const SectorLeg leg : legs_) by_pass.emplace(next_pass(leg), leg);
+    SectorLegs legs;
+    for (const auto& [pass, leg] : by_pass) legs.insert(legs.begin(), leg);
     return legs;
   }
 
@@ -259,9 +261,8 @@ class Cutter {
     const auto is_cut = [&](IndexId index) {
       return has_index(next.legs, index) || has_index(cut_.legs, index);
     };
-    for (SectorPassShape& pass : planned.phase.shape.passes)
-      std::ranges::stable_partition(pass.order, is_cut);
-    if (!planned.steps.empty()) std::ranges::stable_partition(legs_, is_cut, &SectorLeg::index);
+    for (SectorPassShape& pass : planned.phase.shape.passes) put_first(pass.order, is_cut);
+    if (!planned.steps.empty()) put_first(legs_, [&](SectorLeg leg) { return is_cut(leg.index); });
     // Pieces that lay a power of two apart would all compete for the same places in the cache.
     planned.piece_elements =
         round_up(next == cut_ ? stored(cut_) : stored(cut_, next), kGrainElements) | kGrainElements;

@@ -42,7 +42,7 @@ class Compiler {
     const auto is_spectator = [&](auto index) { return std::ranges::count(in_tile, index) == 0; };
     for (const SectorStep& step : pass.steps) {
       std::vector order = indices_of(after_step(charges_.group, tensor_, step).legs);
-      std::ranges::stable_partition(order, is_spectator);
+      put_first(order, is_spectator);
       add_step({{step}, &step == &pass.steps.back() ? pass.order : order, in_tile});
     }
   }

@@ -16,12 +16,13 @@ SectorPassShape copying_pass(const ChargeTable& charges, const SectorTensor& ten
                              const Cut& input_cut, const Cut& block_cut, const Cut& output_cut) {
   SectorLegs legs = without(tensor.legs, block_cut.legs);
   for (const Cut* cut : {&input_cut, &output_cut})
-    std::ranges::stable_partition(legs, [&](auto leg) { return has_index(cut->legs, leg.index); });
+    put_first(legs, [&](auto leg) { return has_index(cut->legs, leg.index); });
   SectorPassShape pass{.steps = {SectorStep()}, .order = indices_of(tensor.legs)};
   const std::uint64_t most =
       std::min(sectors::kCopiedStates, dense_volume(charges, legs) / kMostLanes);
   for (std::uint64_t states = 1; const SectorLeg leg : legs) {
-    if ((states *= charges.bases[leg.basis].size()) > most) break;
+    states *= charges.bases[leg.basis].size();
+    if (states > most) break;
     pass.idle.push_back(leg.index);
   }
   return pass;

@@ -12,6 +12,8 @@
 //        +--------> owes 0 --0------+
 #pragma once
 
+#include <algorithm>
+
 #include "base/units.h"
 #include "tensor/sectors/shape.h"
 
@@ -89,6 +91,13 @@ class StatesByCharge {
   std::vector<std::uint32_t> starts_{0};  // By sector.
   std::vector<std::uint32_t> offsets_{0};
 };
+
+// A stable partition of a few legs, or of their indices.
+void put_first(auto& legs, auto is_chosen) {
+  for (auto place = legs.begin(), leg = place; leg != legs.end(); ++leg) {
+    if (is_chosen(*leg)) std::rotate(place++, leg, leg + 1);
+  }
+}
 
 // Those of a row-major array with these legs.
 std::vector<StatesByCharge::Axis> dense_axes(const ChargeTable& charges,
