@@ -72,10 +72,16 @@ The check turns each leaf by a random phase, after which a norm is Hermitian onl
 
 So it wins for D=2 on a few cores, where it gets the dense kernels. On 32 cores both would move the same bytes, and it cannot use the mirror, so it was not built into the engine.
 
+## What was checked
+
+Without a cluster, 2,200 seeded random networks agree with numpy: a quarter each of plain ones, norms, environments and slices, with near misses among them. Of those, 2,012 ran in sectors.
+200 random abelian and fermionic ones agree with symmray. Those that were halved by the mirror or distributed are only the hundred or so of `tests/test_symmetry.py`, and the workloads.
+
 ## What remains
 
 1. **Padding is sent.** With 136 states on 32 blocks, pieces are padded by a fifth. Sending only their entries would bring `u1` to 5.8 times fewer bytes.
-2. **Fermions get no mirror,** nor the real form, so a fermionic Z2 norm of 11 × 20 takes 1.7 times the flops of a bosonic one, and took 1.9 times the CPU time in one run. The aim was 1.2. Without the mirror the flops differ by 7%, but the time by nearly as much as with it.
+2. **Fermions get no mirror,** nor the real form, so a fermionic Z2 norm of 11 × 20 takes 1.7 times the flops of a bosonic one. On one loaded core it ran 1.1 times as long, within the aim of 1.2, but converting and planning it took 0.5 to 1 s more.
+   On a cluster, where bytes decide, the mirror should gain nearly twice, and that aim would be missed.
    By a calculation that was not checked, a crossing (-1)^(P k) is Hermitian after a factor i^(P P'), where P and P' are the double bonds' parities, and those factors are a gauge. But `find_mirror` refuses a bond on three tensors.
 3. A norm whose charges have a factor that the mirror does not negate gets no mirror either.
 4. Open legs in the middle of a strip are carried to its end.
