@@ -33,7 +33,8 @@ Each was found by the simulator's full clusters with lasting faults.
 
 ## What it gains
 
-All of N465's ten seeds pass. The standard night's length is unchanged in the forecast: 379 s against 380 s on 512 nodes and 32 cores, where the work alone takes 376 s. So in that model there was no idle tail to remove.
+All of N465's ten seeds pass. On eight real nodes that a long job fills, jobs of one and two nodes start in 1.3 and 1.6 s.
+The standard night's length is unchanged in the forecast: 379 s against 380 s on 512 nodes and 32 cores, where the work alone takes 376 s. So in that model there was no idle tail to remove.
 
 ## What it costs
 

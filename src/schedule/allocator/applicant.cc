@@ -1,6 +1,7 @@
 #include "schedule/allocator/applicant.h"
 
 #include "plan/tunables.h"
+#include "schedule/sort_by_key.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
@@ -40,7 +41,7 @@ bool Applicant::can_use(const LiveNode& node) const {
 
 std::vector<Borrowed> Applicant::in_order_of_keeping() const {
   std::vector<Borrowed> nodes = loan.nodes;
-  std::ranges::stable_sort(nodes, std::greater(), [&](const Borrowed& one) {
+  sort_by_key(nodes, std::greater(), [&](const Borrowed& one) {
     return std::pair(uses(one.node), room_of(entry->shape, one.memory_cap));
   });
   return nodes;

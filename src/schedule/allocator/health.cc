@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "schedule/allocator/capacity.h"
+#include "schedule/sort_by_key.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
@@ -106,7 +107,7 @@ Verdicts HealthJudge::judge(const Queue& queue, const Loans& loans, const Nodes&
     const bool counts = is_confirmed(node) || accused.contains(node) || one_waits;
     if (counts && !is_at_work(node, queue, loans)) suspects.push_back(node);
   }
-  std::ranges::stable_sort(suspects, std::greater(), [&](const NodeRef& node) {
+  sort_by_key(suspects, std::greater(), [&](const NodeRef& node) {
     return std::pair(is_confirmed(node), records_.at(node).excluded_for);
   });
 

@@ -4,6 +4,8 @@
 #include <set>
 #include <tuple>
 
+#include "schedule/sort_by_key.h"
+
 namespace harrow::schedule {
 namespace {
 
@@ -50,7 +52,7 @@ void NodePool::offer_idle(NodeList idle, const std::map<std::string_view, double
                           const NodeId& allocator) {
   std::map<std::string_view, std::size_t> in_rack;
   for (const LiveNode* node : idle) ++in_rack[node->profile.rack];
-  std::ranges::stable_sort(idle, std::greater(), [&](const LiveNode* node) {
+  sort_by_key(idle, std::greater(), [&](const LiveNode* node) {
     return std::pair(in_rack[node->profile.rack], std::string_view(node->profile.rack));
   });
   std::map<std::string_view, double> threads = busy_threads;

@@ -4,6 +4,7 @@
 
 #include "plan/tunables.h"
 #include "schedule/rooms.h"
+#include "schedule/sort_by_key.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
@@ -66,7 +67,7 @@ bool CoordinatedJob::can_do_without(const Gang& gang,
 // Slow nodes come last, and so do those too small for an equal part: rank 0 has further duties, and
 // the nodes beyond a gang's size are left out.
 void CoordinatedJob::sort_by_fitness(std::vector<Borrowed>& nodes) const {
-  std::ranges::stable_sort(nodes, {}, [&](const Borrowed& one) {
+  sort_by_key(nodes, {}, [&](const Borrowed& one) {
     return std::tuple(faults.excluded().suspects(one.node), speeds.slowness(one.node),
                       !has_even_room(shape, one.memory_cap, shape.gang_size));
   });

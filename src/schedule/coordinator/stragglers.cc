@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "schedule/rooms.h"
+#include "schedule/sort_by_key.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
@@ -139,8 +140,8 @@ std::vector<Epoch> Stragglers::laggards(Seconds pace) const {
   for (const auto& [epoch, gang] : job_.gangs) {
     if (worth_duplicating(gang, std::max(pace, usual_pace_))) found.push_back(epoch);
   }
-  std::ranges::stable_sort(found, std::greater(),
-                           [&](Epoch epoch) { return job_.gangs.at(epoch).time_left(job_.now); });
+  sort_by_key(found, std::greater(),
+              [&](Epoch epoch) { return job_.gangs.at(epoch).time_left(job_.now); });
   return found;
 }
 
