@@ -114,6 +114,8 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | | what was decided |
 |---|---|
 | [The Python client](decisions/python-client.md) | Simplify a circuit before fixing its bits, so that all its amplitudes share one plan. |
+| [Samples](decisions/samples.md) | One plan for many sets of values. Tiny ones share a vector's lanes, with a check of their own, and a task judges its own samples. |
+| [Inputs in parts](decisions/inputs-in-parts.md) | Real leaves are stored as real, and a member reads only its part from the holders. |
 | [Results and many amplitudes](decisions/results-and-amplitudes.md) | Arithmetic on results carries an absolute error. Many bitstrings are one more index, kept out of the circuit's depth. |
 | [Observables](decisions/observables.md) | Pack short-range terms in bands, so that a lattice of any size takes a few jobs. Cut circuits to their light cones. |
 | [Progress and time left](decisions/progress.md) | Weigh operations by predicted time, and report from inside them. |

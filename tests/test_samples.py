@@ -100,6 +100,39 @@ def test_samples_too_large_for_lanes(where, options):
         np.testing.assert_allclose(results[2].environments[1].value, due, atol=1e-12)
 
 
+def test_copy_tensors_are_used_but_never_joined_with_the_samples():
+    """The first tensor is diagonal in its sample and its spin."""
+    lattice = Lattice("square", 8, 8)
+    weights = glass_weights(lattice, 2, seed=0)
+    legs = [[(site, bond) for bond in lattice.sizes if site in bond] for site in lattice.sites]
+    legs[0].append("pin")
+    copies = [np.zeros([2] * len(labels)) for labels in legs]
+    for copy in copies:
+        np.fill_diagonal(copy, 1)
+    inputs = [["pin"], *([(site, bond) for site in bond] for bond in lattice.sizes), *legs]
+    network = [np.eye(2), *weights, *copies], inputs, ()
+    joined, whole = (harrow.contract_many(*network, whole_tensors=one) for one in (False, True))
+    due = [partition_function(lattice, one) / 2 for one in weights.swapaxes(0, 1)]
+    np.testing.assert_allclose([joined.value, whole.value], [due, due], rtol=1e-13)
+    assert joined.stats.flops < whole.stats.flops
+
+
+def test_shared_gates_are_split():
+    rng, wires, count = np.random.default_rng(0), dict.fromkeys(np.ndindex(7, 7), 0), 40
+    arrays = [rng.uniform(0.5, 1, (count, 2)) for _ in wires]
+    inputs = [[wire] for wire in wires.items()]
+    stay, flip = np.eye(2), 1 - np.eye(2)
+    bonds = Lattice("square", 7, 7).sizes
+    for pair in 2 * sorted(bonds, key=lambda bond: (bond[0][0] == bond[1][0], sum(bond[0]) % 2)):
+        arrays.append(np.einsum("ab,cd", stay, stay) + np.einsum("ab,cd", flip, flip) / 2)
+        inputs.append([(site, wires[site] + later) for site in pair for later in (0, 1)])
+        wires |= {site: wires[site] + 1 for site in pair}
+    split = harrow.contract_many(arrays, inputs, ())
+    whole = harrow.contract(sample_of(arrays, inputs, 7), inputs, (), whole_tensors=True)
+    assert float(split[7] / whole) == pytest.approx(1, rel=1e-12)
+    assert split.stats.flops < count * whole.stats.flops / 4
+
+
 def test_each_sample_has_its_own_exponent(where):
     scales = np.array([1e300, 1e-300, 1, 0, -5e-324, -1.7e308])
     ring = [scales[:, None, None] * np.ones((2, 2))] * 41

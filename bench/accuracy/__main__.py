@@ -35,6 +35,7 @@ def parse_arguments() -> argparse.Namespace:
         "--probe", action="store_true", default=None, help="probe these small jobs too"
     )
     parser.add_argument("--hard", action="store_true", help="aim at errors above the tolerance")
+    parser.add_argument("--as-samples", action="store_true", help="through contract_many")
     parser.add_argument("--processes", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--trials-file", type=Path, help="write each trial's figures here, as JSON")
     cache = Path(__file__).parents[2] / "build" / "accuracy-references"
@@ -75,6 +76,7 @@ def main() -> int:
             verify,
             arguments.probe,
             arguments.hard,
+            arguments.as_samples,
         )
         outcomes = run_trials(arguments, setting)
     if arguments.trials_file:

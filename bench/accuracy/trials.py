@@ -105,6 +105,7 @@ class Setting:
     verify: bool | None = None
     probe: bool | None = None
     hard: bool = False
+    as_samples: bool = False
 
 
 @dataclass(frozen=True)
@@ -146,9 +147,13 @@ def run_trial(setting: Setting, family: str, number: int) -> Outcome:
         if make in biases.FAMILIES.values():
             widened = "shrunk" in family and number % 3 == 0
             way = Way(own_order=True, distributed=way.distributed, widened=widened)
+        if setting.as_samples:
+            way = Way(own_order=way.own_order)
         problem, sliced, contract = _as_network(
             problem, way, rng, HARD_WIDENED_FLOPS if setting.hard else WIDENED_FLOPS
         )
+        if setting.as_samples:
+            contract = partial(_as_a_sample, problem)
     else:
         amplitude, way, sliced = make(rng, digits), Way(distributed=way.distributed), ()
         circuit = amplitude.circuit()
@@ -193,6 +198,14 @@ def _as_network(
     network = given.arrays, given.inputs, given.output
     options = {"optimize": given.ssa_path, "sliced_indices": sliced}
     return problem, sliced, partial(harrow.contract, *network, **options)
+
+
+def _as_a_sample(problem: Problem, **options: Any) -> harrow.Result:
+    arrays = [np.stack([np.ones_like(array), array]) for array in problem.arrays]
+    network = arrays, problem.inputs, problem.output
+    result = harrow.contract_many(*network, optimize=problem.ssa_path, **options)[1]
+    _ = result.mantissa  # It raises for any problem within the sample.
+    return result
 
 
 def _some_to_slice(labels: list, problem: Problem, rng: Generator) -> Labels:

@@ -15,6 +15,7 @@ from .observables.configurations import network_of_amplitudes
 from .observables.states import is_state
 from .parts import as_parts
 from .result import Result
+from .samples import sweep_as_samples
 
 Bits = str | Sequence[int | str]
 
@@ -41,7 +42,8 @@ def amplitudes(circuit: Any, bitstrings: Iterable[Bits], **options: Any) -> Resu
     number for each of `state.sites`, as a row of `harrow.sample` does, or is a dict by site.
     """
     if is_state(circuit):
-        return contract(network_of_amplitudes(circuit, bitstrings), **options)
+        network = network_of_amplitudes(circuit, bitstrings)
+        return contract(sweep_as_samples(network, options, may_be_norm=False), **options)
     circuit = as_circuit(circuit)
     columns, output, count = _read_bitstrings(bitstrings, circuit.qubits)
     # An order that the user gives is for `amplitudes_network`, which has no groups.

@@ -7,6 +7,7 @@ from dataclasses import replace
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from .errors import Refused
 from .network import Labels, Network, Structure, as_doubles, as_network, is_from_quimb, is_tree
@@ -70,20 +71,30 @@ def problems_as_samples(network: Network) -> Network | None:
     return replace(network, structure=structure)
 
 
-def sweep_as_samples(network: Network, options: Mapping[str, Any]) -> Network:
+def sweep_as_samples(
+    network: Network, options: Mapping[str, Any], *, may_be_norm: bool = True
+) -> Network:
     """As `problems_as_samples`, where that is sure to lose nothing; otherwise unchanged.
 
-    Samples share no work. Nor do they get a norm's real form, split gates or symmetry sectors,
-    which need complex numbers or zeros.
+    Samples share no work. Nor do they get a norm's real form, symmetry sectors or rounded splits.
     """
-    holders = _problem_indices(network.structure).values()
+    holders = _problem_indices(network.structure)
     least = max(_LEAST_SWEPT_TENSORS, _LEAST_SWEPT_SHARE * len(network.arrays))
-    if min(holders, default=0) < least or any(map(options.get, _OPTIONS_FOR_THE_WHOLE)):
+    if min(holders.values(), default=0) < least or any(map(options.get, _OPTIONS_FOR_THE_WHOLE)):
         return network
-    distinct = {id(array): array for array in network.arrays}.values()
-    if any(np.iscomplexobj(array) or not array.all() for array in distinct):
-        return network
+    for array, labels in zip(network.arrays, network.structure.inputs, strict=True):
+        own_axes = [axis for axis, label in enumerate(labels) if label not in holders]
+        if not _is_plain(array, own_axes, may_be_norm):
+            return network
     return problems_as_samples(network) or network
+
+
+def _is_plain(array: NDArray[Any], own_axes: list[int], may_be_norm: bool) -> bool:
+    """Whether it is a matrix, a copy tensor, or has no zeros and is no part of a complex norm."""
+    if len(own_axes) <= 2 or (not (may_be_norm and np.iscomplexobj(array)) and array.all()):
+        return True
+    sizes = [array.shape[axis] for axis in own_axes]
+    return bool(np.count_nonzero(array) * math.prod(sizes) <= array.size * min(sizes))
 
 
 def _problem_indices(structure: Structure) -> dict[Hashable, int]:

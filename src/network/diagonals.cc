@@ -4,6 +4,7 @@
 #include <boost/pending/disjoint_sets.hpp>
 
 #include "network/leaf_file.h"
+#include "network/samples.h"
 #include "network/tunables.h"
 
 namespace harrow {
@@ -27,6 +28,7 @@ std::vector<AxisPair> pairs_of_equal_size(const Network& network, const Indices&
     const Axis axis{*index, network.sizes[*index], stride};
     if (axis.size == 1) continue;
     stride *= axis.size;
+    if (may_run_over_samples(network, *index)) continue;
     for (const Axis& other : later) {
       if (other.size == axis.size && other.index != axis.index) pairs.emplace_back(axis, other);
     }
@@ -97,6 +99,7 @@ Network renamed(const Network& network, JoinedIndices& joined) {
   };
   result.output = rename(network.output);
   for (const Indices& indices : network.inputs) result.inputs.push_back(rename(indices));
+  if (network.sample_index) result.sample_index = rename({*network.sample_index}).front();
   return result;
 }
 
@@ -112,7 +115,9 @@ std::optional<Network> join_diagonals(const Network& network, const LeafFile& le
       loses_index |= joined.join(first.index, second.index);
     }
     // A diagonal matrix alone changes no cut, and would only hide a norm's mirror.
-    if (network.inputs[tensor].size() <= 2) continue;
+    const Indices& axes = network.inputs[tensor];
+    if (std::ssize(axes) - std::count(axes.begin(), axes.end(), network.sample_index) <= 2)
+      continue;
     ++junctions;
     whole += !loses_index;
   }

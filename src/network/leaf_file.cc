@@ -73,12 +73,12 @@ LeafWriter::LeafWriter(const LeafFile& leaf_file)
       unwritten_(kPageWords + 1) {}
 
 void LeafWriter::append(std::span<const Complex> values) {
-  if (is_real(element_) && !all_real(values)) element_ = ElementType::kComplex128;
+  const bool are_real = can_store_as_real(values);
+  if (is_real(element_) && !are_real && !all_real(values)) element_ = ElementType::kComplex128;
   // It goes back to real numbers only for a large tensor, so that the index stays small.
   const bool starts_tensor = elements_ == (tensor_ends_.empty() ? 0 : tensor_ends_.back());
-  if (changes_.size() % 2 == 0
-          ? !can_store_as_real(values)
-          : starts_tensor && values.size() >= kPageWords && can_store_as_real(values)) {
+  if (changes_.size() % 2 == 0 ? !are_real
+                               : starts_tensor && values.size() >= kPageWords && are_real) {
     changes_.push_back(elements_);
     filled_ = round_up(filled_, 2);  // No page ends within a complex number.
   }

@@ -24,6 +24,7 @@ std::pair<std::vector<Group>, std::vector<Place>> group_leaves(const Network& ne
     for (std::uint32_t digit = 0; digit < samples.indices.size(); ++digit) {
       if (std::ranges::count(axes, samples.indices[digit]) > 0) digits.push_back(digit);
     }
+    if (!samples.sorted) numbers.clear();
     const auto [entry, is_new] = numbers.try_emplace(digits, groups.size());
     if (is_new) groups.push_back({digits});
     const auto elements = static_cast<std::uint64_t>(count_elements(network, axes));
@@ -113,6 +114,11 @@ std::uint64_t Samples::count() const {
   return std::reduce(shape.begin(), shape.end(), std::uint64_t{1}, std::multiplies());
 }
 
+bool may_run_over_samples(const Network& network, IndexId index) {
+  return network.sample_index &&
+         (index == network.sample_index || std::ranges::count(network.output, index) > 0);
+}
+
 Samples take_samples(Network& network, const std::vector<std::uint32_t>& further_axes) {
   const IndexId named = std::exchange(network.sample_index, std::nullopt).value();
   Samples samples;
@@ -131,6 +137,15 @@ Samples take_samples(Network& network, const std::vector<std::uint32_t>& further
     std::erase(network.joint, index);
   }
   return samples;
+}
+
+bool needs_sorting(const Network& network, const Samples& samples) {
+  return std::ranges::any_of(network.inputs, [&](const Indices& axes) {
+    auto rest = axes.begin();
+    for (const IndexId index : samples.indices) rest += rest != axes.end() && *rest == index;
+    return std::find_first_of(rest, axes.end(), samples.indices.begin(), samples.indices.end()) !=
+           axes.end();
+  });
 }
 
 void sort_by_sample(const Network& network, const Samples& samples, const LeafFile& from,
@@ -175,6 +190,7 @@ SampleReader::SampleReader(const LeafFile& leaf_file, const Network& network,
   if (!samples) return;
   shape_ = samples->shape;
   std::tie(groups_, places_) = group_leaves(network, *samples);
+  if (!samples->sorted) held_.resize(places_.size());
   if (reader_.tensors() != groups_.size()) {
     throw Corrupt("{} does not hold the plan's samples", leaf_file.path.string());
   }
@@ -196,7 +212,19 @@ std::span<const Complex> SampleReader::read(std::size_t leaf, std::uint64_t firs
   if (places_.empty()) return reader_.read(leaf, first);
   const Place& place = places_[leaf];
   HARROW_CHECK(first < place.elements);
-  const auto some = reader_.read(place.group, groups_[place.group].selected + place.offset + first);
+  const std::uint64_t element = groups_[place.group].selected + place.offset + first;
+  std::span<const Complex> some;
+  if (held_.empty() || place.elements >= kHeldElementsOfLeaf) {
+    some = reader_.read(place.group, element);
+  } else {
+    auto& [from, values] = held_[leaf];
+    if (element - from >= values.size()) {
+      some = reader_.read(place.group, element);
+      values.assign(some.begin(), some.begin() + std::min(some.size(), kHeldElementsOfLeaf));
+      from = element;
+    }
+    some = std::span(values).subspan(element - from);
+  }
   return some.first(std::min(some.size(), place.elements - first));
 }
 

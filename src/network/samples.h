@@ -16,13 +16,21 @@ struct Samples {
   std::vector<std::uint64_t> shape;  // which had these sizes.
   // Their places in the given output. The first index may have had none, and is then left out.
   std::vector<std::uint32_t> output_axes;
+  bool sorted = true;  // Or else the leaves stay as they were unpacked: see needs_sorting().
 
   std::uint64_t count() const;
 };
 
+// Whether take_samples() may take this index. No rewriting of the network may touch such a one.
+bool may_run_over_samples(const Network& network, IndexId index);
+
 // The samples run over the network's `sample_index`, and over these axes of its output. Throws
 // Refused if they are too many.
 Samples take_samples(Network& network, const std::vector<std::uint32_t>& further_axes);
+
+// False if each sample of each leaf is one stretch already. Sorting then only serves nodes that
+// fetch a part of the file.
+bool needs_sorting(const Network& network, const Samples& samples);
 
 // Rewrites the leaves as they were unpacked, so that consecutive samples lie together. Leaves that
 // have the same sample indices form a group, which is one tensor of the new file: sample after
@@ -30,7 +38,11 @@ Samples take_samples(Network& network, const std::vector<std::uint32_t>& further
 void sort_by_sample(const Network& network, const Samples& samples, const LeafFile& from,
                     const LeafFile& to, Bytes memory);
 
-// Reads a sorted file as if it held one sample's leaves. With no samples it reads an ordinary one.
+// So many elements of each leaf are kept at hand, if the file is not sorted.
+inline constexpr std::size_t kHeldElementsOfLeaf = 128;
+
+// Reads a file of samples as if it held one sample's leaves. With no samples it reads an ordinary
+// one.
 class SampleReader {
  public:
   SampleReader(const LeafFile& leaf_file, const Network& network, const Samples* samples);
@@ -61,6 +73,8 @@ class SampleReader {
   std::vector<std::uint64_t> shape_;
   std::vector<Group> groups_;
   std::vector<Place> places_;  // By leaf.
+  // Likewise: an element's number, and those from there on.
+  std::vector<std::pair<std::uint64_t, std::vector<Complex>>> held_;
 };
 
 }  // namespace harrow

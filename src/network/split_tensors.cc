@@ -6,6 +6,7 @@
 #include <set>
 
 #include "network/leaf_file.h"
+#include "network/samples.h"
 #include "network/shifted_halves.h"
 #include "network/tunables.h"
 
@@ -86,7 +87,10 @@ class Splitter {
         rules_(rules),
         reader_(leaf_file),
         writer_(split_file),
-        result_{.output = network.output, .sizes = network.sizes, .labels = network.labels} {}
+        result_{.output = network.output,
+                .sizes = network.sizes,
+                .labels = network.labels,
+                .sample_index = network.sample_index} {}
 
   // Returns whether the tensor was split.
   bool add(std::size_t tensor) {
@@ -102,7 +106,8 @@ class Splitter {
 
   std::optional<Split> split_of(std::size_t tensor) {
     const Indices& axes = network_.inputs[tensor];
-    if (!is_junction(axes) || axes.size() > kMostSplitAxes ||
+    const auto varies = [&](IndexId index) { return may_run_over_samples(network_, index); };
+    if (!is_junction(axes) || axes.size() > kMostSplitAxes || std::ranges::any_of(axes, varies) ||
         reader_.elements(tensor) > kLargestSplitTensor) {
       return std::nullopt;
     }

@@ -5,13 +5,26 @@
 
 #include "execute/accuracy/accuracy.h"
 #include "execute/accuracy/problems.h"
+#include "node/accept/splitting.h"
 #include "plan/layout/gang_size.h"
-#include "plan/order/tunables.h"
 #include "plan/samples/schedule.h"
 #include "plan/samples/tunables.h"
 
 namespace harrow {
 namespace {
+
+// Uses the diagonals that all samples have, and splits shared tensors where that is exact.
+Network in_cheaper_form(Network network, LeafFile& leaf_file, const Submission& submission,
+                        const Planning& planning) {
+  network = with_diagonals_joined(std::move(network), leaf_file, submission);
+  const TemporaryFolder scratch(leaf_file.path.parent_path());
+  const LeafFile split_file = LeafFile::fresh(scratch.path() / "split");
+  auto split = split_if_cheaper(network, leaf_file, split_file, submission, {},
+                                planning.memory.value_or(UINT64_MAX), planning.stop);
+  if (!split) return network;
+  leaf_file.replace_with(split_file);
+  return std::move(split->network);
+}
 
 void sort_leaves(const Network& network, const Samples& samples, LeafFile& leaf_file,
                  const Planning& planning) {
@@ -22,38 +35,62 @@ void sort_leaves(const Network& network, const Samples& samples, LeafFile& leaf_
   leaf_file.replace_with(sorted);
 }
 
-// The search sees one sample, and would give up long before it has paid for all. The budget is part
-// of the plan cache's key, so it is a power of two.
-std::optional<double> deserved_seconds(const Plan& plan, std::uint64_t count,
-                                       const Planning& planning) {
+// A search sees one sample, and gives up long before it has paid for all. Nor does it know of
+// lanes, for which the order with the fewest flops is often the best. So a long job gets several
+// searches.
+Plan best_of_searches(const Network& network, std::uint64_t count, Submission submission,
+                      const Planning& planning, const PlanOneSample& plan_one) {
+  Plan plan = plan_one(network, submission, planning);
   const ClusterProfile profile = planning.profile_for(plan.gang_size);
-  const double threads = layout::count_gangs(profile, 1, count) * profile.threads;
-  const Seconds deserved = order::kBudgetShare * count * work_of_sample(plan, profile) / threads;
-  if (must_spread(plan, profile) || deserved < sampling::kLeastSecondSearch) return std::nullopt;
-  return std::exp2(std::ilogb(std::min(deserved, sampling::kLongestSecondSearch).count()));
+  PlanRequest& request = submission.plan;
+  if (request.planning_seconds || request.path || must_spread(plan, profile)) return plan;
+  Seconds least = work_of_sample(plan, profile);
+  const auto samples = static_cast<double>(count);
+  const Seconds run_time =
+      samples * least / (layout::count_gangs(profile, 1, samples) * profile.threads);
+  const Seconds search_time =
+      sampling::kSearchTime + least +
+      static_cast<double>(network.inputs.size()) * sampling::kSearchTimePerTensor;
+  const double further =
+      std::min(sampling::kSearchShare * run_time / search_time, sampling::kMostFurtherSearches);
+  if (further < 1) return plan;
+
+  // It is kept encoded, to leave the searches their memory.
+  std::string best = encode_plan(std::exchange(plan, {}));
+  for (int search = 1; search <= further; ++search) {
+    request.objective = search % 2 == 1 ? Objective::kFlops : Objective::kTime;
+    ++request.seed;
+    try {
+      const Plan other = plan_one(network, submission, planning);
+      if (must_spread(other, profile)) continue;
+      if (const Seconds work = work_of_sample(other, profile); work < least) {
+        least = work;
+        best = encode_plan(other);
+      }
+    } catch (const Refused&) {
+      continue;
+    }
+  }
+  return decode_plan(best);
 }
 
 }  // namespace
 
 Plan prepare_samples(Network network, std::optional<LeafFile> leaf_file, Submission submission,
                      Planning planning, const PlanOneSample& plan_one) {
-  const Samples samples = take_samples(network, find_problem_axes(network));
+  const std::vector<std::uint32_t> problem_axes = find_problem_axes(network);
+  if (leaf_file) network = in_cheaper_form(std::move(network), *leaf_file, submission, planning);
+  Samples samples = take_samples(network, problem_axes);
+  samples.sorted = !planning.profile_for(1).embedded || needs_sorting(network, samples);
   if (submission.plan.environments && !samples.output_axes.empty()) {
     throw Refused("environments are derivatives of a number, but the network has open indices");
   }
-  if (leaf_file) sort_leaves(network, samples, *leaf_file, planning);
+  if (leaf_file && samples.sorted) sort_leaves(network, samples, *leaf_file, planning);
 
   const std::optional<SumDisks> sum_disks = std::exchange(planning.sum_disks, std::nullopt);
   submission.plan.samples = std::bit_floor(std::min(samples.count(), sampling::kMostTasks));
   submission.accuracy.probe = false;
-  Plan plan = plan_one(network, submission, planning);
-  if (!submission.plan.planning_seconds && !submission.plan.path) {
-    submission.plan.planning_seconds = deserved_seconds(plan, samples.count(), planning);
-    if (submission.plan.planning_seconds) {
-      plan = {};
-      plan = plan_one(network, submission, planning);
-    }
-  }
+  Plan plan = best_of_searches(network, samples.count(), submission, planning, plan_one);
 
   const ClusterProfile profile = planning.profile_for(plan.gang_size);
   plan.sampling = {.samples = samples, .spread = must_spread(plan, profile)};

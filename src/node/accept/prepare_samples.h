@@ -8,8 +8,7 @@ namespace harrow {
 // Gives a network as it stands a finished plan, for these options.
 using PlanOneSample = std::function<Plan(const Network&, const Submission&, const Planning&)>;
 
-// The samples' values differ, so nothing is made of their zeros or their symmetries. It sorts the
-// leaf file by sample.
+// It sorts the leaf file by sample. Samples get neither a real form nor symmetry sectors.
 Plan prepare_samples(Network network, std::optional<LeafFile> leaf_file, Submission submission,
                      Planning planning, const PlanOneSample& plan_one);
 

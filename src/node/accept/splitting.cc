@@ -1,6 +1,7 @@
 #include "node/accept/splitting.h"
 
 #include "network/diagonals.h"
+#include "network/samples.h"
 #include "node/accept/planning_memory.h"
 #include "node/tunables.h"
 
@@ -14,13 +15,22 @@ bool must_stay_as_given(const Submission& submission) {
          request.min_slices > 1 || request.max_width || request.gang_size || request.environments;
 }
 
+// Of one sample at a time, if it has any. Their index would mislead the search.
+double rough_flops(const Network& network, const std::stop_token& stop) {
+  if (!network.sample_index) {
+    return rough_plan(network, {}, {.objective = Objective::kFlops}, stop).flops;
+  }
+  Network one = network;
+  const auto count = static_cast<double>(take_samples(one, {}).count());
+  return count * rough_flops(one, stop);
+}
+
 // Rough orders can be ten times off, and yet no margin is asked for. Every order of the whole
 // network is also one of the split network, so a needless split costs little, and a missed one
 // much.
 bool is_cheaper(const Network& split, const Network& whole, std::stop_token stop) {
-  const PlanOptions options{.objective = Objective::kFlops};
-  const double flops = rough_plan(whole, {}, options, stop).flops;
-  return flops > kLeastFlopsToSplit && rough_plan(split, {}, options, stop).flops < flops;
+  const double flops = rough_flops(whole, stop);
+  return flops > kLeastFlopsToSplit && rough_flops(split, stop) < flops;
 }
 
 }  // namespace

@@ -82,7 +82,7 @@ void check_slices(const Plan& plan) {
 
 void check_sampling(const Plan& plan) {
   if (!plan.sampling) return;
-  const auto& [indices, shape, output_axes] = plan.sampling->samples;
+  const auto& [indices, shape, output_axes, sorted] = plan.sampling->samples;
   require(indices.size() == shape.size() && indices.size() - output_axes.size() <= 1,
           "the samples' axes differ in number");
   double count = 1;

@@ -224,9 +224,12 @@ class Compiler {
     return sum;
   }
 
-  void sort_as_in(const Tensor& tensor, Indices& indices) const {
-    std::ranges::stable_sort(indices, std::greater(),
-                             [&](IndexId index) { return stride_in(tensor, index); });
+  // From the outermost in the left operand, and then in the right.
+  void sort_as_in(const Product& product, Indices& indices) const {
+    std::ranges::sort(indices, std::greater(), [&](IndexId index) {
+      return std::tuple(stride_in(tensors_[product.left], index),
+                        stride_in(tensors_[product.right], index), index);
+    });
   }
 
   bool find_place(Tensor& tensor) {
@@ -240,7 +243,7 @@ class Compiler {
   Indices choose_tiles(const Chain& chain) const {
     if (chain.size() == 1) return {};
     Indices spectators = spectators_of(chain, chain.back().result), chosen;
-    sort_as_in(tensors_[chain.front().left], spectators);
+    sort_as_in(chain.front(), spectators);
     for (const IndexId index : spectators) {
       if (widest_of(chain) > kTileRows * count_elements(network_, chosen)) chosen.push_back(index);
     }
@@ -272,7 +275,9 @@ class Compiler {
     pass.levels = result.is_levelled = result.is_levelled || result.place.rows <= kTileRows;
     pass.clears = result.place.rows != rows_of(result.indices);
     compiled_.program.passes.push_back(std::move(pass));
-    compiled_.other_time += (rows_of(chain.front().left) + result.place.rows) * kLaneMoveTime;
+    for (const double rows : {rows_of(chain.front().left), rows_of(result.indices)}) {
+      compiled_.other_time += rows * (rows > kCachedRows ? kUncachedMoves : 1) * kLaneMoveTime;
+    }
 
     for (const LaneTensor turn : turns) arena_.give_back(turn);
     release(chain.front().left);
@@ -297,8 +302,7 @@ class Compiler {
         if (!has(all, index) && !has(tiles, index)) all.push_back(index);
       }
     }
-    sort_as_in(right, all);
-    sort_as_in(left, all);
+    sort_as_in(product, all);
     Roles roles;
     for (const IndexId index : all) {
       if (!has(kept, index)) {

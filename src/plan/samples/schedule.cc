@@ -42,11 +42,21 @@ Way best_way(const Plan& plan, const ClusterProfile& profile) {
   return {work, lanes->bytes};
 }
 
+// It keeps its executor while it judges a sample.
+Bytes bytes_one_by_one(const Plan& plan) {
+  const double result = count_elements(plan.network, plan.network.output) * sizeof(Complex);
+  return bound_memory(plan.program, 1).total() +
+         static_cast<Bytes>(std::min(kJudgingCopies * result, kMostJudgingBytes)) +
+         2 * kEvidenceBytes * plan.program.environments.size();
+}
+
 // A thread holds either its lanes or an executor.
 Bytes bytes_of_thread(const Plan& plan) {
   const MemoryBound bound = bound_memory(plan.program, 1);
   const Bytes with_lanes = fixed_overhead(1) + bound.plan + plan.sampling->lane_bytes;
-  return std::max(bound.total(), with_lanes) - kProcessBytes;
+  const Bytes held = plan.sampling->samples.sorted ? 0 : kHeldElementsOfLeaf * sizeof(Complex);
+  return std::max(bytes_one_by_one(plan), with_lanes) - kProcessBytes +
+         held * plan.network.inputs.size();
 }
 
 // Short enough that a failure costs little and the gangs end together, but each is a commit.
@@ -61,7 +71,8 @@ std::uint64_t samples_per_range(std::uint64_t count, Seconds total, double gangs
 }  // namespace
 
 bool must_spread(const Plan& plan, const ClusterProfile& profile) {
-  return !profile.embedded && (plan.gang_size > 1 || plan.prediction.work > kLongestWholeSample);
+  return !profile.embedded && (plan.gang_size > 1 || plan.prediction.work > kLongestWholeSample ||
+                               bytes_one_by_one(plan) > allowance_of(profile));
 }
 
 void choose_ranges_of_sample(Plan& plan, const ClusterProfile& profile) {

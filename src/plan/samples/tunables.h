@@ -23,8 +23,10 @@ inline constexpr Bytes kLaneBatchBytes = 256 * KiB, kEvidenceBytes = 512;
 inline constexpr Seconds kLaneProductTime{0.06e-9};  // Of two real numbers.
 inline constexpr Seconds kLaneRowTime{0.1e-9};       // Written.
 inline constexpr Seconds kLaneMoveTime{0.3e-9};      // A row that a pass reads or writes.
-inline constexpr Seconds kLaneStepTime{6e-9};        // For each tile.
-inline constexpr Seconds kLaneLoadTime{3e-9};        // A row of a leaf.
+inline constexpr double kCachedRows = 1 << 14,
+                        kUncachedMoves = 5;    // A larger tensor is so much slower.
+inline constexpr Seconds kLaneStepTime{6e-9};  // For each tile.
+inline constexpr Seconds kLaneLoadTime{3e-9};  // A row of a leaf.
 // The arithmetic of a check, against that of the answer.
 inline constexpr double kLaneCheckWork = 3.5;
 
@@ -33,6 +35,8 @@ inline constexpr double kLaneCheckWork = 3.5;
 // For each run, to store its sum and to weigh it; and for each operation, beyond the cost model's.
 inline constexpr Seconds kJudgingTime{100e-6};
 inline constexpr Seconds kOperationSetUpTime{2e-6};
+// Adding up and weighing holds so many times a sample's result, up to a limit.
+inline constexpr double kJudgingCopies = 16, kMostJudgingBytes = 2 * MiB;
 // A sample that takes longer is spread over tasks, so that it has checkpoints.
 inline constexpr Seconds kLongestWholeSample{4};
 // A task's records are synced on three disks, which takes some hundredths of a second.
@@ -43,6 +47,9 @@ inline constexpr std::uint64_t kMostTasks = 65'536;
 // ---- Planning
 
 inline constexpr Bytes kSortingBytes = 16 * MiB;
-inline constexpr Seconds kLeastSecondSearch{0.06}, kLongestSecondSearch{4};
+// Further searches take about so long each, and together this share of the job's time. Without a
+// cluster that is its time on one thread, since the threads must not change the plan.
+inline constexpr Seconds kSearchTime{0.02}, kSearchTimePerTensor{0.25e-3};
+inline constexpr double kSearchShare = 0.015, kMostFurtherSearches = 7;
 
 }  // namespace harrow::sampling

@@ -1,0 +1,74 @@
+# Samples
+
+## The problem
+
+Disorder averages and Monte Carlo need thousands of networks of one structure. Separate jobs did 4 to 7 spin glasses of 12 × 12 a second on four cores, and cotengra 297.
+An open index over the samples did 3,367, but they then [shared one exponent](../bugs/F2-problems-share-an-error.md), and one doubtful sample ran all of them again.
+
+## How samples run
+
+| option | outcome |
+|---|---|
+| Groups of samples on an open index, through the usual kernels | Not built. A tensor has one exponent and one note of underflow, so a sample's digits would depend on its neighbours. |
+| The executor, sample after sample, keeping its compiled phases | Built. It has a floor of about 4 µs for each tensor, and 70 µs for each verdict. |
+| A second, small kernel in which each lane of a vector is a sample, with its own exponents | Built. A step is then scalar code on vectors, so no shape needs a special case, and environments are just more steps. |
+
+The cost model chooses between the last two. Microseconds for one sample, on one core of a busy Ice Lake, with each way forced, in single runs:
+
+| network | lanes | predicted | executor | predicted |
+|---|---|---|---|---|
+| spin glass, 4 × 4 | 2 | under 1 | 70 | 211 |
+| 12 × 12 | 52 | 55 | 1,177 | 1,558 |
+| 12 × 12, `verify=True` | 177 | 187 | 2,656 | 3,115 |
+| 12 × 12, environments | 433 | 587 | 26,694 | 13,022 |
+| 16 × 16 | 2,273 | 976 | 4,125 | 3,547 |
+| 18 × 18 | 13,333 | 4,546 | 10,421 | 8,014 |
+| complex square lattice, 6 × 6, bonds of 2 | 10 | 13 | 417 | 554 |
+| the same, bonds of 4 | 2,722 | 2,500 | 2,116 | 1,557 |
+| complex, 8 × 8, bonds of 3 | 5,073 | 4,928 | 4,221 | 2,766 |
+| ring of eight complex 64 × 64 matrices | 2,656 | 2,182 | 4,843 | 3,228 |
+
+Those predictions chose wrongly for 18 × 18: eight samples together leave the cache, where one does not. Moving a tensor of over 1 MiB now counts five times.
+Chains of steps are fused over tiles of 256 rows for the same reason; that gain was not measured by itself.
+
+A 12 × 12 glass takes 0.84 MFlop, so the lanes reach 16 GFlop/s. Its steps have two terms, and so store a vector for every two multiply-adds.
+Reading the input and sorting it by sample now take longer than contracting on three cores: 0.8 of 1.05 s for 10,000 samples. They use one thread, and are the next thing to mend.
+
+## The check in lanes
+
+The usual check relies on the careful kernels. Lanes have one simpler rule: every sum of a check is made with twice the digits, gets noise of half a last place of the sum of its terms' sizes, and is then rounded.
+An accumulator that starts at four times that sum changes by an exact amount at each term, so a fused multiply-add gives what was dropped. That is five operations a term, where double-doubles take about 25.
+A check is thus the exact value plus noise, and the leaves need no perturbing. The usual margins then apply, through the same `weigh()`.
+
+ACCURACY
+
+The processor has one flag for underflow, and not one for each lane. Tracking each lane's least number would slow every step. So a flagged group without signs is enclosed as a whole, which costs its seven neighbours two runs.
+With signs, each sample runs alone to find the culprit, which goes to the executor, since only that has noise for underflow.
+
+With `verify=False` a lane's estimate only counts roundings. Following cancellation would cost a second sum for every element.
+
+## How samples become tasks
+
+| option | outcome |
+|---|---|
+| A sample is an outer slice, and the assembly judges it | Kept for samples that need a gang or checkpoints. One node would judge 100,000 samples, and again after each further run. |
+| A task takes its samples through all their runs, and commits their verdicts | Kept for all others. It has no checkpoints, so a task is about 2 s at most. |
+
+Neither changed the coordinator, so a sample counts once for the reason that a slice does. In the first, a further run has tasks for all samples.
+A gang's rank 0 judges its sample from the committed sums, and commits an empty sum if that is settled. A sample in doubt makes whichever run comes, even if it wanted another. Otherwise it could later ask for a run that it had skipped.
+
+## Planning
+
+The search sees one sample, and so gives up early. A second search, for a tenth of the job's time by the clock, was the first cure. On 16 × 16, 2 s of it took 16.5 MFlop to 15.5, and made the bits depend on the clock.
+A search for the fewest flops gave 13.4 in 0.16 s, and 0.53 for 0.84 on 12 × 12. So a long job now gets up to seven more short searches, of both kinds.
+
+Diagonals and exact splits of shared tensors are used. Two layers of gates on 7 × 7 qubits take 135 times fewer flops for it. The real form and sectors are not, since each sample would need its own proof of symmetry.
+
+## Sweeps on an open index
+
+Running every such network as samples would lose the real form, sectors, rounded splits, and all work that the problems share. So the client does it at once only where none of those can apply.
+Otherwise `contract` runs the network as it is, and again as samples if a problem underflows. `submit` cannot, since the arrays may have changed by then. The engine does not decide this itself, because the result's format would change under an HTTP client.
+
+A PEPS's amplitudes run as samples. Processor seconds on an open index, and as samples: 5.6 and 1.0 for 10,000 of 8 × 8 at D = 2; 26 and 3.9 at 10 × 10; 12.8 and 7.4 for 200 at D = 4.
+
+TARGETS
