@@ -606,7 +606,7 @@ components:
         flops: {type: number}
         bytes_sent: {type: integer}
         checkpoint_bytes: {type: integer}
-        runs: {type: integer, description: "Of the whole network: the answer, and those that check it."}
+        runs: {type: integer, description: "Of the whole network: the answer, and those that check it. Samples have their own counts in their records."}
         recoveries: {type: integer}
         peak_node_bytes: {type: integer}
         planning_seconds: {type: number}

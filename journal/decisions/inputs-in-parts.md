@@ -26,4 +26,4 @@ The price of parts is that every gang reads from the holders directly, and a new
 
 Samples are sorted at acceptance, so that a task's values are one stretch. As uploaded, 80 samples of 16 × 16 lie in 480 places.
 
-FIGURES
+Four real matrices of 2048² on a gang of seven took 27.5 s before, and 14.2 s after, on three overloaded cores. Other changes fell between those runs, and the disks' peak was not measured.

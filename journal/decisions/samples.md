@@ -32,7 +32,6 @@ Those predictions chose wrongly for 18 × 18: eight samples together leave the c
 Chains of steps are fused over tiles of 256 rows for the same reason; that gain was not measured by itself.
 
 A 12 × 12 glass takes 0.84 MFlop, so the lanes reach 16 GFlop/s. Its steps have two terms, and so store a vector for every two multiply-adds.
-Reading the input and sorting it by sample now take longer than contracting on three cores: 0.8 of 1.05 s for 10,000 samples. They use one thread, and are the next thing to mend.
 
 ## The check in lanes
 
@@ -40,7 +39,7 @@ The usual check relies on the careful kernels. Lanes have one simpler rule: ever
 An accumulator that starts at four times that sum changes by an exact amount at each term, so a fused multiply-add gives what was dropped. That is five operations a term, where double-doubles take about 25.
 A check is thus the exact value plus noise, and the leaves need no perturbing. The usual margins then apply, through the same `weigh()`.
 
-ACCURACY
+`python -m bench.accuracy --as-samples --trials 12 --families '^(?!amplitude|split)'` made 1,068 trials, each in the way that the cost model chose. All 215 errors above the tolerance were caught, and one of 612 sound results raised an alarm.
 
 The processor has one flag for underflow, and not one for each lane. Tracking each lane's least number would slow every step. So a flagged group without signs is enclosed as a whole, which costs its seven neighbours two runs.
 With signs, each sample runs alone to find the culprit, which goes to the executor, since only that has noise for underflow.
@@ -71,4 +70,10 @@ Otherwise `contract` runs the network as it is, and again as samples if a proble
 
 A PEPS's amplitudes run as samples. Processor seconds on an open index, and as samples: 5.6 and 1.0 for 10,000 of 8 × 8 at D = 2; 26 and 3.9 at 10 × 10; 12.8 and 7.4 for 200 at D = 4.
 
-TARGETS
+## Against cotengra
+
+`bench/run samples` has 10,000 samples, and does not count cotengra's search. On three cores the first version was over 20 times as fast, which hid how much of it used one thread.
+On 32 cores it was 3.5 times as fast for 12 × 12, with 0.04 of 0.47 s spent contracting, and 1.3 times for 16 × 16, with 0.42 of 2.97 s. On 32 nodes, 16 × 16 took 8.1 s through a kill.
+
+The rest was the timed search, sorting the leaves by sample, and unpacking them. Without a cluster they are now not sorted, and each thread keeps 128 elements of each leaf at hand.
+Unpacking still copies and checksums the input on one thread, and is the next thing to mend.
