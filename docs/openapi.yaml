@@ -194,8 +194,9 @@ paths:
     post:
       operationId: backUp
       summary: Writes a backup (backup.md), and answers when it is whole. For administrators.
-      parameters: &folder
-        - {name: folder, in: query, required: true, schema: {type: string}, description: "An absolute path, the same on every host."}
+      parameters:
+        - {name: save_seconds, in: query, schema: {type: number, default: 120}, description: The most time for running jobs to save.}
+        - &folder {name: folder, in: query, required: true, schema: {type: string}, description: "An absolute path, the same on every host."}
       responses: &backup
         "200":
           description: What the backup holds, or what the restore has added.
@@ -224,7 +225,7 @@ paths:
     post:
       operationId: restore
       summary: Adds a backup to the cluster. For administrators.
-      parameters: *folder
+      parameters: [*folder]
       responses: *backup
 
   /v1/usage:

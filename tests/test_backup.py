@@ -66,7 +66,7 @@ class Backup:
 def backup(tmp_path_factory) -> Backup:
     """Of a slow cluster that never saves by itself, and is gone by the time that it is used."""
     folder = tmp_path_factory.mktemp("backups") / "last night & früher"
-    settings = {"checkpoint_seconds": 3600, "max_flops": 3e8}
+    settings = {"checkpoint_seconds": 3600, "max_flops": 4e8}
     with harrow.LocalCluster(nodes=7, memory="64MiB", **settings) as cluster:
         client = cluster.client()
         token, revoked = client.issue_token("alice"), client.issue_token("bob")
@@ -96,6 +96,11 @@ def empty():
 def test_another_cluster_goes_on_from_a_backup_and_revives_nothing_with_it(backup, tmp_path):
     with harrow.LocalCluster(nodes=5, memory="96MiB") as cluster:
         client = cluster.client()
+        conflicting = multiply(client, owner="alice", idempotency_key="k")
+        assert conflicting.id in refusal("restore", backup.folder, cluster)
+        assert len(client.jobs()) == 1 and not client.tokens()
+        conflicting.delete()
+
         succeed("restore", backup.folder, cluster)
         done, long, sliced = (backup.jobs[name] for name in ("done", "long", "sliced"))
         assert {status.id for status in client.jobs()} == {done.id, long.id, sliced.id}
@@ -110,11 +115,15 @@ def test_another_cluster_goes_on_from_a_backup_and_revives_nothing_with_it(backu
         assert has_product(alice, done.id) and alice.quota("alice").jobs == 7
         assert multiply(alice, name="done", idempotency_key="k").id == done.id
 
-        def status_with(token: str) -> int:
+        def status_with(token: str, path: str) -> int:
             headers = {"Authorization": f"Bearer {token}"}
-            return request(cluster, "GET", "/v1/jobs", headers=headers).status_code
+            return request(
+                cluster, "POST", f"{path}?folder={tmp_path}", headers=headers
+            ).status_code
 
-        assert [status_with(backup.token), status_with(backup.revoked_token)] == [200, 401]
+        for path in ("/v1/backup", "/v1/restore"):
+            assert status_with(backup.token, path) == 403
+            assert status_with(backup.revoked_token, path) == 401
 
         newer = multiply(client).id
         assert newer > sliced.id
@@ -196,18 +205,3 @@ def test_a_backup_replaces_neither_other_files_nor_a_backup_of_other_jobs(backup
     before = sorted(backup.folder.rglob("*"))
     assert "which this cluster lacks" in refusal("backup", backup.folder, empty)
     assert sorted(backup.folder.rglob("*")) == before
-
-
-def test_a_conflict_is_refused_with_nothing_changed_and_users_may_do_neither(backup, tmp_path):
-    with harrow.LocalCluster(nodes=5, memory="64MiB") as cluster:
-        client = cluster.client()
-        token = client.issue_token("alice").token
-        own = multiply(harrow.connect(cluster.addresses, token), idempotency_key="k")
-        assert own.id in refusal("restore", backup.folder, cluster)
-        assert len(client.jobs()) == len(client.tokens()) == 1
-        for path in ("/v1/backup", "/v1/restore"):
-            given = {
-                "params": {"folder": tmp_path},
-                "headers": {"Authorization": f"Bearer {token}"},
-            }
-            assert request(cluster, "POST", path, **given).status_code == 403

@@ -64,7 +64,7 @@ run_node() {
     --voters "$HARROW_ADDRESS" --certificates "$folder/certificates" --data "$data" \
     --memory "$((mib * 5 / 6 / tasks))MiB" --cores "$SLURM_CPUS_ON_NODE" \
     --threads "$((SLURM_CPUS_ON_NODE > tasks ? SLURM_CPUS_ON_NODE / tasks : 1))" \
-    --log "$folder/logs/$id.log" || true
+    --grace-seconds 0 --log "$folder/logs/$id.log" || true
   if [[ -e $folder/not-backed-up ]]; then
     echo "$id $SLURMD_NODENAME:$data" >> "$folder/kept-data"
   else
@@ -113,9 +113,12 @@ use_a_short_allocation() {
 
 # Until it succeeds, or the command ends. Meanwhile nothing may be deleted.
 back_up() {
+  local left
   while kill -0 "$awaited" 2>/dev/null; do
     touch "$folder/not-backed-up"
-    "$HARROW_PROGRAM" backup "$backup" &
+    left=$(seconds_left)
+    # A job that is slow to save must leave time for copying the others.
+    "$HARROW_PROGRAM" backup "$backup" ${left:+--save-seconds $((left > 30 ? left / 3 : 10))} &
     if wait $!; then
       rm "$folder/not-backed-up"
       return

@@ -7,7 +7,7 @@ import harrow
 
 from ..support import assert_right, eventually, strip, submit
 
-problem = strip(7, 200)
+problem = strip(9, 160)
 job = submit(harrow.connect(), problem, idempotency_key="long", verify=False)
 steps = job.status().steps_done
 print(f"found job {job.id} at step {steps}", flush=True)

@@ -78,7 +78,7 @@ def test_without_a_command_it_serves_others_until_it_is_cancelled(tmp_path):
 
 
 # The first allocation is too slow to finish the job.
-SLOW = "echo 'max-flops = 1e6' > slow.toml; export HARROW_CONFIG=$PWD/slow.toml"
+SLOW = "echo 'max-flops = 3e8' > slow.toml; export HARROW_CONFIG=$PWD/slow.toml"
 LONG_NIGHT = f"--ntasks-per-node 2 --mem 300M {SCRIPT} {sys.executable} -m tests.slurm.long_night"
 
 

@@ -161,6 +161,12 @@ void add_backup_commands(CLI::App& app, ExitCode& exit_code) {
     auto [flags, backup] = add_command<BackupCommand>(app, name, summary, exit_code, run);
     flags.add_option("folder", backup.folder, "The backup's folder, which every node must see")
         ->required();
+    if (run == &BackupCommand::back_up) {
+      flags
+          .add_option("--save-seconds", backup.save_seconds,
+                      "The most time for running jobs to save; by default 120")
+          ->check(CLI::NonNegativeNumber);
+    }
     add_access(flags, backup.access);
     add_format(flags, backup.format);
   };

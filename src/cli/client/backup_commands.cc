@@ -19,8 +19,9 @@ ExitCode request(const BackupCommand& command, std::string_view route, std::stri
 
   ClusterClient client(command.access);
   client.discover_nodes();
-  const nlohmann::json reply = client.request(
-      "POST", fmt::format("/v1/{}?folder={}", route, url_escape(folder)), kLongestWork);
+  std::string target = fmt::format("/v1/{}?folder={}", route, url_escape(folder));
+  if (command.save_seconds) target += fmt::format("&save_seconds={:.3f}", *command.save_seconds);
+  const nlohmann::json reply = client.request("POST", target, kLongestWork);
   if (command.format == Format::kJson) {
     fmt::print("{}\n", reply.dump());
   } else {

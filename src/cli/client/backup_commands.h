@@ -1,6 +1,8 @@
 // `harrow backup` and `harrow restore`. The nodes do the work: see node/backup/backup.h.
 #pragma once
 
+#include <optional>
+
 #include "cli/client/access.h"
 #include "cli/command.h"
 
@@ -9,6 +11,7 @@ namespace harrow {
 struct BackupCommand {
   ClusterAccess access;
   std::string folder;
+  std::optional<double> save_seconds;
   Format format = Format::kText;
 
   // Fails, once it has written all that it can, if the cluster has lost a file.

@@ -27,8 +27,10 @@ struct Summary {
 };
 
 // It has all that was confirmed before this call. It replaces an earlier backup in the folder only
-// if the cluster has all that was in that.
-Summary write_backup(const NodeParts& parts, const Folder& folder, const std::stop_token& stop);
+// if the cluster has all that was in that. A job that has not saved in time is taken at its last
+// checkpoint.
+Summary write_backup(const NodeParts& parts, const Folder& folder, Seconds time_to_save,
+                     const std::stop_token& stop);
 
 // Reads the whole backup through, and compares it with the cluster, before it changes anything.
 Summary restore_backup(const NodeParts& parts, const archive::Writer& archive, const Folder& folder,

@@ -6,16 +6,18 @@
 #include "node/api/adopted_tokens.h"
 #include "node/api/callers.h"
 #include "node/api/json_forms.h"
+#include "node/api/parameters.h"
 #include "node/backup/errands.h"
+#include "node/backup/tunables.h"
 
 namespace harrow::backup {
 
 Service::Service(const NodeParts& parts, const archive::Writer& archive) : parts_(parts) {
-  add_route("backup", [&](const Folder& folder, const std::stop_token& stop) {
-    return write_backup(parts, folder, stop);
+  add_route("backup", [&](const Request& request, const std::stop_token& stop) {
+    return write_backup(parts, request.folder, request.time_to_save, stop);
   });
-  add_route("restore", [&](const Folder& folder, const std::stop_token& stop) {
-    Summary summary = restore_backup(parts, archive, folder, stop);
+  add_route("restore", [&](const Request& request, const std::stop_token& stop) {
+    Summary summary = restore_backup(parts, archive, request.folder, stop);
     announce_adopted_tokens(parts.ledger, parts.client, stop);
     return summary;
   });
@@ -41,9 +43,12 @@ void Service::add_route(const std::string& name, const Operation& operation) {
       route, [=, this](const HttpRequest& request, const HttpReply& reply) {
         try {
           require_administrator(request.caller, "back up or restore a cluster");
-          const Folder folder(request.parameter("folder"));
+          const bool is_limited = request.parameters.contains("save_seconds");
+          const Request wanted{
+              Folder(request.parameter("folder")),
+              is_limited ? seconds_or_zero(request, "save_seconds") : kDefaultTimeToSave};
           operations_.post({}, [=, this, abandoned = request.abandoned] {
-            reply(answer(name, operation, folder, abandoned));
+            reply(answer(name, operation, wanted, abandoned));
           });
         } catch (const Error& error) {
           reply(HttpResponse::error(error));
@@ -52,13 +57,14 @@ void Service::add_route(const std::string& name, const Operation& operation) {
 }
 
 HttpResponse Service::answer(const std::string& name, const Operation& operation,
-                             const Folder& folder, const std::stop_token& abandoned) try {
+                             const Request& request, const std::stop_token& abandoned) try {
   std::stop_source stop;
   const auto end = [&] { stop.request_stop(); };
   const std::stop_callback with_the_node(stop_.get_token(), end), with_the_client(abandoned, end);
   if (!parts_.self()) throw Unavailable("this node has not yet joined the cluster; try another");
   require_durable(parts_.ledger);  // One that is being recovered may lack jobs.
-  const Summary summary = operation(folder, stop.get_token());
+  const Folder& folder = request.folder;
+  const Summary summary = operation(request, stop.get_token());
   spdlog::info("{} of {} jobs and {} in {} is done", name, summary.jobs,
                format_bytes(summary.bytes), folder.path().string());
   return json_response({{"folder", folder.path().string()},

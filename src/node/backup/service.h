@@ -17,10 +17,14 @@ class Service {
   ~Service() { stop_.request_stop(); }
 
  private:
-  using Operation = std::function<Summary(const Folder&, const std::stop_token&)>;
+  struct Request {
+    Folder folder;
+    Seconds time_to_save;
+  };
+  using Operation = std::function<Summary(const Request&, const std::stop_token&)>;
 
   void add_route(const std::string& name, const Operation& operation);
-  HttpResponse answer(const std::string& name, const Operation& operation, const Folder& folder,
+  HttpResponse answer(const std::string& name, const Operation& operation, const Request& request,
                       const std::stop_token& abandoned);
 
   const NodeParts& parts_;

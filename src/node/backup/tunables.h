@@ -22,7 +22,7 @@ inline constexpr Bytes kMemoryPerPlanByte = 24;
 
 // How often the node in charge looks at what it waits for.
 inline constexpr Seconds kPollPeriod{0.1};
-// The most that it waits for gangs to save. A job that has not is backed up at its last checkpoint.
-inline constexpr Seconds kLongestWaitForSaves{120};
+// The most that it waits for gangs to save, unless it is told otherwise.
+inline constexpr Seconds kDefaultTimeToSave{120};
 
 }  // namespace harrow::backup

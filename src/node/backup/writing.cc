@@ -35,13 +35,13 @@ class Writer {
   Writer(const NodeParts& parts, const Folder& folder, const std::stop_token& stop)
       : parts_(parts), folder_(folder), stop_(stop), turn_(parts.ledger, stop) {}
 
-  Summary write() {
+  Summary write(Seconds time_to_save) {
     if (folder_.has_head()) {
       std::ranges::copy(folder_.read_head().volumes, std::back_inserter(earlier_volumes_));
     }
     require_no_loss();
     folder_.prepare();
-    await_saves();
+    await_saves(time_to_save);
     for (archive::Subject after;;) {
       const auto subjects = archive::list_subjects(parts_.ledger, after, kSubjectsPerPage);
       if (subjects.empty()) break;
@@ -85,7 +85,7 @@ class Writer {
         .reply.value_or(false);
   }
 
-  void await_saves() {
+  void await_saves(Seconds limit) {
     std::vector<JobId> unsaved;
     parts_.ledger.scan(job_keys::kLoans, [&](const Entry& entry) {
       if (!decode<Loan>(entry.value).coordinator) return;
@@ -94,8 +94,7 @@ class Writer {
     const auto began = Clock::now();
     do {
       std::erase_if(unsaved, [&](const JobId& job) { return ask(job); });
-    } while (!unsaved.empty() && Clock::now() - began < kLongestWaitForSaves &&
-             rest(kPollPeriod, stop_));
+    } while (!unsaved.empty() && Clock::now() - began < limit && rest(kPollPeriod, stop_));
     for (const JobId& job : unsaved) {
       summary_.warn(
           fmt::format("job {}: it did not save in time, so its checkpoint is older", job));
@@ -339,8 +338,9 @@ class Writer {
 
 }  // namespace
 
-Summary write_backup(const NodeParts& parts, const Folder& folder, const std::stop_token& stop) {
-  return Writer(parts, folder, stop).write();
+Summary write_backup(const NodeParts& parts, const Folder& folder, Seconds time_to_save,
+                     const std::stop_token& stop) {
+  return Writer(parts, folder, stop).write(time_to_save);
 }
 
 }  // namespace harrow::backup
