@@ -203,9 +203,13 @@ Supervisor::Wish MemberSupervisor::wish_by_the_clock(const Position& position) {
   if (interval > Seconds{0}) patience_ = std::max(interval, kLeastPatienceForAPlace);
   if (mailbox_.capturing()) return Wish::kBusy;
   if (join_request_.rank != 0) return Wish::kNone;
+  return is_due(position, interval) && !narrow_place_is_near(position) ? Wish::kDue : Wish::kNone;
+}
+
+bool MemberSupervisor::is_due(const Position& position, Seconds interval) const {
   const Seconds since = Clock::now() - saved_at_;
   if (interval == Seconds{0}) {
-    return !has_captured_ || since >= kCheckpointRetryInterval ? Wish::kDue : Wish::kNone;
+    return !has_captured_ || since >= kCheckpointRetryInterval;
   }
   // After a place that was too wide for the disks, the next narrow one must not be missed.
   const Seconds wait =
@@ -213,7 +217,24 @@ Supervisor::Wish MemberSupervisor::wish_by_the_clock(const Position& position) {
                : time_between_saves(interval, last_cost_, earlier_cost_, saved_at_ - began_at_);
   const bool ours_to_save = !position.invariant() || saves_invariants_;
   const bool due = since >= wait || captures_ < mailbox_.checkpoints_wanted();
-  return ours_to_save && due ? Wish::kDue : Wish::kNone;
+  return ours_to_save && due;
+}
+
+// At the pace that the gang has really kept.
+bool MemberSupervisor::narrow_place_is_near(const Position& position) {
+  const double done = work_at(position) - work_at_start_;
+  const auto widest = static_cast<double>(plan_.prediction.checkpoint_bytes);
+  if (done <= 0 || !is_worth_waiting(kLeaderReportInterval, widest, 0)) return false;
+  const Seconds for_a_run = (Clock::now() - began_at_) / done;
+  const double here = bytes_to_save(position, position.within.begun());
+  const std::vector<Operation>& operations = plan_.program.operations;
+  for (std::uint32_t next = position.operation + 1; next < operations.size(); ++next) {
+    if (!operations[next - 1].checkpoint_after) continue;
+    const Seconds wait = for_a_run * work_.of(position.operation, next);
+    if (wait > kLongestWaitForANarrowPlace) break;
+    if (is_worth_waiting(wait, here, bytes_to_save({position.slice, next}, false))) return true;
+  }
+  return false;
 }
 
 std::size_t MemberSupervisor::count_sections(Bytes checkpoint_size) {
@@ -354,6 +375,11 @@ void MemberSupervisor::protect(Capture capture, std::unique_ptr<CaptureImage> im
   image.reset();
   capture.held_up = std::exchange(saving, nullptr)->held_up();
   capture.cost = Clock::now() - began;
+  if (join_request_.rank == 0 && capture.saved()) {
+    spdlog::debug("job {}: rank 0 has saved {} sections of {} at step {} in {:.2f} s",
+                  join_request_.job, capture.sections.size(),
+                  format_bytes(capture.sections.front().size), capture.step, capture.cost.count());
+  }
   earlier_cost_ = last_cost_.exchange(capture.saved() ? capture.cost : Seconds{});
   mailbox_.update(Mailbox::Urgency::kUrgent, [&](Report& report) { report.capture = capture; });
 }

@@ -52,6 +52,8 @@ class MemberSupervisor : public Supervisor {
   void move_to(const Position& position, double share_of_next);
   void report_headway(const ExecutionStats& so_far);
   Wish wish_by_the_clock(const Position& position);
+  bool is_due(const Position& position, Seconds interval) const;
+  bool narrow_place_is_near(const Position& position);
   double bytes_to_save(const Position& position, bool within);
   bool is_small_enough(const Position& position);
   bool is_worth_saving(const Position& position);
@@ -84,6 +86,7 @@ class MemberSupervisor : public Supervisor {
   double work_run_ = 0;         // By the gang, since it began.
   Clock::time_point saved_at_;  // When the assignment, or the last capture, began.
   Clock::time_point began_at_;  // This assignment.
+  double work_at_start_ = 0;
   bool is_restoring_ = false;
   bool has_captured_ = false;         // In this assignment.
   std::atomic<Seconds> last_cost_{};  // Of saving this member's part, if that succeeded.

@@ -20,4 +20,15 @@ inline Seconds time_between_saves(Seconds interval, Seconds cost, Seconds earlie
   return std::max(interval, std::min(cost + rest, latest));
 }
 
+// A checkpoint that is due waits for a place that is at most half as wide, such as the end of a
+// lattice's row. It waits as long as a slow disk would need for the difference, but for no more
+// than a part of the shortest usual notice.
+inline constexpr Seconds kLongestWaitForANarrowPlace{3};
+inline constexpr double kSlowSavingRate = kAssumedCheckpointRate / 2;
+
+inline bool is_worth_waiting(Seconds wait, double bytes_here, double bytes_there) {
+  return 2 * bytes_there <= bytes_here && wait <= kLongestWaitForANarrowPlace &&
+         wait.count() * kSlowSavingRate <= bytes_here - bytes_there;
+}
+
 }  // namespace harrow::schedule
