@@ -32,6 +32,21 @@ Transaction rewriting(const Entry& entry, const Manifest& manifest) {
           .puts = {{entry.key, encode(manifest)}}};
 }
 
+// A member that holds some of it is leaving, so its gang is saving anew, and needs the disks.
+bool is_being_superseded(Ledger& ledger, const Manifest& manifest,
+                         const LiveNodes::Snapshot& live) {
+  const auto is_leaving = [&](const NodeId& id) {
+    const auto node = live.find(id);
+    return node != live.end() && node->second.profile.leaving;
+  };
+  const auto is_on_one = [&](const CapturePlacement& capture) {
+    return std::ranges::any_of(capture.holders, is_leaving);
+  };
+  if (std::ranges::none_of(manifest.captures, is_on_one)) return false;
+  const auto loan = decode_entry<Loan>(ledger.get(job_keys::loan(manifest.id.job)));
+  return loan && std::ranges::any_of(loan->recalled, is_leaving, &NodeRef::id);
+}
+
 }  // namespace
 
 std::vector<JobId> started_jobs(Ledger& ledger) {
@@ -102,6 +117,7 @@ void CheckpointCare::survey(const Manifest& manifest, Record& record, std::vecto
       parts_.captures.look_for_shards(manifest.id, manifest.captures, answering(*live), stop);
   Bytes size = 0;
   for (const CapturePlacement& capture : manifest.captures) size += capture.size;
+  const bool may_move = !is_being_superseded(parts_.ledger, manifest, *live);
   bool whole = true;
   for (Rank rank = 0; rank < states.size(); ++rank) {
     const CapturePlacement& capture = manifest.captures[rank];
@@ -109,7 +125,7 @@ void CheckpointCare::survey(const Manifest& manifest, Record& record, std::vecto
     const std::size_t missing = count_missing(capture, states[rank]);
     whole &=
         health_of(states[rank]) == CaptureHealth::kWhole && !watch.suspect && !watch.failed_with;
-    const bool misplaced = placement.should_move_shards(capture.holders);
+    const bool misplaced = may_move && placement.should_move_shards(capture.holders);
     const bool worn = missing > 0 || watch.suspect || misplaced;
     const bool urgent = (worn || manifest.lost_capture == rank) && watch.failed_with != missing;
     if (urgent && worn && size >= kLeastCheckpointToHandOut &&
