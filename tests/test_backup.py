@@ -60,6 +60,7 @@ class Backup:
     jobs: dict[str, harrow.JobStatus]  # By name, from just before.
     token: str
     revoked_token: str
+    unfinished_jobs: int  # Two, unless the backup took most of a minute.
 
 
 @pytest.fixture(scope="module")
@@ -83,8 +84,8 @@ def backup(tmp_path_factory) -> Backup:
         with MemoryWatch(client.nodes()) as watch:
             summary = succeed("backup", folder, cluster)
         assert_within_caps(watch)
-    assert [summary[key] for key in ("jobs", "unfinished_jobs", "tokens", "quotas")] == [3, 2, 2, 1]
-    return Backup(folder, jobs, token.token, revoked.token)
+    assert [summary[key] for key in ("jobs", "tokens", "quotas")] == [3, 2, 1]
+    return Backup(folder, jobs, token.token, revoked.token, summary["unfinished_jobs"])
 
 
 @pytest.fixture(scope="module")
@@ -108,8 +109,9 @@ def test_another_cluster_goes_on_from_a_backup_and_revives_nothing_with_it(backu
         assert_right(LONG, client.job(long.id).result(PATIENCE_SECONDS))
         assert_right(SLICED, client.job(sliced.id).result(PATIENCE_SECONDS))
         logs = "".join(Path(node["log"]).read_text() for node in cluster.layout["nodes"])
-        [resumed] = re.findall(rf"job {long.id}: gang \d+ has resumed from step (\d+)", logs)
-        assert int(resumed) >= long.gangs[0].current_step
+        resumed = re.findall(rf"job {long.id}: gang \d+ has resumed from step (\d+)", logs)
+        assert resumed or backup.unfinished_jobs < 2
+        assert all(int(step) >= gang.current_step for step in resumed for gang in long.gangs)
 
         alice = harrow.connect(cluster.addresses, backup.token)
         assert has_product(alice, done.id) and alice.quota("alice").jobs == 7

@@ -44,8 +44,8 @@ class Writer {
     await_saves(time_to_save);
     for (archive::Subject after;;) {
       const auto subjects = archive::list_subjects(parts_.ledger, after, kSubjectsPerPage);
-      if (subjects.empty()) break;
       add_page(subjects);
+      if (subjects.size() < kSubjectsPerPage) break;  // It does not chase new submissions.
       after = subjects.back();
     }
     end_volume();

@@ -469,11 +469,11 @@ POWER_CUTS = [
 
 
 def draw_episodes(seed: int, varied: bool, added: bool = True) -> Iterator[str]:
-    """Two are of `DRAWN`, or in a varied trial one of them of `VARIED`; the third is of `ADDED`."""
+    """Two are of `DRAWN`, or if varied one is of `VARIED`; the third of `ADDED` or `OPERATIONS`."""
     drawn = _without_end(DRAWN, seed)
     turns = [_without_end(VARIED, seed) if varied else drawn, drawn]
     if added:
-        turns.append(_without_end(ADDED, seed))
+        turns.append(_without_end(ADDED | OPERATIONS, seed))
     return map(next, itertools.cycle(turns))
 
 
