@@ -89,6 +89,8 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | | what was decided |
 |---|---|
 | **[Ledger and voters](decisions/ledger-and-voters.md)** | Five etcd members that never trust their own disks. After a power loss, only the three newest logs start. |
+| [Backup and restore](decisions/backup.md) | A backup is the archive's snapshots and their files, and a restore only adds. |
+| [Preemption](decisions/preemption.md) | SIGTERM is a drain that ends with the process. Checkpoints follow the losses that were seen. |
 | [The archive](decisions/archive.md) | Jobs, tokens and quotas are also kept as files on other nodes, so they outlast all five voters. |
 | [Racks](decisions/racks.md) | Voters, copies and shards each survive two losses, so one rule puts at most two in a rack. |
 | **[Exactly-once commits](decisions/exactly-once.md)** | Each range's sum has a key of its own, which one coordinator writes under four conditions. |

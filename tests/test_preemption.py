@@ -54,7 +54,8 @@ def test_four_nodes_that_leave_together_with_their_disks_cost_no_work_result_or_
         assert result.stats.recoveries == 0
 
 
-def test_a_whole_cluster_that_is_stopped_saves_first_and_comes_back_in_service():
+def test_a_whole_cluster_that_is_stopped_saves_first_and_comes_back_in_service(monkeypatch):
+    monkeypatch.delenv("HARROW_MAX_FLOPS")  # `up` would refuse to change the cluster's.
     settings = {"checkpoint_seconds": NEVER, "max_flops": 3e9}
     with harrow.LocalCluster(nodes=6, memory="64MiB", **settings) as cluster:
         client = cluster.client()
