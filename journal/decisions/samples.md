@@ -59,7 +59,8 @@ A gang's rank 0 judges its sample from the committed sums, and commits an empty 
 ## Planning
 
 The search sees one sample, and so gives up early. A second search, for a tenth of the job's time by the clock, was the first cure. On 16 × 16, 2 s of it took 16.5 MFlop to 15.5, and made the bits depend on the clock.
-A search for the fewest flops gave 13.4 in 0.16 s, and 0.53 for 0.84 on 12 × 12. So a long job now gets up to seven more short searches, of both kinds.
+A search for the fewest flops gave 13.4 in 0.16 s, and 0.53 for 0.84 on 12 × 12. The guess that lanes would follow flops was wrong: such orders took as long on 16 × 16, and half as long again on 12 × 12.
+So only a job of about a core-minute or more gets further short searches, up to seven, and the lanes' cost model chooses among them.
 
 Diagonals and exact splits of shared tensors are used. Two layers of gates on 7 × 7 qubits take 135 times fewer flops for it. The real form and sectors are not, since each sample would need its own proof of symmetry.
 

@@ -6,7 +6,6 @@
 #include "execute/accuracy/accuracy.h"
 #include "execute/accuracy/problems.h"
 #include "node/accept/splitting.h"
-#include "plan/layout/gang_size.h"
 #include "plan/samples/schedule.h"
 #include "plan/samples/tunables.h"
 
@@ -35,9 +34,8 @@ void sort_leaves(const Network& network, const Samples& samples, LeafFile& leaf_
   leaf_file.replace_with(sorted);
 }
 
-// A search sees one sample, and gives up long before it has paid for all. Nor does it know of
-// lanes, for which the order with the fewest flops is often the best. So a long job gets several
-// searches.
+// A search sees one sample, and gives up long before it has paid for all. So a long job gets
+// several.
 Plan best_of_searches(const Network& network, std::uint64_t count, Submission submission,
                       const Planning& planning, const PlanOneSample& plan_one) {
   Plan plan = plan_one(network, submission, planning);
@@ -45,9 +43,7 @@ Plan best_of_searches(const Network& network, std::uint64_t count, Submission su
   PlanRequest& request = submission.plan;
   if (request.planning_seconds || request.path || must_spread(plan, profile)) return plan;
   Seconds least = work_of_sample(plan, profile);
-  const auto samples = static_cast<double>(count);
-  const Seconds run_time =
-      samples * least / (layout::count_gangs(profile, 1, samples) * profile.threads);
+  const Seconds run_time = static_cast<double>(count) * least;
   const Seconds search_time =
       sampling::kSearchTime + least +
       static_cast<double>(network.inputs.size()) * sampling::kSearchTimePerTensor;

@@ -47,9 +47,9 @@ inline constexpr std::uint64_t kMostTasks = 65'536;
 // ---- Planning
 
 inline constexpr Bytes kSortingBytes = 16 * MiB;
-// Further searches take about so long each, and together this share of the job's time. Without a
-// cluster that is its time on one thread, since the threads must not change the plan.
+// Further searches take about so long each, and together this share of the job's time on one
+// thread. That is a tenth of it on 32. The real number of threads must not change the plan.
 inline constexpr Seconds kSearchTime{0.02}, kSearchTimePerTensor{0.25e-3};
-inline constexpr double kSearchShare = 0.015, kMostFurtherSearches = 7;
+inline constexpr double kSearchShare = 0.003, kMostFurtherSearches = 7;
 
 }  // namespace harrow::sampling
