@@ -46,4 +46,7 @@ Four idle clusters of 128 nodes ran side by side on five busy cores, for 30 s:
 - **Renewals through a neighbour** would tie one node's lease to another's health. With a stream, a renewal is one small frame each way.
 - **Not reading the state of a thread that has just run,** in the hang watch, would hide a disk that crawls under an unwatched thread. Not taken.
 
-The timer slack, the local witnesses and the rarer trimming went in together.
+A second such trial gave etcd 0.69 cores with the gateway, 0.50 with gRPC, and 0.41 in a later build. An idle cluster hardly writes, so that step is most likely the timer slack.
+The local witnesses were not timed by themselves. The rarer trimming showed no gain at rest.
+
+A later night, on a Zen 3, gave etcd 3.4% of all cores, the HTTP loops 2.2%, and the unnamed threads 2.3%.

@@ -37,3 +37,13 @@ The client waits and submits again, on the status 423. Holding its request in th
 
 `bench/run tiny --nodes 16 --clients 12`, on five cores that other work also used: a job alone took 33.5 ms from Python, with its result (p99 75 ms), and the crowd finished 91 a second.
 A job cost the nodes 10 ms of processor time, and etcd 23 ms. Two of its four reads are for fetching the result, which the reply to the submission could carry.
+
+With the benchmarks' defaults, once, on 32 cores of a Zen 3:
+
+| | aim | measured |
+|---|---|---|
+| a tiny job alone, median | 50 ms | 39 ms |
+| tiny jobs a second, from uneven users | 200 | 269 |
+| a bystander's p99, beside 500 pollers and 200 listers | 200 ms | 27 ms |
+
+The pollers' own p99 was 180 ms, and the listers' 2.7 s. On five overloaded cores the bystander's was 332 ms. The figures of the problem are from other scripts and machines, and the changes were not timed apart.

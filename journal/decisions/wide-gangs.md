@@ -21,6 +21,8 @@ A coordinator of 64 MiB keeps 161 TLS sessions, so most of its 512 reports a sec
 | 128 | 10 × 30 | 1.1 s | 122 | Kept its size, and was right. |
 | 256 | 11 × 14 | 2.2 s | 115 | The same. 167 reports timed out on the way. |
 | 512 | 11 × 16 | 2.8 s | 160 | Formed at once, where 480 had broken three times. It later broke once with no fault, for a silent member, and went on with 511, since the coordinator did not wait for the replacement. It was stopped at 41%, after 150 s. |
+| 1,024 | 12 × 13 | 7 s | 208 | Broke three times at step 0 with no fault, and 8,435 reports timed out: five cores are too few for the coordinator to keep up. It formed with 1,024 each time, and resumed after the kill. It was stopped at 35%, after 200 s, so no answer was checked. |
 
 A wrong guess: that a member would use only a few links. A lattice's exchanges reach over 100 peers, so a gang of 128 still ends with its whole mesh, only later. The gain begins above that.
 The links and the relay were not measured apart.
+Not tried: a gang of 1,024 on 32 cores, a tensor of 128 caps, faults other than a kill in a wide gang, and 4,096 nodes. A node still has 11 threads at rest, and a wide gang adds one.

@@ -249,7 +249,7 @@ HttpResult ClusterClient::send(const std::function<HttpCall()>& make_call, Secon
         fmt::print(stderr, "waiting for room: {}\n", printable(result.error_message()));
       pause_for_room = std::clamp(2 * pause_for_room, kRoundPause, kLongestPauseForRoom);
       std::this_thread::sleep_for(pause_for_room + duration);
-      failing_since.reset();
+      failing_since = Clock::now();  // Waiting takes nothing from our patience.
       continue;
     }
     is_untrusted(result) ? untrusted.push_back(result) : throw_if_final(result);

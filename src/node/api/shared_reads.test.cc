@@ -66,7 +66,7 @@ TEST(SharedLists, AListServesOnlyThoseWhoAskedForTheSameBeforeItWasBegun) {
       return {.body = std::to_string(number)};
     };
     lists.add({.parameters = {{"state", state}}, .caller = {.owner = "ada"}}, make,
-              [=](HttpResponse response) { list->set_value(response.body); });
+              [=](const HttpResponse& response) { list->set_value(response.body); });
     return list->get_future();
   };
   auto first = ask("done");
