@@ -150,6 +150,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | | what was decided, or found |
 |---|---|
 | [The night in format 7](measurements/the-night-in-format-7.md) | 1.1 to 1.3 times the jobs an hour of e27441a8. Twice that needs fewer flops. |
+| [Tries at the new parts](measurements/tries-at-the-new-parts.md) | A contrived network passed the probe, and a second backup erased a result. Both are fixed. |
 | [The baseline](measurements/baseline.md) | Speed is measured against `fbad079`, where the workloads were frozen. |
 | [The night with every answer checked](measurements/checked-night.md) | Faster than before where the networks have structure, and slower where they hide it. Every run, a profile, and what holds it back. |
 | [The night, timed again](measurements/night-timed-again.md) | The latest figures beside their targets, with every run. The checked night is 1.3 times as fast as the baseline's unchecked one. |
