@@ -43,3 +43,26 @@ def test_roundings_that_go_one_way_are_covered(family, probe, tmp_path):
         assert error < result.error_estimate
         causes.append(cause)
     assert causes == [None] * 4 + ["cancellation"]
+
+
+@pytest.mark.parametrize("field", ["real", "complex"])
+@pytest.mark.parametrize("family", [name for name in biases.FAMILIES if "shrunk" in name])
+def test_no_error_hides_in_a_sector_that_the_probe_loses(family, field, tmp_path):
+    for seed in range(6):
+        problem = biases.FAMILIES[family](Field(field, np.random.default_rng(seed)), 6)
+        path = sweep_path(len(problem.arrays))
+        result, _ = outcome(problem.arrays, problem.inputs, optimize=path, probe=True)
+        error = in_long_double(problem, path, tmp_path).error_of(result.mantissa, result.exp2)
+        assert error < result.error_estimate
+
+
+@pytest.mark.parametrize(("sizes", "probed"), [((8, 10, 12), True), ((4, 5, 6), False)])
+def test_only_a_large_job_is_probed_by_default(sizes, probed):
+    problem = Recipe("products", Chain(sizes, 2)).make(0)
+    network, found = (problem.arrays, problem.inputs, problem.output), {}
+    for probe in (None, True, False):
+        result, cause = outcome(*network, optimize=problem.ssa_path, threads=1, probe=probe)
+        assert (result.stats.runs, cause) == (2, None)
+        found[probe] = result.mantissa
+    assert (found[None] == found[probed]).all()
+    assert (found[None] != found[not probed]).any()

@@ -12,6 +12,7 @@ import os
 import re
 import sys
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import nullcontext
 from dataclasses import asdict
 from pathlib import Path
 
@@ -36,6 +37,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--hard", action="store_true", help="aim at errors above the tolerance")
     parser.add_argument("--as-samples", action="store_true", help="through contract_many")
+    parser.add_argument("--no-cluster", action="store_true", help="distribute no trial")
     parser.add_argument("--processes", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--trials-file", type=Path, help="write each trial's figures here, as JSON")
     cache = Path(__file__).parents[2] / "build" / "accuracy-references"
@@ -66,8 +68,12 @@ def main() -> int:
     arguments = parse_arguments()
     verify = {"yes": True, "no": False}.get(arguments.verify)
     print(verdict.HEADING)
-    with harrow.LocalCluster(NODES, "128MiB", threads=1) as cluster:
-        where = tuple(cluster.addresses), cluster.token
+    with (
+        nullcontext()
+        if arguments.no_cluster
+        else harrow.LocalCluster(NODES, "128MiB", threads=1) as cluster
+    ):
+        where = (tuple(cluster.addresses), cluster.token) if cluster else ((), "")
         setting = Setting(
             arguments.trials,
             arguments.seed,

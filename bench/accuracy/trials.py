@@ -135,6 +135,8 @@ def run_trial(setting: Setting, family: str, number: int) -> Outcome:
     way, (make, fields) = way_of(family, number), FAMILIES[family]
     if setting.hard:
         way = way._replace(own_order=True)  # Planning would take most of the time.
+    if not setting.addresses:
+        way = way._replace(distributed=False)
     if family.startswith("split"):
         way = Way(split=True)  # A job that shapes its plan is never split.
     exact, tolerance = None, TOLERANCE

@@ -1,5 +1,7 @@
 # Cheaper checks
 
+*The probe and the audits have since been [rebuilt, and made the default](probing-by-default.md).*
+
 ## The problem
 
 The check had taken all that the engine had gained. The aim was checked over unchecked time of 1.3 for `fat` and `compact`, 1.5 for `deep` and `strip`, and 2.1 for anything.

@@ -239,8 +239,7 @@ Checks choose_checks(const Plan& plan, const std::optional<LeafFile>& leaf_file,
     checks.assurance = Assurance::kMeasured;
     checks.first_runs = 2;
     checks.turned = goal.verify != true && can_turn(plan);
-    checks.audited = goal.verify != true &&
-                     goal.probe.value_or(kProbesByDefault && is_worth_probing(plan)) &&
+    checks.audited = goal.verify != true && goal.probe.value_or(is_worth_probing(plan)) &&
                      can_audit(plan) && can_gauge(plan, leaf_file);
     if (checks.audited) checks.runs = {Rounding::kGauged, Rounding::kProbe};
     checks.runs.insert(checks.runs.end(), kMargins.size(), Rounding::kPerturbed);

@@ -37,8 +37,6 @@ inline constexpr double kLeastFlopsToTurn = 1e7;
 // A probe's distance, over kSingleRoundoffRatio, stands for the answer's error only in size. So it
 // gets twice the first margin. Beyond the second figure, relative to the result, it says nothing.
 inline constexpr double kProbeMargin = 2 * kMargins[0], kFarthestProbe = 1e-3;
-// Off until the probe has passed its trials (journal/decisions/cheaper-checks.md).
-inline constexpr bool kProbesByDefault = false;
 // A smaller job would gain a fraction of a second by a probe. So would one with fewer flops for
 // each element of its leaves, which must be gauged.
 inline constexpr double kLeastFlopsToProbe = 1e10, kLeastFlopsPerGaugedElement = 2000;
