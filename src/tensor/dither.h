@@ -34,13 +34,15 @@ struct Dither {
     std::uint64_t mixed = seed + (place + 1) * 0x9e3779b97f4a7c15;  // SplitMix64.
     mixed = (mixed ^ (mixed >> 30)) * 0xbf58476d1ce4e5b9;
     mixed = (mixed ^ (mixed >> 27)) * 0x94d049bb133111eb;
-    return {role, mixed ^ (mixed >> 31), samples_care};
+    return {role, mixed ^ (mixed >> 31), samples_care, probed};
   }
 
   Role role = Role::kAnswer;
   std::uint64_t seed = 0;
   // Short complex sums get care only at random, which is right on average: see simd/careful.inc.
   bool samples_care = false;
+  // The run is a probe or its answer. It has twice the margin, and reads again what a pass wrote.
+  bool probed = false;
 };
 
 // Like the rounding mode, it belongs to a thread, and Workers hand it on to theirs.

@@ -25,7 +25,10 @@ inline bool samples_care(const Checks& checks, std::uint32_t run) {
 class RoundingMode {
  public:
   explicit RoundingMode(Rounding rounding, std::uint32_t run = 0, bool samples_care = false)
-      : dither_(Dither{.role = role_of(rounding), .samples_care = samples_care}.at(run)) {
+      : dither_(Dither{.role = role_of(rounding),
+                       .samples_care = samples_care,
+                       .probed = rounding == Rounding::kGauged || rounding == Rounding::kProbe}
+                    .at(run)) {
     std::fesetround(rounding == Rounding::kUpward     ? FE_UPWARD
                     : rounding == Rounding::kDownward ? FE_DOWNWARD
                                                       : FE_TONEAREST);

@@ -202,13 +202,14 @@ void multiply_carefully(const RowProduct& product) {
 // random, is done again with care, and gets that many times its correction. What a few groups drop
 // is then likely to be missed. With short sums that is within twenty times their own noise, which
 // a margin of 1,024 covers if the noise has a random phase (journal/decisions/cheaper-checks.md).
-constexpr std::size_t kGroupsPerSample = 32, kMostSampledTerms = 8, kMostSampledColumns = 32;
+constexpr std::size_t kGroupsPerSample = 32, kMostSampledTerms = 8, kMostSampledColumns = 64;
 constexpr std::size_t kLeastSampledGroups = 8;
 
 template <class T>
 bool may_sample_care(const RowProduct& product) {
   return HWY_NATIVE_FMA && kTypeOf<T> == ElementType::kComplex128 && product.dither.samples_care &&
-         product.inner <= kMostSampledTerms && product.column_rows.size() <= kMostSampledColumns &&
+         product.inner <= kMostSampledTerms * (product.dither.probed ? 2 : 1) &&
+         product.column_rows.size() <= kMostSampledColumns &&
          product.batch_rows.size() * product.group_rows.size() >= kLeastSampledGroups;
 }
 
