@@ -54,12 +54,27 @@ Summing the folded blocks and casting one shadow forwards would cost the same, b
 
 ## What it gains
 
-Processor seconds of 24 nodes on four crowded cores, for jobs of the small night, in single runs before the shadows were shared. A figure can be off by a fifth.
+Checked over unchecked running time, on 32 nodes and 32 quiet cores of a Zen 3. These are single runs; the unchecked ones repeated to 2%. Lattices have 40 rows.
 
-| | unchecked | probed | ratio | the ratio with a check in doubles |
-|---|---|---|---|---|
-| `deep-00` | 7.6 | 13.5 | 1.77 | 2.09 |
-| `lattice-10` | 7.8 | 13.0 | 1.67 | 1.81 |
+| | unchecked, s | check in doubles | probe, with plain stores | **probe** | aim |
+|---|---|---|---|---|---|
+| `strip` | 5.05 | 1.98 | 1.90 | **1.88** | 1.5 |
+| `strip-3` | 4.75 | 2.08 | 1.80 | not timed | |
+| `deep` | 2.27 | 2.04 | 1.76 | **1.68** | 1.5 |
+| `deep --plain` | 2.13 | 3.23 | 2.48 | not timed | 2.1 |
+| two products of 4800³ | 3.46 | 1.97 | 1.60 | not timed | 1.3 |
+| `strip --plain`, in real numbers | 1.94 | **2.00** | 2.30 | 2.13 | 1.5 |
+| `compact`, which is not probed | 0.06 | 1.6, in three runs side by side | | | 1.3 |
+
+**Every aim is missed, and real jobs keep the check in doubles.** The roofline is 1.5. In a profile of the first, second, third and sixth rows, the guards took 10% of all time: seals 5.0, folds 2.3, the floor 1.6 and the screen 1.0.
+That is 0.2 of a run. The seal is the first to touch each tensor, so its share is probably mostly the wait for memory. The other 0.2 of `strip` is not explained.
+We suspect the plan, whose blocks and layouts are made for doubles: a row of floats has twice the lanes, and a block of 2^15 entries has too few spectators to fill them.
+
+- **Sampled care for sums of 16 terms,** in place of 8, took `strip` from 2.01 to 1.90. A group then drops twice as much, which the probe's doubled margin pays for.
+- **A wrong guess:** that a pass should not stream its output past the cache if the guards are about to read it. Plain stores were 1 to 7% slower.
+  "Sample a probed answer's care for 16 terms, and keep its output in the cache" has them.
+
+The next steps are to make the seal, the fold and the floor while a chunk is copied, and to let the planner price both runs.
 
 ## Not built
 

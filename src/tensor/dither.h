@@ -41,8 +41,7 @@ struct Dither {
   std::uint64_t seed = 0;
   // Short complex sums get care only at random, which is right on average: see simd/careful.inc.
   bool samples_care = false;
-  // The run is a probe or its answer. It has twice the margin, and reads again what a pass wrote.
-  bool probed = false;
+  bool probed = false;  // Its margin is twice as wide, and so may those sums be.
 };
 
 // Like the rounding mode, it belongs to a thread, and Workers hand it on to theirs.

@@ -27,7 +27,7 @@ class RoundingMode {
   explicit RoundingMode(Rounding rounding, std::uint32_t run = 0, bool samples_care = false)
       : dither_(Dither{.role = role_of(rounding),
                        .samples_care = samples_care,
-                       .probed = rounding == Rounding::kGauged || rounding == Rounding::kProbe}
+                       .probed = rounding == Rounding::kGauged}
                     .at(run)) {
     std::fesetround(rounding == Rounding::kUpward     ? FE_UPWARD
                     : rounding == Rounding::kDownward ? FE_DOWNWARD

@@ -57,8 +57,7 @@ TileWorker::TileWorker(const TileTables& tables, const PassData& data,
       chunks_{scratch + 2 * tile_rows, scratch + 2 * tile_rows + std::min(tile_rows, kChunkRows)},
       weigh_(weigh),
       weighing_(weigh != Weigh::kNoTiles),
-      streams_(tables.streams && !thread_dither().probed &&
-               std::ranges::all_of(data.output, starts_a_line, &Part::data)) {
+      streams_(tables.streams && std::ranges::all_of(data.output, starts_a_line, &Part::data)) {
   tally.before.resize(operands.size() + 1);
   for (const auto& [begin, end, chunk_rows] : tables.stages) {
     float work = 0;
