@@ -75,7 +75,8 @@ So it wins for D=2 on a few cores, where it gets the dense kernels. On 32 cores 
 ## What was checked
 
 Without a cluster, 2,200 seeded random networks agree with numpy: a quarter each of plain ones, norms, environments and slices, with near misses among them. Of those, 2,012 ran in sectors.
-200 random abelian and fermionic ones agree with symmray. Those that were halved by the mirror or distributed are only the hundred or so of `tests/test_symmetry.py`, and the workloads.
+200 random abelian and fermionic ones agree with symmray.
+On gangs of up to five, `HARROW_SYMMETRIC_CASES=240` draws 720 networks. One norm, of seed 109, missed the test's 1e-11 with an error of 2.2e-11. Its given order is to blame: dense tensors are off by 3.2e-11 along it.
 
 ## What remains
 
