@@ -16,8 +16,8 @@ from bench.memory import MemoryWatch
 from bench.workloads.lattice import Lattice
 from bench.workloads.problem import Problem
 from bench.workloads.standard import Recipe
+from harrow.client.tls import trusting
 from harrow.command import find_program
-from harrow.tls import trusting
 
 CORES = len(os.sched_getaffinity(0))
 # Only ends a test that hangs. No test asserts speed.

@@ -5,8 +5,8 @@ import socket
 
 import pytest
 
-from harrow import connection
-from harrow.connection import Connection, Habit
+from harrow.client import connection
+from harrow.client.connection import Connection, Habit
 
 SOUND = [f"127.0.0.2:{port}" for port in range(1, 9)]
 

@@ -14,8 +14,8 @@ import numpy as np
 import pytest
 
 import harrow
+from harrow.client.tls import verify_without_tls
 from harrow.network import as_network
-from harrow.tls import verify_without_tls
 
 from . import hostile
 from .support import PATIENCE_SECONDS, eventually, for_each_seed, request, strip

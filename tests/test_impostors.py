@@ -15,8 +15,8 @@ from pathlib import Path
 import pytest
 
 import harrow
-from harrow.connection import Connection
-from harrow.tls import trusting
+from harrow.client.connection import Connection
+from harrow.client.tls import trusting
 
 from .strangers import Endpoint, listening
 from .support import PATIENCE_SECONDS, eventually, run_command

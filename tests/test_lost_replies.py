@@ -14,11 +14,11 @@ import numpy as np
 import pytest
 
 import harrow
-from harrow import client as client_module
-from harrow import connection as connection_module
-from harrow import job as job_module
+from harrow.client import client as client_module
+from harrow.client import connection as connection_module
+from harrow.client import job as job_module
+from harrow.client.connection import Connection
 from harrow.command import find_program
-from harrow.connection import Connection
 from harrow.network import as_network
 
 from .support import PATIENCE_SECONDS, eventually, request, run_command, submit_endless_job

@@ -12,9 +12,9 @@ import numpy as np
 import pytest
 
 import harrow
-from harrow import connection
-from harrow.connection import Connection
-from harrow.tls import verify_without_tls
+from harrow.client import connection
+from harrow.client.connection import Connection
+from harrow.client.tls import verify_without_tls
 
 from . import hostile
 from .strangers import http, listening

@@ -6,13 +6,13 @@
 """
 
 from .amplitude_networks import amplitude, amplitude_network, amplitudes, amplitudes_network
-from .client import Client, connect
+from .client.client import Client, connect
+from .client.completion import as_completed
+from .client.job import Job
 from .cluster import LocalCluster
-from .completion import as_completed
 from .embedded import Plan, contract, contract_many, plan
 from .equation import einsum
 from .errors import HarrowError, Inexact, JobFailed, NotFound, Refused, Unauthorized, Unavailable
-from .job import Job
 from .network import Network
 from .observables.correlations import correlations
 from .observables.expectations import expectations

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from . import command
-from .client import Client, connect
+from .client.client import Client, connect
 
 
 class LocalCluster:

@@ -17,7 +17,7 @@ from typing import IO, Any, Literal
 import numpy as np
 
 from . import command, library
-from .client import Client
+from .client.client import Client
 from .environments import element_type, read_environments
 from .errors import Refused
 from .network import Labels, Network, as_network, as_structure, is_from_quimb

@@ -8,7 +8,7 @@ from typing import Any, Literal
 import numpy as np
 
 from . import scaled
-from .client import Client
+from .client.client import Client
 from .embedded import contract
 from .errors import Refused
 from .options import DEFAULT_TOLERANCE

@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 
 from ..circuits.formats import as_circuit
-from ..client import Client
+from ..client.client import Client
 from ..errors import Inexact, Refused
 from ..result import Result, weakest_assurance
 from ..symmetry.arrays import has_charges

@@ -14,7 +14,7 @@ from typing import Any
 
 import numpy as np
 
-from ..client import Client
+from ..client.client import Client
 from ..errors import Inexact, Refused
 from ..result import Result
 from ..symmetry.states import SymmetricState

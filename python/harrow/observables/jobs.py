@@ -9,10 +9,10 @@ from typing import Any
 
 import numpy as np
 
-from ..client import Client
+from ..client.client import Client
+from ..client.job import Job
 from ..embedded import contract
 from ..errors import Inexact, JobFailed, Refused
-from ..job import Job
 from ..network import Network, as_network
 from ..options import DEFAULT_TOLERANCE
 from ..parts import as_parts, key_of_part

@@ -17,7 +17,7 @@ from typing import Any
 import numpy as np
 
 from ..circuits.formats import as_circuit
-from ..client import Client
+from ..client.client import Client
 from ..errors import Inexact, Refused
 from ..network import Network, as_network
 from ..result import Result

@@ -11,15 +11,15 @@ from typing import Any
 import httpx
 import numpy as np
 
+from ..environments import element_type, read_environments
+from ..errors import HarrowError, JobFailed, NotFound, Unavailable, printable
+from ..network import Structure
+from ..parts import awaiting_parts
+from ..progress import ProgressBar, describe
+from ..records import JobStatus
+from ..result import checked_result
+from ..sample_results import read_samples
 from .connection import PROBE_SECONDS, Connection, Habit
-from .environments import element_type, read_environments
-from .errors import HarrowError, JobFailed, NotFound, Unavailable, printable
-from .network import Structure
-from .parts import awaiting_parts
-from .progress import ProgressBar, describe
-from .records import JobStatus
-from .result import checked_result
-from .sample_results import read_samples
 
 # How long one node is left to wait for a job's end. Short, so that a paused one is soon noticed.
 POLL_SECONDS = 4

@@ -23,7 +23,7 @@ from typing import Any, TypeVar
 import httpcore
 import httpx
 
-from .errors import HarrowError, NotFound, Refused, Unauthorized, Unavailable, printable
+from ..errors import HarrowError, NotFound, Refused, Unauthorized, Unavailable, printable
 from .tls import SpeaksOnlyTls, Unverified, is_private, is_untrusted, require_privacy, trusting
 from .transport import FAILURES, BreakableTransport, PerProcess, Transport
 

@@ -19,15 +19,15 @@ from urllib.parse import quote
 
 import httpx
 
+from ..errors import HarrowError, NotFound, Refused
+from ..network import Labels, as_network
+from ..options import SUBMIT_OPTIONS, check_keywords, engine_options
+from ..parts import name_of_part
+from ..planning_notice import planning_notice
+from ..records import IssuedToken, JobStatus, Node, Quota, State, Token, from_json
+from ..samples import as_samples, count_samples, sweep_as_samples
 from .connection import Connection, when_there_is_room
-from .errors import HarrowError, NotFound, Refused
 from .job import Job
-from .network import Labels, as_network
-from .options import SUBMIT_OPTIONS, check_keywords, engine_options
-from .parts import name_of_part
-from .planning_notice import planning_notice
-from .records import IssuedToken, JobStatus, Node, Quota, State, Token, from_json
-from .samples import as_samples, count_samples, sweep_as_samples
 from .transport import PerProcess
 
 DEFAULT_PORT = 7411

@@ -14,7 +14,7 @@ from urllib.parse import urlsplit
 
 import httpcore
 
-from .errors import Refused
+from ..errors import Refused
 
 _USERS_TOKEN = re.compile(r"(hrw\..*)\.[^.]{32}")
 _LONGEST_ANSWER_BYTES = 1024

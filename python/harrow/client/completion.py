@@ -6,10 +6,10 @@ import sys
 import time
 from collections.abc import Iterable, Iterator
 
-from .errors import NotFound
+from ..errors import NotFound
+from ..progress import ProgressBar, duration
+from ..records import JobStatus
 from .job import Job
-from .progress import ProgressBar, duration
-from .records import JobStatus
 
 # Between two rounds of asking after every unfinished job. A round that took longer is followed by
 # a rest as long as itself, so a thousand jobs cost the cluster no more than half a request at once.

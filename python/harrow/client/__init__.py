@@ -1,0 +1,1 @@
+"""Speaks to a cluster: connections, submissions and jobs."""
