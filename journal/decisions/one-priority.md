@@ -20,7 +20,7 @@ Most known issues were its waits: [N871](../bugs/N871-made-way-waits-to-the-end.
 
 ## What failed
 
-Each was found by the simulator's full clusters with lasting faults.
+These were found in the simulator and the allocator's tests.
 
 | first version | what happened | now |
 |---|---|---|
@@ -30,6 +30,9 @@ Each was found by the simulator's full clusters with lasting faults.
 | A preemptor kept the name of its own preemptor. | Each stood before the other, and one was regrouped without end (bad links, seed 205). | It forgets that name. |
 | A job lost its rank as soon as it overran its prediction. | Where nodes share cores, all do. | Only at ten times the prediction. |
 | A job that was leaving a drained coordinator was lent nodes, and then had them recalled. | It never got free (6 of 1,000 schedules with drains). | It only claims them. |
+
+The fault checker found one more, on real nodes. A job lost one of its two gangs, and 5 s later was preempted for a job that needed every node and was resuming too. Its new gang had made no step, and it stood still for 66 s.
+A job now counts as resuming until that gang gets on, and is safe meanwhile for up to 15 s. If two such jobs do not fit together and the first needs longer, it still misses its minute.
 
 ## What it gains
 

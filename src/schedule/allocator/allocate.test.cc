@@ -456,6 +456,22 @@ TEST_F(Allocate, APreemptionIsCalledOffIfTheNodeReturnsBeforeTheGangHasStopped) 
   EXPECT_EQ(loan("other").nodes_out(), gang);
 }
 
+TEST_F(Allocate, AJobThatAFailureHasMetResumesBeforeItIsPreemptedForAnotherSuch) {
+  add_nodes(7);
+  submit("wide", "ann", 7, 7, 1e4);
+  wait(Seconds{5});
+  nodes_.erase(loan("wide").nodes.back().node.id);
+  Demand& narrow = submit("narrow", "ann", 2, 2, 1e4).demand;
+  wait(Seconds{30});
+  narrow.held_up_since = now_;
+  add_nodes(1);
+  wait(Seconds{10});
+  EXPECT_EQ(held("narrow"), 2u);
+  narrow.held_up_since.reset();
+  settle();
+  EXPECT_EQ(held("wide"), 7u);
+}
+
 TEST_F(Allocate, QuickJobsRunOnTheSparesOfAFullCluster) {
   add_nodes(256);
   submit("a", "ann", 127, 127, 1e6);

@@ -207,7 +207,11 @@ void Coordinator::update_demand() {
   next.resting = job_.resting() && job_.gangs.empty();
   next.lacks_input = next.resting && job_.faults.missing_input();
   next.excluded = job_.faults.excluded().nodes();
-  next.held_up_since = job_.held_up_since;
+  // Its other gangs' progress does not show that the one which replaces a broken gang has resumed.
+  const bool resumes = std::ranges::any_of(job_.gangs, [&](const auto& one) {
+    return one.second.is_starting() && interrupted_.contains(one.second.assignment.task);
+  });
+  if (job_.held_up_since || !resumes) next.held_up_since = job_.held_up_since;
   next.suspects = job_.faults.excluded().suspects();
   // In a larger gang, only rank 0 writes the sum.
   next.least_disk = all_committed()             ? 2 * job_.shape.result_bytes
