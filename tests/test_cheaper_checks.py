@@ -31,12 +31,12 @@ def test_a_sound_job_passes_its_first_check_and_all_its_audits(client, recipe, p
     assert (result.assurance, result.stats.runs, result.stats.recoveries) == ("measured", 2, 0)
 
 
-@pytest.mark.parametrize("family", [biases.short_sums, biases.equal_entries])
+@pytest.mark.parametrize("family", ["short sums", "sums of 16", "equal entries"])
 @pytest.mark.parametrize("probe", [False, True])
 def test_roundings_that_go_one_way_are_covered(family, probe, tmp_path):
     causes = []
     for seed, digits in enumerate([0.5, 1, 1.5, 2, 9]):
-        problem = family(Field("complex", np.random.default_rng(seed)), digits)
+        problem = biases.FAMILIES[family](Field("complex", np.random.default_rng(seed)), digits)
         path = sweep_path(len(problem.arrays))
         result, cause = outcome(problem.arrays, problem.inputs, optimize=path, probe=probe)
         error = in_long_double(problem, path, tmp_path).error_of(result.mantissa, result.exp2)

@@ -1,5 +1,7 @@
 """Networks whose roundings go one way, or whose errors hide from a check in low precision."""
 
+from functools import partial
+
 import numpy as np
 
 from ..workloads.lossy import Field
@@ -20,19 +22,20 @@ def _phases(field: Field, count: int) -> np.ndarray:
     return np.ones(count) if field.name == "real" else 1j ** field.rng.integers(4, size=count)
 
 
-def short_sums(field: Field, digits: float) -> Problem:
-    """Each of some steps drops three small terms, in a few rows or in all of up to 2^20 entries."""
+def short_sums(field: Field, digits: float, terms: int = 4) -> Problem:
+    """Each of some steps drops its small terms, in a few rows or in all of up to 2^20 entries."""
     rng = field.rng
     rows, steps = 2 ** int(rng.integers(8, 19)), int(rng.integers(1, 12))
+    rows = rows * 4 // terms
     pairs = min(rows // 2, int(2 ** rng.uniform(0, 20)))
-    first = np.zeros((rows, 4))
+    first = np.zeros((rows, terms))
     first[:, 0], first[::2, 1:] = np.repeat(rng.uniform(1, 1.1, rows // 2), 2), BELOW_LAST_PLACE
     tensors = [(first, ("row", 0))]
     for step, phase in enumerate(_phases(field, steps)):
-        matrix = np.eye(4)
-        matrix[1:, 0] = rng.uniform(0.9, 1, 3)
+        matrix = np.eye(terms)
+        matrix[1:, 0] = rng.uniform(0.9, 1, terms - 1)
         tensors.append((phase * matrix, (step, step + 1)))
-    weights = np.zeros((rows, 4))
+    weights = np.zeros((rows, terms))
     weights[: 2 * pairs, 0] = np.resize([1, 10**-digits - 1], 2 * pairs)
     return _picked(field, tensors, weights, ("row", steps))
 
@@ -110,6 +113,7 @@ def shrunk_first(field: Field, digits: float) -> Problem:
 
 FAMILIES = {
     "short sums": short_sums,
+    "sums of 16": partial(short_sums, terms=16),
     "equal entries": equal_entries,
     "shrunk by noise": shrunk_by_noise,
     "shrunk at any size": shrunk_at_any_size,
