@@ -1,14 +1,19 @@
 """Checks that sample their care, and probes in single precision, on networks made against them."""
 
+from dataclasses import replace
+from pathlib import Path
+
 import numpy as np
 import pytest
 
+import harrow
 from bench.accuracy import biases
 from bench.accuracy.plain_numpy import in_long_double, sweep_path
 from bench.workloads.chain import Chain
 from bench.workloads.circuit import Grid
 from bench.workloads.lattice import Lattice
 from bench.workloads.lossy import Field
+from bench.workloads.problem import Problem
 from bench.workloads.standard import Recipe
 
 from .test_shared_errors import outcome
@@ -21,10 +26,21 @@ RECIPES = [
 ]
 
 
+def with_random_phases(problem: Problem, cache: Path) -> Problem:
+    """In some plans a whole block of a Clifford circuit cancels, which a probe must doubt."""
+    rng = np.random.default_rng(0)
+    arrays = [a * np.exp(1j * rng.uniform(0, 6, 2)) if a.ndim <= 2 else a for a in problem.arrays]
+    problem = replace(problem, arrays=arrays)
+    path = harrow.plan(problem.inputs, problem.output, problem.size_dict, threads=1).ssa_path
+    return replace(problem, reference=in_long_double(problem, path, cache))
+
+
 @pytest.mark.parametrize("recipe", RECIPES, ids=lambda recipe: recipe.name)
 @pytest.mark.parametrize("probe", [False, True])
-def test_a_sound_job_passes_its_first_check_and_all_its_audits(client, recipe, probe):
+def test_a_sound_job_passes_its_first_check_and_all_its_audits(client, recipe, probe, tmp_path):
     problem = recipe.make(0)
+    if probe and isinstance(recipe.shape, Grid):
+        problem = with_random_phases(problem, tmp_path)
     options = {"optimize": problem.ssa_path, "probe": probe, "gang_size": 3, "min_slices": 2}
     result = client.submit(problem.arrays, problem.inputs, problem.output, **options).result()
     assert problem.reference.error_of(result.mantissa, result.exp2) < result.error_estimate

@@ -25,6 +25,7 @@ That needs κ below 2^8 at 2^24 entries. So the floor is now multiplied by κ η
 - **The floor is seldom raised.** It was 1 times the least for circuits, products and gauged lattices, up to 16 for real norms and mixed bonds, and 2^19 for a Gaussian D=4 norm whose bond weights fall by 0.3.
   That one still passed, with an estimate of 9e-12 and trails 1e-3 apart, since later rows damp the floor. A wider one may not, and then costs 2.6 runs.
 - **Sound trails** differed by 1e-7 to 4e-5, against a limit of 2e-3.
+- **A block that cancels wholly is a needless doubt.** It is all noise, 2^-54 in one run and 2^-24 in the other, so the trails differ. That cost a third run in 1 of 130 plans of a small Clifford circuit.
 - **Exact zeros get no floor,** so sparse gates stay fast. A fused multiply-add of gauged numbers gives zero by chance once in 2^24.
 
 It is an argument, and no proof. The trail is one real number, so a difference of m η passes about once in m times.
