@@ -110,7 +110,8 @@ def test_an_interrupted_call_is_picked_up_by_repeating_it_and_never_as_a_job(
     compute, name = functools.partial(getattr(harrow, call), *arguments), f"interrupted {call}"
     client.submit([np.ones(2)], ["i"], "", name=name)  # An older job must not stand in.
     with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
-        patch.setattr(harrow.Job, "_poll", mock.Mock(side_effect=KeyboardInterrupt))
+        for step in "_poll", "_download":  # A job that is done when it is accepted needs no poll.
+            patch.setattr(harrow.Job, step, mock.Mock(side_effect=KeyboardInterrupt))
         compute(client=client, name=name)
     advice = capsys.readouterr().err
     assert "client.job" not in advice

@@ -98,7 +98,8 @@ def test_an_interrupted_gradient_advises_no_jobs_value(client, monkeypatch, caps
 
     value, pull_back = jax.vjp(square, jax.numpy.eye(2))
     value.block_until_ready()
-    monkeypatch.setattr(harrow.Job, "_poll", mock.Mock(side_effect=KeyboardInterrupt))
+    for step in "_poll", "_download":  # A job that is done when it is accepted needs no poll.
+        monkeypatch.setattr(harrow.Job, step, mock.Mock(side_effect=KeyboardInterrupt))
     monkeypatch.setattr(jax, "pure_callback", lambda function, _, *values, **__: function(*values))
     with pytest.raises(KeyboardInterrupt):
         pull_back(value)
