@@ -29,3 +29,16 @@ With only whole plans kept, a 6 × 6 norm still took 29 ms: half of it went on t
 Multiplying is about 40% of the engine's time for a 2000 × 2000 product. The rest is passes over the leaves (unpacking as complex numbers, with checksums, 8%; loading 20%) and over the result (collecting 4%; assembling and comparing 24%), all on one thread.
 
 Not built: sending a lone product straight to the kernel, with an error bound from the norms of its rows and columns. That would be level with numpy, checked too. But it is a second engine for one shape of network, and would give `bounded` a second meaning.
+
+## Figures
+
+`bench/run calls` on 32 quiet cores of a Zen 3, checked, in milliseconds. Every aim was missed.
+
+| | Harrow | numpy or cotengra | the aim |
+|---|---|---|---|
+| 4 × 4 `einsum` | 1.4 | 0.003 | 1 |
+| 6 × 6 norm, planned before | 7.9 | 3.0 | level |
+| 4 × 60 norm | 36 | 7.9 | |
+| 2000 × 2000 product | 1,315; 634 unchecked | 24 | 2.5 times; 1.2 |
+
+The first row is from before tiny jobs stopped weighing how to use 32 threads. On two busy cores the product took 9.7 and 5.1 times numpy's time; on 32 the passes on one thread are nearly all of it.

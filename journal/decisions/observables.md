@@ -46,3 +46,19 @@ Terms on disjoint sites are added by a thread of size 2, which snakes across the
 
 The factor of 20 has two likely causes. The real form does not take an operator network between ket and bra, which costs 4. And a threaded term is no product, so its sites are not absorbed apart.
 Next: let the real form pass real indices through, and split each term into a sum of products on a wider thread.
+
+## Samples
+
+By hand, one configuration of 8 × 8 took 64 jobs. `sample` gives a block of sites one job for all samples: an open index runs over the distinct beginnings, and the planner finds by itself that the traced rest is common to all.
+A block doubles while that makes a site cheaper, and settled at four. Each sample has a random number for each site, so the blocks change no sample.
+
+1,000 samples of a complex 8 × 8 PEPS take 15 jobs, 370 GFlop and 28 s on two busy cores of an Ice Lake; the aim was 30 s. Blocks that end a row cost four times as much as the others.
+On 32 cores, four such calls had not ended within the 90 s or so that the benchmark had left, so threads seem to gain little. The cause was not examined.
+
+A circuit of up to 26 qubits is one job for its whole vector, which the client then draws from. That was not timed, and the engine's passes over a large result run [on one thread](engine-in-process.md#large-products).
+A wider circuit takes the chain, with both a ket and a bra in each job, and no light cones. Left to try: drawing inside the gang that holds the vector.
+
+## States of symmray's arrays
+
+For amplitudes and samples, fermions get the signs of their whole state vector. Those lie between a site's leg and the bonds that it crosses, so a lattice of fermions should be wider than one of bosons; that was not measured.
+Correlations and gradients put their operators in the place of the identities of `expectations`, which needs no further sign as long as each keeps the parity.
