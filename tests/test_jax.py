@@ -133,10 +133,10 @@ def test_a_logarithm_and_its_gradient_do_not_overflow():
         # One bond varies, and the others are plain arrays.
         return harrow.jax.log_contract([bond, *[np.exp([[1.0, -1], [-1, 1]])] * (length - 1)], ring)
 
-    value, slope = jax.value_and_grad(log_z)(1.0)
+    value, slope = map(float, jax.value_and_grad(log_z)(1.0))
     assert value == pytest.approx(length * math.log(2 * math.cosh(1)), rel=1e-13)
     assert slope == pytest.approx(math.tanh(1), rel=1e-10)
-    assert log_z(1.0) == pytest.approx(value, rel=1e-13)
+    assert float(log_z(1.0)) == pytest.approx(value, rel=1e-13)
 
 
 def test_a_negative_value_has_only_a_complex_logarithm():
