@@ -26,3 +26,4 @@ Repair already follows those records, placement already samples them, and `harro
 
 A coordinator still finds which member has broken its gang, and a transfer still hedges a lagging peer: they must act within seconds, and the first is where the reports come from. The voters' watchdog works without a ledger.
 Repair now needs the allocator to act on missed echoes, and copies the files of at most a twentieth of the nodes on that ground.
+So `Care.CopiesOnANodeThatPassesOnlySmallMessagesAreMadeAnew` now runs an allocator too, with the same fault and assertions.

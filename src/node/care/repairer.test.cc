@@ -9,6 +9,7 @@
 #include "node/care/collector.h"
 #include "node/care/testing/care.h"
 #include "node/tunables.h"
+#include "schedule/allocator/allocator.h"
 #include "store/tunables.h"
 
 namespace harrow {
@@ -71,6 +72,9 @@ TEST_F(Care, CopiesOnANodeThatPassesOnlySmallMessagesAreMadeAnew) {
   const StoredBlob stored = nodes_[1].blobs.put(JobId{"job"}, nodes_[1].write_scratch("result"),
                                                 {nodes_[1].peer, nodes_[2].peer, peer});
   ledger_.commit({.puts = {{job_keys::result_blob(stored.blob.job), encode(record_of(stored))}}});
+  // It gives the verdict on the repairer's report.
+  const schedule::Allocator allocator(
+      ledger_, {ledger_, schedule::kAllocatorRole, parts_.self, parts_.may_allocate});
   Repairer repairer(parts_);
   EXPECT_TRUE(tend_until(
       repairer, [&] { return std::ranges::count(entry_of(stored).blob.holders, peer.id) == 0; }));
