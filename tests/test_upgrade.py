@@ -45,7 +45,11 @@ def upgraded(request, tmp_path_factory):
     # Its addresses are in its ledger, so only one copy at a time can run on a host.
     with open(Path(tempfile.gettempdir()) / f"harrow-{request.param.name}.lock", "w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        layout = command.report("up", "--dir", folder, "--parent", str(os.getpid()))
+        with pytest.MonkeyPatch.context() as patch:
+            # A kept cluster refuses other settings than its own.
+            patch.delenv("HARROW_INSTANT_FLOPS", raising=False)
+            patch.delenv("HARROW_MAX_FLOPS", raising=False)
+            layout = command.report("up", "--dir", folder, "--parent", str(os.getpid()))
 
         def connect(token=None):
             token = token or Path(layout["token_file"]).read_text().strip()
