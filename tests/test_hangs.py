@@ -137,8 +137,13 @@ def logged(cluster: harrow.LocalCluster, text: str) -> harrow.Node:
 
 
 def gang_with_a_checkpoint(client: harrow.Client, job: harrow.Job) -> list[harrow.Node]:
-    """The nodes that are left over may run the job's check in a second gang."""
-    gang, *_ = eventually(lambda: [gang for gang in job.status().gangs if gang.checkpoint_step])
+    """The largest. Nodes that are left over may run the check, but too few to lose two."""
+
+    def largest_if_saved():
+        gang = max(job.status().gangs, key=lambda gang: len(gang.nodes), default=None)
+        return gang and gang.checkpoint_step and gang
+
+    gang = eventually(largest_if_saved)
     return [node for node in client.nodes() if node.id in gang.nodes]
 
 

@@ -23,3 +23,6 @@ Checked independently of the code: that alone was weaker, since the other gang c
 ## Cost
 
 None.
+
+It came back on busy cores. The check's gang of three saved first, so the test hung two of its members. One node was left for a run that needs two, and that run waited while the other gang went on.
+The job never stood still. The test now strikes the largest gang. A wrong guess on the way: that earlier exclusions had left too few nodes; with two forced, the job resumed in 17 s.
