@@ -143,7 +143,7 @@ inline constexpr std::uint64_t kMostPeriod = 256;
 
 // If a full node takes this long to read its part back, checkpoints get places of their own, inside
 // phases, where the tensor is at most this share of what it is at their ends. Each costs a pass.
-inline constexpr Seconds kSlowRestore{0};
+inline constexpr Seconds kSlowRestore{5};
 inline constexpr double kValleyShare = 0.5;
 
 // A range is what a failure can cost, and each is a commit in the ledger.
