@@ -42,3 +42,8 @@ Where a save and a restore take half of the time between failures, no interval h
 
 A due checkpoint now waits up to 3 s for a place that is half as wide. That gained nothing here: this plan has no valleys, since it restores quickly, so all its places hold 1 GiB where a row's end holds 256 MiB.
 Planning a few valleys in every long job would make each save, restore and repair four times smaller, for a pass each.
+The commit "Give the plans of all clusters their valleys" does that for every job. It was reverted unmeasured, since it changes every lattice of the night.
+
+One more pair of runs had a lattice of width 12 on a gang of all 30 nodes, on three saturated cores, at only 2.4 steps a second. Each had three victims in 60 s, none of them a voter.
+With SIGTERM, and no limit on the notice, the job kept 101% of the pace of a 15 s calm, which had saves of its own. With SIGKILL its net progress was 0%: the first kill took it from step 187 back to 139,
+and it then saved once, at 163. **So the target of 40% without notice was missed in every run.** It has not been tried on a host where a save takes a second or two.
