@@ -32,6 +32,7 @@ It took four steps, each against one guard. Its value is known in closed form.
 | The probe, first form | 2,582 other networks: a sum that cancels and is enlarged within a leg, sectors below the range of floats, dropped small terms, equal sums, long sums of slices | No estimate too low. |
 | The probe, mended | 879 of those and of the kind above, with 809 true errors | No estimate too low. |
 | The probe on AVX2, and the default check, with the new kernels | 122 and 356 | The same. |
+| The probe with care sampled for sums of up to 16 terms | 733, with 447 true errors | The same. The closest estimate was 1.1e-15, for an error of 3e-16. |
 | One bit flipped in a probed `harrow run` | 310, many of them in memory that was not in use | None passed wrongly. 19 raised `Inexact`, and 9 crashed the process. |
 | Generated kernels, in the Python process | 1,614 random sweeps on AVX-512 and 198 on AVX2, against opt_einsum. Each structure had three kinds of values, on one thread and on three. | All right. Those without environments were compared bit for bit, and agreed. |
 | A caller that flushes subnormals, or rounds toward zero | 3 networks each | Right. |
@@ -56,3 +57,8 @@ No answer was wrong, and nothing was lost.
 - The second soak also reported 24 results as "measured after 1 runs". Short samples count their runs in their own records, so the checker now reads those.
 - The checker no longer asks for copies of the network of a job that was done when it was accepted.
 - Under pytest, clusters have no instant jobs, and a speed limit. Only the soak has the defaults.
+
+## The fixed trials
+
+One run of `test_promises.py` on the merged system kept every promise in seven trials of eight. In `bad_disks` a job lost one of its two gangs, and a checkpoint of the other ended its standing as a job that resumes.
+It was preempted before its new gang had made a step, and stood still for 66 s. [The allocator's entry](../decisions/one-priority.md) has the cure.
