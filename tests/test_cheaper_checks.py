@@ -29,7 +29,7 @@ RECIPES = [
 def with_random_phases(problem: Problem, cache: Path) -> Problem:
     """In some plans a whole block of a Clifford circuit cancels, which a probe must doubt."""
     rng = np.random.default_rng(0)
-    arrays = [a * np.exp(1j * rng.uniform(0, 6, 2)) if a.ndim <= 2 else a for a in problem.arrays]
+    arrays = [a * np.exp(0.3j * rng.uniform(size=a.shape) * (a.ndim <= 2)) for a in problem.arrays]
     problem = replace(problem, arrays=arrays)
     path = harrow.plan(problem.inputs, problem.output, problem.size_dict, threads=1).ssa_path
     return replace(problem, reference=in_long_double(problem, path, cache))

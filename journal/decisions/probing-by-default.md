@@ -26,6 +26,7 @@ That needs κ below 2^8 at 2^24 entries. So the floor is now multiplied by κ η
   That one still passed, with an estimate of 9e-12 and trails 1e-3 apart, since later rows damp the floor. A wider one may not, and then costs 2.6 runs.
 - **Sound trails** differed by 1e-7 to 4e-5, against a limit of 2e-3.
 - **A block that cancels wholly is a needless doubt.** It is all noise, 2^-54 in one run and 2^-24 in the other, so the trails differ. That cost a third run in 1 of 130 plans of a small Clifford circuit.
+  On a cluster one seed of the planner gave such a plan every time, with trails 1 apart. A random phase for each column of a gate did not remove that, and one for each entry did.
 - **Exact zeros get no floor,** so sparse gates stay fast. A fused multiply-add of gauged numbers gives zero by chance once in 2^24.
 
 It is an argument, and no proof. The trail is one real number, so a difference of m η passes about once in m times.
