@@ -4,7 +4,7 @@
 JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ { fit = int($$2 / 2097152); \
           print (fit < 1 ? 1 : fit < cores ? fit : cores) }' /proc/meminfo)
 # Tests mostly wait, for leases and timeouts, so several clusters can run side by side.
-TESTS_AT_ONCE = $(shell echo $$(( ($(JOBS) + 5) / 6 )))
+TESTS_AT_ONCE = $(shell echo $$(( ($(JOBS) + 6) / 7 )))
 PROGRAMS_AT_ONCE = $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 CXX_FILES = $(shell find src -name '*.cc' -o -name '*.h')
 
