@@ -1,0 +1,28 @@
+# The night with probes
+
+`bench/run night --seed S`, with default settings, in alternation on 32 virtual cores of an EPYC with AVX2. The new commit is 8af7f2ff. Every run had 40 right answers and three recoveries, and held its caps.
+
+| seed | e27441a8, jobs an hour | now | ratio | zgemm limits, GFlop/s | ratio as shares of those | TFlop done |
+|---|---|---|---|---|---|---|
+| 95001 | 382 | 660 | 1.73 | 749, 928 | 1.39 | 151, 150 |
+| 95002 | 534 | 842 | 1.58 | 1,142, 1,291 | 1.39 | 153, 152 |
+| 95003 | 542 | 790 | 1.46 | 1,296, 1,174 | 1.61 | 152, 153 |
+
+**The aim of 2 is missed.** The host was busy during the first old run, whose cores waited for 690 s in all, so that ratio is too high.
+Since [the last timing](the-night-in-format-7.md), which gave 1.13, came the probe, kernels with their parts apart, a quieter ledger and a new allocator. None of them was timed alone on a night.
+
+## A worse run
+
+An earlier commit, 3e5beba5, took 324 s for seed 93001 with `probe=True`, under `perf`, on a host whose cores waited for a tenth of the time. All three kills struck the job of 128 nodes, which then did 30 TFlop in place of 20.
+That night saved 62 GB of checkpoints, where the three above saved 0.7 to 8. The difference was not examined.
+
+| % of all cores in that run | |
+|---|---|
+| computing threads | 82.8 |
+| of those: large products; copying tiles; copies between processes | 6.6; 5.6; 3.0 |
+| of those: the screen for lopsided sums, and careful sums; seals, folds and the floor | 4.5; 5.4 |
+| etcd | 3.4 |
+
+## Other single runs at 3e5beba5
+
+`night --symmetric --probe` took 87.6 s for 38 TFlop, with 40 right answers.
