@@ -47,6 +47,15 @@ def test_a_sound_job_passes_its_first_check_and_all_its_audits(client, recipe, p
     assert (result.assurance, result.stats.runs, result.stats.recoveries) == ("measured", 2, 0)
 
 
+def test_a_probed_clifford_circuit_takes_at_most_one_more_run(client):
+    problem = RECIPES[2].make(0)
+    options = {"probe": True, "gang_size": 3, "min_slices": 2}
+    result = client.submit(problem.arrays, problem.inputs, problem.output, **options).result()
+    assert problem.reference.error_of(result.mantissa, result.exp2) < result.error_estimate
+    assert (result.assurance, result.stats.recoveries) == ("measured", 0)
+    assert result.stats.runs <= 3
+
+
 @pytest.mark.parametrize("family", ["short sums", "sums of 16", "equal entries"])
 @pytest.mark.parametrize("probe", [False, True])
 def test_roundings_that_go_one_way_are_covered(family, probe, tmp_path):
