@@ -37,6 +37,17 @@ It is an argument, and no proof. The trail is one real number, so a difference o
 504 errors were in the four families of shrinking sectors, and 88 in the two that reach 2^20 entries. About 670 came from runs in which two trials in 11 were distributed.
 Checked independently of the code, it missed none of 810 more, and none of 190 flipped bits in running jobs went unnoticed.
 
+Those trials came before the care was sampled for 16 terms. After it, seeds 12 to 16 with 18 trials a family and no cluster **missed 3 of 5,705,** each about twice the tolerance. That is within the stated odds of 1 in 1,000.
+
+| seed, family, trial | error, estimate | how it was checked |
+|---|---|---|
+| 13, `contrived: SU(2)`, 16 | 2.4e-10, 8.1e-11 | By a probe in real numbers, which is not the default. |
+| 16, `PEPS correlation (real)`, 3 | 1.7e-10, 7.6e-11 | Likewise. |
+| 13, `split: cancelling on both sides of a gate`, 8 | 2.2e-10, 6.5e-11 | By a shifted pair, with no probe. **It is missed under default settings too,** and was not examined. |
+
+With the random phases that every large complex job gets, the complex trials missed none of 1,501. False alarms were 36 of 1,413, and the most sensitive family had up to 29 times numpy's error.
+Seed 11 ended early: the trials do not expect `mantissa` to raise for problems whose exponents lie far apart.
+
 **The price is a rounding of each leaf.** Most families' errors were 1 to 2 times numpy's, but those of `excited sector` and `rare outcome` 8 to 13 times. Their checks had that noise before, since they move the leaves too.
 
 ## Cheaper audits

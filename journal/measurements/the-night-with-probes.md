@@ -23,6 +23,14 @@ That night saved 62 GB of checkpoints, where the three above saved 0.7 to 8. The
 | of those: the screen for lopsided sums, and careful sums; seals, folds and the floor | 4.5; 5.4 |
 | etcd | 3.4 |
 
-## Other single runs at 3e5beba5
+## Other nights
 
-`night --symmetric --probe` took 87.6 s for 38 TFlop, with 40 right answers.
+Single runs at 1047c3e4, on one host. Every answer was right.
+
+| | e27441a8, s | now, s | ratio | aim |
+|---|---|---|---|---|
+| `night --plain`, seed 95005 | 336 | 191 | 1.76 | 2 |
+| `night --symmetric`, seed 95004 | 382 | 127 | 3.01 | 4 |
+| `night --crowd`, seed 95006, with three kills | | 196 | | |
+
+In the crowded night 95% of the quick jobs were answered within 2.1 s, and the sweep took 4.5 s. At 3e5beba5, with seed 94001 and on another host, the symmetric night took 88 s.
