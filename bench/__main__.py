@@ -57,6 +57,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--at-once", action="store_true", help="submit all jobs at the start")
     parser.add_argument("--times", type=float, default=1, help="a multiple or fraction of its jobs")
     parser.add_argument("--kills", type=int, help="kill this many busy nodes, evenly spaced")
+    parser.add_argument("--lose-rack", action="store_true", help="kill a busy rack halfway")
     # To see what splitting and merging save (journal/decisions/checked-splits.md,
     # journal/decisions/real-norms.md).
     parser.add_argument(
@@ -71,6 +72,7 @@ def parse_arguments() -> argparse.Namespace:
 
     own = parser.add_argument_group("a new cluster on this host; by default the workload's own")
     own.add_argument("--nodes", type=int)
+    own.add_argument("--racks", type=int, help="divide them into this many")
     own.add_argument("--memory", help="each node's cap, such as 128MiB")
     own.add_argument("--threads", type=int, help="for computing, on each node")
     own.add_argument("--checkpoint-seconds", type=float)
@@ -84,6 +86,8 @@ def parse_arguments() -> argparse.Namespace:
     arguments = parser.parse_args()
     if arguments.name != "night" and (arguments.symmetric or arguments.crowd):
         parser.error("--symmetric and --crowd are forms of the night")
+    if arguments.lose_rack and (arguments.dir or arguments.address or (arguments.racks or 0) < 3):
+        parser.error("--lose-rack needs a new cluster with three --racks or more")
     return arguments
 
 
@@ -112,6 +116,7 @@ def open_cluster(arguments: argparse.Namespace, workload: Workload) -> Iterator[
             threads=arguments.threads,
             checkpoint_seconds=arguments.checkpoint_seconds or workload.checkpoint_seconds,
             **({"tcp_only": True} if arguments.tcp_only else {}),  # Older commits lack it.
+            **({"racks": arguments.racks} if arguments.racks else {}),
         ) as cluster:
             ready_seconds = round(time.monotonic() - began, 2)
             with one_node_slowed(cluster, arguments.slow):
@@ -158,7 +163,8 @@ def main() -> int:
         nodes = [node for node in client.nodes() if node.alive]
         status = StatusWatch(cluster.addresses, cluster.token)
         driver = Driver(client, entries, arguments.timeout, status, **job_options(arguments))
-        run = driver.run(kill_times(arguments, workload), arguments.seed, sweep)
+        lose_rack_at = (0.5,) if arguments.lose_rack else ()
+        run = driver.run(kill_times(arguments, workload), arguments.seed, sweep, lose_rack_at)
 
     for failure in run.failures():
         say(f"FAILED: {failure}")

@@ -9,7 +9,7 @@ import sys
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor, wait
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, NamedTuple
 
 import harrow
 
@@ -23,6 +23,13 @@ TOLERANCE = 1e-10
 PROGRESS_POLL_SECONDS = 0.5
 # The promises cover two failures at once, and a quick run leaves no time to replace a voter.
 MOST_VOTERS_KILLED = 2
+
+
+class Fault(NamedTuple):
+    """A busy node is killed, perhaps with the rest of its rack."""
+
+    share_done: float
+    whole_rack: bool = False
 
 
 @dataclass
@@ -81,8 +88,16 @@ class Driver:
         self._run = Run(entries, MemoryWatch(client.nodes()), status)
         self._timeout = timeout
 
-    def run(self, kill_at: tuple[float, ...], seed: int, sweep: Sweep | None = None) -> Run:
-        rng, kill_at = random.Random(seed), list(kill_at)
+    def run(
+        self,
+        kill_at: tuple[float, ...],
+        seed: int,
+        sweep: Sweep | None = None,
+        lose_rack_at: tuple[float, ...] = (),
+    ) -> Run:
+        """Faults come at these shares of the work."""
+        rng = random.Random(seed)
+        faults = sorted([*map(Fault, kill_at), *(Fault(at, True) for at in lose_rack_at)])
         timed = [entry for entry in self._run.entries if entry.recipe.arrival_share is None]
         quick = [entry for entry in self._run.entries if entry.recipe.arrival_share is not None]
         quick.sort(key=lambda entry: entry.recipe.arrival_share)
@@ -92,10 +107,10 @@ class Driver:
             self._started = time.monotonic()
             futures = [pool.submit(self._see_through, entry) for entry in timed]
             crowd = [pool.submit(self._see_sweep_through, sweep)] if sweep else []
-            while (kill_at or quick) and wait(futures, PROGRESS_POLL_SECONDS).not_done:
+            while (faults or quick) and wait(futures, PROGRESS_POLL_SECONDS).not_done:
                 done = self._share_done(timed)
-                if kill_at and done >= kill_at[0] and self._kill_a_busy_node(rng):
-                    kill_at.pop(0)
+                if faults and done >= faults[0].share_done and self._strike(faults[0], rng):
+                    faults.pop(0)
                 while quick and done >= quick[0].recipe.arrival_share:
                     crowd.append(pool.submit(self._see_through, quick.pop(0)))
             crowd += [pool.submit(self._see_through, entry) for entry in quick]
@@ -155,20 +170,27 @@ class Driver:
         done = sum(e.problem.cost.flops * shares.get(e.job.id, 0) for e in entries if e.job)
         return done / sum(entry.problem.cost.flops for entry in entries)
 
-    def _kill_a_busy_node(self, rng: random.Random) -> bool:
+    def _strike(self, fault: Fault, rng: random.Random) -> bool:
         killed = self._run.killed
         ours = {entry.job.id: entry.recipe.name for entry in self._run.entries if entry.job}
-        spare_voters = sum(node.voter for node in killed) >= MOST_VOTERS_KILLED
+        nodes = [node for node in self._client.nodes() if on_this_host(node)]
+
+        def falling_with(one: harrow.Node) -> list[harrow.Node]:
+            return [node for node in nodes if node.rack == one.rack] if fault.whole_rack else [one]
+
         busy = [
             node
-            for node in self._client.nodes()
-            if ours.keys() & node.jobs and not (node.voter and spare_voters) and on_this_host(node)
+            for node in nodes
+            if ours.keys() & node.jobs
+            and sum(one.voter for one in killed + falling_with(node)) <= MOST_VOTERS_KILLED
         ]
         if not busy:
             return False
         victim = rng.choice(busy)
-        os.kill(victim.pid, signal.SIGKILL)
-        killed.append(victim)
+        for node in falling_with(victim):
+            os.kill(node.pid, signal.SIGKILL)
+            killed.append(node)
         names = ", ".join(ours.get(job, job) for job in victim.jobs)
-        say(f"{self._now():7.1f} s  killed node {victim.id}, which was computing for {names}")
+        lost = f"{victim.rack}, with node {victim.id}" if fault.whole_rack else f"node {victim.id}"
+        say(f"{self._now():7.1f} s  killed {lost}, which was computing for {names}")
         return True
