@@ -17,6 +17,7 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import NamedTuple
 
 import harrow
 
@@ -25,6 +26,14 @@ from .workloads.lattice import Lattice
 from .workloads.standard import Recipe
 
 POLL_SECONDS = 0.25
+
+
+class Pace(NamedTuple):
+    """In steps a second of the job's gang."""
+
+    net: float
+    # Without the steps from before the stream that its first victim has undone.
+    steady: float
 
 
 def replace(cluster: harrow.LocalCluster, node: harrow.Node, notice: float) -> None:
@@ -44,11 +53,12 @@ def replace(cluster: harrow.LocalCluster, node: harrow.Node, notice: float) -> N
 
 def pace(
     cluster: harrow.LocalCluster, job: harrow.Job, seconds: float, gap: float, notice: float
-) -> float:
-    """The net steps a second of the job's gang. A `gap` of 0 replaces no node."""
+) -> Pace:
+    """A `gap` of 0 replaces no node."""
     while not (gangs := job.status().gangs):
         time.sleep(POLL_SECONDS)
     first = gang = gangs[0]
+    lowest = first.current_step
     began = time.monotonic()
     due = gap * 0.25
     with ThreadPoolExecutor() as pool:
@@ -56,13 +66,14 @@ def pace(
             status = job.status()
             assert not status.ended_at, "the job is too short; give it more --rows"
             gang = status.gangs[0] if status.gangs else gang
+            lowest = min(lowest, gang.current_step)
             if gap and elapsed > due:
                 due += gap
                 nodes = [n for n in cluster.client().nodes() if n.alive and not n.draining]
                 victim = random.choice([node for node in nodes if node.id in gang.nodes])
                 pool.submit(replace, cluster, victim, notice)
             time.sleep(POLL_SECONDS)
-    return (gang.current_step - first.current_step) / elapsed
+    return Pace(*((gang.current_step - start) / elapsed for start in (first.current_step, lowest)))
 
 
 def main() -> None:
@@ -88,16 +99,17 @@ def main() -> None:
         while job.status().steps_done < 10 * given.width:
             time.sleep(POLL_SECONDS)
         # Each stream is compared with the faster of the calms on its two sides.
-        quiet = [pace(cluster, job, given.seconds / 5, 0, 0)]
+        quiet = [pace(cluster, job, given.seconds / 5, 0, 0).net]
         figures: dict[str, object] = {
             "gang": len(job.status().gangs[0].nodes),
             "quiet_steps_a_second": quiet,
         }
         for notice in given.notice:
             struck = pace(cluster, job, given.seconds, given.gap, notice)
-            quiet.append(pace(cluster, job, given.seconds / 5, 0, 0))
-            kept = struck / max(quiet[-2:])
-            figures[f"pace_with_{notice:g}_s_of_notice"] = kept
+            quiet.append(pace(cluster, job, given.seconds / 5, 0, 0).net)
+            calm = max(quiet[-2:])
+            figures[f"pace_with_{notice:g}_s_of_notice"] = struck.net / calm
+            figures[f"steady_pace_with_{notice:g}_s"] = struck.steady / calm
         if given.logs:
             for entry in cluster.layout["nodes"]:
                 shutil.copy(entry["log"], given.logs / f"{entry['id']}.log")

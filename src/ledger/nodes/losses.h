@@ -1,5 +1,5 @@
-// The nodes that the cluster has lately lost without notice. The repairer records them, and each
-// coordinator reads from them how often its gangs should save. Safety never rests on it.
+// The nodes that the cluster has lately lost. The repairer records them, and each coordinator reads
+// from them how often its gangs should save. Safety never rests on it.
 #pragma once
 
 #include <vector>
@@ -13,7 +13,7 @@ struct Losses {
   // Nodes that go together, as a rack does, break a gang only once, and are one loss.
   struct Loss {
     Seconds at{};             // Since 1970.
-    std::uint64_t nodes = 1;  // That were alive until then.
+    std::uint64_t nodes = 1;  // It was one in so many.
   };
 
   std::vector<Loss> latest;  // The newest is last.
@@ -27,6 +27,9 @@ struct Losses {
 
 // A rate is taken over this much more time than was seen, so that one loss proves little.
 inline constexpr Seconds kCalmBeforeLosses{10};
+// Where nodes are being taken back, some notice will be too short or missing. So this many that
+// gave notice count as one loss.
+inline constexpr std::uint64_t kNoticesPerLoss = 10;
 
 // Both throw Unavailable.
 void record_loss(Ledger& ledger, const Losses::Loss& loss, const Condition& in_office);

@@ -64,18 +64,20 @@ void Repairer::keep_census(const std::shared_ptr<const LiveNodes::Snapshot>& liv
   counted = live;
 }
 
-// A node that was drained, or gave notice, has cost no work.
+// A node that was drained has cost no work, and foretells no loss.
 void Repairer::note_losses(const std::shared_ptr<const LiveNodes::Snapshot>& live) {
   const auto before = std::exchange(duties_->seen, live);
   if (!before || before == live) return;
-  const auto is_lost = [&](const auto& node) {
-    const auto now = live->find(node.first);
-    return !node.second.profile.draining &&
-           (now == live->end() || now->second.incarnation != node.second.incarnation);
-  };
-  if (std::ranges::any_of(*before, is_lost)) {
-    record_loss(parts_.ledger, {wall_now(), before->size()}, duties_->in_office);
+  bool lost = false, preempted = false;
+  for (const auto& [id, node] : *before) {
+    const auto now = live->find(id);
+    if (now != live->end() && now->second.incarnation == node.incarnation) continue;
+    lost |= !node.profile.draining;
+    preempted |= node.profile.leaving;
   }
+  if (!lost && !preempted) return;
+  const Losses::Loss loss{wall_now(), before->size() * (lost ? 1 : kNoticesPerLoss)};
+  record_loss(parts_.ledger, loss, duties_->in_office);
 }
 
 // A repair needs nothing of this node but its links. If those work, another would do no better. The

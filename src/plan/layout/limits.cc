@@ -15,11 +15,12 @@ bool distributes_all(const Problem& problem) {
   return problem.fixed_gang > 1u;
 }
 
-bool restores_slowly(const Problem& problem) {
-  const double rate = std::min(problem.profile.rates.disk_bytes_per_node, kStreamRate);
-  return !problem.profile.embedded &&
-         Seconds(std::min(problem.widest, problem.pool) * size_of(problem.network.element) / rate) >
-             kSlowRestore;
+Limits::Valleys valleys_for(const Problem& problem) {
+  using enum Limits::Valleys;
+  if (!problem.environments.empty()) return kAll;
+  if (restores_slowly(problem)) return kSome;
+  const double bytes = problem.widest * size_of(problem.network.element);
+  return !problem.profile.embedded && bytes >= kLeastBytesForValleys ? kFew : kNone;
 }
 
 // Of the job's work, the share in steps whose smaller side has over `operand` elements.
@@ -66,6 +67,13 @@ void spare_memory_in_rare_steps(const Problem& problem, Limits& limits) {
 
 }  // namespace
 
+bool restores_slowly(const Problem& problem) {
+  const double rate = std::min(problem.profile.rates.disk_bytes_per_node, kStreamRate);
+  return !problem.profile.embedded &&
+         Seconds(std::min(problem.widest, problem.pool) * size_of(problem.network.element) / rate) >
+             kSlowRestore;
+}
+
 Limits limits_for(const Problem& problem, Rank gang_size, double block, double kept) {
   Limits limits{
       .block = block,
@@ -78,8 +86,7 @@ Limits limits_for(const Problem& problem, Rank gang_size, double block, double k
       .kept = kept,
       .lanes = static_cast<unsigned>(kRowBytes / size_of(in_single(problem.network.element))),
       .threads = problem.profile.threads,
-      .valleys = restores_slowly(problem) ? Limits::Valleys::kSome : Limits::Valleys::kNone};
-  if (!problem.environments.empty()) limits.valleys = Limits::Valleys::kAll;
+      .valleys = valleys_for(problem)};
   if (const double threads = gang_size * problem.profile.threads; threads > 1) {
     limits.blocks =
         std::clamp<double>(problem.widest / block, gang_size, kBlocksPerThread * threads);

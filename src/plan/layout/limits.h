@@ -22,9 +22,9 @@ struct Limits {
   unsigned lanes = 1;      // Of a row in single precision, which has the most.
   unsigned threads = 1;    // That work on one slice.
   unsigned ways = 1;       // That the search for phases remembers to each place.
-  // Where phases stop because the tensor is narrow: nowhere, often enough for checkpoints, or
-  // wherever they can, for the snapshots of a backward sweep.
-  enum class Valleys { kNone, kSome, kAll } valleys = Valleys::kNone;
+  // Where phases stop because the tensor is narrow: nowhere, now and then, often enough for every
+  // checkpoint, or wherever they can, for the snapshots of a backward sweep.
+  enum class Valleys { kNone, kFew, kSome, kAll } valleys = Valleys::kNone;
   // Whether multiplies take enough of the time to be tuned. If not, they get the least memory.
   bool multiplies_matter = false;
   double product_block = 0;  // Of a block of a multiply.
@@ -43,5 +43,9 @@ double largest_block(const Problem& problem, Rank gang_size);
 
 // The most that Limits::spare may be.
 double spare_elements(const Problem& problem, Rank gang_size);
+
+// Whether a full node would take so long to read its part back that every checkpoint needs a
+// valley.
+bool restores_slowly(const Problem& problem);
 
 }  // namespace harrow::layout

@@ -87,20 +87,26 @@ class PhaseSearch {
 
  private:
   std::vector<Segment> trace_back() {
+    using enum Limits::Valleys;
+    const bool few = limits_.valleys == kFew;
+    const double length = ways_.back().front()->seconds;
+    const bool none = limits_.valleys == kNone || (few && length < kLeastStemForValleys.count());
     // Half, so that the marking of checkpoints finds a valley in each of its intervals.
-    const double spacing = rates_.mark_interval(std::ranges::max(sizes_)) / 2;
-    double later_valley = INFINITY;
+    const double spacing =
+        few ? kTimePerValley.count() : rates_.mark_interval(std::ranges::max(sizes_)) / 2;
+    double later_valley = few ? length : INFINITY;
+    unsigned phases = 0;  // Up to that one.
     std::vector<Segment> segments;
     // Holding one link at a time frees the chain without recursion.
     for (way_ = std::exchange(ways_.back(), {}).front(); way_->before; way_ = way_->before) {
       segments.push_back(way_->last);
-      if (limits_.valleys == Limits::Valleys::kNone) continue;
-      if (limits_.valleys == Limits::Valleys::kSome && way_->seconds > later_valley - spacing)
-        continue;
+      if (none || (few && ++phases < kPhasesPerValley)) continue;
+      if (limits_.valleys != kAll && way_->seconds > later_valley - spacing) continue;
       if (const std::optional<std::uint32_t> valley = valley_in(*way_)) {
         segments.back().begin = *valley;
         segments.push_back({way_->last.begin, *valley, way_->last.block_modes, true});
         later_valley = way_->seconds;
+        phases = 0;
       }
     }
     std::ranges::reverse(segments);

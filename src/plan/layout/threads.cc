@@ -8,6 +8,7 @@
 #include "plan/cost/cost_model.h"
 #include "plan/geometry.h"
 #include "plan/layout/fit.h"
+#include "plan/layout/limits.h"
 #include "plan/layout/tunables.h"
 #include "plan/liveness.h"
 
@@ -72,9 +73,10 @@ void assign_threads(Program& program, unsigned threads, const Problem& problem, 
   const Lifetimes lifetimes(program);
   for (std::size_t number = 0; number < program.operations.size(); ++number) {
     auto& action = program.operations[number].action;
-    // The two sides of a valley run as one, a block at a time. Only large tensors have valleys,
-    // unless they are for the snapshots of a backward sweep.
-    if (problem.environments.empty() && runs_with_next(program, number, lifetimes)) {
+    // The two sides of a valley run as one, a block at a time, if the blocks are large enough to
+    // keep all threads busy.
+    if (problem.environments.empty() && restores_slowly(problem) &&
+        runs_with_next(program, number, lifetimes)) {
       ++number;
     } else if (auto* phase = std::get_if<Phase>(&action)) {
       phase->blocks_at_once = choose_blocks_at_once(program, *phase, problem, gang_size);

@@ -145,6 +145,13 @@ inline constexpr std::uint64_t kMostPeriod = 256;
 // phases, where the tensor is at most this share of what it is at their ends. Each costs a pass.
 inline constexpr Seconds kSlowRestore{5};
 inline constexpr double kValleyShare = 0.5;
+// Other large tensors get a few valleys, for when nodes fail often. Each adds 5% to its phase, so
+// they are this many phases and this far apart, and only in a stem that lasts this long. See
+// journal/decisions/preemption.md.
+inline constexpr Bytes kLeastBytesForValleys = 128 * MiB;
+inline constexpr unsigned kPhasesPerValley = 4;
+inline constexpr Seconds kTimePerValley{2};
+inline constexpr Seconds kLeastStemForValleys = 5 * kTimePerValley;
 
 // A range is what a failure can cost, and each is a commit in the ledger.
 inline constexpr Seconds kLongRange{2};

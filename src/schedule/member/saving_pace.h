@@ -23,7 +23,7 @@ inline Seconds time_between_saves(Seconds interval, Seconds cost, Seconds earlie
 // A checkpoint that is due waits for a place that is at most half as wide, such as the end of a
 // lattice's row. It waits as long as a slow disk would need for the difference, but for no more
 // than a part of the shortest usual notice.
-inline constexpr Seconds kLongestWaitForANarrowPlace{3};
+inline constexpr Seconds kLongestWaitForANarrowPlace = kMostTimeBetweenPlaces / 2;
 inline constexpr double kSlowSavingRate = kAssumedCheckpointRate / 2;
 
 inline bool is_worth_waiting(Seconds wait, double bytes_here, double bytes_there) {

@@ -43,7 +43,7 @@ TEST(SavingPace, OnlyALargeCheckpointWaitsAndOnlyForAMuchNarrowerPlaceThatIsNear
   EXPECT_TRUE(is_worth_waiting(Seconds{2}, 1e9, 0.25e9));
   EXPECT_FALSE(is_worth_waiting(Seconds{2}, 1e9, 0.75e9));
   EXPECT_FALSE(is_worth_waiting(Seconds{2}, 1e7, 0));
-  EXPECT_FALSE(is_worth_waiting(Seconds{5}, 1e12, 0));
+  EXPECT_FALSE(is_worth_waiting(Seconds{6}, 1e12, 0));
 }
 
 }  // namespace
