@@ -275,7 +275,11 @@ class Executor::Member {
     if (position.within.begun()) return agree_on_stage(position) / predicted;
     if (predicted < kLeastTimeForStages || predicted <= lookout_.stride()) return std::nullopt;
     const Program& program = context_.program;
-    if (stage_units(program, program.operations[position.operation]) < 2) return std::nullopt;
+    const Operation& operation = program.operations[position.operation];
+    if (stage_units(program, operation) < 2) return std::nullopt;
+    // A later stage adds to its sums in place, and so could not be done twice.
+    if (std::holds_alternative<Gradient>(operation.action) && context_.auditing != Auditing::kNone)
+      return std::nullopt;
     const double share = agree_on_stage(position) / predicted;
     if (share > 0.5 || !can_resume_within(context_, position.operation)) return std::nullopt;
     return share;

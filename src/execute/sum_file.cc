@@ -214,8 +214,8 @@ double WideFactor::in_units_of(std::int64_t unit_exp2) const {
 }
 
 void scale_result(const ScaledResult& result, ResultSummary& summary) {
-  check_result_file(summary, result.file);
   File file = File::reopen(result.file);
+  visit_elements(summary, file, [](auto) {});
   const std::complex<long double> factor = result.phase * result.factor.mantissa;
   summary.largest = 0;
   summary.fingerprint = 0;
@@ -224,9 +224,9 @@ void scale_result(const ScaledResult& result, ResultSummary& summary) {
   std::vector<Complex> elements;
   for (std::uint64_t done = 0; done < summary.elements(); done += elements.size()) {
     elements.resize(std::min(kSumChunkElements, summary.elements() - done));
-    read_elements(file, summary.element, done, elements);
+    read_elements(file, summary.element, summary.first_element + done, elements);
     for (Complex& one : elements) one = Complex(factor * std::complex<long double>(one));
-    write_elements(file, done, elements, summary);
+    write_elements(file, summary.first_element + done, elements, summary);
   }
 }
 

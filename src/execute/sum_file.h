@@ -91,7 +91,7 @@ struct ScaledResult {
   std::complex<long double> phase = 1;
 };
 
-// Multiplies a result without environments by these factors, in place.
+// Multiplies one output of a result by these factors, in place.
 void scale_result(const ScaledResult& result, ResultSummary& summary);
 
 // Is told the square of each element's distance.

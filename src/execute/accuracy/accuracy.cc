@@ -144,6 +144,14 @@ Conclusion judge_outputs(const Checks& checks, const std::vector<Evidence>& evid
   return {std::move(answer), std::ranges::max(accuracies, {}, badness)};
 }
 
+void undo_leaf_factors(const Plan& plan, std::uint32_t run, const Path& file,
+                       ResultSummary& result) {
+  const WideFactor all = inverse_of_leaf_factors(plan, run);
+  scale_result({file, all, inverse_of_leaf_phases(plan, run)}, result);
+  for (ResultSummary& own : result.environments)
+    scale_result({file, {all.mantissa * leaf_factor(run, own.leaf) / 2, all.exp2 + 1}}, own);
+}
+
 // Takes the result of `answer_run` as the answer, and weighs it by the later ones of `runs`.
 Conclusion weigh_answer(const Plan& plan, std::uint32_t answer_run,
                         const std::vector<std::uint32_t>& runs, Adder& add_up,
@@ -156,11 +164,7 @@ Conclusion weigh_answer(const Plan& plan, std::uint32_t answer_run,
   };
 
   ResultSummary answer = add_up(answer_run, result_file);
-  if (answer_run > 0) {
-    scale_result({result_file, inverse_of_leaf_factors(plan, answer_run),
-                  inverse_of_leaf_phases(plan, answer_run)},
-                 answer);
-  }
+  if (answer_run > 0) undo_leaf_factors(plan, answer_run, result_file, answer);
   std::optional<ProblemEvidence> problems;
   if (!plan.checks.problem_axes.empty()) problems.emplace(plan.checks, answer, result_file);
   const DistanceObserver observe = problems ? problems->observer() : nullptr;
@@ -212,10 +216,19 @@ Conclusion weigh_answer(const Plan& plan, std::uint32_t answer_run,
   return conclusion;
 }
 
+// The number of the output on which a final verdict rests.
+std::size_t worst_output(const Conclusion& conclusion) {
+  const auto* accuracy = std::get_if<Accuracy>(&conclusion.verdict);
+  for (std::size_t i = 1; accuracy && i < conclusion.summary.outputs(); ++i) {
+    if (conclusion.summary.output(i).log2_error == accuracy->log2_error) return i;
+  }
+  return 0;
+}
+
 // Whether the runs differ far more than anything that the answer's own steps have shown.
 bool is_unexplained(const Conclusion& conclusion) {
   const auto* accuracy = std::get_if<Accuracy>(&conclusion.verdict);
-  const RunningErrors& running = conclusion.summary.running;
+  const RunningErrors& running = conclusion.summary.output(worst_output(conclusion)).running;
   const double log2_explained =
       std::log2(kMargins[0] * running.rounding) + static_cast<double>(running.exp2);
   return accuracy && accuracy->inexactness == Inexactness::kCancellation &&
@@ -233,10 +246,13 @@ Checks choose_checks(const Plan& plan, const std::optional<LeafFile>& leaf_file,
   const bool monotonic =
       leaf_file && plan.complex_result == ComplexResult::kNone && all_non_negative(*leaf_file);
   const double bound = monotonic ? rounding_bound(plan) : INFINITY;
-  if (goal.verify != true && std::isfinite(bound) && bound <= goal.tolerance) {
+  // The bound assumes a sound processor. So a large job without audits needs a second run.
+  const bool needs_audits = plan.prediction.flops >= kLeastFlopsToAudit;
+  if (goal.verify != true && std::isfinite(bound) && bound <= goal.tolerance &&
+      (!needs_audits || can_audit(plan))) {
     checks.assurance = Assurance::kBounded;
     checks.rounding_bound = bound;
-    checks.audited = plan.prediction.flops >= kLeastFlopsToAudit && can_audit(plan);
+    checks.audited = needs_audits;
   } else {
     checks.assurance = Assurance::kMeasured;
     checks.first_runs = 2;
@@ -290,8 +306,10 @@ Conclusion conclude(const Plan& plan, const std::vector<std::uint32_t>& further_
   Conclusion second = with_answer(spare);
   const auto* accuracy = std::get_if<Accuracy>(&second.verdict);
   const double most = std::get<Accuracy>(first.verdict).log2_error - kLeastGainOfReplacementLog2;
-  const bool is_sound =
-      accuracy && accuracy->inexactness == Inexactness::kNone && accuracy->log2_error <= most;
+  const ResultSummary& again = second.summary;
+  const bool is_sound = accuracy && accuracy->inexactness == Inexactness::kNone &&
+                        (again.outputs() > 1 ? again.output(worst_output(first)).log2_error
+                                             : accuracy->log2_error) <= most;
   return is_sound ? second : with_answer(0);
 }
 

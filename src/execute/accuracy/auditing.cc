@@ -7,12 +7,16 @@
 
 namespace harrow {
 
+void fail_repetition() {
+  throw Miscalculated("the same arithmetic gave it two results, so its processor may be faulty");
+}
+
 bool is_auditable(const Program& program) {
   return program.environments.empty() && program.sector_phases.empty();
 }
 
 bool audits_further_runs(const Plan& plan) {
-  return is_auditable(plan.program) && plan.prediction.flops >= kLeastFlopsToProbe &&
+  return plan.prediction.flops >= kLeastFlopsToProbe &&
          std::ranges::count(plan.checks.runs, Rounding::kPerturbed) >= 3;
 }
 

@@ -22,6 +22,11 @@ enum class Auditing {
   kStrict,   // It throws Miscalculated.
 };
 
+// Passes in sectors and the backward sweep have no checksums. A strict audit does them twice, and
+// calls this if the bits differ.
+[[noreturn]] void fail_repetition();
+
+// Whether checksums can follow the whole program.
 bool is_auditable(const Program& program);
 bool audits_further_runs(const Plan& plan);
 bool is_audited(const Plan& plan, std::uint32_t run);

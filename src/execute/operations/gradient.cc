@@ -13,6 +13,7 @@
 #include "plan/geometry.h"
 #include "plan/tunables.h"
 #include "tensor/dither.h"
+#include "tensor/guards/fold.h"
 #include "tensor/sectors/sector_gradient.h"
 
 namespace harrow {
@@ -92,8 +93,12 @@ struct Shared {
 // to the operands' adjoints. Of n lanes each takes every nth block, so no sum depends on timing.
 class Lane {
  public:
-  Lane(Shared& shared, unsigned number, Workers& workers)
+  // A rehearsal lets no block go, keeps none and counts no progress.
+  enum class Purpose { kResult, kRehearsal };
+
+  Lane(Shared& shared, unsigned number, Workers& workers, Purpose purpose = Purpose::kResult)
       : shared_(shared),
+        is_rehearsal_(purpose == Purpose::kRehearsal),
         context_(shared.context),
         values_(context_.values),
         phase_(shared.gradient.phase),
@@ -119,15 +124,22 @@ class Lane {
       const DitherScope of_block(block);
       go_forward(block);
       go_backward(block);
-      shared_.threads.exclusively([&] { count_block(); });
+      shared_.threads.exclusively([&] {
+        if (!is_rehearsal_) count_block();
+        context_.supervisor.check_alive();
+      });
     }
     std::vector<Part> sums;
     for (const Operand& operand : operands_) {
       sums.push_back({operand.adjoint.front().data,
                       unify(values_.element(), operand.adjoint, operand.part_elements)});
+      add_to_seal(sums.back(), operand.adjoint.size() * operand.part_elements);
     }
     return sums;
   }
+
+  // Of all that it has computed, in a strict audit.
+  Seal seal() const { return seal_; }
 
  private:
   struct Operand {
@@ -157,13 +169,17 @@ class Lane {
     operands_.push_back(std::move(operand));
   }
 
+  void add_to_seal(const Part& part, std::uint64_t elements) {
+    if (context_.auditing == Auditing::kStrict)
+      seal_ += seal_of({part.data, values_.bytes(elements)}) + Seal(part.magnitude.exp2);
+  }
+
   void count_block() {
     if (shared_.blocked || context_.rank == 0) {
       context_.stats.flops +=
           flops_per_multiply_add(values_.element()) * shared_.cost.multiply_adds;
     }
     if (shared_.blocked) context_.count_done(1.0 / shared_.blocks.size());
-    context_.supervisor.check_alive();
   }
 
   void go_forward(std::uint64_t block) {
@@ -200,6 +216,8 @@ class Lane {
   void keep_input_adjoint(std::uint64_t block, const Part& adjoint) {
     const ValueId id = *shared_.gradient.input_adjoint;
     const Value& value = context_.program.values[id];
+    add_to_seal(adjoint, value.blocked() ? values_.share(id).piece_elements : volume(value.modes));
+    if (is_rehearsal_) return;
     if (value.blocked()) {
       Share& share = values_.share(id);
       Piece& piece = share.block(block).front();
@@ -227,7 +245,7 @@ class Lane {
       parts.push_back(piece.contiguous(staging + parts.size() * share.piece_bytes));
     }
     const Part taken = execute_run(*run, parts, {}, block, offset);
-    if (values_.kept(id)) return taken;
+    if (is_rehearsal_ || values_.kept(id)) return taken;
     shared_.threads.exclusively(
         [&] { std::ranges::generate(share.block(block), [] { return Piece{}; }); });
     return taken;
@@ -256,6 +274,7 @@ class Lane {
   std::byte* place(std::uint64_t offset) const { return workspace_.data() + values_.bytes(offset); }
 
   Shared& shared_;
+  const bool is_rehearsal_;
   Context& context_;
   Values& values_;
   const Phase& phase_;
@@ -267,7 +286,21 @@ class Lane {
   std::vector<Projection> view_starts_;  // From a block to where its view of an operand starts.
   Part views_[2];
   std::vector<Part> tape_;
+  Seal seal_;
 };
+
+std::vector<Part> run_lane(Shared& shared, unsigned number, Workers& workers) {
+  std::optional<Seal> rehearsed;
+  if (shared.context.auditing == Auditing::kStrict && !shared.stage) {
+    Lane rehearsal(shared, number, workers, Lane::Purpose::kRehearsal);
+    rehearsal.execute();
+    rehearsed = rehearsal.seal();
+  }
+  Lane lane(shared, number, workers);
+  std::vector<Part> sums = lane.execute();
+  if (rehearsed && *rehearsed != lane.seal()) fail_repetition();
+  return sums;
+}
 
 class BackwardPhase {
  public:
@@ -292,11 +325,11 @@ class BackwardPhase {
   LaneSums run_lanes() {
     Shared shared{context_, gradient_, stage_};
     const unsigned lanes = gradient_.phase.blocks_at_once;
-    if (lanes == 1) return {Lane(shared, 0, context_.workers).execute()};
+    if (lanes == 1) return {run_lane(shared, 0, context_.workers)};
     LaneSums sums(lanes);
     context_.workers.for_each(lanes, [&](std::uint64_t lane) {
       Workers alone(1);
-      sums[lane] = Lane(shared, lane, alone).execute();
+      sums[lane] = run_lane(shared, lane, alone);
     });
     return sums;
   }

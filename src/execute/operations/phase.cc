@@ -47,7 +47,10 @@ Run compile(const Context& context, const Phase& phase, const RunShape& shape,
   const SectorPhase* sectors = program.sectors_of(phase.result);
   if (!sectors) return Run(shape, threads, stops);
   const SectorRunShape own = shape_in_slice(program, sectors->shape, context.slice);
-  return sector_run(program.charges, own, shape, threads, twist_after(context, phase)).run;
+  std::function<void()> on_miscalculation;
+  if (context.auditing == Auditing::kStrict) on_miscalculation = fail_repetition;
+  const Complex twist = twist_after(context, phase);
+  return sector_run(program.charges, own, shape, threads, twist, on_miscalculation).run;
 }
 
 }  // namespace
@@ -70,7 +73,7 @@ CompiledPhase::CompiledPhase(Context& context, const Phase& phase, const RunShap
           allowance_for(cost.weighted_multiply_adds, cost.elements_moved + volume(shape.input))),
       input_elements_(volume(shape.input)),
       operands_(phase.steps.size()) {
-  if (is_guarded(context))
+  if (is_guarded(context) && !context.program.sectors_of(phase.result))
     guard_ = std::make_unique<PhaseGuard>(context, phase, shape, run_, stops);
   if (phase.block_modes.empty()) return;
   const std::vector<Value>& values = context.program.values;

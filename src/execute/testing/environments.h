@@ -8,10 +8,8 @@
 namespace harrow {
 
 // The value is linear in each leaf, so a random one in its place tests all of its environment.
-inline void expect_right_environments(Problem& problem, const Plan& plan, const RangeTask& task) {
-  const Path file = problem.folder.path() / "result";
-  const ResultSummary summary = assemble_result(
-      plan, [&](auto) { return SumFile{task.sum_file}; }, file);
+inline void expect_right_environments(Problem& problem, const ResultSummary& summary,
+                                      const Path& file) {
   EXPECT_LT(problem.error_of(summary, file), 1e-10);
   for (std::size_t leaf = 0; leaf < problem.leaves.size(); ++leaf) {
     const ResultSummary& output = summary.environments.at(leaf);
@@ -29,6 +27,13 @@ inline void expect_right_environments(Problem& problem, const Plan& plan, const 
     EXPECT_LE(std::abs(value - problem.reference()[0]), 1e-10 * size) << "leaf " << leaf;
     std::swap(problem.leaves[leaf], other);
   }
+}
+
+inline void expect_right_environments(Problem& problem, const Plan& plan, const RangeTask& task) {
+  const Path file = problem.folder.path() / "result";
+  const ResultSummary summary = assemble_result(
+      plan, [&](auto) { return SumFile{task.sum_file}; }, file);
+  expect_right_environments(problem, summary, file);
 }
 
 // Each forward operation counts as a second.

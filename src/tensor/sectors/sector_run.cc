@@ -2,6 +2,7 @@
 
 #include "tensor/compiled_run.h"
 #include "tensor/sectors/dense_pass.h"
+#include "tensor/sectors/repeated_pass.h"
 #include "tensor/sectors/sector_pass.h"
 #include "tensor/sectors/tunables.h"
 
@@ -29,11 +30,14 @@ SectorPassShape copying_pass(const ChargeTable& charges, const SectorTensor& ten
 }
 
 SectorRun sector_run(const ChargeTable& charges, const SectorRunShape& shape,
-                     const RunShape& stored, unsigned threads, Complex twist) {
+                     const RunShape& stored, unsigned threads, Complex twist,
+                     const std::function<void()>& on_miscalculation) {
   using namespace sectors;
   auto run = std::make_unique<Run::Compiled>(stored);
   std::array<std::uint64_t, 2> buffers{volume(stored.input), 0};
   const auto add = [&](std::unique_ptr<Pass> pass, std::size_t operands, std::uint64_t written) {
+    if (on_miscalculation)
+      pass = std::make_unique<RepeatedPass>(std::move(pass), written, on_miscalculation);
     run->passes.push_back({std::move(pass), operands});
     std::uint64_t& buffer = buffers[run->passes.size() % 2];
     if (written > UINT32_MAX) throw TooWideForTiles();

@@ -27,8 +27,9 @@ SectorPassShape copying_pass(const ChargeTable& charges, const SectorTensor& ten
 
 // `stored` says how many elements the input and the output have, in how many parts. If a norm's
 // output has been multiplied by a phase, an entry's image is its conjugate times that phase's
-// square, the `twist`. Throws TooWideForTiles.
+// square, the `twist`. With `on_miscalculation`, each pass is done twice. Throws TooWideForTiles.
 SectorRun sector_run(const ChargeTable& charges, const SectorRunShape& shape,
-                     const RunShape& stored, unsigned threads, Complex twist = 1);
+                     const RunShape& stored, unsigned threads, Complex twist = 1,
+                     const std::function<void()>& on_miscalculation = {});
 
 }  // namespace harrow
