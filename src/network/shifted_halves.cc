@@ -60,22 +60,30 @@ std::optional<ShiftedHalves> ShiftedHalves::of(std::span<const Complex> matrix,
 
 // With a random w[i,k] and the relative residual e[i,j]:
 //   A[i,k] = |L[i,k]| w[i,k],   B[k,j] = |R[k,j]| * the sum over i of e[i,j] / w[i,k].
-// The terms of A B with one w in both add up to the residual, and the others have no mean.
+// The terms of A B with one w in both add up to the residual, and the others have no mean. Each
+// entry of B then gets noise of its own, `width` times the norm of its terms.
 std::pair<Factors, Factors> ShiftedHalves::draw(std::mt19937_64& random,
                                                 ElementType element) const {
   const std::size_t rank = factors_.rank, columns = factors_.right.size() / rank;
   std::vector<Complex> left(factors_.left.size()), right(factors_.right.size());
+  std::vector<double> squares(right.size());
+  const double width = is_real(element) ? kWidthOfRealShifts : kWidthOfComplexShifts;
   for (std::size_t row = 0; row < left.size() / rank; ++row) {
     const auto residual = std::span(residual_).subspan(row * columns, columns);
     double largest = 0;
     for (const Complex entry : residual) largest = std::max(largest, std::abs(entry));
     for (std::size_t k = 0; k < rank && largest > 0; ++k) {
       if (factors_.left[row * rank + k] == Complex()) continue;
-      const Complex weight = std::sqrt(largest) * draw_weight(random, element);
+      const Complex weight = std::sqrt(width * largest) * draw_weight(random, element);
       left[row * rank + k] = weight;
-      for (std::size_t j = 0; j < columns; ++j) right[k * columns + j] += residual[j] / weight;
+      for (std::size_t j = 0; j < columns; ++j) {
+        right[k * columns + j] += residual[j] / weight;
+        squares[k * columns + j] += std::norm(residual[j] / weight);
+      }
     }
   }
+  for (std::size_t i = 0; i < right.size(); ++i)
+    right[i] += width * std::sqrt(squares[i]) * draw_weight(random, element);
   const auto shifted = [&](double sign) {
     Factors result = factors_;
     for (std::size_t i = 0; i < left.size(); ++i)

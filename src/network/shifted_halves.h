@@ -11,6 +11,9 @@
 // Every tensor has its own draws, so either product makes a network whose expected value is exactly
 // that of the whole one, to all orders. In the mean of the two networks' values the terms of 1e-8
 // cancel. What remains of the noise are products of two shifts, which are as small as roundings.
+//
+// A product of random numbers is far below its mean much more often than a sum is. So B also has
+// noise that does not depend on A, and is so wide that every further gate in a product enlarges it.
 #pragma once
 
 #include <optional>

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <array>
 
 namespace harrow {
 namespace {
@@ -42,11 +43,11 @@ TEST(ShiftedHalves, TheirProductIsOnAverageTheMatrixAndNotTheSplit) {
   ASSERT_EQ(factors.rank, kRank);
   const ShiftedHalves halves = ShiftedHalves::of(matrix, factors).value();
 
-  constexpr int kDraws = 20'000;
+  constexpr int kDraws = 100'000;
   std::mt19937_64 random;
   std::vector<Wide> errors(matrix.size());
   for (int draw = 0; draw < kDraws; ++draw) {
-    const auto [plus, minus] = halves.draw(random);
+    const auto [plus, minus] = halves.draw(random, ElementType::kComplex128);
     for (std::size_t place = 0; place < matrix.size(); ++place) {
       errors[place] +=
           (product_at(plus, place) + product_at(minus, place)) / 2.0L - Wide(matrix[place]);
@@ -58,6 +59,33 @@ TEST(ShiftedHalves, TheirProductIsOnAverageTheMatrixAndNotTheSplit) {
     left += std::abs(errors[place]) / kDraws;
   }
   EXPECT_LT(left, 0.05 * dropped);
+}
+
+// The network cancels on both sides of each gate, so a pair differs from the answer only by a product
+// of shifts. Two rows with equal residuals are the worst case, since their shifts can cancel.
+TEST(ShiftedHalves, APairSeldomHidesWhatGatesDropTogether) {
+  constexpr double kResidual = 0x1p-50;
+  constexpr int kDraws = 20'000;
+  const std::vector<Complex> matrix{1, 1, 1, 1 + kResidual, 1, 1 + kResidual};
+  Factors factors{.rank = 1};
+  factors.left = {1, 1, 1};
+  factors.right = {1, 1};
+  const ShiftedHalves halves = ShiftedHalves::of(matrix, factors).value();
+  std::mt19937_64 random;
+  for (const auto& [element, margin] :
+       {std::pair(ElementType::kFloat64, 1024), std::pair(ElementType::kComplex128, 128)}) {
+    std::array<int, 5> hidden{};  // By the number of gates.
+    for (int draw = 0; draw < kDraws; ++draw) {
+      double distance_over_error = 1;
+      for (int& count : hidden) {
+        const Factors plus = halves.draw(random, element).first;
+        distance_over_error *= std::abs(plus.left[1] + plus.left[2] - 2.0 * plus.left[0]) *
+                               std::abs(plus.right[1] - plus.right[0]) / (2 * kResidual);
+        count += margin * distance_over_error < 1;
+      }
+    }
+    EXPECT_LT(std::ranges::max(hidden), kDraws / 2000) << margin;
+  }
 }
 
 TEST(ShiftedHalves, ThereAreNoneWhereAShiftCouldUnderflow) {

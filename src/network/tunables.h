@@ -41,6 +41,11 @@ inline constexpr double kMostCancellation = 128;
 // two, and 1e-32 of that, is an ordinary double.
 inline constexpr double kLargestShiftedEntry = 0x1p400;
 
+// The noise in a product of two shifts, over the residual that it stands for. A pair then hides an
+// error less than once in 2,000 times, whatever the number of gates that cause it together. Real
+// noise is small by luck more often: see journal/decisions/checked-splits.md.
+inline constexpr double kWidthOfRealShifts = 24, kWidthOfComplexShifts = 3;
+
 // ---- The real form of a norm (journal/decisions/real-norms.md)
 
 // A site of a square lattice with bonds of 13. Larger tensors are not even read.
