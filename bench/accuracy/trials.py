@@ -171,7 +171,7 @@ def run_trial(setting: Setting, family: str, number: int) -> Outcome:
         number,
         str(way),
         digits,
-        error=reference.error_of(result.mantissa, result.exp2),
+        error=reference.error_of(*_numbers(result)),
         numpy_error=reference.error_of(by_numpy.mantissa, by_numpy.exp2),
         estimate=result.error_estimate,
         alarm=alarm,
@@ -180,6 +180,14 @@ def run_trial(setting: Setting, family: str, number: int) -> Outcome:
         tolerance=tolerance,
         assurance=result.assurance,
     )
+
+
+def _numbers(result: harrow.Result) -> tuple[np.ndarray, int]:
+    """Problems too far apart for one exponent have no `mantissa`, though each of them is right."""
+    try:
+        return result.mantissa, result.exp2
+    except harrow.Inexact as too_far_apart:
+        return too_far_apart.result.mantissa, too_far_apart.result.exp2
 
 
 def _as_network(
