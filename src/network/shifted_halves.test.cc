@@ -61,8 +61,9 @@ TEST(ShiftedHalves, TheirProductIsOnAverageTheMatrixAndNotTheSplit) {
   EXPECT_LT(left, 0.05 * dropped);
 }
 
-// The network cancels on both sides of each gate, so a pair differs from the answer only by a product
-// of shifts. Two rows with equal residuals are the worst case, since their shifts can cancel.
+// The network cancels on both sides of each gate, so a pair differs from the answer only by a
+// product of shifts. Two rows with equal residuals are the worst case, since their shifts can
+// cancel.
 TEST(ShiftedHalves, APairSeldomHidesWhatGatesDropTogether) {
   constexpr double kResidual = 0x1p-50;
   constexpr int kDraws = 20'000;

@@ -120,6 +120,10 @@ bool Run::frees_input_early() const {
   return compiled_->passes.size() > 1;
 }
 
+const TileModes* Run::tile_modes(std::size_t pass) const {
+  return compiled_->passes[pass].pass->tile_modes();
+}
+
 Bytes Run::table_bytes() const {
   Bytes bytes = sizeof(Compiled) + heap_bytes(compiled_->passes);
   for (const Compiled::Entry& entry : compiled_->passes) bytes += entry.pass->table_bytes();
@@ -129,7 +133,7 @@ Bytes Run::table_bytes() const {
 void Run::execute(std::span<const Part> input, std::span<const Part> operands,
                   std::span<Part> output, std::span<std::byte> workspace, Workers& workers,
                   const std::function<void()>& before_writing, std::uint64_t block,
-                  const AtStop& at_stop) const {
+                  const AtStop& at_stop, PassWatch* watch) const {
   const Compiled& run = *compiled_;
   HARROW_CHECK(input.size() == run.input_parts && output.size() == run.output_parts);
   const Bytes size = size_of(run.element);
@@ -155,7 +159,8 @@ void Run::execute(std::span<const Part> input, std::span<const Part> operands,
         .operands = entry.operands == 0 ? std::span(&ones, 1) : operands.first(entry.operands),
         .output = target,
         .scratch = scratch,
-        .block = block};
+        .block = block,
+        .watch = watch};
     const Magnitude result = entry.pass->execute(data, workers);
     for (Part& part : target) part.magnitude = result;
     if (at_stop && !last) at_stop(done, target.front());

@@ -49,6 +49,18 @@ struct RunCost {
 // Cheap, for the planner: builds no tables. The same on every processor.
 RunCost run_cost(const RunShape& shape, unsigned threads);
 
+// How a tile pass divides its input and its output. Each list is in the order of the pass's work.
+struct TileModes {
+  struct Side {
+    Modes chunks, rows;  // Those that choose the chunk within a tile, and the row within a chunk.
+  };
+
+  Modes lanes;  // Those that choose the tile, and the lane within it.
+  Side input, output;
+};
+
+struct PassWatch;
+
 class Run {
  public:
   struct Compiled;
@@ -72,6 +84,9 @@ class Run {
   std::uint64_t input_staging() const;
   std::uint64_t output_staging() const;
 
+  // Null unless that is a tile pass.
+  const TileModes* tile_modes(std::size_t pass) const;
+
   // Heap memory that this object holds. Under 256 KiB, plus a little for each step and part.
   Bytes table_bytes() const;
 
@@ -82,11 +97,12 @@ class Run {
   // operands unchanged, and the input too unless it is staged. Input and output do not overlap.
   // The output parts need no memory until `before_writing`, if it is given, has returned.
   // Only the blocks of a symmetric tensor differ in shape, and need their number.
+  // Each tile pass serves the `watch` as it then is (guards/pass_watch.h).
   // It is fastest if the parts and the workspace start on cache lines.
   void execute(std::span<const Part> input, std::span<const Part> operands, std::span<Part> output,
                std::span<std::byte> workspace, Workers& workers,
                const std::function<void()>& before_writing = {}, std::uint64_t block = 0,
-               const AtStop& at_stop = {}) const;
+               const AtStop& at_stop = {}, PassWatch* watch = nullptr) const;
 
  private:
   std::unique_ptr<Compiled> compiled_;

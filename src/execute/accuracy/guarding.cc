@@ -15,7 +15,7 @@ bool audits(const Context& context) {
 }
 
 Seal imbalance_of(const Context& context, const Part& part, std::uint64_t elements) {
-  return part.magnitude.seal - seal_of({part.data, context.values.bytes(elements)});
+  return part.magnitude.seal - seal_of(part, context.values.bytes(elements));
 }
 
 // Without negative numbers nothing can cancel, so there a doubt is a failure.
@@ -31,15 +31,17 @@ void settle(const Context& context, AuditOutcome outcome, Magnitude& written) {
 }  // namespace
 
 void seal_part(const Context& context, Part& part, std::uint64_t elements) {
-  if (audits(context)) part.magnitude.seal = seal_of({part.data, context.values.bytes(elements)});
+  if (audits(context)) part.magnitude.seal = seal_of(part, context.values.bytes(elements));
 }
 
 Magnitude unify_sealed(const Context& context, std::span<const Part> parts,
                        std::uint64_t elements) {
-  const std::span all(parts.front().data, context.values.bytes(elements * parts.size()));
-  const Seal before = audits(context) ? seal_of(all) : Seal();
+  const Bytes bytes = context.values.bytes(elements);
+  Seal before;
+  for (const Part& part : parts) before += audits(context) ? seal_of(part, bytes) : Seal();
   Magnitude whole = unify(context.values.element(), parts, elements);
-  if (audits(context)) whole.seal += seal_of(all) - before;
+  if (audits(context))
+    whole.seal += seal_of({parts.front().data, whole}, bytes * parts.size()) - before;
   return whole;
 }
 
@@ -55,7 +57,8 @@ Magnitude magnitude_to_collect(const Context& context, const Part& part, std::ui
 
 struct PhaseGuard::Guards {
   RunShape shape;
-  Fold output{shape.element, shape.output, shape.output_part_modes, shape.output};
+  std::vector<std::optional<TileWeights>> watched;  // By pass.
+  std::optional<Fold> output;                       // Unless the last pass is watched.
   std::optional<RunAudit> audit;
   std::optional<RunTrail> trail;
 };
@@ -67,8 +70,14 @@ PhaseGuard::PhaseGuard(Context& context, const Phase& phase, const RunShape& sha
   if (audits(context) && !is_audited_by_repeating(phase, shape)) {
     guards_->audit.emplace(guards_->shape, run, stops, threads);
   }
+  for (std::size_t pass = 0; pass <= stops.size(); ++pass) {
+    std::optional<TileWeights>& weights = guards_->watched.emplace_back();
+    if (const TileModes* modes = run.tile_modes(pass)) weights.emplace(shape.element, *modes);
+  }
+  if (!guards_->watched.back())
+    guards_->output.emplace(shape.element, shape.output, shape.output_part_modes, shape.output);
   const double copies = static_cast<double>(volume(phase.block_modes)) * context.plan.slices;
-  if (context.leaves_trail) guards_->trail.emplace(guards_->shape, stops, threads, copies);
+  if (context.leaves_trail) guards_->trail.emplace(guards_->shape, run, stops, threads, copies);
 }
 
 PhaseGuard::~PhaseGuard() = default;
@@ -81,9 +90,10 @@ void PhaseGuard::finish() {
 Bytes PhaseGuard::table_bytes() const {
   constexpr Bytes kPerStep = 256, kPerOutputElement = 16, kMostOfOutput = 6 * KiB;
   const RunShape& shape = guards_->shape;
-  return sizeof(Guards) + kPerStep * (shape.steps.size() + 1) +
-         std::min(kPerOutputElement * volume(shape.output), kMostOfOutput) +
-         (guards_->audit ? guards_->audit->table_bytes() : 0);
+  Bytes bytes = sizeof(Guards) + kPerStep * (shape.steps.size() + 1);
+  if (guards_->output) bytes += std::min(kPerOutputElement * volume(shape.output), kMostOfOutput);
+  for (const auto& weights : guards_->watched) bytes += weights ? weights->table_bytes() : 0;
+  return bytes + (guards_->audit ? guards_->audit->table_bytes() : 0);
 }
 
 // A block's share of the trails of the replicated values. A member's last block also takes their
@@ -110,29 +120,46 @@ void PhaseGuard::execute(const Run& run, std::span<const Part> input,
                          std::span<std::byte> workspace, Workers& workers,
                          const std::function<void()>& before_writing, std::uint64_t block) const {
   const Guards& guards = *guards_;
+  const std::uint64_t output_elements = volume(guards.shape.output);
   AuditOutcome outcome = AuditOutcome::kPassed;
   std::optional<RunAudit::Execution> audit;
   std::optional<Seal> of_first_time;
   if (guards.audit && guards.audit->fits(workspace.size())) {
-    audit.emplace(*guards.audit, input, operands, workspace, workers);
+    audit.emplace(*guards.audit, operands, workspace, workers);
   } else if (audits(context_) && !guards.audit) {
     run.execute(input, operands, output, workspace, workers);
-    of_first_time = guards.output.sign(output, workers).second;
+    Seal& seal = of_first_time.emplace();
+    for (const Part& part : output)
+      seal += seal_of(part, context_.values.bytes(output_elements / output.size()));
   }
   std::optional<RunTrail::Execution> trail;
   if (guards.trail) {
     const std::uint64_t place = Dither().at(phase_.result).at(block).seed;
     trail.emplace(*guards.trail, input, operands, workers, place);
   }
-  const auto at_stop = [&](std::size_t stop, Part& tensor) {
-    std::optional<Signature> signature;
-    if (audit) signature = audit->stop_at(tensor);
-    if (trail) trail->stop_at(stop, tensor, signature);
+  PassWatch watch;
+  const auto before_pass = [&](std::size_t pass, std::span<const Part> tensor) {
+    const std::optional<TileWeights>& weights = guards.watched[pass];
+    watch = {.weights = weights ? &*weights : nullptr};
+    if (pass + 1 == guards.watched.size())
+      watch.output = {.signs = true, .seals = audits(context_)};
+    if (audit) audit->before_pass(pass, tensor, watch);
+    if (trail) trail->before_pass(pass, watch);
   };
+  const auto at_stop = [&](std::size_t stop, Part& tensor) {
+    if (audit) audit->after_pass(watch);
+    if (trail) trail->stop_at(stop, tensor, watch);
+    before_pass(stop + 1, {&tensor, 1});
+  };
+  before_pass(0, input);
   run.execute(input, operands, output, workspace, workers, before_writing, block,
-              std::cref(at_stop));
+              std::cref(at_stop), &watch);
+  if (audit) audit->after_pass(watch);
 
-  const auto [signature, seal] = guards.output.sign(output, workers);
+  const auto [signature, seal] =
+      guards.output ? guards.output->sign(output, workers)
+                    : std::pair(watch.output.signature(output.front().magnitude, output_elements),
+                                watch.output.seal());
   if (audit) outcome = audit->finish(signature);
   if (of_first_time && *of_first_time != seal) outcome = AuditOutcome::kFailed;
   double marks = trail ? trail->finish(output, signature) : 0;

@@ -105,12 +105,19 @@ Fold fold_of(const ProductShape& shape, std::initializer_list<Axis> layout,
 
 }  // namespace
 
-PassAudit::PassAudit(const RunShape& shape, unsigned threads)
-    : element_(shape.element),
-      untouched_(element_, shape.input, shape.input_part_modes, untouched_by(shape),
-                 Fold::Keeps::kLongRows),
-      rest_(element_, untouched_.kept(), 0, untouched_.kept()),
-      shadow_bytes_(round_up(volume(untouched_.kept()) * size_of(element_), kRowBytes)) {
+PassAudit::PassAudit(const RunShape& shape, const TileModes* tiles, unsigned threads)
+    : element_(shape.element), input_elements_(volume(shape.input)) {
+  Modes kept;
+  if (tiles) {
+    kept = followed_by(tiles->input.chunks, tiles->input.rows);
+  } else {
+    untouched_.emplace(element_, shape.input, shape.input_part_modes, untouched_by(shape),
+                       Fold::Keeps::kLongRows);
+    kept = untouched_->kept();
+    rest_.emplace(element_, kept, 0, kept);
+  }
+  shadow_bytes_ = round_up(volume(kept) * size_of(element_), kRowBytes);
+
   std::vector<Modes> last_used(shape.steps.size());
   Modes untouched = shape.output;
   for (std::size_t i = shape.steps.size(); i-- > 0;) {
@@ -119,7 +126,7 @@ PassAudit::PassAudit(const RunShape& shape, unsigned threads)
   }
 
   // This run would take the folded input to the signature. It sums each mode as early as it can.
-  RunShape forwards{.input = untouched_.kept(), .element = element_};
+  RunShape forwards{.input = kept, .element = element_};
   if (const Modes& summed = shape.summed_first; !summed.empty()) {
     forwards.steps.push_back({summed, std::vector<std::uint64_t>(summed.size()), summed});
     operands_.emplace_back();
@@ -209,23 +216,32 @@ PassAudit::Reading PassAudit::read(std::span<const Part> input, const Part& shad
   const DitherScope plainly{Dither()};
   Reading reading{whole_of(input)};
   const Part folded{room.data(), reading.magnitude};
-  reading.seal = untouched_.apply(input, folded.magnitude.exp2, folded.data, workers);
-  const double elements = untouched_.elements();
-  reading.of_input =
-      Signature::of(rest_.sign({&folded, 1}, workers).first.sum, reading.magnitude, elements);
-  const Bytes bytes = volume(untouched_.kept()) * size_of(element_);
-  const Magnitude of_terms{.exp2 = reading.magnitude.exp2 + shadow.magnitude.exp2,
-                           .rms = reading.magnitude.rms * shadow.magnitude.rms};
+  reading.seal = untouched_.value().apply(input, folded.magnitude.exp2, folded.data, workers);
+  reading.of_input = Signature::of(rest_.value().sign({&folded, 1}, workers).first.sum,
+                                   reading.magnitude, input_elements_);
+  const Bytes bytes = rest_.value().elements() * size_of(element_);
   Complex sum;
   hang_detection::in_portions(bytes, [&](Bytes first, Bytes count) {
     sum += sweeps(element_).inner_product({folded.data + first, count}, shadow.data + first);
   });
-  reading.of_output = Signature::of(sum, of_terms, elements);
+  reading.of_output = expected(sum, reading.magnitude, shadow.magnitude);
   return reading;
 }
 
+PassAudit::Reading PassAudit::read(const PassWatch& watch, const Magnitude& shadow) const {
+  const Magnitude& input = watch.magnitude_of_input;
+  return {input, watch.input.seal(), watch.input.signature(input, input_elements_),
+          expected(Complex(watch.input.seen.shadowed), input, shadow)};
+}
+
+Signature PassAudit::expected(Complex sum, const Magnitude& input, const Magnitude& shadow) const {
+  return Signature::of(sum, {.exp2 = input.exp2 + shadow.exp2, .rms = input.rms * shadow.rms},
+                       input_elements_);
+}
+
 Bytes PassAudit::table_bytes() const {
-  Bytes bytes = sizeof(*this) + kBytesOfFolds + (backwards_ ? backwards_->table_bytes() : 0);
+  Bytes bytes = sizeof(*this) + (untouched_ ? kBytesOfFolds : 0) +
+                (backwards_ ? backwards_->table_bytes() : 0);
   for (const Operand& each : operands_)
     bytes += sizeof(each) + std::span(each.weights).size_bytes();
   return bytes;

@@ -9,7 +9,7 @@
 #include <optional>
 #include <vector>
 
-#include "tensor/guards/fold.h"
+#include "tensor/guards/pass_watch.h"
 #include "tensor/matrix_product.h"
 #include "tensor/run.h"
 
@@ -17,8 +17,8 @@ namespace harrow {
 
 class PassAudit {
  public:
-  // The shape is that of the pass alone.
-  PassAudit(const RunShape& shape, unsigned threads);
+  // The shape is that of the pass alone. A pass with `tiles` reads its input for the audit itself.
+  PassAudit(const RunShape& shape, const TileModes* tiles, unsigned threads);
 
   Bytes shadow_bytes() const { return shadow_bytes_; }
   Bytes room_bytes() const { return room_bytes_; }  // What the next two need.
@@ -35,6 +35,8 @@ class PassAudit {
   };
   Reading read(std::span<const Part> input, const Part& shadow, std::span<std::byte> room,
                Workers& workers) const;
+  // After a pass that was watched with a shadow of this magnitude.
+  Reading read(const PassWatch& watch, const Magnitude& shadow) const;
 
   // Of casting the shadow, as in RunCost.
   double weighted_multiply_adds() const { return weighted_multiply_adds_; }
@@ -52,10 +54,12 @@ class PassAudit {
   void add_step(const RunStep& step, std::optional<std::size_t> number, const Modes& closed,
                 const Modes& fresh, RunShape& forwards);
   void close(Modes modes, RunShape& forwards);
+  Signature expected(Complex sum, const Magnitude& input, const Magnitude& shadow) const;
   std::vector<Part> weigh_operands(std::span<const Part> operands, std::byte* free) const;
 
   ElementType element_;
-  Fold untouched_, rest_;
+  std::uint64_t input_elements_;
+  std::optional<Fold> untouched_, rest_;  // Unless it has tiles.
   Bytes shadow_bytes_ = 0, room_bytes_ = 0;
   double weighted_multiply_adds_ = 0;
   std::vector<Operand> operands_;

@@ -44,7 +44,7 @@ TEST(Audit, AFoldIsTheWeightedSumInAnyLayoutAndSealsWhatItReads) {
     const Fold fold(type, layout, part_modes, unwanted, static_cast<Fold::Keeps>(trial / 4 % 2));
     Elements found(in_double(type), volume(fold.kept()));
     const Seal seal = fold.apply(parts, whole.magnitude.exp2, found.at(0), workers);
-    EXPECT_TRUE(is_single(type) || seal == seal_of({whole.data, volume(layout) * size_of(type)}));
+    EXPECT_TRUE(is_single(type) || seal == seal_of(whole, volume(layout) * size_of(type)));
 
     const Layout kept = Layout::dense(fold.kept()),
                  rest = Layout::dense(without(layout, kept.modes));
@@ -105,12 +105,27 @@ TEST(Audit, FindsOneWrongNumberAfterAnyPassOfARun) {
     ASSERT_TRUE(!stops.empty() && audit.fits(workspace.size()));
     const Fold signer(type, shape.output, 0, shape.output);
     for (std::size_t spoilt = 0; spoilt <= stops.size(); ++spoilt) {
-      RunAudit::Execution execution(audit, {&input, 1}, operands, workspace, workers);
-      run.execute({&input, 1}, operands, {&output, 1}, workspace, workers, {}, 0,
-                  [&](std::size_t stop, Part& tensor) {
-                    if (stop == spoilt) tensor.as<double>()[7] += 1e-8 * tensor.magnitude.rms;
-                    execution.stop_at(tensor);
-                  });
+      RunAudit::Execution execution(audit, operands, workspace, workers);
+      std::optional<TileWeights> weights;
+      PassWatch watch;
+      const auto before_pass = [&](std::size_t pass, const Part& tensor) {
+        const TileModes* const modes = run.tile_modes(pass);
+        watch = {.weights = modes ? &weights.emplace(type, *modes) : nullptr,
+                 .output = {.signs = true, .seals = true}};
+        execution.before_pass(pass, {&tensor, 1}, watch);
+      };
+      before_pass(0, input);
+      const auto at_stop = [&](std::size_t stop, Part& tensor) {
+        if (stop == spoilt) tensor.as<double>()[7] += 1e-8 * tensor.magnitude.rms;
+        execution.after_pass(watch);
+        before_pass(stop + 1, tensor);
+      };
+      run.execute({&input, 1}, operands, {&output, 1}, workspace, workers, {}, 0, at_stop, &watch);
+      execution.after_pass(watch);
+      const auto [signature, seal] = signer.sign({&output, 1}, workers);
+      EXPECT_TRUE(agree(watch.output.signature(output.magnitude, volume(shape.output)), signature));
+      EXPECT_EQ(watch.output.seal(), seal);
+      EXPECT_EQ(execution.seal_of_input, seal_of(input, volume(shape.input) * size_of(type)));
       const auto outcome = [&] {
         return RunAudit::Execution(execution).finish(signer.sign({&output, 1}, workers).first);
       };

@@ -56,12 +56,12 @@ double weight_of(const Modes& modes, std::uint64_t digits) {
   return weight;
 }
 
-Seal seal_of(std::span<const std::byte> numbers) {
-  Seal seal;
-  hang_detection::in_portions(numbers.size(), [&](std::uint64_t first, std::uint64_t count) {
-    seal += sweeps(ElementType::kFloat64).seal(numbers.subspan(first, count), &numbers[first]);
+Seal seal_of(const Part& part, Bytes bytes) {
+  WordSum sum;
+  hang_detection::in_portions(bytes, [&](std::uint64_t first, std::uint64_t count) {
+    sum += sweeps(ElementType::kFloat64).sum_words({part.data + first, count}, part.data + first);
   });
-  return seal;
+  return sum.seal(part.magnitude.exp2);
 }
 
 Signature Signature::of(Complex sum, const Magnitude& magnitude, double elements) {
@@ -157,17 +157,19 @@ Seal Fold::fold_patch(std::span<const Part> parts, std::int64_t exp2, const Patc
     const std::byte* const end = part.data + rows_in_part * groups_ * group_bytes;
     const std::byte* const next_part = &part == &parts.back() ? part.data : (&part + 1)->data;
     row.source = part.data + (in_part * groups_ + patch.first_group) * group_bytes;
+    WordSum words;
     for (const RowFold& own : std::span(tabled_).subspan(in_table, count)) {
       hang_detection::tick();
       const std::byte* const next = row.source + groups_ * group_bytes;
       if (!is_single(element_))
-        seal +=
-            kernels.seal({row.source, row.groups * group_bytes}, next == end ? next_part : next);
+        words += kernels.sum_words({row.source, row.groups * group_bytes},
+                                   next == end ? next_part : next);
       row.factor = top.weight * own.weight;
       row.target = target + (top.target + own.target) * numbers;
       kernels.fold(row);
       row.source = next;
     }
+    seal += words.seal(part.magnitude.exp2);
   }
   return seal;
 }

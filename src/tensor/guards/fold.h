@@ -17,7 +17,7 @@ std::vector<double> weights_of(const Modes& modes);
 double weight_of(const Modes& modes, std::uint64_t digits);
 
 // Of doubles.
-Seal seal_of(std::span<const std::byte> numbers);
+Seal seal_of(const Part& part, Bytes bytes);
 
 // Both numbers are in units of 2^exp2.
 struct Signature {

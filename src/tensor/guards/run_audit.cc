@@ -14,7 +14,7 @@ constexpr double kMarginOfGrowthLog2 = 4;
 
 }  // namespace
 
-struct RunAudit::KeptShadow {
+struct RunAudit::Shadow {
   std::vector<Part> operands;
   std::vector<Row> elements;
   Part part;
@@ -41,9 +41,9 @@ RunAudit::RunAudit(const RunShape& shape, const Run& run, std::span<const Run::S
     const auto steps = std::span(shape.steps).first(to.steps_done).subspan(from.steps_done);
     pass.steps.assign(steps.begin(), steps.end());
     pass.output = to.layout;
-    Audited& own =
-        passes_.emplace_back(Audited{PassAudit(pass, threads), from.steps_done, steps.size(),
-                                     volume(pass.input), from.offset * size, end_of(from)});
+    Audited& own = passes_.emplace_back(Audited{PassAudit(pass, run.tile_modes(i), threads),
+                                                from.steps_done, steps.size(), volume(pass.input),
+                                                from.offset * size, end_of(from)});
     own.keeps_shadow = kept + own.audit.shadow_bytes() <= kMostKeptShadows;
     if (own.keeps_shadow) kept += own.audit.shadow_bytes();
     pass = {.input = to.layout, .element = shape.element};
@@ -83,69 +83,68 @@ void RunAudit::forget_operands() {
   std::ranges::fill(shadows_, nullptr);
 }
 
-std::shared_ptr<const RunAudit::KeptShadow> RunAudit::kept_shadow(std::size_t pass,
-                                                                  std::span<const Part> operands,
-                                                                  std::span<std::byte> room,
-                                                                  Workers& workers) const {
+std::shared_ptr<const RunAudit::Shadow> RunAudit::shadow_of(std::size_t pass,
+                                                            std::span<const Part> operands,
+                                                            std::span<std::byte> room,
+                                                            Workers& workers) const {
   {
     const std::lock_guard lock(mutex_);
-    std::shared_ptr<const KeptShadow>& kept = shadows_[pass];
+    std::shared_ptr<const Shadow>& kept = shadows_[pass];
     if (kept && std::ranges::equal(kept->operands, operands, {}, &Part::data, &Part::data))
       return kept;
     kept.reset();
   }
   const PassAudit& audit = passes_[pass].audit;
-  const auto made = std::make_shared<KeptShadow>();
+  const auto made = std::make_shared<Shadow>();
   made->operands.assign(operands.begin(), operands.end());
   made->elements.resize(audit.shadow_bytes() / sizeof(Row));
   made->part.data = made->elements.front().bytes;
   audit.cast_shadow(operands, made->part, room, workers);
+  if (!passes_[pass].keeps_shadow) return made;
   const std::lock_guard lock(mutex_);
   return shadows_[pass] = made;
 }
 
-// If there is room, the input is read after the first pass, which has brought it into the cache.
-RunAudit::Execution::Execution(const RunAudit& audit, std::span<const Part> input,
-                               std::span<const Part> operands, std::span<std::byte> workspace,
-                               Workers& workers)
-    : audit_(audit), input_(input), operands_(operands), workspace_(workspace), workers_(workers) {
-  const Audited& first = audit.passes_.front();
-  if (audit.first_output_end_ + first.need() > workspace.size())
-    read_first(first.room_in(workspace));
-}
-
-void RunAudit::Execution::read_first(std::span<std::byte> room) {
-  seal_of_input = reading_.emplace(read(0, input_, room)).seal;
-}
-
-PassAudit::Reading RunAudit::Execution::read(std::size_t pass, std::span<const Part> input,
-                                             std::span<std::byte> room) const {
+void RunAudit::Execution::before_pass(std::size_t pass, std::span<const Part> input,
+                                      PassWatch& watch) {
   const Audited& own = audit_.passes_[pass];
-  std::vector<Row> own_room(own.need() <= room.size() ? 0 : divide_up(own.need(), sizeof(Row)));
-  if (!own_room.empty()) room = std::as_writable_bytes(std::span(own_room));
+  std::span<std::byte> room = own.room_in(workspace_);
+  const std::size_t own_rows = own.need() <= room.size() ? 0 : divide_up(own.need(), sizeof(Row));
+  const auto own_room = own_rows == 0 ? nullptr : std::make_unique_for_overwrite<Row[]>(own_rows);
+  if (own_room) room = std::as_writable_bytes(std::span(own_room.get(), own_rows));
   const std::span operands = operands_.subspan(own.first_step, own.steps);
-  if (own.keeps_shadow) {
-    return own.audit.read(input, audit_.kept_shadow(pass, operands, room, workers_)->part, room,
-                          workers_);
-  }
+
+  // A tile pass needs its shadow while it uses the workspace, but that is no larger than a tile.
+  shadow_.reset();
   Part shadow{room.data()};
-  room = room.subspan(own.audit.shadow_bytes());
-  own.audit.cast_shadow(operands, shadow, room, workers_);
-  return own.audit.read(input, shadow, room, workers_);
+  if (own.keeps_shadow || watch.weights) {
+    shadow_ = audit_.shadow_of(pass, operands, room, workers_);
+    shadow = shadow_->part;
+  } else {
+    room = room.subspan(own.audit.shadow_bytes());
+    own.audit.cast_shadow(operands, shadow, room, workers_);
+  }
+  if (!watch.weights) return take(own.audit.read(input, shadow, room, workers_));
+  watch.shadow = shadow.data;
+  (pass == 0 ? watch.input.seals : watch.input.signs) = true;
 }
 
-Signature RunAudit::Execution::stop_at(const Part& tensor) {
-  if (!reading_) read_first(workspace_.subspan(audit_.first_output_end_));
-  const Audited& next = audit_.passes_[pass_ + 1];
-  const PassAudit::Reading reading = read(pass_ + 1, {&tensor, 1}, next.room_in(workspace_));
-  compare(reading.of_input);
-  ++pass_;
+void RunAudit::Execution::after_pass(const PassWatch& watch) {
+  if (!watch.weights) return;
+  take(audit_.passes_[reading_ ? pass_ + 1 : 0].audit.read(watch, shadow_->part.magnitude));
+}
+
+void RunAudit::Execution::take(const PassAudit::Reading& reading) {
+  if (reading_) {
+    compare(reading.of_input);
+    ++pass_;
+  } else {
+    seal_of_input = reading.seal;
+  }
   reading_ = reading;
-  return reading.of_input;
 }
 
 AuditOutcome RunAudit::Execution::finish(const Signature& of_output) {
-  if (!reading_) read_first(workspace_.subspan(audit_.first_output_end_));
   compare(of_output);
   return outcome_;
 }

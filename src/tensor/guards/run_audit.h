@@ -1,4 +1,5 @@
-// The audits of all the passes of a run. Each tensor is read once more than the run reads it.
+// The audits of all the passes of a run. Each pass must find in its input the signature that the
+// one before it expects, which covers the memory between them too.
 #pragma once
 
 #include <memory>
@@ -16,6 +17,8 @@ enum class AuditOutcome : std::uint8_t {
 };
 
 class RunAudit {
+  struct Shadow;
+
  public:
   // The shape must outlive it.
   RunAudit(const RunShape& shape, const Run& run, std::span<const Run::Stop> stops,
@@ -31,27 +34,27 @@ class RunAudit {
   // Follows one execution of the run, whose arguments it takes.
   class Execution {
    public:
-    Execution(const RunAudit& audit, std::span<const Part> input, std::span<const Part> operands,
-              std::span<std::byte> workspace, Workers& workers);
+    Execution(const RunAudit& audit, std::span<const Part> operands, std::span<std::byte> workspace,
+              Workers& workers)
+        : audit_(audit), operands_(operands), workspace_(workspace), workers_(workers) {}
 
-    // Returns the tensor's signature.
-    Signature stop_at(const Part& tensor);
+    void before_pass(std::size_t pass, std::span<const Part> input, PassWatch& watch);
+    void after_pass(const PassWatch& watch);
     AuditOutcome finish(const Signature& of_output);
 
     Seal seal_of_input;
 
    private:
-    PassAudit::Reading read(std::size_t pass, std::span<const Part> input,
-                            std::span<std::byte> room) const;
-    void read_first(std::span<std::byte> room);
+    void take(const PassAudit::Reading& reading);
     void compare(const Signature& found);
 
     const RunAudit& audit_;
-    std::span<const Part> input_, operands_;
+    std::span<const Part> operands_;
     std::span<std::byte> workspace_;
     Workers& workers_;
     AuditOutcome outcome_ = AuditOutcome::kPassed;
-    // Of the pass in hand.
+    std::shared_ptr<const Shadow> shadow_;  // Of the pass in hand.
+    // Of the last pass whose input was read.
     std::size_t pass_ = 0;
     std::optional<PassAudit::Reading> reading_;
   };
@@ -67,18 +70,16 @@ class RunAudit {
     Bytes need() const;
     std::span<std::byte> room_in(std::span<std::byte> workspace) const;
   };
-  struct KeptShadow;
 
-  std::shared_ptr<const KeptShadow> kept_shadow(std::size_t pass, std::span<const Part> operands,
-                                                std::span<std::byte> room, Workers& workers) const;
+  std::shared_ptr<const Shadow> shadow_of(std::size_t pass, std::span<const Part> operands,
+                                          std::span<std::byte> room, Workers& workers) const;
 
   const RunShape& shape_;
   Growth growth_{shape_};
   std::vector<Audited> passes_;
   Bytes first_output_end_ = 0;
   mutable std::mutex mutex_;
-  mutable std::vector<std::shared_ptr<const KeptShadow>>
-      shadows_;  // By pass. Guarded by the mutex.
+  mutable std::vector<std::shared_ptr<const Shadow>> shadows_;  // By pass. Guarded by the mutex.
 };
 
 }  // namespace harrow

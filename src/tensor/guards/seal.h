@@ -1,11 +1,12 @@
 // Seals find numbers that have changed between the step that wrote them and the one that reads
 // them.
 //
-// The seal of some elements is the sum of their 64-bit words, modulo a prime. It does not depend on
-// their order, so it survives an exchange. The seals in the magnitudes of a tensor's parts add up
-// to that of all its elements. Whoever reads parts takes their elements' seal from their
-// magnitudes', and adds that *imbalance* to the seal of what it writes. So a run's result is in
-// balance unless something has changed on the way, and no member need ask another.
+// The seal of some elements is the sum of their 64-bit words, modulo a prime. Zeros do not count,
+// and each exponent is taken with its part's. So it depends on neither their order nor their scale,
+// and survives an exchange. The seals in the magnitudes of a tensor's parts add up to that of all
+// its elements. Whoever reads parts takes their elements' seal from their magnitudes', and adds
+// that *imbalance* to the seal of what it writes. So a run's result is in balance unless something
+// has changed on the way, and no member need ask another.
 #pragma once
 
 #include <cstdint>
@@ -36,6 +37,21 @@ class Seal {
   static constexpr std::uint64_t kPrime = (std::uint64_t{1} << 32) - 5;
 
   std::uint32_t value_ = 0;
+};
+
+// Of doubles as they are stored, but for zeros.
+struct WordSum {
+  constexpr WordSum& operator+=(const WordSum& other) {
+    return *this = {words + other.words, count + other.count};
+  }
+
+  constexpr Seal seal(std::int64_t exp2) const {
+    const Seal shifts = Seal(count) * Seal(exp2 < 0 ? -exp2 : exp2) * Seal(std::uint64_t{1} << 52);
+    return exp2 < 0 ? words - shifts : words + shifts;
+  }
+
+  Seal words;
+  std::uint64_t count = 0;
 };
 
 }  // namespace harrow

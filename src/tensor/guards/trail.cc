@@ -17,10 +17,19 @@ namespace {
 constexpr std::int64_t kFloorLog2 = -22;
 // It may be this much smaller than the worst that it stands for, which leaves a margin of 32.
 constexpr double kFloorBelowWorst = 64;
+// A tile pass adds its floor before the usual size is known. That floor is never below the one for
+// the worst, and at most so many times above it. If the usual size calls for this many times more,
+// a sweep follows.
+constexpr double kMostGuessOverWorst = 16, kMostShortfallOfGuess = 8;
 // A leg goes on to the next stop if it has fewer steps. A run of twice as many is one leg. But a
 // large operand has a leg of its own.
 constexpr std::size_t kLegSteps = 4;
 constexpr Bytes kBytesPerDither = 256 * KiB;
+
+// The size of an entry whose roundings stand for those of all that the trails cannot see.
+double unseen_log2(double reach_log2) {
+  return reach_log2 + std::log2(kFarthestTrail / kFloorBelowWorst);
+}
 
 // The steps after which a run in the other precision has a stop.
 std::vector<std::size_t> stops_of_twin(RunShape shape, unsigned threads) {
@@ -46,8 +55,7 @@ double mark_of(const Magnitude& magnitude, std::uint64_t elements, const Signatu
 
 // It is a power of two, since the last digits of an rms depend on the threads.
 double probe_floor(const Magnitude& magnitude, double reach_log2) {
-  const double unseen = kFarthestTrail / kFloorBelowWorst *
-                        std::exp2(reach_log2 - static_cast<double>(magnitude.exp2));
+  const double unseen = std::exp2(unseen_log2(reach_log2) - static_cast<double>(magnitude.exp2));
   const double size = unseen > magnitude.rms ? unseen : magnitude.rms;
   return power_of_two(exponent_of(size) + kFloorLog2);
 }
@@ -80,8 +88,8 @@ bool add_probe_floor(ElementType element, std::span<Part> parts, std::uint64_t e
   return true;
 }
 
-RunTrail::RunTrail(const RunShape& shape, std::span<const Run::Stop> stops, unsigned threads,
-                   double copies)
+RunTrail::RunTrail(const RunShape& shape, const Run& run, std::span<const Run::Stop> stops,
+                   unsigned threads, double copies)
     : shape_(shape), copies_(copies) {
   const auto is_large = [](const RunStep& step) {
     return volume(step.operand) > kTileOperandElements;
@@ -96,7 +104,8 @@ RunTrail::RunTrail(const RunShape& shape, std::span<const Run::Stop> stops, unsi
           !is_large(shape.steps[done]))
         continue;
       legs_.push_back({i, done, volume(stops[i].layout)});
-      legs_.back().signer.emplace(shape.element, stops[i].layout, 0, stops[i].layout);
+      if (!run.tile_modes(i))
+        legs_.back().signer.emplace(shape.element, stops[i].layout, 0, stops[i].layout);
       start = done;
     }
   }
@@ -110,11 +119,28 @@ RunTrail::Execution::Execution(const RunTrail& trail, std::span<const Part> inpu
   if (is_single(trail.shape_.element)) start_ = whole_of(input);
 }
 
-void RunTrail::Execution::stop_at(std::size_t stop, Part& tensor,
-                                  const std::optional<Signature>& signature) {
+void RunTrail::Execution::before_pass(std::size_t pass, PassWatch& watch) {
+  if (pass != trail_.legs_[leg_].stop) return;
+  watch.output.signs = true;
+  if (!is_single(trail_.shape_.element)) return;
+  // The steps are taken to treat the tensor as they would white noise.
+  double usual_log2 = norm_log2(start_, 1);
+  for (auto [step, end] = steps_of_leg(); step < end; ++step)
+    usual_log2 += norm_log2(operands_[step].magnitude, volume(trail_.shape_.steps[step].summed));
+  reach_log2_ = reach_of_leg_log2(usual_log2);
+  if (watch.weights && std::isfinite(reach_log2_)) {
+    const double least = unseen_log2(reach_log2_);
+    const double size = std::clamp(usual_log2, least, least + std::log2(kMostGuessOverWorst));
+    watch.floor_log2 = static_cast<std::int64_t>(std::floor(size)) + kFloorLog2;
+  }
+  added_floor_log2_ = watch.floor_log2;
+}
+
+void RunTrail::Execution::stop_at(std::size_t stop, Part& tensor, const PassWatch& watch) {
   const LegEnd& end = trail_.legs_[leg_];
-  if (stop != end.stop || !end.signer) return;
-  end_leg({&tensor, 1}, signature ? *signature : end.signer->sign({&tensor, 1}, workers_).first);
+  if (stop != end.stop) return;
+  end_leg({&tensor, 1}, end.signer ? end.signer->sign({&tensor, 1}, workers_).first
+                                   : watch.output.signature(tensor.magnitude, end.elements));
 }
 
 double RunTrail::Execution::finish(std::span<Part> output, const Signature& signature) {
@@ -122,22 +148,25 @@ double RunTrail::Execution::finish(std::span<Part> output, const Signature& sign
   return marks_;
 }
 
-double RunTrail::Execution::floor_of_leg(const Magnitude& end) const {
+std::pair<std::size_t, std::size_t> RunTrail::Execution::steps_of_leg() const {
+  return {leg_ == 0 ? 0 : trail_.legs_[leg_ - 1].steps_done, trail_.legs_[leg_].steps_done};
+}
+
+// A rough bound will do if its floor is below that of the usual size.
+double RunTrail::Execution::reach_of_leg_log2(double usual_log2) const {
   const RunShape& shape = trail_.shape_;
-  const std::size_t first = leg_ == 0 ? 0 : trail_.legs_[leg_ - 1].steps_done;
-  const std::size_t last = trail_.legs_[leg_].steps_done;
+  const auto [first, last] = steps_of_leg();
   const double elements =
       trail_.copies_ * (leg_ == 0 ? volume(shape.input) : trail_.legs_[leg_ - 1].elements);
   const double summed_log2 = leg_ == 0 ? std::log2(volume(shape.summed_first)) / 2 : 0;
   if (last == first + 1 && summed_log2 == 0) {
-    return probe_floor(end, reach_log2(start_, elements, operands_[first].magnitude,
-                                       trail_.copies_ * volume(shape.steps[first].operand)));
+    return reach_log2(start_, elements, operands_[first].magnitude,
+                      trail_.copies_ * volume(shape.steps[first].operand));
   }
-  const double norm = norm_log2(start_, elements) + summed_log2,
-               least = probe_floor(end, -INFINITY);
-  if (probe_floor(end, norm + trail_.growth_.rough_log2(first, last, operands_)) == least)
-    return least;
-  return probe_floor(end, norm + trail_.growth_.log2(first, last, operands_));
+  const double norm = norm_log2(start_, elements) + summed_log2;
+  const double rough = norm + trail_.growth_.rough_log2(first, last, operands_);
+  return unseen_log2(rough) <= usual_log2 ? rough
+                                          : norm + trail_.growth_.log2(first, last, operands_);
 }
 
 void RunTrail::Execution::end_leg(std::span<Part> parts, const Signature& signature) {
@@ -145,9 +174,14 @@ void RunTrail::Execution::end_leg(std::span<Part> parts, const Signature& signat
   const std::uint64_t elements = trail_.legs_[leg_].elements;
   const Magnitude& magnitude = parts.front().magnitude;
   marks_ += mark_of(magnitude, elements, signature, place_ + leg_);
-  if (is_single(element) && !add_probe_floor(element, parts, elements / parts.size(),
-                                             floor_of_leg(magnitude), workers_)) {
-    marks_ = INFINITY;
+  if (is_single(element)) {
+    const double floor = probe_floor(magnitude, reach_log2_);
+    const double added = added_floor_log2_ ? power_of_two(*added_floor_log2_ - magnitude.exp2) : 0;
+    const bool is_above_floor =
+        added > 0 && floor <= kMostShortfallOfGuess * added
+            ? added < magnitude.largest || magnitude.largest == 0
+            : add_probe_floor(element, parts, elements / parts.size(), floor, workers_);
+    if (!is_above_floor) marks_ = INFINITY;
   }
   start_ = magnitude;
   ++leg_;

@@ -6,17 +6,16 @@
 // run is cut into *legs* of a few steps, and two things happen at the end of each:
 //
 // - Both runs add a *mark*, which depends on the whole tensor, to their *trails*. If those agree,
-// no
-//   two tensors differed by more than kFarthestTrail of their norm. The trails in the magnitudes of
-//   a tensor's parts add up to the marks of all that went into it.
+//   no two tensors differed by more than kFarthestTrail of their norm. The trails in the magnitudes
+//   of a tensor's parts add up to the marks of all that went into it.
 // - The probe adds a *floor* of noise to each entry. It stands for the roundings of whatever the
 //   answer had, and the probe has lost, within that limit.
 #pragma once
 
 #include <optional>
 
-#include "tensor/guards/fold.h"
 #include "tensor/guards/growth.h"
+#include "tensor/guards/pass_watch.h"
 
 namespace harrow {
 
@@ -44,8 +43,8 @@ double reach_log2(const Magnitude& left, double left_elements, const Magnitude& 
 class RunTrail {
  public:
   // The shape must outlive it. It is run for so many `copies`: blocks times slices.
-  RunTrail(const RunShape& shape, std::span<const Run::Stop> stops, unsigned threads,
-           double copies);
+  RunTrail(const RunShape& shape, const Run& run, std::span<const Run::Stop> stops,
+           unsigned threads, double copies);
 
   void forget_operands() { growth_.forget(); }
 
@@ -55,13 +54,14 @@ class RunTrail {
     Execution(const RunTrail& trail, std::span<const Part> input, std::span<const Part> operands,
               Workers& workers, std::uint64_t place);
 
-    // An audit may have found the signature already.
-    void stop_at(std::size_t stop, Part& tensor, const std::optional<Signature>& signature);
+    void before_pass(std::size_t pass, PassWatch& watch);
+    void stop_at(std::size_t stop, Part& tensor, const PassWatch& watch);
     // Returns the sum of the marks.
     double finish(std::span<Part> output, const Signature& signature);
 
    private:
-    double floor_of_leg(const Magnitude& end) const;
+    std::pair<std::size_t, std::size_t> steps_of_leg() const;
+    double reach_of_leg_log2(double usual_log2) const;
     void end_leg(std::span<Part> parts, const Signature& signature);
 
     const RunTrail& trail_;
@@ -70,6 +70,8 @@ class RunTrail {
     std::uint64_t place_;
     std::size_t leg_ = 0;
     Magnitude start_;  // Of that leg.
+    double reach_log2_ = 0;
+    std::optional<std::int64_t> added_floor_log2_;  // By its last pass.
     double marks_ = 0;
   };
 
@@ -77,7 +79,7 @@ class RunTrail {
   struct LegEnd {
     std::size_t stop, steps_done;
     std::uint64_t elements;
-    std::optional<Fold> signer;  // Unless it is the last.
+    std::optional<Fold> signer;  // Unless it is the last, or its pass can be watched.
   };
 
   const RunShape& shape_;

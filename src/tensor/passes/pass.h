@@ -9,6 +9,9 @@
 
 namespace harrow {
 
+struct PassWatch;
+struct TileModes;
+
 // What a pass works on in one execution.
 struct PassData {
   ElementType element = ElementType::kComplex128;
@@ -18,6 +21,7 @@ struct PassData {
   std::span<const Part> output;
   Row* scratch = nullptr;
   std::uint64_t block = 0;
+  PassWatch* watch = nullptr;
 };
 
 class Pass {
@@ -26,6 +30,8 @@ class Pass {
 
   // Returns the magnitude of the whole output.
   virtual Magnitude execute(const PassData& data, Workers& workers) const = 0;
+
+  virtual const TileModes* tile_modes() const { return nullptr; }
 
   virtual Bytes table_bytes() const = 0;
 };

@@ -19,6 +19,13 @@ int spread_log2(std::span<const double> numbers) {
                                                    exponent_of(kLopsidedInChecks)));
 }
 
+void describe(const PassData& data, const PackedOperands& operands, PassWatch& watch) {
+  watch.magnitude_of_input = data.magnitude;
+  watch.output.exp2 = watch.input.exp2 = data.input.exp2;
+  for (const PackedOperand& operand : operands)
+    watch.output.exp2 += operand.magnitude.exp2 - operand.boost_log2;
+}
+
 }  // namespace
 
 ProductShape TilePass::shape_of(std::size_t step) const {
@@ -98,7 +105,8 @@ TileTally TilePass::process_tiles(const PassData& data, const PackedOperands& op
   const std::uint64_t stretch =
       threads_ == 1 ? spectators : lanes * divide_up(spectators, 16 * lanes * threads_);
   std::atomic<std::uint64_t> next = 0;
-  return tally_tasks<TileTally>(workers, threads_, [&](std::uint64_t task) {
+  if (data.watch) describe(data, operands, *data.watch);
+  TileTally tally = tally_tasks<TileTally>(workers, threads_, [&](std::uint64_t task) {
     Row* const scratch = data.scratch + task * TileWorker::scratch_rows(tile_rows_);
     TileWorker worker(tables_, data, operands, tile_rows_, scratch, weigh);
     const UnderflowWatch watch(data.element);
@@ -108,6 +116,11 @@ TileTally TilePass::process_tiles(const PassData& data, const PackedOperands& op
     worker.tally.underflowed |= watch.underflowed();
     return worker.tally;
   });
+  if (data.watch) {
+    data.watch->input.seen = tally.seen[0];
+    data.watch->output.seen = tally.seen[1];
+  }
+  return tally;
 }
 
 Bytes TilePass::table_bytes() const {

@@ -14,6 +14,7 @@ class TilePass : public FusedPass {
 
   TilePass(const PassPlan& plan, const Layout& input, const Layout& output);
 
+  const TileModes* tile_modes() const override { return &tables_.division; }
   Bytes table_bytes() const override;
 
  private:

@@ -200,6 +200,7 @@ TileTables::TileTables(const PassPlan& plan, const Layout& input, const Layout& 
   // From the last step to the first, `next` is the layout that a step must write.
   const Modes& last_across = cuts.back().across;
   Layout next = dense_rows(without(without(output.modes, outer), last_across), form);
+  division = {.lanes = outer, .output = {last_across, next.modes}};
   output_chunks = chunks_of(last_across, next, output, type);
   streams = plan.output_elements * size_of(type) >= kStreamedBytes &&
             goes_in_whole_lines(output, output_chunks, outer, type);
@@ -228,6 +229,7 @@ TileTables::TileTables(const PassPlan& plan, const Layout& input, const Layout& 
       next = dense_rows(order_before(modes), form);
       if (i == 0) input_chunks = chunks_of(across, next, input, type);
     }
+    if (s == 0) division.input = {across, next.modes};
     next = dense_rows(followed_by(across, next.modes), form);
     make_room(s + 1, s == 0 ? input_chunks.rows.size() : volume(next.modes), s == 0);
   }

@@ -73,6 +73,7 @@ struct TileTables {
   std::array<std::uint64_t, 2> tile_lines{};
   // Over the input and the output. Consecutive iterations are the lanes of one tile.
   Loops spectators;
+  TileModes division;
   Chunks input_chunks, output_chunks;
   std::vector<TileStage> stages;
   std::vector<TileStep> steps;

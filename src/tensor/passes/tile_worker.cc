@@ -38,6 +38,7 @@ void TileTally::include(const TileTally& other) {
     before[i].weighted_squares += other.before[i].weighted_squares;
   }
   output.include(other.output);
+  for (std::size_t i = 0; i < seen.size(); ++i) seen[i].include(other.seen[i]);
   underflowed |= other.underflowed;
 }
 
@@ -59,6 +60,7 @@ TileWorker::TileWorker(const TileTables& tables, const PassData& data,
       weighing_(weigh != Weigh::kNoTiles),
       streams_(tables.streams && std::ranges::all_of(data.output, starts_a_line, &Part::data)) {
   tally.before.resize(operands.size() + 1);
+  if (data.watch && data.watch->weights) watcher_.emplace(*data.watch, data.element, tables.form);
   for (const auto& [begin, end, chunk_rows] : tables.stages) {
     float work = 0;
     for (std::size_t i = begin; i < end; ++i) {
@@ -119,6 +121,8 @@ void TileWorker::process(std::uint64_t first_spectator, std::uint64_t end) {
   for (Tile tile = take_tile(), next; !tile.input.all.empty(); tile = next) {
     next = take_tile();
     process(tile, next);
+    if (watcher_) watcher_->end_tile(first_spectator, tile.input.all.size(), tally.seen);
+    first_spectator += lanes;
   }
   if (streams_) copies_.finish_streaming();
 }
@@ -140,6 +144,7 @@ void TileWorker::process(const Tile& tile, const Tile& next) {
 void TileWorker::apply_stages(const Tile& tile, const Tile& next) {
   read_squares_ = 0;
   written_ = {};
+  if (watcher_) watcher_->begin_tile();
   for (std::size_t stage = 0; stage < tables_.stages.size(); ++stage) {
     for (std::size_t chunk = 0; chunk < tables_.stages[stage].chunk_rows.size(); ++chunk) {
       hang_detection::tick();
@@ -172,6 +177,7 @@ void TileWorker::apply_stage(std::size_t index, std::size_t chunk, const Tile& t
   const Row* rows =
       index == 0 ? read(tile.input, chunk)
                  : tiles_[(index + 1) % 2] + chunk * tables_.steps[begin].input_rows() * lines;
+  if (watcher_ && index == 0) watcher_->read(rows, chunk);
   for (std::size_t step = begin; step < end; ++step) {
     const bool to_tile =
         step + 1 == end && (!last || tables_.steps[step].output_rows() * lines > kChunkRows);
@@ -186,6 +192,7 @@ void TileWorker::apply_stage(std::size_t index, std::size_t chunk, const Tile& t
     rows = product.output;
   }
   if (!last) return;
+  if (watcher_) watcher_->write(steps_.back().product.output, chunk, dither.at(end));
   const ChunkPlaces places = places_of(tile.output, tables_.output_chunks, chunk, targets_);
   written_.include(copies_.write(steps_.back().product.output, places, data_.output, streams_));
 }

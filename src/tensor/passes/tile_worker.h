@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "tensor/generated/generated_product.h"
+#include "tensor/guards/pass_watch.h"
 #include "tensor/passes/lookahead.h"
 #include "tensor/passes/part_addresses.h"
 
@@ -42,6 +43,7 @@ struct TileTally {
   // The weighed tiles before each step, and after the last.
   boost::container::static_vector<WeighedRows, kStepsPerPass + 1> before;
   Extent output;
+  std::array<Sighting, 2> seen;  // Of the input and the output, if they are watched.
   bool underflowed = false;
 };
 
@@ -99,6 +101,7 @@ class TileWorker {
   Lookahead lookahead_{data_.element};
   const PartAddresses sources_{data_.element, data_.input}, targets_{data_.element, data_.output};
   boost::container::static_vector<Step, kStepsPerPass> steps_;
+  std::optional<ChunkWatcher> watcher_;
   const Dither dither_ = thread_dither();
   Weigh weigh_;
   bool weighing_, streams_;

@@ -32,7 +32,7 @@ class RepeatedPass : public Pass {
   Seal seal_output(const PassData& data) const {
     const Bytes bytes = output_elements_ / data.output.size() * size_of(data.element);
     Seal seal;
-    for (const Part& part : data.output) seal += seal_of({part.data, bytes});
+    for (const Part& part : data.output) seal += seal_of(part, bytes);
     return seal;
   }
 

@@ -4,6 +4,7 @@
 #include <limits>
 #include <utility>
 
+#include "base/error.h"
 #include "tensor/scaling.h"
 #include "tensor/tunables.h"
 
@@ -107,46 +108,158 @@ Complex inner_product(std::span<const std::byte> first, const std::byte* second)
 }
 
 // The sum of the words overflows. With that of their high halves, it gives that of their low ones.
-Seal seal(std::span<const std::byte> numbers, const std::byte* next) {
+struct WordAdder {
   using Words = summation::Numbers<std::uint64_t, kVectorBytes>;
+
+  HWY_INLINE void add(Words some) {
+    words += some;
+    highs += some >> 32;
+  }
+
+  HWY_INLINE Seal total() const {
+    const std::uint64_t all = halved_to<8>(words)[0], high = halved_to<8>(highs)[0];
+    return Seal(all - (high << 32)) + Seal(high) * Seal(std::uint64_t{1} << 32);
+  }
+
   Words words = {}, highs = {};
+};
+
+WordSum sum_words(std::span<const std::byte> numbers, const std::byte* next) {
+  using V = Vector<double>;
+  using Words = WordAdder::Words;
+  WordAdder adder;
+  Words count = {};
+  const auto add = [&](V some) HARROW_INLINE_LAMBDA {
+    const Words counts = Words(some != 0);
+    adder.add(Words(some) & counts);
+    count -= counts;
+  };
   std::size_t done = 0;
   for (; done + kRowBytes <= numbers.size(); done += kRowBytes) {
     __builtin_prefetch(next + done, 0, 2);
 #pragma GCC unroll 4
-    for (std::size_t v = 0; v < kRowVectors; ++v) {
-      const Words some = load<Words>(&numbers[done + v * sizeof(Words)]);
-      words += some;
-      highs += some >> 32;
-    }
+    for (std::size_t v = 0; v < kRowVectors; ++v) add(load<V>(&numbers[done + v * sizeof(V)]));
   }
-  std::uint64_t all = halved_to<sizeof all>(words)[0], high = halved_to<sizeof all>(highs)[0];
-  for (; done < numbers.size(); done += sizeof all) {
-    all += load<std::uint64_t>(&numbers[done]);
-    high += load<std::uint64_t>(&numbers[done]) >> 32;
+  for (; done < numbers.size(); done += sizeof(V)) {
+    add(summation::read<V>(&numbers[done], (numbers.size() - done) / sizeof(double)));
   }
-  return Seal(all - (high << 32)) + Seal(high) * Seal(std::uint64_t{1} << 32);
+  return {adder.total(), halved_to<8>(count)[0]};
 }
 
+template <class T, std::size_t kLines, bool kWeighs, bool kShadows, bool kSeals>
+void watch_as(const WatchedChunk chunk, LaneSums& totals) {
+  using Real = RealOf<T>;
+  using V = Vector<Real>;
+  using Halves = Vector<std::uint32_t>;
+  constexpr std::size_t kParts = kShadows ? sizeof(T) / sizeof(Real) : 0, kSums = kParts + kWeighs;
+  constexpr std::size_t kInRow = kLines * kRowVectors;
+  // Enough separate sums that no addition waits for the one before.
+  constexpr std::size_t kAtOnce = std::max<std::size_t>(1, 8 / (kSums * kInRow));
+  V sums[kAtOnce][kSums][kInRow] = {};
+  WordAdder adder;
+  Halves least = ~Halves();
+  const auto add = [&](std::size_t row, V(&own)[kSums][kInRow]) HARROW_INLINE_LAMBDA {
+#pragma GCC unroll 8
+    for (std::size_t v = 0; v < kInRow; ++v) {
+      const V some = in_register(load<V>(chunk.rows->bytes + (row * kInRow + v) * sizeof(V)));
+#pragma GCC unroll 3
+      for (std::size_t i = 0; i < kSums; ++i) {
+        const Real factor = i < kParts
+                                ? load<Real>(chunk.shadow + (row * kParts + i) * sizeof(Real))
+                                : load<Real>(chunk.weights + row * sizeof(Real));
+        own[i][v] = multiply_add(some, broadcast(factor), own[i][v]);
+      }
+      if constexpr (kSeals) {
+        least = in_register(least < Halves(some) ? least : Halves(some));
+        adder.add(WordAdder::Words(some));
+        adder = {in_register(adder.words), in_register(adder.highs)};
+      }
+    }
+  };
+  std::size_t row = 0;
+  for (; row + kAtOnce <= chunk.count; row += kAtOnce) {
+#pragma GCC unroll 8
+    for (std::size_t i = 0; i < kAtOnce; ++i) add(row + i, sums[i]);
+  }
+  for (; row < chunk.count; ++row) add(row, sums[0]);
+
+#pragma GCC unroll 24
+  for (std::size_t place = 0; place < kSums * kInRow; ++place) {
+    const std::size_t i = place / kInRow, v = place % kInRow;
+    V sum = {};
+#pragma GCC unroll 8
+    for (std::size_t chain = 0; chain < kAtOnce; ++chain) sum += sums[chain][i][v];
+    LaneSums::Sum& lanes = i < kParts ? totals.shadowed[i] : totals.weighted;
+    std::byte* const total = reinterpret_cast<std::byte*>(&lanes) + v * sizeof(V);
+    store(load<V>(total) + sum * Real(i < kParts ? 1 : chunk.factor), total);
+  }
+  if constexpr (kSeals) {
+    // Zeros are counted only if half a word is zero somewhere.
+    const std::span numbers = std::as_bytes(std::span(chunk.rows, chunk.count * kLines));
+    totals.words += halved_to<4>(least == 0)[0] != 0
+                        ? sum_words(numbers, numbers.data())
+                        : WordSum{adder.total(), numbers.size() / sizeof(double)};
+  }
+}
+
+template <class T, std::size_t kLines = 1>
+void watch(const WatchedChunk& chunk, LaneSums& sums) {
+  if constexpr (kLines == 1) {
+    if (chunk.lines == 2) return watch<T, 2>(chunk, sums);
+  }
+  HARROW_CHECK(chunk.lines == kLines);
+  if constexpr (!is_single(kTypeOf<T>)) {
+    if (chunk.shadow && chunk.weights) return watch_as<T, kLines, true, true, false>(chunk, sums);
+    if (chunk.shadow) return watch_as<T, kLines, false, true, true>(chunk, sums);
+    if (chunk.seals) return watch_as<double, kLines, true, false, true>(chunk, sums);
+  }
+  watch_as<RealOf<T>, kLines, true, false, false>(chunk, sums);
+}
+
+template <class T>
+Complex sum_lanes(const Row* row, RowForm form, const double* weights) {
+  using V = Vector<RealOf<T>>;
+  const auto* const bytes = reinterpret_cast<const std::byte*>(row);
+  Complex sum;
+  for (std::size_t v = 0; v < form.lines * kRowVectors; ++v) {
+    const V plain =
+        form.parts_apart ? TileRow<RealOf<T>, true>::get(bytes, v) : load<V>(bytes + v * sizeof(V));
+    for (const T lane : std::bit_cast<std::array<T, sizeof(V) / sizeof(T)>>(plain))
+      sum += Complex(lane) * *weights++;
+  }
+  return sum;
+}
+
+// Each place of a few vectors has a multiplicative generator of its own.
 void roughen(std::span<std::byte> numbers, float width, const Dither& dither) {
   using V = Vector<float>;
-  const Dither own = dither;  // So that the compiler knows that no store changes it.
-  const auto rough = [&](V smooth, std::size_t done) HARROW_INLINE_LAMBDA {
-    const V noise = summation::draw<V>(own, done / sizeof(float));
-    return smooth == 0 ? V() : multiply_add(noise, broadcast(width), smooth);
+  using Words = Vector<std::uint32_t>;
+  constexpr std::size_t kAtOnce = 4;
+  constexpr std::uint32_t kMultiplier = 0x93d765dd;
+  Words states[kAtOnce];
+#pragma GCC unroll 4
+  for (std::size_t i = 0; i < kAtOnce; ++i)
+    states[i] = Words(summation::draw<V>(dither, i * kNumbersIn<V>)) * 0x3c6ef362 + 1;
+  const V unit = broadcast(width * 0x1p-32f);
+  const auto rough = [&](V smooth, Words& state) HARROW_INLINE_LAMBDA {
+    const V noise = __builtin_convertvector(Vector<std::int32_t>(state *= kMultiplier), V);
+    return smooth == 0 ? V() : multiply_add(noise, unit, smooth);
   };
   std::size_t done = 0;
-  for (; done + sizeof(V) <= numbers.size(); done += sizeof(V)) {
-    store(rough(load<V>(&numbers[done]), done), &numbers[done]);
+  while (done + kAtOnce * sizeof(V) <= numbers.size()) {
+#pragma GCC unroll 4
+    for (std::size_t i = 0; i < kAtOnce; ++i, done += sizeof(V))
+      store(rough(load<V>(&numbers[done]), states[i]), &numbers[done]);
   }
-  if (const std::size_t rest = numbers.size() - done; rest > 0) {
-    const V last = rough(summation::read<V>(&numbers[done], rest / sizeof(float)), done);
+  for (; done < numbers.size(); done += sizeof(V)) {
+    const std::size_t rest = std::min(sizeof(V), numbers.size() - done);
+    const V last = rough(summation::read<V>(&numbers[done], rest / sizeof(float)), states[0]);
     std::memcpy(&numbers[done], &last, rest);
   }
 }
 
 template <class T>
-const Sweeps kSweeps{fold<T>, inner_product<T>, seal, roughen};
+const Sweeps kSweeps{watch<T>, sum_lanes<T>, fold<T>, inner_product<T>, sum_words, roughen};
 
 }  // namespace
 

@@ -6,6 +6,7 @@
 #include "base/element.h"
 #include "tensor/dither.h"
 #include "tensor/guards/seal.h"
+#include "tensor/simd/simd.h"
 
 namespace harrow {
 
@@ -19,12 +20,35 @@ struct FoldedRow {
   double* target = nullptr;  // Real or complex, like the source.
 };
 
+// Consecutive rows of a tile, and what to sum them with. It has a shadow or weights, and only one
+// of them if it seals.
+struct WatchedChunk {
+  const Row* rows = nullptr;
+  std::size_t count = 0, lines = 1;
+  const std::byte* weights = nullptr;  // A real number for each row, which counts `factor` times.
+  double factor = 1;
+  const std::byte* shadow = nullptr;  // An element for each row. These two serve only doubles.
+  bool seals = false;
+};
+
+// Sums of such rows, lane by lane.
+struct LaneSums {
+  using Sum = std::array<Row, 2>;
+
+  Sum weighted{};
+  std::array<Sum, 2> shadowed{};  // With the shadow's real parts, and with its imaginary parts.
+  WordSum words;
+};
+
 struct Sweeps {
+  void (*watch)(const WatchedChunk& chunk, LaneSums& sums);
+  // The sum of a row's elements, each times its lane's weight.
+  Complex (*sum_lanes)(const Row* row, RowForm form, const double* weights);
   void (*fold)(const FoldedRow& row);
   // Of doubles, and with no conjugate.
   Complex (*inner_product)(std::span<const std::byte> first, const std::byte* second);
   // Of fewer than 2^32 doubles. It requests as many bytes from `next` on.
-  Seal (*seal)(std::span<const std::byte> numbers, const std::byte* next);
+  WordSum (*sum_words)(std::span<const std::byte> numbers, const std::byte* next);
   // Adds up to half of `width`, with either sign, to each float that is not zero.
   void (*roughen)(std::span<std::byte> numbers, float width, const Dither& dither);
 };
