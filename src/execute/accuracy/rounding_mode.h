@@ -15,11 +15,12 @@ constexpr Role role_of(Rounding rounding) {
   return is_perturbed(rounding) ? Role::kDoubleCheck : Role::kEnclosure;
 }
 
-// Only the first check, and a probed answer, have the margin for it.
+// Only the first check in doubles, and a probed answer, have the margin for it.
 inline bool samples_care(const Checks& checks, std::uint32_t run) {
   const Rounding rounding = checks.runs.at(run);
-  return checks.turned &&
-         (rounding == Rounding::kGauged || (run == 1 && rounding == Rounding::kPerturbed));
+  const bool is_first_check =
+      rounding == Rounding::kPerturbed && checks.runs.at(run - 1) != rounding;
+  return checks.turned && (rounding == Rounding::kGauged || is_first_check);
 }
 
 class RoundingMode {

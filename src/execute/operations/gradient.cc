@@ -170,8 +170,7 @@ class Lane {
   }
 
   void add_to_seal(const Part& part, std::uint64_t elements) {
-    if (context_.auditing == Auditing::kStrict)
-      seal_ += seal_of(part, values_.bytes(elements));
+    if (context_.auditing == Auditing::kStrict) seal_ += seal_of(part, values_.bytes(elements));
   }
 
   void count_block() {
