@@ -169,6 +169,7 @@ bool pack_panel(const MatrixProduct& product, const Panel& panel, Real* packed) 
   constexpr std::size_t kParts = kKind == Multiplications::kOne ? 1 : 2;
   Mixing mixings[kKind == Multiplications::kThree ? panel_columns(2, 1) / kWidth : 1];
   const Real scale = product.right_scale;
+  constexpr std::size_t kRowsAhead = 2;  // Rows are too short for the processor to look ahead.
   for (std::size_t k = 0; k < panel.depth; ++k) {
     const Real* row = static_cast<const Real*>(product.right) +
                       kParts * ((panel.first_inner + k) * product.columns + panel.first_column);
@@ -178,6 +179,7 @@ bool pack_panel(const MatrixProduct& product, const Panel& panel, Real* packed) 
       const std::size_t part = panel.depth * width;
       Real* target = packed + packed_parts(kParts) * first * panel.depth + k * width;
       for (std::size_t column = 0; column < columns; column += kWidth) {
+        __builtin_prefetch(row + kParts * (kRowsAhead * product.columns + first + column));
         const auto [c, d] =
             load_split<kParts>(row + kParts * (first + column), columns - column, scale);
         if constexpr (kKind == Multiplications::kThree) {

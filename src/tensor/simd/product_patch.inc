@@ -130,52 +130,77 @@ HWY_NOINLINE void multiply_carefully(const StripPart& left, const Real* right, s
   }
 }
 
-HWY_INLINE Vector add_to_sum(Vector product, const Patch& patch, Real* numbers,
-                             std::size_t count) {
-  Vector sum = product * hn::Set(kTag, patch.scale);
-  if (patch.sum_scale != 0) {
-    sum = vector_of(summation::add_without_bias(
-        numbers_of(load_some(numbers, count)) * patch.sum_scale, numbers_of(sum), patch.dither,
-        patch.first_number + (numbers - patch.sum)));
-  }
-  store_some(sum, numbers, count);
-  return sum;
-}
+// The real products of a patch, each as [row, vector].
+struct PatchProducts {
+  const Vector* first;
+  std::size_t vectors;
+  Multiplications kind;
+};
 
-// Adds one row's vector number `v` of columns to the sum.
-template <std::size_t kParts>
-HWY_INLINE void write_sums(Split sums, const Patch& patch, std::size_t row, std::size_t v,
-                           SumExtent& seen) {
-  const auto [first, second] = kParts == 1 ? sums : interleaved(sums.real, sums.imaginary);
-  Real* numbers = patch.sum + row * patch.row_stride + kParts * v * kWidth;
-  const std::size_t count = kParts * (patch.columns - v * kWidth);
-  seen.include(add_to_sum(first, patch, numbers, count));
-  if (kParts == 1 || count <= kWidth) return;
-  seen.include(add_to_sum(second, patch, numbers + kWidth, count - kWidth));
-}
-
-template <std::size_t kParts, std::size_t kVectors>
-HWY_INLINE void write_patch(Multiplications kind, const Sums<kVectors> (&products)[4],
-                            const Patch patch, SumExtent& extent) {
-  SumExtent seen = extent;  // So that the compiler knows that no store changes it.
-  const Dither of_parts = patch.dither.at(0);
+// Adds them to rows of whole vectors. This takes a fifth of a shallow product's time, so the
+// compiler is told the role, and drops the dither of the others.
+template <std::size_t kParts, Role kRole>
+HWY_NOINLINE void add_to_rows(const PatchProducts products, const Patch& patch, Real* rows,
+                              std::size_t stride, SumExtent& extent) {
+  // Copies, so that the compiler knows that no store changes them.
+  SumExtent seen = extent;
+  const Dither dither{kRole, patch.dither.seed}, of_parts = dither.at(0);
+  const Real scale = patch.scale, sum_scale = patch.sum_scale;
+  const std::size_t in_product = kPatchRows * products.vectors;
+  const bool three = products.kind == Multiplications::kThree;
+  const Vector* next = products.first;
   for (std::size_t row = 0; row < patch.rows; ++row) {
-    for (std::size_t v = 0; v < kVectors; ++v) {
-      Split sums{products[0][row][v], products[kParts - 1][row][v]};
-      if constexpr (kParts == 2) {
-        const bool three = kind == Multiplications::kThree;
-        const Numbers third = numbers_of(products[2][row][v]);
-        const Numbers last = three ? third : numbers_of(products[3][row][v]);
-        const std::uint64_t first = patch.first_number + row * patch.row_stride + 2 * v * kWidth;
-        sums = {vector_of(summation::add_last(numbers_of(sums.real), three ? third : -third,
-                                              of_parts, first)),
-                vector_of(summation::add_last(numbers_of(sums.imaginary), last, of_parts,
-                                              first + kWidth))};
+    Real* numbers = rows + row * stride;
+    std::uint64_t place = patch.first_number + row * patch.row_stride;
+    const auto add = [&](Vector product) HARROW_INLINE_LAMBDA {
+      Numbers sum = numbers_of(product) * scale;
+      if (sum_scale != 0) {
+        const Numbers before = numbers_of(hn::LoadU(kTag, numbers)) * sum_scale;
+        sum = summation::add_without_bias(before, sum, dither, place);
       }
-      write_sums<kParts>(sums, patch, row, v, seen);
+      hn::StoreU(vector_of(sum), kTag, numbers);
+      seen.include(vector_of(sum));
+      numbers += kWidth;
+      place += kWidth;
+    };
+    for (const Vector* const end = next + products.vectors; next != end; ++next) {
+      if constexpr (kParts == 1) {
+        add(*next);
+      } else {
+        const Numbers third = numbers_of(next[2 * in_product]);
+        const Numbers last = three ? third : numbers_of(next[3 * in_product]);
+        const Numbers real =
+            summation::add_last(numbers_of(next[0]), three ? third : -third, of_parts, place);
+        const Numbers imaginary =
+            summation::add_last(numbers_of(next[in_product]), last, of_parts, place + kWidth);
+        const Split both = interleaved(vector_of(real), vector_of(imaginary));
+        add(both.real);
+        add(both.imaginary);
+      }
     }
   }
   extent = seen;
+}
+
+// A patch whose rows end within a vector goes through a padded copy.
+template <std::size_t kParts>
+HWY_INLINE void write_patch(const PatchProducts& products, const Patch& patch, SumExtent& extent) {
+  using enum Role;
+  const Role role = patch.dither.role;
+  const auto add = role == kAnswer        ? add_to_rows<kParts, kAnswer>
+                   : role == kDoubleCheck ? add_to_rows<kParts, kDoubleCheck>
+                   : role == kSingleCheck ? add_to_rows<kParts, kSingleCheck>
+                                          : add_to_rows<kParts, kEnclosure>;
+  if (patch.columns % kWidth == 0) return add(products, patch, patch.sum, patch.row_stride, extent);
+  constexpr std::size_t kStride = kParts * kPatchColumns;
+  alignas(64) Real padded[kPatchRows * kStride] = {};
+  for (std::size_t row = 0; patch.sum_scale != 0 && row < patch.rows; ++row) {
+    std::copy_n(patch.sum + row * patch.row_stride, kParts * patch.columns, padded + row * kStride);
+  }
+  add(products, patch, padded, kStride, extent);
+  for (std::size_t row = 0; row < patch.rows; ++row) {
+    std::copy_n(padded + row * kStride, kParts * patch.columns, patch.sum + row * patch.row_stride);
+  }
 }
 
 template <std::size_t kParts, std::size_t kVectors = kPatchVectors>
@@ -208,5 +233,5 @@ HWY_INLINE void multiply_patch(Multiplications kind, const StripPart* strip, con
       multiply_real<kVectors>(strip[all[i].first], part, depth, products[i], own_sum, next_strip);
     }
   }
-  write_patch<kParts, kVectors>(kind, products, patch, extent);
+  write_patch<kParts>({&products[0][0][0], kVectors, kind}, patch, extent);
 }
