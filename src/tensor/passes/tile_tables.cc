@@ -130,6 +130,8 @@ Chunks chunks_of(const Modes& across, const Layout& chunk, const Layout& tensor,
     at.advance();
   }
   chunks.stretch = stretch_of(chunks.rows);
+  chunks.rows_in_part = std::ranges::count_if(
+      chunks.rows, [](const RowPlace& place) { return part_of(place.location) == 0; });
   chunks.like_rows = std::ranges::all_of(chunks.rows, [&](const RowPlace& place) {
     return place.location == place.row * lanes_of(type);
   });

@@ -27,6 +27,7 @@ struct Chunks {
   std::vector<Location> starts;  // In the order in which the stage works.
   std::vector<RowPlace> rows;    // From a chunk's start, in the order of memory.
   std::uint64_t stretch = 1;     // As stretch_of(rows).
+  std::uint64_t rows_in_part = 1;
   // One of those rows for each cache line, if worth requesting: at each offset of each part.
   std::vector<std::uint32_t> line_parts;
   std::vector<Bytes> line_offsets;

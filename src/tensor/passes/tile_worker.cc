@@ -261,7 +261,8 @@ ChunkPlaces TileWorker::places_of(const Lanes& lanes, const Chunks& chunks, std:
   return {{{lanes.all.data(), lanes.all.size()}, chunks.starts[chunk], chunks.rows, chunks.stretch},
           tables_.form,
           lanes.whole_lines,
-          parts.table()};
+          parts.table(),
+          chunks.rows_in_part};
 }
 
 void TileWorker::weigh(const RowProduct& product, const double* weights, WeighedRows& total) const {

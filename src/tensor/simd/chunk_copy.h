@@ -15,11 +15,12 @@ struct ChunkPlaces {
   TilePlaces places;  // With all the lanes of a wide row. Its rows count cache lines.
   RowForm form;
   bool whole_lines = false;  // Whether the lanes fill the row, and each line's are neighbours.
-  const PartAddress* parts = nullptr;  // The copy is slower without them.
+  const PartAddress* parts = nullptr;         // The copy is slower without them.
+  std::size_t rows_in_part = places.stretch;  // The rows come in runs of so many in one part.
 };
 
 struct ChunkKernels {
-  // Returns the sum of the squares.
+  // Returns the sum of the squares, or 0 in single precision, where no tile is weighed.
   double (*read)(const Source& source, const ChunkPlaces& chunk, Row* rows);
   // Spoils the rows. If it `streams`, the target's lines must be aligned, and bypass the caches.
   Extent (*write)(Row* rows, const ChunkPlaces& chunk, std::span<const Part> target, bool streams);

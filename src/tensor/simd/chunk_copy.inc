@@ -29,36 +29,63 @@ HWY_INLINE std::byte* address_of(const PartAddress* parts, Location location) {
 
 // Calls `visit(place, parity)` for each row. Neighbours differ in parity, and so can use other sums.
 HWY_INLINE void for_each_row(std::span<const RowPlace> rows, auto visit) {
-  if (rows.size() % 2 == 1) visit(rows.front(), 1);
-  for (std::size_t i = rows.size() % 2; i < rows.size(); i += 2) {
-    visit(rows[i], 0);
-    visit(rows[i + 1], 1);
+  const RowPlace *next = rows.data(), *const end = next + rows.size();
+  if (rows.size() % 2 == 1) visit(*next++, 1);
+  for (; next != end; next += 2) {
+    visit(next[0], 0);
+    visit(next[1], 1);
   }
 }
 
-// Where the lines of a row of so many vectors start.
-template <class T, std::size_t kVectors>
-HWY_INLINE std::array<Location, 2> line_starts(const TilePlaces& places) {
-  return {places.start + places.lanes[0],
-          places.start + places.lanes[(kVectors - 1) / kRowVectors * lanes_of(kTypeOf<T>)]};
+// Calls `visit(rows)` for those of each part.
+HWY_INLINE void for_each_part(const ChunkPlaces& chunk, auto visit) {
+  const std::size_t count = chunk.rows_in_part;
+  for (std::span rows = chunk.places.rows; !rows.empty(); rows = rows.subspan(count)) {
+    visit(rows.first(count));
+  }
 }
 
+// Finds one lane of the rows that share a part with the given one.
+template <class T>
+class LaneInPart {
+ public:
+  LaneInPart() = default;
+  HWY_INLINE LaneInPart(const ChunkPlaces& chunk, std::size_t lane, RowPlace row) {
+    const Location start = chunk.places.start + chunk.places.lanes[lane];
+    part_ = &chunk.parts[part_of(start + row.location)];
+    origin_ = part_->origin + start * sizeof(T);
+  }
+
+  HWY_INLINE RealOf<T> scale() const { return load<RealOf<T>>(part_->scale); }
+  HWY_INLINE std::byte* at(RowPlace row) const {
+    return std::bit_cast<std::byte*>(origin_ + row.location * sizeof(T));
+  }
+
+ private:
+  const PartAddress* part_;
+  std::uintptr_t origin_;
+};
+
 template <class T, bool kApart>
-double read_lines(const TilePlaces& places, const PartAddress* parts, Row* rows) {
+double read_lines(const ChunkPlaces& chunk, Row* rows) {
   using Real = RealOf<T>;
   using Own = TileRow<Real, kApart>;
-  const auto starts = line_starts<T, Own::kVectors>(places);
+  constexpr std::size_t kLastLine = (Own::kVectors - 1) / kRowVectors * lanes_of(kTypeOf<T>);
   Squares<Real> squares;
-  for_each_row(places.rows, [&](RowPlace place, std::size_t parity) HARROW_INLINE_LAMBDA {
-    Vector<Real> plain[Own::kVectors];
+  for_each_part(chunk, [&](std::span<const RowPlace> places) HARROW_INLINE_LAMBDA {
+    const LaneInPart<T> lines[] = {{chunk, 0, places[0]}, {chunk, kLastLine, places[0]}};
+    const Vector<Real> scales[] = {broadcast(lines[0].scale()), broadcast(lines[1].scale())};
+    for_each_row(places, [&](RowPlace place, std::size_t parity) HARROW_INLINE_LAMBDA {
+      Vector<Real> plain[Own::kVectors];
 #pragma GCC unroll 4
-    for (std::size_t v = 0; v < Own::kVectors; ++v) {
-      const Location line = starts[v / kRowVectors] + place.location;
-      plain[v] = broadcast(load<Real>(parts[part_of(line)].scale)) *
-                 load<Vector<Real>>(address_of<T>(parts, line) + v % kRowVectors * kVectorBytes);
-      squares.add_product((2 * parity + v) % kChains, plain[v], plain[v]);
-    }
-    Own::set(rows[place.row].bytes, plain);
+      for (std::size_t v = 0; v < Own::kVectors; ++v) {
+        const std::byte* const line = lines[v / kRowVectors].at(place);
+        plain[v] = scales[v / kRowVectors] * load<Vector<Real>>(line + v % kRowVectors * kVectorBytes);
+        if (is_single(kTypeOf<T>)) continue;
+        squares.add_product((2 * parity + v) % kChains, plain[v], plain[v]);
+      }
+      Own::set(rows[place.row].bytes, plain);
+    });
   });
   return squares.total();
 }
@@ -76,15 +103,15 @@ template <class T>
 double read_chunk(const Source& source, const ChunkPlaces& chunk, Row* rows) {
   constexpr bool kComplex = !is_real(kTypeOf<T>);
   if (chunk.parts && chunk.whole_lines) {
-    return chunk.form.parts_apart ? read_lines<T, kComplex>(chunk.places, chunk.parts, rows)
-                                  : read_lines<T, false>(chunk.places, chunk.parts, rows);
+    return chunk.form.parts_apart ? read_lines<T, kComplex>(chunk, rows)
+                                  : read_lines<T, false>(chunk, rows);
   }
   for (std::size_t line = 0; line < chunk.form.lines; ++line) {
     simd(kTypeOf<T>).gather(source, places_of_line<T>(chunk.places, line), rows + line);
   }
   const std::span lines(rows, chunk.places.rows.size() * chunk.form.lines);
   if (chunk.form.parts_apart) take_rows_apart<RealOf<T>>(lines);
-  return measure<RealOf<T>>(std::as_bytes(lines)).squares;
+  return is_single(kTypeOf<T>) ? 0 : measure<RealOf<T>>(std::as_bytes(lines)).squares;
 }
 
 // Stores vectors, and finds their extent.
@@ -93,9 +120,11 @@ class Writer {
  public:
   using V = Vector<Real>;
 
+  HWY_INLINE Writer() : largest_{} {}
+
   HWY_INLINE void measure(std::size_t chain, V numbers) {
     largest_[chain % 2] = larger(largest_[chain % 2], absolute(numbers));
-    squares_[chain % 2] = multiply_add(numbers, numbers, squares_[chain % 2]);
+    squares_.add_product(chain % kChains, numbers, numbers);
   }
 
   HWY_INLINE static void write(V numbers, std::byte* memory) {
@@ -103,78 +132,92 @@ class Writer {
   }
 
   HWY_INLINE Extent extent() const {
-    return {reduce<false, Real>(larger(largest_[0], largest_[1])),
-            reduce<true, Real>(squares_[0] + squares_[1] - 2 * kSquaresFloor<Real>)};
+    return {reduce<false, Real>(larger(largest_[0], largest_[1])), squares_.total()};
   }
 
  private:
-  V largest_[2] = {}, squares_[2] = {V() + kSquaresFloor<Real>, V() + kSquaresFloor<Real>};
+  V largest_[2];
+  Squares<Real> squares_;
 };
 
 template <class T, bool kApart, bool kStreams>
-Extent write_lines(const Row* rows, const TilePlaces& places, const PartAddress* parts) {
+Extent write_lines(const Row* rows, const ChunkPlaces& chunk) {
   using Own = TileRow<RealOf<T>, kApart>;
-  const auto starts = line_starts<T, Own::kVectors>(places);
+  constexpr std::size_t kLastLine = (Own::kVectors - 1) / kRowVectors * lanes_of(kTypeOf<T>);
   Writer<RealOf<T>, kStreams> writer;
-  for_each_row(places.rows, [&](RowPlace place, std::size_t parity) HARROW_INLINE_LAMBDA {
-    std::byte* const lines[] = {address_of<T>(parts, starts[0] + place.location),
-                                address_of<T>(parts, starts[1] + place.location)};
-    typename Own::V plain[Own::kVectors];
+  for_each_part(chunk, [&](std::span<const RowPlace> places) HARROW_INLINE_LAMBDA {
+    const LaneInPart<T> lines[] = {{chunk, 0, places[0]}, {chunk, kLastLine, places[0]}};
+    for_each_row(places, [&](RowPlace place, std::size_t parity) HARROW_INLINE_LAMBDA {
+      typename Own::V plain[Own::kVectors];
 #pragma GCC unroll 4
-    for (std::size_t v = 0; v < Own::kVectors; ++v) plain[v] = Own::get(rows[place.row].bytes, v);
+      for (std::size_t v = 0; v < Own::kVectors; ++v) plain[v] = Own::get(rows[place.row].bytes, v);
 #pragma GCC unroll 4
-    for (std::size_t v = 0; v < Own::kVectors; ++v) {
-      writer.measure(parity + v, plain[v]);
-      writer.write(plain[v], lines[v / kRowVectors] + v % kRowVectors * kVectorBytes);
+      for (std::size_t v = 0; v < Own::kVectors; ++v) {
+        writer.measure(2 * parity + v, plain[v]);
+        writer.write(plain[v], lines[v / kRowVectors].at(place) + v % kRowVectors * kVectorBytes);
+      }
+    });
+  });
+  return writer.extent();
+}
+
+// The rows of a square fill one line for each lane. Its first `measured` rows were in the last one.
+template <class T, bool kApart>
+HWY_INLINE void write_square(const Row* rows, const RowPlace* square, std::size_t measured,
+                             const LaneInPart<T>* lanes, auto& writer) {
+  using Own = TileRow<RealOf<T>, kApart>;
+  constexpr std::size_t kRows = lanes_of(kTypeOf<T>), kSide = kVectorBytes / sizeof(T);
+  const RowPlace first = *square;
+#pragma GCC unroll 2
+  for (std::size_t v = 0; v < Own::kVectors; ++v) {
+    typename Own::V sides[kRowVectors][kSide];
+#pragma GCC unroll 16
+    for (std::size_t i = 0; i < kRows; ++i) {
+      sides[i / kSide][i % kSide] = Own::get(rows[square[i].row].bytes, v);
+      if (i >= measured) writer.measure(i, sides[i / kSide][i % kSide]);
+      if constexpr (kSide > 1) {
+        if (i % kSide == kSide - 1) transpose(sides[i / kSide]);
+      }
+    }
+#pragma GCC unroll 16
+    for (std::size_t lane = 0; lane < kSide; ++lane) {
+      std::byte* const line = lanes[v * kSide + lane].at(first);
+#pragma GCC unroll 4
+      for (std::size_t i = 0; i < kRowVectors; ++i) {
+        writer.write(sides[i][lane], line + i * kVectorBytes);
+      }
+    }
+  }
+}
+
+// The last square of a stretch may overlap the one before.
+template <class T, bool kApart, bool kStreams>
+Extent write_squares(const Row* rows, const ChunkPlaces& chunk) {
+  constexpr std::size_t kRows = lanes_of(kTypeOf<T>);
+  constexpr std::size_t kLanes = TileRow<RealOf<T>, kApart>::kVectors * kVectorBytes / sizeof(T);
+  const std::size_t stretch = chunk.places.stretch;
+  Writer<RealOf<T>, kStreams> writer;
+  for_each_part(chunk, [&](std::span<const RowPlace> places) HARROW_INLINE_LAMBDA {
+    LaneInPart<T> lanes[kLanes];
+#pragma GCC unroll 16
+    for (std::size_t lane = 0; lane < kLanes; ++lane) lanes[lane] = {chunk, lane, places[0]};
+    for (std::size_t first = 0; first < places.size(); first += stretch) {
+      const std::size_t last = first + stretch - kRows;
+      std::size_t next = first;
+      for (; next <= last; next += kRows) {
+        write_square<T, kApart>(rows, &places[next], 0, lanes, writer);
+      }
+      if (kStreams || next == last + kRows) continue;
+      write_square<T, kApart>(rows, &places[last], next - last, lanes, writer);
     }
   });
   return writer.extent();
 }
 
-// The rows of a square fill one line for each lane. The last square of a stretch may overlap the
-// one before, whose rows it does not measure again.
-template <class T, bool kApart, bool kStreams>
-Extent write_squares(const Row* rows, const TilePlaces& given, const PartAddress* parts) {
-  using Own = TileRow<RealOf<T>, kApart>;
-  constexpr std::size_t kRows = lanes_of(kTypeOf<T>), kSide = kVectorBytes / sizeof(T);
-  const TilePlaces places = given;  // So that the compiler knows that no store changes it.
-  Writer<RealOf<T>, kStreams> writer;
-  const auto write = [&](const RowPlace* square, std::size_t measured) HARROW_INLINE_LAMBDA {
-    const Location start = places.start + square->location;
-#pragma GCC unroll 2
-    for (std::size_t v = 0; v < Own::kVectors; ++v) {
-      typename Own::V sides[kRowVectors][kSide];
-#pragma GCC unroll 16
-      for (std::size_t i = 0; i < kRows; ++i) {
-        sides[i / kSide][i % kSide] = Own::get(rows[square[i].row].bytes, v);
-        if (i >= measured) writer.measure(i, sides[i / kSide][i % kSide]);
-        if constexpr (kSide > 1) {
-          if (i % kSide == kSide - 1) transpose(sides[i / kSide]);
-        }
-      }
-#pragma GCC unroll 16
-      for (std::size_t lane = 0; lane < kSide; ++lane) {
-        std::byte* const line = address_of<T>(parts, start + places.lanes[v * kSide + lane]);
-#pragma GCC unroll 4
-        for (std::size_t i = 0; i < kRowVectors; ++i) {
-          writer.write(sides[i][lane], line + i * kVectorBytes);
-        }
-      }
-    }
-  };
-  for (std::size_t first = 0; first < places.rows.size(); first += places.stretch) {
-    const std::size_t last = first + places.stretch - kRows;
-    std::size_t next = first;
-    for (; next <= last; next += kRows) write(&places.rows[next], 0);
-    if (!kStreams && next < last + kRows) write(&places.rows[last], next - last);
-  }
-  return writer.extent();
-}
-
 template <class T, bool kApart, bool kStreams>
 Extent write_at_once(const Row* rows, const ChunkPlaces& chunk) {
-  return chunk.whole_lines ? write_lines<T, kApart, kStreams>(rows, chunk.places, chunk.parts)
-                           : write_squares<T, kApart, kStreams>(rows, chunk.places, chunk.parts);
+  return chunk.whole_lines ? write_lines<T, kApart, kStreams>(rows, chunk)
+                           : write_squares<T, kApart, kStreams>(rows, chunk);
 }
 
 template <class T>
