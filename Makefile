@@ -37,6 +37,7 @@ test: build .venv/tools.stamp
 
 # At least 500 faults under load; SOAK="--seed 7 --clusters 2" passes options.
 soak: build .venv/tools.stamp
+	ninja -C build -j$(JOBS) harrow_next
 	.venv/bin/python -m tests.faults.soak $(SOAK)
 
 # Shows that the checker catches builds that each lack a safeguard; MUTANTS="--only NAME" picks one.

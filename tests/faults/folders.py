@@ -1,11 +1,14 @@
 """What can be seen in the nodes' folders, by docs/formats/store.md."""
 
+import contextlib
 import hashlib
 import os
 from collections import defaultdict
 from pathlib import Path
 
 Folders = dict[str, Path]  # Each node's --data, by its id.
+# A snapshot has a job's result within this many bytes of the key of its end.
+END_BYTES = 8 << 10
 
 
 def names_in(folder: Path) -> list[str]:
@@ -24,6 +27,30 @@ def holders_by_blob(folders: Folders, job: str) -> dict[str, list[str]]:
             if _digest_of(folder / name) == name:
                 holders[name].append(node)
     return dict(holders)
+
+
+def holders_of_result(folders: Folders, job: str, result: dict) -> list[str]:
+    """The nodes that have its very bytes, as a blob or in an undamaged file of the archive."""
+    holders = set(holders_by_blob(folders, job).get(result["sha256"], []))
+    for _ in range(
+        2
+    ):  # A file may be packed into a volume on nodes that the first round has passed.
+        for node in folders.keys() - holders:
+            folder = folders[node] / "store" / "archive"
+            if any(_archives(folder / name, job, result) for name in names_in(folder)):
+                holders.add(node)
+    return sorted(holders)
+
+
+def _archives(file: Path, job: str, result: dict) -> bool:
+    with contextlib.suppress(OSError, ValueError):
+        content = file.read_bytes()
+        key = content.index(f"end/{job}".encode())
+        return file.name.endswith(hashlib.sha256(content).hexdigest()) and any(
+            hashlib.sha256(content[start : start + result["bytes"]]).hexdigest() == result["sha256"]
+            for start in range(key, key + END_BYTES)
+        )
+    return False
 
 
 def _digest_of(file: Path) -> str | None:

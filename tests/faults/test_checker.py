@@ -123,6 +123,14 @@ def lossy(result: dict, error: float) -> Record:
     )
 
 
+def miscalculated(id: str, result: dict, error: float) -> Record:
+    return story(
+        flips=event("detail", 22, fault=2, miscalculated=id),
+        done=sight(25, done(result=result)),
+        result=request("result", 26, sha256="abc", error=error),
+    )
+
+
 def without_a_node(caps: list[int]) -> Record:
     """The job needs the six largest nodes, and is paused for as long as n1 is away."""
     settings = event("settings", 0, caps={n: mib << 20 for n, mib in zip(NODES, caps, strict=True)})
@@ -215,7 +223,7 @@ BREACHES = {
         story(result=request("result", 26, sha256="abc", error=error))
         for error in (2e-10, math.inf, math.nan)
     ]
-    + [lossy(RESULT, error=2e-10)],
+    + [lossy(RESULT, error=2e-10), miscalculated("j", RESULT, error=2e-10)],
     "errors_are_bounded_or_measured": [
         story(done=sight(25, done(result=RESULT | {"assurance": "unchecked"}))),
         story(done=sight(25, done(result=RESULT | {"stats": {"runs": 1}}))),
@@ -226,6 +234,7 @@ BREACHES = {
         story(done=sight(25, done(slices_done=0))),
         story(done=sight(25, done(slices_done=2))),
         story(done=sight(25, done(result=ALARM))),
+        miscalculated("another job", ALARM, error=1e-7),
         story(early=sight(23, job(60, result=RESULT))),
         story(again=sight(30, done(result=RESULT | {"exp2": 1}))),
         story(result=request("result", 26, sha256="other", error=0)),
@@ -375,6 +384,7 @@ INNOCENT = {
     "a gang is behind its checkpoint": computing_beside_a_checkpoint(40),
     "a short run takes none": computing(checkpoint_every=100, steps_a_second=5),
     "a full disk takes no checkpoint": computing(100, strike=strike(1, 5, "n3", kind="fill")),
+    "a job that was miscalculated says so": miscalculated("j", ALARM, error=1e-7),
     "a job that loses digits says so": lossy(ALARM, error=1e-7),
     "paused until the largest node returned": without_a_node(caps=[64, 128, 64, 64, 64, 64, 64]),
     "a first turn behind another job": queued(100, OTHER_UNTIL_90),
@@ -465,13 +475,15 @@ def test_any_one_of_the_65536_slices_would_show():
     assert slices.min() / slices.sum() > 1e-6
 
 
-def test_a_job_that_is_done_when_it_is_accepted_needs_no_copy_of_its_network():
+@pytest.mark.parametrize("copies", [0, 2, 3])
+def test_a_job_that_is_done_when_it_is_accepted_needs_three_copies_of_its_result(copies):
     history = [
         event("start", 0, unix=1e9, nodes=NODES),
         event("sending", 0.5, key="key"),
         request("submit", 1, reply=done()),
-        event("copies", 1.1, job="j", key="key", holders={}),
+        event("copies", 1.1, job="j", key="key", holders={}, of_result=NODES[:copies]),
         request("result", 2, sha256="abc", error=1e-14),
         event("end", 3),
     ]
-    assert not list(check(Record(history, [])))
+    found = [violation.check for violation in check(Record(history, []))]
+    assert found == ["accepted_jobs_are_on_three_disks"] * (copies < 3)

@@ -20,6 +20,7 @@ from .host.disk import Disk, ImageDisk
 from .host.namespaces import require_isolation
 
 NODES = 7
+RACKS = 3  # Of a varied trial. The first has three nodes, which is more than any two failures.
 
 
 @contextlib.contextmanager
@@ -81,7 +82,7 @@ def main() -> None:
     history = folder / "history.jsonl"
     log = EventLog(folder / "faults.jsonl", seed=seed, cores=len(os.sched_getaffinity(0)))
     with (
-        Cluster(folder, sizes, log, disk_type, arguments.nodes_per_host) as cluster,
+        Cluster(folder, sizes, log, disk_type, arguments.nodes_per_host, RACKS * varied) as cluster,
         contextlib.suppress(Unrepaired),
     ):
         driver = Driver(cluster, log, history)

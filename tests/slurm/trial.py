@@ -35,10 +35,12 @@ def try_out(folder: Path, commands: str) -> str:
         "HARROW_SCRATCH": str(folder / "scratch"),
         "PYTHONPATH": str(ROOT),
     }
+    # tests/conftest.py sets some, which would override both the defaults and a trial's own file.
+    inherited = {name: text for name, text in ENVIRONMENT.items() if not name.startswith("HARROW_")}
     command = [ROOT / "tests/slurm/with-slurm", folder, "bash", "-c", commands + AFTERWARDS]
     done = subprocess.run(
         isolated(command),
-        env=ENVIRONMENT | settings,
+        env=inherited | settings,
         stdout=subprocess.PIPE,
         text=True,
         timeout=PATIENCE_SECONDS,

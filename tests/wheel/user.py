@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import subprocess
+from pathlib import Path
 
 import numpy as np
 
@@ -13,6 +14,7 @@ assert os.geteuid() != 0 and not shutil.which("etcd") and not shutil.which("g++"
 
 a, b = np.random.default_rng(0).normal(size=(2, 64, 64))
 assert np.allclose(harrow.einsum("ab,bc", a, b), a @ b)
+assert "libharrow.so" in Path("/proc/self/maps").read_text()  # Or it has run the program instead.
 assert harrow.plan(["ab", "bc"], "ac", dict.fromkeys("abc", 64), nodes=8, memory="64MiB").flops
 subprocess.run(["harrow", "limit", "--seconds", "0.1", "--cores", "2"], check=True)  # OpenBLAS.
 

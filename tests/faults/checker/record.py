@@ -90,6 +90,12 @@ class Record:
     def accepted_jobs(self) -> list[Job]:
         return [job for job in self.jobs.values() if job.acceptance]
 
+    def miscalculated_jobs(self) -> set[str]:
+        """Those for which a node computed while bits flipped in its registers."""
+        return {
+            event["miscalculated"] for event in self._events["detail"] if "miscalculated" in event
+        }
+
     def clock(self, time: float) -> str:
         """As in the nodes' logs."""
         return datetime.fromtimestamp(time + self._unix_offset).strftime("%H:%M:%S.%f")[:-3]

@@ -30,12 +30,16 @@ def accepted_jobs_are_on_three_disks(record: Record) -> Breaches:
     for id, look in first_looks.items():
         sent, looked = first_sent[look["key"]], look["time"]
         sights = record.jobs[id].sights
-        if not look["holders"] and all(sight.status["state"] == "done" for sight in sights):
-            continue  # An instant job has only its result, which other checks watch.
+        lost = victims([f for f in record.faults_during(sent, looked) if f.kind in DISK_LOSSES])
+        if "of_result" in look:  # It was done already, and needs nothing else.
+            # docs/archive.md: a ledger that lacks two voters answers before it has archived.
+            away = victims([f for f in record.faults if f.struck <= looked <= f.recovered])
+            if len({*look["of_result"], *lost}) < COPIES and len(away) < 2:
+                yield looked, f"job {id} was accepted as done, with copies on {look['of_result']}"
+            continue
         under_way = any(s.invoked > looked and not has_ended(s.status) for s in sights)
         if not under_way and looked - sent >= COLLECTION_SECONDS:
             continue
-        lost = victims([f for f in record.faults_during(sent, looked) if f.kind in DISK_LOSSES])
         safe = [nodes for nodes in look["holders"].values() if len({*nodes, *lost}) >= COPIES]
         if len(safe) < 2 and len(lost) < COPIES:
             yield looked, f"job {id} was accepted with these copies: {look['holders']}"
@@ -73,18 +77,24 @@ def one_key_makes_one_job(record: Record) -> Breaches:
 
 def answers_are_right(record: Record) -> Breaches:
     """Or say that they are not, which the next check allows only to a job made to lose digits."""
-    alarms = {id for id, result in _announced_results(record).items() if result["inexact"]}
+    miscalculated = record.miscalculated_jobs()
+    excused = {
+        id
+        for id, result in _announced_results(record).items()
+        # docs/accuracy.md: a small job that is `bounded` does not notice a processor that errs.
+        if result["inexact"] or (result["assurance"] == "bounded" and id in miscalculated)
+    }
     for request in record.events("result", "library"):
         job = request.get("job", "of the library")
-        if "error" in request and not request["error"] <= TOLERANCE and job not in alarms:
+        if "error" in request and not request["error"] <= TOLERANCE and job not in excused:
             yield request["time"], f"job {job} has a relative error of {request['error']:.3g}"
 
 
 def results_are_whole_and_final(record: Record) -> Breaches:
-    results = defaultdict(set)
+    results, miscalculated = defaultdict(set), record.miscalculated_jobs()
     for job in record.jobs.values():
         for sight in (sight for sight in job.sights if "result" in sight.status):
-            if flaw := _flaw_in(sight.status):
+            if flaw := _flaw_in(sight.status, job.id in miscalculated):
                 yield sight.returned, f"job {job.id} {flaw}, says {sight.node}"
             if result := sight.status["result"]:
                 results[job.id].add((result["sha256"], result["exp2"]))
@@ -96,7 +106,7 @@ def results_are_whole_and_final(record: Record) -> Breaches:
             yield request["time"], f"{request['node']} gave other bytes than job {id} announced"
 
 
-def _flaw_in(status: dict) -> str | None:
+def _flaw_in(status: dict, miscalculated: bool) -> str | None:
     counts = [(status[f"{unit}_done"], status[f"{unit}_total"]) for unit in ("slices", "steps")]
     if any(done > total for done, total in counts):
         return f"has done more than there is: {counts}"
@@ -104,7 +114,7 @@ def _flaw_in(status: dict) -> str | None:
         return f"has a result while {status['state']}" if status["result"] else None
     if any(done < total for done, total in counts) or not status["result"]:
         return f"is done with only {counts}"
-    if status["result"]["inexact"] and not status["name"].endswith("-lossy"):
+    if status["result"]["inexact"] and not (miscalculated or status["name"].endswith("-lossy")):
         return "is marked inexact"
     return None
 

@@ -15,6 +15,7 @@ from . import aims, faults, hangs, hostile_clients, operations
 from .aims import AIMS, Aim
 from .driver import Driver
 from .faults import Blow, Fault, Heal
+from .miscalculation import miscalculating
 
 FAULTS = 2 * faults.OF_PROCESSES + faults.OF_LINKS + faults.OF_DISKS
 LOSSES = [faults.wipe, faults.roll_back, faults.corrupt]
@@ -84,6 +85,16 @@ def lose_two_holders(driver: Driver) -> None:
     for node in nodes[:2]:
         driver.strike(faults.wipe, [node], aim)
     driver.hold_until_jobs_go_on()
+
+
+def lose_a_rack(driver: Driver, aim: Aim) -> None:
+    """The disks of the largest are lost at one moment. Without racks, that of one node is."""
+    nodes, name = driver.choose(aims.patient(aim))
+    rack = [node for node in nodes if driver.cluster.racks[node] == "r0"] or nodes[:1]
+    for node in rack:
+        driver.cluster.nodes[node].signal(signal.SIGSTOP)
+    driver.strike(faults.wipe, rack, name)
+    time.sleep(driver.rng.uniform(1, 15))
 
 
 def starve_a_job(driver: Driver) -> None:
@@ -416,6 +427,10 @@ VARIED = _aimed(
     *((story, [aims.sectors, aims.samples]) for story in (at_work, any_two, blackout)),
     (throttle_then_fail, [aims.sectors, aims.samples]),
 )
+RACKS = _aimed((lose_a_rack, [aims.exchange, aims.holder, aims.large_commit]))
+MISCALCULATIONS = _aimed(
+    (miscalculating, [aims.exchange, aims.sectors, aims.samples, aims.backward_sweep])
+)
 DRAWN = SPECIAL | STORIES | HANGS | AIMED
 # These take five minutes each, so they run only when named.
 SWEEPS: dict[str, Episode] = {
@@ -453,10 +468,26 @@ OPERATIONS: dict[str, Episode] = {
     for story, struck in [
         (operations.preemption_stream, [operations.preempt, faults.wipe]),
         (operations.backup_and_restore, [faults.kill, faults.pause, faults.wipe]),
+        (operations.rolling_upgrade, [faults.kill, faults.pause, faults.roll_back]),
     ]
     for fault in struck
 }
-EPISODES = DRAWN | VARIED | SWEEPS | ADDED | OF_LEADERS | OPERATIONS
+EPISODES = DRAWN | VARIED | SWEEPS | ADDED | OF_LEADERS | OPERATIONS | RACKS | MISCALCULATIONS
+# A trial draws only a tenth of all episodes, so a varied one begins with one of each of these.
+NEVER_LEFT_OUT = [
+    list(RACKS),
+    list(MISCALCULATIONS),
+    *(
+        [name for name in VARIED | OPERATIONS if name.startswith(f"{kind}:")]
+        for kind in (
+            "sectors",
+            "samples",
+            "backup_and_restore",
+            "preemption_stream",
+            "rolling_upgrade",
+        )
+    ),
+]
 # For disks that forget what was not synced.
 POWER_CUTS = [
     "blackout",
@@ -474,7 +505,9 @@ def draw_episodes(seed: int, varied: bool, added: bool = True) -> Iterator[str]:
     turns = [_without_end(VARIED, seed) if varied else drawn, drawn]
     if added:
         turns.append(_without_end(ADDED | OPERATIONS, seed))
-    return map(next, itertools.cycle(turns))
+    rng = random.Random(seed)
+    first = [rng.choice(names) for names in NEVER_LEFT_OUT] if varied and added else []
+    return itertools.chain(rng.sample(first, len(first)), map(next, itertools.cycle(turns)))
 
 
 def draw_power_cuts(seed: int) -> Iterator[str]:

@@ -1,9 +1,10 @@
-"""What a batch system and an operator do to a cluster: preemption, and backups."""
+"""What a batch system and an operator do to a cluster: preemption, upgrades and backups."""
 
 import shutil
 import subprocess
 import tempfile
 import time
+from pathlib import Path
 
 from harrow.command import find_program, flags
 
@@ -31,6 +32,25 @@ def preemption_stream(driver: Driver, first: Fault) -> None:
         )
         driver.heal(driver.strike(first, nodes[:1], aim))
         driver.wait_for_repair()
+
+
+def upgrade(blow: Blow) -> Heal:
+    """It returns as the next release, which has another format. `make soak` builds that."""
+    blow.note(exit_code=blow.node.terminate())
+    blow.node.install(Path(find_program()).resolve().with_name("harrow_next").resolve(strict=True))
+    return blow.node.restart
+
+
+def rolling_upgrade(driver: Driver, first: Fault) -> None:
+    """Host by host. Another node fails as the last one returns, when the format changes."""
+    nodes, aim = driver.choose(aims.exchange)
+    for node in nodes[:-1]:
+        driver.heal(driver.strike(upgrade, [node], aim))
+        driver.wait_for_repair()
+    driver.heal(driver.strike(upgrade, nodes[-1:], aim))
+    time.sleep(driver.rng.uniform(0, 2))
+    driver.strike(first, nodes[:1], aim, partner=nodes[1])
+    driver.hold_until_jobs_go_on()
 
 
 def backup_and_restore(driver: Driver, first: Fault) -> None:

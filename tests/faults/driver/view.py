@@ -2,6 +2,7 @@
 
 import random
 import time
+from collections import Counter
 from collections.abc import Callable
 from typing import Any
 
@@ -54,7 +55,7 @@ class View:
         return holders_by_blob({name: self._cluster.folders[name] for name in self.well}, job)
 
     def trouble_with_nodes(self) -> str | None:
-        """None if every node that is well serves, and five of them vote."""
+        """None if every node that is well serves, five of them vote, and no rack is needed."""
         for name in self.well:
             reply = self._cluster.api.send(name, "GET", "/v1/health", timeout=ASK_SECONDS)
             if not reply.ok:
@@ -65,6 +66,9 @@ class View:
             if not (node and node["alive"] and node["pid"] == self._cluster.nodes[name].pid):
                 return f"{name} is not listed as alive: {node}"
         voters = [name for name in self.well if listed[name]["voter"]]
+        racks = Counter(filter(None, map(self._cluster.racks.get, voters)))
+        if not self.struck and max(racks.values(), default=0) > VOTERS // 2:
+            return f"most of the voters {voters} are in one rack"
         return None if len(voters) >= VOTERS else f"only {voters} vote"
 
     def lacks_copies(self, job: dict) -> bool:

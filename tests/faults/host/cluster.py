@@ -54,6 +54,10 @@ class Node:
                 [*self._command, *extra], stdout=log, stderr=log, start_new_session=True
             )
 
+    def install(self, program: Path) -> None:
+        """For its next start."""
+        self._command[self._command.index("node") - 1] = str(program)
+
     def restart(self) -> None:
         self.start("--rejoin")
 
@@ -121,6 +125,7 @@ class Cluster:
         log: EventLog,
         disk_type: type[Disk] = Disk,
         nodes_per_host: int = 1,
+        racks: int = 0,
     ):
         """`sizes` has each node's memory cap and threads."""
         self._disk_type = disk_type
@@ -128,6 +133,11 @@ class Cluster:
         self.caps = {name: cap for name, (cap, _) in self._sizes.items()}
         names = list(self._sizes)
         self._hosts = {name: names[at - at % nodes_per_host] for at, name in enumerate(names)}
+        hosts = sorted(set(self._hosts.values()))
+        self.racks = {
+            name: f"r{hosts.index(host) * racks // len(hosts)}" if racks else None
+            for name, host in self._hosts.items()
+        }
         self.network = Network(names)
         self._certificates = folder / "certificates"
         command = [find_program(), "certificates", self._certificates]
@@ -169,6 +179,7 @@ class Cluster:
         options = flags(
             id=name,
             host=self._hosts[name],
+            rack=self.racks[name],
             address=self.api.addresses[name],
             voters=",".join(list(self.api.addresses.values())[:VOTERS]),
             data=disk.data,

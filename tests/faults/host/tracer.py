@@ -35,8 +35,8 @@ DISK_CALLS = {
     ),
 }
 
-_ptrace = ctypes.CDLL(None).ptrace
-_ptrace.argtypes = [ctypes.c_long, ctypes.c_long, ctypes.c_void_p, ctypes.c_void_p]
+ptrace = ctypes.CDLL(None).ptrace
+ptrace.argtypes = [ctypes.c_long, ctypes.c_long, ctypes.c_void_p, ctypes.c_void_p]
 
 
 def threads_of(pid: int) -> list[int]:
@@ -85,20 +85,20 @@ class SlowDisk:
             if (wait := due - time.monotonic()) > 0:
                 return wait
             del self._due[thread]
-            _ptrace(SYSCALL, thread, 0, 0)
+            ptrace(SYSCALL, thread, 0, 0)
         return math.inf
 
     def _judge_stop(self, thread: int, number: int, event: int) -> None:
         if number == STOP_AT_A_CALL and self._enters_the_disk(thread):
             self._due[thread] = time.monotonic() + self._seconds
         elif event == EVENT_STOP and number != signal.SIGTRAP:
-            _ptrace(LISTEN, thread, 0, 0)  # Someone has paused the process.
+            ptrace(LISTEN, thread, 0, 0)  # Someone has paused the process.
         else:
-            _ptrace(SYSCALL, thread, 0, 0 if event or number == STOP_AT_A_CALL else number)
+            ptrace(SYSCALL, thread, 0, 0 if event or number == STOP_AT_A_CALL else number)
 
     def _enters_the_disk(self, thread: int) -> bool:
         info = ctypes.create_string_buffer(CALL_INFO.size)
-        _ptrace(GET_SYSCALL_INFO, thread, CALL_INFO.size, info)
+        ptrace(GET_SYSCALL_INFO, thread, CALL_INFO.size, info)
         stage, call, first, second, *_ = CALL_INFO.unpack(info)
         by_descriptor, by_path, by_both = DISK_CALLS[platform.machine()]
         if stage != ENTERING:
@@ -118,7 +118,7 @@ class SlowDisk:
 
 
 def _seize(thread: int, options: int) -> bool:
-    return _ptrace(SEIZE, thread, 0, options) == 0 and _ptrace(INTERRUPT, thread, 0, 0) == 0
+    return ptrace(SEIZE, thread, 0, options) == 0 and ptrace(INTERRUPT, thread, 0, 0) == 0
 
 
 def main() -> None:

@@ -82,6 +82,7 @@ class NightCluster:
         )
         self.nodes = {entry["id"]: AdoptedNode(entry) for entry in entries}
         self.folders = {name: node.disk.data for name, node in self.nodes.items()}
+        self.racks = dict.fromkeys(self.nodes)
         for entry in entries:
             os.link(entry["log"], folder / f"{entry['id']}.log")
         with local.client() as client:

@@ -15,7 +15,7 @@ import harrow
 
 from ..api import Api, Reply, has_ended
 from ..events import EventLog
-from ..folders import Folders, holders_by_blob
+from ..folders import Folders, holders_by_blob, holders_of_result
 from .requests import Requests
 from .workloads import Submission, make_submission, prepared
 
@@ -76,8 +76,10 @@ class Client:
         reply = self.requests.submit(node, submission, timeout)
         if reply.ok and self.shared.folders:
             job = reply.json()["id"]
-            holders = holders_by_blob(self.shared.folders, job)
-            self.shared.history.write("copies", job=job, key=submission.key, holders=holders)
+            copies = {"holders": holders_by_blob(self.shared.folders, job)}
+            if result := reply.json()["result"]:
+                copies["of_result"] = holders_of_result(self.shared.folders, job, result)
+            self.shared.history.write("copies", job=job, key=submission.key, **copies)
         return reply
 
     def collect(self, job: str, submission: Submission) -> None:
