@@ -26,3 +26,7 @@ A coordinator of 64 MiB keeps 161 TLS sessions, so most of its 512 reports a sec
 A wrong guess: that a member would use only a few links. A lattice's exchanges reach over 100 peers, so a gang of 128 still ends with its whole mesh, only later. The gain begins above that.
 The links and the relay were not measured apart.
 Not tried: a gang of 1,024 on 32 cores, a tensor of 128 caps, faults other than a kill in a wide gang, and 4,096 nodes. A node still has 11 threads at rest, and a wide gang adds one.
+
+## The question for a larger machine
+
+Does a gang of 1,024, with a tensor of 128 caps, keep its size through a kill when it has 32 cores to itself? Five shared cores cannot tell a fault of the design from starvation.
