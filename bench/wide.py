@@ -22,6 +22,7 @@ from .workloads.lattice import Lattice
 from .workloads.standard import Recipe
 
 KILL_AT_FRACTION = 0.3
+NOTE_SECONDS = 10
 
 
 def sockets_of(pid: int) -> int:
@@ -30,10 +31,16 @@ def sockets_of(pid: int) -> int:
 
 def follow(client: harrow.Client, job: harrow.Job, timeout: float) -> dict[str, Any]:
     pids = {node.id: node.pid for node in client.nodes() if not node.voter}
-    began, sizes = time.monotonic(), set()
+    began, sizes, next_note = time.monotonic(), set(), 0
     figures: dict[str, Any] = {}
     while not (status := job.status()).ended and (now := time.monotonic() - began) < timeout:
         sizes |= {len(gang.nodes) for gang in status.gangs if len(gang.nodes) > 1}
+        for gang in status.gangs:
+            if gang.resumed_at:
+                figures["resumed_at_step"] = gang.resumed_at
+        if now >= next_note:
+            say(f"{now:7.1f} s  {status.fraction_done:.0%} done")
+            next_note += NOTE_SECONDS
         if status.steps_done:
             figures.setdefault("first_step_seconds", round(now, 1))
         if status.gangs and status.fraction_done > KILL_AT_FRACTION and "kill_at" not in figures:
@@ -55,19 +62,29 @@ def main() -> int:
     parser.add_argument("--gang", type=int, default=1024)
     parser.add_argument("--width", type=int, default=14, help="its tensor has 4^(width+1) entries")
     parser.add_argument("--length", type=int, default=24)
+    parser.add_argument("--real", action="store_true", help="an entry has 8 bytes, and not 16")
+    parser.add_argument("--dir", type=Path, help="for the nodes' disks and logs")
+    parser.add_argument("--logs", type=Path, help="write all nodes' logs to this file at the end")
     parser.add_argument("--checkpoint-seconds", type=float)
     parser.add_argument("--timeout", type=float, default=1800)
     arguments = parser.parse_args()
-    problem = Recipe("wide", Lattice("square", arguments.width, arguments.length)).make(seed=0)
+    lattice = Lattice("square", arguments.width, arguments.length)
+    problem = Recipe("wide", lattice, plain=arguments.real, real=arguments.real).make(seed=0)
     with harrow.LocalCluster(
-        arguments.gang + 16, "64MiB", checkpoint_seconds=arguments.checkpoint_seconds
+        arguments.gang + 16,
+        "64MiB",
+        checkpoint_seconds=arguments.checkpoint_seconds,
+        directory=arguments.dir,
     ) as cluster:
         client = cluster.client()
         network = problem.arrays, problem.inputs, problem.output
         job = client.submit(*network, gang_size=arguments.gang, verify=False)
         figures = follow(client, job, arguments.timeout)
         logs = (Path(node["log"]).read_text().splitlines() for node in cluster.layout["nodes"])
-        breaks = sorted(line for log in logs for line in log if " broke " in line)
+        lines = sorted(line for log in logs for line in log)
+        if arguments.logs:
+            arguments.logs.write_text("\n".join(lines))
+        breaks = [line for line in lines if " broke " in line]
         for line in breaks:
             say(line[:250])
         result = job.result() if figures["state"] == "done" else None

@@ -1,0 +1,10 @@
+# 4,096 nodes
+
+## The questions
+
+One machine of 32 cores ran [a gang of 1,024](../decisions/wide-gangs.md) with 20,000 of its 32,768 process ids, so it cannot hold 4,096 nodes. Nor can it lose power in part.
+
+1. Do 4,096 nodes run eight nights at once, with a status under 200 ms at the 99th percentile, and each voter's etcd under one core?
+2. When a rack loses power, and with it what was not synced, is anything lost, and do jobs compute again within 60 s?
+
+Eight machines of 8 cores and 32 GiB are the fewest whose memory covers the caps of 512 nodes each. A ninth runs the clients.
