@@ -121,6 +121,13 @@ inline constexpr double kMostSplitChange = 0x1p-49;
 inline constexpr double kLeastGainOfRoundedSplit = 2;
 inline constexpr double kRoundedSplitShareOfDisk = 0.1;
 
+// Exchanges are narrowed if that makes the job this much faster, at this many bytes of doubles a
+// second for a core. The gain must pay for the jobs that begin again, and for copying the leaves.
+inline constexpr double kLeastGainOfNarrowing = 1.1, kNarrowingRate = 12e9;
+inline constexpr double kLeastTrafficPerLeafByte = 100;
+// The answer and two checks, of which the second is for a near miss of the first's wide margin.
+inline constexpr std::uint32_t kNarrowRuns = 3;
+
 // What planning holds. On lattices it was measured at 1.4 KiB for a tensor of four axes.
 inline constexpr Bytes kPlanningBytesPerTensor = 1 * KiB;
 inline constexpr Bytes kPlanningBytesPerAxis = 192;

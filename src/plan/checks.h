@@ -74,6 +74,8 @@ struct Checks {
   // Perturbed leaves get a random phase too, so that a check's noise has no preferred direction.
   bool turned = false;
   bool audited = false;  // The answer's arithmetic carries checksums: see tensor/guards/.
+  // In every run, exchanges round to 48 bits (tensor/narrow.h). The job has a fallback without.
+  bool narrow = false;
 
   static constexpr std::size_t kFirstFields = 5;
 };

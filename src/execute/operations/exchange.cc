@@ -43,6 +43,10 @@ Exchange::Exchange(Context& context, const Phase& phase, Bytes freed_per_block,
   arriving_ = Projection(shape.cutting, result.block_modes);
   leaving_ = Projection(phase.block_modes, piece_modes);
   within_ = Projection(shape.cutting, piece_modes);
+  if (context.plan.checks.narrow && !phase.block_modes.empty() &&
+      phase.block_modes != result.block_modes) {
+    narrow_.emplace(piece_bytes(), thread_dither());
+  }
 
   piece_room_ = round_up(piece_bytes(), Pool::kGrain);
   const Bytes block_room = pieces_per_block_ * piece_room_;
@@ -70,6 +74,20 @@ bool Exchange::has_room_for_block() const {
 void Exchange::allocate_block(std::span<Piece> pieces) {
   for (Piece& piece : pieces) piece.elements = context_.values.pool().allocate(piece_bytes());
   --blocks_to_allocate_;
+}
+
+// Pieces that stay are rounded too, so that no bit depends on the gang.
+void Exchange::narrow_if_planned(std::uint64_t block, std::span<Piece> pieces) const {
+  if (!narrow_) return;
+  const BlockRange own = pieces_for(context_.rank, block);
+  for (std::uint64_t i = 0; i < pieces.size(); ++i) {
+    NarrowPieces::note_in(pieces[i].magnitude);
+    if (own.begin <= i && i < own.end) {
+      narrow_->round(pieces[i].elements, block * pieces_per_block_ + i);
+    } else {
+      narrow_->pack(pieces[i].elements, block * pieces_per_block_ + i);
+    }
+  }
 }
 
 void Exchange::deliver(std::uint64_t block, std::vector<Piece> pieces) {
@@ -170,7 +188,8 @@ void Exchange::for_each_piece(const Message& message, Visit visit) {
     const BlockRange pieces = pieces_for(context_.rank, block);
     if (pieces.size() == 0) continue;
     Piece& first = destination(block, pieces.begin);
-    for (std::uint64_t i = pieces.begin; i < pieces.end; ++i) visit(destination(block, i), first);
+    for (std::uint64_t i = pieces.begin; i < pieces.end; ++i)
+      visit(destination(block, i), first, block * pieces_per_block_ + i);
   }
 }
 
@@ -178,7 +197,8 @@ void Exchange::send_gathered() {
   for (auto& [peer, gathered] : gathered_) {
     const auto message = outgoing_.insert(outgoing_.end(), std::move(gathered));
     Transport::Buffers buffers{std::as_writable_bytes(std::span(message->magnitudes))};
-    for (const Allocation& piece : message->pieces) append_joined(buffers, piece);
+    for (const Allocation& piece : message->pieces)
+      narrow_ ? narrow_->append_packed(buffers, piece) : append_joined(buffers, piece);
     transfers_.send(peer, std::move(buffers), [this, message] { outgoing_.erase(message); });
   }
   gathered_.clear();
@@ -187,19 +207,23 @@ void Exchange::send_gathered() {
 
 void Exchange::receive(const Message& message) {
   Transport::Buffers buffers;
-  for_each_piece(message, [&](Piece& piece, Piece& first_of_block) {
+  for_each_piece(message, [&](Piece& piece, Piece& first_of_block, std::uint64_t) {
     if (&piece == &first_of_block) buffers.push_back(bytes_at(piece.magnitude));
   });
-  for_each_piece(message, [&](Piece& piece, Piece&) {
+  for_each_piece(message, [&](Piece& piece, Piece&, std::uint64_t) {
     piece.elements = context_.values.pool().allocate(piece_bytes());
-    append_joined(buffers, piece.elements);
+    narrow_ ? narrow_->append_room(buffers, piece.elements)
+            : append_joined(buffers, piece.elements);
   });
   transfers_.receive(context_.block_map.owner(message.blocks.begin, phase_blocks_),
                      std::move(buffers), [this, &message] { on_arrival(message); });
 }
 
 void Exchange::on_arrival(const Message& message) {
-  for_each_piece(message, [](Piece& piece, Piece& first) { piece.magnitude = first.magnitude; });
+  for_each_piece(message, [&](Piece& piece, Piece& first, std::uint64_t number) {
+    piece.magnitude = first.magnitude;
+    if (narrow_) narrow_->unpack(piece.elements, number);
+  });
   context_.count_done(kProgressByReceiving / incoming_.size());
 }
 

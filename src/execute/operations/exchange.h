@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "execute/context.h"
+#include "execute/operations/narrow_pieces.h"
 #include "execute/transfers.h"
 #include "plan/geometry.h"
 
@@ -39,6 +40,9 @@ class Exchange {
   bool has_room_for_block() const;
   // There is always room once the block's input is freed.
   void allocate_block(std::span<Piece> pieces);
+
+  // Comes before deliver(), and may be called by several threads at once: see Checks::narrow.
+  void narrow_if_planned(std::uint64_t block, std::span<Piece> pieces) const;
 
   // Takes the pieces of this member's next block, in the order of the cutting modes. One run has
   // written them, so they all have the same magnitude.
@@ -66,7 +70,7 @@ class Exchange {
   Message message_from(Rank peer, std::uint64_t turn) const;
   std::vector<Message> list_incoming() const;
   Piece& destination(std::uint64_t block, std::uint64_t piece);
-  // Calls `visit` with each piece's destination, and with that of the first from the same block.
+  // Calls `visit` with each piece's destination, that of its block's first piece, and its number.
   template <typename Visit>
   void for_each_piece(const Message& message, Visit visit);
   void send_gathered();
@@ -83,6 +87,7 @@ class Exchange {
   Projection arriving_;  // from one of its pieces to how far beyond that the piece goes,
   Projection leaving_;   // from the block to its first place inside those blocks,
   Projection within_;    // and from the piece to how far beyond that place it lies.
+  std::optional<NarrowPieces> narrow_;
 
   // Of the pool.
   Bytes piece_room_ = 0;

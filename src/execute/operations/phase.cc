@@ -166,6 +166,7 @@ std::vector<Piece> CompiledPhase::take_held(std::uint64_t block) {
 void CompiledPhase::execute_with(CompiledPhase& next, Dither own_dither, Dither next_dither) {
   Exchange at_home(context_, phase_, freed_per_block());
   at_home.count_no_progress();
+  const DitherScope of_exchange(next_dither);
   Exchange exchange(context_, next.phase_, freed_per_block());
   BlockThreads threads(context_, phase_);
   threads.for_each_block([&](std::uint64_t block, BlockScratch& scratch) {
@@ -175,6 +176,7 @@ void CompiledPhase::execute_with(CompiledPhase& next, Dither own_dither, Dither 
     at_home.deliver(block, std::move(between));
     const DitherScope of_next(next_dither);
     next.compute_pieces(block, scratch, threads, exchange, pieces);
+    exchange.narrow_if_planned(block, pieces);
     exchange.deliver(block, std::move(pieces));
   });
   exchange.finish();
@@ -265,6 +267,7 @@ void CompiledPhase::execute_and_exchange() {
     Undelivered* own = nullptr;
     threads.exclusively([&] { own = &(undelivered[block] = {take_held(block)}); });
     if (own->pieces.empty()) compute_pieces(block, scratch, threads, exchange, own->pieces);
+    exchange.narrow_if_planned(block, own->pieces);
     threads.exclusively([&] {
       own->computed = true;
       for (; undelivered.contains(next) && undelivered[next].computed; ++next) {

@@ -36,10 +36,10 @@ ClusterRates::ClusterRates(const std::vector<NodeProfile>& nodes, const HostRate
     by_node_.push_back(rates_of(node, hosts));
     pinned.push_back(node.pinned);
   }
-  const bool one_host = std::ranges::all_of(
+  is_one_host_ = std::ranges::all_of(
       nodes, [&](const NodeProfile& node) { return node.host == nodes.front().host; });
   for_search_ = completed(quantile_of(pinned, 0.5),
-                          one_host ? kNominalRates : coarsely(quantile_of(by_node_, 0.5)));
+                          is_one_host_ ? kNominalRates : coarsely(quantile_of(by_node_, 0.5)));
 }
 
 bool ClusterRates::known() const {

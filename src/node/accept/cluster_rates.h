@@ -18,6 +18,8 @@ class ClusterRates {
   // Whether no rate of a prediction is merely assumed.
   bool known() const;
 
+  bool is_one_host() const { return is_one_host_; }
+
   // Pinned rates count as they are. Measured ones count only where they are several times off
   // the nominal ones, and never on a single host, where they differ mostly by its load.
   Rates for_search() const { return for_search_; }
@@ -28,6 +30,7 @@ class ClusterRates {
  private:
   std::vector<Rates> by_node_;
   Rates for_search_;
+  bool is_one_host_ = true;
 };
 
 }  // namespace harrow

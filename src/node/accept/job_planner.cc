@@ -163,7 +163,8 @@ PlannedJob JobPlanner::prepare_in(PlanningMemory& memory, const Task& task) {
           [&](Rank gang_size) { return room_for_leaves(census, free_disk(), gang_size); },
       .share = share,
       .stop = memory.stop(),
-      .disks = census.disks};
+      .disks = census.disks,
+      .spans_hosts = census.rates.known() && !census.rates.is_one_host()};
   const PreparedJob prepared = prepare_job(std::move(given), leaf_file, submission, planning);
   JobRecord common = record_of(submission, upload);
   common.id = task.id;

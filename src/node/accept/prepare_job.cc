@@ -9,6 +9,7 @@
 #include "execute/accuracy/problems.h"
 #include "network/leaf_file.h"
 #include "network/outer_products.h"
+#include "node/accept/narrowing.h"
 #include "node/accept/prepare_samples.h"
 #include "node/accept/real_norms.h"
 #include "node/accept/splitting.h"
@@ -257,6 +258,7 @@ PreparedJob prepare_job(Network network, std::optional<LeafFile> leaf_file,
   job.plan.leaf_identity = leaf_file->identity;
   job.plan.checks.problem_axes = problem_axes;
   if (job.fallback) job.fallback->checks.problem_axes = problem_axes;
+  narrow_if_faster(job, leaf_file->path, planning);
   return job;
 }
 

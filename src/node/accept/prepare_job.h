@@ -33,12 +33,13 @@ struct Planning {
   std::optional<ClusterDisks> disks;  // That its checkpoints must fit.
   // rough_plan() from a cache, if the caller has one.
   std::function<RoughPlan(const Network&, const ClusterProfile&, const PlanOptions&)> recall_rough;
+  bool spans_hosts = false;  // And the rates of the links between them are known.
 };
 
 struct PreparedJob {
   Plan plan;
   // The job begins again with this one if the first leaves its accuracy in doubt. Its leaves are in
-  // fallback_leaves(). Only a network that was split with rounding has one.
+  // fallback_leaves(). Only a plan with rounded splits or narrow exchanges has one.
   std::optional<Plan> fallback;
 };
 

@@ -1,0 +1,13 @@
+// Decides whether a job's exchanges send fewer bits: see Checks::narrow, and
+// journal/decisions/fewer-bits.md.
+#pragma once
+
+#include "node/accept/prepare_job.h"
+
+namespace harrow {
+
+// Where the links between hosts bound the job, makes its plan narrow, and keeps the plan in whole
+// doubles as its fallback. Otherwise changes nothing.
+void narrow_if_faster(PreparedJob& job, const Path& leaf_file, const Planning& planning);
+
+}  // namespace harrow
