@@ -146,6 +146,8 @@ inline constexpr Seconds kLateCheckpoint{10};
 inline constexpr Seconds kLinkTestInterval{6};
 // A member tests its links to this many peers at most, since each takes 50 KiB meanwhile.
 inline constexpr std::size_t kTestedPeers = 8;
+// A node that more than this many test at once may be slow for that reason alone.
+inline constexpr std::size_t kMostTestersOfOne = 4 * kTestedPeers;
 // A smaller gang also tests those to this many other nodes, of which most must be sound.
 inline constexpr std::size_t kWitnesses = 5;
 // A link carries the first message there and back, which is larger than a jumbo frame, and then

@@ -94,6 +94,24 @@ bool reaches_others(const std::vector<LinkTime>& links, const NodeId& node) {
   return std::cmp_greater_equal(std::ranges::count_if(links, works), kFaultyNodes);
 }
 
+std::set<NodeId> testers_to_confirm(std::vector<LinkTime> links,
+                                    const std::vector<BadlyLinked>& blamed) {
+  const auto was_crowded = [&](const BadlyLinked& one) {
+    return std::cmp_greater(std::ranges::count(links, one.node, &LinkTime::to), kMostTestersOfOne);
+  };
+  if (std::ranges::none_of(blamed, was_crowded)) return {};
+  std::ranges::sort(links, std::greater(), &LinkTime::time);
+  std::set<NodeId> testers;
+  for (const BadlyLinked& one : blamed) {
+    std::set<NodeId> own{one.node};
+    for (const LinkTime& link : links) {
+      if (link.to == one.node && own.size() <= kTestedPeers) own.insert(link.from);
+    }
+    testers.merge(own);
+  }
+  return testers;
+}
+
 bool links_are_fast(const std::vector<LinkTime>& links) {
   const std::optional<LinkTime> usual = link_at(0.5, links);
   return usual && usual->time < kFastLink;

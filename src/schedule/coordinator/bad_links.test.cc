@@ -37,6 +37,18 @@ auto around(std::string faulty, double seconds) {
   };
 }
 
+TEST(BadLinks, WhatACrowdFindsOfOneNodeIsConfirmedByAFew) {
+  const std::string crowd = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMN";
+  const std::vector<BadlyLinked> suspect{{{"a"}}};
+  EXPECT_TRUE(testers_to_confirm(tested("abcdef", "abcdef", around("a", 10)), suspect).empty());
+
+  std::string few;
+  for (const NodeId& id : testers_to_confirm(tested(crowd, "abcdef", around("a", 10)), suspect))
+    few += id.value;
+  EXPECT_EQ(few.size(), 9);
+  EXPECT_EQ(blamed(tested(few, "abcdef", around("a", 10)), crowd), "a");
+}
+
 TEST(BadLinks, TheNodesAtTheEndOfAllTheBadLinksAreBlamed) {
   EXPECT_EQ(blamed(tested("abcdef", "abcdef", around("a", 10)), "abcdef"), "a");
   EXPECT_EQ(blamed(tested("abcdef", "abcdef", around("ce", kDead)), "abcdef"), "ce");

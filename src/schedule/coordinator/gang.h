@@ -52,6 +52,7 @@ struct Health {
   unsigned vain_tests = 0;  // Since it was last well.
   Seconds test_due{};
   std::optional<Seconds> testing_since;
+  std::set<NodeId> testers;  // If only these are to test, to confirm what the last test found.
   std::set<Rank> answered;
   std::vector<LinkTime> links;
 };

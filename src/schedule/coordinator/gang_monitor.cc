@@ -198,9 +198,11 @@ void GangMonitor::note_link_test(Gang& gang, Rank rank, const LinkTest& test) {
 bool GangMonitor::has_bad_link(Gang& gang) {
   Health& health = gang.health;
   if (!health.testing_since) return false;
-  const bool all_in = health.answered.size() == gang.size();
+  const bool all_in =
+      health.answered.size() == (health.testers.empty() ? gang.size() : health.testers.size());
   if (!all_in && job_.now - *health.testing_since < kLinkTestLimit) return false;
   const std::vector<LinkTime> links = std::exchange(health.links, {});
+  const bool confirms = !std::exchange(health.testers, {}).empty();
   health.answered.clear();
   health.testing_since.reset();
   health.test_due = job_.now + backed_off(kLinkTestInterval, health.vain_tests++);
@@ -221,6 +223,12 @@ bool GangMonitor::has_bad_link(Gang& gang) {
   };
   const auto ids = std::views::keys(members);
   const std::vector<BadlyLinked> blamed = judge_links(links, {ids.begin(), ids.end()}, doubt);
+  if (!confirms) health.testers = testers_to_confirm(links, blamed);
+  if (!health.testers.empty()) {
+    health.testing_since = job_.now;
+    ++health.tests;
+    return false;
+  }
   for (const BadlyLinked& one : blamed) members.at(one.node)->bad_link = one.trouble;
   // A suspect may have got better, and so may the nodes that have used up the job's blame. But bad
   // ones must not take turns faster than work is saved.

@@ -201,10 +201,13 @@ Order Coordinator::order_for(const Gang& gang, const Report& report) const {
   const bool crowd =
       job_.loan.nodes.size() + job_.loan.recalled.size() > kMostMembersReportingOften;
   const Seconds usual_interval = crowd ? kCrowdReportInterval : kMemberReportInterval;
+  const std::set<NodeId>& testers = gang.health.testers;
+  const bool tests =
+      testers.empty() || testers.contains(gang.members[report.rank].borrowed.node.id);
   Order order{
       .dismissed = false,
       .report_interval = followed_closely ? kLeaderReportInterval : usual_interval,
-      .link_test = gang.health.testing_since ? gang.health.tests : 0,
+      .link_test = gang.health.testing_since && tests ? gang.health.tests : 0,
   };
   saved_.add_saving(gang, order);
   if (!report.has_setup) {
