@@ -98,16 +98,24 @@ void Registration::keep_renewing(std::stop_token stop) {
   } while (rest(pause, stop));
 }
 
+// Thousands of nodes that ask the founders at once keep those from hearing each other. So the
+// others ask less often once a question has timed out.
 void Registration::find_cluster(std::stop_token stop) {
   const auto began = Clock::now();
+  const bool gives_way =
+      !context_.node.is_loopback() && std::ranges::count(context_.founders, context_.node) == 0;
   while (!stamp_.is_set()) {
+    const auto asked_at = Clock::now();
     try {
       if (look_for_cluster(stop)) return;
     } catch (const Unavailable& error) {
       spdlog::debug("looking for this node's cluster: {}", error.what());
     }
-    if (!rest(Clock::now() - began < kLeaseLifetime ? kRetryInterval : kRenewalInterval, stop))
-      return;
+    const Seconds waited = Clock::now() - began;
+    Seconds pause = waited < kLeaseLifetime ? kRetryInterval : kRenewalInterval;
+    if (gives_way && Clock::now() - asked_at >= kProbeTimeout)
+      pause += std::min(4 * waited, kCrowdWait) * random_fraction();
+    if (!rest(pause, stop)) return;
   }
 }
 
