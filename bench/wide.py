@@ -63,6 +63,7 @@ def main() -> int:
     parser.add_argument("--width", type=int, default=14, help="its tensor has 4^(width+1) entries")
     parser.add_argument("--length", type=int, default=24)
     parser.add_argument("--real", action="store_true", help="an entry has 8 bytes, and not 16")
+    parser.add_argument("--tls", action="store_true", help="as between hosts")
     parser.add_argument("--dir", type=Path, help="for the nodes' disks and logs")
     parser.add_argument("--logs", type=Path, help="write all nodes' logs to this file at the end")
     parser.add_argument("--checkpoint-seconds", type=float)
@@ -75,6 +76,7 @@ def main() -> int:
         "64MiB",
         checkpoint_seconds=arguments.checkpoint_seconds,
         directory=arguments.dir,
+        tls=arguments.tls,
     ) as cluster:
         client = cluster.client()
         network = problem.arrays, problem.inputs, problem.output

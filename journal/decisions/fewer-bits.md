@@ -21,3 +21,7 @@ Within a host it would save 0.05, and lose.
 - A `bounded` job cannot use it, since the error is not relative. The running estimate must add it to each piece's noise.
 - **In any doubt the answer itself must be made again, in whole doubles.** The check can only add runs to a fixed answer. `PreparedJob::fallback`, which restarts a job with a second plan, is the likely way.
 - The check's first margin is 1,024, so a final error above 1e-13 costs a third run, which would lose more than this gains. That must be tried on long lattices, and then in `bench.accuracy`.
+
+## The question for separate machines
+
+On one host the bytes fall by a quarter, but no link bounds the job there. Is `strip --plain` 1.25 times as fast as at e27441a8 where links do?

@@ -113,9 +113,10 @@ void Member::report_until_dismissed(const std::shared_ptr<Enlistment>& enlistmen
       add_symptoms(parts_.symptoms(), report);
     }
     const Clock::time_point sent_at = Clock::now();
-    const std::optional<Order> relayed = report_through_relay(*enlistment, report);
+    std::optional<Order> relayed;
     Order order;
     try {
+      relayed = report_through_relay(*enlistment, report, answered_at);
       // A call that timed out leaves a new connection to be made, so the next one gets longer.
       const Seconds unanswered = Clock::now() - answered_at;
       order = relayed ? *relayed
@@ -158,19 +159,23 @@ void Member::report_until_dismissed(const std::shared_ptr<Enlistment>& enlistmen
   }
 }
 
-// An order with the gang's setup is too large to share a reply.
-std::optional<Order> Member::report_through_relay(Enlistment& enlistment,
-                                                  const Report& report) const try {
+// None if the report must go directly. An order with the gang's setup is too large to share a
+// reply.
+std::optional<Order> Member::report_through_relay(Enlistment& enlistment, const Report& report,
+                                                  Clock::time_point answered_at) const {
   const std::optional<Rank> relay = relay_of(report.rank, enlistment.members.size());
-  const bool is_routine = report.has_setup && !report.failure && !report.leaving;
-  if (!relay || !is_routine || Clock::now() < enlistment.direct_until) return std::nullopt;
-  return call(
-      parts_.client, Address::parse(enlistment.members[*relay].address),
-      RelayReport{enlistment.join_request.address, report},
-      {kTimeoutScaling.stretch(kRelayTimeout, parts_.cluster_size()), enlistment.end.get_token()});
-} catch (const Error&) {
-  enlistment.direct_until = deadline_after(kTimeWithoutRelay);
-  return std::nullopt;
+  if (!relay || !report.has_setup || report.failure || report.leaving) return std::nullopt;
+  const std::size_t nodes = parts_.cluster_size();
+  try {
+    return call(parts_.client, Address::parse(enlistment.members[*relay].address),
+                RelayReport{enlistment.join_request.address, report},
+                {kTimeoutScaling.stretch(kRelayTimeout, nodes), enlistment.end.get_token()});
+  } catch (const ConnectionRefused&) {
+    return std::nullopt;
+  } catch (const Error&) {
+    if (Clock::now() - answered_at < kTimeoutScaling.stretch(kSilenceLimit, nodes) / 2) throw;
+    return std::nullopt;
+  }
 }
 
 // In a large gang, those to the peers that it waits for, or else to the next ranks.

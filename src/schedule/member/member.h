@@ -28,8 +28,7 @@ class Member {
     const JoinRequest join_request;
     Mailbox mailbox;
     std::stop_source end;
-    std::vector<Borrowed> members;   // Once it has the gang's setup.
-    Clock::time_point direct_until;  // After its relay has failed.
+    std::vector<Borrowed> members;  // Once it has the gang's setup.
   };
 
   void on_join_request(const JoinRequest& join_request);
@@ -37,11 +36,12 @@ class Member {
   void await_last_work(std::future<void>& work, Mailbox& mailbox) const;
   void report_until_dismissed(const std::shared_ptr<Enlistment>& enlistment,
                               std::future<void>& work);
-  std::optional<Order> report_through_relay(Enlistment& enlistment, const Report& report) const;
+  std::optional<Order> report_through_relay(Enlistment& enlistment, const Report& report,
+                                            Clock::time_point answered_at) const;
   void test_links_of(Enlistment& enlistment, std::uint64_t number) const;
 
   const NodeParts& parts_;
-  ReportRelay relay_{parts_};
+  ReportRelay relay_{parts_.server, parts_.client};
   std::atomic<bool> leaving_ = false;
   std::mutex mutex_;
   std::condition_variable_any asked_to_join_;

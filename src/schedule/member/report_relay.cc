@@ -18,8 +18,8 @@ std::optional<Rank> relay_of(Rank rank, std::size_t gang_size) {
   return rank - rank % kSquad;
 }
 
-ReportRelay::ReportRelay(const NodeParts& parts) : parts_(parts) {
-  serve_deferred<RelayReport>(parts.server, Lane::kQuick, [this](RelayReport one, auto reply) {
+ReportRelay::ReportRelay(HttpServer& server, HttpClient& client) : client_(client) {
+  serve_deferred<RelayReport>(server, Lane::kQuick, [this](RelayReport one, auto reply) {
     std::unique_lock lock(mutex_);
     const bool is_first = waiting_.empty();
     Batch& batch = waiting_[one.coordinator];
@@ -30,15 +30,16 @@ ReportRelay::ReportRelay(const NodeParts& parts) : parts_(parts) {
   });
 }
 
+// It waits longer than its members do, since giving up would cost it its connection.
 void ReportRelay::pass_on() {
   std::this_thread::sleep_for(kGatheringTime);
   std::unique_lock lock(mutex_);
   const auto batches = std::exchange(waiting_, {});
   lock.unlock();
-  const Seconds timeout = kTimeoutScaling.stretch(kRelayTimeout, parts_.cluster_size());
   for (const auto& [coordinator, batch] : batches) {
     try {
-      const auto orders = call(parts_.client, Address::parse(coordinator), batch.call, {timeout});
+      const auto orders = call(client_, Address::parse(coordinator), batch.call,
+                               {kSilenceLimit, ending_.get_token()});
       for (std::size_t i = 0; i < batch.members.size(); ++i) batch.members[i](orders.at(i));
     } catch (const std::exception& error) {
       for (const Responder<Order>& member : batch.members) member.fail(error);

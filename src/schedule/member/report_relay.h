@@ -2,15 +2,15 @@
 // *squad* of consecutive ranks give their routine reports to its first, which passes them on
 // together.
 //
-// The relay only saves work. A member for which it fails reports directly for a while, and a
-// report that so arrives twice or late is like any other that does.
+// The relay only saves work. A member reports directly too, but only when it is half way to being
+// given up: a coordinator that is merely slow would drown in the whole gang's handshakes. A report
+// that so arrives twice or late is like any other that does.
 #pragma once
 
 #include <map>
 #include <mutex>
 
 #include "schedule/messages.h"
-#include "schedule/node_parts.h"
 #include "wire/call.h"
 #include "wire/server/thread_lane.h"
 
@@ -34,7 +34,6 @@ struct RelayReport {
 
 // A member waits this long for its relay, which leaves it the time to report directly.
 inline constexpr Seconds kRelayTimeout{1};
-inline constexpr Seconds kTimeWithoutRelay = 10 * kRelayTimeout;
 
 // The rank that relays for a member, if any does.
 std::optional<Rank> relay_of(Rank rank, std::size_t gang_size);
@@ -42,7 +41,8 @@ std::optional<Rank> relay_of(Rank rank, std::size_t gang_size);
 class ReportRelay {
  public:
   // Adds its route.
-  explicit ReportRelay(const NodeParts& parts);
+  ReportRelay(HttpServer& server, HttpClient& client);
+  ~ReportRelay() { ending_.request_stop(); }
 
  private:
   struct Batch {
@@ -52,7 +52,8 @@ class ReportRelay {
 
   void pass_on();
 
-  const NodeParts& parts_;
+  HttpClient& client_;
+  std::stop_source ending_;
   std::mutex mutex_;
   std::map<std::string, Batch> waiting_;  // By coordinator.
   wire::ThreadLane thread_{"relay", 1};
