@@ -30,3 +30,4 @@ Not tried: a gang of 1,024 on 32 cores, a tensor of 128 caps, faults other than 
 ## The question for a larger machine
 
 Does a gang of 1,024, with a tensor of 128 caps, keep its size through a kill when it has 32 cores to itself? Five shared cores cannot tell a fault of the design from starvation.
+And does it with TLS, where each member's first report costs the coordinator a handshake?
