@@ -8,3 +8,6 @@ One machine of 32 cores ran [a gang of 1,024](../decisions/wide-gangs.md) with 2
 2. When a rack loses power, and with it what was not synced, is anything lost, and do jobs compute again within 60 s?
 
 Eight machines of 8 cores and 32 GiB are the fewest whose memory covers the caps of 512 nodes each. A ninth runs the clients.
+
+**The question that those left.** Five of the eight had a voter, whose packets waited behind the tensors of 32 computing nodes, and the ledger collapsed. Does it hold where the voters' hosts can be spared,
+as in any cluster of 4,096 hosts? That takes five machines for the voters. A machine's link carries the same whatever its cores, so the same 64 cores become 32 machines of 128 nodes.
