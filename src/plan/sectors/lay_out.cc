@@ -90,11 +90,17 @@ class Search {
   // None unless it beats the score.
   std::optional<Plan> with_spared_legs(std::uint32_t blocks, double score) const {
     if (blocks == 1 || schedule_.order->by_sites) return std::nullopt;
-    auto passes = plan_passes(problem_.network, schedule_.stem, kSparedStatesPerBlock * blocks);
-    if (!passes) return std::nullopt;
-    const Schedule sparing{schedule_.order, schedule_.slicing, schedule_.stem, std::move(*passes)};
-    const Search other(problem_, sparing);
-    return other.score(blocks).value_or(INFINITY) < score ? other.finish(blocks) : std::nullopt;
+    std::optional<Schedule> best;
+    for (const double states : kSparedStatesPerBlock) {
+      auto passes = plan_passes(problem_.network, schedule_.stem, states * blocks);
+      if (!passes) continue;
+      Schedule sparing{schedule_.order, schedule_.slicing, schedule_.stem, std::move(*passes)};
+      const double own = Search(problem_, sparing).score(blocks).value_or(INFINITY);
+      if (own >= score) continue;
+      score = own;
+      best = std::move(sparing);
+    }
+    return best ? Search(problem_, *best).finish(blocks) : std::nullopt;
   }
 
   // That a program with so many blocks is shaped for.

@@ -46,7 +46,8 @@ inline constexpr double kTapeTensors = 16, kTablesOfGradient = 2;
 inline constexpr std::size_t kStepsInView = 64;
 // It looks so many steps ahead for the legs to spare, which have so many states for each block.
 inline constexpr std::size_t kStepsInCone = 512;
-inline constexpr double kSparedStatesPerBlock = 4;
+// Fewer give longer phases, but more padding.
+inline constexpr double kSparedStatesPerBlock[] = {1, 2, 4};
 
 // Slices that only make a job fit may multiply its work by so much. They take the index that is on
 // the largest tensors, going by this power of their sizes.
