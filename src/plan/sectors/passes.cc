@@ -2,7 +2,6 @@
 
 #include <bitset>
 #include <map>
-#include <ranges>
 #include <set>
 
 #include "base/hang_detection/tick.h"
@@ -38,39 +37,14 @@ class Scheduler {
 
   bool finished() const { return ready_.empty(); }
 
-  // While legs are spared, any step that is ready may begin the pass.
-  Steps next_pass() {
-    Trial best = try_pass(first_step());
-    Steps others;
-    for (auto step = ready_.begin();
-         !held_.empty() && step != ready_.end() && others.size() < kFirstStepsTried; ++step) {
-      if (may_come_next(*step)) others.push_back(*step);
-    }
-    for (const std::uint32_t first : others) {
-      if (Trial own = try_pass(first); own.merit > best.merit) best = std::move(own);
-    }
-    Steps steps;
-    for (const std::uint32_t task : best.tasks) {
-      take(task);
-      steps.insert(steps.end(), tasks_[task].steps.begin(), tasks_[task].steps.end());
-    }
-    return steps;
-  }
-
- private:
-  struct Trial {
-    double merit = 0;
-    Steps tasks;
-  };
-
   // It ends where it has done the most for the size of what it reads and writes.
-  Trial try_pass(std::uint32_t first) {
+  Steps next_pass() {
     ++pass_;
     Steps steps;
     std::size_t taken = 0;
     Tile tile;
     std::pair<double, std::size_t> best;
-    for (std::optional step = first; step; step = cheapest_step(tile)) {
+    for (std::optional step = first_step(); step; step = cheapest_step(tile)) {
       taken += tasks_[*step].steps.size();
       if (taken > kStepsPerPass) break;
       tile = with(tile, *step);
@@ -78,11 +52,13 @@ class Scheduler {
       steps.push_back(*step);
       best = std::max(best, {tile.sum / (tile.first + 3 * tile.last), steps.size()});
     }
-    for (const std::uint32_t step : steps | std::views::reverse) put_back(step);
-    steps.resize(best.second);
-    return {best.first, std::move(steps)};
+    for (; steps.size() > best.second; steps.pop_back()) put_back(steps.back());
+    for (const std::uint32_t task : std::exchange(steps, {}))
+      steps.insert(steps.end(), tasks_[task].steps.begin(), tasks_[task].steps.end());
+    return steps;
   }
 
+ private:
   // The states of the active legs: before the first step, after the last, at most, and in all.
   struct Tile {
     // With the other's steps after its own. They need `more` states of legs that it lacks.

@@ -43,7 +43,7 @@ inline constexpr double kPhaseOperandElements = 1 << 19;
 // many times the phase's own tables those of its Gradient are larger.
 inline constexpr double kTapeTensors = 16, kTablesOfGradient = 2;
 // A pass looks for further steps among so many that are ready.
-inline constexpr std::size_t kStepsInView = 64, kFirstStepsTried = 16;
+inline constexpr std::size_t kStepsInView = 64;
 // It looks so many steps ahead for the legs to spare, which have so many states for each block.
 inline constexpr std::size_t kStepsInCone = 512;
 // Fewer give longer phases, but more padding.
