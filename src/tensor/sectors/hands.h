@@ -17,8 +17,6 @@ class Hands {
   std::vector<Hand> distinct() const;
 
  private:
-  void deal_by_weight();
-
   Sectors sectors_;
   std::uint32_t parts_;
   std::vector<Hand> listed_;  // By part. Empty if the states simply go round.

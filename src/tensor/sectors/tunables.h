@@ -10,6 +10,9 @@ inline constexpr std::size_t kFusedRows = 256, kFusedSpectators = 64;
 
 // A norm's cut is dealt by weight if it has at most so many states for each part, and in all.
 inline constexpr std::uint64_t kSmallHand = 24, kMostWeighedStates = 2500;
+// Its hands then trade states, unless they or its sectors are more than the first number.
+inline constexpr std::uint32_t kMostTraders = 256, kTradesPerHand = 4;
+inline constexpr std::size_t kRecentDeals = 16;  // That a process remembers, in 10 KiB each.
 
 // The last legs of a slab are turned into their image through one table, of up to so many states.
 inline constexpr double kConjugatedStates = 4096;
