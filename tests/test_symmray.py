@@ -14,6 +14,8 @@ import symmray as sr
 import harrow
 from harrow.network import as_network
 
+from .support import PATIENCE_SECONDS
+
 CASES = int(os.environ.get("HARROW_SYMMRAY_CASES", 24))
 SYMMETRIES = ["Z2", "U1", "Z2Z2", "U1U1"]
 A, B = sr.FermionicOperator("a"), sr.FermionicOperator("b")
@@ -81,6 +83,62 @@ def test_a_random_network_agrees_with_symmray(seed):
     assert_close(
         contract(network, output=output).value, in_full(right, network) if output else right
     )
+
+
+def random_fermionic_norm(seed):
+    """Of a PEPS, perhaps with open sites. One in four is a near miss, with one block changed."""
+    rng = np.random.default_rng(seed)
+    symmetry = SYMMETRIES[seed % 4]
+    charges = [0, 1] if len(symmetry) == 2 else [(1, 0), (0, 1)]
+    while True:
+        state = sr.TN_fermionic_from_edges_rand(
+            symmetry,
+            qtn.edges_2d_square(*rng.permutation([3, 4]).tolist()),
+            int(rng.integers(2, 4)) if len(symmetry) == 2 else 3,
+            len(symmetry),
+            seed=rng,
+            site_charge=lambda site: charges[sum(site) % 2],
+            duals="random",
+            dtype="complex128" if seed % 3 else "float64",
+        )
+        opened = [state.site_ind(state.sites[n]) for n in rng.permutation(12)[: seed // 4 % 2]]
+        bra = state.conj().reindex({label: label + "*" for label in opened})
+        if rng.integers(4) == 0:
+            blocks = bra.tensors[rng.integers(12)].data.blocks
+            for sector in list(blocks)[:1]:
+                blocks[sector] = blocks[sector] * rng.choice([-1, 1 + 1e-6])
+        network, output = bra & state, [*opened, *(label + "*" for label in opened)]
+        right = network.contract(output_inds=output, optimize="greedy")
+        if np.any(right := in_full(right, network) if output else right):
+            return network, output, right
+
+
+def test_random_fermionic_norms_are_halved_by_the_mirror_and_agree_with_symmray(client):
+    def check(seed):
+        network, output, right = random_fermionic_norm(seed)
+        options = {"output": output, "symmetry": True, "gang_size": 3}
+        assert_close(client.submit(network, **options).result(PATIENCE_SECONDS).value, right)
+        plan = harrow.plan(network, nodes=3, **options)
+        return "mirror" in str(plan) and plan.exchanges > 0
+
+    assert sum(check(seed) for seed in range(CASES // 2)) > CASES / 6
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_complex_fermionic_norm_has_a_real_form(seed):
+    edges = qtn.edges_2d_square(8 + seed, 9 - seed)
+    network = sr.TN_fermionic_from_edges_rand(
+        "Z2",
+        edges,
+        2,
+        2,
+        seed=seed,
+        site_charge=lambda s: s[0] % 2,
+        duals="random",
+        dtype="complex128",
+    ).make_norm()
+    assert harrow.plan(network, threads=1).form == "real"
+    assert_close(contract(network).value, contract(network, symmetry=False).value)
 
 
 @pytest.mark.parametrize("seed", range(1, 6))

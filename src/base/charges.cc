@@ -1,8 +1,25 @@
 #include "base/charges.h"
 
 #include <algorithm>
+#include <array>
 
 namespace harrow {
+namespace {
+
+void merge_equal_charges(Sectors& sectors) {
+  std::ranges::sort(sectors, {}, &Sector::charge);
+  std::size_t kept = 0;
+  for (const Sector one : sectors) {
+    if (kept > 0 && sectors[kept - 1].charge == one.charge) {
+      sectors[kept - 1].states += one.states;
+    } else {
+      sectors[kept++] = one;
+    }
+  }
+  sectors.resize(kept);
+}
+
+}  // namespace
 
 std::string ChargeGroup::name() const {
   std::string text;
@@ -39,30 +56,32 @@ std::vector<Sector> values_of(const Basis& basis) {
   return values;
 }
 
+// Most sums have been met before, and are found through a small table of hints.
 Sectors combined(const ChargeGroup& group, std::span<const Sector> first,
                  std::span<const Sector> second) {
+  constexpr unsigned kHintBits = 10;
+  std::array<std::uint16_t, 1 << kHintBits> hints{};  // By hash: a place in `sectors`, plus 1.
   Sectors sectors;
-  sectors.reserve(2 * (first.size() + second.size()));
+  sectors.reserve(std::min(first.size() * second.size(), 2 * (first.size() + second.size())));
   for (const Sector& one : first) {
     for (const Sector& other : second) {
-      const Charge charge = group.add(one.charge, other.charge);
-      auto place = std::ranges::lower_bound(sectors, charge, {}, &Sector::charge);
-      if (place == sectors.end() || place->charge != charge)
-        place = sectors.insert(place, {charge, 0});
-      place->states += one.states * other.states;
+      const Sector sum{group.add(one.charge, other.charge), one.states * other.states};
+      std::uint16_t& hint = hints[sum.charge * 0x9e3779b97f4a7c15 >> (64 - kHintBits)];
+      if (hint > 0 && sectors[hint - 1].charge == sum.charge) {
+        sectors[hint - 1].states += sum.states;
+        continue;
+      }
+      if (sectors.size() == sectors.capacity() && sectors.size() > hints.size()) {
+        merge_equal_charges(sectors);
+        sectors.reserve(2 * sectors.size());
+        hints = {};
+      }
+      sectors.push_back(sum);
+      hint = static_cast<std::uint16_t>(sectors.size());
     }
   }
+  merge_equal_charges(sectors);
   return sectors;
-}
-
-const Sector* find_sector(const Sectors& sectors, Charge charge) {
-  const auto found = std::ranges::lower_bound(sectors, charge, {}, &Sector::charge);
-  return found != sectors.end() && found->charge == charge ? &*found : nullptr;
-}
-
-std::uint64_t count_states(const Sectors& sectors, Charge charge) {
-  const Sector* sector = find_sector(sectors, charge);
-  return sector ? sector->states : 0;
 }
 
 std::uint64_t count_pairs(const ChargeGroup& group, const Sectors& first, const Sectors& second,

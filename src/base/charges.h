@@ -47,12 +47,20 @@ struct ChargeGroup {
 using Basis = std::vector<Charge>;
 using BasisId = std::uint32_t;
 
+// In a fermionic norm, an entry's image has a factor i^turns for each bond whose two values differ
+// in parity. See network/norms/mirror_signs.h.
+struct BondPhase {
+  std::uint64_t odd_values = 0;  // One bit for each.
+  std::uint32_t turns = 0;
+};
+
 struct ChargeTable {
   ChargeGroup group;
   std::vector<Basis> bases;  // By BasisId.
   // By index, if the network is a norm: the bra's for the ket's, and the other way round. An image
   // has the opposite charges.
   std::vector<std::uint32_t> images;
+  std::vector<BondPhase> phases;  // By index of the running tensor. Empty for bosons.
 };
 
 // Adds bases to a table, each only once. The table must outlive it.
@@ -86,8 +94,18 @@ Sectors combined(const ChargeGroup& group, std::span<const Sector> first,
                  std::span<const Sector> second);
 
 // Null if no state has that charge.
-const Sector* find_sector(const Sectors& sectors, Charge charge);
-std::uint64_t count_states(const Sectors& sectors, Charge charge);
+inline const Sector* find_sector(const Sectors& sectors, Charge charge) {
+  if (sectors.empty()) return nullptr;
+  const Sector* first = sectors.data();
+  for (std::size_t count = sectors.size(); count > 1; count -= count / 2)
+    first += first[count / 2].charge <= charge ? count / 2 : 0;  // No branch could be predicted.
+  return first->charge == charge ? first : nullptr;
+}
+
+inline std::uint64_t count_states(const Sectors& sectors, Charge charge) {
+  const Sector* sector = find_sector(sectors, charge);
+  return sector ? sector->states : 0;
+}
 
 // The pairs of a state from each side whose charges add up to `total`.
 std::uint64_t count_pairs(const ChargeGroup& group, const Sectors& first, const Sectors& second,

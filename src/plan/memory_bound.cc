@@ -207,7 +207,7 @@ Bytes plan_bytes(const Program& program) {
       tables = std::max(tables, phase.table_bytes + program.threads * phase.block_bytes);
     }
   }
-  bytes += heap_bytes(program.charges.images);
+  bytes += heap_bytes(program.charges.images) + heap_bytes(program.charges.phases);
   return bytes + tables;
 }
 

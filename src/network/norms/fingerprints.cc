@@ -15,14 +15,18 @@ std::uint64_t hash_of(Complex value) {
 
 }  // namespace
 
-Fingerprints::Fingerprints(const Network& network, LeafReader& leaves) {
+Fingerprints::Fingerprints(const Network& network, LeafReader& leaves)
+    : Fingerprints(network, [&](TensorId tensor) { return read_leaf(leaves, tensor); }) {}
+
+Fingerprints::Fingerprints(const Network& network,
+                           const std::function<std::vector<Complex>(TensorId)>& values_of) {
   for (TensorId tensor = 0; tensor < network.inputs.size(); ++tensor) {
     const Indices& indices = network.inputs[tensor];
     Hashes& whole = tensors_.emplace_back();
     first_axes_.push_back(axes_.size());
     axes_.resize(axes_.size() + indices.size());
     Odometer place(network, indices);
-    for (const Complex value : read_leaf(leaves, tensor)) {
+    for (const Complex value : values_of(tensor)) {
       const Hashes entry{hash_of(value), hash_of(std::conj(value))};
       whole.plain += entry.plain;
       whole.conjugated += entry.conjugated;

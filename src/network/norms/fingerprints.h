@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <vector>
 
 #include "network/norms/mirror.h"
@@ -11,6 +12,8 @@ namespace harrow::norms {
 class Fingerprints {
  public:
   Fingerprints(const Network& network, LeafReader& leaves);
+  Fingerprints(const Network& network,
+               const std::function<std::vector<Complex>(TensorId)>& values_of);
 
   // Whether the entries of one are, in some order, the conjugates of the other's.
   bool conjugates(TensorId first, TensorId second) const {

@@ -230,7 +230,12 @@ Holders holders_of(const Network& network) {
 
 std::optional<Mirror> find_mirror(const Network& network, const Holders& holders,
                                   LeafReader& leaves) {
-  Clues clues{network, holders, {network, leaves}, std::vector<bool>(network.sizes.size())};
+  return find_mirror(network, holders, Fingerprints(network, leaves));
+}
+
+std::optional<Mirror> find_mirror(const Network& network, const Holders& holders,
+                                  Fingerprints fingerprints) {
+  Clues clues{network, holders, std::move(fingerprints), std::vector<bool>(network.sizes.size())};
   for (const IndexId index : network.output) clues.open[index] = true;
 
   // Those with the most axes are the likeliest to be sites, and not operators that occur twice.

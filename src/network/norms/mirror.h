@@ -24,6 +24,8 @@
 
 namespace harrow::norms {
 
+class Fingerprints;
+
 using TensorId = std::uint32_t;
 
 // By index: the tensor of each axis that has it.
@@ -40,5 +42,7 @@ struct Mirror {
 // None if no two tensors are conjugates, or if the graph has no such symmetry.
 std::optional<Mirror> find_mirror(const Network& network, const Holders& holders,
                                   LeafReader& leaves);
+std::optional<Mirror> find_mirror(const Network& network, const Holders& holders,
+                                  Fingerprints fingerprints);
 
 }  // namespace harrow::norms

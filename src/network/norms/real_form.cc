@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "network/symmetry/symmetry.h"
 #include "network/tunables.h"
 
 namespace harrow::norms {
@@ -12,8 +13,13 @@ constexpr IndexId kNone = UINT32_MAX;
 
 class Merger {
  public:
-  Merger(const Network& given, const Holders& holders, const Mirror& mirror)
-      : given_(given), mirror_(mirror), uses_(holders.size()), renamed_(holders.size(), kNone) {
+  Merger(const Network& given, const Holders& holders, const Mirror& mirror,
+         const MirrorSigns* signs = nullptr)
+      : given_(given),
+        mirror_(mirror),
+        signs_(signs),
+        uses_(holders.size()),
+        renamed_(holders.size(), kNone) {
     for (IndexId index = 0; index < holders.size(); ++index) uses_[index] = holders[index].size();
     for (const IndexId index : given.output) ++uses_[index];
   }
@@ -30,6 +36,10 @@ class Merger {
       if (count == uses_[index] || image < index) continue;
       const bool seen = renamed_[index] != kNone;
       legs.push_back({index, image, seen && image != index});
+      if (signs_) {
+        legs.back().turn = signs_->turn(index, site.ket.core, mirror_.tensors[site.ket.core]);
+        legs.back().odd_values = signs_->odd_values[index];
+      }
       if (!seen) renamed_[index] = form_.add_index(legs.back().size(given_));
       axes.push_back(renamed_[index]);
     }
@@ -70,6 +80,7 @@ class Merger {
 
   const Network& given_;
   const Mirror& mirror_;
+  const MirrorSigns* signs_;  // Null for bosons.
   RealForm form_;
   std::vector<std::size_t> uses_;  // By index: its axes, and the output's.
   Indices renamed_;        // By index that is a leg: its own or its bond's in the real form.
@@ -82,6 +93,36 @@ bool all_small(const LeafReader& leaves, Bytes memory) {
     largest = std::max(largest, leaves.elements(leaf));
   }
   return largest <= kLargestMirroredTensor && SiteEntries::memory_for(largest) <= memory;
+}
+
+std::optional<RealForm> form_of_bosons(const Network& given, LeafReader& leaves, Purpose purpose) {
+  const Holders holders = holders_of(given);
+  const std::optional<Mirror> mirror = find_mirror(given, holders, leaves);
+  if (!mirror) return std::nullopt;
+  const bool for_value = purpose == Purpose::kValue;
+  std::vector<Site> sites =
+      group_into_sites(given, holders, *mirror, leaves, for_value ? kMostAbsorbed : 0);
+  if (std::ranges::count(sites, false, &Site::hermitian) > (for_value ? kMostComplexSites : 0))
+    return std::nullopt;
+
+  Merger merger(given, holders, *mirror);
+  for (Site& site : sites) merger.add_site(std::move(site));
+  RealForm form = merger.finish();
+  form.purpose = purpose;
+  return form;
+}
+
+// An open bond would keep half a turn, which no double holds.
+std::optional<RealForm> form_of_fermions(const Network& given, const Symmetry& symmetry) {
+  const Mirror mirror{symmetry.conjugates, symmetry.charges.images};
+  if (std::ranges::any_of(given.output, [&](IndexId open) { return mirror.indices[open] != open; }))
+    return std::nullopt;
+  const Holders holders = holders_of(given);
+  Merger merger(given, holders, mirror, &symmetry.signs);
+  for (Site& site : group_into_sites(given, holders, mirror, 0)) merger.add_site(std::move(site));
+  RealForm form = merger.finish();
+  form.is_fermionic = true;
+  return form;
 }
 
 }  // namespace
@@ -109,22 +150,11 @@ IndexId RealForm::add_index(std::uint64_t size) {
 }
 
 std::optional<RealForm> merged_form(const Network& given, LeafReader& leaves, Purpose purpose,
-                                    Bytes memory) {
+                                    Bytes memory, const Symmetry* symmetry) {
   if (!all_small(leaves, memory)) return std::nullopt;
-  const Holders holders = holders_of(given);
-  const std::optional<Mirror> mirror = find_mirror(given, holders, leaves);
-  if (!mirror) return std::nullopt;
-  const bool for_value = purpose == Purpose::kValue;
-  std::vector<Site> sites =
-      group_into_sites(given, holders, *mirror, leaves, for_value ? kMostAbsorbed : 0);
-  if (std::ranges::count(sites, false, &Site::hermitian) > (for_value ? kMostComplexSites : 0))
-    return std::nullopt;
-
-  Merger merger(given, holders, *mirror);
-  for (Site& site : sites) merger.add_site(std::move(site));
-  RealForm form = merger.finish();
-  form.purpose = purpose;
-  return form;
+  if (symmetry && !symmetry->signs.origins.empty() && purpose == Purpose::kValue)
+    return form_of_fermions(given, *symmetry);
+  return form_of_bosons(given, leaves, purpose);
 }
 
 }  // namespace harrow::norms

@@ -28,6 +28,10 @@
 
 #include "network/norms/site_entries.h"
 
+namespace harrow {
+struct Symmetry;
+}
+
 namespace harrow::norms {
 
 // A leaf's place on a chain, and so what it holds for each complex entry a + ib.
@@ -67,6 +71,7 @@ struct RealForm {
   Network network;
   // If so, its output is the user's and then the chain's last index.
   bool has_imaginary_part = false;
+  bool is_fermionic = false;    // Its sites cannot be parted.
   std::vector<Recipe> recipes;  // By tensor.
   std::optional<SsaPath> path;  // If it was made for one order.
 
@@ -74,8 +79,8 @@ struct RealForm {
 };
 
 // With every site merged. None if the network is not of that kind, or if its leaves could not be
-// written in `memory`.
+// written in `memory`. Fermions are recognised only through their `symmetry`.
 std::optional<RealForm> merged_form(const Network& given, LeafReader& leaves, Purpose purpose,
-                                    Bytes memory);
+                                    Bytes memory, const Symmetry* symmetry = nullptr);
 
 }  // namespace harrow::norms

@@ -102,6 +102,7 @@ void EntryTerms::list(std::span<const std::int64_t> values, bool may_halve) {
   terms.assign(1, {});
   quarter_turns = 0;
   scale = 1;
+  int mirror_turns = 0;
   for (std::size_t axis = 0; axis < legs_.size(); ++axis) {
     const Leg& leg = legs_[axis];
     const auto [index_stride, image_stride] = leg_strides_[axis];
@@ -124,7 +125,10 @@ void EntryTerms::list(std::span<const std::int64_t> values, bool may_halve) {
     }
     if (x != y && leg.second_end) scale /= 2;
     if (x > y) quarter_turns += leg.second_end ? 1 : -1;
+    if (leg.turn != 0 && (leg.odd_values >> x ^ leg.odd_values >> y) % 2 == 1)
+      mirror_turns += leg.turn;
   }
+  quarter_turns -= mirror_turns / 2;  // If they are odd, every term is zero.
 }
 
 SiteEntries::SiteEntries(const Network& network, LeafReader& leaves, const Site& site,

@@ -33,6 +33,10 @@ struct Leg {
   IndexId index = 0;
   IndexId image = 0;  // If it differs, the leg is a bond.
   bool second_end = false;
+  // Of fermions (mirror_signs.h). Half of the mirror's turns are taken out of each site beforehand,
+  // which makes it Hermitian, and cancels at the bond's other end.
+  int turn = 0;
+  std::uint64_t odd_values = 0;
 
   bool is_bond() const { return index != image; }
   std::int64_t size(const Network& network) const {

@@ -10,6 +10,7 @@
 #include "network/leaf_file.h"
 #include "network/norms/sites.h"
 #include "network/symmetry/relations.h"
+#include "network/symmetry/signed_mirror.h"
 #include "network/symmetry/tunables.h"
 #include "network/tunables.h"
 
@@ -265,7 +266,8 @@ std::vector<Term> choose_generators(const Network& network, Equations& equations
 
 // The result rests on this alone, and not on how the equations were solved.
 void check(const Symmetry& found, const Network& network, LeafReader& leaves) {
-  const auto& [group, bases, images] = found.charges;
+  const ChargeGroup& group = found.charges.group;
+  const std::vector<Basis>& bases = found.charges.bases;
   std::vector<Basis> sums(network.sizes.size());
   for (TensorId number = 0; number < found.tensors.size(); ++number) {
     const TensorCharges& tensor = found.tensors[number];
@@ -288,16 +290,15 @@ void check(const Symmetry& found, const Network& network, LeafReader& leaves) {
   for (const Basis& sum : sums) HARROW_CHECK(std::ranges::count(sum, 0) == std::ssize(sum));
 }
 
-bool has_opposite_image(const Symmetry& found, const norms::Mirror& mirror, TensorId tensor) {
-  const ChargeTable& charges = found.charges;
-  const TensorCharges &own = found.tensors[tensor], &image = found.tensors[mirror.tensors[tensor]];
-  const auto cancel = [&](Charge one, Charge other) { return charges.group.add(one, other) == 0; };
-  return cancel(own.total, image.total) && std::ranges::all_of(own.axes, [&](const auto& axis) {
-           const auto other = std::ranges::find(image.axes, mirror.indices[axis.first],
-                                                &std::pair<IndexId, BasisId>::first);
-           return std::ranges::equal(charges.bases[axis.second], charges.bases[other->second],
-                                     cancel);
-         });
+std::optional<SignedMirror> find_plain_mirror(const Network& network, LeafReader& leaves,
+                                              const Symmetry& found) {
+  auto mirror = norms::find_mirror(network, norms::holders_of(network), leaves);
+  if (!mirror || !negates_charges(*mirror, found)) return std::nullopt;
+  for (TensorId tensor = 0; tensor < network.inputs.size(); ++tensor) {
+    if (tensor > mirror->tensors[tensor]) continue;
+    if (!norms::is_conjugate_of_image(network, *mirror, leaves, tensor)) return std::nullopt;
+  }
+  return SignedMirror{std::move(*mirror)};
 }
 
 // If the network is a norm, exactly.
@@ -305,16 +306,12 @@ void add_images(Symmetry& found, const Network& network, LeafReader& leaves) {
   for (TensorId tensor = 0; tensor < network.inputs.size(); ++tensor) {
     if (leaves.elements(tensor) > kLargestMirroredTensor) return;
   }
-  auto mirror = norms::find_mirror(network, norms::holders_of(network), leaves);
-  if (!mirror) return;
-  for (TensorId tensor = 0; tensor < network.inputs.size(); ++tensor) {
-    if (tensor > mirror->tensors[tensor]) continue;
-    if (!has_opposite_image(found, *mirror, tensor) ||
-        !norms::is_conjugate_of_image(network, *mirror, leaves, tensor))
-      return;
-  }
-  found.charges.images = std::move(mirror->indices);
-  found.conjugates = std::move(mirror->tensors);
+  std::optional<SignedMirror> norm = find_plain_mirror(network, leaves, found);
+  if (!norm) norm = find_signed_mirror(network, leaves, found);
+  if (!norm) return;
+  found.charges.images = std::move(norm->mirror.indices);
+  found.conjugates = std::move(norm->mirror.tensors);
+  found.signs = std::move(norm->signs);
 }
 
 }  // namespace

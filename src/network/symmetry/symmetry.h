@@ -11,10 +11,9 @@
 
 #include "base/charges.h"
 #include "network/network.h"
+#include "network/norms/mirror_signs.h"
 
 namespace harrow {
-
-struct LeafFile;
 
 struct TensorCharges {
   std::vector<std::pair<IndexId, BasisId>> axes;  // Each index once, if it has several values.
@@ -25,6 +24,7 @@ struct Symmetry {
   ChargeTable charges;
   std::vector<TensorCharges> tensors;
   std::vector<std::uint32_t> conjugates;  // By tensor, if the charges have images.
+  norms::MirrorSigns signs;
 };
 
 // The factors of the group that rule out the most entries, checked against every entry. None if

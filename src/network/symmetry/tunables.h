@@ -22,4 +22,7 @@ inline constexpr std::size_t kWeighedGenerators = 12;
 inline constexpr std::size_t kWeighedTensors = 128;
 inline constexpr double kLeastGainBits = 0.2;
 
+// A fermionic ket and its bra are compared for each pattern of parities on so many indices.
+inline constexpr std::size_t kMostIndicesOfSignedSite = 15;
+
 }  // namespace harrow::symmetry

@@ -85,8 +85,12 @@ Plan plan_as_given(const Network& network, const std::optional<LeafFile>& leaf_f
 
 Plan plan_real_or_as_given(Network network, LeafFile& leaf_file, const Submission& submission,
                            const Planning& planning) {
-  std::optional<RealNetwork> real = make_real_if_cheaper(network, leaf_file, submission, planning);
-  if (!real) return plan_as_given(network, leaf_file, submission, planning);
+  Submission as_given = submission;
+  as_given.plan = with_symmetry(std::move(as_given.plan), network, leaf_file);
+  std::optional<RealNetwork> real = make_real_if_cheaper(network, leaf_file, as_given, planning);
+  if (!as_given.plan.found_symmetry) as_given.plan.symmetry = false;  // Or it is sought again.
+  if (!real) return plan_as_given(network, leaf_file, as_given, planning);
+  as_given = {};
 
   network.labels.clear();
   const std::string given = submission.plan.environments ? encode(network) : "";

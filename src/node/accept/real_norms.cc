@@ -39,7 +39,8 @@ class Chooser {
   std::optional<RealForm> choose(RealForm merged) {
     RoughPlan plan = estimate(merged.network, std::nullopt);
     if (plan.path.empty()) return std::nullopt;
-    if (merged.purpose == norms::Purpose::kValue) offer_parted(merged, plan.path);
+    if (merged.purpose == norms::Purpose::kValue && !merged.is_fermionic)
+      offer_parted(merged, plan.path);
     offer(std::move(merged), std::move(plan));
     if (choices_.empty()) return std::nullopt;
     choices_.insert(choices_.begin(), {.plan = estimate(given_, std::nullopt)});
@@ -118,7 +119,9 @@ std::optional<RealNetwork> make_real_if_cheaper(const Network& network, LeafFile
       request.environments ? norms::Purpose::kEnvironments : norms::Purpose::kValue;
   LeafReader leaves(leaf_file);
   // Half of the memory is for the forms' structure.
-  std::optional<RealForm> form = norms::merged_form(network, leaves, purpose, memory / 2);
+  std::optional<RealForm> form =
+      norms::merged_form(network, leaves, purpose, memory / 2,
+                         request.found_symmetry ? &*request.found_symmetry : nullptr);
   if (!form) return std::nullopt;
   Chooser chooser(network, submission, planning);
   if (!chooser.fits_planning(*form)) return std::nullopt;

@@ -66,6 +66,9 @@ void SectorCheck::check_cut(const Cut& cut, const SectorTensor& tensor) const {
             "a cut leg is not on its tensor");
   }
   if (!program_.is_mirrored() || cut.legs.empty()) return;
+  require(charges.phases.empty() || (charges.phases.size() == network_.sizes.size() &&
+                                     std::ranges::max(network_.sizes) <= 64),
+          "the signs of the images are incomplete");
   require(charges.images.size() == network_.sizes.size() && program_.sliced.empty() &&
               is_own_image(charges, cut.legs) && is_own_image(charges, tensor.legs),
           "a tensor is halved, but is not its own image");

@@ -37,6 +37,23 @@ std::vector<bool> completes_images(const ModeTree& tree, std::span<const TreeId>
   return complete;
 }
 
+// The running tensor has each bond from the end that it absorbs first.
+std::vector<BondPhase> phases_of_bonds(const layout::Problem& problem,
+                                       std::span<const TreeId> operands, const Symmetry& symmetry) {
+  const norms::MirrorSigns& signs = symmetry.signs;
+  std::vector<BondPhase> phases(signs.odd_values.size());
+  for (const TreeId operand : operands.first(phases.empty() ? 0 : operands.size())) {
+    for (const TreeId leaf : leaves_of(problem.tree, operand)) {
+      for (const IndexId index : problem.network.inputs[leaf]) {
+        if (phases[index].turns != 0) continue;
+        phases[index] = {signs.odd_values[index],
+                         signs.turn(index, leaf, symmetry.conjugates[leaf]) > 0 ? 1u : 3u};
+      }
+    }
+  }
+  return phases;
+}
+
 }  // namespace
 
 std::optional<Stem> make_stem(const layout::Problem& problem, const Symmetry& symmetry,
@@ -51,6 +68,8 @@ std::optional<Stem> make_stem(const layout::Problem& problem, const Symmetry& sy
   if (!mirrored || !std::ranges::search_n(stem.may_end, kMostStepsOfSite, false).empty()) {
     stem.charges.images = {};
     stem.may_end.assign(stem.operands.size(), true);
+  } else {
+    stem.charges.phases = phases_of_bonds(problem, stem.operands, symmetry);
   }
   BasisNumbering numbering(stem.charges);
   std::vector<std::uint32_t> holders(network.sizes.size());

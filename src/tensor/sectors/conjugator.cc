@@ -1,5 +1,6 @@
 #include "tensor/sectors/conjugator.h"
 
+#include <bit>
 #include <utility>
 
 #include "base/hang_detection/tick.h"
@@ -40,14 +41,43 @@ std::vector<std::uint64_t> images_of_states(const ChargeTable& charges,
   return fused_sums(charges, legs, strides);
 }
 
+std::vector<std::uint8_t> turns_of_states(const ChargeTable& charges,
+                                          std::span<const SectorLeg> legs) {
+  std::vector<std::uint8_t> turns(dense_volume(charges, legs));
+  if (charges.phases.empty()) return turns;
+  // Each bond has one bit, which is set while it is odd. They are listed for the last leg first.
+  std::vector<std::uint64_t> odd_bonds(turns.size());
+  std::uint64_t entering = 0;
+  for (std::size_t inner = 1, place = legs.size(); place-- > 0;) {
+    const SectorLeg leg = legs[place];
+    const std::size_t other =
+        std::ranges::find(legs, charges.images[leg.index], &SectorLeg::index) - legs.begin();
+    const BondPhase phase = charges.phases[leg.index];
+    const std::uint64_t bit = std::uint64_t{other != place} << std::min(place, other);
+    if (phase.turns == 3) entering |= bit;
+    const std::size_t values = charges.bases[leg.basis].size();
+    for (std::size_t value = values; value-- > 0;) {
+      for (std::size_t i = 0; i < inner; ++i)
+        odd_bonds[value * inner + i] = odd_bonds[i] ^ (phase.odd_values >> value & 1) * bit;
+    }
+    inner *= values;
+  }
+  std::ranges::transform(odd_bonds, turns.begin(), [&](std::uint64_t odd) {
+    return (std::popcount(odd) + 2 * std::popcount(odd & entering)) % 4;
+  });
+  return turns;
+}
+
 Conjugator::Conjugator(const ChargeTable& charges, const SectorLegs& legs,
-                       std::span<const Charge> totals) {
+                       std::span<const Charge> totals)
+    : has_signs_(!charges.phases.empty()) {
   const ChargeGroup& group = charges.group;
   const auto levels = levels_of(charges, legs);
   std::vector<Basis> bases;
   for (const std::span own : levels) {
     bases.push_back(fused_basis(charges, own));
     images_.push_back(images_of_states(charges, own));
+    turns_.push_back(turns_of_states(charges, own));
   }
   const std::vector<std::uint64_t> last_images = std::move(images_.back());
   images_.pop_back();
@@ -65,6 +95,9 @@ Conjugator::Conjugator(const ChargeTable& charges, const SectorLegs& legs,
   }
   sources_.reserve(ranks.size());
   for (const std::uint32_t state : states.all()) sources_.push_back(ranks[last_images[state]]);
+  std::ranges::transform(
+      states.all(), turns_.back().begin(),
+      [by_state = turns_.back()](std::uint32_t state) { return by_state[state]; });
 
   std::vector<std::size_t> level_of(written_.nodes.size());
   owed.resize(level_of.size());
@@ -81,34 +114,44 @@ Conjugator::Conjugator(const ChargeTable& charges, const SectorLegs& legs,
 
 template <class T>
 void Conjugator::visit(std::size_t level, std::uint32_t node, std::uint32_t source_node,
-                       const T* from, T*& to, T twist) const {
+                       const T* from, T*& to, T twist, unsigned turns) const {
   if (level < images_.size()) {
     hang_detection::tick();
     for (const auto [next, value] : written_.edges_of(node)) {
       const Lookup::Edge edge = read_.edges[source_node + images_[level][value]];
-      visit(level + 1, next, edge.next, from + edge.offset, to, twist);
+      visit(level + 1, next, edge.next, from + edge.offset, to, twist,
+            turns + turns_[level][value]);
     }
     return;
   }
   const std::span sources(sources_.data() + starts_[node], written_.nodes[node].states);
   T* next = std::exchange(to, to + sources.size());
+  const auto write_all = [&](auto image_of) {
+    if (!has_signs_) {
+      for (const std::uint16_t source : sources) *next++ = image_of(from[source]);
+      return;
+    }
+    static constexpr RealOf<T> kSigns[] = {1, 0, -1, 0};  // No entry has an odd number of turns.
+    const std::uint8_t* own = turns_.back().data() + starts_[node];
+    for (const std::uint16_t source : sources)
+      *next++ = image_of(from[source]) * kSigns[(turns + *own++) % 4];
+  };
   if constexpr (is_real(kTypeOf<T>)) {
-    for (const std::uint16_t source : sources) *next++ = from[source];
+    write_all([](T entry) { return entry; });
   } else if (twist == T(1)) {
-    for (const std::uint16_t source : sources) *next++ = std::conj(from[source]);
+    write_all([](T entry) { return std::conj(entry); });
   } else {
     const T turned(twist.imag(), -twist.real());
-    for (const std::uint16_t source : sources)
-      *next++ = twist * from[source].real() + turned * from[source].imag();
+    write_all([=](T entry) { return twist * entry.real() + turned * entry.imag(); });
   }
 }
 
 void Conjugator::write(ElementType element, std::uint32_t total, const std::byte* from,
-                       std::byte* to, Complex twist) const {
+                       std::byte* to, Complex twist, unsigned turns) const {
   visit_element(element, [&]<class T>(T) {
     T* next = reinterpret_cast<T*>(to);
     visit(0, total, total * read_.root_values, reinterpret_cast<const T*>(from), next,
-          cast_element<T>(twist));
+          cast_element<T>(twist), turns);
   });
 }
 

@@ -84,8 +84,8 @@ class Compiler {
                                       const Packing& input, const Packing& output) {
     if (output.room > UINT32_MAX) throw TooWideForTiles();
     auto pass = std::make_unique<SectorPass>(
-        PassTables(charges_, tensor, shape_.block_cut, shape, input, output), stored_.element,
-        useful_threads(output.room, threads_));
+        PassTables(charges_, tensor, shape_.block_cut, shape, input, output, deals_),
+        stored_.element, useful_threads(output.room, threads_));
     const PassTables& tables = pass->tables();
     need_rows(pass->scratch_rows(), tables.thread_rows(stored_.element));
     const Bytes sums = 2 * tables.steps.front().matrices.size() * sizeof(Part);
@@ -135,6 +135,7 @@ class Compiler {
   std::span<const std::uint64_t> tape_;
   unsigned threads_;
   SectorTensor tensor_;  // Before the next step.
+  Deals deals_;
   Bytes building_bytes_ = 0;
   SectorGradient result_;
 };

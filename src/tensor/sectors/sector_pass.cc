@@ -63,9 +63,8 @@ class Worker {
   void apply_steps(const Dither& dither) {
     std::size_t rows = tables_.input.rows(lanes_->sector);
     input_.gather(*lanes_, tiles_[0] + 1);
-    const double weight = 1;
     if (weigh_ != Weigh::kNoTiles)
-      read_squares_ = simd_.weigh(tiles_[0] + 1, rows, {&weight, 1}).squares;
+      read_squares_ = simd_.measure(std::as_bytes(std::span(tiles_[0] + 1, rows))).squares;
     for (std::size_t step = 0; step < operands_.size(); ++step) {
       Row* const output = tiles_[(step + 1) % 2] + 1;
       rows = apply_step(step, tiles_[step % 2], output, dither.at(step)) - output;

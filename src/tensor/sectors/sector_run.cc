@@ -56,6 +56,7 @@ SectorRun sector_run(const ChargeTable& charges, const SectorRunShape& shape,
   if (shape.passes.empty())
     copy = {copying_pass(charges, tensor, shape.input_cut, shape.block_cut, shape.output_cut)};
   const std::vector<SectorPassShape>& passes = copy.empty() ? shape.passes : copy;
+  Deals deals;
   Bytes building_bytes = 0, block_bytes = 0;
   std::uint64_t scratch_rows = 0, thread_rows = 0;
   for (const SectorPassShape& own : passes) {
@@ -65,7 +66,7 @@ SectorRun sector_run(const ChargeTable& charges, const SectorRunShape& shape,
         sends ? volume(stored.output) : count_stored(charges, after, shape.block_cut);
     Packing output{.room = written};
     if (sends) output = Packing::of(shape.output_cut, shape.block_cut, written);
-    PassTables tables(charges, tensor, shape.block_cut, own, input, output);
+    PassTables tables(charges, tensor, shape.block_cut, own, input, output, deals);
     block_bytes = std::max(block_bytes, tables.block_bytes());
     building_bytes = std::max(building_bytes, tables.building_bytes);
     thread_rows = std::max(thread_rows, tables.thread_rows(stored.element));

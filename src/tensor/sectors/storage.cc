@@ -1,6 +1,7 @@
 #include "tensor/sectors/storage.h"
 
 #include <cstring>
+#include <utility>
 
 #include "base/error.h"
 #include "base/hang_detection/tick.h"
@@ -16,16 +17,18 @@ struct Storage::Slot {
   Slab slab;
 };
 
-Storage::Deal::Deal(const ChargeTable& charges, const Cut& cut)
-    : parts(cut.parts), dense_states(dense_volume(charges, cut.legs)) {
+Deal::Deal(const ChargeTable& charges, const Cut& cut)
+    : cut(cut), dense_states(dense_volume(charges, cut.legs)) {
   const StatesByCharge all(charges.group, dense_axes(charges, cut.legs));
   const bool halves = !charges.images.empty();
   const auto images = halves ? images_of_states(charges, cut.legs) : std::vector<std::uint64_t>();
   const Hands hands(charges, cut);
+  sectors = hands.sectors();
+  if (halves) turns = turns_of_states(charges, cut.legs);
   std::vector<std::span<const std::uint32_t>> left;  // By sector.
   for (const Sector& sector : hands.sectors()) left.push_back(all.with_charge(sector.charge));
   std::vector<bool> kept(dense_states);
-  for (std::uint32_t part = 0; part < parts; ++part) {
+  for (std::uint32_t part = 0; part < cut.parts; ++part) {
     for (std::size_t sector = 0; std::uint32_t wanted : hands.of(part)) {
       for (auto& own = left[sector]; wanted > 0; own = own.subspan(1)) {
         HARROW_CHECK(!own.empty());
@@ -43,8 +46,15 @@ Storage::Deal::Deal(const ChargeTable& charges, const Cut& cut)
   states.shrink_to_fit();
 }
 
+std::shared_ptr<const Deal> Deals::of(const ChargeTable& charges, const Cut& cut) {
+  for (const auto& deal : made_) {
+    if (deal->cut == cut) return deal;
+  }
+  return made_.emplace_back(std::make_shared<const Deal>(charges, cut));
+}
+
 Storage::Storage(const ChargeTable& charges, const SectorTensor& tensor, const Cut& blocks,
-                 const Packing& packing, Side side)
+                 const Packing& packing, Side side, Deals& deals)
     : group_(charges.group),
       total_(tensor.total),
       side_(side),
@@ -52,8 +62,8 @@ Storage::Storage(const ChargeTable& charges, const SectorTensor& tensor, const C
       adds_images_(adds_images(charges, blocks, packing.pieces)),
       piece_legs_(packing.pieces.value_or(Cut()).legs),
       slab_legs_(without(without(tensor.legs, blocks.legs), piece_legs_)),
-      own_(charges, blocks),
-      others_(charges, packing.pieces.value_or(Cut())),
+      own_(deals.of(charges, blocks)),
+      others_(deals.of(charges, packing.pieces.value_or(Cut()))),
       totals_(sectors_of(charges, slab_legs_)) {
   HARROW_CHECK(blocks.legs.size() + piece_legs_.size() + slab_legs_.size() == tensor.legs.size());
   const Sectors fixed = sectors_of(charges, without(tensor.legs, slab_legs_));
@@ -71,21 +81,23 @@ std::vector<Charge> Storage::totals() const {
 
 std::vector<Charge> Storage::hand(std::uint64_t block) const {
   std::vector<Charge> charges;
-  for (const State& state : own_.hand(block)) charges.push_back(state.charge);
+  for (const State& state : own_->hand(block)) charges.push_back(state.charge);
   return charges;
 }
 
 std::uint32_t Storage::for_each_slot(std::uint64_t block, std::uint32_t piece, auto visit) const {
   hang_detection::tick();
   const bool sends = side_ == Side::kOutput;
-  const std::span own = own_.hand(block), others = others_.hand(piece);
+  const std::span own = own_->hand(block), others = others_->hand(piece);
   std::uint64_t offset = 0;
   for (const State& sender : sends ? own : others) {
     for (int is_image = 0; is_image <= adds_images_; ++is_image) {
       const Charge left =
           is_image ? group_.add(total_, sender.charge) : group_.subtract(total_, sender.charge);
-      for (const State& receiver : sends ? others : own) {
-        const Sector* rest = find_sector(totals_, group_.subtract(left, receiver.charge));
+      const Sector* rest = nullptr;
+      for (std::optional<Charge> last; const State& receiver : sends ? others : own) {
+        if (std::exchange(last, receiver.charge) != receiver.charge)
+          rest = find_sector(totals_, group_.subtract(left, receiver.charge));
         if (!rest) continue;
         const Slab slab{static_cast<std::uint32_t>(offset), piece,
                         static_cast<std::uint32_t>(rest - totals_.data())};
@@ -99,9 +111,13 @@ std::uint32_t Storage::for_each_slot(std::uint64_t block, std::uint32_t piece, a
   return offset;
 }
 
+std::uint32_t Storage::piece_elements(std::uint64_t block, std::uint32_t piece) const {
+  return for_each_slot(block, piece, [](const Slot&) {});
+}
+
 // A pass writes the slab of a state that is left out where that slab's image belongs.
 std::vector<Storage::Slab> Storage::slabs(std::uint64_t block) const {
-  std::vector<Slab> slabs(own_.hand(block).size() * slabs_per_state());
+  std::vector<Slab> slabs(own_->hand(block).size() * slabs_per_state());
   for (std::uint32_t piece = 0; piece < pieces(); ++piece) {
     for_each_slot(block, piece, [&](const Slot& slot) {
       const State& other = side_ == Side::kOutput ? slot.receiver : slot.sender;
@@ -141,7 +157,8 @@ void Storage::finish(std::uint64_t block, std::span<const Part> parts, ElementTy
         hang_detection::copy_ticking(own, totals_[slot.slab.total].states * size, scratch);
         from = scratch;
       }
-      conjugator_->write(element, slot.slab.total, from, own, twist);
+      conjugator_->write(element, slot.slab.total, from, own, twist,
+                         own_->turns[slot.sender.dense] + others_->turns[slot.receiver.dense]);
     });
     std::memset(start + elements * size, 0, (room_ - elements) * size);
   }
@@ -154,13 +171,14 @@ std::uint64_t Storage::scratch_elements() const {
 
 Bytes Storage::heap_bytes() const {
   using harrow::heap_bytes;
-  return heap_bytes(piece_legs_) + heap_bytes(slab_legs_) + heap_bytes(own_.states) +
-         heap_bytes(others_.states) + heap_bytes(own_.starts) + heap_bytes(others_.starts) +
-         heap_bytes(totals_) + (conjugator_ ? conjugator_->heap_bytes() : 0);
+  return heap_bytes(piece_legs_) + heap_bytes(slab_legs_) + heap_bytes(own_->states) +
+         heap_bytes(others_->states) + heap_bytes(own_->starts) + heap_bytes(others_->starts) +
+         heap_bytes(own_->turns) + heap_bytes(others_->turns) + heap_bytes(totals_) +
+         (conjugator_ ? conjugator_->heap_bytes() : 0);
 }
 
 Bytes Storage::block_bytes() const {
-  return (own_.largest_hand + 1) * (slabs_per_state() * sizeof(Slab) + 2 * sizeof(Charge));
+  return (own_->largest_hand + 1) * (slabs_per_state() * sizeof(Slab) + 2 * sizeof(Charge));
 }
 
 }  // namespace harrow::sectors

@@ -12,10 +12,43 @@
 // images of the ones that i has computed for the states that j's cut leaves out.
 #pragma once
 
+#include <memory>
+
 #include "tensor/magnitude.h"
 #include "tensor/sectors/conjugator.h"
 
 namespace harrow::sectors {
+
+// Which states of a cut each of its parts has.
+struct Deal {
+  struct State {
+    std::uint32_t dense = 0, image = 0;
+    Charge charge = 0;
+  };
+
+  Deal(const ChargeTable& charges, const Cut& cut);
+
+  std::span<const State> hand(std::uint64_t part) const {
+    return {states.data() + starts[part], states.data() + starts[part + 1]};
+  }
+
+  Cut cut;
+  Sectors sectors;
+  std::vector<State> states;
+  std::vector<std::uint32_t> starts{0};  // Of each hand, and then their end.
+  std::vector<std::uint8_t> turns;       // By row-major state: see turns_of_states().
+  std::uint32_t largest_hand = 0;
+  std::uint32_t dense_states;
+};
+
+// Lets the passes of a run share theirs.
+class Deals {
+ public:
+  std::shared_ptr<const Deal> of(const ChargeTable& charges, const Cut& cut);
+
+ private:
+  std::vector<std::shared_ptr<const Deal>> made_;
+};
 
 // How a pass finds its input, or leaves its output.
 struct Packing {
@@ -44,18 +77,21 @@ class Storage {
   };
 
   Storage(const ChargeTable& charges, const SectorTensor& tensor, const Cut& blocks,
-          const Packing& packing, Side side);
+          const Packing& packing, Side side, Deals& deals);
 
   const SectorLegs& piece_legs() const { return piece_legs_; }
   const SectorLegs& slab_legs() const { return slab_legs_; }
   std::vector<Charge> totals() const;  // That slabs have.
-  std::uint32_t pieces() const { return others_.parts; }
+  std::uint32_t pieces() const { return others_->cut.parts; }
 
   // Of the states that the block was dealt.
   std::vector<Charge> hand(std::uint64_t block) const;
   // By state of the hand, and then by row-major state of the pieces' legs.
   std::vector<Slab> slabs(std::uint64_t block) const;
-  std::uint32_t slabs_per_state() const { return others_.dense_states; }
+  std::uint32_t slabs_per_state() const { return others_->dense_states; }
+
+  // Of an output. The rest of the piece's room is zeros.
+  std::uint32_t piece_elements(std::uint64_t block, std::uint32_t piece) const;
 
   // They are the parts, or lie one after the other in the only part.
   std::byte* start_of_piece(std::span<const Part> parts, std::uint32_t piece,
@@ -70,22 +106,7 @@ class Storage {
   Bytes block_bytes() const;  // Of slabs() and hand().
 
  private:
-  struct State {
-    std::uint32_t dense = 0, image = 0;
-    Charge charge = 0;
-  };
-  struct Deal {
-    Deal(const ChargeTable& charges, const Cut& cut);
-
-    std::span<const State> hand(std::uint64_t part) const {
-      return {states.data() + starts[part], states.data() + starts[part + 1]};
-    }
-
-    std::vector<State> states;
-    std::vector<std::uint32_t> starts{0};  // Of each hand, and then their end.
-    std::uint32_t largest_hand = 0;
-    std::uint32_t parts, dense_states;
-  };
+  using State = Deal::State;
   struct Slot;
 
   // Visits those with entries. Returns their elements.
@@ -97,7 +118,7 @@ class Storage {
   std::uint64_t room_;
   bool adds_images_;
   SectorLegs piece_legs_, slab_legs_;
-  Deal own_, others_;
+  std::shared_ptr<const Deal> own_, others_;
   Sectors totals_;
   std::optional<Conjugator> conjugator_;
 };

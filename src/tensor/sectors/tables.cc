@@ -23,18 +23,18 @@ SectorTensor active_part(SectorTensor tensor, const SectorPassShape& pass) {
 
 // Those that have rows after the pass. It also counts the elements of the mean block.
 std::vector<Charge> sectors_of_lanes(const ChargeTable& charges, const SectorTensor& after,
-                                     const Cut& block_cut, const SectorPassShape& pass,
+                                     const Deal& blocks, const SectorPassShape& pass,
                                      std::uint64_t& elements) {
   const SectorLegs active = active_part(after, pass).legs;
   const Sectors rows = sectors_of(charges, active);
   Sectors by_size =
-      combined(charges.group, dealt_sectors(charges, block_cut),
-               sectors_of(charges, without(without(after.legs, active), block_cut.legs)));
+      combined(charges.group, blocks.sectors,
+               sectors_of(charges, without(without(after.legs, active), blocks.cut.legs)));
   for (Sector& one : by_size) {
     one.states *= count_states(rows, charges.group.subtract(after.total, one.charge));
     elements += one.states;
   }
-  elements = std::max<std::uint64_t>(divide_up(elements, block_cut.parts), 1);
+  elements = std::max<std::uint64_t>(divide_up(elements, blocks.cut.parts), 1);
   std::ranges::sort(by_size, std::greater(),
                     [](Sector one) { return std::pair(one.states, one.charge); });
   std::vector<Charge> sectors;
@@ -264,12 +264,13 @@ class RowTracker {
 
 PassTables::PassTables(const ChargeTable& charges, const SectorTensor& before, const Cut& block_cut,
                        const SectorPassShape& shape, const Packing& of_input,
-                       const Packing& of_output)
+                       const Packing& of_output, Deals& deals)
     : group(charges.group),
       after(after_pass(group, before, shape)),
-      stored_input(charges, before, block_cut, of_input, Storage::Side::kInput),
-      stored_output(charges, after, block_cut, of_output, Storage::Side::kOutput),
-      sectors(sectors_of_lanes(charges, after, block_cut, shape, output_elements)),
+      stored_input(charges, before, block_cut, of_input, Storage::Side::kInput, deals),
+      stored_output(charges, after, block_cut, of_output, Storage::Side::kOutput, deals),
+      sectors(
+          sectors_of_lanes(charges, after, *deals.of(charges, block_cut), shape, output_elements)),
       input(walk_of(charges, stored_input, active_part(before, shape), sectors)),
       output(walk_of(charges, stored_output, active_part(after, shape), sectors)),
       lanes(lanes_of_pass(charges, input, output)) {
@@ -288,8 +289,10 @@ Bytes PassTables::block_bytes() const {
   Bytes bytes = 0;
   for (const Storage* stored : {&stored_input, &stored_output})
     bytes += stored->block_bytes() + stored->pieces() * kPerPiece;
-  for (const Walk* walk : {&input, &output})
-    bytes += walk->most_places() * (walk->ends_in_rows() ? kMostLanes + 1 : 1) * sizeof(Place);
+  for (const Walk* walk : {&input, &output}) {
+    bytes += walk->most_places() * (walk->ends_in_rows() ? kMostLanes : 1) * sizeof(Place);
+    bytes += walk->route_bytes();
+  }
   return bytes;
 }
 

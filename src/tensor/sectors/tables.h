@@ -59,7 +59,8 @@ struct BlockTables {
 
 struct PassTables {
   PassTables(const ChargeTable& charges, const SectorTensor& before, const Cut& block_cut,
-             const SectorPassShape& shape, const Packing& of_input, const Packing& of_output);
+             const SectorPassShape& shape, const Packing& of_input, const Packing& of_output,
+             Deals& deals);
 
   BlockTables of_block(std::uint64_t block) const;
 

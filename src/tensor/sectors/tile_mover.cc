@@ -40,6 +40,7 @@ void TileMover::move(const TileLanes& lanes, const TileMoves::OneWay& kernels, T
   copy.places = places_.data();
   copy.count = walk_.rows(lanes.sector);
   if (copy.count == 0) return;
+  route_.enter(lanes.sector);
   if (walk_.ends_in_rows()) return move_stretches(lanes, kernels, copy);
 
   const auto& keys = lanes.*keys_;
@@ -47,27 +48,25 @@ void TileMover::move(const TileLanes& lanes, const TileMoves::OneWay& kernels, T
   std::uint32_t shifts[kMostLanes];
   for (std::uint32_t lane = 0; lane < lanes.count; ++lane) {
     runs[lane] = {lanes.sector, lanes.in_hand[lane], walk_.run_of(keys[lane])};
-    shifts[lane] = walk_.shift_of(lanes.sector, keys[lane], slabs_of(lanes.in_hand[lane]));
+    shifts[lane] = route_.shift_of(keys[lane], slabs_of(lanes.in_hand[lane]));
   }
   for (std::uint32_t lane = 0, end = 1; lane < lanes.count; lane = end++) {
     while (end < lanes.count && runs[end] == runs[lane] && shifts[end] == shifts[end - 1] + 1)
       ++end;
     if (std::exchange(listed_, runs[lane]) != runs[lane])
-      walk_.list_places(lanes.sector, keys[lane], slabs_of(listed_.in_hand), places_.data());
+      route_.list_places(keys[lane], slabs_of(listed_.in_hand), places_.data());
     kernels.run(copy, {shifts[lane], lane, end - lane});
   }
 }
 
 void TileMover::move_stretches(const TileLanes& lanes, const TileMoves::OneWay& kernels,
                                TileCopy copy) {
-  if (std::exchange(listed_.sector, lanes.sector) != lanes.sector)
-    stretches_ = walk_.stretches(lanes.sector);
-  copy.count = stretches_.size();
+  copy.count = route_.stretches().size();
   for (std::uint32_t lane = 0; lane < lanes.count; ++lane) {
-    walk_.list_places(lanes.sector, (lanes.*keys_)[lane], slabs_of(lanes.in_hand[lane]),
-                      &places_[lane * copy.count]);
+    route_.list_places((lanes.*keys_)[lane], slabs_of(lanes.in_hand[lane]),
+                       &places_[lane * copy.count]);
   }
-  kernels.stretches(copy, stretches_.data(), lanes.count);
+  kernels.stretches(copy, route_.stretches().data(), lanes.count);
 }
 
 }  // namespace harrow::sectors

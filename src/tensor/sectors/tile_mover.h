@@ -33,6 +33,7 @@ class TileMover {
   }
 
   const Walk& walk_;
+  Walk::Route route_{walk_};
   std::span<const Storage::Slab> slabs_;
   std::uint32_t slabs_per_state_ = 0;
   std::array<LaneKey, kMostLanes> TileLanes::*keys_;
@@ -42,7 +43,6 @@ class TileMover {
   std::vector<PieceStart> pieces_;
   Run listed_;  // In:
   std::vector<Place> places_;
-  std::vector<std::uint32_t> stretches_;
 };
 
 }  // namespace harrow::sectors
