@@ -50,7 +50,7 @@ Pool::Pool(Bytes planned_bytes, Bytes allocated_bytes)
       free_bytes_(round_up(allocated_bytes, kGrain)) {
   mapped_bytes_ = std::max(planned_bytes_ + free_bytes_, kGrain);
   mapping_ = map_huge_pages(mapped_bytes_);
-  if (free_bytes_ > 0) free_.emplace(mapping_ + planned_bytes_, free_bytes_);
+  if (free_bytes_ > 0) free_.insert({mapping_ + planned_bytes_, free_bytes_});
   // To the address sanitizer the mapping would be one object. Other builds compile these away.
   ASAN_POISON_MEMORY_REGION(mapping_ + planned_bytes_, free_bytes_);
 }
@@ -75,7 +75,7 @@ Allocation Pool::allocate(Bytes bytes) {
     return allocation;
   }
   while (bytes > 0) {
-    const Bytes count = std::min(bytes, free_.begin()->second);
+    const Bytes count = std::min(bytes, free_.begin()->length);
     allocation.stretches_.push_back(take(free_.begin(), count));
     bytes -= count;
   }
@@ -146,7 +146,7 @@ void Pool::unpark_first() {
 
 void Pool::move_down(std::span<std::byte>& stretch, std::uint64_t pin) {
   hang_detection::tick();
-  const auto next = free_.lower_bound(stretch.data());
+  const auto next = free_.lower_bound({stretch.data()});
   if (next == free_.begin()) return;
   const auto [hole, length] = *std::prev(next);
   if (hole + length != stretch.data()) return;
@@ -156,7 +156,7 @@ void Pool::move_down(std::span<std::byte>& stretch, std::uint64_t pin) {
   hang_detection::copy_ticking(stretch.data(), stretch.size(), hole);
   ASAN_POISON_MEMORY_REGION(hole, length);
   give_back(stretch);
-  stretch = take(free_.find(hole), stretch.size());
+  stretch = take(free_.find({hole}), stretch.size());
 }
 
 // An exchange asks for one size thousands of times, while its input leaves holes of another. Now
@@ -166,17 +166,17 @@ Pool::FreeList::iterator Pool::first_fit(Bytes bytes) {
   if (bytes != sought_) drop_exceptions();
   while (!exceptions_.empty()) {
     std::ranges::pop_heap(exceptions_, std::greater());
-    const auto hole = free_.find(exceptions_.back());
+    const auto hole = free_.find({exceptions_.back()});
     exceptions_.pop_back();
-    if (hole == free_.end() || hole->second < bytes) continue;
-    note_exception(hole->first + round_up(bytes, kGrain));
+    if (hole == free_.end() || hole->length < bytes) continue;
+    note_exception(hole->start + round_up(bytes, kGrain));
     return hole;
   }
-  const auto start = bytes >= sought_ ? free_.lower_bound(none_before_) : free_.begin();
+  const auto start = bytes >= sought_ ? free_.lower_bound({none_before_}) : free_.begin();
   const auto found = std::find_if(start, free_.end(),
-                                  [&](const auto& stretch) { return stretch.second >= bytes; });
+                                  [&](const auto& stretch) { return stretch.length >= bytes; });
   sought_ = bytes;
-  none_before_ = found == free_.end() ? mapping_ + mapped_bytes_ : found->first;
+  none_before_ = found == free_.end() ? mapping_ + mapped_bytes_ : found->start;
   return found;
 }
 
@@ -195,12 +195,10 @@ void Pool::drop_exceptions() {
 std::span<std::byte> Pool::take(FreeList::iterator stretch, Bytes bytes) {
   hang_detection::tick();
   const Bytes rounded = round_up(bytes, kGrain);
-  const auto next = std::next(stretch);
-  auto entry = free_.extract(stretch);
-  const std::span<std::byte> taken(entry.key(), bytes);
-  entry.key() += rounded;
-  entry.mapped() -= rounded;
-  if (entry.mapped() > 0) free_.insert(next, std::move(entry));
+  const std::span<std::byte> taken(stretch->start, bytes);
+  stretch->start += rounded;
+  stretch->length -= rounded;
+  if (stretch->length == 0) free_.erase(stretch);
   free_bytes_ -= rounded;
   ASAN_UNPOISON_MEMORY_REGION(taken.data(), taken.size());
   return taken;
@@ -213,23 +211,21 @@ void Pool::give_back(std::span<std::byte> stretch) {
   Bytes length = round_up(stretch.size(), kGrain);
   free_bytes_ += length;
 
-  // A neighbour's entry is used again, which spares the heap.
-  auto next = free_.lower_bound(start);
-  FreeList::node_type entry;
-  if (next != free_.end() && next->first == start + length) {
-    entry = free_.extract(next++);
-    length += entry.mapped();
-  }
+  const auto next = free_.lower_bound({start});
+  const bool joins_next = next != free_.end() && next->start == start + length;
+  if (joins_next) length += next->length;
   const auto previous = next == free_.begin() ? free_.end() : std::prev(next);
-  if (previous != free_.end() && previous->first + previous->second == start) {
-    start = previous->first;
-    length = previous->second += length;
-  } else if (entry) {
-    entry.key() = start;
-    entry.mapped() = length;
-    free_.insert(next, std::move(entry));
+  if (previous != free_.end() && previous->start + previous->length == start) {
+    const bool fitted = previous->length >= sought_;
+    start = previous->start;
+    length = previous->length += length;
+    if (joins_next) free_.erase(next);
+    if (fitted) return;
+  } else if (joins_next) {
+    next->start = start;
+    next->length = length;
   } else {
-    free_.emplace_hint(next, start, length);
+    free_.insert(next, {start, length});
   }
   if (length >= sought_) note_exception(start);
 }

@@ -5,9 +5,9 @@
 #include <boost/container/small_vector.hpp>
 #include <boost/container/static_vector.hpp>
 #include <deque>
-#include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 
 #include "base/pins.h"
@@ -81,7 +81,15 @@ class Pool {
 
  private:
   friend class Allocation;
-  using FreeList = std::map<std::byte*, Bytes>;
+
+  // It grows and shrinks where it is, which never changes its order among the others.
+  struct Hole {
+    mutable std::byte* start = nullptr;
+    mutable Bytes length = 0;
+
+    bool operator<(const Hole& other) const { return start < other.start; }
+  };
+  using FreeList = std::set<Hole>;
 
   // Given back by its owner, but still pinned.
   struct Parked {
