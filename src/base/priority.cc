@@ -1,6 +1,8 @@
 #include "base/priority.h"
 
+#include <sched.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <utility>
@@ -10,6 +12,18 @@ namespace {
 
 const int kFirstNiceness = ::getpriority(PRIO_PROCESS, 0);
 
+// A block of 4 MiB takes 10 to 20 ms.
+constexpr std::chrono::nanoseconds kLongTurn = std::chrono::milliseconds(20);
+
+// The kernel's `sched_attr`, which the C library may not declare.
+struct SchedulingAttributes {
+  std::uint32_t size = sizeof(SchedulingAttributes), policy = SCHED_OTHER;
+  std::uint64_t flags = 0;
+  std::int32_t niceness = 0;
+  std::uint32_t priority = 0;
+  std::uint64_t turn_nanoseconds = 0, deadline = 0, period = 0;
+};
+
 }  // namespace
 
 void step_back_to(Priority priority) {
@@ -18,6 +32,13 @@ void step_back_to(Priority priority) {
 
 bool stands_behind(Priority priority) {
   return ::getpriority(PRIO_PROCESS, ::gettid()) > kFirstNiceness + static_cast<int>(priority);
+}
+
+void take_long_turns() {
+  const SchedulingAttributes attributes{.policy = SCHED_BATCH,
+                                        .niceness = ::getpriority(PRIO_PROCESS, ::gettid()),
+                                        .turn_nanoseconds = kLongTurn.count()};
+  ::syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 void PriorityKeeper::run(std::function<void()> work) {

@@ -24,6 +24,11 @@ enum class Priority {
 void step_back_to(Priority priority);
 bool stands_behind(Priority priority);
 
+// Lets the calling thread keep its core for longer at a time, so that its tiles stay in the cache.
+// It gets no larger share, and threads with the usual turns still interrupt it when they wake.
+// Linux heeds the length from 6.12 on. This only tunes, so it may fail.
+void take_long_turns();
+
 // Does work at the priority of the thread that made it, for threads that have since stepped back.
 class PriorityKeeper {
  public:

@@ -20,6 +20,7 @@
 #include "schedule/member/gang_link.h"
 #include "schedule/member/member_supervisor.h"
 #include "schedule/tunables.h"
+#include "wire/distance.h"
 
 namespace harrow::schedule {
 namespace {
@@ -60,6 +61,11 @@ class GangWork {
       link_.emplace(form(), mailbox_);
       // Rank 0 must not start, and report progress, while two others are still unlinked.
       link_->gather({});
+      // Between hosts, the thread that serves the links must not wait so long for a core.
+      const auto is_near = [](const Borrowed& one) {
+        return wire::is_near(Address::parse(one.address));
+      };
+      if (threads() == 1 && std::ranges::all_of(setup_.members, is_near)) take_long_turns();
     }
     // Further threads would not be counted, and this one could move in beside them.
     const seats::Seat seat(threads() == 1 ? seats::Table::of_host() : nullptr);
