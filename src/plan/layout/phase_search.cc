@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "plan/layout/block_modes.h"
+#include "plan/layout/pass_estimate.h"
 #include "plan/layout/tunables.h"
 #include "plan/tunables.h"
 
@@ -65,6 +66,7 @@ class PhaseSearch {
         rates_(rates),
         cursor_(stem),
         sizes_(sizes_along(elements_of(stem.start), stem.steps)),
+        passes_(stem.steps, sizes_),
         ways_(sizes_.size()) {
     for (std::size_t i = 0; i < stem.steps.size(); ++i) {
       work_before_.push_back(work_before_.back() + sizes_[i] * elements_of(stem.steps[i].added));
@@ -76,6 +78,7 @@ class PhaseSearch {
     for (place_ = 0; place_ < stem_.steps.size(); ++place_) {
       if (ways_[place_].empty()) continue;
       cursor_.advance_to(place_);
+      passes_.begin_phase(place_);
       look_ahead();
       for (auto& way : std::exchange(ways_[place_], {})) {
         way_ = std::move(way);
@@ -204,12 +207,15 @@ class PhaseSearch {
 
     const double entry =
         way_->seconds + moving_seconds(way_->last.block_modes, view(modes), sizes_[place_]);
-    // Stopping early is of use only where the tensor is narrower than at every later place.
-    double narrowest = INFINITY;
+    // Stopping early is of use only where the tensor is narrower than at every later place,
+    // or where the next step would need another pass.
+    double narrowest = INFINITY, least_moved = INFINITY;
     for (std::uint32_t end = last; end > place_; --end) {
-      if (sizes_[end] >= narrowest) continue;
+      const double moved = passes_.moved_within(end);
+      if (sizes_[end] >= narrowest && moved >= least_moved) continue;
       narrowest = sizes_[end];
-      double seconds = entry + running_seconds(end, blocks);
+      least_moved = moved;
+      double seconds = entry + running_seconds(end, blocks, moved);
       if (end == stem_.steps.size() && ends_.finish) {
         seconds += moving_seconds(view(modes), *ends_.finish, sizes_[end]);
       }
@@ -271,9 +277,9 @@ class PhaseSearch {
     return seconds + rates_.turns(blocks) * rates_.memory(2 * elements / blocks);  // For a hop.
   }
 
-  double running_seconds(std::uint32_t end, double blocks) const {
+  double running_seconds(std::uint32_t end, double blocks, double moved_within) const {
     const double whole = rates_.arithmetic(work_before_[end] - work_before_[place_]) +
-                         rates_.memory(sizes_[place_] + sizes_[end]);
+                         rates_.memory(sizes_[place_] + moved_within + sizes_[end]);
     const double turns = blocks > 1 ? rates_.turns(blocks) : rates_.replicated_turns();
     return kOperationTime.count() + turns * (whole / blocks + rates_.run_overhead(end - place_));
   }
@@ -284,6 +290,7 @@ class PhaseSearch {
   const GangRates& rates_;
   StemCursor cursor_;
   std::vector<double> sizes_;
+  PassEstimate passes_;
   std::vector<double> work_before_{0};
   std::vector<Ways> ways_;  // By place, for those ahead.
 

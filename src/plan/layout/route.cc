@@ -1,7 +1,6 @@
 #include "plan/layout/route.h"
 
 #include <algorithm>
-#include <array>
 #include <ranges>
 
 #include "plan/geometry.h"
@@ -14,27 +13,20 @@ namespace harrow::layout {
 namespace {
 
 // The step that finishes a split sum stays first, where a phase has a place for it.
-std::span<StemStep> movable_steps(Stem& stem, std::size_t begin, std::size_t end) {
-  if (begin < end && stem.steps[begin].operand == kNoNode) ++begin;
-  return std::span(stem.steps).subspan(begin, end - begin);
+std::span<StemStep> movable_steps(Stem& stem) {
+  const bool sums_first = !stem.steps.empty() && stem.steps.front().operand == kNoNode;
+  return std::span(stem.steps).subspan(sums_first ? 1 : 0);
 }
 
 std::vector<Segment> order_and_cut(Stem& stem, const StemEnds& ends, const Limits& limits,
                                    const GangRates& rates) {
   const double widest = std::ranges::max(sizes_along(elements_of(stem.start), stem.steps));
   const double block = limits.usual_block(widest);
-  if (widest > block) {
-    const std::array capacities{std::max(block, widest / rates.gang_size()), block};
-    gather_local_steps(movable_steps(stem, 0, stem.steps.size()), capacities);
-  }
-
-  std::vector<Segment> segments = find_phases(stem, ends, limits, rates);
-  if (std::min(widest, block) > kTileElements) {
-    for (const Segment& segment : segments) {
-      gather_local_steps(movable_steps(stem, segment.begin, segment.end), {&kTileElements, 1});
-    }
-  }
-  return segments;
+  std::vector<double> capacities;
+  if (widest > block) capacities = {std::max(block, widest / rates.gang_size()), block};
+  if (std::min(widest, block) > kTileElements) capacities.push_back(kTileElements);
+  gather_local_steps(movable_steps(stem), capacities);
+  return find_phases(stem, ends, limits, rates);
 }
 
 // Adds the segments without steps that must come between the last one and `block_modes`.
