@@ -42,6 +42,7 @@ struct Context {
   ExecutionStats stats;
   Auditing auditing = Auditing::kNone;  // Of the run in hand.
   bool leaves_trail = false;            // Likewise: see tensor/guards/trail.h.
+  std::optional<bool> on_one_host;      // See is_on_one_host().
   std::uint32_t run = 0;
   std::uint64_t slice = 0;
   // An operation calls this with each further share of itself that is done. They add up to 1.

@@ -85,4 +85,14 @@ std::uint8_t or_across_gang(Context& context, std::uint8_t flags) {
   return flags;
 }
 
+bool is_on_one_host(Context& context) {
+  if (context.gang_size == 1) return true;
+  if (!context.on_one_host) {
+    or_across_gang(context, 0);  // It makes each member's link to the next.
+    const Rank next = (context.rank + 1) % context.gang_size;
+    context.on_one_host = !or_across_gang(context, !context.transport->is_within_host(next));
+  }
+  return *context.on_one_host;
+}
+
 }  // namespace harrow

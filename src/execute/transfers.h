@@ -52,4 +52,8 @@ void broadcast(Context& context, const Transport::Buffers& buffers);
 // The bitwise or of every member's flags. Each member sends about log2(gang size) messages.
 std::uint8_t or_across_gang(Context& context, std::uint8_t flags);
 
+// Whether the members copy from each other's memory. All give the same answer, and all must ask
+// for the first time at the same place.
+bool is_on_one_host(Context& context);
+
 }  // namespace harrow

@@ -14,8 +14,13 @@ inline constexpr Bytes kCacheParts = 8;
 inline constexpr Seconds kBatchTime{0.1};
 
 // The share of a phase's progress that its arriving messages count for; its computed blocks count
-// for the rest. Messages keep the pace of the links or of the computing, whichever is slower.
+// for the rest. Messages keep the pace of the links or of the computing, whichever is slower. But
+// within a host they come last, and the two shares are swapped.
 inline constexpr double kProgressByReceiving = 0.9;
+
+// Within a host a message costs about as much as copying 64 KiB, so pieces are gathered up to this
+// size. The window has room for so many, lest a member wait for one peer at a time.
+inline constexpr Bytes kHostMessageBytes = 1 * MiB, kHostMessagesInWindow = 4;
 
 // Captures are written and read through this much. A read may be a request to another node, so it
 // must be large enough to hide a round trip.

@@ -56,6 +56,10 @@ class Transport {
   virtual std::vector<Ticket> poll() = 0;
   virtual std::vector<Ticket> wait() = 0;
 
+  // Whether the link to a peer copies from memory to memory, on the caller's own cores. It is known
+  // once a transfer with that peer has completed.
+  virtual bool is_within_host(Rank peer) const = 0;
+
   // When bytes last came from a peer, if any have. From any thread.
   virtual Clock::time_point heard_at(Rank peer) const = 0;
 

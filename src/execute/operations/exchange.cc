@@ -28,6 +28,7 @@ void append_joined(Transport::Buffers& buffers, const Allocation& piece) {
 Exchange::Exchange(Context& context, const Phase& phase, Bytes freed_per_block,
                    std::uint64_t blocks_held)
     : context_(context),
+      on_one_host_(is_on_one_host(context)),
       result_(context.values.start_share(phase.result)),
       phase_blocks_(volume(phase.block_modes)),
       result_blocks_(volume(context.program.values[phase.result].block_modes)),
@@ -53,15 +54,17 @@ Exchange::Exchange(Context& context, const Phase& phase, Bytes freed_per_block,
   context.values.pool().foresee(result_.pieces.size() * piece_room_);
   growth_per_block_ = block_room - std::min(block_room, freed_per_block);
 
-  // Room for the output of the blocks in hand saves a copy of each, but the window comes first.
+  // Room for the output of the blocks in hand saves a copy of each. But between hosts the window
+  // comes first, so that the links work while the cores do.
   const Bytes free = context.values.pool().free_bytes();
   const Bytes spare = free - std::min(free, blocks_to_allocate_ * growth_per_block_);
-  held_for_output_ = std::min(blocks_at_once_, spare / (2 * block_room)) * block_room;
+  held_for_output_ =
+      std::min(blocks_at_once_, spare / (on_one_host_ ? block_room : 2 * block_room)) * block_room;
 
   blocks_per_message_ = choose_blocks_per_message(shape, result);
   incoming_ = list_incoming();
-  share_per_block_ =
-      (incoming_.empty() ? 1 : 1 - kProgressByReceiving) / std::max<double>(blocks_to_compute_, 1);
+  share_per_block_ = (incoming_.empty() ? 1 : 1 - progress_by_receiving()) /
+                     std::max<double>(blocks_to_compute_, 1);
   receive_while_there_is_room();
 }
 
@@ -133,6 +136,11 @@ std::uint64_t Exchange::choose_blocks_per_message(const ExchangeShape& shape,
   const std::uint64_t blocks_fed =
       divide_up(context_.block_map.most_blocks(result_blocks_), spacing);
   const std::uint64_t most_pieces = blocks_fed * (pieces_per_block_ / volume(arriving));
+  if (on_one_host_) {
+    const Bytes size = std::min<Bytes>(pieces_per_block_ * piece_bytes() / kHostMessagesInWindow,
+                                       kHostMessageBytes);
+    return std::max<std::uint64_t>(size / (most_pieces * piece_bytes()), 1);
+  }
   return blocks_per_message(pieces_per_block_ * piece_bytes(), most_pieces * piece_bytes(),
                             context_.block_map.most_blocks(phase_blocks_));
 }
@@ -205,13 +213,26 @@ void Exchange::send_gathered() {
   blocks_gathered_ = 0;
 }
 
+double Exchange::progress_by_receiving() const {
+  return on_one_host_ ? 1 - kProgressByReceiving : kProgressByReceiving;
+}
+
+// The pieces for one block lie side by side, since they will be freed together. The pool then has
+// few holes, and the next messages few stretches.
+void Exchange::allocate_for(const Message& message) {
+  std::vector<Piece*> pieces;
+  pieces.reserve(message.pieces);
+  for_each_piece(message, [&](Piece& piece, Piece&, std::uint64_t) { pieces.push_back(&piece); });
+  std::ranges::sort(pieces);
+  for (Piece* piece : pieces) piece->elements = context_.values.pool().allocate(piece_bytes());
+}
+
 void Exchange::receive(const Message& message) {
   Transport::Buffers buffers;
   for_each_piece(message, [&](Piece& piece, Piece& first_of_block, std::uint64_t) {
     if (&piece == &first_of_block) buffers.push_back(bytes_at(piece.magnitude));
   });
   for_each_piece(message, [&](Piece& piece, Piece&, std::uint64_t) {
-    piece.elements = context_.values.pool().allocate(piece_bytes());
     narrow_ ? narrow_->append_room(buffers, piece.elements)
             : append_joined(buffers, piece.elements);
   });
@@ -224,7 +245,7 @@ void Exchange::on_arrival(const Message& message) {
     piece.magnitude = first.magnitude;
     if (narrow_) narrow_->unpack(piece.elements, number);
   });
-  context_.count_done(kProgressByReceiving / incoming_.size());
+  context_.count_done(progress_by_receiving() / incoming_.size());
 }
 
 void Exchange::receive_while_there_is_room() {
@@ -234,6 +255,7 @@ void Exchange::receive_while_there_is_room() {
   for (; receives_posted_ < incoming_.size(); ++receives_posted_) {
     const Message& message = incoming_[receives_posted_];
     if (pool.free_bytes() < reserved + message.pieces * piece_room_) return;
+    allocate_for(message);
     receive(message);
   }
 }

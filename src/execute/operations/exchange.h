@@ -10,6 +10,9 @@
 // A block's output takes the room that its input frees, so computing never waits for the network. A
 // member posts a receive whenever it has room to spare, and gets room back as its own pieces leave.
 // docs/engine.md shows why this cannot deadlock.
+//
+// Within a host the members' own cores move the bytes, so overlapping gains nothing. There the room
+// goes first to the output of the block in hand, and messages are few and large.
 #pragma once
 
 #include <list>
@@ -74,11 +77,14 @@ class Exchange {
   template <typename Visit>
   void for_each_piece(const Message& message, Visit visit);
   void send_gathered();
+  double progress_by_receiving() const;
+  void allocate_for(const Message& message);
   void receive(const Message& message);
   void on_arrival(const Message& message);
   void receive_while_there_is_room();
 
   Context& context_;
+  const bool on_one_host_;
   Share& result_;
   std::uint64_t phase_blocks_;
   std::uint64_t result_blocks_;

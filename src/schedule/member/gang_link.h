@@ -22,6 +22,7 @@ class GangLink : public Transport {
   void receive(Rank from, Buffers buffers, Ticket ticket) override;
   std::vector<Ticket> poll() override;
   std::vector<Ticket> wait() override;
+  bool is_within_host(Rank peer) const override { return transport_->is_within_host(peer); }
   Clock::time_point heard_at(Rank peer) const override { return transport_->heard_at(peer); }
   void abort() override { transport_->abort(); }
 

@@ -92,6 +92,10 @@ class MemberTransport : public Transport {
     }
   }
 
+  bool is_within_host(Rank peer) const override {
+    return links_[peer].is_adopted && links_[peer].streams == 0;
+  }
+
   Clock::time_point heard_at(Rank peer) const override {
     Clock::time_point last = host_links_ ? host_links_->heard_at(peer) : Clock::time_point();
     for (std::size_t i = 0; i < links_[peer].streams; ++i) {
