@@ -8,7 +8,7 @@ Under a mocked limit of 100 MiB, `harrow run` took 547. `cpu.max` had the same f
 - `memory.high` counts, since a process beyond it is throttled almost to a halt.
 - What is *available* is each limit less its group's anonymous and shared memory, since the caller's Python, with its arrays, is in the same group.
   `memory.current` was not used: it counts the page cache, and so is near the limit in any job that has read files.
-- A `--memory` beyond the limit is lowered to 80% of the limit, with a warning, for `run` and for a node. Refusing would have stopped
+- A `--memory` beyond what the group has free is lowered to 80% of that, with a warning, for `run` and for a node. At first it was held only to the limit, and took 103 MiB of 150 beside a caller that used 100. Refusing would have stopped
   setups that work on small jobs, and obeying ends with the kernel killing the process.
 - The sum of a local cluster's caps is not held to the limit, just as it is not held to the host's memory: 1,000 nodes are rarely all full.
 

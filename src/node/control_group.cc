@@ -9,6 +9,8 @@
 #include <string>
 #include <vector>
 
+#include "node/tunables.h"
+
 namespace harrow {
 namespace {
 
@@ -101,6 +103,11 @@ std::optional<std::uint64_t> cores_of(const Path& folder) {
 }
 
 }  // namespace
+
+Bytes GroupLimits::lower(Bytes cap) const {
+  if (cap <= free_memory) return cap;
+  return static_cast<Bytes>(kShareOfGroupLimit * static_cast<double>(free_memory));
+}
 
 GroupLimits read_group_limits(const Path& root) {
   GroupLimits limits;

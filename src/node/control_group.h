@@ -14,6 +14,9 @@ struct GroupLimits {
   Bytes memory = UINT64_MAX;
   Bytes free_memory = UINT64_MAX;  // What the groups' processes leave of it, not counting caches.
   std::uint64_t cores = UINT64_MAX;
+
+  // `cap` if the groups have that much free, and otherwise most of what they have.
+  Bytes lower(Bytes cap) const;
 };
 
 // Reads /proc and /sys under `root`.

@@ -37,6 +37,14 @@ TEST(ControlGroups, TheTightestLimitOnTheWayToTheRootHolds) {
   EXPECT_EQ(limits.cores, 3);
 }
 
+TEST(ControlGroups, ACapIsLoweredToWhatTheGroupHasFree) {
+  const GroupLimits limits{.memory = 1500, .free_memory = 500};
+  EXPECT_EQ(limits.lower(500), 500);
+  EXPECT_EQ(limits.lower(1000), 400);
+  EXPECT_EQ(limits.lower(20'000), 400);
+  EXPECT_EQ(GroupLimits().lower(20'000), 20'000);
+}
+
 TEST(ControlGroups, ThrottlingCountsAsALimit) {
   EXPECT_EQ(limits_with({{"proc/self/cgroup", "0::/"}, {"sys/fs/cgroup/memory.high", "70"}}).memory,
             70);

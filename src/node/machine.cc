@@ -53,11 +53,15 @@ Bytes total_memory() {
 
 Bytes within_group_limit(Bytes cap) {
   const GroupLimits limits = read_group_limits();
-  if (cap <= limits.memory) return cap;
-  const auto lowered = static_cast<Bytes>(kShareOfGroupLimit * limits.memory);
-  fmt::print(stderr, "warning: this process's control group allows {}, so it uses {}, not {}\n",
-             format_bytes(limits.memory), format_bytes(lowered), format_bytes(cap));
-  return lowered;
+  const Bytes allowed = limits.lower(cap);
+  if (allowed < cap) {
+    fmt::print(
+        stderr,
+        "warning: this process's control group has {} of its {} free, so it uses {}, not {}\n",
+        format_bytes(limits.free_memory), format_bytes(limits.memory), format_bytes(allowed),
+        format_bytes(cap));
+  }
+  return allowed;
 }
 
 Bytes peak_private_memory() {

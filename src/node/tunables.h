@@ -10,7 +10,7 @@ namespace harrow {
 // Below this, the process and one planning leave a gang nothing.
 inline constexpr Bytes kMinMemoryCap = 32 * MiB;
 
-// A cap beyond its control group's limit becomes this part of that. The rest is for etcd and
+// A cap beyond what its control group has free becomes this part of that. The rest is for etcd and
 // sockets.
 inline constexpr double kShareOfGroupLimit = 0.8;
 
