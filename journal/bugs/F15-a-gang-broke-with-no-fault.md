@@ -34,6 +34,25 @@ A member still spills, in turns, if it did not have to queue, or once its own se
 A gang that waits adds no unsaved work, so that time is added to the interval. Otherwise a save that outlasts the interval would be followed at once by the next, with one phase between.
 It is also added to the 45 s after which the one member that all wait for is dropped, since the last in the queue is just that.
 
+### Inputs, sums and results
+
+Those were at first not paced. `crowded_host --nodes 7 --files 128 --disk-rate 25` runs one job with an input of 128 MiB beside one with a result of that size. Single runs, on two cores of a busy machine:
+
+| | seconds | slowest write to the ledger | gangs broken |
+|---|---|---|---|
+| not paced | 126 | 27 s, and six leases ended | 2 |
+| in turns, when a file is synced | 171 | 68 s | 3 |
+| and each MiB whose end a write passes | 132 | 15 s | 2 |
+| or all of a file's dirty pages, after each MiB written (the cores also had other work) | 215 | 17 s | 3 |
+| the same, counting only writes of 8 KiB and more | 147 | 23 s | 2 |
+| **or each MiB of a file that is written in order** | 92 | 6 s | 0 |
+
+Pacing only the sync probably lost because a holder is silent meanwhile, which brings rival copies, and because the kernel still writes back all that is never synced. Pacing a copy as it arrives slows its sender, who sees it advance.
+The three middle rules also caught the scattered writes of a result. A trace of the fourth showed the disk then taking 5 MB of new data a second, for 23 in order, with stalls of 5 to 8 s.
+
+The rule is in `File::write`, so it covers uploads, downloads, sums, snapshots and spills, whose own pacing it replaces. It does nothing once the queue has seen the disk take 250 MB/s.
+Time that the writer waited for a core cannot narrow the window, or a crowded host's fast disk would be taken for a slow one.
+
 ## A starved host
 
 A gang of 480, among 500 nodes on five cores, broke 7 times in 124 s at `e27441a8`, each time before its first step. Up to 231 members "were asked to join 10 s ago".
@@ -63,7 +82,7 @@ A running gang now grows only up to the host's busy limit. The coordinator also 
 
 ## Left
 
-- Inputs, sums, results and snapshots are not paced. `store::write_back_in_turns` would serve them.
+- A file that is written out of order, as a transposed result is, is paced only when it is synced. The kernel may write it back before that, all at once.
 - Nodes in containers with separate `/dev/shm`, or on two partitions of one disk, have separate queues. So, 63 times in 64, have two clusters, since a paused saver of one held up the other for up to 4 s.
 - On a starved host a healthy member can be taken for a straggler, once by a factor of 26. Its gang then saves and regroups for nothing, though it does not break. That may be why one gang of 256 on five cores had not ended after five minutes; its logs were not kept.
 - The queue is first come, first served, so a small job's save waits behind a wide gang's.

@@ -55,4 +55,10 @@ void bind_thread(std::span<const unsigned> cores) {
   ::sched_setaffinity(0, sizeof wanted, &wanted);
 }
 
+CoreTimes core_times() {
+  std::int64_t running = 0, queued = 0;
+  if (!(std::ifstream("/proc/thread-self/schedstat") >> running >> queued)) return {};
+  return {std::chrono::nanoseconds(running), std::chrono::nanoseconds(queued)};
+}
+
 }  // namespace harrow

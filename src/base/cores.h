@@ -4,6 +4,8 @@
 #include <span>
 #include <vector>
 
+#include "base/units.h"
+
 namespace harrow {
 
 // Ascending. Empty if the system will not say.
@@ -16,5 +18,13 @@ std::span<const unsigned> cores_near(unsigned core);
 // Keeps the calling thread, and any that it starts, on `cores`. This only tunes, so it does nothing
 // if there are none, or if the system refuses them all.
 void bind_thread(std::span<const unsigned> cores);
+
+// Of the calling thread, so far. Both are zero if the kernel does not count them.
+struct CoreTimes {
+  Seconds running{};
+  Seconds queued{};  // For a core.
+};
+
+CoreTimes core_times();
 
 }  // namespace harrow

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cerrno>
 #include <cstdlib>
 #include <system_error>
@@ -20,6 +21,8 @@
 
 namespace harrow {
 namespace {
+
+std::atomic<WriteBehind> write_behind = nullptr;
 
 [[noreturn]] void fail(std::string_view action, const Path& path) {
   const std::string cause = std::generic_category().message(errno);
@@ -52,6 +55,10 @@ void write_back_in_pieces(const File& file) {
 }
 
 }  // namespace
+
+void set_write_behind(WriteBehind function) {
+  write_behind = function;
+}
 
 File::File(Path path, int flags) : path_(std::move(path)) {
   if (scratch::holds(path_)) {
@@ -134,7 +141,18 @@ void File::write(Bytes offset, std::span<const std::byte> from) {
     offset += count;
     from = from.subspan(count);
     hang_detection::count_file_bytes(count);
+    if (write_behind) follow_stream(offset - count, offset);
   }
+}
+
+void File::follow_stream(Bytes begin, Bytes end) {
+  constexpr Bytes kLargestGap = 4 * KiB;  // Such as a header that is written last.
+  const std::atomic_ref streamed(streamed_);
+  const Bytes before = streamed;
+  if (begin > before + kLargestGap || end <= before) return;
+  streamed = end;
+  const Bytes first = before / MiB * MiB, last = end / MiB * MiB;
+  if (first < last) write_behind.load()(*this, first, last - first);
 }
 
 void File::resize(Bytes size) {

@@ -44,10 +44,18 @@ class File {
   File() = default;
   File(Path path, int flags);
 
+  void follow_stream(Bytes begin, Bytes end);
+
   Path path_;
   int descriptor_ = -1;
   std::shared_ptr<ScratchContent> scratch_;  // In place of a descriptor.
+  Bytes streamed_ = 0;                       // So far it has been written in order, from its start.
 };
+
+// Lets a process decide when its writes go to the disk. Called on the writer's thread with each
+// whole MiB of a file that is written in order. It may block, and throw Unavailable.
+using WriteBehind = void (*)(const File& file, Bytes offset, Bytes size);
+void set_write_behind(WriteBehind function);
 
 std::string read_file(const Path& path);
 

@@ -154,12 +154,12 @@ void CaptureImage::spill_when_urged() {
   while (pacer && pins_->urge() != Pins::Urge::kGiveUp && !pacer->admit()) hang_detection::beat();
   Appender appender;
   for (std::size_t i = next_to_spill_++; i < sections_.size(); i = next_to_spill_++) {
-    while (spill_some(sections_[i], appender, pacer.get())) hang_detection::beat();
+    while (spill_some(sections_[i], appender)) hang_detection::beat();
   }
 }
 
 // Returns whether there may be more.
-bool CaptureImage::spill_some(Section& section, Appender& appender, SpillPacer* pacer) {
+bool CaptureImage::spill_some(Section& section, Appender& appender) {
   const std::lock_guard writing(section.writing);
   if (section.next == section.end) return false;
   if (pins_->urge() == Pins::Urge::kGiveUp) {
@@ -172,7 +172,6 @@ bool CaptureImage::spill_some(Section& section, Appender& appender, SpillPacer* 
       records_[end++].visit_bytes([&](auto bytes) { appender.append(section, bytes); });
     }
     const BlockChecksums::Mark spilled = appender.flush(section);
-    if (pacer) pacer->written(section.file, section.spilled.end, spilled.end - section.spilled.end);
     const std::lock_guard reading(section.reading);
     section.spilled = spilled;
     release(section, end);

@@ -27,8 +27,6 @@ class SpillPacer {
 
   // Waits a moment, and returns false, if it is better that the gang should wait for the sending.
   virtual bool admit() = 0;
-  // Returns once the disk can take more. Throws Unavailable if it has failed.
-  virtual void written(const File& file, Bytes offset, Bytes size) = 0;
 };
 
 class CaptureImage {
@@ -91,7 +89,7 @@ class CaptureImage {
   Section& section_with_room();
   void flush_written();
   void spill_when_urged();
-  bool spill_some(Section& section, Appender& appender, SpillPacer* pacer);
+  bool spill_some(Section& section, Appender& appender);
   void release(Section& section, std::size_t end);
   void give_up(Section& section, std::string reason);
   void read_pinned(const Section& section, Bytes offset, std::span<std::byte> into) const;

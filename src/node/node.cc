@@ -31,6 +31,7 @@
 #include "plan/memory_bound.h"
 #include "schedule/scheduler.h"
 #include "store/folders.h"
+#include "store/paced_writes.h"
 
 namespace harrow {
 namespace {
@@ -245,6 +246,7 @@ Node::Node(NodeConfig config) : parts_(new Parts{.config = std::move(config)}) {
     parts_->callers.adopted().read(parts_->shared.ledger);
     return Done{};
   });
+  store::pace_all_writes(parts_->disk);
   parts_->server.start();
 }
 

@@ -428,9 +428,6 @@ TakeCopies::Reply BlobStore::take_copies(const std::vector<TakeCopies::Copy>& co
     std::string& why_not = errors.emplace_back();
     try {
       if (!verify(blob) || scrubber_->failed_last_read(blob)) download_copy(blob, {sources}, stop);
-      if (blob.size >= store::kLeastShardSize) {  // Or many nodes' copies could stall the ledger.
-        store::write_back_in_turns(disk_, File::open(path_of(blob)), 0, blob.size);
-      }
       if (!check_on_disk(blob)) throw Corrupt("its disk has damaged a copy of {} bytes", blob.size);
       taken.push_back(blob);
     } catch (const Error& error) {
@@ -566,6 +563,7 @@ void BlobStore::note_result(const JobId& job) {
 
 void BlobStore::keep(const Blob& blob, File& file) {
   store::make_folder(path_of(blob).parent_path());
+  if (blob.size >= store::kLeastShardSize) store::write_back_in_turns(disk_, file);
   file.sync();  // First, since it may replace a good copy.
   {
     const std::lock_guard lock(renaming_);
@@ -584,7 +582,11 @@ bool BlobStore::confirm(const Blob& blob) {
 // A good copy's age begins anew.
 bool BlobStore::check_on_disk(const Blob& blob) {
   std::error_code ignored;
-  if (std::filesystem::exists(path_of(blob), ignored)) forget_cached(File::open(path_of(blob)));
+  if (std::filesystem::exists(path_of(blob), ignored)) {
+    const File file = File::open(path_of(blob));
+    if (blob.size >= store::kLeastShardSize) store::write_back_in_turns(disk_, file);
+    forget_cached(file);
+  }
   if (!verify(blob)) return false;
   scrubber_->forget(blob);
   const std::lock_guard lock(renaming_);

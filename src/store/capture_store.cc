@@ -179,7 +179,7 @@ bool is_intact(const File& file, const store::ShardName& name, Bytes capture_siz
 // Renaming first lets one commit of the file system's journal serve all the syncs. A torn shard
 // under its final name is harmless, since readers check every cell, unless it replaces a good one.
 void keep(File& shard, const Path& path, const Disk& disk) {
-  store::write_back_in_turns(disk, shard, 0, shard.size());
+  store::write_back_in_turns(disk, shard);
   store::make_folder(path.parent_path());
   if (std::filesystem::exists(path)) shard.sync();
   store::move_file(shard.path(), path);

@@ -70,11 +70,12 @@ void DiskQueue::Turn::renew() {
 }
 
 // By Little's law, the disk's rate is what was under way over the time that this took.
-void DiskQueue::Turn::finish() {
+void DiskQueue::Turn::finish(Seconds excused) {
   const auto window = static_cast<double>(queue_.window(pace_));
   const Seconds took = std::max<Seconds>(Clock::now() - began_, Clock::duration{1});
   const double fitting = std::min(under_way_ * (pace_.target / took), 2 * window);
-  if (fitting < window && took < pace_.target) return;  // The disk was given too little to tell.
+  // The disk was given too little to tell, or was not what took the time.
+  if (fitting < window && took - excused < pace_.target) return;
   queue_.window_ = static_cast<Bytes>(window + (fitting - window) / 4);
 }
 

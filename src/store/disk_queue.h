@@ -39,11 +39,13 @@ class DiskQueue {
     ~Turn();
 
     bool has_waited() const { return has_waited_; }
+    Bytes under_way() const { return under_way_; }
 
     // Says, from any thread, that the work is getting on.
     void renew();
-    // Says that it is all done, so that its time tells the disk's rate.
-    void finish();
+    // Says that it is all done, so that its time tells the disk's rate. Time that is `excused`
+    // cannot narrow the window.
+    void finish(Seconds excused = {});
 
    private:
     Bytes bytes_ahead() const;

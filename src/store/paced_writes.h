@@ -6,9 +6,13 @@
 
 namespace harrow::store {
 
-// Writes that part of a file from the page cache to the disk, in turns with the host's other nodes.
-// It is durable only after a sync. Throws Unavailable.
-void write_back_in_turns(const Disk& disk, const File& file, Bytes offset, Bytes size);
+// From now on, unless the disk is quick, whatever this process writes to it goes there at once, in
+// turns with the host's other nodes. So the kernel never has much to write back.
+void pace_all_writes(const Disk& disk);
+
+// Writes what is left of a file from the page cache to the disk, in the same turns. It is durable
+// only after a sync. Throws Unavailable.
+void write_back_in_turns(const Disk& disk, const File& file);
 
 // Whether those turns have lately shown a disk so fast that even a full queue drains in time.
 bool is_quick(const Disk& disk);

@@ -2,6 +2,8 @@
 gang may break, every checkpoint must count, and the ledger must go on taking writes.
 
     python -m tests.faults.crowded_host --nodes 64 --gang 60 --width 12 --disk-rate 40
+
+With --files, the disk is filled by jobs with a large input and a large result instead.
 """
 
 import argparse
@@ -11,7 +13,10 @@ import os
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+
+import numpy as np
 
 import harrow
 
@@ -30,8 +35,9 @@ TROUBLES = {
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--nodes", type=int, required=True)
-    parser.add_argument("--gang", type=int, required=True)
-    parser.add_argument("--width", type=int, required=True, help="of the lattice")
+    parser.add_argument("--gang", type=int)
+    parser.add_argument("--width", type=int, help="of the lattice")
+    parser.add_argument("--files", type=int, help="MiB of the large input, and of the result")
     parser.add_argument("--rows", type=int, default=200)
     parser.add_argument("--disk-rate", type=float, help="MB/s; by default the host's own disk")
     parser.add_argument("--checkpoint-seconds", type=float, default=10)
@@ -68,6 +74,35 @@ def watch(cluster: harrow.LocalCluster, arguments: argparse.Namespace) -> dict:
     }
 
 
+def watch_large_files(cluster: harrow.LocalCluster, arguments: argparse.Namespace) -> dict:
+    rng = np.random.default_rng(15)
+    matrix = rng.random((arguments.files * 32, 4096))
+    row, column = matrix[0], matrix[:, 0]
+
+    def run_job(arrays: list, inputs: list, output: str, expected: np.ndarray) -> None:
+        job = cluster.client().submit(arrays, inputs, output)
+        np.testing.assert_allclose(job.result(progress=False).value, expected, rtol=1e-12)
+
+    client, began, writes = cluster.client(), time.monotonic(), []
+    with ThreadPoolExecutor() as pool:
+        jobs = [
+            pool.submit(run_job, [matrix, row], ["ij", "j"], "i", matrix @ row),
+            pool.submit(run_job, [column, row], ["i", "j"], "ij", np.outer(column, row)),
+        ]
+        while not all(job.done() for job in jobs):
+            asked = time.monotonic()
+            with contextlib.suppress(harrow.Unavailable):
+                client.issue_token(f"user{len(writes)}")
+            writes.append(time.monotonic() - asked)
+            time.sleep(0.5)
+        for job in jobs:
+            job.result()
+    return {
+        "seconds": round(time.monotonic() - began, 1),
+        "slowest_write_seconds": round(max(writes), 2),
+    }
+
+
 def main() -> None:
     arguments = parse_arguments()
     if os.getppid() != 1 or os.getpid() > 9:
@@ -86,7 +121,7 @@ def main() -> None:
                 directory=folder / "cluster",
             )
         )
-        figures = watch(cluster, arguments)
+        figures = (watch_large_files if arguments.files else watch)(cluster, arguments)
         lines = sorted(
             f"{line} ({node['id']})\n"
             for node in cluster.layout["nodes"]

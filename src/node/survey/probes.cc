@@ -96,7 +96,10 @@ double time_disk(Disk& disk) {
     std::filesystem::remove(file.path());
     const auto start = Clock::now();
     Bytes written = 0;
-    for (; written + kDiskChunk <= size; written += kDiskChunk) file.write(written, chunk);
+    // Backwards, since a file that is written in order is paced.
+    for (; written + kDiskChunk <= size; written += kDiskChunk) {
+      file.write(size - written - kDiskChunk, chunk);
+    }
     file.sync();
     return written / Seconds(Clock::now() - start).count();
   } catch (const Unavailable&) {

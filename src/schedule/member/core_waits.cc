@@ -1,8 +1,9 @@
 #include "schedule/member/core_waits.h"
 
 #include <algorithm>
-#include <fstream>
 #include <utility>
+
+#include "base/cores.h"
 
 namespace harrow::schedule {
 namespace {
@@ -14,10 +15,9 @@ Seconds gain(Seconds& last, Seconds now) {
 }  // namespace
 
 Seconds CoreWaits::sample(const ExecutionStats& so_far) {
-  std::uint64_t running_ns = 0, queued_ns = 0;
-  if (!(std::ifstream("/proc/thread-self/schedstat") >> running_ns >> queued_ns)) return total_;
-  const Seconds running = gain(running_, std::chrono::nanoseconds(running_ns));
-  const Seconds queued = gain(queued_, std::chrono::nanoseconds(queued_ns));
+  const CoreTimes times = core_times();
+  const Seconds running = gain(running_, times.running);
+  const Seconds queued = gain(queued_, times.queued);
   const Seconds computing = gain(computing_, so_far.computing);
   const Seconds on_blocks = gain(on_blocks_, so_far.block_work.time);
   // The kernel's figure also has the delays in waking from a wait for peers.

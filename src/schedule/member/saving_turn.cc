@@ -25,8 +25,4 @@ bool SavingTurn::admit() {
   return false;
 }
 
-void SavingTurn::written(const File& file, Bytes offset, Bytes size) {
-  if (!store::is_quick(disk_)) store::write_back_in_turns(disk_, file, offset, size);
-}
-
 }  // namespace harrow::schedule

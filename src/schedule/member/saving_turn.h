@@ -26,7 +26,6 @@ class SavingTurn : public SpillPacer {
   Seconds held_up() const { return held_up_; }
 
   bool admit() override;
-  void written(const File& file, Bytes offset, Bytes size) override;
 
  private:
   const Disk& disk_;
