@@ -238,10 +238,12 @@ std::optional<Mirror> find_mirror(const Network& network, const Holders& holders
   Clues clues{network, holders, std::move(fingerprints), std::vector<bool>(network.sizes.size())};
   for (const IndexId index : network.output) clues.open[index] = true;
 
-  // Those with the most axes are the likeliest to be sites, and not operators that occur twice.
+  // An operator that occurs twice has a conjugate too. But it is its own, which a complex site
+  // seldom is, and it mostly has fewer axes.
   std::vector<TensorId> kets = clues.fingerprints.matched_tensors();
-  std::ranges::stable_sort(kets, std::greater(),
-                           [&](TensorId tensor) { return network.inputs[tensor].size(); });
+  std::ranges::stable_sort(kets, std::greater(), [&](TensorId tensor) {
+    return std::pair(!clues.fingerprints.conjugates(tensor, tensor), network.inputs[tensor].size());
+  });
   kets.resize(std::min(kets.size(), kKetsTried));
 
   std::optional<Mirror> best;

@@ -85,6 +85,18 @@ TEST(RealForm, AMatrixProductOperatorAndADiagonalOneStayBetweenTheLayers) {
   expect_real_form(example, 6, 1);
 }
 
+TEST(RealForm, EqualOperatorsWithMoreAxesThanTheSitesAreNotTakenForKets) {
+  Example example;
+  constexpr int kSites = 6;
+  const auto name = [](char kind, int site) { return kind + std::to_string(site % kSites); };
+  for (int site = 0; site < kSites; ++site) {
+    example.add_with_bra({name('b', site), name('b', site + 1), name('s', site)});
+    example.add({name('w', site), name('w', site + 1), name('s', site) + "'", name('s', site)},
+                {1, 0, 0, 1, 0, -kI, kI, 0, 0, 1, 1, 0, 1, 0, 0, -1});
+  }
+  expect_real_form(example, 2 * kSites, 1);
+}
+
 TEST(RealForm, OpenSitesComeBackInTheUsersBasisAndOrder) {
   Example example = ring("s", "t", "p");
   example.open({"t'", "s", "p", "s'", "t"});
