@@ -56,7 +56,7 @@ STATES = [
 
 
 @pytest.mark.parametrize(
-    ("shapes", "most"), [(J1_J2, 8), ([PLAQUETTE], 4), ([((0, 0), (0, 2))], 3)]
+    ("shapes", "most"), [(J1_J2, 4), ([PLAQUETTE], 4), ([((0, 0), (0, 2))], 3)]
 )
 def test_short_range_terms_take_a_number_of_jobs_that_does_not_grow(shapes, most):
     rng = np.random.default_rng(0)
@@ -71,6 +71,20 @@ def test_short_range_terms_take_a_number_of_jobs_that_does_not_grow(shapes, most
         assert found.stats.runs <= most
     expected = [in_state(state, *term) for term in terms.items()]
     np.testing.assert_allclose(found.value, expected, atol=1e-10)
+
+
+def test_plaquettes_give_the_bonds_and_diagonals_of_a_wide_strip_for_fewer_flops():
+    state, rng = qtn.PEPS.rand(7, 10, 2, seed=0, dtype="complex128"), np.random.default_rng(0)
+    terms = {sites: gaussian(rng, 4, 4) for shape in J1_J2 for sites in placed(shape, 7, 10)}
+    found = harrow.expectations(state, terms)
+    some = [sites for sites in terms if (3, 4) in sites]
+    norm = harrow.contract(state.H | state)
+    for sites in some:
+        acted = state.gate(terms[sites], sites, contract=False)
+        expected = (harrow.contract(state.H | acted) / norm).value
+        assert found.value[list(terms).index(sites)] == pytest.approx(expected, abs=1e-10)
+    assert len(some) == 8
+    assert found.stats.flops < 150 * norm.stats.flops
 
 
 @pytest.mark.parametrize("shape", [(8, 20), (20, 8)])

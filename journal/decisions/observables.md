@@ -11,8 +11,23 @@ Groups whose sites are within three bonds of each other are now packed like bond
 - The eight jobs cost 1.1 PFlop, or 330 norms: 43 for the bonds, and 61 to 82 for each of the four diagonal jobs. The aim was 50.
 - Packed jobs can be wider than anchored ones, so a refusal falls back to anchors.
 
-Not built: four jobs of plaquettes, which cover both kinds of term but merge four sites. To reach 50 norms, a sweep would carry at most one open operator at a time, as 1 + 3 × width copies of the boundary,
-and close them against the plain norm's backward sweep. That needs the engine to know that a tensor is zero in all but one copy.
+### Plaquettes
+
+A plaquette's density matrix holds its four bonds and both diagonals, so four jobs give all of J1-J2. The planner's flops for all four, in norms, on 64 nodes of 512 MiB:
+
+| | 12 × 23 | 12 × 41 |
+|---|---|---|
+| plaquettes | 127 | |
+| and their four sites [absorbed apart](environments.md#an-energy-in-under-50-norms), as a bond's two are | 80 | 404 |
+| and joined with their identity before the search | | 400 |
+| and also in the estimate that chooses the real form | | 103 |
+
+On the longer strip the rough search missed the sweep in two of the jobs, so they ran in complex numbers, at 170 norms each. Joining pairs beforehand too lost: 28 norms for the bonds of 10 × 30, against 26.
+A merged plaquette has D^16 entries, so only states whose indices all have size 2 take this way.
+
+**The aim of 50 is missed.** In the bulk, the product that gives a merged plaquette's adjoint has 256 × 256 entries where a site's step has 16 × 16, on a tensor four times as large. That alone is 64 norms, less at the edges.
+To reach 50, a sweep would carry at most one open operator at a time, as 1 + 3 × width copies of the boundary, and close them against as many copies from the other side: about 40 norms. But that is no tree, and the engine runs only trees and their reverses.
+Written as one network with a selecting index, its backward sweep would repeat every copy, for about 200.
 
 ## Light cones
 
@@ -44,8 +59,16 @@ Terms on disjoint sites are added by a thread of size 2, which snakes across the
 | 6 × 20 | 1.4 s | 3.0 s |
 | 10 × 200, planned | 8.6 TFlop | 170 TFlop (the aim was 3 times) |
 
-The factor of 20 has two likely causes. The real form does not take an operator network between ket and bra, which costs 4. And a threaded term is no product, so its sites are not absorbed apart.
-Next: let the real form pass real indices through, and split each term into a sum of products on a wider thread.
+We guessed that the real form could not pass a thread. It can: the search for the mirror began at the tensors with the most axes, and the threaded terms, which are real and equal, looked like kets with their bras.
+It now begins at tensors that are not their own conjugates. That also serves a user's MPO or PEPO of Hermitian operators. On two busy cores of an Ice Lake, in single runs:
+
+| | energy alone | with the gradient | ratio |
+|---|---|---|---|
+| 5 × 5, the first call | 0.31 s | 0.60 s | |
+| 5 × 5, three later calls with other values | 0.10 to 0.15 s | 0.24 to 0.26 s | |
+| 8 × 40 | 13.4 s, 134 GFlop | 34.8 s, 749 GFlop | 2.6 |
+
+The flops are still five times the energy's, since the thread doubles both sides of each step and a threaded term's sites cannot be absorbed apart. But its larger steps run twice as fast.
 
 ## Samples
 

@@ -86,6 +86,39 @@ Problem problem_with_outer_product(std::uint64_t seed) {
                                         : std::vector<Complex>{.1875, .0625, .5625, .1875}}});
 }
 
+TEST_F(ExecutorTest, TheFourSitesOfAPlaquetteAreAbsorbedApart) {
+  // Between two large tensors lies a ring of sites, each with an axis of the last tensor.
+  Network network{.inputs = {{0, 1, 2, 3, 4},
+                             {0, 5, 6, 7, 8},
+                             {1, 2, 9, 10, 13},
+                             {3, 9, 5, 11, 14},
+                             {4, 10, 6, 12, 15},
+                             {11, 12, 7, 8, 16},
+                             {13, 14, 15, 16}},
+                  .sizes = {32, 3, 2, 2, 2, 3, 2, 2, 2, 3, 2, 2, 2, 2, 2, 2, 2}};
+  std::vector<Complex> product{1};
+  for (const double first : {.25, .5, .125, .75}) {
+    for (const Complex entry : std::exchange(product, {})) {
+      product.insert(product.end(), {entry * first, entry * (1 - first)});
+    }
+  }
+  Problem problem(network, {{6, product}});
+  int factored = 0;
+  for (const Rank size : {1, 2}) {
+    PlanOptions options{.path = SsaPath{{2, 6}, {3, 7}, {4, 8}, {5, 9}, {0, 10}, {11, 1}},
+                        .gang_size = size,
+                        .environments = network.inputs};
+    const double merged = make_plan(network, {.nodes = size}, options).prediction.flops;
+    options.outer_products = find_outer_products(network, problem.leaf_file);
+    const Plan plan = decode_plan(encode_plan(make_plan(network, {.nodes = size}, options)));
+    factored += plan.prediction.flops < merged;
+    const RangeTask task = all_ranges(problem, plan)[0];
+    run_gang(problem, plan, size, {task});
+    expect_right_environments(problem, plan, task);
+  }
+  EXPECT_GT(factored, 0);
+}
+
 TEST_F(ExecutorTest, TwoSitesThatAnOuterProductJoinsAreAbsorbedApart) {
   int factored = 0;
   for (std::uint64_t seed = 0; seed < 40 && !HasFailure(); ++seed) {

@@ -6,17 +6,25 @@
 namespace harrow {
 namespace {
 
-bool is_outer_product(const std::vector<Complex>& entries, std::size_t columns) {
-  std::vector<long double> row_sums(entries.size() / columns), column_sums(columns);
-  for (std::size_t i = 0; i < entries.size(); ++i) {
-    if (entries[i].imag() != 0 || entries[i].real() < 0) return false;
-    row_sums[i / columns] += entries[i].real();
-    column_sums[i % columns] += entries[i].real();
+bool is_outer_product(const std::vector<Complex>& entries, const Network& network,
+                      const Indices& axes) {
+  std::vector<std::vector<long double>> marginals;
+  for (const IndexId axis : axes) marginals.emplace_back(network.sizes[axis]);
+  long double total = 0;
+  norms::Odometer place(network, axes);
+  for (const Complex entry : entries) {
+    if (entry.imag() != 0 || entry.real() < 0) return false;
+    for (std::size_t i = 0; i < axes.size(); ++i) marginals[i][place[i]] += entry.real();
+    total += entry.real();
+    place.advance();
   }
-  for (std::size_t i = 0; i < entries.size(); ++i) {
-    if (row_sums[i / columns] * column_sums[i % columns] != entries[i].real()) return false;
+  for (norms::Odometer again(network, axes); const Complex entry : entries) {
+    long double product = 1;
+    for (std::size_t i = 0; i < axes.size(); ++i) product *= marginals[i][again[i]];
+    if (product != entry.real()) return false;
+    again.advance();
   }
-  return true;
+  return total == 1;
 }
 
 }  // namespace
@@ -26,9 +34,10 @@ std::vector<std::uint32_t> find_outer_products(const Network& network, const Lea
   std::vector<std::uint32_t> found;
   for (std::uint32_t leaf = 0; leaf < network.inputs.size(); ++leaf) {
     const Indices& axes = network.inputs[leaf];
-    if (axes.size() == 2 && axes[0] != axes[1] &&
+    if (axes.size() >= 2 && axes.size() <= kMostOuterProductAxes &&
+        norms::distinct(axes).size() == axes.size() &&
         count_elements(network, axes) <= kMostOuterProductElements &&
-        is_outer_product(norms::read_leaf(leaves, leaf), network.sizes[axes[1]])) {
+        is_outer_product(norms::read_leaf(leaves, leaf), network, axes)) {
       found.push_back(leaf);
     }
   }

@@ -1,4 +1,4 @@
-// Finds the matrices that a backward sweep can apply as two vectors: see plan/backward/factoring.h.
+// Finds the tensors that a backward sweep can apply as vectors: see plan/backward/factoring.h.
 #pragma once
 
 #include <cstdint>
@@ -9,8 +9,8 @@
 
 namespace harrow {
 
-// The small matrices that have no negative entry and are the product of their row sums and their
-// column sums, to well beyond a double's last bit. They ascend.
+// The small tensors that have no negative entry, sum to 1, and are the product of their marginals,
+// to well beyond a double's last bit. A marginal is the sum over all axes but one. They ascend.
 std::vector<std::uint32_t> find_outer_products(const Network& network, const LeafFile& leaf_file);
 
 }  // namespace harrow

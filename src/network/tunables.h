@@ -68,7 +68,8 @@ inline constexpr std::size_t kLargestDissolvedSubtree = 4;
 // Two rows of any lattice that can be contracted. It bounds the time of choosing stretches.
 inline constexpr std::size_t kLongestStretch = 32;
 
-// Larger matrices are not tested for being outer products. Two sites of 16 states make this many.
+// Larger tensors are not tested for being outer products. Two sites of 16 states make this many.
 inline constexpr double kMostOuterProductElements = 1 << 16;
+inline constexpr std::size_t kMostOuterProductAxes = 4;  // The sites of a plaquette.
 
 }  // namespace harrow

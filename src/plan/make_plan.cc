@@ -177,10 +177,15 @@ class Planner {
   }
 
   Findings search(std::size_t attempt) const {
-    const Simplified simplified = simplify(graph_);
+    std::optional<Simplified> grouped;
+    if (!options_.outer_products.empty()) grouped = join_around(graph_, options_.outer_products);
+    const Simplified simplified = simplify(grouped ? grouped->core() : graph_);
     Findings found = search_orders({simplified.core(), scoring_, required_, options_},
                                    search_deadline_, attempt);
-    const auto expand = [&](Candidate& one) { one.path = linearize(simplified.expand(one.path)); };
+    const auto expand = [&](Candidate& one) {
+      const SsaPath path = simplified.expand(one.path);
+      one.path = linearize(grouped ? grouped->expand(path) : path);
+    };
     std::ranges::for_each(found.finalists, expand);
     if (found.nearest) expand(*found.nearest);
     return found;

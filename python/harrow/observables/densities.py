@@ -50,7 +50,11 @@ def from_densities(
     fermions: SymmetricState | None,
     jobs: Jobs,
 ) -> list[Estimate]:
-    few, narrow = plan_sweeps([term.sites for term in terms], neighbours, anchors=not fermions)
+    # A sweep merges a plaquette's sites into a tensor of D^16 entries.
+    is_small = not fermions and all(max(array.shape, default=1) <= 2 for array, _ in state.tensors)
+    few, narrow = plan_sweeps(
+        [term.sites for term in terms], neighbours, anchors=not fermions, plaquettes=is_small
+    )
     if few is not narrow:
         try:
             return _from_sweeps(few, state, terms, fermions, jobs)

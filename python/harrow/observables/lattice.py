@@ -4,6 +4,7 @@ A lattice is swept along its longest side, one layer after another. A group that
 makes the sweep take those together, and so groups that share a job must not stagger.
 """
 
+import itertools
 from collections.abc import Hashable
 from typing import Any
 
@@ -21,6 +22,17 @@ class Lattice:
         if are_whole and len(set(map(len, points))) == 1:
             axes = np.argsort(-np.ptp(points, axis=0), kind="stable")
             self._points = dict(zip(sites, np.array(points)[:, axes].tolist(), strict=True))
+        self._sites = {tuple(point): site for site, point in self._points.items()}
+
+    def plaquette_around(self, sites: Sites) -> Sites | None:
+        """The square of four sites that they span, if there is one."""
+        spans = [
+            sorted(set(axis)) for axis in zip(*map(self._points.__getitem__, sites), strict=True)
+        ]
+        if [span[-1] - span[0] for span in spans if len(span) > 1] != [1, 1]:
+            return None
+        corners = [self._sites.get(point) for point in itertools.product(*spans)]
+        return None if None in corners else tuple(corners)
 
     def first_layer(self, sites: Sites) -> int:
         return min(self._points[site][0] for site in sites)

@@ -3,7 +3,7 @@
 Put an identity between the ket and the bra of some sites, and the norm stays as it is. The
 environment of that identity is those sites' reduced density matrix. So one job gives the matrices
 of any number of groups, provided that no two overlap: all single sites take one job, all bonds of a
-square lattice take four, and its diagonals four more.
+square lattice take four, and its diagonals four more. So do its plaquettes, which hold both kinds.
 
 Many identities that join distant sites would make the network wider. Pairs of those are grouped by
 their first site instead. Its ket's and its bra's index are then left on the identity of each
@@ -11,6 +11,7 @@ partner, which costs the square of its dimension however many partners there are
 for fermions, whose signs depend on the partner: each distant pair of those takes a job.
 """
 
+import itertools
 from collections import Counter
 from collections.abc import Hashable, Mapping
 from dataclasses import dataclass, field
@@ -34,12 +35,20 @@ class Sweep:
 
 
 def plan_sweeps(
-    wanted: list[Sites], neighbours: Neighbours, *, anchors: bool
+    wanted: list[Sites], neighbours: Neighbours, *, anchors: bool, plaquettes: bool = False
 ) -> tuple[list[Sweep], list[Sweep]]:
-    """The plan with the fewest jobs, and the narrowest, which packs only groups of neighbours."""
+    """The plan with the fewest jobs, and the narrowest, which packs only groups of neighbours.
+
+    With `plaquettes`, a group that spans one may grow to all of it.
+    """
     lattice = Lattice(tuple(neighbours))
-    ordered = sorted(((lattice.place_of(sites), sites) for sites in wanted), key=lambda one: one[0])
+    ordered = _in_order(wanted, lattice)
     narrow, packed = (_pack(ordered, neighbours, reach, anchors) for reach in (1, SHORT_RANGE))
+    if plaquettes:
+        grown = [lattice.plaquette_around(sites) or sites for sites in wanted]
+        if grown != wanted:
+            whole = _pack(_in_order(grown, lattice), neighbours, SHORT_RANGE, anchors)
+            packed = min(whole, packed, key=len)
     return min(narrow, packed, key=len), narrow
 
 
@@ -51,6 +60,10 @@ def are_within(reach: int, sites: Sites, neighbours: Neighbours) -> bool:
             reached = reached.union(*(neighbours[site] for site in reached))
         reached, rest = reached & rest, rest - reached
     return not rest
+
+
+def _in_order(groups: list[Sites], lattice: Lattice) -> list[tuple[Any, Sites]]:
+    return sorted(((lattice.place_of(sites), sites) for sites in groups), key=lambda one: one[0])
 
 
 def _pack(
@@ -65,6 +78,7 @@ def _pack(
         if frozenset(sites) in covered:
             continue
         covered |= {frozenset(sites), *(frozenset([site]) for site in sites)}
+        covered.update(map(frozenset, itertools.combinations(sites, 2)))
         if are_within(reach, sites, neighbours):
             fitting = (one for one in near if len(sites) == 1 or one[2] == shape)
             place = next((one for one in fitting if one[1].isdisjoint(sites)), None)

@@ -9,6 +9,7 @@
 #include "execute/operations/block_threads.h"
 #include "execute/stages.h"
 #include "execute/transfers.h"
+#include "network/tunables.h"
 #include "plan/backward/gradient_shape.h"
 #include "plan/geometry.h"
 #include "plan/tunables.h"
@@ -283,7 +284,7 @@ class Lane {
   const std::span<std::byte> workspace_;
   std::vector<Operand> operands_;
   std::vector<Projection> view_starts_;  // From a block to where its view of an operand starts.
-  Part views_[2];
+  Part views_[kMostOuterProductAxes];
   std::vector<Part> tape_;
   Seal seal_;
 };

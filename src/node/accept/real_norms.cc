@@ -37,7 +37,7 @@ class Chooser {
   }
 
   std::optional<RealForm> choose(RealForm merged) {
-    RoughPlan plan = estimate(merged.network, std::nullopt);
+    RoughPlan plan = estimate(merged.network, std::nullopt, likely_identities(merged));
     if (plan.path.empty()) return std::nullopt;
     if (merged.purpose == norms::Purpose::kValue && !merged.is_fermionic)
       offer_parted(merged, plan.path);
@@ -55,8 +55,21 @@ class Chooser {
  private:
   Choice& best() { return *std::ranges::min_element(choices_, {}, &Choice::rank); }
 
-  RoughPlan estimate(const Network& network, const std::optional<SsaPath>& path) const {
+  // The real leaves are not yet made, so any operator may be an outer product.
+  static std::vector<std::uint32_t> likely_identities(const RealForm& form) {
+    std::vector<std::uint32_t> found;
+    if (form.purpose == norms::Purpose::kValue) return found;
+    for (std::uint32_t leaf = 0; leaf < form.recipes.size(); ++leaf) {
+      const std::optional<norms::Site>& site = form.recipes[leaf].site;
+      if (site && !site->bra) found.push_back(leaf);
+    }
+    return found;
+  }
+
+  RoughPlan estimate(const Network& network, const std::optional<SsaPath>& path,
+                     std::vector<std::uint32_t> outer_products = {}) const {
     PlanOptions options = options_;
+    options.outer_products = std::move(outer_products);
     options.path = path;
     if (planning_.recall_rough) return planning_.recall_rough(network, profile_, options);
     return rough_plan(network, profile_, options, planning_.stop);

@@ -121,7 +121,7 @@ class Differentiator {
     if (input_is_operand) make_input_an_operand(copy);
 
     const GradientShape shape = gradient_shape(program_, copy, program_.element);
-    std::vector<ValueId> made;  // In the order of `inputs`, with one for each two factors.
+    std::vector<ValueId> made;  // In the order of `inputs`, with one for all factors of an operand.
     if (!input_is_operand) {
       gradient.input_adjoint = add_value({phase.block_modes, shape.steps.front().backward.output});
       made.push_back(*gradient.input_adjoint);
@@ -130,10 +130,11 @@ class Differentiator {
       gradient.operand_adjoints.push_back(add_value({.modes = step.operand_adjoint}));
       made.push_back(gradient.operand_adjoints.back());
     }
-    for (std::size_t i = 0, next = 0; next < made.size(); ++i, ++next) {
+    for (std::size_t i = 0, next = 0; next < made.size(); ++next) {
       const auto merged = factored_.merged.find(inputs[i]);
-      adjoints_[merged == factored_.merged.end() ? inputs[i] : merged->second] = made[next];
-      i += merged != factored_.merged.end();
+      const bool is_factor = merged != factored_.merged.end();
+      adjoints_[is_factor ? merged->second.operand : inputs[i]] = made[next];
+      i += is_factor ? merged->second.factors : 1;
     }
     const auto steps = static_cast<std::uint32_t>(copy.steps.size());
     program_.operations.push_back({std::move(gradient), steps});

@@ -1,9 +1,11 @@
 #include "plan/backward/factoring.h"
 
 #include <algorithm>
-#include <array>
+#include <cmath>
 #include <optional>
+#include <span>
 
+#include "network/tunables.h"
 #include "plan/geometry.h"
 
 namespace harrow::backward {
@@ -19,7 +21,7 @@ struct Factor {
 
 struct Factors {
   std::uint32_t outer_product = 0;
-  std::array<Factor, 2> in_turn;
+  std::vector<Factor> in_turn;
 };
 
 Modes joined(const Modes& first, const Modes& second) {
@@ -66,13 +68,13 @@ class Factorer {
     for (const Absorb& step : std::exchange(phase.steps, {})) {
       if (const std::optional<Factors> factors = find_factors(running, step)) {
         const std::uint32_t after = makers_[step.operand];
-        const auto& [first, second] = factors->in_turn;
-        const ValueId id = add_factor(first, {.leaf = factors->outer_product}, after);
-        result_.merged[id] = step.operand;
-        phase.steps.push_back({id, first.summed, true});
-        phase.steps.push_back(
-            {add_factor(second, {.leaf = factors->outer_product, .scaled = false}, after),
-             second.summed});
+        for (const Factor& factor : factors->in_turn) {
+          const bool is_first = &factor == &factors->in_turn.front();
+          const ValueId id =
+              add_factor(factor, {.leaf = factors->outer_product, .scaled = is_first}, after);
+          if (is_first) result_.merged[id] = {step.operand, factors->in_turn.size()};
+          phase.steps.push_back({id, factor.summed, &factor != &factors->in_turn.back()});
+        }
       } else {
         phase.steps.push_back(step);
       }
@@ -81,7 +83,7 @@ class Factorer {
   }
 
   std::optional<Factors> find_factors(const Modes& running, const Absorb& step) const {
-    std::vector<Load> loads = three_leaves_of(step.operand);
+    std::vector<Load> loads = few_leaves_of(step.operand);
     const auto middle = std::ranges::find_if(loads, [&](const Load& load) {
       return std::ranges::binary_search(outer_products_, load.leaf);
     });
@@ -91,40 +93,52 @@ class Factorer {
     loads.erase(middle);
 
     const Modes& merged = values_[step.operand].modes;
-    auto& [first, second] = factors.in_turn;
-    for (const std::size_t side : {0, 1}) {
-      const Modes& modes = values_[loads[side].result].modes;
-      factors.in_turn[side] = {loads[side], shared_with(modes, links), without(modes, links)};
-      if (!is_whole_index(factors.in_turn[side].link)) return std::nullopt;
+    Modes unlinked = links;
+    for (const Load& load : loads) {
+      const Modes& modes = values_[load.result].modes;
+      const Modes link = shared_with(modes, links);
+      if (!is_whole_index(link) || !without(link, unlinked).empty()) return std::nullopt;
+      unlinked = without(unlinked, link);
+      factors.in_turn.push_back({load, link, without(modes, links)});
     }
-    if (!shared_with(links, merged).empty() || !shared_with(first.link, second.link).empty()) {
-      return std::nullopt;
-    }
+    if (!shared_with(links, merged).empty() || !unlinked.empty()) return std::nullopt;
 
-    const Modes all = joined(running, merged);
-    const double widest = std::max(volume(running), volume(all) / volume(step.summed));
+    const Modes all = joined(running, merged), after = without(all, step.summed);
+    const auto site_of = [](const Factor& factor) { return factor.site.result; };
+    std::ranges::sort(factors.in_turn, {}, site_of);
     double least = volume(all);  // Multiply-adds.
     std::optional<Factors> best;
-    for (int order = 0; order < 2; ++order, std::swap(first, second)) {
-      first.summed = without(shared_with(step.summed, first.modes), second.modes);
-      second.summed =
-          followed_by(without(step.summed, first.summed), without(second.modes, merged));
-      const Modes between = without(joined(running, first.modes), first.summed);
-      const double work =
-          volume(joined(running, first.modes)) + volume(joined(between, second.modes));
-      // A mode that is summed within the operand must be on both of its sites.
-      if (work >= least || volume(between) > widest || !without(second.summed, between).empty() ||
-          !without(without(first.modes, merged), second.modes).empty()) {
-        continue;
+    do {
+      if (const double work = absorb_in_turn(factors.in_turn, running, after); work < least) {
+        least = work;
+        best = factors;
       }
-      least = work;
-      best = factors;
-    }
+    } while (std::ranges::next_permutation(factors.in_turn, {}, site_of).found);
     return best;
   }
 
-  // Empty unless exactly three replicated leaves make the value.
-  std::vector<Load> three_leaves_of(ValueId value) const {
+  // Sets what each sums, and returns the multiply-adds. They are infinite if this order is
+  // impossible, or makes the running tensor wider than it is before and after.
+  static double absorb_in_turn(std::span<Factor> factors, Modes running, const Modes& after) {
+    const double widest = std::max(volume(running), volume(after));
+    double work = 0;
+    for (std::size_t i = 0; i < factors.size(); ++i) {
+      Factor& factor = factors[i];
+      factor.summed = without(factor.modes, after);
+      for (const Factor& later : factors.subspan(i + 1)) {
+        factor.summed = without(factor.summed, later.modes);
+      }
+      if (!without(factor.summed, running).empty()) return INFINITY;
+      running = joined(running, factor.modes);
+      work += volume(running);
+      running = without(running, factor.summed);
+      if (volume(running) > widest) return INFINITY;
+    }
+    return work;
+  }
+
+  // Empty unless the value is made of replicated leaves, as many as an outer product and its sites.
+  std::vector<Load> few_leaves_of(ValueId value) const {
     std::vector<Load> loads;
     for (std::vector<ValueId> wanted{value}; !wanted.empty();) {
       const ValueId id = wanted.back();
@@ -133,9 +147,9 @@ class Factorer {
       const Operation& maker = result_.program.operations[makers_[id]];
       if (const auto* load = std::get_if<Load>(&maker.action)) loads.push_back(*load);
       std::ranges::copy(inputs_of(maker), std::back_inserter(wanted));
-      if (loads.size() + wanted.size() > 3) return {};
+      if (loads.size() + wanted.size() > 1 + kMostOuterProductAxes) return {};
     }
-    return loads.size() == 3 ? loads : std::vector<Load>{};
+    return loads.size() >= 3 ? loads : std::vector<Load>{};
   }
 
   // Whether the modes are of one index, no part of which is sliced. A load cannot sum sliced modes,

@@ -1,4 +1,4 @@
-// Halves the arithmetic around leaves that are there only for their environments.
+// Cuts the arithmetic around leaves that are there only for their environments.
 //
 // The density matrix of two sites A and B is the environment of an identity J between them. In a
 // norm's real form J is a matrix, and an outer product u v. The tree must treat it like any other
@@ -10,7 +10,8 @@
 //          J                      u    v
 //
 // But only the product that gives this operand's adjoint needs it merged. The running tensor can
-// absorb the *factors* A u and v B in turn, forwards and backwards.
+// absorb the *factors* A u and v B in turn, forwards and backwards. The same holds for more sites:
+// the four of a plaquette cost four times as much merged.
 #pragma once
 
 #include <map>
@@ -23,13 +24,18 @@ namespace harrow::backward {
 // The program also keeps the operations that make each merged operand. Nothing uses their result,
 // but they are the ones to be reversed, and not those that make its factors.
 struct Factored {
+  struct Merged {
+    ValueId operand = 0;
+    std::size_t factors = 0;
+  };
+
   Program program;
-  std::map<ValueId, ValueId> merged;  // By the first of two factors.
-  std::vector<bool> makes_factor;     // By operation.
+  std::map<ValueId, Merged> merged;  // By its first factor.
+  std::vector<bool> makes_factor;    // By operation.
 };
 
-// Each of `outer_products`, which ascend, is a leaf with two indices that is the product of its row
-// sums and its column sums. Operands are factored where that spares arithmetic and takes no memory.
+// Each of `outer_products`, which ascend, is a leaf as network/outer_products.h finds them.
+// Operands are factored where that spares arithmetic and takes no memory.
 Factored factor_operands(Program forward, const std::vector<std::uint32_t>& outer_products);
 
 }  // namespace harrow::backward

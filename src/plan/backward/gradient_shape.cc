@@ -106,7 +106,7 @@ GradientShape gradient_shape(const Program& program, const Phase& phase, Element
   std::uint64_t tape = 0, widest = room_for(running);
   GradientShape shape{};
   for (std::size_t first = 0, count; first < phase.steps.size(); first += count) {
-    count = 1 + phase.steps[first].joins_next;
+    for (count = 1; phase.steps[first + count - 1].joins_next;) ++count;
     const Stretch stretch(program, phase, std::span(phase.steps).subspan(first, count), running);
     const StepModes modes(running, stretch.merged);
     const Modes& blocks = stretch.operand_blocks;

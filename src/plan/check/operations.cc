@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "network/tunables.h"
 #include "plan/backward/gradient_shape.h"
 #include "plan/check/sectors.h"
 #include "plan/geometry.h"
@@ -212,10 +213,12 @@ class Walk {
   std::size_t check(const Gradient& gradient) {
     const Phase& phase = gradient.phase;
     const std::size_t joined = std::ranges::count(phase.steps, true, &Absorb::joins_next);
-    require(!is_tree_ && !phase.steps.empty() && !phase.steps.back().joins_next &&
-                std::ranges::search_n(phase.steps, 2, true, {}, &Absorb::joins_next).empty() &&
-                gradient.operand_adjoints.size() + joined == phase.steps.size(),
-            "a gradient has the wrong steps, or is out of place");
+    require(
+        !is_tree_ && !phase.steps.empty() && !phase.steps.back().joins_next &&
+            std::ranges::search_n(phase.steps, kMostOuterProductAxes, true, {}, &Absorb::joins_next)
+                .empty() &&
+            gradient.operand_adjoints.size() + joined == phase.steps.size(),
+        "a gradient has the wrong steps, or is out of place");
     const bool in_sectors = program_.sectors_of_gradient(phase);
     const Modes running = check_steps(phase, !in_sectors);
     const Value &input = program_.values[phase.input], &adjoint = use(phase.result);

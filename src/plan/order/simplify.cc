@@ -14,6 +14,32 @@ std::vector<Legs> unused_legs(const PathBuilder& steps) {
   return tensors;
 }
 
+// The hub's neighbours, each of which touches an earlier one. None if they cannot be joined.
+Tensors spokes_of(const Graph& graph, TensorId hub) {
+  if (graph.legs(hub).size() < 3) return {};  // The search does better with pairs left to it.
+  Tensors spokes;
+  for (const Leg& leg : graph.legs(hub)) {
+    const auto holders = graph.holders(leg.index);
+    if (holders.size() != 2) return {};
+    const TensorId spoke = holders[holders[0] == hub ? 1 : 0];
+    if (std::ranges::count(spokes, spoke) > 0) return {};
+    spokes.push_back(spoke);
+  }
+  Joiner joiner(graph.indices());
+  const Widths& widths = graph.indices().widths;
+  Legs all;
+  for (auto next = spokes.begin(); next != spokes.end(); ++next) {
+    const auto touching = std::find_if(next, spokes.end(), [&](TensorId spoke) {
+      return next == spokes.begin() || joiner.overlap(all, graph.legs(spoke), widths).shared > 0;
+    });
+    if (touching == spokes.end()) return {};
+    std::iter_swap(next, touching);
+    joiner.join(Legs(all), graph.legs(*next), all);
+  }
+  const double width = width_of(all, widths) - width_of(graph.legs(hub), widths);
+  return width <= kWidestJoinedGroup + kWidthTolerance ? spokes : Tensors{};
+}
+
 }  // namespace
 
 Simplified::Simplified(const Graph& graph, const PathBuilder& steps)
@@ -36,6 +62,17 @@ Simplified simplify(const Graph& graph) {
     return step.work;
   };
   return Simplified(graph, join_greedily(graph, rank));
+}
+
+Simplified join_around(const Graph& graph, const Tensors& hubs) {
+  PathBuilder steps(graph);
+  for (TensorId joined : hubs) {
+    const Tensors spokes = spokes_of(graph, joined);
+    const auto is_used = [&](TensorId tensor) { return steps.used(tensor); };
+    if (is_used(joined) || std::ranges::any_of(spokes, is_used)) continue;
+    for (const TensorId spoke : spokes) joined = steps.join(spoke, joined);
+  }
+  return Simplified(graph, steps);
 }
 
 }  // namespace harrow::order

@@ -30,4 +30,8 @@ class Simplified {
 // and repeated gates.
 Simplified simplify(const Graph& graph);
 
+// Joins each of `hubs` with all its neighbours, if those touch each other and the result is small.
+// A backward sweep can then absorb them apart: see backward/factoring.h.
+Simplified join_around(const Graph& graph, const Tensors& hubs);
+
 }  // namespace harrow::order

@@ -42,6 +42,8 @@ inline constexpr double kGamblePenalty = 4;
 
 // Simplifying takes only steps that are too cheap to matter: log2 of their multiply-adds.
 inline constexpr double kNegligibleStep = 12;
+// log2 of the elements of a plaquette with bonds of 2, kets and bras together.
+inline constexpr double kWidestJoinedGroup = 16;
 // An index on more tensors says little about which are neighbours, and has too many pairs to try.
 // It leaves room for a qubit that has a diagonal gate with each other qubit of a state vector.
 inline constexpr std::size_t kMostNeighbours = 64;
