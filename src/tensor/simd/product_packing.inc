@@ -172,7 +172,7 @@ bool pack_panel(const MatrixProduct& product, const Panel& panel, Real* packed) 
   constexpr std::size_t kRowsAhead = 2;  // Rows are too short for the processor to look ahead.
   for (std::size_t k = 0; k < panel.depth; ++k) {
     const Real* row = static_cast<const Real*>(product.right) +
-                      kParts * ((panel.first_inner + k) * product.columns + panel.first_column);
+                      kParts * ((panel.first_inner + k) * product.row_length + panel.first_column);
     for (std::size_t first = 0; first < panel.columns; first += kPatchColumns) {
       const std::size_t columns = std::min(kPatchColumns, panel.columns - first);
       const std::size_t width = round_up(columns, kWidth);

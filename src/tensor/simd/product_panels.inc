@@ -81,7 +81,7 @@ bool multiply_strips(const MatrixProduct& product, const Panel& panel, Packed& p
                      Multiplications kind, std::optional<bool> mixed, SumExtent& written) {
   const Dither dither = product.dither.at(panel.first_inner);
   const PatchSpreads spreads = spreads_of_panel<kParts>(panel, packed.panel, kind, dither);
-  const std::size_t left_stride = kParts * product.inner, sum_stride = kParts * product.columns;
+  const std::size_t left_stride = kParts * product.inner, sum_stride = kParts * product.row_length;
   const Real* left = static_cast<const Real*>(product.left) + kParts * panel.first_inner;
   bool left_out = false;
   for (std::size_t row = 0; row < product.rows; row += kPatchRows) {
@@ -187,7 +187,7 @@ Extent multiply_column(const MatrixProduct& product) {
 
 template <std::size_t kParts>
 Extent multiply(const MatrixProduct& product) {
-  if (product.columns == 1) return multiply_column<kParts>(product);
+  if (product.row_length == 1) return multiply_column<kParts>(product);
   Packed* const packed = new (packing_memory()) Packed;
   const std::size_t depth = divide_up(product.inner, divide_up(product.inner, kProductDepth));
   const std::size_t width = panel_columns(kParts, depth);
