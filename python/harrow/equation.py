@@ -68,7 +68,12 @@ def einsum(
         options.setdefault("atol", _HARMLESS_TO_INTEGERS)
     result = contract(arrays, inputs, output, optimize=optimize, client=client, **options)
     result = _allowing_for_chance(result, arrays, options.get("tolerance"))
-    value = result.value
+    # Nobody else will see this mantissa, so a large one is not copied.
+    value = (
+        result.mantissa[()]
+        if result.exp2 == 0 and not (result._problems or client)
+        else result.value
+    )
     if any(np.iscomplexobj(array) for array in arrays):
         value = value.astype(complex, copy=False)  # As in numpy, even if no imaginary part is used.
     target = np.dtype(dtype or value.dtype) if out is None else out.dtype

@@ -10,6 +10,7 @@ import json
 import os
 import shutil
 import threading
+import weakref
 from array import array
 from pathlib import Path
 from typing import Any
@@ -26,6 +27,13 @@ _BESIDE_THE_JOBS_OPTIONS = MACHINE_OPTIONS | {"planning_seconds"}
 _SECONDS_TO_NOTICE_A_SIGNAL = 0.05
 
 
+class _EnginesMemory:
+    """Bytes for numpy, whose arrays keep this object alive."""
+
+    def __init__(self, address: int, size: int):
+        self.__array_interface__ = {"data": (address, False), "shape": (size,), "typestr": "|u1"}
+
+
 class Engine:
     def __init__(self, file: Path):
         call, text, number = ctypes.c_void_p, ctypes.c_char_p, ctypes.c_int
@@ -35,6 +43,8 @@ class Engine:
             ("harrow_wait", number, call, ctypes.c_double),
             ("harrow_report", text, call),
             ("harrow_read", number, call, ctypes.c_void_p, ctypes.c_uint64),
+            ("harrow_take", ctypes.c_void_p, call, ctypes.POINTER(ctypes.c_uint64)),
+            ("harrow_free", None, ctypes.c_void_p, ctypes.c_uint64),
             ("harrow_stop", None, call),
             ("harrow_end", None, call),
         ]
@@ -66,8 +76,7 @@ class Engine:
                 self._calls[call] = request, arrays
             if not (code := self._wait(call)):
                 summary = json.loads(library.harrow_report(call))
-                content = np.empty(summary["bytes"], np.uint8)
-                code = library.harrow_read(call, _address(content), content.size)
+                code, content = self._content(call, summary["bytes"])
             if code:
                 complaint = library.harrow_report(call).decode(errors="replace")
                 raise ERROR_BY_EXIT_CODE.get(code, HarrowError)(complaint)
@@ -80,6 +89,16 @@ class Engine:
                     library.harrow_end(call)
                     del in_use
                 self._users -= 1
+
+    def _content(self, call: int, size: int) -> tuple[int, np.ndarray]:
+        """With the exit code. A large result stays in the memory where the engine made it."""
+        mapped = ctypes.c_uint64()
+        if address := self._library.harrow_take(call, mapped):
+            memory = _EnginesMemory(address, size)
+            weakref.finalize(memory, self._library.harrow_free, address, mapped).atexit = False
+            return 0, np.asarray(memory)
+        content = np.empty(size, np.uint8)
+        return self._library.harrow_read(call, _address(content), size), content
 
     def _wait(self, call: int) -> int:
         searches = 0
@@ -115,7 +134,8 @@ def _engine_beside(_named_program: str | None) -> Engine | None:
     try:
         program = find_program()
         return Engine(Path(shutil.which(program) or program).resolve().with_name("libharrow.so"))
-    except OSError:  # There is none, or this Python has loaded an older C++ runtime.
+    except (OSError, AttributeError):
+        # There is none, or an older one, or this Python has loaded an older C++ runtime.
         return None
 
 

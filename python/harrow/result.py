@@ -101,6 +101,8 @@ class Result:
 
         Raises OverflowError rather than give infinity or a false zero.
         """
+        if not self._problems and (plain := scaled.in_range(self.mantissa, self.exp2)) is not None:
+            return plain
         value = scaled.shifted(self.mantissa, self.exp2)
         with np.errstate(over="ignore", under="ignore"):
             lost_digits = self.mantissa.any() and np.abs(value).max() < np.finfo(float).tiny

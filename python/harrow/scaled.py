@@ -31,6 +31,19 @@ def shifted(values: np.ndarray | float, bits: int) -> np.ndarray:
     return values
 
 
+def in_range(values: np.ndarray, bits: int) -> np.ndarray | None:
+    """`values * 2**bits` in two passes, if that is plainly exact, finite and not tiny."""
+    if abs(bits) > 1000 or not values.size:
+        return None
+    try:
+        with np.errstate(all="raise"):
+            product = values * 2.0**bits
+            is_ordinary = values.size * 2.0**-1000 < abs(product.sum()) < math.inf
+    except FloatingPointError:
+        return None
+    return product if is_ordinary else None
+
+
 def largest(values: np.ndarray | float) -> float:
     """The largest magnitude; 0 if there is no entry."""
     return float(np.max(np.abs(values), initial=0))

@@ -1,14 +1,18 @@
 #include "base/scratch_volume.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <atomic>
 #include <cstring>
 #include <map>
 #include <mutex>
 #include <optional>
+#include <utility>
 
 #include "base/confinement.h"
 #include "base/error.h"
+#include "base/pages.h"
 
 namespace harrow {
 namespace {
@@ -88,6 +92,30 @@ ScratchContent::ScratchContent(std::shared_ptr<ScratchSpace> space) : space_(std
 
 ScratchContent::~ScratchContent() {
   for (Chunk& chunk : chunks_) release(chunk);
+  unmap();
+}
+
+void ScratchContent::unmap() {
+  if (mapping_.empty()) return;
+  ::munmap(mapping_.data(), mapping_.size());
+  space_->give_memory(std::exchange(mapping_, {}).size());
+}
+
+std::span<std::byte> ScratchContent::reserve_memory(Bytes size) {
+  const std::lock_guard lock(mutex_);
+  HARROW_CHECK(size_ == 0 && mapping_.empty());
+  const Bytes whole = round_up(size, kChunkBytes);
+  if (!space_->take_memory(whole)) return {};
+  mapping_ = {map_huge_pages(whole), whole};
+  return mapping_.first(size);
+}
+
+std::span<std::byte> ScratchContent::take_memory() {
+  const std::lock_guard lock(mutex_);
+  if (size_ > mapping_.size()) return {};
+  size_ = 0;
+  space_->give_memory(mapping_.size());
+  return std::exchange(mapping_, {});
 }
 
 void ScratchContent::release(Chunk& chunk) {
@@ -117,6 +145,9 @@ bool ScratchContent::read(Bytes offset, std::span<std::byte> into) const {
   const std::shared_lock lock(mutex_);
   if (!into.empty() && (offset > size_ || into.size() > size_ - offset)) return false;
   for_each_part(offset, into, [&](std::size_t number, Bytes inside, std::span<std::byte> part) {
+    if (const Bytes place = number * kChunkBytes + inside; place < mapping_.size()) {
+      return void(std::memcpy(part.data(), &mapping_[place], part.size()));
+    }
     const Chunk& chunk = chunks_[number];
     const Bytes count = std::min(chunk.written - std::min(chunk.written, inside), part.size());
     std::ranges::fill(part.subspan(count), std::byte{});
@@ -130,8 +161,16 @@ bool ScratchContent::read(Bytes offset, std::span<std::byte> into) const {
 }
 
 void ScratchContent::write(Bytes offset, std::span<const std::byte> from) {
+  if (const std::shared_lock lock(mutex_);
+      offset + from.size() <= std::min(size_, mapping_.size())) {
+    return void(std::copy_n(from.data(), from.size(), mapping_.data() + offset));
+  }
   const std::lock_guard lock(mutex_);
   for_each_part(offset, from, [&](std::size_t number, Bytes inside, auto part) {
+    if (const Bytes place = number * kChunkBytes + inside; place < mapping_.size()) {
+      size_ = std::max(size_, place + part.size());
+      return void(std::memcpy(&mapping_[place], part.data(), part.size()));
+    }
     if (number >= chunks_.size()) chunks_.resize(number + 1);
     Chunk& chunk = chunks_[number];
     make_room(chunk, inside + part.size(), number == 0);
@@ -151,6 +190,10 @@ void ScratchContent::write(Bytes offset, std::span<const std::byte> from) {
 
 void ScratchContent::resize(Bytes size) {
   const std::lock_guard lock(mutex_);
+  if (size == 0) unmap();
+  if (const Bytes end = std::min(size_, mapping_.size()); size < end) {
+    std::memset(&mapping_[size], 0, end - size);
+  }
   const std::size_t count = divide_up(size, kChunkBytes);
   for (std::size_t number = count; number < chunks_.size(); ++number) release(chunks_[number]);
   chunks_.resize(count);
@@ -215,6 +258,10 @@ std::shared_ptr<ScratchContent> scratch::create(const Path& path) {
   const auto space = names().spaces.find(name.substr(0, name.find('/', kRoot.size()) + 1));
   if (space == names().spaces.end()) return nullptr;
   return names().files[name] = std::make_shared<ScratchContent>(space->second);
+}
+
+std::span<std::byte> scratch::reserve_memory(const File& file, Bytes size) {
+  return holds(file.path()) ? find(file.path())->reserve_memory(size) : std::span<std::byte>();
 }
 
 void scratch::rename(const Path& from, const Path& to) {

@@ -1,5 +1,6 @@
 #include "execute/embedded.h"
 
+#include "execute/accuracy/tunables.h"
 #include "execute/samples/sample_runner.h"
 
 namespace harrow {
@@ -9,7 +10,9 @@ EmbeddedResult run_samples(const ExecutorSetup& setup, const Path& result_file,
                            const Path& scratch_folder) {
   const SliceRange all{0, setup.plan.sampling->samples.count()};
   RecordFile records(setup.plan, all, File::create(result_file));
-  SampleRunner runner(setup, scratch_folder);
+  const bool is_short = setup.plan.prediction.flops < kLeastFlopsToAudit;
+  SampleRunner runner(setup, scratch_folder,
+                      is_short ? Repeating::kNothing : Repeating::kBoundedSamples);
   const auto [summary, verdict] = records.finish(runner.run(all, records));
   return {summary, std::get<Accuracy>(verdict), 1, runner.stats()};
 }

@@ -5,6 +5,8 @@
 
 #include "base/error.h"
 #include "base/hang_detection/tick.h"
+#include "base/pages.h"
+#include "base/scratch_volume.h"
 #include "execute/tunables.h"
 #include "plan/geometry.h"
 #include "tensor/dither.h"
@@ -83,7 +85,10 @@ RangeSum::RangeSum(const SumLayout& layout, SliceRange range, File file)
       first_chunk_(layout.first_chunk(range.begin)),
       end_chunk_(first_chunk_ + file_.size() / layout_.record_bytes()),
       elements_(layout.chunk_bytes()),
-      part_{elements_.data()} {}
+      part_{elements_.data()} {
+  const Bytes size = (layout.chunks_before(range.end) - first_chunk_) * layout.record_bytes();
+  if (size >= kHugePageBytes && file_.size() == 0) scratch::reserve_memory(file_, size);
+}
 
 void RangeSum::add(std::uint64_t chunk, ElementType type, const Part& term) {
   if (is_single(type)) {
@@ -128,6 +133,11 @@ void RangeSum::confirm_reads(Checksum fingerprint) {
     throw Corrupt("the disk has lost a write to the sum of slices {} to {}", range_.begin,
                   range_.end);
   }
+}
+
+void RangeSum::include_reads(const RangeSum& other) {
+  reads_ += other.reads_;
+  checksums_read_ += other.checksums_read_;
 }
 
 void RangeSum::hold(std::uint64_t chunk) {

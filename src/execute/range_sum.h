@@ -76,6 +76,9 @@ class RangeSum {
   // every chunk equally often since the last call. Throws Corrupt if any was not of that sum.
   void confirm_reads(Checksum fingerprint);
 
+  // Counts the reads of another thread, which had the same file open.
+  void include_reads(const RangeSum& other);
+
   // Appends a chunk as it was once read.
   void restore(std::uint64_t chunk, const Part& sum);
 

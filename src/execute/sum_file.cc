@@ -1,15 +1,19 @@
 #include "execute/sum_file.h"
 
 #include <algorithm>
+#include <atomic>
 #include <cmath>
 #include <limits>
 #include <numeric>
 
 #include "base/error.h"
 #include "base/file_chunks.h"
+#include "base/pages.h"
+#include "base/scratch_volume.h"
 #include "execute/array_map.h"
 #include "execute/environments.h"
 #include "execute/range_sum.h"
+#include "execute/spare_threads.h"
 #include "execute/tunables.h"
 #include "tensor/dither.h"
 #include "tensor/noise.h"
@@ -42,9 +46,16 @@ Modes row_modes(const ArrayMap& map) {
 
 // A sum over elements, since a result is not written in order.
 std::uint64_t fingerprint_of(std::span<const Complex> elements, std::uint64_t first) {
+  // XXH3's mixing step, with its primes.
+  const auto mix = [](double number, std::uint64_t key, std::uint64_t prime) {
+    const __uint128_t product = __uint128_t{std::bit_cast<std::uint64_t>(number) ^ key} * prime;
+    return static_cast<std::uint64_t>(product ^ (product >> 64));
+  };
   std::uint64_t sum = 0;
   for (const Complex& element : elements) {
-    sum += checksum(std::as_bytes(std::span(&element, 1)), first++);
+    const std::uint64_t key = ++first * 0x9E3779B185EBCA87;
+    sum +=
+        mix(element.real(), key, 0xC2B2AE3D27D4EB4F) + mix(element.imag(), key, 0x85EBCA77C2B2AE63);
   }
   return sum;
 }
@@ -58,9 +69,11 @@ void join_pairs(std::vector<Complex>& elements) {
 }
 
 // A transpose on disk: reads whole chunks and writes whole rows, through a tile that has both.
-// Notes the fingerprint and the largest modulus in `summary`, and any underflow in `whole`.
-void write_result(const SumLayout& layout, RangeSum& total, Magnitude& whole, const ArrayMap& map,
-                  bool in_pairs, File& result, ResultSummary& summary) {
+// It does one `share` of the tiles, and notes their fingerprint and largest modulus in `summary`.
+// Returns whether any element underflowed.
+bool write_tiles(const SumLayout& layout, RangeSum& total, const Magnitude& whole,
+                 const ArrayMap& map, bool in_pairs, ThreadShare share, File& result,
+                 ResultSummary& summary) {
   const Modes row = row_modes(map);
   const Modes tile_chunks = without(row, layout.chunk);
   const Modes tile_rows = without(layout.chunk, row);
@@ -75,14 +88,17 @@ void write_result(const SumLayout& layout, RangeSum& total, Magnitude& whole, co
   const ElementType type = layout.element;
   std::vector<std::byte> tile(volume(tile_layout) * size_of(type));
   std::vector<Complex> elements;
-  for (std::uint64_t number = 0; number < volume(tiles); ++number) {
+  std::vector<std::uint64_t> places(volume(row));
+  for (std::uint64_t j = 0; j < places.size(); ++j) places[j] = element_in_tile(j);
+  bool underflowed = false;
+  for (auto number = share.begin(volume(tiles)); number < share.end(volume(tiles)); ++number) {
     for (std::uint64_t i = 0; i < volume(tile_chunks); ++i) {
       const Part& chunk = total.read(first_chunk(number) + next_chunk(i));
       std::byte* target = &tile[i * layout.chunk_bytes()];
       std::copy_n(chunk.data, layout.chunk_bytes(), target);
       const UnderflowWatch watch(type);
       rescale(type, {target, chunk.magnitude}, layout.chunk_elements, whole);
-      if (watch.underflowed()) note_underflow(type, whole);
+      underflowed |= watch.underflowed();
     }
     for (std::uint64_t i = 0; i < volume(tile_rows); ++i) {
       const ArrayMap::Place start = tile_place(number) + row_place(i);
@@ -91,19 +107,130 @@ void write_result(const SumLayout& layout, RangeSum& total, Magnitude& whole, co
       elements.resize(length);
       const Part source{&tile[row_in_tile(i) * size_of(type)]};
       for (std::uint64_t j = 0; j < length; ++j) {
-        const std::uint64_t place = element_in_tile(j);
+        const std::uint64_t place = places[j];
         elements[j] = is_real(type) ? source.as<double>()[place] : source.as<Complex>()[place];
       }
       if (in_pairs) join_pairs(elements);
       write_elements(result, in_pairs ? start.offset / 2 : start.offset, elements, summary);
     }
   }
+  return underflowed;
+}
+
+// From the sum of all slices.
+ResultSummary write_result(const Plan& plan, const SumLayout& layout, const SumFile& sum,
+                           File result) {
+  const auto open_total = [&] { return RangeSum(layout, {0, plan.slices}, File::open(sum.path)); };
+  RangeSum total = open_total();
+  const std::uint64_t chunks = volume(layout.outer);
+  const Bytes size = chunks * layout.chunk_bytes();
+  std::mutex mutex;
+
+  // The groups are the same for any number of threads, and so is the rounding of the estimate.
+  constexpr std::uint64_t kMostGroups = 128;
+  std::vector<Magnitude> groups(std::min(chunks, kMostGroups));
+  SpareThreads::share_out(size, [&](ThreadShare share) {
+    RangeSum own = open_total();
+    for (auto number = share.begin(groups.size()); number < share.end(groups.size()); ++number) {
+      const ThreadShare group{number, groups.size()};
+      groups[number] = own.magnitude_of(group.begin(chunks), group.end(chunks));
+    }
+    const std::lock_guard lock(mutex);
+    total.include_reads(own);
+  });
+  Magnitude whole = std::accumulate(groups.begin() + 1, groups.end(), groups.front(), joined);
+
+  ResultSummary summary{.element = layout.element, .exp2 = whole.largest == 0 ? 0 : whole.exp2};
+  if (plan.complex_result != ComplexResult::kNone) summary.element = ElementType::kComplex128;
+  for (IndexId index : plan.network.output) summary.shape.push_back(plan.network.sizes[index]);
+  const bool in_pairs = plan.complex_result == ComplexResult::kBothParts;
+  if (in_pairs) summary.shape.pop_back();
+  const Bytes result_size = summary.elements() * size_of(summary.element);
+  if (size >= kHugePageBytes && !scratch::reserve_memory(result, result_size).empty()) {
+    result.resize(result_size);
+  }
+
+  const ArrayMap map(plan, ModesByIndex(plan.program), plan.network.output);
+  bool underflowed = false;
+  SpareThreads::share_out(size, [&](ThreadShare share) {
+    RangeSum own = open_total();
+    ResultSummary part{.element = summary.element};
+    const bool has_lost = write_tiles(layout, own, whole, map, in_pairs, share, result, part);
+    const std::lock_guard lock(mutex);
+    total.include_reads(own);
+    underflowed |= has_lost;
+    summary.fingerprint += part.fingerprint;
+    summary.largest = std::max(summary.largest, part.largest);
+  });
+  if (sum.fingerprint) total.confirm_reads(*sum.fingerprint);
+  if (underflowed) note_underflow(layout.element, whole);
+  summary.running = running_errors(whole, summary.largest);
+  return summary;
+}
+
+// Returns the fingerprint of that share of the elements.
+std::uint64_t visit_share(const ResultSummary& output, const File& file, ThreadShare share,
+                          const std::function<void(std::span<const Complex>)>& visit) {
+  const std::uint64_t end = share.end(output.elements());
+  std::uint64_t fingerprint = 0;
+  std::vector<Complex> elements;
+  for (auto done = share.begin(output.elements()); done < end; done += elements.size()) {
+    elements.resize(std::min(kSumChunkElements, end - done));
+    read_elements(file, output.element, output.first_element + done, elements);
+    fingerprint += fingerprint_of(elements, output.first_element + done);
+    visit(elements);
+  }
+  return fingerprint;
+}
+
+void require_fingerprint(const ResultSummary& output, std::uint64_t fingerprint) {
+  if (fingerprint == output.fingerprint) return;
+  throw Corrupt("the disk has damaged a result of {} elements", output.elements());
 }
 
 // Beyond this shift a number is zero or infinite beside any double, which is all that matters.
 long double shifted(long double number, std::int64_t shift) {
   constexpr std::int64_t kWidestShift = 4096;
   return std::ldexp(number, std::clamp(shift, -kWidestShift, kWidestShift));
+}
+
+// The square of largest_difference(), over a share of the elements.
+long double largest_square(const ResultSummary& output, const Path& first_file,
+                           std::span<const ScaledResult> others, const DistanceObserver& observe,
+                           ThreadShare share) {
+  using Wide = std::complex<long double>;
+  const File first = File::open(first_file);
+  std::vector<File> files;
+  for (const ScaledResult& other : others) files.push_back(File::open(other.file));
+
+  long double square = 0;
+  std::vector<Complex> ours;
+  std::vector<std::pair<Wide, std::vector<Complex>>> theirs;  // With their factors.
+  for (const auto& [file, factor, phase] : others) {
+    theirs.push_back({phase * shifted(factor.mantissa / others.size(), factor.exp2), {}});
+  }
+  const std::uint64_t end = share.end(output.elements());
+  for (auto done = share.begin(output.elements()); done < end; done += ours.size()) {
+    ours.resize(std::min(kSumChunkElements, end - done));
+    read_elements(first, output.element, output.first_element + done, ours);
+    for (std::size_t other = 0; other < others.size(); ++other) {
+      theirs[other].second.resize(ours.size());
+      read_elements(files[other], output.element, output.first_element + done,
+                    theirs[other].second);
+    }
+    for (std::size_t i = 0; i < ours.size(); ++i) {
+      long double real = ours[i].real(), imag = ours[i].imag();
+      for (const auto& [scale, elements] : theirs) {
+        real -= scale.real() * elements[i].real() - scale.imag() * elements[i].imag();
+        imag -= scale.real() * elements[i].imag() + scale.imag() * elements[i].real();
+      }
+      long double own = real * real + imag * imag;
+      if (std::isnan(own)) own = INFINITY;
+      if (observe) observe(done + i, own);
+      if (own > square) square = own;
+    }
+  }
+  return square;
 }
 
 }  // namespace
@@ -114,7 +241,10 @@ std::uint64_t ResultSummary::elements() const {
 
 void write_elements(File& file, std::uint64_t first, std::span<const Complex> from,
                     ResultSummary& summary) {
-  for (Complex element : from) summary.largest = std::max(summary.largest, std::abs(element));
+  for (const Complex element : from) {
+    if (std::abs(element.real()) + std::abs(element.imag()) <= summary.largest) continue;
+    summary.largest = std::max(summary.largest, std::abs(element));
+  }
   summary.fingerprint += fingerprint_of(from, first);
   if (!is_real(summary.element)) return file.write(first * sizeof(Complex), std::as_bytes(from));
   std::vector<double> reals(from.size());
@@ -147,18 +277,7 @@ void check_sum_file(const Plan& plan, SliceRange range, const SumFile& sum_file)
 
 void visit_elements(const ResultSummary& output, const File& file,
                     const std::function<void(std::span<const Complex>)>& visit) {
-  const std::uint64_t count = output.elements();
-  std::uint64_t fingerprint = 0;
-  std::vector<Complex> elements;
-  for (std::uint64_t done = 0; done < count; done += elements.size()) {
-    elements.resize(std::min(kSumChunkElements, count - done));
-    read_elements(file, output.element, output.first_element + done, elements);
-    fingerprint += fingerprint_of(elements, output.first_element + done);
-    visit(elements);
-  }
-  if (fingerprint != output.fingerprint) {
-    throw Corrupt("the disk has damaged a result of {} elements", count);
-  }
+  require_fingerprint(output, visit_share(output, file, {}, visit));
 }
 
 void check_result_file(const ResultSummary& summary, const Path& result_file) {
@@ -167,7 +286,11 @@ void check_result_file(const ResultSummary& summary, const Path& result_file) {
     if (checksum_of(file) == summary.checksum_of_records) return;
     throw Corrupt("the disk has damaged the results of {} samples", summary.shape.front());
   }
-  visit_elements(summary, file, [](auto) {});
+  std::atomic<std::uint64_t> fingerprint = 0;
+  SpareThreads::share_out(summary.elements() * sizeof(Complex), [&](ThreadShare share) {
+    fingerprint += visit_share(summary, file, share, [](auto) {});
+  });
+  require_fingerprint(summary, fingerprint);
   std::string table(std::min<Bytes>(summary.table.size(), file.size()), '\0');
   file.read(file.size() - table.size(), std::as_writable_bytes(std::span(table)));
   if (table != summary.table) {
@@ -189,23 +312,18 @@ std::optional<Complex> read_number(const ResultSummary& summary, const Path& res
 
 ResultSummary assemble_result(const Plan& plan, const SumFiles& sums, const Path& result_file) {
   const SumLayout layout(plan);
+  if (plan.ranges() == 1 && !layout.has_environments() && !layout.outer.empty()) {
+    return write_result(plan, layout, sums(0), File::create(result_file));
+  }
   const TemporaryFolder scratch(std::filesystem::absolute(result_file).parent_path());
-  RangeSum total(layout, {0, plan.slices}, File::create(scratch.path() / "total"));
+  const Path total_file = scratch.path() / "total";
+  RangeSum total(layout, {0, plan.slices}, File::create(total_file));
   add_ranges(plan, layout, sums, total);
 
   File result = File::create(result_file);
   if (layout.has_environments()) return write_outputs(plan, layout, total, result);
-  Magnitude whole = total.magnitude_of(0, volume(layout.outer));
-  const ArrayMap map(plan, ModesByIndex(plan.program), plan.network.output);
-  ResultSummary summary{.element = layout.element, .exp2 = whole.largest == 0 ? 0 : whole.exp2};
-  if (plan.complex_result != ComplexResult::kNone) summary.element = ElementType::kComplex128;
-  const bool in_pairs = plan.complex_result == ComplexResult::kBothParts;
-  write_result(layout, total, whole, map, in_pairs, result, summary);
-  total.confirm_reads(total.fingerprint());
-  summary.running = running_errors(whole, summary.largest);
-  for (IndexId index : plan.network.output) summary.shape.push_back(plan.network.sizes[index]);
-  if (in_pairs) summary.shape.pop_back();
-  return summary;
+  total.flush();
+  return write_result(plan, layout, {total_file, total.fingerprint()}, std::move(result));
 }
 
 double WideFactor::in_units_of(std::int64_t unit_exp2) const {
@@ -232,34 +350,15 @@ void scale_result(const ScaledResult& result, ResultSummary& summary) {
 
 double largest_difference(const ResultSummary& output, const Path& first_file,
                           std::span<const ScaledResult> others, const DistanceObserver& observe) {
-  using Wide = std::complex<long double>;
-  const File first = File::open(first_file);
-  std::vector<File> files;
-  for (const ScaledResult& other : others) files.push_back(File::open(other.file));
-
+  std::mutex mutex;
   long double square = 0;
-  std::vector<Complex> read;
-  const std::uint64_t elements = output.elements();
-  for (std::uint64_t done = 0; done < elements; done += read.size()) {
-    read.resize(std::min(kSumChunkElements, elements - done));
-    read_elements(first, output.element, output.first_element + done, read);
-    std::vector<Wide> differences(read.begin(), read.end());
-    for (std::size_t other = 0; other < others.size(); ++other) {
-      const WideFactor& factor = others[other].factor;
-      const Wide scale =
-          others[other].phase * shifted(factor.mantissa / others.size(), factor.exp2);
-      read_elements(files[other], output.element, output.first_element + done, read);
-      for (std::size_t i = 0; i < read.size(); ++i) differences[i] -= scale * Wide(read[i]);
-    }
-    for (std::size_t i = 0; i < differences.size(); ++i) {
-      const Wide difference = differences[i];
-      long double own =
-          difference.real() * difference.real() + difference.imag() * difference.imag();
-      if (std::isnan(own)) own = INFINITY;
-      if (observe) observe(done + i, own);
-      square = std::max(square, own);
-    }
-  }
+  // An observer is for one thread.
+  SpareThreads::share_out(
+      observe ? 0 : output.elements() * sizeof(Complex), [&](ThreadShare share) {
+        const long double own = largest_square(output, first_file, others, observe, share);
+        const std::lock_guard lock(mutex);
+        square = std::max(square, own);
+      });
   return WideFactor{std::sqrt(square)}.in_units_of(0);
 }
 

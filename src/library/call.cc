@@ -99,6 +99,10 @@ void Call::read(std::span<std::byte> into) try {
   note_failure();
 }
 
+std::span<std::byte> Call::take() {
+  return scratch::find(mantissa_in(scratch_.value()))->take_memory();
+}
+
 void Call::run(const Request& request, const std::stop_token& stop) {
   // Another library may have left the caller flushing small numbers to zero, or rounding upwards.
   std::fesetenv(FE_DFL_ENV);

@@ -34,6 +34,8 @@ class Call {
   const std::string& report() const { return report_; }
   // A failure changes the code and the report.
   void read(std::span<std::byte> into);
+  // See harrow_take().
+  std::span<std::byte> take();
 
  private:
   void run(const Request& request, const std::stop_token& stop);

@@ -1,5 +1,7 @@
 #include "library/interface.h"
 
+#include <sys/mman.h>
+
 #include "library/call.h"
 
 using harrow::library::Call;
@@ -23,6 +25,18 @@ const char* harrow_report(Call* call) noexcept {
 int harrow_read(Call* call, void* into, std::uint64_t size) noexcept {
   call->read({static_cast<std::byte*>(into), size});
   return static_cast<int>(call->code());
+}
+
+void* harrow_take(Call* call, std::uint64_t* size) noexcept try {
+  const std::span<std::byte> memory = call->take();
+  *size = memory.size();
+  return memory.data();
+} catch (const std::exception&) {
+  return nullptr;
+}
+
+void harrow_free(void* memory, std::uint64_t size) noexcept {
+  ::munmap(memory, size);
 }
 
 void harrow_end(Call* call) noexcept {

@@ -15,7 +15,7 @@ extern "C" {
 // `options` is the JSON of docs/openapi.yaml, and `machine` has any of memory, threads,
 // search_memory, search_threads and planning_seconds. `headers` has two lines for each array of a
 // network file: its name, and its .npy header. `places` has each one's address and size in bytes.
-// All of them must stay until harrow_end().
+// All of them must stay unchanged until harrow_end().
 harrow::library::Call* harrow_start(const char* options, const char* machine, const char* headers,
                                     const std::uint64_t* places) noexcept;
 
@@ -28,6 +28,11 @@ const char* harrow_report(harrow::library::Call* call) noexcept;
 
 // Copies the result's bytes, of which the report has the number. Returns as harrow_wait() does.
 int harrow_read(harrow::library::Call* call, void* into, std::uint64_t size) noexcept;
+
+// In place of that: hands over the memory that starts with those bytes, and its size, for
+// harrow_free(). Returns null if they do not lie in one mapping.
+void* harrow_take(harrow::library::Call* call, std::uint64_t* size) noexcept;
+void harrow_free(void* memory, std::uint64_t size) noexcept;
 
 // Stops the job if it still runs, waits for that, and frees it.
 void harrow_end(harrow::library::Call* call) noexcept;

@@ -13,11 +13,13 @@ class MemoryEntries : public NetworkEntries {
   MemoryEntries(std::string_view headers, const std::uint64_t* places);
 
   void read_entry(const std::string& name, std::string_view subject, const Read& read) override;
+  std::optional<LentArray> lend(const std::string& name) const override;
 
  private:
   struct Entry {
     std::string_view header;
     std::span<const std::byte> values;
+    std::optional<LentArray> lent;
   };
 
   std::unordered_map<std::string_view, Entry> entries_;

@@ -4,8 +4,10 @@
 #include <bit>
 
 #include "base/codec.h"
+#include "base/confinement.h"
 #include "base/error.h"
 #include "base/random.h"
+#include "base/scratch_volume.h"
 
 namespace harrow {
 namespace {
@@ -13,6 +15,7 @@ namespace {
 // In doubles. Small, because a program reads its leaves in the tree's order and not in the file's.
 constexpr std::uint64_t kPageWords = 1024;
 constexpr std::uint64_t kPagesPerWrite = 8;
+constexpr std::uint64_t kLentElementsAtHand = 128;
 constexpr std::uint32_t kLeafFormat = 3, kFormatOfComplexOnly = 2;
 
 struct LeafIndex {
@@ -22,6 +25,7 @@ struct LeafIndex {
   std::vector<std::uint64_t> tensor_ends;
   std::uint64_t identity = 0;
   std::vector<std::uint64_t> changes;  // As in LeafWriter.
+  std::vector<LentArray> lent;         // Likewise. They have no elements in the pages.
 };
 
 // On disk, a page is its words and then their checksum, seeded with the file's identity plus the
@@ -102,12 +106,19 @@ void LeafWriter::end_tensor() {
   tensor_ends_.push_back(elements_);
 }
 
+void LeafWriter::add_lent_tensor(const LentArray& array) {
+  if (array.has_imaginary_part) element_ = ElementType::kComplex128;
+  lent_.resize(tensor_ends_.size());
+  lent_.push_back(array);
+  end_tensor();
+}
+
 void LeafWriter::finish() {
   if (filled_ > 0) end_page();
   unwritten_.resize(unwritten_.size() - (kPageWords + 1));
   write_pages();
-  const std::string index =
-      encode(LeafIndex{.tensor_ends = tensor_ends_, .identity = identity_, .changes = changes_});
+  const std::string index = encode(LeafIndex{
+      .tensor_ends = tensor_ends_, .identity = identity_, .changes = changes_, .lent = lent_});
   const Bytes index_offset = page_offset(pages_);
   file_.write(index_offset, bytes_of(index));
   file_.write(index_offset + index.size(), std::as_bytes(std::span(&index_offset, 1)));
@@ -154,6 +165,10 @@ LeafReader::LeafReader(const LeafFile& leaf_file)
       !std::ranges::is_sorted(index.tensor_ends) || !std::ranges::is_sorted(index.changes)) {
     throw Corrupt("{} is not a leaf file of format {}", name_, kLeafFormat);
   }
+  if (!index.lent.empty() && (leaf_file.source || !scratch::holds(leaf_file.path))) {
+    throw Corrupt("{} refers to the memory of another process", name_);
+  }
+  lent_ = std::move(index.lent);
   identity_ = index.identity;
   tensor_ends_ = std::move(index.tensor_ends);
 
@@ -173,12 +188,22 @@ LeafReader::LeafReader(const LeafFile& leaf_file)
 
 std::uint64_t LeafReader::elements(std::size_t tensor) const {
   HARROW_CHECK(tensor < tensors());
+  if (const LentArray* array = lent(tensor)) return array->elements;
   return tensor_ends_[tensor] - (tensor == 0 ? first_element_ : tensor_ends_[tensor - 1]);
 }
 
 std::span<const Complex> LeafReader::read(std::size_t tensor, std::uint64_t first) {
   HARROW_CHECK(first < elements(tensor));
   const std::uint64_t remaining = elements(tensor) - first;
+  if (const LentArray* array = lent(tensor)) {
+    heed_confinement();
+    const double* numbers = array->numbers() + array->parts * first;
+    const std::uint64_t count = std::min(remaining, kLentElementsAtHand);
+    if (array->parts == 2) return {reinterpret_cast<const Complex*>(numbers), count};
+    at_hand_ = {};
+    widened_.assign(numbers, numbers + count);
+    return widened_;
+  }
   const std::uint64_t element = tensor_ends_[tensor] - remaining;
   if (element - at_hand_from_ >= at_hand_.size()) turn_to(element);
   const std::span<const Complex> rest = at_hand_.subspan(element - at_hand_from_);
@@ -211,6 +236,13 @@ void LeafReader::skip(std::size_t tensors) {
   HARROW_CHECK(0 < tensors && tensors <= tensor_ends_.size());
   first_element_ = tensor_ends_[tensors - 1];
   tensor_ends_.erase(tensor_ends_.begin(), tensor_ends_.begin() + tensors);
+  lent_.erase(lent_.begin(), lent_.begin() + std::min(tensors, lent_.size()));
+}
+
+Bytes LeafReader::size() const {
+  Bytes size = source_->size();
+  for (const LentArray& array : lent_) size += array.elements * array.parts * sizeof(double);
+  return size;
 }
 
 void LeafReader::read_through() {

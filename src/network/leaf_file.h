@@ -3,6 +3,7 @@
 // cover. So a disk that loses a write cannot give another job's page in place of this one's.
 #pragma once
 
+#include <bit>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -52,6 +53,19 @@ struct LeafFile {
   std::shared_ptr<LeafSource> source;  // If it is on other nodes. `path` then only names it.
 };
 
+// A tensor that stays in the memory of the engine's caller, who keeps it there while the job runs.
+// Only a leaf file in a ScratchVolume can refer to one.
+struct LentArray {
+  std::uint64_t address = 0;
+  std::uint64_t elements = 0;
+  std::uint32_t parts = 1;  // The doubles of each.
+  bool has_imaginary_part = false;
+  bool has_sign_bit = false;
+  double squares = 0;  // Their sum.
+
+  const double* numbers() const { return std::bit_cast<const double*>(address); }
+};
+
 // Writes a leaf file: tensor after tensor, each in row-major order.
 class LeafWriter {
  public:
@@ -59,6 +73,7 @@ class LeafWriter {
 
   void append(std::span<const Complex> values);
   void end_tensor();
+  void add_lent_tensor(const LentArray& array);
   void finish();
 
   // Real if no value so far has had an imaginary part.
@@ -75,6 +90,7 @@ class LeafWriter {
   std::vector<std::uint64_t> tensor_ends_;
   // The elements at which it goes from real numbers to complex ones, then back, and so on.
   std::vector<std::uint64_t> changes_;
+  std::vector<LentArray> lent_;  // By tensor, up to the last that is lent.
   std::uint64_t elements_ = 0;
   std::uint64_t pages_ = 0;
   ElementType element_ = ElementType::kFloat64;
@@ -93,6 +109,14 @@ class LeafReader {
   // Elements of `tensor` from `first` on: at least one, and as many as are at hand. They are valid
   // until the next call.
   std::span<const Complex> read(std::size_t tensor, std::uint64_t first);
+
+  // Null if the tensor lies in the file. read() serves either kind.
+  const LentArray* lent(std::size_t tensor) const {
+    return tensor < lent_.size() && lent_[tensor].address != 0 ? &lent_[tensor] : nullptr;
+  }
+
+  // Of the file, with its lent tensors.
+  Bytes size() const;
 
   // Forgets the first `tensors`, so that the next one has the number 0.
   void skip(std::size_t tensors);
@@ -114,6 +138,7 @@ class LeafReader {
   std::uint64_t identity_ = 0;
   std::uint64_t first_element_ = 0;
   std::vector<std::uint64_t> tensor_ends_;
+  std::vector<LentArray> lent_;
   std::vector<Stretch> stretches_;  // Real and complex in turn, and then the end.
   std::vector<Complex> page_;       // As on the disk, with its checksum.
   std::vector<Complex> widened_;

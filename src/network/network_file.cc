@@ -173,8 +173,8 @@ void read_values(const Network& network, const Indices& axes, const NpyHeader& h
   }
 }
 
-// Checks a tensor's array, and hands over its values in batches. Returns whether they are in
-// Fortran order.
+// Checks a tensor's array, and hands over its values in batches if there is a taker. Returns
+// whether they are in Fortran order.
 bool read_tensor(NetworkEntries& archive, const Network& network, std::size_t tensor,
                  const TakeValues& take) {
   const std::string name = fmt::format("t{}", tensor);
@@ -184,7 +184,7 @@ bool read_tensor(NetworkEntries& archive, const Network& network, std::size_t te
     const NpyHeader header = read_npy_header(source);
     check_shape(network, axes, header);
     fortran_order = header.fortran_order;
-    read_values(network, axes, header, source, take);
+    if (take) read_values(network, axes, header, source, take);
   });
   return fortran_order;
 }
@@ -269,12 +269,14 @@ Network unpack_network(NetworkEntries& archive, const MemoryBudget& budget,
   check_total_size(network, limits);
 
   LeafWriter writer(leaf_file);
+  const TakeValues append = [&](auto batch) { writer.append(batch); };
   for (std::size_t tensor = 0; tensor < network.inputs.size(); ++tensor) {
-    if (read_tensor(archive, network, tensor, [&](auto batch) { writer.append(batch); })) {
+    const std::optional<LentArray> lent = archive.lend(fmt::format("t{}", tensor));
+    if (read_tensor(archive, network, tensor, lent ? TakeValues() : append)) {
       std::ranges::reverse(network.inputs[tensor]);
       network.reversed.push_back(tensor);
     }
-    writer.end_tensor();
+    lent ? writer.add_lent_tensor(*lent) : writer.end_tensor();
   }
   writer.finish();
   network.element = writer.element();

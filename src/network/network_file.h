@@ -43,6 +43,9 @@ class NetworkEntries {
 
   // Passes the entry's bytes to `read`, which must take them all. `subject` opens any refusal.
   virtual void read_entry(const std::string& name, std::string_view subject, const Read& read) = 0;
+  // The entry's values, if they are finite doubles that need no copy. `read` then takes only its
+  // header.
+  virtual std::optional<LentArray> lend(const std::string& /*name*/) const { return std::nullopt; }
   // A tensor that `inputs` does not list would be left out of the product.
   virtual void require_no_tensor_from(std::size_t /*count*/) const {}
 

@@ -196,6 +196,12 @@ SampleReader::SampleReader(const LeafFile& leaf_file, const Network& network,
   }
 }
 
+const LentArray* SampleReader::lent(std::size_t leaf) const {
+  if (places_.empty()) return reader_.lent(leaf);
+  const bool has_all_digits = groups_[places_[leaf].group].digits.size() == shape_.size();
+  return !held_.empty() && has_all_digits ? reader_.lent(leaf) : nullptr;
+}
+
 void SampleReader::select(std::uint64_t sample) {
   std::vector<std::uint64_t> values(shape_.size());
   for (std::size_t digit = shape_.size(); digit-- > 0; sample /= shape_[digit]) {

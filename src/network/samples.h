@@ -57,6 +57,9 @@ class SampleReader {
   }
   std::span<const Complex> read(std::size_t leaf, std::uint64_t first);
 
+  // The leaf's values in all samples, one after another, if they are lent. Otherwise null.
+  const LentArray* lent(std::size_t leaf) const;
+
   struct Group {
     std::vector<std::uint32_t> digits;  // Which of the sample indices its leaves have.
     std::uint64_t elements = 0;         // Of one sample.

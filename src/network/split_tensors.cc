@@ -172,7 +172,7 @@ std::optional<SplitNetwork> split_tensors(const Network& network, const LeafFile
   for (std::size_t tensor = 0; tensor < network.inputs.size(); ++tensor) {
     if (is_junction(network.inputs[tensor])) junctions.push_back(tensor);
   }
-  if (junctions.empty() || File::open(leaf_file.path).size() > kLargestSplitFile) {
+  if (junctions.empty() || LeafReader(leaf_file).size() > kLargestSplitFile) {
     return std::nullopt;
   }
   Splitter splitter(network, leaf_file, split_file, rules);

@@ -126,39 +126,65 @@ class _Chain:
 
     def draw(self, block: Sites, result: Result, tolerance: float) -> None:
         """From the value of the block's network."""
-        weights = self._weights(block, result, tolerance)
-        # By site: the weights of its states, in a row for each way to reach it.
-        tables = []
-        for size in reversed(self._state.shape(block)):
-            tables.append(weights.reshape(-1, size))
-            weights = tables[-1] @ np.ones(size)
-        rows, log2_weights = self._beginnings, self._log2_weights[self._beginnings]
-        for site, table in zip(block, reversed(tables), strict=True):
-            column, sums = self._columns[site], np.cumsum(table[rows], axis=1)
-            drawn = np.sum(sums <= self._chances[:, [column]] * sums[:, -1:], axis=1)
-            self.samples[:, column] = drawn
-            log2_weights += np.log2(table[rows, drawn] / sums[:, -1])
-            rows = rows * table.shape[1] + drawn
+        is_amplitude = self._is_amplitude(block)
+        # A state vector is read once. Its last sites get weights only where a sample has come.
+        head = self._head_of(block) if is_amplitude else block
+        tail = block[len(head) :]
+        entries = result.mantissa.reshape(-1, math.prod(self._state.shape(tail)))
+        weights = _sums_of_squares(entries) if is_amplitude else np.maximum(entries.real, 0)
+        self._require_digits(block, result, weights.reshape(len(self._examples), -1), tolerance)
+        log2_weights = self._log2_weights[self._beginnings]
+        rows = self._descend(head, weights, self._beginnings, log2_weights)
+        if tail:
+            weights = _sums_of_squares(entries[rows].reshape(-1, 1))
+            self._descend(tail, weights, np.arange(len(rows)), log2_weights)
         _, self._examples, self._beginnings = np.unique(rows, True, True)
         self._log2_weights = log2_weights[self._examples]
         self._drawn += block
         self.rest = self.rest[len(block) :]
 
+    def _head_of(self, block: Sites) -> Sites:
+        """The first sites, such that their weights and those of the samples' tails are fewest."""
+
+        def weights(cut: int) -> int:
+            head, tail = (math.prod(self._state.shape(one)) for one in (block[:cut], block[cut:]))
+            return len(self._examples) * head + len(self.samples) * tail
+
+        return block[: min(range(1, len(block) + 1), key=weights)]
+
+    def _descend(self, sites: Sites, weights: Array, rows: Array, log2_weights: Array) -> Array:
+        """Draws the sites, for each sample from its row of weights. Returns the entries reached."""
+        # By site: the weights of its states, in a row for each way to reach it.
+        tables = []
+        for size in reversed(self._state.shape(sites)):
+            tables.append(weights.reshape(-1, size))
+            weights = np.einsum("ij->i", tables[-1])
+        for site, table in zip(sites, reversed(tables), strict=True):
+            column, sums = self._columns[site], np.cumsum(table[rows], axis=1)
+            drawn = np.sum(sums <= self._chances[:, [column]] * sums[:, -1:], axis=1)
+            self.samples[:, column] = drawn
+            log2_weights += np.log2(table[rows, drawn] / sums[:, -1])
+            rows = rows * table.shape[1] + drawn
+        return rows
+
     def _is_amplitude(self, block: Sites) -> bool:
         return block == self.rest and self._state.traced <= set(self._state.indices.values())
 
-    def _weights(self, block: Sites, result: Result, tolerance: float) -> Array:
-        entries = result.mantissa.reshape(len(self._examples), -1)
-        is_amplitude = self._is_amplitude(block)
-        if is_amplitude:
-            weights = np.square(entries.real) + np.square(entries.imag)
-        else:
-            weights = np.maximum(entries.real, 0)
-        power = 0.5 if is_amplitude else 1
+    def _require_digits(
+        self, block: Sites, result: Result, weights: Array, tolerance: float
+    ) -> None:
+        """`weights` has a row for each beginning, and may have summed over the last sites."""
+        power = 0.5 if self._is_amplitude(block) else 1
         largest, least_total = weights.max() ** power, weights.sum(axis=1).min() ** power
         if not largest and not result.error_estimate:
             raise Refused("the state's norm is zero")
+        if result.error_estimate * largest > tolerance * least_total:
+            largest = min(largest, np.abs(result.mantissa).max())
         if not least_total or not result.error_estimate * largest <= tolerance * least_total:
             reason = f"the probabilities of the site {block[0]!r} are in doubt"
             raise Inexact(result, "cancellation", reason)
-        return np.asarray(weights)
+
+
+def _sums_of_squares(rows: Array) -> Array:
+    numbers = np.ascontiguousarray(rows).view(float)
+    return np.asarray(np.einsum("ij,ij->i", numbers, numbers))

@@ -4,6 +4,8 @@
 
 #include "cli/tunables.h"
 #include "execute/embedded.h"
+#include "execute/lone_product.h"
+#include "execute/spare_threads.h"
 #include "node/machine.h"
 #include "node/tunables.h"
 #include "plan/share_among_threads.h"
@@ -13,6 +15,8 @@ namespace {
 
 // Of what is free, beside kEmbeddedMemoryShare.
 constexpr double kScratchMemoryShare = 0.05;
+// Under a limit. It holds up to 2 MiB of a result, and its allocator may keep as much again.
+constexpr Bytes kMemoryPerSpareThread = 64 * MiB;
 
 // Even weighing how to share it among threads would take longer than it does.
 bool is_tiny(const Plan& plan) {
@@ -30,6 +34,15 @@ SumDisks disk_of(const ScratchVolume& scratch, Bytes free) {
           .remedy = "choose a larger disk with TMPDIR or --out"};
 }
 
+void end_job(JobStatus& job, const EmbeddedResult& result) {
+  job.result = {.shape = result.summary.shape,
+                .exp2 = result.summary.exp2,
+                .accuracy = result.accuracy,
+                .element = result.summary.element,
+                .environments = result.summary.environments.size()};
+  job.ended_at = wall_now();
+}
+
 JobStatus run_prepared(const PreparedJob& prepared, const ClusterProfile& profile,
                        const Path& leaves, const Path& mantissa, Supervisor& supervisor) {
   JobStatus job{.record = {.accepted_at = wall_now()}};
@@ -45,12 +58,28 @@ JobStatus run_prepared(const PreparedJob& prepared, const ClusterProfile& profil
   if (prepared.fallback && result.accuracy.any_inexactness() != Inexactness::kNone) {
     result = run(*prepared.fallback, fallback_leaves(leaves));
   }
-  job.result = {.shape = result.summary.shape,
-                .exp2 = result.summary.exp2,
-                .accuracy = result.accuracy,
-                .element = result.summary.element,
-                .environments = result.summary.environments.size()};
-  job.ended_at = wall_now();
+  end_job(job, result);
+  return job;
+}
+
+// None if it is not one, or the user has asked for something that only a plan has.
+std::optional<JobStatus> run_lone_product(const Network& network, const LeafFile& leaves,
+                                          const Submission& submission,
+                                          const ScratchVolume& scratch, Supervisor& supervisor) {
+  const PlanRequest& request = submission.plan;
+  if (request.environments || request.path || !request.sliced_indices.empty() ||
+      request.min_slices > 1 || request.max_width || request.gang_size ||
+      request.symmetry == true) {
+    return std::nullopt;
+  }
+  JobStatus job{.record = {.accepted_at = wall_now()}};
+  job.progress.started_at = job.record.accepted_at;
+  const std::optional<EmbeddedResult> result =
+      multiply_directly(network, leaves, submission.accuracy, mantissa_in(scratch), supervisor);
+  if (!result) return std::nullopt;
+  job.record.shape.runs = result->runs;
+  job.progress.costs.add({.flops = result->stats.flops, .computing = result->stats.computing});
+  end_job(job, *result);
   return job;
 }
 
@@ -70,8 +99,12 @@ JobStatus EmbeddedJob::run(const Unpack& unpack, const ScratchVolume& scratch,
   const ClusterProfile profile{.memory = memory.engine, .threads = threads, .embedded = true};
   const SearchResources resources{search.threads, search.memory.value_or(memory.engine / 2)};
 
+  const SpareThreads spare(std::clamp<Bytes>(memory.engine / kMemoryPerSpareThread, 1, threads));
   const LeafFile leaves = LeafFile::fresh(scratch.path() / "leaves");
   Network given = unpack(leaves, {.value_bytes = scratch.free_bytes()});
+  if (auto product = run_lone_product(given, leaves, submission, scratch, supervisor)) {
+    return std::move(*product);
+  }
   // The plan decides the last bits of the result, so it is made without regard to the threads.
   // Environments are excepted: their snapshots would take the memory that the threads need.
   ClusterProfile planned_for = profile;

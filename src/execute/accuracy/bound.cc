@@ -26,23 +26,34 @@ double roundings_in(const Program& program, const Operation& operation) {
   return 2;  // A Load rounds a trace once.
 }
 
+bool all_entries_of(LeafReader& leaves, std::size_t tensor, const auto& holds) {
+  for (std::uint64_t done = 0; done < leaves.elements(tensor);) {
+    const std::span<const Complex> values = leaves.read(tensor, done);
+    if (!std::ranges::all_of(values, holds)) return false;
+    done += values.size();
+  }
+  return true;
+}
+
 }  // namespace
 
 bool all_entries(const LeafFile& leaf_file, bool (*holds)(Complex entry)) {
   LeafReader leaves(leaf_file);
   for (std::size_t tensor = 0; tensor < leaves.tensors(); ++tensor) {
-    for (std::uint64_t done = 0; done < leaves.elements(tensor);) {
-      const std::span<const Complex> values = leaves.read(tensor, done);
-      if (!std::ranges::all_of(values, holds)) return false;
-      done += values.size();
-    }
+    if (!all_entries_of(leaves, tensor, holds)) return false;
   }
   return true;
 }
 
 bool all_non_negative(const LeafFile& leaf_file) {
-  return all_entries(leaf_file,
-                     [](Complex entry) { return entry.real() >= 0 && entry.imag() == 0; });
+  const auto holds = [](Complex entry) { return entry.real() >= 0 && entry.imag() == 0; };
+  LeafReader leaves(leaf_file);
+  for (std::size_t tensor = 0; tensor < leaves.tensors(); ++tensor) {
+    const LentArray* lent = leaves.lent(tensor);
+    if (lent && !lent->has_sign_bit && !lent->has_imaginary_part) continue;
+    if (!all_entries_of(leaves, tensor, holds)) return false;
+  }
+  return true;
 }
 
 double rounding_bound(const Plan& plan) {

@@ -10,6 +10,7 @@
 #include "base/hang_detection/tick.h"
 #include "execute/accuracy/guarding.h"
 #include "execute/accuracy/rounding_mode.h"
+#include "execute/transpose.h"
 #include "execute/tunables.h"
 #include "network/norms/wide_numbers.h"
 #include "tensor/noise.h"
@@ -204,6 +205,29 @@ std::vector<Target> make_targets(Context& context, ValueId result, const ArrayMa
   return targets;
 }
 
+// Copies straight from the caller's memory, on all threads. Returns false if the leaf has padding,
+// or a block is not in one stretch.
+bool copy_lent(Context& context, const double* numbers, std::uint32_t parts, const ArrayMap& map,
+               const Modes& layout, const std::vector<Target>& targets) {
+  const auto is_plain = [](const Target& target) {
+    return target.start.padded_values.empty() && target.stretches.size() == 1;
+  };
+  if (!std::ranges::all_of(targets, is_plain)) return false;
+  Transposition copy{.from_parts = parts, .to_parts = is_real(context.program.element) ? 1u : 2u};
+  const std::vector<std::uint64_t> strides = strides_in(layout, layout);
+  for (std::size_t i = 0; i < layout.size(); ++i) {
+    copy.axes.push_back({layout[i].size, map.stride(layout[i]), strides[i]});
+  }
+  context.workers.for_each(targets.size(), [&](std::uint64_t number) {
+    const Target& target = targets[number];
+    Workers alone(1);
+    transpose(copy, numbers + parts * target.start.offset,
+              reinterpret_cast<double*>(target.stretches.front().data()),
+              targets.size() == 1 ? context.workers : alone);
+  });
+  return true;
+}
+
 }  // namespace
 
 Loader::Loader(Context& context, const LeafFile& leaf_file)
@@ -254,14 +278,19 @@ void Loader::read(const Load& load, const ArrayMap& map, std::uint64_t slice, st
 
   const Modes summed =
       without(without(without(map.modes(), value.modes), value.block_modes), sliced);
-  LeafScan scan(reader_, load.leaf, map, value.modes, summed, gauge_of(load.leaf, run));
+  std::optional<LeafGauge> gauge = gauge_of(load.leaf, run);
   // By the leaf's place alone, since the cache keeps it for other slices.
   const DitherScope of_leaf(
       Dither{thread_dither().role}.at(run).at(load.leaf).at(slice_start.offset));
   constexpr int kShiftStep = 64;  // No sum has 2^64 terms.
   int shift = 0;
   const UnderflowWatch watch(context_.program.element);
-  while (!scan.fill(targets, shift)) shift += kShiftStep;
+  const LentArray* lent = summed.empty() && !gauge ? reader_.lent(load.leaf) : nullptr;
+  if (!lent || !copy_lent(context_, lent->numbers() + sample_ * map.elements() * lent->parts,
+                          lent->parts, map, value.modes, targets)) {
+    LeafScan scan(reader_, load.leaf, map, value.modes, summed, std::move(gauge));
+    while (!scan.fill(targets, shift)) shift += kShiftStep;
+  }
   const bool underflowed = watch.underflowed();
 
   const auto finish = [&](Part& part, std::uint64_t block) {

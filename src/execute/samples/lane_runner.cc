@@ -33,10 +33,11 @@ CompiledLanes lanes_of(const Plan& plan) {
 
 }  // namespace
 
-LaneRunner::LaneRunner(const Plan& plan, const LeafFile& leaf_file,
+LaneRunner::LaneRunner(const Plan& plan, const LeafFile& leaf_file, Repeating repeating,
                        std::function<void(double)> count_work)
     : compiled_(lanes_of(plan)),
       record_bytes_(record_bytes(plan)),
+      repeating_(repeating),
       count_work_(std::move(count_work)),
       checks_{lane_checks(plan.checks.goal, INFINITY),
               lane_checks(plan.checks.goal, bound_after(compiled_.roundings))},
@@ -45,7 +46,12 @@ LaneRunner::LaneRunner(const Plan& plan, const LeafFile& leaf_file,
   take_underflow_flag();
   for (std::uint32_t leaf = 0; leaf < program_.leaves.size(); ++leaf) {
     if (!reader_.is_shared(leaf)) {
-      own_leaves_.push_back(leaf);
+      const LentArray* lent = reader_.lent(leaf);
+      if (lent && lent->parts * sizeof(double) == size_of(program_.element)) {
+        lent_leaves_.emplace_back(program_.leaves[leaf], lent->numbers());
+      } else {
+        stored_leaves_.push_back(leaf);
+      }
       continue;
     }
     for (std::uint32_t lane = 0; lane < machine_.lanes(); ++lane) {
@@ -97,8 +103,8 @@ LaneRunner::Outcome LaneRunner::run(SliceRange samples) {
   return outcome;
 }
 
-void LaneRunner::make_run(Group group, std::uint32_t run) {
-  load(group);
+// Returns whether anything has underflowed.
+bool LaneRunner::run_machine(Group group, std::uint32_t run) {
   bool underflowed = loaded_underflowed_;
   {
     const RoundingMode mode(checks_[0].runs[run], run);
@@ -107,6 +113,12 @@ void LaneRunner::make_run(Group group, std::uint32_t run) {
     underflowed |= take_underflow_flag();
   }
   count_work_(flops_per_multiply_add(program_.element) * compiled_.multiply_adds * group.size());
+  return underflowed;
+}
+
+void LaneRunner::make_run(Group group, std::uint32_t run) {
+  load(group);
+  const bool underflowed = run_machine(group, run);
 
   // The flag does not say which lane has underflowed. Samples without signs are all enclosed, which
   // is cheap. Each of the others is run alone, to find out.
@@ -124,6 +136,7 @@ void LaneRunner::make_run(Group group, std::uint32_t run) {
     }
     judge(trial, run);
   }
+  if (run == 0 && repeating_ == Repeating::kBoundedSamples) repeat_answers(group);
   for (Trial* const suspect : suspects) {
     if (group.size() > 1) {
       make_run({&suspect, 1}, run);
@@ -134,19 +147,53 @@ void LaneRunner::make_run(Group group, std::uint32_t run) {
   }
 }
 
+// Each moves on by one lane, and so meets other arithmetic units and other bytes of the caches.
+void LaneRunner::repeat_answers(Group group) {
+  const auto is_bounded = [&](const Trial* trial) {
+    return checks_of(*trial).assurance == Assurance::kBounded;
+  };
+  if (std::ranges::none_of(group, is_bounded)) return;
+  load(group, 1);
+  run_machine(group, 0);
+  for (std::uint32_t number = 0; number < group.size(); ++number) {
+    const Trial& trial = *group[number];
+    const std::byte* place = &trial.record[sizeof(RecordHead)];
+    for (std::size_t output = 0; output < trial.evidence.size(); ++output) {
+      numbers_.resize(program_.outputs[output].rows);
+      const std::int64_t exp2 =
+          machine_.get(program_.outputs[output], (number + 1) % machine_.lanes(), numbers_);
+      const auto again = std::as_bytes(std::span(numbers_));
+      place += sizeof(OutputHead);
+      require_agreement(exp2 == trial.evidence[output].running.exp2 &&
+                            std::ranges::equal(again, std::span(place, again.size())),
+                        trial.sample);
+      place += again.size();
+    }
+  }
+}
+
 // Spare lanes repeat the last sample.
-void LaneRunner::load(Group group) {
-  if (std::ranges::equal(group, loaded_, {}, &Trial::sample)) return;
+void LaneRunner::load(Group group, std::uint32_t first_lane) {
+  if (first_lane == 0 && std::ranges::equal(group, loaded_, {}, &Trial::sample)) return;
   loaded_.clear();
-  for (std::uint32_t lane = 0; lane < machine_.lanes(); ++lane) {
-    Trial& trial = *group[std::min<std::size_t>(lane, group.size() - 1)];
-    reader_.select(trial.sample);
-    trial.monotonic = shared_are_monotonic_;
-    for (const std::uint32_t leaf : own_leaves_) trial.monotonic &= load_leaf(leaf, lane);
-    if (lane < group.size()) loaded_.push_back(trial.sample);
+  for (std::uint32_t number = 0; number < machine_.lanes(); ++number) {
+    const std::uint32_t lane = (first_lane + number) % machine_.lanes();
+    Trial& trial = *group[std::min<std::size_t>(number, group.size() - 1)];
+    bool monotonic = shared_are_monotonic_;
+    if (!stored_leaves_.empty()) reader_.select(trial.sample);
+    for (const std::uint32_t leaf : stored_leaves_) monotonic &= load_leaf(leaf, lane);
+    for (const auto& [leaf, numbers] : lent_leaves_) {
+      const double* own = numbers + trial.sample * leaf.rows;
+      // The processor follows a few dozen streams by itself, and there are hundreds.
+      __builtin_prefetch(own + kSamplesPerVector * leaf.rows, 0, 2);
+      monotonic &= machine_.put_all(leaf, lane, own);
+    }
+    trial.monotonic = monotonic;
+    if (first_lane == 0 && number < group.size()) loaded_.push_back(trial.sample);
   }
   take_underflow_flag();
-  for (const std::uint32_t leaf : own_leaves_) machine_.level(program_.leaves[leaf]);
+  for (const std::uint32_t leaf : stored_leaves_) machine_.level(program_.leaves[leaf]);
+  for (const auto& lent : lent_leaves_) machine_.level(lent.first);
   loaded_underflowed_ = take_underflow_flag() || shared_underflowed_;
 }
 

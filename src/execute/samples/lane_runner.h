@@ -4,6 +4,7 @@
 
 #include "execute/accuracy/verdict.h"
 #include "execute/samples/records.h"
+#include "execute/samples/repeating.h"
 #include "plan/samples/lanes.h"
 #include "tensor/lanes/lane_machine.h"
 
@@ -12,7 +13,8 @@ namespace harrow {
 class LaneRunner {
  public:
   // `count_work` is told the flops of each run.
-  LaneRunner(const Plan& plan, const LeafFile& leaf_file, std::function<void(double)> count_work);
+  LaneRunner(const Plan& plan, const LeafFile& leaf_file, Repeating repeating,
+             std::function<void(double)> count_work);
 
   // The most samples for one call of run().
   static std::uint64_t batch_size(const Plan& plan);
@@ -37,7 +39,9 @@ class LaneRunner {
 
   const Checks& checks_of(const Trial& trial) const { return checks_[trial.monotonic]; }
   void make_run(Group group, std::uint32_t run);
-  void load(Group group);
+  bool run_machine(Group group, std::uint32_t run);
+  void repeat_answers(Group group);
+  void load(Group group, std::uint32_t first_lane = 0);
   bool load_leaf(std::uint32_t leaf, std::uint32_t lane);
   void take_answer(Trial& trial, std::uint32_t lane, bool underflowed);
   void take_check(Trial& trial, std::uint32_t lane, std::uint32_t run);
@@ -46,12 +50,15 @@ class LaneRunner {
   const CompiledLanes compiled_;
   const LaneProgram& program_ = compiled_.program;
   const Bytes record_bytes_;
+  const Repeating repeating_;
   const std::function<void(double)> count_work_;
   // For samples with signs, and without. Both number their runs alike.
   const std::array<Checks, 2> checks_;
   SampleReader reader_;
   LaneMachine machine_;
-  std::vector<std::uint32_t> own_leaves_;  // Those that the samples do not share.
+  // The leaves that the samples do not share: those in the file, and those in the caller's memory.
+  std::vector<std::uint32_t> stored_leaves_;
+  std::vector<std::pair<LaneTensor, const double*>> lent_leaves_;
   bool shared_are_monotonic_ = true;
   bool shared_underflowed_ = false;
   std::vector<std::uint64_t> loaded_;  // By lane.

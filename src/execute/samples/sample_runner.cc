@@ -48,7 +48,8 @@ class SampleRunner::Hand : private Supervisor {
         allowance_for(kSamplesPerVector * sampling::kMostLaneMultiplyAdds, 0));
     executor_.reset();
     if (!lanes_) {
-      lanes_.emplace(plan_, setup_.leaf_file, [this](double flops) { runner_.count(flops, 0); });
+      lanes_.emplace(plan_, setup_.leaf_file, runner_.repeating_,
+                     [this](double flops) { runner_.count(flops, 0); });
     }
     return lanes_->run(samples);
   }
@@ -67,6 +68,9 @@ class SampleRunner::Hand : private Supervisor {
         task.sample = sample;
         task.strict_audits = strict_audits;
         fingerprints.push_back(executor_->run(task));
+        if (task.run == 0 && repeats_answers()) {
+          require_agreement(executor_->run(task) == fingerprints.back(), sample);
+        }
       }
       return fingerprints;
     };
@@ -75,6 +79,11 @@ class SampleRunner::Hand : private Supervisor {
         run_until_judged(plan_, make_run, setup_.leaf_file.path, file, scratch_->path());
     runner_.count(executor_->stats().flops - flops_before, 1);
     return records.write(sample, result.summary, result.accuracy, result.runs, file);
+  }
+
+  bool repeats_answers() const {
+    return runner_.repeating_ == Repeating::kBoundedSamples &&
+           plan_.checks.assurance == Assurance::kBounded && !plan_.checks.audited;
   }
 
   void reached(const Position&, const ExecutionStats&) override { hang_detection::beat(); }
@@ -89,8 +98,10 @@ class SampleRunner::Hand : private Supervisor {
   std::optional<Executor> executor_;
 };
 
-SampleRunner::SampleRunner(const ExecutorSetup& setup, const Path& folder)
-    : setup_(setup), workers_(std::min(setup.threads, setup.plan.sampling.value().at_once)) {
+SampleRunner::SampleRunner(const ExecutorSetup& setup, const Path& folder, Repeating repeating)
+    : setup_(setup),
+      repeating_(repeating),
+      workers_(std::min(setup.threads, setup.plan.sampling.value().at_once)) {
   HARROW_CHECK(!setup.transport);
   while (hands_.size() < workers_.threads()) {
     hands_.push_back(std::make_unique<Hand>(*this, folder));

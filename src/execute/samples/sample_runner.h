@@ -6,6 +6,7 @@
 
 #include "execute/executor.h"
 #include "execute/samples/records.h"
+#include "execute/samples/repeating.h"
 #include "tensor/workers.h"
 
 namespace harrow {
@@ -14,7 +15,8 @@ class SampleRunner {
  public:
   // For a gang of one. Scratch files go into `folder`. It takes no checkpoints, and the supervisor
   // is told how many samples are done as if they were slices.
-  SampleRunner(const ExecutorSetup& setup, const Path& folder);
+  SampleRunner(const ExecutorSetup& setup, const Path& folder,
+               Repeating repeating = Repeating::kBoundedSamples);
   ~SampleRunner();
 
   // Returns the fingerprint of the records.
@@ -28,6 +30,7 @@ class SampleRunner {
   void count(double flops, std::uint64_t samples);
 
   const ExecutorSetup setup_;
+  const Repeating repeating_;
   Workers workers_;
   std::vector<std::unique_ptr<Hand>> hands_;  // One for each of those.
   std::mutex mutex_;                          // Guards the rest.

@@ -92,6 +92,12 @@ Plan prepare_samples(Network network, std::optional<LeafFile> leaf_file, Submiss
   plan.sampling = {.samples = samples, .spread = must_spread(plan, profile)};
   choose_ranges_of_sample(plan, profile);
   plan.checks = choose_checks(plan, leaf_file, submission.accuracy);
+  // No member's arithmetic is taken on trust. Whole samples are repeated (samples/repeating.h).
+  if (plan.sampling->spread && plan.checks.assurance == Assurance::kBounded &&
+      !plan.checks.audited) {
+    submission.accuracy.verify = true;
+    plan.checks = choose_checks(plan, leaf_file, submission.accuracy);
+  }
   retime(plan, profile);
   schedule_samples(plan, profile);
   if (sum_disks) {

@@ -38,6 +38,18 @@ class LaneMachine {
     return !has_signs;
   }
 
+  // Writes a whole leaf, from doubles in the layout of its type. Returns as put() does.
+  bool put_all(LaneTensor leaf, std::uint32_t lane, const double* numbers) {
+    const std::uint32_t imaginary = is_real(program_.element) ? 0 : 1;
+    double* place = row(leaf.start) + lane;
+    bool has_signs = false;
+    for (std::uint32_t i = 0; i < leaf.rows; ++i, place += lanes_) {
+      has_signs |= (i & imaginary) != 0 ? numbers[i] != 0 : numbers[i] < 0;
+      *place = numbers[i];
+    }
+    return !has_signs;
+  }
+
   // Gives a leaf its exponents, once all its lanes are written.
   void level(LaneTensor leaf);
 

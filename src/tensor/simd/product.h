@@ -33,7 +33,7 @@ struct MatrixProduct {
   std::uint64_t rows = 0, inner = 0, columns = 0;
   double left_scale = 1, right_scale = 1, scale = 1, sum_scale = 0;
   Dither dither = {};
-  std::uint64_t first_row = 0;  // If it is a part of a larger product.
+  std::uint64_t first_row = 0;         // If it is a part of a larger product.
   std::uint64_t row_length = columns;  // Of `right` and `sum`, if they have further columns.
 };
 
