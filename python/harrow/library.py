@@ -47,6 +47,7 @@ class Engine:
             ("harrow_free", None, ctypes.c_void_p, ctypes.c_uint64),
             ("harrow_stop", None, call),
             ("harrow_end", None, call),
+            ("harrow_rest", None),
         ]
         for name, result, *arguments in signatures:
             function = getattr(self._library, name)
@@ -55,8 +56,11 @@ class Engine:
         self._calls: dict[int, Any] = {}
         self._lock = threading.RLock()  # Held while a call begins or ends.
         self._users = 0
+        self._cores = os.sched_getaffinity(0)
         self.is_usable = True
-        os.register_at_fork(after_in_child=self._after_fork)
+        os.register_at_fork(
+            before=self._before_fork, after_in_parent=self._in_parent, after_in_child=self._in_child
+        )
         atexit.register(self._stop_all)
 
     def run(self, entries: dict[str, Any], options: dict[str, Any]) -> tuple[Any, np.ndarray]:
@@ -70,6 +74,9 @@ class Engine:
         try:
             with self._lock:
                 self._users += 1
+                if (cores := os.sched_getaffinity(0)) != self._cores:  # Kept threads have the old.
+                    library.harrow_rest()
+                    self._cores = cores
                 call = library.harrow_start(*request)
                 if not call:
                     raise Unavailable("the system has no room for another thread")
@@ -109,7 +116,15 @@ class Engine:
                     tell_of_long_search()
         return code
 
-    def _after_fork(self) -> None:
+    def _before_fork(self) -> None:
+        """A child would wait in vain for the threads that its parent had kept."""
+        self._lock.acquire()
+        self._library.harrow_rest()
+
+    def _in_parent(self) -> None:
+        self._lock.release()
+
+    def _in_child(self) -> None:
         """Another thread's call may have held one of the engine's locks, and never will return."""
         self.is_usable &= not self._users
         self._calls, self._lock = {}, threading.RLock()
@@ -121,6 +136,7 @@ class Engine:
             for call in self._calls:
                 self._library.harrow_stop(call)
                 self._wait(call)
+            self._library.harrow_rest()
 
 
 def engine() -> Engine | None:

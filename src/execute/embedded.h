@@ -3,6 +3,7 @@
 
 #include "execute/accuracy/accuracy.h"
 #include "execute/executor.h"
+#include "tensor/workers.h"
 
 namespace harrow {
 
@@ -18,11 +19,13 @@ struct EmbeddedResult {
 using MakeRun = std::function<std::vector<Checksum>(std::span<RangeTask> tasks)>;
 
 // Has as many runs made as the plan's checks need, of one network or one sample. It gives no stats.
+// Given `side_by_side`, those make the first runs.
 EmbeddedResult run_until_judged(const Plan& plan, const MakeRun& make_run, const Path& leaf_file,
-                                const Path& result_file, const Path& scratch_folder);
+                                const Path& result_file, const Path& scratch_folder,
+                                Workers* side_by_side = nullptr);
 
 // Makes as many runs as the plan's checks need. Writes the mantissa to `result_file`, and scratch
-// files beside it.
+// files beside it. If the thread has SpareThreads, two runs may call the supervisor at once.
 EmbeddedResult run_embedded(const Plan& plan, const ClusterProfile& profile, const Path& leaf_file,
                             const Path& result_file, Supervisor* supervisor = nullptr);
 

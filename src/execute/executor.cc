@@ -27,7 +27,10 @@ namespace harrow {
 class Executor::Member {
  public:
   explicit Member(const ExecutorSetup& setup)
-      : context_(setup), loader_(context_, setup.leaf_file), sum_layout_(setup.plan) {
+      : context_(setup),
+        loader_(std::in_place, context_, setup.leaf_file),
+        sum_layout_(setup.plan),
+        room_for_all_phases_(setup.room_for_all_phases) {
     context_.count_done = [this](double share) { count_done(share); };
   }
 
@@ -78,6 +81,13 @@ class Executor::Member {
     snapshots_.reset();
     count_time();
     return fingerprint;
+  }
+
+  void use_leaves(const std::optional<LeafFile>& leaf_file) {
+    HARROW_CHECK(helpers_.empty());
+    invariants_.reset();
+    loader_.reset();
+    if (leaf_file) loader_.emplace(context_, *leaf_file);
   }
 
   void abort() {
@@ -358,7 +368,7 @@ class Executor::Member {
     context_.slice = position.slice.value_or(0);
     context_.values.begin_operation(position.operation);
     if (const auto* load = std::get_if<Load>(&operation.action)) {
-      loader_.load(*load, position.slice.value_or(0), task.run, task.sample);
+      loader_->load(*load, position.slice.value_or(0), task.run, task.sample);
     } else if (const auto* multiply = std::get_if<Multiply>(&operation.action)) {
       execute_multiply(context_, *multiply);
     } else if (const auto* ones = std::get_if<Ones>(&operation.action)) {
@@ -381,10 +391,11 @@ class Executor::Member {
     }
     CompiledPhase compiled(context_, phase);
     compiled.execute();
-    const bool runs_again = (context_.plan.slices > 1 || context_.plan.sampling) &&
-                            !position.invariant() && compiled.serves_every_slice();
-    const Bytes room = context_.program.cache_bytes / kCacheParts * (kCacheParts - 1);
-    if (runs_again && phase_bytes_ + compiled.heap_bytes() <= room) {
+    const bool runs_again =
+        (context_.plan.slices > 1 || context_.plan.sampling) && !position.invariant();
+    const Bytes room = runs_again ? context_.program.cache_bytes / kCacheParts * (kCacheParts - 1)
+                                  : room_for_all_phases_;
+    if (room > 0 && compiled.serves_every_slice() && phase_bytes_ + compiled.heap_bytes() <= room) {
       phase_bytes_ += compiled.heap_bytes();
       phases_.emplace(position.operation, std::move(compiled));
     }
@@ -470,8 +481,9 @@ class Executor::Member {
   }
 
   Context context_;
-  Loader loader_;
+  std::optional<Loader> loader_;
   const SumLayout sum_layout_;
+  const Bytes room_for_all_phases_;
   std::optional<RangeSum> sum_;
   std::optional<SnapshotFile> snapshots_;
   std::optional<std::uint32_t> invariants_;  // The run whose invariant values we hold.
@@ -508,6 +520,10 @@ Checksum Executor::run(const RangeTask& task) {
     member_->abort();
     throw;
   }
+}
+
+void Executor::use_leaves(const std::optional<LeafFile>& leaf_file) {
+  member_->use_leaves(leaf_file);
 }
 
 const ExecutionStats& Executor::stats() const {

@@ -85,7 +85,8 @@ struct ExecutorSetup {
   Transport* transport = nullptr;  // None for a gang of one.
   Supervisor& supervisor;
   unsigned threads = 1;
-  Weights weights;  // The same on every member. None: equal weights.
+  Weights weights;                // The same on every member. None: equal weights.
+  Bytes room_for_all_phases = 0;  // Beyond the plan's bound, for one that will serve further jobs.
 };
 
 struct RangeTask {
@@ -110,6 +111,10 @@ class Executor {
   // Invariant values are computed or restored by the first call, and kept for later ones.
   // On rank 0 it returns the sum's fingerprint, without which its file is not to be trusted.
   Checksum run(const RangeTask& task);
+
+  // For the next job of the same plan, which has one slice. With none, it only lets the last job's
+  // go.
+  void use_leaves(const std::optional<LeafFile>& leaf_file);
 
   const ExecutionStats& stats() const;
 

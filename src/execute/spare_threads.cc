@@ -1,29 +1,44 @@
 #include "execute/spare_threads.h"
 
-#include <utility>
+#include <optional>
 
 namespace harrow {
 namespace {
 
-// Starting and ending a thread takes as long as moving this.
-constexpr Bytes kLeastBytesPerThread = 256 * KiB;
+// Waking a thread takes as long as moving this.
+constexpr Bytes kLeastBytesPerThread = 128 * KiB;
 
-thread_local SpareThreads* current = nullptr;
+thread_local unsigned given = 0;
+thread_local Workers alone(1);
+thread_local std::optional<Workers> all, two;
 
 }  // namespace
 
-SpareThreads::SpareThreads(unsigned threads)
-    : threads_(threads), before_(std::exchange(current, this)) {}
+SpareThreads::SpareThreads(unsigned threads) {
+  given = threads;
+}
 
 SpareThreads::~SpareThreads() {
-  current = before_;
+  given = 0;
 }
 
 Workers& SpareThreads::for_moving(Bytes size) {
-  static thread_local Workers alone(1);
-  if (!current || size < current->threads_ * kLeastBytesPerThread) return alone;
-  if (!current->workers_) current->workers_.emplace(current->threads_);
-  return *current->workers_;
+  if (given < 2 || size < given * kLeastBytesPerThread) return alone;
+  return all && all->threads() == given ? *all : all.emplace(given);
+}
+
+Workers& SpareThreads::pair() {
+  if (given < 2) return alone;
+  return two ? *two : two.emplace(2);
+}
+
+bool SpareThreads::are_given() {
+  return given > 0;
+}
+
+void SpareThreads::dismiss() {
+  all.reset();
+  two.reset();
 }
 
 void SpareThreads::share_out(Bytes size, const std::function<void(ThreadShare)>& work) {

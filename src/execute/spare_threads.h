@@ -1,10 +1,8 @@
 // The threads of a job without a cluster, for its passes over large arrays outside the executor.
 //
-// They serve the thread that made this object, for as long as it lives, and start at their first
-// use. Any other thread, such as a node's, does those passes alone.
+// They serve the thread that made this object, for as long as it lives. They start at their first
+// use, and stay for that thread's next job. Any other thread, such as a node's, works alone.
 #pragma once
-
-#include <optional>
 
 #include "base/units.h"
 #include "tensor/workers.h"
@@ -33,10 +31,12 @@ class SpareThreads {
   // Calls `work` once for each of those.
   static void share_out(Bytes size, const std::function<void(ThreadShare)>& work);
 
- private:
-  const unsigned threads_;
-  SpareThreads* const before_;
-  std::optional<Workers> workers_;
+  // For two tasks that wake nobody else.
+  static Workers& pair();
+
+  static bool are_given();
+  // Ends those of the calling thread.
+  static void dismiss();
 };
 
 }  // namespace harrow

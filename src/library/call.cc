@@ -17,7 +17,7 @@ namespace {
 using nlohmann::json;
 
 // Looking at the machine takes longer than a small job.
-constexpr Seconds kLookInterval{0.05};
+constexpr Seconds kLookInterval{0.25};
 
 struct Machine {
   EmbeddedMemory memory;
@@ -60,7 +60,8 @@ class Watcher : public Supervisor {
   }
 
   void reached(const Position& /*position*/, const ExecutionStats& /*so_far*/) override {
-    if (Clock::now() - looked_at_ < kLookInterval / 10) return;
+    if (Clock::now() - looked_at_.load() < kLookInterval / 50) return;
+    const std::lock_guard lock(mutex_);
     looked_at_ = Clock::now();
     most_ = std::max(most_, private_memory());
   }
@@ -70,27 +71,25 @@ class Watcher : public Supervisor {
  private:
   const std::stop_token stop_;
   const Bytes first_ = private_memory();
-  Bytes most_ = first_;
-  Clock::time_point looked_at_;
+  std::mutex mutex_;
+  Bytes most_ = first_;  // Guarded by the mutex.
+  std::atomic<Clock::time_point> looked_at_ = Clock::now();
 };
 
 }  // namespace
 
 Call::Call(const Request& request)
-    : thread_([this, request](const std::stop_token& stop) {
+    : thread_(CallThread::start([this, request] {
         try {
-          run(request, stop);
+          run(request, stop_.get_token());
         } catch (...) {
           note_failure();
         }
-        const std::lock_guard lock(mutex_);
-        has_ended_ = true;
-        ended_.notify_all();
-      }) {}
+      })) {}
 
-bool Call::wait(Seconds time) {
-  std::unique_lock lock(mutex_);
-  return ended_.wait_for(lock, time, [&] { return has_ended_; });
+Call::~Call() {
+  stop();
+  CallThread::give_back(std::move(thread_));
 }
 
 void Call::read(std::span<std::byte> into) try {
@@ -110,6 +109,7 @@ void Call::run(const Request& request, const std::stop_token& stop) {
   const json limits = json::parse(request.machine);
   const Machine machine = this_machine();
   const std::optional<Bytes> cap = size_in(limits, "memory");
+  if (cap) CallThread::free_what_is_kept();
   const auto find_plan = [&](const auto&... arguments) {
     is_searching_ = true;
     Plan plan = recent_or_new_plan(arguments..., stop);

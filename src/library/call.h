@@ -3,13 +3,12 @@
 #pragma once
 
 #include <atomic>
-#include <condition_variable>
-#include <mutex>
 #include <optional>
-#include <thread>
+#include <stop_token>
 
 #include "base/scratch_volume.h"
 #include "cli/command.h"
+#include "library/call_thread.h"
 
 namespace harrow::library {
 
@@ -24,10 +23,13 @@ class Call {
   };
 
   explicit Call(const Request& request);
+  Call(const Call&) = delete;
+  Call& operator=(const Call&) = delete;
+  ~Call();
 
-  void stop() { thread_.request_stop(); }
+  void stop() { stop_.request_stop(); }
   // Whether it has ended. Only then are its code, report and result there.
-  bool wait(Seconds time);
+  bool wait(Seconds time) { return thread_->wait(time); }
   bool is_searching() const { return is_searching_; }
 
   ExitCode code() const { return code_; }
@@ -45,10 +47,8 @@ class Call {
   std::string report_;
   std::optional<ScratchVolume> scratch_;
   std::atomic<bool> is_searching_ = false;
-  std::mutex mutex_;
-  bool has_ended_ = false;  // Guarded by the mutex.
-  std::condition_variable ended_;
-  std::jthread thread_;  // Last, so that it is stopped and joined first.
+  std::stop_source stop_;
+  std::unique_ptr<CallThread> thread_;  // Last, since its work uses the rest.
 };
 
 }  // namespace harrow::library

@@ -43,6 +43,10 @@ void harrow_end(Call* call) noexcept {
   delete call;
 }
 
+void harrow_rest() noexcept {
+  harrow::library::CallThread::end_idle_ones();
+}
+
 void harrow_stop(Call* call) noexcept {
   call->stop();
 }

@@ -37,6 +37,10 @@ void harrow_free(void* memory, std::uint64_t size) noexcept;
 // Stops the job if it still runs, waits for that, and frees it.
 void harrow_end(harrow::library::Call* call) noexcept;
 
+// Ends the threads that wait for further calls. It is due before a fork, and before the process
+// ends.
+void harrow_rest() noexcept;
+
 // Asks it to stop, from any thread.
 void harrow_stop(harrow::library::Call* call) noexcept;
 }

@@ -4,6 +4,7 @@
 
 #include "cli/tunables.h"
 #include "execute/embedded.h"
+#include "execute/kept_executors.h"
 #include "execute/lone_product.h"
 #include "execute/spare_threads.h"
 #include "node/machine.h"
@@ -15,13 +16,10 @@ namespace {
 
 // Of what is free, beside kEmbeddedMemoryShare.
 constexpr double kScratchMemoryShare = 0.05;
+// Predicting a smaller job's time anew would take a tenth of it, and decide nothing.
+constexpr double kLeastFlopsToTime = 2e8;
 // Under a limit. It holds up to 2 MiB of a result, and its allocator may keep as much again.
 constexpr Bytes kMemoryPerSpareThread = 64 * MiB;
-
-// Even weighing how to share it among threads would take longer than it does.
-bool is_tiny(const Plan& plan) {
-  return !plan.sampling && plan.prediction.flops < 1e5;
-}
 
 // Its five leading bits, so that the next call most likely finds the same plan in a cache.
 Bytes roughly(Bytes size) {
@@ -115,9 +113,12 @@ JobStatus EmbeddedJob::run(const Unpack& unpack, const ScratchVolume& scratch,
   planning.room_for_leaves = room_for_leaves_in(scratch);
   planning.stop = stop;
   planning.recall_rough = recall_rough;
+  if (!recall_rough)
+    planning.recall_rough = [&](const auto&... all) { return rough_plan(all..., stop); };
+  planning.least_flops_to_time = kLeastFlopsToTime;
   const auto began = Clock::now();
   PreparedJob prepared = prepare_job(std::move(given), leaves, submission, planning);
-  if (planned_for.threads < profile.threads && !is_tiny(prepared.plan)) {
+  if (planned_for.threads < profile.threads && !is_small(prepared.plan)) {
     share_among_threads(prepared.plan, profile);
     if (prepared.fallback) share_among_threads(*prepared.fallback, profile);
   }

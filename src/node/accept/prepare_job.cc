@@ -70,7 +70,7 @@ Plan finish(Plan plan, const std::function<Checks(const Plan&)>& checks_for,
   const ClusterProfile profile = planning.profile_for(plan.gang_size);
   if (planning.disks) planning.disks->fit(plan, profile, submission.plan.gang_size.has_value());
   if (planning.rates_measured && !submission.plan.gang_size) keep_resume_promise(plan, profile);
-  retime(plan, profile);
+  if (plan.prediction.flops >= planning.least_flops_to_time) retime(plan, profile);
   return plan;
 }
 
@@ -205,12 +205,14 @@ std::optional<Plan> plan_if_highly_symmetric(const Network& network, const LeafF
   return std::nullopt;
 }
 
-// split_if_cheaper() would find the same, but only after factoring every tensor.
-bool is_known_too_small_to_split(const Network& network, const Planning& planning) {
-  constexpr std::size_t kMostTensors = 256;  // With more, a first search takes too long.
-  return planning.recall_rough && network.inputs.size() <= kMostTensors &&
-         planning.recall_rough(network, {}, {.objective = Objective::kFlops}).flops <=
-             kLeastFlopsToSplit;
+// Looking for a norm's mirror, and weighing its forms, takes as long as these.
+constexpr double kFlopsPerTensorToMirror = 5e5;
+
+// Otherwise infinite.
+double flops_if_quickly_known(const Network& network, const Planning& planning) {
+  constexpr std::size_t kMostTensors = 512;  // With more, a first search takes too long.
+  if (!planning.recall_rough || network.inputs.size() > kMostTensors) return INFINITY;
+  return planning.recall_rough(network, {}, {.objective = Objective::kFlops}).flops;
 }
 
 PreparedJob prepare_with_values(Network network, LeafFile& leaf_file, const Submission& submission,
@@ -218,7 +220,12 @@ PreparedJob prepare_with_values(Network network, LeafFile& leaf_file, const Subm
   network = with_diagonals_joined(std::move(network), leaf_file, submission);
   if (auto plan = plan_if_highly_symmetric(network, leaf_file, submission, planning))
     return {std::move(*plan)};
-  if (is_known_too_small_to_split(network, planning)) {
+  const double flops = flops_if_quickly_known(network, planning);
+  if (flops <= kFlopsPerTensorToMirror * network.inputs.size() && !submission.plan.environments) {
+    return {plan_as_given(network, leaf_file, submission, planning)};
+  }
+  // split_if_cheaper() would find the same, but only after factoring every tensor.
+  if (flops <= kLeastFlopsToSplit) {
     return {plan_real_or_as_given(std::move(network), leaf_file, submission, planning)};
   }
   const TemporaryFolder scratch(leaf_file.path.parent_path());

@@ -33,7 +33,8 @@ struct Planning {
   std::optional<ClusterDisks> disks;  // That its checkpoints must fit.
   // rough_plan() from a cache, if the caller has one.
   std::function<RoughPlan(const Network&, const ClusterProfile&, const PlanOptions&)> recall_rough;
-  bool spans_hosts = false;  // And the rates of the links between them are known.
+  bool spans_hosts = false;        // And the rates of the links between them are known.
+  double least_flops_to_time = 0;  // A plan of fewer keeps the times that the search gave it.
 };
 
 struct PreparedJob {
