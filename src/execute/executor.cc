@@ -53,6 +53,10 @@ class Executor::Member {
                             samples_care(context_.plan.checks, task.run));
     choose_auditing(task);
     counted_until_ = Clock::now();
+    if (context_.plan.sampling) {  // It may be a repetition: see samples/repeating.h.
+      loader_->forget_leaves();
+      for (const auto& helper : helpers_) helper->loader_->forget_leaves();
+    }
     if (context_.rank == 0) sum_.emplace(sum_layout_, task.slices, File::create(task.sum_file));
 
     const std::uint32_t first_varying = context_.program.invariant_operations;

@@ -118,6 +118,9 @@ class LeafReader {
   // Of the file, with its lent tensors.
   Bytes size() const;
 
+  // The next read() goes to the file.
+  void forget() { at_hand_ = {}; }
+
   // Forgets the first `tensors`, so that the next one has the number 0.
   void skip(std::size_t tensors);
 

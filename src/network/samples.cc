@@ -202,6 +202,11 @@ const LentArray* SampleReader::lent(std::size_t leaf) const {
   return !held_.empty() && has_all_digits ? reader_.lent(leaf) : nullptr;
 }
 
+void SampleReader::forget() {
+  reader_.forget();
+  for (auto& [from, values] : held_) values.clear();
+}
+
 void SampleReader::select(std::uint64_t sample) {
   std::vector<std::uint64_t> values(shape_.size());
   for (std::size_t digit = shape_.size(); digit-- > 0; sample /= shape_[digit]) {

@@ -48,6 +48,7 @@ class SampleReader {
   SampleReader(const LeafFile& leaf_file, const Network& network, const Samples* samples);
 
   void select(std::uint64_t sample);
+  void forget();  // What it has at hand.
   bool is_shared(std::size_t leaf) const { return groups_[places_[leaf].group].digits.empty(); }
 
   // As those of LeafReader.

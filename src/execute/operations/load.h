@@ -17,6 +17,11 @@ class Loader {
 
   void load(const Load& load, std::uint64_t slice, std::uint32_t run, std::uint64_t sample);
 
+  void forget_leaves() {
+    cache_.clear();
+    reader_.forget();
+  }
+
  private:
   void read(const Load& load, const ArrayMap& map, std::uint64_t slice, std::uint32_t run);
   void set_magnitude(Part& part, std::uint64_t elements, std::uint32_t run,

@@ -31,6 +31,10 @@ CompiledLanes lanes_of(const Plan& plan) {
   return compile_lanes(plan.network, plan.path, plan.program.environments, UINT64_MAX).value();
 }
 
+SampleReader reader_of(const Plan& plan, const LeafFile& leaf_file) {
+  return {leaf_file.with_identity(plan.leaf_identity), plan.network, &plan.sampling->samples};
+}
+
 }  // namespace
 
 LaneRunner::LaneRunner(const Plan& plan, const LeafFile& leaf_file, Repeating repeating,
@@ -41,25 +45,17 @@ LaneRunner::LaneRunner(const Plan& plan, const LeafFile& leaf_file, Repeating re
       count_work_(std::move(count_work)),
       checks_{lane_checks(plan.checks.goal, INFINITY),
               lane_checks(plan.checks.goal, bound_after(compiled_.roundings))},
-      reader_(leaf_file.with_identity(plan.leaf_identity), plan.network, &plan.sampling->samples),
+      readers_{reader_of(plan, leaf_file), reader_of(plan, leaf_file)},
       machine_(program_) {
-  take_underflow_flag();
   for (std::uint32_t leaf = 0; leaf < program_.leaves.size(); ++leaf) {
-    if (!reader_.is_shared(leaf)) {
-      const LentArray* lent = reader_.lent(leaf);
-      if (lent && lent->parts * sizeof(double) == size_of(program_.element)) {
-        lent_leaves_.emplace_back(program_.leaves[leaf], lent->numbers());
-      } else {
-        stored_leaves_.push_back(leaf);
-      }
-      continue;
+    if (readers_.front().is_shared(leaf)) continue;
+    const LentArray* lent = readers_.front().lent(leaf);
+    if (lent && lent->parts * sizeof(double) == size_of(program_.element)) {
+      lent_leaves_.emplace_back(program_.leaves[leaf], lent->numbers());
+    } else {
+      stored_leaves_.push_back(leaf);
     }
-    for (std::uint32_t lane = 0; lane < machine_.lanes(); ++lane) {
-      shared_are_monotonic_ &= load_leaf(leaf, lane);
-    }
-    machine_.level(program_.leaves[leaf]);
   }
-  shared_underflowed_ = take_underflow_flag();
 }
 
 std::uint64_t LaneRunner::batch_size(const Plan& plan) {
@@ -117,22 +113,22 @@ bool LaneRunner::run_machine(Group group, std::uint32_t run) {
 }
 
 void LaneRunner::make_run(Group group, std::uint32_t run) {
-  load(group);
+  load(group, run == 0 ? kToAnswer : kToCheck);
   const bool underflowed = run_machine(group, run);
 
   // The flag does not say which lane has underflowed. Samples without signs are all enclosed, which
   // is cheap. Each of the others is run alone, to find out.
   std::vector<Trial*> suspects;
-  for (std::uint32_t lane = 0; lane < group.size(); ++lane) {
-    Trial& trial = *group[lane];
+  for (std::uint32_t number = 0; number < group.size(); ++number) {
+    Trial& trial = *group[number];
     if (underflowed && checks_of(trial).assurance != Assurance::kBounded) {
       suspects.push_back(&trial);
       continue;
     }
     if (run == 0) {
-      take_answer(trial, lane, underflowed);
+      take_answer(trial, lane_of(number), underflowed);
     } else {
-      take_check(trial, lane, run);
+      take_check(trial, lane_of(number), run);
     }
     judge(trial, run);
   }
@@ -147,21 +143,19 @@ void LaneRunner::make_run(Group group, std::uint32_t run) {
   }
 }
 
-// Each moves on by one lane, and so meets other arithmetic units and other bytes of the caches.
 void LaneRunner::repeat_answers(Group group) {
   const auto is_bounded = [&](const Trial* trial) {
     return checks_of(*trial).assurance == Assurance::kBounded;
   };
   if (std::ranges::none_of(group, is_bounded)) return;
-  load(group, 1);
+  load(group, kToCheck);
   run_machine(group, 0);
   for (std::uint32_t number = 0; number < group.size(); ++number) {
     const Trial& trial = *group[number];
     const std::byte* place = &trial.record[sizeof(RecordHead)];
     for (std::size_t output = 0; output < trial.evidence.size(); ++output) {
       numbers_.resize(program_.outputs[output].rows);
-      const std::int64_t exp2 =
-          machine_.get(program_.outputs[output], (number + 1) % machine_.lanes(), numbers_);
+      const std::int64_t exp2 = machine_.get(program_.outputs[output], lane_of(number), numbers_);
       const auto again = std::as_bytes(std::span(numbers_));
       place += sizeof(OutputHead);
       require_agreement(exp2 == trial.evidence[output].running.exp2 &&
@@ -172,15 +166,30 @@ void LaneRunner::repeat_answers(Group group) {
   }
 }
 
+void LaneRunner::load_shared() {
+  loaded_.clear();
+  machine_.put_one();
+  take_underflow_flag();
+  for (std::uint32_t leaf = 0; leaf < program_.leaves.size(); ++leaf) {
+    if (!readers_.front().is_shared(leaf)) continue;
+    for (std::uint32_t lane = 0; lane < machine_.lanes(); ++lane) {
+      shared_are_monotonic_ &= load_leaf(leaf, lane);
+    }
+    machine_.level(program_.leaves[leaf]);
+  }
+  shared_underflowed_ = take_underflow_flag();
+}
+
 // Spare lanes repeat the last sample.
-void LaneRunner::load(Group group, std::uint32_t first_lane) {
-  if (first_lane == 0 && std::ranges::equal(group, loaded_, {}, &Trial::sample)) return;
+void LaneRunner::load(Group group, Purpose purpose) {
+  if (std::exchange(purpose_, purpose) != purpose) load_shared();
+  if (std::ranges::equal(group, loaded_, {}, &Trial::sample)) return;
   loaded_.clear();
   for (std::uint32_t number = 0; number < machine_.lanes(); ++number) {
-    const std::uint32_t lane = (first_lane + number) % machine_.lanes();
+    const std::uint32_t lane = lane_of(number);
     Trial& trial = *group[std::min<std::size_t>(number, group.size() - 1)];
     bool monotonic = shared_are_monotonic_;
-    if (!stored_leaves_.empty()) reader_.select(trial.sample);
+    if (!stored_leaves_.empty()) readers_[purpose].select(trial.sample);
     for (const std::uint32_t leaf : stored_leaves_) monotonic &= load_leaf(leaf, lane);
     for (const auto& [leaf, numbers] : lent_leaves_) {
       const double* own = numbers + trial.sample * leaf.rows;
@@ -189,7 +198,7 @@ void LaneRunner::load(Group group, std::uint32_t first_lane) {
       monotonic &= machine_.put_all(leaf, lane, own);
     }
     trial.monotonic = monotonic;
-    if (first_lane == 0 && number < group.size()) loaded_.push_back(trial.sample);
+    if (number < group.size()) loaded_.push_back(trial.sample);
   }
   take_underflow_flag();
   for (const std::uint32_t leaf : stored_leaves_) machine_.level(program_.leaves[leaf]);
@@ -199,8 +208,9 @@ void LaneRunner::load(Group group, std::uint32_t first_lane) {
 
 bool LaneRunner::load_leaf(std::uint32_t leaf, std::uint32_t lane) {
   bool monotonic = true;
-  for (std::uint64_t done = 0; done < reader_.elements(leaf);) {
-    const std::span<const Complex> values = reader_.read(leaf, done);
+  SampleReader& reader = readers_[*purpose_];
+  for (std::uint64_t done = 0; done < reader.elements(leaf);) {
+    const std::span<const Complex> values = reader.read(leaf, done);
     monotonic &= machine_.put(program_.leaves[leaf], lane, done, values);
     done += values.size();
   }

@@ -36,13 +36,20 @@ class LaneRunner {
     bool is_left_over = false;
   };
   using Group = std::span<Trial* const>;
+  // A run that checks an answer shares nothing with it that a fault could have spoilt. It reads all
+  // the leaves anew, and puts each sample into the next lane.
+  enum Purpose : std::uint8_t { kToAnswer, kToCheck };
 
   const Checks& checks_of(const Trial& trial) const { return checks_[trial.monotonic]; }
   void make_run(Group group, std::uint32_t run);
   bool run_machine(Group group, std::uint32_t run);
   void repeat_answers(Group group);
-  void load(Group group, std::uint32_t first_lane = 0);
+  void load(Group group, Purpose purpose);
+  void load_shared();
   bool load_leaf(std::uint32_t leaf, std::uint32_t lane);
+  std::uint32_t lane_of(std::uint32_t number) const {
+    return (number + *purpose_) % machine_.lanes();
+  }
   void take_answer(Trial& trial, std::uint32_t lane, bool underflowed);
   void take_check(Trial& trial, std::uint32_t lane, std::uint32_t run);
   void judge(Trial& trial, std::uint32_t run) const;
@@ -54,14 +61,15 @@ class LaneRunner {
   const std::function<void(double)> count_work_;
   // For samples with signs, and without. Both number their runs alike.
   const std::array<Checks, 2> checks_;
-  SampleReader reader_;
+  std::array<SampleReader, 2> readers_;  // By purpose.
   LaneMachine machine_;
   // The leaves that the samples do not share: those in the file, and those in the caller's memory.
   std::vector<std::uint32_t> stored_leaves_;
   std::vector<std::pair<LaneTensor, const double*>> lent_leaves_;
   bool shared_are_monotonic_ = true;
   bool shared_underflowed_ = false;
-  std::vector<std::uint64_t> loaded_;  // By lane.
+  std::optional<Purpose> purpose_;     // Of what is loaded.
+  std::vector<std::uint64_t> loaded_;  // The samples.
   bool loaded_underflowed_ = false;
   std::vector<double> numbers_;
 };

@@ -54,7 +54,7 @@ Bytes bytes_one_by_one(const Plan& plan) {
 Bytes bytes_of_thread(const Plan& plan) {
   const MemoryBound bound = bound_memory(plan.program, 1);
   const Bytes with_lanes = fixed_overhead(1) + bound.plan + plan.sampling->lane_bytes;
-  const Bytes held = plan.sampling->samples.sorted ? 0 : kHeldElementsOfLeaf * sizeof(Complex);
+  const Bytes held = plan.sampling->samples.sorted ? 0 : 2 * kHeldElementsOfLeaf * sizeof(Complex);
   return std::max(bytes_one_by_one(plan), with_lanes) - kProcessBytes +
          held * plan.network.inputs.size();
 }
@@ -108,7 +108,9 @@ void schedule_samples(Plan& plan, const ClusterProfile& profile) {
     const Way way = best_way(plan, profile);
     sampling.lane_bytes = way.lane_bytes;
     give_threads_to_samples(plan, profile);
-    prediction.work = count * way.work / sampling.at_once;
+    // See execute/samples/repeating.h.
+    const double times = plan.checks.assurance == Assurance::kBounded ? 2 : 1;
+    prediction.work = times * count * way.work / sampling.at_once;
     sampling.per_range = samples_per_range(
         count, prediction.work, layout::count_gangs(profile, 1, count),
         std::uint64_t{sampling.at_once} * (way.lane_bytes > 0 ? kSamplesPerVector : 1));

@@ -107,8 +107,12 @@ LaneMachine::LaneMachine(const LaneProgram& program)
                          write_out(step.columns, offsets_), write_out(step.terms, offsets_)});
     }
   }
-  std::fill_n(row(program.one.start), lanes_, 1.0);
-  level(program.one);
+  put_one();
+}
+
+void LaneMachine::put_one() {
+  std::fill_n(row(program_.one.start), lanes_, 1.0);
+  level(program_.one);
 }
 
 void LaneMachine::level(LaneTensor leaf) {

@@ -50,6 +50,9 @@ class LaneMachine {
     return !has_signs;
   }
 
+  // Writes the program's constant anew.
+  void put_one();
+
   // Gives a leaf its exponents, once all its lanes are written.
   void level(LaneTensor leaf);
 
