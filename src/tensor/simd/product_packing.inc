@@ -179,7 +179,7 @@ bool pack_panel(const MatrixProduct& product, const Panel& panel, Real* packed) 
       const std::size_t part = panel.depth * width;
       Real* target = packed + packed_parts(kParts) * first * panel.depth + k * width;
       for (std::size_t column = 0; column < columns; column += kWidth) {
-        __builtin_prefetch(row + kParts * (kRowsAhead * product.columns + first + column));
+        __builtin_prefetch(row + kParts * (kRowsAhead * product.row_length + first + column));
         const auto [c, d] =
             load_split<kParts>(row + kParts * (first + column), columns - column, scale);
         if constexpr (kKind == Multiplications::kThree) {
