@@ -41,7 +41,7 @@ class Structure:
     ):
         self.inputs = [tuple(labels) for labels in inputs]
         self.given = self.inputs if given is None else given
-        counts = Counter(label for labels in self.inputs for label in labels)
+        counts = Counter(itertools.chain.from_iterable(self.inputs))
         if output is None:
             output = [label for label, count in counts.items() if count == 1]
         self.output = tuple(output)
@@ -135,7 +135,7 @@ def as_network(
         raise Refused(f"there are {len(arrays)} arrays, but labels for {given}")
     if output is None and is_tree(optimize):
         output = output_from_tree(optimize, inputs, from_quimb)
-    if any(map(is_symmray, arrays)):
+    if any(is_symmray(array) for array in arrays if type(array) is not np.ndarray):
         output = Structure(inputs, output, {}).output
         unchanged = given if environments else 0
         tensors = plain_network(arrays, inputs, output, tags or [()] * given, unchanged)
@@ -217,6 +217,8 @@ def _parts_twins(output: Labels, inputs: Sequence[Labels]) -> bool:
 
 def as_doubles(values: ArrayLike, what: str) -> np.ndarray:
     """In a type that the engine reads. No check would cover a rounding here, so that is refused."""
+    if type(values) is np.ndarray and values.dtype.type in _TYPES_READ_BY_ENGINE:
+        return values
     if is_symmray(values):
         raise Refused(
             f"{what} is a symmray array, where only a plain one will do. Beware that `to_dense()` "
@@ -285,8 +287,11 @@ def _without_empty_axes(array: np.ndarray) -> np.ndarray:
 
 def _distinct_names(labels: Iterable[Hashable]) -> dict[Hashable, str]:
     """Close to the labels, so that the engine's messages name them; but 7 is not "7"."""
-    names, taken = {}, set()
-    for label in dict.fromkeys(labels):
+    names = {label: str(label) for label in dict.fromkeys(labels)}
+    if len(taken := set(names.values())) == len(names) and "".join(taken).isascii():
+        return names
+    taken.clear()
+    for label in names:
         name = str(label).encode(errors="backslashreplace").decode()
         while name in taken:
             name += "'"
