@@ -17,6 +17,8 @@ namespace {
 
 // A longer sum is a loop, so that a kernel stays in the processor's cache of decoded instructions.
 constexpr int kMostUnrolledTerms = 9, kTermsAtOnce = 4;
+// A loop of up to so many terms requests its lines before it starts.
+constexpr int kMostTermsPerRequest = 40;
 
 class KernelAssembler : VectorAssembler {
  public:
@@ -195,13 +197,15 @@ class KernelAssembler : VectorAssembler {
   }
 
   void add_terms(const RealProduct& product) {
+    const int terms = spec_.inner / spec_.stretches;
+    const bool requests_once = terms > kMostUnrolledTerms && terms <= kMostTermsPerRequest;
+    if (requests_once) request_lines();
     const auto some = [&](int first, int end) {
       for (int k = first; k < end; ++k) {
-        if ((k - first) % kTermsAtOnce == 0) request_lines();
+        if (!requests_once && (k - first) % kTermsAtOnce == 0) request_lines();
         add_term(product, k);
       }
     };
-    const int terms = spec_.inner / spec_.stretches;
     int unrolled = terms;
     if (terms > kMostUnrolledTerms && spec_.zeros == Zeros()) {
       unrolled = started_[0] ? terms % kTermsAtOnce : (terms - 1) % kTermsAtOnce + 1;
