@@ -53,8 +53,9 @@ struct KernelCall {
   const std::byte* const* lines;
   std::uint64_t line_count;
 
-  std::uint64_t batch_output, request_sites, turns_left, blocks_left;
+  std::uint64_t batch_output, request_sites, turns_left, blocks_left, to_differences;
   Row shared_sums[32];
+  Row differences[256];
 };
 
 using Kernel = void (*)(KernelCall*);
