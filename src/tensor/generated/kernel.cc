@@ -99,7 +99,6 @@ class KernelAssembler : VectorAssembler {
   }
 
   void turn() {
-    if (keeps_differences()) find_differences();
     for (int g = 0; g < height_; ++g) {
       mov(outputs_[g].cvt32(), ptr[groups_ + g * sizeof(RowOffset)]);
       add(outputs_[g], HARROW_FIELD(batch_output));
@@ -165,9 +164,7 @@ class KernelAssembler : VectorAssembler {
         add_terms({kImaginary, kReal, real});
         return write(kImaginary);
       case Multiplications::kThree:
-        if (keeps_differences()) add(rows_, HARROW_FIELD(to_differences));
         add_terms({kShared, kShared, imaginary});
-        if (keeps_differences()) sub(rows_, HARROW_FIELD(to_differences));
         for_both_parts([&](Component part) {
           add_terms({part, part, real & imaginary});
           write(part);
@@ -190,35 +187,6 @@ class KernelAssembler : VectorAssembler {
     if (fit) first_sum_ = sums;
     for (int i = 0; !fit && i < sums; ++i) load(vector(i), place(i));
     finish(Component::kImaginary);
-  }
-
-  // A turn of many blocks finds its rows' differences once, and not in each block.
-  bool keeps_differences() const {
-    constexpr int kLeastBlocks = 5;
-    return spec_.multiplications == Multiplications::kThree &&
-           spec_.columns > (kLeastBlocks - 1) * spec_.width &&
-           difference_at(height_ - 1, spec_.inner - 1) < int{sizeof(KernelCall::differences)};
-  }
-
-  // Two groups share each row of the scratch memory.
-  int difference_at(int group, int k) const {
-    return (group / 2 * spec_.inner + k) * spec_.row_bytes + group % 2 * spec_.vector_bytes;
-  }
-
-  void find_differences() {
-    lea(rax, ptr[call_ + offsetof(KernelCall, differences)]);
-    sub(rax, rows_);
-    mov(HARROW_FIELD(to_differences), rax);
-    repeat(spec_.inner, ecx, [&] {
-      for (int g = 0; g < height_; ++g) {
-        const Place real = rows_ + g * spec_.inner * spec_.row_bytes;
-        load(vector(0), real);
-        minus(vector(0), vector(0), ptr[real + spec_.vector_bytes]);
-        store(rows_ + rax + difference_at(g, 0), vector(0));
-      }
-      add(rows_, spec_.row_bytes);
-    });
-    sub(rows_, spec_.inner * spec_.row_bytes);
   }
 
   void start_all_sums() {
@@ -283,9 +251,6 @@ class KernelAssembler : VectorAssembler {
   }
 
   void load_value(const Vector& to, Component part, int v, int k) {
-    if (part == Component::kShared && keeps_differences()) {
-      return load(to, rows_ + difference_at(v, k));
-    }
     const int row = v / spec_.vectors() * spec_.inner + k;
     const Place real = rows_ + (row * spec_.row_bytes + v % spec_.vectors() * spec_.vector_bytes);
     const Place imaginary = real + spec_.vector_bytes;

@@ -53,9 +53,8 @@ struct KernelCall {
   const std::byte* const* lines;
   std::uint64_t line_count;
 
-  std::uint64_t batch_output, request_sites, turns_left, blocks_left, to_differences;
+  std::uint64_t batch_output, request_sites, turns_left, blocks_left;
   Row shared_sums[32];
-  Row differences[256];
 };
 
 using Kernel = void (*)(KernelCall*);
