@@ -83,18 +83,25 @@ WeighedRows weigh(const Row* rows, std::size_t groups, std::span<const double> w
   constexpr std::size_t kInRow = kLines * kRowVectors;
   V all = {};
   Squares<Real> weighted;
-  const std::byte* next = rows->bytes;
-  for (std::size_t group = 0; group < groups; ++group) {
-    for (const double weight : weights) {
-      V squares = broadcast(kSquaresFloor<Real>);
+  const std::size_t stride = weights.size() * kLines;
+  for (std::size_t term = 0; term < weights.size(); ++term) {
+    Squares<Real> of_term;
+    const Row* const first = rows + term * kLines;
+    const auto add = [&](std::size_t group, std::size_t chain) HARROW_INLINE_LAMBDA {
 #pragma GCC unroll 8
-      for (std::size_t v = 0; v < kInRow; ++v, next += sizeof(V)) {
-        squares = multiply_add(load<V>(next), load<V>(next), squares);
+      for (std::size_t v = 0; v < kInRow; ++v) {
+        const V some = load<V>(first[group * stride].bytes + v * sizeof(V));
+        of_term.add_product((chain + v) % kChains, some, some);
       }
-      squares -= kSquaresFloor<Real>;
-      all += squares;
-      weighted.add_product(0, squares, broadcast(static_cast<Real>(weight)));
+    };
+    if (groups % 2 == 1) add(0, 0);
+    for (std::size_t group = groups % 2; group < groups; group += 2) {
+      add(group, 2);
+      add(group + 1, 0);
     }
+    const V squares = of_term.by_place();
+    all += squares;
+    weighted.add_product(0, squares, broadcast(static_cast<Real>(weights[term])));
   }
   return {reduce<true, Real>(all), weighted.total()};
 }
