@@ -156,6 +156,60 @@ HWY_INLINE void add_times_i(summation::CompensatedSum<V>& sum,
                                        signs * swap_parts(other.lost), swap_parts(other.most)});
 }
 
+// For rows with their parts apart: the same sums, one column at a time, which fit the registers.
+template <class T>
+HWY_INLINE void sum_parts_carefully(const RowProduct& product, const Row* rows, std::size_t column,
+                                    std::size_t offset, std::size_t at_once) {
+  using Real = RealOf<T>;
+  using V = Vector<Real>;
+  const std::size_t first = column * product.inner;
+  const auto* const factors = reinterpret_cast<const Real*>(product.matrix) + 2 * first;
+  const auto* const shared = reinterpret_cast<const Real*>(product.shared);
+  summation::CompensatedSum<V> ac, bc, ad, bd;
+  for (std::size_t k = 0; k < product.inner;) {
+    V some[4] = {};
+    for (const std::size_t end = std::min(product.inner, k + at_once); k < end; ++k) {
+      const V d = broadcast(shared ? shared[first + k] : factors[2 * k + 1]);
+      const V c = shared ? factors[2 * k] + d : broadcast(factors[2 * k]);  // Exact: three.h.
+#pragma GCC unroll 4
+      for (std::size_t i = 0; i < 4; ++i) {
+        const V part = load<V>(rows->bytes + (2 * k + i % 2) * sizeof(V));
+        some[i] = multiply_add(part, i < 2 ? c : d, some[i]);
+      }
+    }
+    ac.add(some[0]);
+    bc.add(some[1]);
+    ad.add(some[2]);
+    bd.add(some[3]);
+  }
+  ac.add(summation::CompensatedSum<V>{-bd.plain, -bd.lost, bd.most});
+  bc.add(ad);
+  const auto total = [&]<std::size_t kWhich>(std::integral_constant<std::size_t, kWhich>)
+                         HARROW_INLINE_LAMBDA {
+    constexpr auto kPlaces = TileRow<Real, true>::kPlaces;
+    summation::CompensatedSum<V> sum{interleaved<kWhich>(ac.plain, bc.plain, kPlaces),
+                                     interleaved<kWhich>(ac.lost, bc.lost, kPlaces),
+                                     interleaved<kWhich>(ac.most, bc.most, kPlaces)};
+    return sum.total_like_plain(product.dither, offset / sizeof(Real) + kWhich * kNumbersIn<V>);
+  };
+  TileRow<Real, true>::set(product.output->bytes + offset, {total(kFixed<0>), total(kFixed<1>)});
+}
+
+template <class T>
+HWY_INLINE void multiply_parts_carefully(const RowProduct& product, std::size_t at_once) {
+  const Row* rows = product.input;
+  const std::size_t columns = product.column_rows.size();
+  for (std::size_t batch = 0; batch < product.batch_rows.size(); ++batch) {
+    for (const RowOffset group : product.group_rows) {
+      for (std::size_t c = 0; c < columns; ++c) {
+        sum_parts_carefully<T>(product, rows, batch * columns + c,
+                               product.batch_rows[batch] + group + product.column_rows[c], at_once);
+      }
+      rows += product.inner * product.form.lines;
+    }
+  }
+}
+
 template <class T>
 void multiply_carefully(const RowProduct& product) {
   using Real = RealOf<T>;
@@ -164,8 +218,13 @@ void multiply_carefully(const RowProduct& product) {
   HARROW_CHECK(product.inner <= kMostTileExtent);
   const std::size_t groups = product.group_rows.size(), columns = product.column_rows.size();
   const std::size_t at_once = summation::Lopsidedness(product.dither).terms_at_once;
+  if constexpr (kParts == 2) {
+    if (product.form.parts_apart) {  // A check's loop is compiled by itself.
+      return at_once == 1 ? multiply_parts_carefully<T>(product, 1)
+                          : multiply_parts_carefully<T>(product, at_once);
+    }
+  }
   const std::size_t lines = product.form.lines, in_row = lines * kRowVectors;
-  const bool apart = kParts == 2 && product.form.parts_apart;
   CarefulFactors<Real> factors;
   for (std::size_t batch = 0; batch < product.batch_rows.size(); ++batch) {
     for (std::size_t first = 0; first < columns; first += kCarefulColumns / kParts) {
@@ -175,8 +234,7 @@ void multiply_carefully(const RowProduct& product) {
         const std::size_t group = i >> std::countr_zero(in_row), v = i & (in_row - 1);
         const Row* const rows = product.input + (batch * groups + group) * product.inner * lines;
         const auto value_of = [&](std::size_t k) HARROW_INLINE_LAMBDA {
-          const std::byte* const row = rows[k * lines].bytes;
-          return apart ? TileRow<Real, true>::get(row, v) : load<V>(row + v * sizeof(V));
+          return load<V>(rows[k * lines].bytes + v * sizeof(V));
         };
         summation::CompensatedSum<V> sums[kCarefulColumns];
         sum_carefully<V, Real>(value_of, factors, product.inner, at_once, sums);
@@ -184,13 +242,8 @@ void multiply_carefully(const RowProduct& product) {
           if (kParts == 2) add_times_i(sums[2 * c], sums[2 * c + 1]);
           const std::size_t offset = product.batch_rows[batch] + product.group_rows[group] +
                                      product.column_rows[first + c] + v * sizeof(V);
-          std::byte* const place = product.output->bytes + offset;
-          const V total = sums[kParts * c].total_like_plain(product.dither, offset / sizeof(Real));
-          if (apart && v == 1) {
-            TileRow<Real, true>::set(place - sizeof(V), {load<V>(place - sizeof(V)), total});
-          } else {
-            store(total, place);
-          }
+          store(sums[kParts * c].total_like_plain(product.dither, offset / sizeof(Real)),
+                product.output->bytes + offset);
         }
       }
     }
