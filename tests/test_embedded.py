@@ -157,8 +157,9 @@ def test_a_plan_is_the_same_on_any_number_of_threads():
         (Lattice("square", 4, 8), {"min_slices": 512}),
         (Grid(5, 5, 9), {}),
         (Chain((6, 8, 10), 3), {}),
+        (Lattice("square", 2, 6, (12,)), {}),
     ],
-    ids=["little memory", "slices", "circuit", "products"],
+    ids=["little memory", "slices", "circuit", "products", "large bonds"],
 )
 def test_no_bit_of_a_result_depends_on_the_threads(shape, options):
     problem = Recipe("problem", shape).make(seed=0)

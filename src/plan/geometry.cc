@@ -132,7 +132,8 @@ RunShape run_shape(const Program& program, const Phase& phase) {
                  .summed_first = phase.summed_first,
                  .output = followed_by(exchange.cutting, exchange.piece),
                  .output_part_modes = exchange.cutting.size(),
-                 .element = program.element};
+                 .element = program.element,
+                 .cut_for_one_thread = program.cut_for_one_thread};
   shape.steps.reserve(phase.steps.size());
   for (const Absorb& step : phase.steps) {
     const Modes& whole = program.values[step.operand].modes;

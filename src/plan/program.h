@@ -205,6 +205,8 @@ struct Program {
   // By the adjoint that the Gradient reads. Each has the forward shape, and its own costs.
   std::map<ValueId, SectorPhase> sector_gradients;
 
+  bool cut_for_one_thread = false;  // As in RunShape.
+
   // Whether it stores half of each large tensor, which needs every bra to be its ket's conjugate.
   bool is_mirrored() const { return !charges.images.empty(); }
 

@@ -31,7 +31,7 @@ Checksum RunCosts::key_of(const RunShape& shape, unsigned threads) {
     }
   };
   words_ = {threads, static_cast<std::uint64_t>(shape.element), shape.input_part_modes,
-            shape.output_part_modes};
+            shape.output_part_modes, shape.cut_for_one_thread};
   add(shape.input);
   add(shape.summed_first);
   for (const RunStep& step : shape.steps) {

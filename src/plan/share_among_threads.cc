@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "plan/geometry.h"
 #include "plan/layout/fit.h"
 #include "plan/layout/gang_size.h"
 #include "plan/memory_bound.h"
@@ -11,16 +12,24 @@
 namespace harrow {
 namespace {
 
-// A phase that took one block at once would have its run shared. So each takes at least two, even
-// if it has only one. But no bit of a run in sectors depends on how it is shared.
+// Sharing a block is less efficient than taking whole ones, so it must occupy more threads.
+bool shares_blocks(const Program& program, const Phase& phase) {
+  constexpr double kLeastGain = 1.9;
+  const std::uint64_t blocks = volume(phase.block_modes);
+  if (blocks >= program.threads) return false;
+  return program.sectors_of(phase.result) ||
+         busy_threads(run_shape(program, phase), program.threads) > kLeastGain * blocks;
+}
+
+// A phase that is not to share its blocks takes at least two at once, even if it has only one.
 void give_threads(Program& program, unsigned threads, RunCosts& runs) {
   program.threads = threads;
+  program.cut_for_one_thread = true;
   for (Operation& operation : program.operations) {
     if (auto* phase = std::get_if<Phase>(&operation.action)) {
       const std::uint64_t blocks = std::max<std::uint64_t>(volume(phase->block_modes), 2);
       phase->blocks_at_once = std::min<std::uint64_t>(threads, blocks);
-      if (program.sectors_of(phase->result) && volume(phase->block_modes) < threads)
-        phase->blocks_at_once = 1;
+      if (shares_blocks(program, *phase)) phase->blocks_at_once = 1;
     }
   }
   program.workspace_elements = needed_workspace(program, runs);

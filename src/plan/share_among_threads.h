@@ -1,8 +1,8 @@
 // Puts more threads to work on a plan that was made for one, without changing any bit of its sums.
 //
 // Order, slices, blocks and ranges stay as they are. Threads take whole slices, whole blocks, or
-// strips of a multiply's products. They never share a phase's run: that would be cut into other
-// passes for them, which round differently.
+// strips of a multiply's products. Where blocks are few they share each pass, which is cut just as
+// for one thread.
 #pragma once
 
 #include "plan/plan.h"

@@ -22,11 +22,15 @@ TEST(ShareAmongThreads, AsManyTakeWholeBlocksAsTheMemoryAllows) {
   const Program roomy = shared(strip, 4 * GiB, 32).program;
   EXPECT_EQ(roomy.threads, 32u);
   EXPECT_LT(shared(strip, 384 * MiB, 32).program.threads, 32u);
+  int shared_phases = 0;
   for (const Operation& operation : roomy.operations) {
-    if (const auto* phase = std::get_if<Phase>(&operation.action)) {
-      EXPECT_EQ(roomy.threads_per_run(*phase), 1u);
-    }
+    const auto* phase = std::get_if<Phase>(&operation.action);
+    if (!phase || roomy.threads_per_run(*phase) == 1) continue;
+    ++shared_phases;
+    EXPECT_LE(volume(phase->block_modes), 16u);
   }
+  EXPECT_GT(shared_phases, 0);
+  EXPECT_TRUE(roomy.cut_for_one_thread);
 }
 
 TEST(ShareAmongThreads, SmallSlicesGoSideBySide) {

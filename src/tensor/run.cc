@@ -77,6 +77,16 @@ RunCost run_cost(const RunShape& shape, unsigned threads) {
   return RunPlan::of(shape, threads).cost();
 }
 
+double busy_threads(const RunShape& shape, unsigned threads) {
+  const RunPlan plan = RunPlan::of(shape, threads);
+  double work = 0, time = 0;
+  for (const PassPlan& pass : plan.passes()) {
+    work += pass.multiply_adds;
+    time += pass.multiply_adds / pass.threads;
+  }
+  return work / time;
+}
+
 Run::Run(const RunShape& shape, unsigned threads, std::vector<Stop>* stops)
     : compiled_(std::make_unique<Compiled>(shape)) {
   check(shape);

@@ -32,6 +32,8 @@ struct RunShape {
   std::size_t output_part_modes = 0;
   ElementType element = ElementType::kComplex128;  // Of the input, the operands and the output.
   bool stages_input = true;                        // Whether the workspace has room for the input.
+  // Its threads then give the very bits that one would, though fewer of them may find work.
+  bool cut_for_one_thread = false;
 };
 
 struct RunCost {
@@ -48,6 +50,9 @@ struct RunCost {
 
 // Cheap, for the planner: builds no tables. The same on every processor.
 RunCost run_cost(const RunShape& shape, unsigned threads);
+
+// How many of the threads have work, on average.
+double busy_threads(const RunShape& shape, unsigned threads);
 
 // How a tile pass divides its input and its output. Each list is in the order of the pass's work.
 struct TileModes {

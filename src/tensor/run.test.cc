@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "base/error.h"
+#include "tensor/dither.h"
 #include "tensor/testing/reference.h"
 
 namespace harrow::testing {
@@ -286,6 +287,35 @@ TEST(Run, ALongInnerProductIsSharedAmongThreads) {
   for (std::size_t i = 0; i < left.size(); ++i) expected += Precise(left[i]) * Precise(right[i]);
   WholeRun run({.input = modes, .steps = {dense_step(modes, modes)}}, {left, right}, 3);
   EXPECT_LT(difference({true_value(run.execute(), 0)}, {expected}), 1e-13);
+}
+
+TEST(Run, ThreadsChangeNoBitOfARunThatIsCutForOne) {
+  Random random(1);
+  const Mode batch{0, 2}, row{1, 470}, term{2, 200}, column{3, 90}, other{4, 90}, last{5, 7};
+  const std::vector<RunStep> chains[] = {
+      {dense_step({term, column}, {term}), dense_step({column, other}, {column}),
+       dense_step({other, batch, last}, {other})},
+      {dense_step({batch, row, term}, {batch, row, term})}};
+  for (const auto& steps : chains) {
+    for (const ElementType type : kAllTypes) {
+      const RunShape shape{.input = {batch, row, term},
+                           .steps = steps,
+                           .output = steps.size() == 1 ? Modes() : Modes{last, row, batch},
+                           .element = type,
+                           .cut_for_one_thread = true};
+      std::vector<std::vector<Complex>> tensors{random_values(volume(shape.input), random)};
+      for (const RunStep& step : steps)
+        tensors.push_back(random_values(volume(step.operand), random));
+      const DitherScope check(
+          Dither{.role = is_single(type) ? Role::kSingleCheck : Role::kDoubleCheck});
+      WholeRun alone(shape, tensors, 1), shared(shape, tensors, 12);
+      EXPECT_GT(busy_threads(shape, 12), 2);
+      const Part expected = alone.execute(), found = shared.execute();
+      for (std::size_t i = 0; i < volume(shape.output); ++i) {
+        ASSERT_EQ(true_value(found, i, type), true_value(expected, i, type));
+      }
+    }
+  }
 }
 
 TEST(Run, ABoostForAFaintTileDoesNotOverflowAnother) {

@@ -76,6 +76,9 @@ inline constexpr double kHeavierTile = 4;
 // The panels of a step with a large operand: groups of lanes, columns and terms. They fill 1.1 MiB.
 inline constexpr std::uint64_t kPanelGroups = 64, kPanelColumns = 192, kPanelInner = 96;
 
+// Each slab of a panel packs the columns again, which costs as much as multiplying so many groups.
+inline constexpr std::uint64_t kLeastSlabGroups = 16;
+
 // Below this many multiply-adds, plain loops finish before a tile has been set up.
 inline constexpr double kDirectMultiplyAdds = 128;
 

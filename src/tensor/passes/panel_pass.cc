@@ -16,6 +16,12 @@ std::uint64_t even_piece(std::uint64_t size, std::uint64_t most) {
   return divide_up(size, divide_up(size, most));
 }
 
+std::uint64_t count_panels(const ProductShape& shape, const ProductShape& panel) {
+  const auto [shorter, longer] = std::minmax(shape.rows, shape.columns);
+  return shape.batch * divide_up(longer, panel.rows * lanes_of(shape.element)) *
+         divide_up(shorter, panel.columns);
+}
+
 }  // namespace
 
 struct PanelPass::Tally {
@@ -32,10 +38,10 @@ struct PanelPass::Tally {
   bool underflowed = false;
 };
 
-// One panel of the output, from its first term to its place in memory.
+// One slab of a panel of the output, from its first term to its place in memory.
 class PanelPass::Panel {
  public:
-  Panel(const PanelPass& pass, std::uint64_t number, Row* scratch, Tally& tally)
+  Panel(const PanelPass& pass, std::uint64_t number, std::uint64_t slab, Row* scratch, Tally& tally)
       : pass_(pass),
         simd_(simd(pass.whole_.element)),
         lanes_(lanes_of(pass.whole_.element)),
@@ -48,12 +54,19 @@ class PanelPass::Panel {
     first_row_ = number / across % down * panel.rows;
     columns_ = std::min(panel.columns, whole.columns - first_column_);
     rows_ = std::min(panel.rows, whole.rows - first_row_);
+    const std::uint64_t skipped = slab * pass.slab_rows_;
+    if (skipped >= rows_) return;
+    skipped_groups_ = skipped / lanes_;
+    first_row_ += skipped;
+    rows_ = std::min(pass.slab_rows_, rows_ - skipped);
     groups_ = divide_up(rows_, lanes_);
     sums_ = scratch;
     packed_rows_ = sums_ + groups_ * columns_;
     packed_columns_ = packed_rows_[groups_in_chunk(0) * panel.inner].bytes;
     locate(Odometer(pass.batch_, number / across / down));
   }
+
+  bool is_empty() const { return groups_ == 0; }
 
   void compute(const Source& row_factor, const Source& column_factor) {
     Odometer term(pass_.inner_);
@@ -114,7 +127,7 @@ class PanelPass::Panel {
   void multiply(std::uint64_t first_group, LinesAhead ahead, std::uint64_t first_term) {
     constexpr RowOffset kOneBatch[] = {0};
     const std::uint64_t groups = groups_in_chunk(first_group);
-    const Dither dither = dither_.at(first_term).at(first_group);
+    const Dither dither = dither_.at(first_term).at(skipped_groups_ + first_group);
     Row* const sums = sums_ + first_group * columns_;
     simd_.multiply({.input = packed_rows_,
                     .matrix = packed_columns_,
@@ -176,9 +189,10 @@ class PanelPass::Panel {
   const std::uint64_t lanes_;
   Tally& tally_;
   const Dither dither_;
-  std::uint64_t first_row_, first_column_, rows_, columns_, groups_, inner_ = 0;
-  Row *sums_, *packed_rows_;
-  std::byte* packed_columns_;
+  std::uint64_t first_row_, first_column_, rows_, columns_, groups_ = 0, inner_ = 0;
+  std::uint64_t skipped_groups_ = 0;  // In the slabs before it.
+  Row *sums_ = nullptr, *packed_rows_ = nullptr;
+  std::byte* packed_columns_ = nullptr;
   const std::byte* shared_ = nullptr;  // As in RowProduct.
   bool careful_ = false;               // Likewise.
   std::array<Row, kChunkGroups * kPanelColumns> later_terms_;
@@ -206,6 +220,10 @@ ProductShape PanelPass::panel_of(const ProductShape& shape, unsigned threads) {
           .element = shape.element};
 }
 
+std::uint64_t PanelPass::most_threads(const ProductShape& shape, const ProductShape& panel) {
+  return count_panels(shape, panel) * divide_up(panel.rows, kLeastSlabGroups);
+}
+
 std::uint64_t PanelPass::scratch_rows(const ProductShape& panel) {
   return panel.rows * panel.columns + std::min(panel.rows, kChunkGroups) * panel.inner +
          divide_up(room_for_matrix(panel.element, panel.columns * panel.inner), sizeof(Row));
@@ -231,6 +249,11 @@ PanelPass::PanelPass(const PassPlan& plan, const Layout& input, const Layout& ou
             plan.first_shape.element};
   panel_ = plan.panel;
   panel_.rows *= lanes_of(whole_.element);
+  const std::uint64_t slabs =
+      std::max<std::uint64_t>(1, threads_ / count_panels(whole_, plan.panel));
+  slab_rows_ =
+      lanes_of(whole_.element) *
+      std::max(kLeastSlabGroups, round_up(divide_up(plan.panel.rows, slabs), kChunkGroups));
   ProductShape by_panels = whole_;
   by_panels.inner = panel_.inner;
   if (three_would_pay(by_panels)) seed_for_three_ = rounding_seed(step.operand);
@@ -243,12 +266,14 @@ Magnitude PanelPass::execute(const PassData& data, Workers& workers) const {
 
   const std::uint64_t panels = whole_.batch * divide_up(whole_.rows, panel_.rows) *
                                divide_up(whole_.columns, panel_.columns);
+  const std::uint64_t slabs = divide_up(panel_.rows, slab_rows_);
   std::atomic<std::uint64_t> next = 0;
   Tally tally = tally_tasks<Tally>(workers, threads_, [&](std::uint64_t task) {
     Tally own;
     const UnderflowWatch watch(data.element);
-    for (std::uint64_t number = next++; number < panels; number = next++) {
-      Panel panel(*this, number, data.scratch + task * thread_rows_, own);
+    for (std::uint64_t number = next++; number < panels * slabs; number = next++) {
+      Panel panel(*this, number / slabs, number % slabs, data.scratch + task * thread_rows_, own);
+      if (panel.is_empty()) continue;
       panel.compute(row_factor, column_factor);
       panel.write(data.output);
     }

@@ -20,6 +20,9 @@ class PanelPass : public Pass {
   // As large as the cache allows, unless that would leave threads without one.
   static ProductShape panel_of(const ProductShape& shape, unsigned threads);
 
+  // Where panels are few, threads take *slabs* of their rows, which changes no bit.
+  static std::uint64_t most_threads(const ProductShape& shape, const ProductShape& panel);
+
   // For each thread.
   static std::uint64_t scratch_rows(const ProductShape& panel);
 
@@ -39,6 +42,7 @@ class PanelPass : public Pass {
   std::optional<std::uint64_t> seed_for_three_;  // If three multiplications would pay.
   std::uint64_t thread_rows_;
   unsigned threads_;
+  std::uint64_t slab_rows_;
 };
 
 }  // namespace harrow

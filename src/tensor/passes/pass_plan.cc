@@ -148,7 +148,11 @@ RunPlan RunPlan::of(const RunShape& shape, unsigned threads) {
 }
 
 RunPlan::RunPlan(const RunShape& shape, unsigned threads, ElementType sized_for)
-    : threads_(threads), element_(shape.element), sized_for_(sized_for), modes_(shape.input) {
+    : threads_(threads),
+      cut_for_(shape.cut_for_one_thread ? 1 : std::max(threads, 1u)),
+      element_(shape.element),
+      sized_for_(sized_for),
+      modes_(shape.input) {
   buffer_elements_[0] = shape.stages_input ? volume(modes_) : 0;
   if (!shape.summed_first.empty() || shape.steps.empty()) {
     const Modes& summed = shape.summed_first;
@@ -159,7 +163,7 @@ RunPlan::RunPlan(const RunShape& shape, unsigned threads, ElementType sized_for)
     cost_.multiply_adds = 0;
   }
   std::span steps = shape.steps;
-  const std::vector<std::size_t> counts = cut_into_passes(modes_, steps, threads, sized_for);
+  const std::vector<std::size_t> counts = cut_into_passes(modes_, steps, cut_for_, sized_for);
   for (const std::size_t count : counts | std::views::reverse) {
     add_pass(steps.first(count));
     steps = steps.subspan(count);
@@ -209,10 +213,13 @@ void RunPlan::add_pass(std::span<const RunStep> steps) {
     pass.threads = std::min<std::uint64_t>(pass.threads, tiles);
     pass.spectators = tile.spectators();
     pass.touched_rows = tile.rows();
-    pass.tile_rows = std::min(kTileRows, tile.rows() * (tiles / pass.threads));
+    pass.tile_rows = std::min(kTileRows, tile.rows() * (tiles / std::min(pass.threads, cut_for_)));
     pass.scratch_rows = TilePass::scratch_rows(pass, tile.operand_elements());
   } else if (pass.kind == PassKind::kPanel) {
-    pass.panel = PanelPass::panel_of(first, pass.threads);
+    pass.panel = PanelPass::panel_of(first, std::min(pass.threads, cut_for_));
+    if (pass.threads > cut_for_)
+      pass.threads =
+          std::min<std::uint64_t>(pass.threads, PanelPass::most_threads(first, pass.panel));
     pass.scratch_rows = PanelPass::scratch_rows(pass.panel) * pass.threads;
   }
   pass.first_shape.element = element_;

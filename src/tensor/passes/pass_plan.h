@@ -57,6 +57,7 @@ class RunPlan {
   std::uint64_t workspace_elements(ElementType type, std::uint64_t scratch_rows) const;
 
   unsigned threads_;
+  unsigned cut_for_;  // The threads that decide the passes, the tiles and the panels.
   ElementType element_, sized_for_;
   Modes modes_;                    // Of the running tensor, after the passes so far.
   std::unique_ptr<RunStep> ones_;  // Stands for `summed_first`, or for a bare permutation.
