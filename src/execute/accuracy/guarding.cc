@@ -163,6 +163,7 @@ void PhaseGuard::execute(const Run& run, std::span<const Part> input,
   if (audit) outcome = audit->finish(signature);
   if (of_first_time && *of_first_time != seal) outcome = AuditOutcome::kFailed;
   double marks = trail ? trail->finish(output, signature) : 0;
+  if (trail && context_.program.values[phase_.result].blocked()) trail->hand_on_void(output);
   marks /= std::sqrt(volume(phase_.block_modes));
 
   Magnitude passed_on = inherited(block);

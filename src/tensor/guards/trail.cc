@@ -21,6 +21,10 @@ constexpr double kFloorBelowWorst = 64;
 // the worst, and at most so many times above it. If the usual size calls for this many times more,
 // a sweep follows.
 constexpr double kMostGuessOverWorst = 16, kMostShortfallOfGuess = 8;
+// A block is void if it is so far below the usual size, after steps that can enlarge nothing by
+// more than the second figure above it.
+constexpr double kVoidLog2 = -13, kMostGrowthOfIsometriesLog2 = 6;
+constexpr double kDeepestVoid = 0x1p200, kMostNoiseOfVoid = 0x1p-40;
 // A leg goes on to the next stop if it has fewer steps. A run of twice as many is one leg. But a
 // large operand has a leg of its own.
 constexpr std::size_t kLegSteps = 4;
@@ -115,18 +119,17 @@ RunTrail::RunTrail(const RunShape& shape, const Run& run, std::span<const Run::S
 RunTrail::Execution::Execution(const RunTrail& trail, std::span<const Part> input,
                                std::span<const Part> operands, Workers& workers,
                                std::uint64_t place)
-    : trail_(trail), operands_(operands), workers_(workers), place_(place) {
-  if (is_single(trail.shape_.element)) start_ = whole_of(input);
-}
+    : trail_(trail),
+      operands_(operands),
+      workers_(workers),
+      place_(place),
+      start_(whole_of(input)) {}
 
 void RunTrail::Execution::before_pass(std::size_t pass, PassWatch& watch) {
   if (pass != trail_.legs_[leg_].stop) return;
   watch.output.signs = true;
   if (!is_single(trail_.shape_.element)) return;
-  // The steps are taken to treat the tensor as they would white noise.
-  double usual_log2 = norm_log2(start_, 1);
-  for (auto [step, end] = steps_of_leg(); step < end; ++step)
-    usual_log2 += norm_log2(operands_[step].magnitude, volume(trail_.shape_.steps[step].summed));
+  const double usual_log2 = usual_size_log2();
   reach_log2_ = reach_of_leg_log2(usual_log2);
   if (watch.weights && std::isfinite(reach_log2_)) {
     const double least = unseen_log2(reach_log2_);
@@ -152,6 +155,24 @@ std::pair<std::size_t, std::size_t> RunTrail::Execution::steps_of_leg() const {
   return {leg_ == 0 ? 0 : trail_.legs_[leg_ - 1].steps_done, trail_.legs_[leg_].steps_done};
 }
 
+// At the leg's end, if its steps treat the tensor as they would white noise.
+double RunTrail::Execution::usual_size_log2() const {
+  double size = norm_log2(start_, 1);
+  for (auto [step, end] = steps_of_leg(); step < end; ++step)
+    size += norm_log2(operands_[step].magnitude, volume(trail_.shape_.steps[step].summed));
+  return size;
+}
+
+// Steps that are nearly isometries do not shrink a block, so it was noise before them. After other
+// steps it may be small by its nature, and a floor for the usual size would bury it.
+bool RunTrail::Execution::is_void(const Magnitude& end) const {
+  const double usual = usual_size_log2();
+  if (trail_.copies_ == 1 || !(norm_log2(end, 1) < usual + kVoidLog2)) return false;
+  const auto [first, last] = steps_of_leg();
+  return norm_log2(start_, 1) + trail_.growth_.log2(first, last, operands_) <
+         usual + kMostGrowthOfIsometriesLog2;
+}
+
 // A rough bound will do if its floor is below that of the usual size.
 double RunTrail::Execution::reach_of_leg_log2(double usual_log2) const {
   const RunShape& shape = trail_.shape_;
@@ -169,22 +190,43 @@ double RunTrail::Execution::reach_of_leg_log2(double usual_log2) const {
                                           : norm + trail_.growth_.log2(first, last, operands_);
 }
 
-void RunTrail::Execution::end_leg(std::span<Part> parts, const Signature& signature) {
-  const ElementType element = trail_.shape_.element;
-  const std::uint64_t elements = trail_.legs_[leg_].elements;
+// Returns false if the floor buries a block that is not void.
+bool RunTrail::Execution::complete_floor(std::span<Part> parts) const {
   const Magnitude& magnitude = parts.front().magnitude;
-  marks_ += mark_of(magnitude, elements, signature, place_ + leg_);
-  if (is_single(element)) {
-    const double floor = probe_floor(magnitude, reach_log2_);
-    const double added = added_floor_log2_ ? power_of_two(*added_floor_log2_ - magnitude.exp2) : 0;
-    const bool is_above_floor =
-        added > 0 && floor <= kMostShortfallOfGuess * added
-            ? added < magnitude.largest || magnitude.largest == 0
-            : add_probe_floor(element, parts, elements / parts.size(), floor, workers_);
-    if (!is_above_floor) marks_ = INFINITY;
+  const double floor = probe_floor(magnitude, reach_log2_);
+  const double added = added_floor_log2_ ? power_of_two(*added_floor_log2_ - magnitude.exp2) : 0;
+  const double size =
+      is_void_ ? std::exp2(norm_log2(start_, 1) - magnitude.exp2) : magnitude.largest;
+  if (added > 0 && floor <= kMostShortfallOfGuess * added) return added < size || size == 0;
+  const std::uint64_t elements = trail_.legs_[leg_].elements / parts.size();
+  return add_probe_floor(trail_.shape_.element, parts, elements, floor, workers_);
+}
+
+void RunTrail::Execution::end_leg(std::span<Part> parts, const Signature& signature) {
+  const Magnitude& magnitude = parts.front().magnitude;
+  is_void_ = is_void(magnitude);
+  if (is_void_) {
+    const double usual = usual_size_log2(), rms = std::exp2(usual - std::floor(usual));
+    start_ = {.exp2 = static_cast<std::int64_t>(std::floor(usual)), .largest = rms, .rms = rms};
+  } else {
+    marks_ += mark_of(magnitude, trail_.legs_[leg_].elements, signature, place_ + leg_);
   }
-  start_ = magnitude;
+  if (is_single(trail_.shape_.element) && !complete_floor(parts)) marks_ = INFINITY;
+  if (!is_void_) start_ = magnitude;
   ++leg_;
+}
+
+// Like a piece of any block, it then has the rms of more than itself. The ratio of its noise to
+// that stays, so one whose running estimate shows a cancellation must keep its own.
+void RunTrail::Execution::hand_on_void(std::span<Part> output) const {
+  const Magnitude own = output.front().magnitude;
+  const double factor = std::exp2(norm_log2(start_, 1) - norm_log2(own, 1));
+  if (!is_void_ || !(factor < kDeepestVoid) || own.noise > kMostNoiseOfVoid * own.rms) return;
+  for (Part& part : output) {
+    part.magnitude.rms *= factor;
+    part.magnitude.noise *= factor;
+    part.magnitude.fresh_noise *= factor;
+  }
 }
 
 }  // namespace harrow

@@ -10,6 +10,11 @@
 //   of a tensor's parts add up to the marks of all that went into it.
 // - The probe adds a *floor* of noise to each entry. It stands for the roundings of whatever the
 //   answer had, and the probe has lost, within that limit.
+//
+// A block is *void* if it is far smaller than its share of the tensor, as half of those of a
+// Clifford circuit can be. It is all noise, which differs between the runs, so it leaves no mark.
+// Two void blocks differ by less than that limit times the usual size, for which the next floor is
+// then made.
 #pragma once
 
 #include <optional>
@@ -58,10 +63,15 @@ class RunTrail {
     void stop_at(std::size_t stop, Part& tensor, const PassWatch& watch);
     // Returns the sum of the marks.
     double finish(std::span<Part> output, const Signature& signature);
+    // Afterwards, if the output is exchanged: lets the next phase know a void block as such.
+    void hand_on_void(std::span<Part> output) const;
 
    private:
     std::pair<std::size_t, std::size_t> steps_of_leg() const;
+    double usual_size_log2() const;
+    bool is_void(const Magnitude& end) const;
     double reach_of_leg_log2(double usual_log2) const;
+    bool complete_floor(std::span<Part> parts) const;
     void end_leg(std::span<Part> parts, const Signature& signature);
 
     const RunTrail& trail_;
@@ -69,7 +79,8 @@ class RunTrail {
     Workers& workers_;
     std::uint64_t place_;
     std::size_t leg_ = 0;
-    Magnitude start_;  // Of that leg.
+    Magnitude start_;       // Of that leg.
+    bool is_void_ = false;  // If so, that start has the usual size in place of its own.
     double reach_log2_ = 0;
     std::optional<std::int64_t> added_floor_log2_;  // By its last pass.
     double marks_ = 0;
