@@ -50,9 +50,7 @@ bool can_audit(const Plan& plan) {
   return work <= kMostWorkOfAudits || work * plan.prediction.flops < kFlopsOfFreeAudits;
 }
 
-// A real lattice takes 7% longer with a probe: see journal/decisions/probing-by-default.md.
 bool is_worth_probing(const Plan& plan) {
-  if (is_real(plan.program.element)) return false;
   double elements = 0;
   for (const Indices& indices : plan.network.inputs) {
     double own = 1;

@@ -41,8 +41,11 @@ class Judge {
   AccuracyVerdict probed() const {
     const double distance = evidence_.probe.value_or(INFINITY);
     if (!underflowed() && !is_spoilt() && distance <= kFarthestProbe * evidence_.largest) {
-      const double error = kProbeMargin * distance / kSingleRoundoffRatio;
-      const Accuracy found = accuracy(std::max(error, evidence_.running.rounding), 0);
+      const double noise = distance / kSingleRoundoffRatio, running = evidence_.running.rounding;
+      const double error = checks_.turned ? std::max(kProbeMargin * noise, running)
+                                          : std::max(kMarginOfRealProbe * noise,
+                                                     kMarginOfEstimateBesideIt * running);
+      const Accuracy found = accuracy(error, 0);
       if (found.inexactness == Inexactness::kNone) return found;
     }
     return unmade(Rounding::kPerturbed).value();

@@ -23,7 +23,7 @@ constexpr double kFloorBelowWorst = 64;
 constexpr double kMostGuessOverWorst = 16, kMostShortfallOfGuess = 8;
 // A block is void if it is so far below the usual size, after steps that can enlarge nothing by
 // more than the second figure above it.
-constexpr double kVoidLog2 = -13, kMostGrowthOfIsometriesLog2 = 6;
+constexpr double kVoidLog2 = -13, kMostGrowthOfIsometriesLog2 = 10;
 constexpr double kDeepestVoid = 0x1p200, kMostNoiseOfVoid = 0x1p-40;
 // A leg goes on to the next stop if it has fewer steps. A run of twice as many is one leg. But a
 // large operand has a leg of its own.
