@@ -76,8 +76,9 @@ PhaseGuard::PhaseGuard(Context& context, const Phase& phase, const RunShape& sha
   }
   if (!guards_->watched.back())
     guards_->output.emplace(shape.element, shape.output, shape.output_part_modes, shape.output);
-  const double copies = static_cast<double>(volume(phase.block_modes)) * context.plan.slices;
-  if (context.leaves_trail) guards_->trail.emplace(guards_->shape, run, stops, threads, copies);
+  if (!context.leaves_trail) return;
+  guards_->trail.emplace(guards_->shape, run, stops, threads, volume(phase.block_modes),
+                         context.plan.slices);
 }
 
 PhaseGuard::~PhaseGuard() = default;
@@ -163,7 +164,6 @@ void PhaseGuard::execute(const Run& run, std::span<const Part> input,
   if (audit) outcome = audit->finish(signature);
   if (of_first_time && *of_first_time != seal) outcome = AuditOutcome::kFailed;
   double marks = trail ? trail->finish(output, signature) : 0;
-  if (trail && context_.program.values[phase_.result].blocked()) trail->hand_on_void(output);
   marks /= std::sqrt(volume(phase_.block_modes));
 
   Magnitude passed_on = inherited(block);

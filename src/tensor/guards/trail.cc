@@ -93,8 +93,8 @@ bool add_probe_floor(ElementType element, std::span<Part> parts, std::uint64_t e
 }
 
 RunTrail::RunTrail(const RunShape& shape, const Run& run, std::span<const Run::Stop> stops,
-                   unsigned threads, double copies)
-    : shape_(shape), copies_(copies) {
+                   unsigned threads, double blocks, double slices)
+    : shape_(shape), has_blocks_(blocks > 1), copies_(blocks * slices) {
   const auto is_large = [](const RunStep& step) {
     return volume(step.operand) > kTileOperandElements;
   };
@@ -148,6 +148,7 @@ void RunTrail::Execution::stop_at(std::size_t stop, Part& tensor, const PassWatc
 
 double RunTrail::Execution::finish(std::span<Part> output, const Signature& signature) {
   end_leg(output, signature);
+  if (is_void_) hand_on_void(output);
   return marks_;
 }
 
@@ -167,7 +168,7 @@ double RunTrail::Execution::usual_size_log2() const {
 // steps it may be small by its nature, and a floor for the usual size would bury it.
 bool RunTrail::Execution::is_void(const Magnitude& end) const {
   const double usual = usual_size_log2();
-  if (trail_.copies_ == 1 || !(norm_log2(end, 1) < usual + kVoidLog2)) return false;
+  if (!trail_.has_blocks_ || !(norm_log2(end, 1) < usual + kVoidLog2)) return false;
   const auto [first, last] = steps_of_leg();
   return norm_log2(start_, 1) + trail_.growth_.log2(first, last, operands_) <
          usual + kMostGrowthOfIsometriesLog2;
@@ -216,12 +217,13 @@ void RunTrail::Execution::end_leg(std::span<Part> parts, const Signature& signat
   ++leg_;
 }
 
-// Like a piece of any block, it then has the rms of more than itself. The ratio of its noise to
-// that stays, so one whose running estimate shows a cancellation must keep its own.
+// The next phase must make its floor for the usual size too. So, like a piece of any block, it gets
+// the rms of more than itself. The ratio of its noise to that stays, so one whose running estimate
+// shows a cancellation must keep its own.
 void RunTrail::Execution::hand_on_void(std::span<Part> output) const {
   const Magnitude own = output.front().magnitude;
   const double factor = std::exp2(norm_log2(start_, 1) - norm_log2(own, 1));
-  if (!is_void_ || !(factor < kDeepestVoid) || own.noise > kMostNoiseOfVoid * own.rms) return;
+  if (!(factor < kDeepestVoid) || own.noise > kMostNoiseOfVoid * own.rms) return;
   for (Part& part : output) {
     part.magnitude.rms *= factor;
     part.magnitude.noise *= factor;

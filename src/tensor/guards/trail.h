@@ -47,9 +47,9 @@ double reach_log2(const Magnitude& left, double left_elements, const Magnitude& 
 
 class RunTrail {
  public:
-  // The shape must outlive it. It is run for so many `copies`: blocks times slices.
+  // The shape must outlive it. It is run for so many blocks of so many slices.
   RunTrail(const RunShape& shape, const Run& run, std::span<const Run::Stop> stops,
-           unsigned threads, double copies);
+           unsigned threads, double blocks, double slices);
 
   void forget_operands() { growth_.forget(); }
 
@@ -63,8 +63,6 @@ class RunTrail {
     void stop_at(std::size_t stop, Part& tensor, const PassWatch& watch);
     // Returns the sum of the marks.
     double finish(std::span<Part> output, const Signature& signature);
-    // Afterwards, if the output is exchanged: lets the next phase know a void block as such.
-    void hand_on_void(std::span<Part> output) const;
 
    private:
     std::pair<std::size_t, std::size_t> steps_of_leg() const;
@@ -72,6 +70,7 @@ class RunTrail {
     bool is_void(const Magnitude& end) const;
     double reach_of_leg_log2(double usual_log2) const;
     bool complete_floor(std::span<Part> parts) const;
+    void hand_on_void(std::span<Part> output) const;
     void end_leg(std::span<Part> parts, const Signature& signature);
 
     const RunTrail& trail_;
@@ -94,7 +93,8 @@ class RunTrail {
   };
 
   const RunShape& shape_;
-  double copies_;
+  bool has_blocks_;
+  double copies_;  // Blocks times slices.
   Growth growth_{shape_};
   std::vector<LegEnd> legs_;
 };
