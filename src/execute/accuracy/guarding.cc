@@ -10,6 +10,9 @@
 namespace harrow {
 namespace {
 
+// Folded factors are kept on the heap for their further products, up to this many elements.
+constexpr std::uint64_t kMostFoldedElements = 1 << 14;
+
 bool audits(const Context& context) {
   return context.auditing != Auditing::kNone;
 }
@@ -184,46 +187,63 @@ void PhaseGuard::execute(const Run& run, std::span<const Part> input,
 
 struct ProductGuard::Guards {
   ProductShape shape;
+  std::uint64_t end_turn;
   ProductAudit audit{shape};
-  std::map<std::uint64_t, std::pair<Signature, Seal>> unfinished;  // By block, as last written.
+  std::map<std::uint64_t, Signature> expected;          // By block.
+  std::map<std::size_t, ProductAudit::Folded> factors;  // By need.
 };
 
-ProductGuard::ProductGuard(Context& context, const MultiplyGeometry& geometry)
+ProductGuard::ProductGuard(Context& context, const MultiplyGeometry& geometry,
+                           std::uint64_t end_turn)
     : context_(context), geometry_(geometry) {
   ProductShape shape = geometry.product();
   shape.element = context.values.element();
-  guards_ = std::make_unique<Guards>(Guards{shape});
+  guards_ = std::make_unique<Guards>(Guards{shape, end_turn});
 }
 
 ProductGuard::~ProductGuard() = default;
 
+void ProductGuard::forget_factor(std::size_t need) {
+  guards_->factors.erase(need);
+}
+
 // Every block of an operand is in as many products, so their imbalances still cancel.
-void ProductGuard::add(const Part& left, const Part& right, Part& sum, std::uint64_t block,
-                       std::uint64_t turn) {
-  auto& [shape, audit, unfinished] = *guards_;
+void ProductGuard::add(const Part& left, const Part& right, Part& sum,
+                       const Round::Product& product, std::uint64_t turn) {
+  auto& [shape, end_turn, audit, expected, factors] = *guards_;
   Workers& workers = context_.workers;
-  const bool is_last = turn + 1 == geometry_.terms();
-  std::pair<Signature, Seal> before, after;
-  if (const auto known = unfinished.extract(block)) {
-    before = known.mapped();
-  } else if (audits(context_)) {
-    before = audit.sign_sum(sum, workers);
+  const std::uint64_t block = product.result_block;
+  Magnitude& total = sum.magnitude;
+  Seal imbalance;
+  if (audits(context_)) {
+    if (!expected.contains(block)) {
+      const auto [signature, seal] = audit.sign_sum(sum, workers);
+      expected[block] = signature;
+      imbalance = Seal() - seal;
+    }
+    const auto [added, of_factors] =
+        audit.sign_product(left, right, factors[product.left], factors[product.right], workers);
+    if (factors.size() * shape.inner > kMostFoldedElements) factors.clear();
+    expected[block] = expected[block] + added;
+    imbalance += left.magnitude.seal + right.magnitude.seal - of_factors;
   }
   add_product(shape, left, right, sum, workers);
-  if (audits(context_) || is_last) after = audit.sign_sum(sum, workers);
+  total.seal += imbalance;
 
-  Magnitude& total = sum.magnitude;
-  if (audits(context_)) {
-    const auto [added, of_factors] = audit.sign_product(left, right, workers);
-    total.seal += left.magnitude.seal + right.magnitude.seal - of_factors;
-    total.seal += after.second - before.second;
-    if (!agree(before.first + added, after.first)) {
+  const bool is_last = turn + 1 == geometry_.terms();
+  const bool judges = audits(context_) && turn + 1 == end_turn;
+  std::pair<Signature, Seal> after;
+  if (judges || is_last) after = audit.sign_sum(sum, workers);
+  if (judges) {
+    total.seal += after.second;
+    const Signature right_one = expected.extract(block).mapped();
+    if (!agree(right_one, after.first)) {
       // The terms are that much larger if all the weight lies on one of them.
-      const Signature more{0, added.slack * std::sqrt(shape.batch * shape.inner), added.exp2};
-      const bool is_explained = agree(before.first + added + more, after.first);
+      const Signature more{0, right_one.slack * std::sqrt(shape.batch * shape.inner),
+                           right_one.exp2};
+      const bool is_explained = agree(right_one + more, after.first);
       settle(context_, is_explained ? AuditOutcome::kDoubtful : AuditOutcome::kFailed, total);
     }
-    if (!is_last) unfinished[block] = after;
   }
   if (!context_.leaves_trail) return;
   total.trail += (left.magnitude.trail * geometry_.blocks(Side::kLeft) +

@@ -48,14 +48,18 @@ class PhaseGuard {
   std::unique_ptr<Guards> guards_;
 };
 
-// For one stage of a Multiply.
+// For one stage of a Multiply. A block of the result is judged and sealed after its last turn in
+// it.
 class ProductGuard {
  public:
-  ProductGuard(Context& context, const MultiplyGeometry& geometry);
+  ProductGuard(Context& context, const MultiplyGeometry& geometry, std::uint64_t end_turn);
   ~ProductGuard();
 
   // In place of add_product().
-  void add(const Part& left, const Part& right, Part& sum, std::uint64_t block, std::uint64_t turn);
+  void add(const Part& left, const Part& right, Part& sum, const Round::Product& product,
+           std::uint64_t turn);
+  // The factor that is this need of the round has had its last product.
+  void forget_factor(std::size_t need);
 
  private:
   struct Guards;

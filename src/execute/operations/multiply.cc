@@ -37,7 +37,7 @@ class Summa {
         next_{.turn = turns_.begin},
         transfers_(context) {
     for (const Group& group : groups_) rounds_.push_back(geometry_.round(group.blocks));
-    if (is_guarded(context)) guard_.emplace(context, geometry);
+    if (is_guarded(context)) guard_.emplace(context, geometry, turns_.end);
   }
 
   void execute() {
@@ -136,9 +136,11 @@ class Summa {
       request_while_there_is_room();
       transfers_.poll();
       const DitherScope of_product(thread_dither().at(product.result_block).at(turn));
-      add_block_product(await(product.left), await(product.right), product.result_block, turn);
+      add_block_product(await(product.left), await(product.right), product, turn);
       for (std::size_t place : {product.left, product.right}) {
-        if (round.needs[place].last_product == i) requested_[place] = {};
+        if (round.needs[place].last_product != i) continue;
+        requested_[place] = {};
+        if (guard_) guard_->forget_factor(place);
       }
       context_.supervisor.check_alive();
       context_.count_done(1.0 / (result_.pieces.size() * geometry_.terms()));
@@ -152,9 +154,9 @@ class Summa {
     return *requested_[place].piece;
   }
 
-  void add_block_product(const Piece& left, const Piece& right, std::uint64_t block,
+  void add_block_product(const Piece& left, const Piece& right, const Round::Product& product,
                          std::uint64_t turn) {
-    Piece& sum = result_.block(block).front();
+    Piece& sum = result_.block(product.result_block).front();
     context_.values.pool().await_unpinned(sum.elements);  // A checkpoint may still be reading it.
     ProductShape shape = geometry_.product();
     shape.element = context_.values.element();
@@ -168,7 +170,7 @@ class Summa {
     Part total = sum.contiguous(sum_staging);
     const Part first = left.contiguous(left_staging), second = right.contiguous(right_staging);
     if (guard_) {
-      guard_->add(first, second, total, block, turn);
+      guard_->add(first, second, total, product, turn);
     } else {
       add_product(shape, first, second, total, context_.workers);
     }

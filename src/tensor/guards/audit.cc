@@ -259,21 +259,26 @@ std::pair<Signature, Seal> ProductAudit::sign_sum(const Part& sum, Workers& work
 }
 
 std::pair<Signature, Seal> ProductAudit::sign_product(const Part& left, const Part& right,
+                                                      Folded& of_left, Folded& of_right,
                                                       Workers& workers) const {
   const Modes batch_modes = modes_of(shape_, {kBatch});
   Seal seal;
   const auto weighted_sum = [&]<class T>(T total) {
-    std::vector<T> of_left(shape_.inner), of_right(shape_.inner);
-    const auto fold = [&](const Fold& how, Part matrix, std::uint64_t first, std::vector<T>& to) {
-      matrix.data += first * shape_.inner * sizeof(T);
-      seal += how.apply({&matrix, 1}, matrix.magnitude.exp2,
-                        reinterpret_cast<std::byte*>(to.data()), workers);
+    const auto fold = [&](const Fold& how, Part matrix, std::uint64_t first, Folded& to) {
+      if (to.memory.empty() || shape_.batch > 1) {
+        to.memory.resize(divide_up(shape_.inner * sizeof(T), sizeof(Complex)));
+        matrix.data += first * shape_.inner * sizeof(T);
+        to.seal = how.apply({&matrix, 1}, matrix.magnitude.exp2,
+                            reinterpret_cast<std::byte*>(to.memory.data()), workers);
+      }
+      seal += to.seal;
+      return reinterpret_cast<const T*>(to.memory.data());
     };
     for (std::uint64_t batch = 0; batch < shape_.batch; ++batch) {
-      fold(left_, left, batch * shape_.rows, of_left);
-      fold(right_, right, batch * shape_.columns, of_right);
+      const T* const row = fold(left_, left, batch * shape_.rows, of_left);
+      const T* const column = fold(right_, right, batch * shape_.columns, of_right);
       T sum{};
-      for (std::uint64_t k = 0; k < shape_.inner; ++k) sum += of_left[k] * of_right[k];
+      for (std::uint64_t k = 0; k < shape_.inner; ++k) sum += row[k] * column[k];
       total += sum * weight_of(batch_modes, batch);
     }
     return Complex(total);

@@ -74,9 +74,14 @@ class ProductAudit {
 
   // It serves single precision too.
   std::pair<Signature, Seal> sign_sum(const Part& sum, Workers& workers) const;
+  // A factor, summed over all but its inner axis. With no batch it serves further products too.
+  struct Folded {
+    std::vector<Complex> memory;  // For elements of either type.
+    Seal seal;
+  };
   // The seal is that of both factors.
-  std::pair<Signature, Seal> sign_product(const Part& left, const Part& right,
-                                          Workers& workers) const;
+  std::pair<Signature, Seal> sign_product(const Part& left, const Part& right, Folded& of_left,
+                                          Folded& of_right, Workers& workers) const;
 
  private:
   ProductShape shape_;

@@ -150,7 +150,9 @@ TEST(Audit, FindsOneWrongNumberInASumOfProducts) {
     for (int term = 0; term < 3; ++term, ++left.magnitude.exp2) {
       const ProductAudit audit(shape);
       const auto sign_sum = [&] { return audit.sign_sum(sum, workers).first; };
-      const Signature expected = sign_sum() + audit.sign_product(left, right, workers).first;
+      ProductAudit::Folded of_left, of_right;
+      const Signature expected =
+          sign_sum() + audit.sign_product(left, right, of_left, of_right, workers).first;
       add_product(shape, left, right, sum, workers);
       expect_every_slip_to_show(sum, 1200, [&] { return agree(expected, sign_sum()); });
     }
