@@ -81,6 +81,14 @@ def test_no_error_hides_in_a_sector_that_the_probe_loses(family, field, tmp_path
         assert error < result.error_estimate
 
 
+@pytest.mark.parametrize("field", ["real", "complex"])
+def test_after_a_probes_doubt_the_answer_is_that_of_the_users_own_entries(field):
+    problem = biases.short_sums(Field(field, np.random.default_rng(3)), 5)
+    network, path = (problem.arrays, problem.inputs), sweep_path(len(problem.arrays))
+    probed, plain = (outcome(*network, optimize=path, probe=probe)[0] for probe in (True, False))
+    assert probed.stats.runs > 2 and probed.value == plain.value
+
+
 @pytest.mark.parametrize(("sizes", "probed"), [((8, 10, 12), True), ((4, 5, 6), False)])
 def test_only_a_large_job_is_probed_by_default(sizes, probed):
     problem = Recipe("products", Chain(sizes, 2)).make(0)

@@ -42,9 +42,9 @@ TEST_F(ExecutorTest, TwoAuditedRunsReplaceAnAnswerIfItOrItsCheckWasMiscalculated
     Problem problem(seed);
     Plan plan = problem.plan(3);
     plan.prediction.flops = 1e12;
-    plan.checks = choose_checks(plan, std::nullopt, {.tolerance = 1e-8});
+    plan.checks = choose_checks(plan, std::nullopt, {.tolerance = 1e-8, .probe = seed % 2 == 0});
     std::vector<std::vector<RangeTask>> tasks;
-    for (std::uint32_t run = 0; run < 6; ++run) {
+    for (std::uint32_t run = 0; run < 7; ++run) {
       for (RangeTask& task : tasks.emplace_back(all_ranges(problem, plan))) {
         task.run = run;
         task.strict_audits = true;
@@ -53,12 +53,15 @@ TEST_F(ExecutorTest, TwoAuditedRunsReplaceAnAnswerIfItOrItsCheckWasMiscalculated
       run_gang(problem, plan, 3, tasks.back());
     }
     const RunSums sums = [&](std::uint32_t run) -> SumFiles {
-      if (run < 2 && run != seed % 3) run += 4;
+      if (run < 2 && run != seed % 3) run += 5;
       return [&, run](std::uint64_t range) { return SumFile{tasks[run][range].sum_file}; };
     };
     const Path result = problem.folder.path() / "result", scratch = problem.folder.path() / "check";
     EXPECT_EQ(std::get<NextRun>(conclude(plan, {}, sums, {}, result, scratch).verdict).run, 2);
-    const auto [summary, verdict] = conclude(plan, {2, 3}, sums, {}, result, scratch);
+    // After a probe, run 2 gives the answer, and run 0 is its check.
+    std::vector<std::uint32_t> further{2, 3};
+    if (plan.checks.audited) seed % 3 == 0 ? further.pop_back() : further.push_back(4);
+    const auto [summary, verdict] = conclude(plan, further, sums, {}, result, scratch);
     EXPECT_EQ(std::get<Accuracy>(verdict).inexactness, Inexactness::kNone);
     EXPECT_LT(problem.error_of(summary, result, 1), 1e-12);
     check_result_file(summary, result);

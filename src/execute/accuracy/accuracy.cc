@@ -162,7 +162,7 @@ Conclusion weigh_answer(const Plan& plan, std::uint32_t answer_run,
   };
 
   ResultSummary answer = add_up(answer_run, result_file);
-  if (answer_run > 0) undo_leaf_factors(plan, answer_run, result_file, answer);
+  if (is_perturbed(roundings[answer_run])) undo_leaf_factors(plan, answer_run, result_file, answer);
   std::optional<ProblemEvidence> problems;
   if (!plan.checks.problem_axes.empty()) problems.emplace(plan.checks, answer, result_file);
   const DistanceObserver observe = problems ? problems->observer() : nullptr;
@@ -193,6 +193,16 @@ Conclusion weigh_answer(const Plan& plan, std::uint32_t answer_run,
     for (std::size_t i = 0; i < found.size(); ++i) evidence[i].distances.push_back(found[i]);
     if (problems) problems->count_as_sample();
   };
+  if (answer_run > 0 && roundings[answer_run] == Rounding::kPlain) {
+    const LaterRun gauged{0, scratch_file, add_up(0, scratch_file)};
+    if (!gauged.summary.running.unbalanced) {
+      const auto weighted = [&](std::uint64_t element, long double square) {
+        if (observe) observe(element, kWeightOfGaugedCheck * kWeightOfGaugedCheck * square);
+      };
+      count_sample({kWeightOfGaugedCheck *
+                    compare_outputs(plan, answer, result_file, {gauged}, weighted).front()});
+    }
+  }
   for (const std::uint32_t run : made(Rounding::kPerturbed)) count_sample(compare(run));
   // The runs of a pair are made in order.
   for (const std::uint32_t run : made(Rounding::kShifted)) {
@@ -257,7 +267,7 @@ Checks choose_checks(const Plan& plan, const std::optional<LeafFile>& leaf_file,
     checks.turned = goal.verify != true && can_turn(plan);
     checks.audited = goal.verify != true && goal.probe.value_or(is_worth_probing(plan)) &&
                      can_audit(plan) && can_gauge(plan, leaf_file);
-    if (checks.audited) checks.runs = {Rounding::kGauged, Rounding::kProbe};
+    if (checks.audited) checks.runs = {Rounding::kGauged, Rounding::kProbe, Rounding::kPlain};
     checks.runs.insert(checks.runs.end(), kMargins.size(), Rounding::kPerturbed);
   }
   if (monotonic) checks.runs.insert(checks.runs.end(), {Rounding::kUpward, Rounding::kDownward});
@@ -293,11 +303,15 @@ Conclusion conclude(const Plan& plan, const std::vector<std::uint32_t>& further_
   const auto with_answer = [&](std::uint32_t run) {
     return weigh_answer(plan, run, runs, add_up, result_file, scratch_file);
   };
-  Conclusion first = with_answer(0);
+  std::uint32_t answer = 0;
+  for (const std::uint32_t run : runs) {
+    if (plan.checks.runs.at(run) == Rounding::kPlain) answer = run;
+  }
+  Conclusion first = with_answer(answer);
   if (!audits_further_runs(plan) || !is_unexplained(first)) return first;
 
   // A processor may have miscalculated, in either of the first runs or in both.
-  const std::uint32_t spare = plan.checks.first_runs;
+  const std::uint32_t spare = std::max(plan.checks.first_runs, answer + 1);
   for (const std::uint32_t run : {spare, spare + 1}) {
     if (std::ranges::count(runs, run) == 0) return {std::move(first.summary), NextRun{run}};
   }
@@ -308,7 +322,7 @@ Conclusion conclude(const Plan& plan, const std::vector<std::uint32_t>& further_
   const bool is_sound = accuracy && accuracy->inexactness == Inexactness::kNone &&
                         (again.outputs() > 1 ? again.output(worst_output(first)).log2_error
                                              : accuracy->log2_error) <= most;
-  return is_sound ? second : with_answer(0);
+  return is_sound ? second : with_answer(answer);
 }
 
 }  // namespace harrow

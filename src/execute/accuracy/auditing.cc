@@ -22,7 +22,9 @@ bool audits_further_runs(const Plan& plan) {
 
 bool is_audited(const Plan& plan, std::uint32_t run) {
   if (run == 0) return plan.checks.audited;
-  return run >= plan.checks.first_runs && plan.checks.runs[run] == Rounding::kPerturbed &&
+  const Rounding rounding = plan.checks.runs[run];
+  return run >= plan.checks.first_runs &&
+         (rounding == Rounding::kPlain || rounding == Rounding::kPerturbed) &&
          audits_further_runs(plan);
 }
 

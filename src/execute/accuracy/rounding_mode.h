@@ -18,8 +18,7 @@ constexpr Role role_of(Rounding rounding) {
 // Only the first check in doubles, and a probed answer, have the margin for it.
 inline bool samples_care(const Checks& checks, std::uint32_t run) {
   const Rounding rounding = checks.runs.at(run);
-  const bool is_first_check =
-      rounding == Rounding::kPerturbed && checks.runs.at(run - 1) != rounding;
+  const bool is_first_check = run == 1 && rounding == Rounding::kPerturbed;
   return checks.turned && (rounding == Rounding::kGauged || is_first_check);
 }
 

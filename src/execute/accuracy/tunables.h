@@ -40,6 +40,9 @@ inline constexpr double kProbeMargin = 2 * kMargins[0], kFarthestProbe = 1e-3;
 // Noise with no random phase, as that of real numbers, is below 1/m of the error once in 1.6 m
 // times. So such a probe gets a wider margin, and so does the running estimate, which has no luck.
 inline constexpr double kMarginOfRealProbe = 4 * kProbeMargin, kMarginOfEstimateBesideIt = 128;
+// As the check of a plain answer, a gauged run's distance counts so many times. Its sampled care
+// needs a probe's margin, and it moves the leaves less than a perturbed run does.
+inline constexpr double kWeightOfGaugedCheck = kProbeMargin / kMargins[0];
 // A smaller job would gain a fraction of a second by a probe. So would one with fewer flops for
 // each element of its leaves, which must be gauged.
 inline constexpr double kLeastFlopsToProbe = 1e10, kLeastFlopsPerGaugedElement = 2000;

@@ -48,7 +48,7 @@ class Judge {
       const Accuracy found = accuracy(error, 0);
       if (found.inexactness == Inexactness::kNone) return found;
     }
-    return unmade(Rounding::kPerturbed).value();
+    return unmade(Rounding::kPlain).value_or(unmade(Rounding::kPerturbed).value());
   }
 
   AccuracyVerdict measured() const {
@@ -109,8 +109,11 @@ class Judge {
   }
 
   double least_error() const {
-    return with_margin(is_shifted() ? checks_.runs.size() / 2
-                                    : std::ranges::count(checks_.runs, Rounding::kPerturbed));
+    if (is_shifted()) return with_margin(checks_.runs.size() / 2);
+    const auto made = std::ranges::count(evidence_.runs, Rounding::kPerturbed,
+                                         [&](std::uint32_t run) { return checks_.runs[run]; });
+    return with_margin(evidence_.distances.size() +
+                       std::ranges::count(checks_.runs, Rounding::kPerturbed) - made);
   }
 
   bool is_shifted() const { return checks_.runs.back() == Rounding::kShifted; }
