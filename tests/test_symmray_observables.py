@@ -2,8 +2,11 @@
 
 import numpy as np
 import pytest
+import quimb.tensor as qtn
 
 import harrow
+from harrow.observables.expectations import read_state
+from harrow.observables.overlaps import OperatorNetwork
 
 from .test_symmray import assert_close, random_state
 
@@ -35,6 +38,8 @@ def test_an_operator_that_changes_the_parity_is_refused():
     odd = random_operator(state, (0,), 1, charge=1, label="c")
     with pytest.raises(harrow.Refused, match="parity"):
         harrow.correlations(state, odd, odd)
+    with pytest.raises(harrow.Refused, match="parity"):
+        harrow.expectations(state, {(0, 1): [odd, odd]})
 
 
 @pytest.mark.parametrize("seed", [1, 2, 4, 8, 20])
@@ -57,3 +62,52 @@ def test_a_gradient_gives_the_overlap_with_a_state_that_differs_on_one_site(seed
         right.append((acted(other) - energy.value * overlap(other, state)) / norm)
     assert np.abs(right).max() > 1e-3
     assert_close(found, right)
+
+
+def as_operator_network(state, terms):
+    """The product of terms on disjoint pairs, each split into two tensors."""
+    network = qtn.TensorNetwork()
+    for (a, b), term in terms.items():
+        whole = qtn.Tensor(term, (f"u{a}", f"u{b}", f"l{a}", f"l{b}"))
+        network |= whole.split([f"u{a}", f"l{a}"], method="svd", ltags=f"I{a}", rtags=f"I{b}")
+    return network.view_as(
+        qtn.TensorNetworkGenOperator,
+        sites=state.sites,
+        site_tag_id="I{}",
+        upper_ind_id="u{}",
+        lower_ind_id="l{}",
+    )
+
+
+@pytest.mark.parametrize("form", ["short product", "long product", "network"])
+@pytest.mark.parametrize("seed", [1, 2, 4, 5, 8, 20])
+def test_products_and_operator_networks_with_their_gradients(seed, form):
+    state, rng = random_state(seed, sites=6), np.random.default_rng(seed)
+    sites = (4, 0) if form == "short product" else (4, 0, 3, 5, 1)
+    groups = [(4, 0), (1, 3)] if form == "network" else [(site,) for site in sites]
+    factors = {group: random_operator(state, group, seed + group[0]) for group in groups}
+    terms = (
+        as_operator_network(state, factors) if form == "network" else {sites: [*factors.values()]}
+    )
+    acted, other = state.copy(), state.copy(deep=True)
+    for group, factor in factors.items():
+        acted = acted.gate(factor, group)
+    other[3].data.apply_to_arrays(lambda block: block * rng.normal(size=block.shape))
+    norm = overlap(state, state)
+    right = overlap(state, acted) / norm
+
+    assert_close(harrow.expectations(state, terms).value.sum(), right)
+    _, gradient = harrow.energy_and_gradient(state, terms)
+    slope = (overlap(other, acted) - right * overlap(other, state)) / norm
+    found = np.vdot(other[3].data.to_dense(), gradient[3].value)
+    assert found == pytest.approx(slope, abs=1e-10)
+
+
+@pytest.mark.parametrize("seed", [4, 20])
+def test_an_operator_network_is_judged_by_its_mean_square(seed):
+    state = random_state(seed, sites=4)
+    term = random_operator(state, (0, 1), seed)
+    plain, symmetric, _ = read_state(state)
+    network = as_operator_network(state, {(0, 1): term})
+    square = harrow.contract(OperatorNetwork(network, plain.dimensions, symmetric).mean_square())
+    assert_close(abs(square.value), np.linalg.norm(term.to_dense()) ** 2 / 4)

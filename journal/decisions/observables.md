@@ -47,7 +47,8 @@ Left to try: terms whose cones coincide, as in a deep narrow circuit, still take
 ## Correlations
 
 An anchor costs d² times the width. With s + a on the site instead, the same environments give a whole row at the norm's width. The shift keeps the value from vanishing, and costs a factor of about 8 in the error.
-All pairs of 8 × 8 take 65 jobs and 15 s. Rows share their structure, so they should become one job of many samples.
+All pairs of 8 × 8 take 65 jobs and 15 s. Each row at first listed its own site last, and so had a plan of its own; with one structure for all, 3 × 3 takes 0.08 s for 1.2.
+On 8 × 8 that changed nothing: a fifth of the time goes into turning the real form's environments back in long doubles, and the rest is spread thinly.
 
 ## Gradients
 
@@ -81,7 +82,26 @@ On 32 cores, four such calls had not ended within the 90 s or so that the benchm
 A circuit of up to 26 qubits is one job for its whole vector, which the client then draws from. That was not timed, and the engine's passes over a large result run [on one thread](engine-in-process.md#large-products).
 A wider circuit takes the chain, with both a ket and a bra in each job, and no light cones. Left to try: drawing inside the gang that holds the vector.
 
+## Beside quimb
+
+`python -m bench.observables`, on two busy cores of an Ice Lake, in seconds for a first and a second call. Harrow's are checked, and all answers agreed. quimb has no kahypar, and its first calls include compiling and searching for orders.
+Its exact methods take one contraction for each term, so a figure marked * is scaled from a share of the terms; for the large lattices that was two terms, so trust only its order of magnitude.
+
+| | Harrow | quimb |
+|---|---|---|
+| all J1-J2 terms, 3 × 3 | 0.057, 0.028 | 12, 0.024 |
+| 8 × 8 | 1.5, 1.0 | 1,100, 410 * |
+| all correlations, 3 × 3 | 0.13, 0.083 | 27, 0.12 * |
+| 8 × 8 | 19, 14 | 23,000, 6,700 * |
+| a gradient, against the energy alone, 3 × 3 | 0.095, 0.048 | 0.015, 0.014 |
+| 8 × 8 | 3.1, 2.7 | 1,400, 51 * |
+| ⟨Z⟩ of 9 kicked qubits | 0.033, 0.009 | 6.2, 1.4 |
+| of 121, after four steps | 0.44, 0.059 | 47, 2.9 |
+| 1,000 samples of 9 qubits | 0.035, 0.007 | 2.7, 1.1 |
+| of 16 | 0.32, 0.082 | 79, 13 |
+
 ## States of symmray's arrays
 
 For amplitudes and samples, fermions get the signs of their whole state vector. Those lie between a site's leg and the bonds that it crosses, so a lattice of fermions should be wider than one of bosons; that was not measured.
 Correlations and gradients put their operators in the place of the identities of `expectations`, which needs no further sign as long as each keeps the parity.
+So do the factors of a product. Odd factors are refused, since symmray orders those by their labels and not by their places in the list. An MPO's tensors join the network as symmray arrays, and get their signs like any others.

@@ -53,23 +53,25 @@ def correlations(
     norm_a, norm_b = (float(np.linalg.norm(one, 2)) or 1 for one in (a, b))
     shift = 2 * norm_a
 
-    def others(row: Hashable) -> list[Hashable]:
-        return [site for site in columns if site != row]
+    groups: list[Sites] = [(site,) for site in columns]
+    norm: list[Any] = (
+        fermions.norm_with_identities(groups)
+        if fermions
+        else plain.around(identities(plain, Sweep(groups)))
+    )
 
     def task(row: Hashable, tolerance: float) -> Task:
-        groups: list[Sites] = [(site,) for site in [*others(row), row] if site is not None]
-        network: list[Any] = (
-            fermions.norm_with_identities(groups)
-            if fermions
-            else plain.around(identities(plain, Sweep(groups)))
-        )
+        """All rows have one structure, and so one plan."""
+        network = list(norm)
         if row is not None:
-            network[len(groups) - 1] = plain.operator((row,), shift * np.eye(len(a)) + a)
+            place = columns.index(row)
+            matrix = shift * np.eye(len(a)) + a
+            network[place] = matrix if fermions else matrix.T, norm[place][1]
         return network, {"environments": True, "tolerance": tolerance}
 
     def densities(row: Hashable, result: Result) -> dict[Hashable, Density]:
-        own = zip(others(row), result.environments or (), strict=False)
-        return {site: read_density(environment, (site,), (), fermions) for site, environment in own}
+        own = zip(columns, result.environments or (), strict=False)
+        return {site: read_density(one, (site,), (), fermions) for site, one in own if site != row}
 
     found = []
     with jobs_of_call(client, options) as jobs:

@@ -9,7 +9,7 @@ import numpy as np
 
 from ..circuits.formats import as_circuit
 from ..client.client import Client
-from ..errors import Inexact, Refused
+from ..errors import Inexact
 from ..result import Result, weakest_assurance
 from ..symmetry.arrays import has_charges
 from ..symmetry.states import SymmetricState
@@ -43,9 +43,9 @@ def expectations(state: Any, terms: Any, client: Client | None = None, **options
     """
     with jobs_of_call(client, options) as jobs:
         if is_operator_network(terms):
-            plain = plain_state(state, "an MPO or a PEPO")
-            operator = OperatorNetwork(terms, plain.dimensions)
-            return judged_number(*Overlaps(plain, jobs).of_network(operator), jobs)
+            plain, symmetric, fermions = read_state(state)
+            operator = OperatorNetwork(terms, plain.dimensions, symmetric)
+            return judged_number(*Overlaps(plain, jobs, fermions).of_network(operator), jobs)
         if is_state(state):
             wanted, coefficients, found = _of_state(state, terms, jobs)
         else:
@@ -79,18 +79,6 @@ def read_state(state: Any) -> tuple[State, SymmetricState | None, SymmetricState
     return plain, symmetric, fermions
 
 
-def plain_state(state: Any, purpose: str) -> State:
-    """Of a quimb state or a circuit."""
-    if not is_state(state):
-        return state_of(as_circuit(state))
-    if any(map(has_charges, state.arrays)):
-        raise Refused(
-            f"{purpose} needs a state of plain arrays; for one of symmray's, give `expectations` a "
-            "dict of symmray operators"
-        )
-    return State.from_quimb(state)
-
-
 def judged_number(found: Result, scale: Result | float, jobs: Jobs) -> Result:
     result = replace(found, stats=jobs.stats())
     if not is_within(result, scale, jobs.tolerance):
@@ -117,7 +105,7 @@ def _of_state(
     long = list(itertools.compress(wanted, kinds))
     short = list(itertools.compress(wanted, np.logical_not(kinds)))
     of_short = iter(from_densities(plain, short, neighbours, fermions, jobs) if short else [])
-    of_long = iter(Overlaps(plain, jobs).of_terms(long) if long else [])
+    of_long = iter(Overlaps(plain, jobs, fermions).of_terms(long) if long else [])
     return wanted, coefficients, [next(of_long if kind else of_short) for kind in kinds]
 
 

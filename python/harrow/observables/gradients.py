@@ -7,6 +7,7 @@ is S / N, and its derivative by a conjugate tensor is (S' - energy * N') / N.
 """
 
 import functools
+import itertools
 import operator
 from collections.abc import Callable, Hashable, Iterable
 from dataclasses import replace
@@ -18,10 +19,10 @@ from ..client.client import Client
 from ..errors import Inexact, Refused
 from ..result import Result
 from ..symmetry.states import SymmetricState
-from .expectations import is_long, judged_number, plain_state, read_state
+from .expectations import is_long, judged_number, read_state
 from .jobs import is_within, jobs_of_call
 from .lattice import Lattice
-from .overlaps import OperatorNetwork, is_operator_network, tensors_of
+from .overlaps import OperatorNetwork, between_fermions, is_operator_network, tensors_of
 from .states import Array, Sites, State, Tensor, is_state, neighbours_in
 from .sweeps import Neighbours
 from .terms import Term, read_terms, require_even
@@ -46,10 +47,11 @@ def energy_and_gradient(
         raise TypeError(f"give a quimb state, not {state!r:.80}")
     (plain, symmetric, fermions), numbers = read_state(state), _tensor_numbers(state)
     networks: Iterable[list[Tensor]]
+    sites = len(numbers)
     if is_operator_network(terms):
-        plain = plain_state(state, "an MPO or a PEPO")
-        tensors, scale = OperatorNetwork(terms, plain.dimensions).tensors(plain), 0.0
-        networks, count = map(plain.around, [[], tensors]), 2
+        whole, scale = OperatorNetwork(terms, plain.dimensions, symmetric), 0.0
+        alone = _around_fermions([], fermions, sites) if fermions else plain.around([])
+        networks, count = [alone, _state_last(whole.between(plain, True), len(whole), sites)], 2
     else:
         wanted = _with_coefficients(*read_terms(terms, plain.dimensions, symmetric))
         scale = sum(term.norm for term in wanted)
@@ -57,8 +59,15 @@ def energy_and_gradient(
         count = 1 + len(long) + len(layers)
         if fermions:
             for term in wanted:
-                require_even(term.matrix, term.sites, fermions, f"the term on {term.sites}")
-            networks = (_around_fermions(layer, fermions, len(numbers)) for layer in [[], *layers])
+                for own_sites, matrix in term.factors:
+                    require_even(matrix, own_sites, fermions, f"the term on {term.sites}")
+            networks = itertools.chain(
+                (_around_fermions(layer, fermions, sites) for layer in [[], *layers]),
+                (
+                    _state_last(between_fermions(term, fermions, True), len(term.factors), sites)
+                    for term in long
+                ),
+            )
         else:
             sums = [tensors_of(term, plain) for term in long]
             sums += [_threaded(layer, plain.operator) for layer in layers]
@@ -148,8 +157,14 @@ def _around_fermions(terms: list[Term], fermions: SymmetricState, sites: int) ->
     def tensor_for(group: Sites, matrix: Array) -> Tensor:
         return fermions.in_place_of_identity(group, matrix), labels[group]
 
-    state, signs = network[len(terms) :][: 2 * sites], network[len(terms) + 2 * sites :]
-    return [*(_threaded(terms, tensor_for) if terms else []), *signs, *state]
+    rest = _state_last(network[len(terms) :], 0, sites)
+    return [*(_threaded(terms, tensor_for) if terms else []), *rest]
+
+
+def _state_last(network: list[Tensor], operators: int, sites: int) -> list[Tensor]:
+    """Moves the signs of fermions before the kets and bras."""
+    end = operators + 2 * sites
+    return [*network[:operators], *network[end:], *network[operators:end]]
 
 
 def _threaded(terms: list[Term], tensor_for: Callable[[Sites, Array], Tensor]) -> list[Tensor]:

@@ -1,13 +1,15 @@
 """Expectation values of operators on many sites: one network for each, divided by the norm."""
 
+import math
 from collections.abc import Hashable
 from typing import Any
 
 import numpy as np
 
 from ..errors import Refused
-from ..network import as_doubles, factors_of_power_of_ten, real_exponent
+from ..network import Network, as_doubles, as_network, factors_of_power_of_ten, real_exponent
 from ..result import Result
+from ..symmetry.states import SymmetricState
 from .jobs import Estimate, Jobs
 from .states import State, Tensor
 from .terms import Dimensions, Term
@@ -19,33 +21,39 @@ SHARE_OF_TOLERANCE = 0.25
 class Overlaps:
     """Runs the job for the state's norm at once."""
 
-    def __init__(self, state: State, jobs: Jobs):
-        self._state, self._jobs = state, jobs
+    def __init__(self, state: State, jobs: Jobs, fermions: SymmetricState | None = None):
+        self._state, self._jobs, self._fermions = state, jobs, fermions
         self._tolerance = jobs.tolerance * SHARE_OF_TOLERANCE
-        [self._norm] = jobs.run([(state.around([]), {"tolerance": self._tolerance})])
+        [self._norm] = jobs.run([(self._around(Term([])), {"tolerance": self._tolerance})])
         if not self._norm:
             raise Refused("the state's norm is zero")
 
     def of_terms(self, terms: list[Term]) -> list[Estimate]:
-        found = self._run([(tensors_of(term, self._state), term.norm) for term in terms])
+        found = self._run([(term, term.norm) for term in terms])
         return list(map(Estimate.of, found))
 
     def of_network(self, operator: "OperatorNetwork") -> tuple[Result, Result | float]:
         """With a lower bound on the operator's norm, against which to judge its error."""
-        tensors = operator.tensors(self._state)
-        [found] = self._run([(tensors, 0)])
+        [found] = self._run([(operator, 0)])
         if found.error_estimate <= self._jobs.tolerance:
             return found, 0
         [square] = self._jobs.run([(operator.mean_square(), {"tolerance": 0.01})])
         if not square.error_estimate < 1:
             return found, 0
         scale = (abs(square) * (1 - square.error_estimate)) ** 0.5
-        return self._run([(tensors, scale)])[0], scale
+        return self._run([(operator, scale)])[0], scale
 
-    def _run(self, operators: list[tuple[list[Tensor], Result | float]]) -> list[Result]:
+    def _around(self, operator: "Term | OperatorNetwork") -> list[Tensor]:
+        if isinstance(operator, OperatorNetwork):
+            return operator.between(self._state)
+        if not self._fermions:
+            return self._state.around(tensors_of(operator, self._state))
+        return between_fermions(operator, self._fermions)
+
+    def _run(self, operators: list[tuple[Any, Result | float]]) -> list[Result]:
         tasks = (
-            (self._state.around(tensors), accuracy(self._tolerance, abs(self._norm) * scale))
-            for tensors, scale in operators
+            (self._around(operator), accuracy(self._tolerance, abs(self._norm) * scale))
+            for operator, scale in operators
         )
         return [value / self._norm for value in self._jobs.run(tasks, len(operators))]
 
@@ -59,6 +67,14 @@ def tensors_of(term: Term, state: State) -> list[Tensor]:
     return [state.operator(sites, matrix) for sites, matrix in term.factors]
 
 
+def between_fermions(term: Term, fermions: SymmetricState, whole: bool = False) -> list[Tensor]:
+    """Each factor must keep the parity."""
+    network: list[Any] = fermions.norm_with_identities([sites for sites, _ in term.factors], whole)
+    for number, (sites, matrix) in enumerate(term.factors):
+        network[number] = fermions.in_place_of_identity(sites, matrix), network[number][1]
+    return network
+
+
 def is_operator_network(terms: Any) -> bool:
     return hasattr(terms, "upper_ind")
 
@@ -66,7 +82,7 @@ def is_operator_network(terms: Any) -> bool:
 class OperatorNetwork:
     """A quimb MPO or PEPO, on some or all of a state's sites."""
 
-    def __init__(self, network: Any, dimensions: Dimensions):
+    def __init__(self, network: Any, dimensions: Dimensions, symmetric: SymmetricState | None):
         sites = [site for site in network.sites if network.upper_ind(site) in network.ind_map]
         self._legs = {network.upper_ind(site): ("bra", site) for site in sites}
         self._legs |= {network.lower_ind(site): ("ket", site) for site in sites}
@@ -78,18 +94,36 @@ class OperatorNetwork:
         if loose := set(network.outer_inds()) - set(self._legs):
             raise Refused(f"the operator has the open index {min(loose)!r}, which is no site's")
         self._states = [dimensions[site] for site in sites]
-        self._given = [(as_doubles(one.data, "the operator"), one.inds) for one in network.tensors]
+        self._network, self._symmetric = network, symmetric
+        read = symmetric.like_state if symmetric else as_doubles
+        self._given = [(read(one.data, "the operator"), one.inds) for one in network.tensors]
         factors = factors_of_power_of_ten(real_exponent(network.exponent))
         self._given += [(np.array(factor), ()) for factor in factors]
 
-    def tensors(self, state: State) -> list[Tensor]:
+    def __len__(self) -> int:
+        return len(self._given)
+
+    def between(self, state: State, whole: bool = False) -> list[Tensor]:
+        """Its tensors, then each ket and its bra, and then any signs of fermions."""
+
         def label(index: Hashable) -> Hashable:
             layer, site = self._legs.get(index, ("", None))
             return state.labels(layer, [site])[0] if layer else ("operator", index)
 
-        return [(array, tuple(map(label, indices))) for array, indices in self._given]
+        tensors = [(array, tuple(map(label, indices))) for array, indices in self._given]
+        if not self._symmetric:
+            return state.around(tensors)
+        arrays, inputs = zip(*tensors, strict=True)
+        tags = [one.tags for one in self._network.tensors]
+        tags += [()] * (len(tensors) - len(tags))
+        network: list[Any] = self._symmetric.around(list(arrays), list(inputs), tags, whole)
+        return network
 
-    def mean_square(self) -> list[Tensor]:
+    def mean_square(self) -> Network | list[Tensor]:
         """The network for the mean of its squared singular values."""
+        if self._symmetric:
+            square = self._network.make_norm()
+            square.exponent -= sum(map(math.log10, self._states))
+            return as_network(square, None, None)
         shares: list[Tensor] = [(np.array(1 / states), ()) for states in self._states]
         return State(self._given, {}, frozenset(self._legs)).around(shares)

@@ -106,7 +106,11 @@ def _read_term(
         raise Refused(f"{what} names a site that the state lacks")
     if len(set(sites)) < len(sites):
         raise Refused(f"{what} must be on distinct sites")
-    if symmetric:
+    if symmetric and isinstance(operator, list | tuple) and len(operator) == len(sites):
+        operator = [
+            _symmetric_factor(*one, symmetric, what) for one in zip(operator, sites, strict=True)
+        ]
+    elif symmetric:
         operator = symmetric.matrix(operator, sites, what)
     if not _is_product(operator, sites):
         return Term(
@@ -128,6 +132,13 @@ def _read_term(
             f"{what} has a norm beyond the range of doubles; scale its factors to about 1"
         )
     return term
+
+
+def _symmetric_factor(operator: Any, site: Hashable, state: SymmetricState, what: str) -> Array:
+    matrix = state.matrix(operator, (site,), what)
+    if state.fermionic:
+        require_even(matrix, (site,), state, f"a factor of {what}")
+    return matrix
 
 
 def _is_product(operator: Any, sites: Sites) -> bool:

@@ -42,12 +42,17 @@ class SymmetricState:
         """Of each site's states. None unless they are fermions."""
         return [basis.parities() for basis in self._bases_of(sites)] if self.fermionic else None
 
-    def matrix(self, operator: Any, sites: Sites, what: str) -> Array:
+    def like_state(self, operator: Any, what: str) -> Any:
+        """The operator, unless it is of another kind."""
         if not has_charges(operator) or kind_of(operator) != kind_of(self._example):
             raise Refused(
                 f"{what} must be a symmray array that is {kind_of(self._example)}, like the "
                 "state, or the order and the signs of its states are undefined"
             )
+        return operator
+
+    def matrix(self, operator: Any, sites: Sites, what: str) -> Array:
+        self.like_state(operator, what)
         duals = [index.dual for index in self._indices_of(sites)]
         if self.fermionic and any(duals):
             raise Refused(f"{what} acts on a dual index; give the state as a ket")
@@ -67,21 +72,27 @@ class SymmetricState:
 
         Each ket and its bra follow. With `whole`, no sign is multiplied into those either.
         """
-        state = self._state
-        arrays = [self._identity(group) for group in groups]
         inputs: list[Labels] = [
-            [(layer, state.site_ind(site)) for layer in ("bra", "ket") for site in group]
+            [(layer, self._state.site_ind(site)) for layer in ("bra", "ket") for site in group]
             for group in groups
         ]
-        tags: list[Any] = [()] * len(groups)
-        parted = {state.site_ind(site) for group in groups for site in group}
-        joined = set(state.outer_inds()) - parted
+        return self.around(list(map(self._identity, groups)), inputs, [()] * len(groups), whole)
+
+    def around(
+        self, operators: list[Any], inputs: list[Labels], tags: list[Any], whole: bool = False
+    ) -> list[tuple[Array, Labels]]:
+        """<state|operators|state>, for symmray arrays with labels such as ("bra", index)."""
+        state, arrays, inputs, tags = self._state, list(operators), list(inputs), list(tags)
+        used = {label for labels in inputs for label in labels}
+        joined = {index for index in state.outer_inds() if ("bra", index) not in used}
         for ket, bra in zip(state.tensors, state.conj().tensors, strict=True):
             arrays += [ket.data, bra.data]
             inputs.append([("ket", index) for index in ket.inds])
             inputs.append([("ket" if index in joined else "bra", index) for index in bra.inds])
             tags += [ket.tags, bra.tags]
-        return plain_network(arrays, inputs, (), tags, unchanged=len(arrays if whole else groups))
+        return plain_network(
+            arrays, inputs, (), tags, unchanged=len(arrays if whole else operators)
+        )
 
     def in_place_of_identity(self, group: Sites, matrix: Array) -> Array:
         """The array for an operator that keeps the parity. An identity's own has the trace 1."""
