@@ -8,7 +8,7 @@
 namespace harrow {
 namespace {
 
-// Of an operand that needs no care, and so has no column that is lopsided.
+// Of an operand's columns that need no care, and so are not lopsided.
 int spread_log2(std::span<const double> numbers) {
   double most = 0, least = INFINITY;
   for (const double number : numbers) {
@@ -17,6 +17,23 @@ int spread_log2(std::span<const double> numbers) {
   }
   return static_cast<int>(std::clamp<std::int64_t>(exponent_of(most) - exponent_of(least) + 1, 0,
                                                    exponent_of(kLopsidedInChecks)));
+}
+
+// Among thousands of random numbers one is often tiny, and only its column needs care.
+void find_careful_columns(const TileStep& step, std::uint64_t matrices, PackedOperand& packed) {
+  const std::size_t columns = step.column_offsets.size();
+  const auto needs_care = [&](std::size_t column) {
+    for (; column < matrices * columns; column += columns) {
+      const std::byte* const first = packed.elements + column * step.inner * size_of(packed.type);
+      if (simd(packed.type).needs_care(first, 1, step.inner, thread_dither())) return true;
+    }
+    return false;
+  };
+  std::size_t first = 0, end = columns;
+  while (first < end && !needs_care(first)) ++first;
+  while (first < end && !needs_care(end - 1)) --end;
+  packed.first_careful = first;
+  packed.careful_columns = end - first;
 }
 
 void describe(const PassData& data, const PackedOperands& operands, PassWatch& watch) {
@@ -66,6 +83,7 @@ double TilePass::pack(ElementType type, std::size_t index, const Part& operand,
   packed.careful = simd(packed.type)
                        .needs_care(packed.elements, matrices * step.column_offsets.size(),
                                    step.inner, thread_dither());
+  if (packed.careful) find_careful_columns(step, matrices, packed);
   if (thread_dither().role == Role::kDoubleCheck && !is_single(type)) {
     const Bytes bytes = matrices * matrix_bytes / size_of(type) * size_of(packed.type);
     packed.spread_log2 =

@@ -24,7 +24,8 @@ struct PackedOperand {
   double* weights = nullptr;  // For each matrix and term, the squares of its columns.
   double squares = 0;
   bool underflowed = false;
-  bool careful = false;         // As in RowProduct.
+  bool careful = false;                                // As in RowProduct.
+  std::size_t first_careful = 0, careful_columns = 0;  // The columns that need it are among these.
   std::int64_t level_log2 = 0;  // It was packed so much larger than the tile's growth asks.
   std::int64_t boost_log2 = 0;  // The step's output is enlarged by this power of two.
   generated::Zeros zeros;
