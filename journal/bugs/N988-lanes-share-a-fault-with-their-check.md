@@ -11,3 +11,7 @@ They were `measured`, with estimates near 2e-12. The accuracy page promised `Ine
 
 The errors were exact powers of two and spared the values, which points to the 1 that begins the backward sweep. `LaneMachine` wrote it once, and every sample's answer and check then read that row.
 So short a moment is probably met this often because the write touches a fresh page, and the thread is stopped in that fault. The leaves were also loaded only once for both runs.
+
+## Cure
+
+"Let a sample's check share no loaded leaf with its answer". None of 21 struck runs was then wrong, nor any of 56 with `bounded` samples, of which 27 were mended.

@@ -121,9 +121,16 @@ def a_refused_setting_is_not_tried_again(client: harrow.Client) -> None:
     eventually(lambda: "host3" in alive(client))
 
 
-def a_node_that_starts_before_the_name_server_tries_again(client: harrow.Client) -> None:
+def a_node_does_without_one_founders_name(client: harrow.Client) -> None:
     before = alive(client)["host5"].pid
     on("host5", "cp /etc/hosts /root && sed -i /host1/d /etc/hosts && systemctl restart harrow")
+    eventually(lambda: any(n.id == "host5" and n.pid != before for n in alive(client).values()))
+    on("host5", "cp /root/hosts /etc")
+
+
+def a_node_that_starts_before_the_name_server_tries_again(client: harrow.Client) -> None:
+    before = alive(client)["host5"].pid
+    on("host5", "cp /etc/hosts /root && sed -i '/ host/d' /etc/hosts && systemctl restart harrow")
     eventually(lambda: unit("host5", "SubState") != "running")
     assert unit("host5", "SubState") != "failed"
     on("host5", "cp /root/hosts /etc")
@@ -145,5 +152,6 @@ if __name__ == "__main__":
         a_host_is_added_with_its_data_elsewhere(alice)
         a_stopped_voter_ends_cleanly_and_is_replaced(alice)
         a_refused_setting_is_not_tried_again(alice)
+        a_node_does_without_one_founders_name(alice)
         a_node_that_starts_before_the_name_server_tries_again(alice)
         a_host_is_upgraded(alice)
