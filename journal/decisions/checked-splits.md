@@ -62,6 +62,32 @@ Half were real, which is the worst case. For comparison, the same runs were made
 
 A varied trial of the soak now has both kinds of job. Six episodes that aimed at them, with 11 faults and 116 jobs, broke no promise.
 
+## A miss, and wider shifts
+
+`python -m bench.accuracy --hard --no-cluster --seed 13 --trials 18 --only 8 --families "split: cancelling on both"` passed an error of 2.2e-10 with an estimate of 6.5e-11.
+Its pair lay 6e-14 from the answer. With other draws of the shifts it lay at about 2e-10, but once in eleven at 9e-13.
+
+**The noise was not smooth.** Where a network cancels on both sides of a gate, the pair's distance from the answer is just the product a b of the two shifts, as the network sees them.
+Both are sums over the same weights, such as w₁ + w₂ and 1/w₁ + 1/w₂, so they vanish together. And if several gates cause the error together, their products multiply, and such a product tends to zero.
+A model of that, with 400,000 draws and two rows of equal residuals, gave these chances that the first pair hides the error:
+
+| gates | 1 | 2 | 3 | 6 |
+|---|---|---|---|---|
+| real, margin 1,024 | 3.1% | 10% | 19% | 45% |
+| complex, margin 128 | 0.5% | 1.9% | 3.8% | 11% |
+| real, with independent noise of the same size in B | 0.14% | 1.4% | 4.5% | 20% |
+| complex, likewise | 0.01% | 0.12% | 0.4% | 1.5% |
+
+| remedy | outcome |
+|---|---|
+| Always two pairs, or wider margins | In the model two real pairs need a margin of 4e6 for three gates. |
+| Take half the difference of the pair's runs as a second witness | Reasoned. It is zero where both sides cancel wholly. |
+| **Independent noise in B, 24 times as wide in real numbers and 3 times in complex ones** | Chosen. Each further gate then enlarges the product. `APairSeldomHidesWhatGatesDropTogether` finds under 1 in 2,000 for one to five gates. |
+
+The first three families, shuffled and stopped after one pair, then had estimates of at least 158 times their error in 619 real trials, and 317 times in 245 complex ones.
+The price is that much more noise in every split circuit. The estimate of `compact` went from 7e-12 to 1.5e-11, and 16 of the night's circuits had 1e-11 to 1e-10, all after three runs.
+A real circuit of that size should take seven, and one with four times as many gates will probably fall back to whole tensors.
+
 ## Wrong guesses
 
 - We had written that "no further run can see what a rounded split has dropped". That holds only for runs whose two halves are moved independently.
