@@ -151,7 +151,8 @@ void watch_as(const WatchedChunk chunk, LaneSums& totals) {
   using Real = RealOf<T>;
   using V = Vector<Real>;
   using Halves = Vector<std::uint32_t>;
-  constexpr std::size_t kParts = kShadows ? sizeof(T) / sizeof(Real) : 0, kSums = kParts + kWeighs;
+  constexpr std::size_t kParts = !kShadows ? 0 : is_real(kTypeOf<T>) ? 1 : 2;
+  constexpr std::size_t kSums = kParts + kWeighs;
   constexpr std::size_t kInRow = kLines * kRowVectors;
   // Enough separate sums that no addition waits for the one before.
   constexpr std::size_t kAtOnce = std::max<std::size_t>(1, 8 / (kSums * kInRow));
