@@ -4,6 +4,11 @@
 constexpr std::size_t kPatchVectors = kWidth * sizeof(Real) == kRowBytes ? 4 : 2;
 constexpr std::size_t kPatchColumns = kPatchVectors * kWidth;
 
+// A thin product, as for an environment, has too little arithmetic to hide its requests in. So the
+// packing requests the right operand so far ahead, and the next panel of a left one of few rows.
+constexpr std::size_t kPackingBytesAhead = 4096, kMostRowsAhead = 64;
+constexpr int kIntoL2 = 2;  // For __builtin_prefetch.
+
 enum class Multiplications { kOne, kThree, kFour };
 
 // The left factor a + bi is packed as a, b and a - b. The right factor c + di is packed as c - d,
@@ -39,6 +44,7 @@ struct Panel {
 struct Strip {
   const Real* start = nullptr;
   std::size_t row_stride = 0, rows = 0, depth = 0;
+  std::size_t ahead = 0;  // From each number to one that is requested as it is packed.
 };
 
 struct Split {
@@ -79,20 +85,19 @@ HWY_INLINE Vector load_some(const Real* numbers, std::size_t count) {
 #endif
 }
 
-HWY_INLINE void store_some(Vector vector, Real* numbers, std::size_t count) {
-  if (HWY_LIKELY(count >= kWidth)) return hn::StoreU(vector, kTag, numbers);
-  alignas(64) Real all[kWidth];
-  hn::Store(vector, kTag, all);
-  hn::SafeCopyN(count, kTag, all, numbers);
-}
-
-// The first `count` elements, followed by zeros.
+// The first `count` elements, followed by zeros. It is faster if the matrix `goes_on` for a vector.
 template <std::size_t kParts>
-HWY_INLINE Split load_split(const Real* numbers, std::size_t count, Real scale) {
-  const Vector first = load_some(numbers, kParts * count) * hn::Set(kTag, scale);
-  if constexpr (kParts == 1) return {first, hn::Zero(kTag)};
-  if (2 * count <= kWidth) return separated(first, hn::Zero(kTag));
-  return separated(first, load_some(numbers + kWidth, 2 * count - kWidth) * hn::Set(kTag, scale));
+HWY_INLINE Split load_split(const Real* numbers, std::size_t count, Real scale,
+                            bool goes_on = false) {
+  const auto load = [&](std::size_t first) HARROW_INLINE_LAMBDA {
+    const std::size_t left = kParts * count - first;
+    const Vector some = left < kWidth && goes_on
+                            ? hn::IfThenElseZero(hn::FirstN(kTag, left), hn::LoadU(kTag, numbers + first))
+                            : load_some(numbers + first, left);
+    return some * hn::Set(kTag, scale);
+  };
+  if constexpr (kParts == 1) return {load(0), hn::Zero(kTag)};
+  return separated(load(0), 2 * count <= kWidth ? hn::Zero(kTag) : load(kWidth));
 }
 
 // Tells whether some numbers are well mixed, in the sense of product.h, lane by lane.
@@ -144,7 +149,9 @@ HWY_INLINE bool pack_strip(const Strip& strip, Real scale, const Dither& dither,
       Split split{hn::Zero(kTag), hn::Zero(kTag)};
       if (row < strip.rows) {
         const Real* numbers = strip.start + row * strip.row_stride + kParts * k;
-        split = load_split<kParts>(numbers, strip.depth - k, scale);
+        __builtin_prefetch(numbers + strip.ahead, 0, kIntoL2);
+        split = load_split<kParts>(numbers, strip.depth - k, scale,
+                                   row + 1 < strip.rows && strip.depth >= kWidth);
       }
       if constexpr (kParts == 1) {
         hn::Store(split.real, kTag, &packed[kReal][row][k]);
@@ -169,19 +176,20 @@ bool pack_panel(const MatrixProduct& product, const Panel& panel, Real* packed) 
   constexpr std::size_t kParts = kKind == Multiplications::kOne ? 1 : 2;
   Mixing mixings[kKind == Multiplications::kThree ? panel_columns(2, 1) / kWidth : 1];
   const Real scale = product.right_scale;
-  constexpr std::size_t kRowsAhead = 2;  // Rows are too short for the processor to look ahead.
+  const std::size_t rows_ahead = divide_up(kPackingBytesAhead, kParts * panel.columns * sizeof(Real));
   for (std::size_t k = 0; k < panel.depth; ++k) {
     const Real* row = static_cast<const Real*>(product.right) +
                       kParts * ((panel.first_inner + k) * product.row_length + panel.first_column);
+    const bool goes_on = (product.inner - 1 - panel.first_inner - k) * product.row_length >= kWidth;
     for (std::size_t first = 0; first < panel.columns; first += kPatchColumns) {
       const std::size_t columns = std::min(kPatchColumns, panel.columns - first);
       const std::size_t width = round_up(columns, kWidth);
       const std::size_t part = panel.depth * width;
       Real* target = packed + packed_parts(kParts) * first * panel.depth + k * width;
       for (std::size_t column = 0; column < columns; column += kWidth) {
-        __builtin_prefetch(row + kParts * (kRowsAhead * product.row_length + first + column));
+        __builtin_prefetch(row + kParts * (rows_ahead * product.row_length + first + column));
         const auto [c, d] =
-            load_split<kParts>(row + kParts * (first + column), columns - column, scale);
+            load_split<kParts>(row + kParts * (first + column), columns - column, scale, goes_on);
         if constexpr (kKind == Multiplications::kThree) {
           hn::Store(c - d, kTag, target + kReal * part + column);
           hn::Store(c + d, kTag, target + kImaginary * part + column);

@@ -83,11 +83,12 @@ bool multiply_strips(const MatrixProduct& product, const Panel& panel, Packed& p
   const PatchSpreads spreads = spreads_of_panel<kParts>(panel, packed.panel, kind, dither);
   const std::size_t left_stride = kParts * product.inner, sum_stride = kParts * product.row_length;
   const Real* left = static_cast<const Real*>(product.left) + kParts * panel.first_inner;
+  const std::size_t ahead = product.rows <= kMostRowsAhead ? kParts * panel.depth : 0;
   bool left_out = false;
   for (std::size_t row = 0; row < product.rows; row += kPatchRows) {
     hang_detection::tick();
     const std::size_t rows = std::min(kPatchRows, product.rows - row);
-    const Strip strip{left + row * left_stride, left_stride, rows, panel.depth};
+    const Strip strip{left + row * left_stride, left_stride, rows, panel.depth, ahead};
     const bool is_mixed = pack_strip<kParts>(strip, product.left_scale, dither, packed.strip);
     if (mixed && is_mixed != *mixed) {
       left_out = true;

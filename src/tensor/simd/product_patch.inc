@@ -41,7 +41,6 @@ class Lookahead {
       : start_(start), row_stride_(row_stride), columns_(columns), end_(rows * row_stride) {}
 
   HWY_INLINE void request_line() {
-    constexpr int kIntoL2 = 2;
     if (row_ == end_) return;
     __builtin_prefetch(start_ + row_ + std::min(column_, columns_ - 1), 0, kIntoL2);
     if (column_ < columns_) {
