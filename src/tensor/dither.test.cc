@@ -289,9 +289,8 @@ TEST(Dither, ASumOverManySlicesKeepsItsSmallTerms) {
 }
 
 // A few real rows take four multiplications, and the others three.
-TEST(Dither, NoBitOfAMatrixProductDependsOnTheThreads) {
+void expect_same_bits_on_any_threads(const ProductShape& shape) {
   constexpr ElementType kType = ElementType::kComplex128;
-  const ProductShape shape{1, 250, 400, 40, kType};
   Random random(1);
   std::vector<Complex> values = random_values(shape.rows * shape.inner, random);
   for (std::size_t i = 0; i < values.size(); ++i) {
@@ -308,6 +307,11 @@ TEST(Dither, NoBitOfAMatrixProductDependsOnTheThreads) {
     return true_values({&sum, 1}, shape.rows * shape.columns, kType);
   };
   for (const unsigned threads : {2, 3, 7}) EXPECT_TRUE(on(threads) == on(1)) << threads;
+}
+
+TEST(Dither, NoBitOfAMatrixProductDependsOnTheThreads) {
+  expect_same_bits_on_any_threads({1, 250, 400, 40});
+  expect_same_bits_on_any_threads({1, 16, 9001, 16});
 }
 
 }  // namespace

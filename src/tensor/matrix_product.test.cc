@@ -30,7 +30,8 @@ TEST(MatrixProduct, SumsOfProductsMatchANaiveContraction) {
       return Mode{id, static_cast<std::uint32_t>(1 + random() % most)};
     };
     const Mode batch = mode(0, 3), rows = mode(1, trial % 30 ? 20 : 1200);
-    const Mode inner = mode(2, 40), columns = mode(3, 40);
+    const Mode inner = mode(2, trial % 15 == 7 ? 12000 : 40),
+               columns = mode(3, inner.size > 40 ? 3 : 40);
     const Modes result{batch, rows, columns};
     const ElementType type = kAllTypes[random() % std::size(kAllTypes)];
     Elements values(type, volume(result));

@@ -35,6 +35,7 @@ struct MatrixProduct {
   Dither dither = {};
   std::uint64_t first_row = 0;         // If it is a part of a larger product.
   std::uint64_t row_length = columns;  // Of `right` and `sum`, if they have further columns.
+  std::uint64_t left_length = inner;   // Likewise of `left`.
 };
 
 // Rows are multiplied so many at a time. Cutting a product at multiples of this changes no bit.

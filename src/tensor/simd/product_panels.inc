@@ -81,7 +81,7 @@ bool multiply_strips(const MatrixProduct& product, const Panel& panel, Packed& p
                      Multiplications kind, std::optional<bool> mixed, SumExtent& written) {
   const Dither dither = product.dither.at(panel.first_inner);
   const PatchSpreads spreads = spreads_of_panel<kParts>(panel, packed.panel, kind, dither);
-  const std::size_t left_stride = kParts * product.inner, sum_stride = kParts * product.row_length;
+  const std::size_t left_stride = kParts * product.left_length, sum_stride = kParts * product.row_length;
   const Real* left = static_cast<const Real*>(product.left) + kParts * panel.first_inner;
   const std::size_t ahead = product.rows <= kMostRowsAhead ? kParts * panel.depth : 0;
   bool left_out = false;
@@ -157,7 +157,7 @@ Extent multiply_column(const MatrixProduct& product) {
   const Real* const right = static_cast<const Real*>(product.right);
   Real* const sums = static_cast<Real*>(product.sum);
   const Dither of_lanes = product.dither.at(0);
-  for (std::size_t row = 0; row < product.rows; ++row, left += kParts * product.inner) {
+  for (std::size_t row = 0; row < product.rows; ++row, left += kParts * product.left_length) {
     summation::CompensatedSum<Numbers> parts[2];
     for (std::size_t k = 0; k < product.inner; k += kWidth) {
       hang_detection::tick();
