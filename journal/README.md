@@ -48,6 +48,8 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Three multiplications in the passes](decisions/three-in-passes.md) | For well-mixed operands, rounded so that their sums are exact. With tighter loops, complex passes are 7 to 13% faster. |
 | [Generated kernels](decisions/generated-kernels.md) | Generate the code for each step of a pass. Passes are 1.2 times as fast with AVX-512; the aim was 1.5. |
 | [Parts apart](decisions/parts-apart.md) | Keep real and imaginary parts apart in tiles. Passes are another 1.2 times as fast with AVX2. |
+| [Kernels at the limit](decisions/kernels-at-the-ports.md) | The core limits the passes, and not memory. Thirty variants gained at most 1%. |
+| [Sharing one block](decisions/sharing-one-block.md) | Without a cluster too, threads share the passes of a small tensor, and change no bit. |
 | [Sector tiles](decisions/sector-tiles.md) | Store only the entries that a symmetry allows, and deal them evenly to blocks. Exchanges and checkpoints are unchanged. |
 | [Slabs and the mirror](decisions/sector-slabs.md) | Passes use pieces in place, a norm stores half, and circuits follow light cones. Memory is the limit. |
 | [Environments and slices in sectors](decisions/sector-environments.md) | An adjoint is stored like its tensor, and each slice has its own charges. |
