@@ -63,7 +63,8 @@ class HttpServer::Listener {
     const hang_detection::WatchedThread watched;
     while (!core.loop.stopped()) {
       try {
-        core.loop.run();
+        core.loop.run_for(std::chrono::ceil<std::chrono::seconds>(wire::kThreadRetryTime));
+        wire::ThreadLane::start_missing_threads();
       } catch (const std::exception& error) {
         spdlog::error("the HTTP server's loop met an error: {}", error.what());
       }

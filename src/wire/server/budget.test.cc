@@ -1,7 +1,6 @@
 // Nobody can take what another needs: memory, a place for a connection, or a turn in a lane.
 #include "wire/server/budget.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <future>
@@ -142,16 +141,16 @@ TEST(ThreadLane, ALoneTaskRunsThoughThereWasNoThreadForItAtFirst) {
   EXPECT_EQ(has_run.get_future().wait_for(Seconds{20}), std::future_status::ready);
 }
 
-// A known issue, which is expected to fail: see journal/bugs/N984-a-moment-without-threads.md.
 TEST(ThreadLane, AndSoDoesAPartys) {
+  HttpServer server({.address = {"127.0.0.1", 0}});
+  server.start();
   std::promise<void> has_run;
   ThreadLane lane("test", 1);
   {
     const ThreadShortage shortage(/*until_destroyed=*/true);
     lane.post(kAda, [&] { has_run.set_value(); });
   }
-  const bool runs = has_run.get_future().wait_for(Seconds{2}) == std::future_status::ready;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(runs), "runs");
+  EXPECT_EQ(has_run.get_future().wait_for(Seconds{20}), std::future_status::ready);
 }
 
 TEST(ThreadLane, LongTasksOfUsersLeaveAThreadToTheOthers) {

@@ -20,13 +20,41 @@ void block_broken_pipe_signal() {
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 }
 
+// Of this process. It is never destroyed, since a lane may outlive it otherwise.
+struct AllLanes {
+  std::mutex mutex;  // Taken before a lane's own.
+  std::set<ThreadLane*> lanes;
+};
+
+AllLanes& all_lanes() {
+  static AllLanes& all = *new AllLanes;
+  return all;
+}
+
 }  // namespace
 
 ThreadLane::ThreadLane(std::string name, unsigned threads, unsigned reserved)
-    : name_(std::move(name)), reserved_(reserved), slots_(threads) {}
+    : name_(std::move(name)), reserved_(reserved), slots_(threads) {
+  const std::lock_guard lock(all_lanes().mutex);
+  all_lanes().lanes.insert(this);
+}
 
 ThreadLane::~ThreadLane() {
   stop();
+  const std::lock_guard lock(all_lanes().mutex);
+  all_lanes().lanes.erase(this);
+}
+
+void ThreadLane::start_missing_threads() {
+  const std::lock_guard of_all(all_lanes().mutex);
+  for (ThreadLane* lane : all_lanes().lanes) {
+    const std::unique_lock lock(lane->mutex_, std::try_to_lock);
+    if (lock && lane->lacks_thread()) lane->start_thread();
+  }
+}
+
+bool ThreadLane::lacks_thread() const {
+  return !stopped_ && queued_ > 0 && std::ranges::none_of(slots_, &Slot::running);
 }
 
 void ThreadLane::post(const Party& party, std::function<void()> task) {
@@ -46,7 +74,7 @@ void ThreadLane::post(std::function<void()> task) {
 
 void ThreadLane::await_thread() {
   std::unique_lock lock(mutex_);
-  while (!stopped_ && queued_ > 0 && std::ranges::none_of(slots_, &Slot::running)) {
+  while (lacks_thread()) {
     lock.unlock();
     std::this_thread::sleep_for(kThreadRetryTime);
     lock.lock();
@@ -80,7 +108,7 @@ void ThreadLane::start_thread() {
     slot->thread = std::thread([this, slot] { serve(*slot); });
     slot->running = true;
   } catch (const std::system_error& error) {
-    // The task stays queued for a running thread, or for the one that the next task starts.
+    // The task stays queued for a running thread, or for start_missing_threads().
     spdlog::warn("cannot start a thread for {}: {}", name_, error.what());
   }
 }

@@ -26,6 +26,8 @@ class ThreadLane {
   // For a task after which no other may come: waits until the lane has a thread.
   void post(std::function<void()> task);
   void await_thread();
+  // For all lanes whose tasks came when the system had no thread to give. A server's loop calls it.
+  static void start_missing_threads();
   bool has_backlog();
 
   // Waits for running tasks and drops the rest.
@@ -39,6 +41,7 @@ class ThreadLane {
 
   using Queues = std::map<Party, std::deque<std::function<void()>>>;  // None is empty.
 
+  bool lacks_thread() const;
   void start_thread();
   bool may_run(const Party& party) const;
   Queues::iterator next_queue();
