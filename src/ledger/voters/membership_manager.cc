@@ -141,7 +141,8 @@ Seconds MembershipManager::make_round(std::stop_token stop) {
   }
   adjust_members(move, members);
   if (move != Move{} || members != voters_among(members)) return kBusyVoterInterval;
-  if (!needs_repair(views, context_.full_set()) && !silent_nodes_.found_any_lately()) {
+  if (!failed_candidates().empty() && !needs_repair(views, context_.full_set()) &&
+      !silent_nodes_.found_any_lately()) {
     keep_failed_candidates({});
   }
   if (status) space_.note_fullness(*status);
@@ -404,6 +405,7 @@ const std::vector<Address>& MembershipManager::failed_candidates() {
   if (!failed_candidates_) {
     failed_candidates_ = decode_entry<std::vector<Address>>(own_.entry(kFailedCandidatesKey))
                              .value_or(std::vector<Address>{});
+    if (!failed_candidates_->empty()) silent_nodes_.assume_some_were_found(Clock::now());
   }
   return *failed_candidates_;
 }

@@ -48,6 +48,7 @@ class SilentNodes {
     missed_any_ = count(Answer::kNone) > 0;
     const bool vain = missed_any_ && count(Answer::kSound) + count(Answer::kMissesAsker) == 0;
     vain_rounds_ = vain ? vain_rounds_ + 1 : 0;
+    if (!reached_most_at_ || 2 * count(Answer::kNone) <= answers.size()) reached_most_at_ = asked;
   }
 
   bool missed_any() const { return missed_any_; }
@@ -58,14 +59,21 @@ class SilentNodes {
 
   // If so, its successor or another voter may yet turn out to have the same fault.
   bool found_any_lately() const {
-    return last_found_ && *last_asked_ < *last_found_ + kSilentNodeMemory;
+    return last_found_ && last_asked_.value_or(*last_found_) < *last_found_ + kSilentNodeMemory;
   }
 
-  bool may_include_asker() const { return vain_rounds_ >= kMostVainNodeCalls; }
+  // An earlier manager may have, and how long ago is not known.
+  void assume_some_were_found(Clock::time_point now) { last_found_ = now; }
+
+  // It reaches nobody, or has missed most for as long as another voter may be silent.
+  bool may_include_asker() const {
+    return vain_rounds_ >= kMostVainNodeCalls ||
+           (last_asked_ && *last_asked_ >= *reached_most_at_ + kUnregisteredAllowance);
+  }
 
  private:
   std::map<MemberId, Clock::time_point> since_;
-  std::optional<Clock::time_point> last_asked_, last_found_;
+  std::optional<Clock::time_point> last_asked_, last_found_, reached_most_at_;
   bool missed_any_ = false;   // In the last round.
   unsigned vain_rounds_ = 0;  // In a row: no other node answered.
 };

@@ -1,7 +1,6 @@
 #include "ledger/voters/silent_nodes.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -56,10 +55,11 @@ TEST_F(SilentNodesTest, AManagerThatReachesFewOrThatManyMissBlamesNone) {
   EXPECT_FALSE(nodes_.may_include_asker());
 }
 
-// A known issue, which is expected to fail: see journal/bugs/N960-a-voter-that-cannot-call.md.
 TEST_F(SilentNodesTest, AManagerThatReachesJustOneDoubtsItself) {
   for (int i = 0; i < 20; ++i) ask({1, 2, 3});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(nodes_.may_include_asker()), "may_include_asker");
+  EXPECT_TRUE(nodes_.may_include_asker());
+  ask({1, 2});
+  EXPECT_FALSE(nodes_.may_include_asker());
 }
 
 TEST_F(SilentNodesTest, ThoseThatWereFoundAreKeptInMindUntilTheirSuccessorsCouldHaveBeen) {
@@ -71,12 +71,12 @@ TEST_F(SilentNodesTest, ThoseThatWereFoundAreKeptInMindUntilTheirSuccessorsCould
   EXPECT_NEAR(seconds() - found_at, 180, 5);
 }
 
-// A known issue, which is expected to fail: see journal/bugs/N960-a-voter-that-cannot-call.md.
 TEST_F(SilentNodesTest, AndAlsoByTheNextManager) {
   while (ask({1}).empty()) continue;
   nodes_ = {};
+  nodes_.assume_some_were_found(now_);
   ask({});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(nodes_.found_any_lately()), "found_any_lately");
+  EXPECT_TRUE(nodes_.found_any_lately());
 }
 
 TEST_F(SilentNodesTest, AManagerThatReachesNobodySoonDoubtsItself) {
