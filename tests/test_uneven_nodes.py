@@ -31,7 +31,9 @@ MIB = 1 << 20
 SMALL, LARGE = 64 * MIB, 256 * MIB
 
 
-def restart_with(cluster: harrow.LocalCluster, node: dict, cap: int, threads: int = 1) -> None:
+def restart_with(
+    cluster: harrow.LocalCluster, node: dict, cap: int, threads: int = 1, max_flops: float = 0
+) -> None:
     client = cluster.client()
 
     def listed() -> harrow.Node:
@@ -42,6 +44,8 @@ def restart_with(cluster: harrow.LocalCluster, node: dict, cap: int, threads: in
     command = list(node["command"])
     command[command.index("--memory") + 1] = str(cap)
     command[command.index("--threads") + 1] = str(threads)
+    if max_flops:
+        command[command.index("--max-flops") + 1] = str(max_flops)
     subprocess.Popen(command, process_group=0, stdout=subprocess.DEVNULL)
     eventually(lambda: listed().alive and (listed().memory, listed().threads) == (cap, threads))
 
@@ -128,14 +132,14 @@ def test_a_throttled_member_gets_fewer_blocks_or_makes_way_for_a_spare(spares):
 
 
 def test_the_range_of_a_throttled_gang_is_run_twice_and_counted_once():
+    """Only its computing is throttled. Stopping the whole process could cost it its lease."""
     problem = strip(8, 100)
-    with harrow.LocalCluster(5, "128MiB", threads=1) as cluster:
+    with harrow.LocalCluster(5, "128MiB", threads=1, core_flops=3e10) as cluster:
         client = cluster.client()
+        restart_with(cluster, cluster.layout["nodes"][-1], 128 * MIB, max_flops=1e6)
         job = submit(client, problem, min_slices=64, gang_size=1)
         eventually(lambda: len(job.status().gangs) == 5)
-        slow = client.nodes()[-1]
-        with throttled(slow, 100):
-            assert_right(problem, job.result(PATIENCE_SECONDS))
+        assert_right(problem, job.result(PATIENCE_SECONDS))
         assert job.status().slices_done == job.status().slices_total
         logs = "".join(Path(node["log"]).read_text() for node in cluster.layout["nodes"])
         assert "runs it too" in logs
