@@ -7,6 +7,7 @@
 #include "schedule/tunables.h"
 #include "store/roll_call.h"
 #include "store/transfer/spread.h"
+#include "store/tunables.h"
 
 namespace harrow::schedule {
 namespace {
@@ -26,7 +27,7 @@ class Echoes {
       : self_(self), peers_(peers), batch_(client, std::move(stop)), echoed_(peers.size()) {}
 
   std::vector<LinkTime> run() {
-    for (std::size_t peer = 0; peer < peers_.size(); ++peer) send(peer, kFirstEchoBytes);
+    for (std::size_t peer = 0; peer < peers_.size(); ++peer) send(peer, store::kLargeEchoBytes);
     while (batch_.in_flight() > 0) {
       if (const auto finished = batch_.next(kEchoLimit)) settle(finished->tag, finished->result);
     }
@@ -34,7 +35,7 @@ class Echoes {
   }
 
  private:
-  static constexpr Bytes kTotal = kFirstEchoBytes + kEchoes * kEchoBytes;
+  static constexpr Bytes kTotal = store::kLargeEchoBytes + kEchoes * kEchoBytes;
 
   Seconds spent() const { return Clock::now() - began_; }
 
@@ -54,11 +55,11 @@ class Echoes {
     if (result.ok() && echoed_[peer] < kTotal && spent() < kEchoLimit)
       return send(peer, kEchoBytes);
     if (is_refusal(result)) return;
-    const bool dead = echoed_[peer] < kFirstEchoBytes;
+    const bool dead = echoed_[peer] < store::kLargeEchoBytes;
     const Seconds time = result.ok() ? spent() : std::max(spent(), kEchoLimit);
     // By echoes, and not by bytes: behind a long queue, a small one takes as long as a large one.
     const double echoes =
-        dead ? 0.5 : 1 + static_cast<double>(echoed_[peer] - kFirstEchoBytes) / kEchoBytes;
+        dead ? 0.5 : 1 + static_cast<double>(echoed_[peer] - store::kLargeEchoBytes) / kEchoBytes;
     const double share = echoes / (1 + kEchoes);
     links_.push_back({self_, peers_[peer].id, time / share, dead});
   }

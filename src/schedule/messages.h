@@ -156,6 +156,8 @@ struct Failure {
     kSpinning,       // Its work is far past the processor time that the plan allows for.
     kDeterministic,  // Any node would fail in the same way.
     kInput,          // No live holder has the job's network, or its plan.
+    kLost,           // These two are only the coordinator's findings: members are silent,
+    kCutLinks,       // or cannot reach each other.
   };
 
   Kind kind = Kind::kGangBroken;
@@ -206,6 +208,7 @@ struct Report {
   std::optional<LinkTest> link_test;
   double overrun = 0;    // Of the piece of work in hand: see base/hang_detection/symptoms.h.
   bool leaving = false;  // Its node is about to stop.
+  std::optional<Bytes> bytes_restored;  // So far, while it reads its checkpoint.
 };
 
 }  // namespace harrow::schedule

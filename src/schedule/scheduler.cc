@@ -29,7 +29,11 @@ struct Scheduler::Roles {
   schedule::Allocator allocator{
       parts.ledger,
 
-      {parts.ledger, schedule::kAllocatorRole, parts.self, parts.may_allocate}};
+      {parts.ledger, schedule::kAllocatorRole, parts.self, parts.may_allocate},
+      [this] {
+        const Bytes size = parts.self().value_or(LiveNode{}).profile.disk_size;
+        return size - std::min(size, parts.disk.available());
+      }};
 };
 
 Scheduler::Scheduler(NodeParts parts) : roles_(std::make_unique<Roles>(std::move(parts))) {}

@@ -50,19 +50,17 @@ inline constexpr std::size_t kNodesPerSpare = 128;
 inline constexpr double kAlignedTraffic = 0.9;
 // and a job's share of the nodes is moved to such a size by up to this part of itself.
 inline constexpr double kMostAlignment = 0.125;
-// An expected start is revised once it is off by this share of the whole wait, and by this much.
+// An expected start is revised once it is off by this share of the whole wait, and by kQuickWork.
 inline constexpr double kExpectedStartSlack = 0.2;
-inline constexpr Seconds kLeastExpectedStartSlack{3};
 // Keeps the allocator's transactions within the ledger's limits in a burst of submissions.
 inline constexpr std::size_t kJobsPerRound = 256;
 // How often a voter looks whether the allocator's role is vacant, and the allocator reconsiders.
 inline constexpr Seconds kCampaignInterval{0.5};
 
-// A recalled gang has this long to save its work and stop, if a job that a failure struck waits for
-// its nodes. With the time to notice that failure, it leaves half of the 60 s for a restore.
-inline constexpr Seconds kRecallLimitForAStruckJob = kResumePatience / 2;
-// For any other job it has this long, beyond what a checkpoint should take.
-inline constexpr Seconds kRecallLimit{20};
+// A recalled gang has this long to save its work and stop, if a job that is resuming waits for its
+// nodes. With the time to notice that job's failure, it leaves half of the 60 s for a restore. For
+// any other job it also has the time that a checkpoint should take.
+inline constexpr Seconds kRecallLimit = kResumePatience / 2;
 
 // --- Submissions: see allocator/submission_queue.h
 
@@ -129,19 +127,16 @@ inline constexpr Seconds kRestTime{5};
 // A job waits this long for the holders of a checkpoint or a sum, since machines do not all boot at
 // once. It leaves time to resume within 60 s without them.
 inline constexpr Seconds kWaitForHolders{35};
-// From then on too it looks for them this often, and for no more than this share of the time.
-inline constexpr Seconds kLookForHoldersInterval{1};
+// From then on too it looks for them, for no more than this share of the time.
 inline constexpr double kLookForHoldersShare = 0.2;
 
 // --- Gangs that hardly get on: see coordinator/gang_monitor.h
 
 // A gang's pace is taken over this long.
 inline constexpr Seconds kPaceWindow{4};
-// Its links are tested if it is this many times slower than its job has been, or than predicted,
+// Its links are tested if it is this many times slower than its job has been, or than predicted.
 inline constexpr double kCollapse = 5;
 inline constexpr double kCollapseAgainstPrediction = 20;
-// or if its checkpoint is this late.
-inline constexpr Seconds kLateCheckpoint{10};
 // The pause between a gang's tests; doubled, up to twice. And the least between any two of a job.
 inline constexpr Seconds kLinkTestInterval{6};
 // A member tests its links to this many peers at most, since each takes 50 KiB meanwhile.
@@ -150,9 +145,8 @@ inline constexpr std::size_t kTestedPeers = 8;
 inline constexpr std::size_t kMostTestersOfOne = 4 * kTestedPeers;
 // A smaller gang also tests those to this many other nodes, of which most must be sound.
 inline constexpr std::size_t kWitnesses = 5;
-// A link carries the first message there and back, which is larger than a jumbo frame, and then
-// this many of the second size: 1 MiB in all. It is cut short after the limit.
-inline constexpr Bytes kFirstEchoBytes = 10 * KiB;
+// After one echo that is larger than a jumbo frame, a link carries this many of this size: 1 MiB in
+// all. It is cut short after the limit.
 inline constexpr Bytes kEchoBytes = 64 * KiB;
 inline constexpr unsigned kEchoes = 8;
 inline constexpr Seconds kEchoLimit{3};
@@ -164,10 +158,8 @@ inline constexpr Seconds kSlowLink{0.5};
 inline constexpr double kBadLinkRatio = 20;
 // Where even the sound ones take this long, a busy node's queue can outlast the test.
 inline constexpr Seconds kSlowNetwork = 2 * kSlowLink;
-// A gang is *idle* while all its members wait, one for this long, and it sends under this rate
-// (bytes/s). If its links then take less than the last figure, its connections are at fault.
-inline constexpr Seconds kIdleWait{0.25};
-inline constexpr double kIdleTraffic = 4e6;
+// A gang is *idle* while all its members wait, and what it sends only trickles. If that lasts this
+// long, and its links take less than this, its connections are at fault.
 inline constexpr Seconds kIdleLimit = 2 * kStallLimit;
 inline constexpr Seconds kFastLink{0.1};
 // A member is left once all the others have waited this long for it in the middle of their work. It
@@ -175,8 +167,6 @@ inline constexpr Seconds kFastLink{0.1};
 // about 17 s of processor time. That goes first, since only such findings end a job that spins
 // wherever it runs.
 inline constexpr Seconds kLongestWaitForOne{45};
-// A job's status mentions a node that has been adding up its sums for this long.
-inline constexpr Seconds kAssemblyWorthMentioning{5};
 
 // --- Commits
 
@@ -194,8 +184,6 @@ inline constexpr std::size_t kSumsPerCommit = 256;
 inline constexpr std::size_t kPlacesPerCommit = 1024;
 inline constexpr Bytes kManifestBytesPerCommit = 1 * MiB;
 inline constexpr std::size_t kSumsPerPage = 128;  // When they are read back.
-// With this many sums waiting for the ledger, no more work is handed out.
-inline constexpr std::size_t kMostWaitingSums = 1024;
 // A job's remaining work is written again once it has fallen to this share of the last figure,
 // since each change makes the allocator think again.
 inline constexpr double kRemainingWorkStep = 0.9;
@@ -244,8 +232,8 @@ inline constexpr std::size_t kSelfSufficientGang = 8;
 inline constexpr std::size_t kSelfSufficientHosts = 4;
 // Forming a gang and fetching its files, besides the checkpoint that regrouping needs.
 inline constexpr Seconds kRegroupTime{1};
-// A running gang is regrouped only to grow by this factor.
-inline constexpr double kLeastGrowth = 1.15;
+// A gang grows, a member counts as slow, or a range is run twice, only for more than this factor.
+inline constexpr double kNoticeable = 1.15;
 
 // --- Uneven nodes
 
@@ -257,8 +245,6 @@ inline constexpr Seconds kSpell = 1.25 * kMemberReportInterval;
 inline constexpr std::size_t kSpellsToJudge = 3;
 // A sound member is one that this share of its gang outruns.
 inline constexpr double kSoundQuantile = 1.0 / 3;
-// A member is slow if it takes this many times as long as a sound one.
-inline constexpr double kLeastSlowness = 1.15;
 // Nodes of one host have the same processors, so between them a small difference is luck.
 inline constexpr double kLeastSlownessOnSharedHost = 1.75;
 // A host is crowded if most of its members wait for a core for this share of their work. Such waits
@@ -270,13 +256,10 @@ inline constexpr double kLeastGain = 0.08;
 inline constexpr std::size_t kPacesKept = 15;
 // A range is run twice if its gang has taken this many times as long as is usual,
 inline constexpr double kLeastLag = 1.5;
-// and still needs this many times what another would for all of it.
-inline constexpr double kLeastLead = 1.2;
-// And if its gang has not resumed in the predicted time, or in this if that is longer.
+// or if it has not resumed in the predicted time, or in this if that is longer.
 inline constexpr Seconds kLateResume{20};
-// A member of such a gang is left if it has worked this long on its restore, and this many times as
-// long as any other. Where a checkpoint's shards lie can make a difference of two.
-inline constexpr Seconds kLeastSlowRestore{15};
+// A member of such a gang is left if it takes this many times as long for a byte as any other.
+// Where a checkpoint's shards lie can make a difference of two.
 inline constexpr double kSlowRestoreRatio = 3;
 
 // --- The member
@@ -293,8 +276,6 @@ inline constexpr Seconds kWindDownLimit{3};
 inline constexpr Seconds kMostCpuBesideSteps{600};
 // How often the compute thread turns its position into a step.
 inline constexpr Seconds kStepSampleInterval{0.02};
-// And how often it reports from inside a long operation.
-inline constexpr Seconds kHeadwaySampleInterval{0.1};
 
 // --- How they must relate
 

@@ -110,6 +110,10 @@ inline std::string epoch(const JobId& job) {
   return work(job) + "epoch";
 }
 
+// Stands under the lease of its coordinator's node.
+inline std::string coordinated(const JobId& job) {
+  return work(job) + "coordinated";
+}
 inline std::string done_tasks(const JobId& job) {
   return work(job) + "done";
 }

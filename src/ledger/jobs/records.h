@@ -171,7 +171,7 @@ struct Progress {
   double work_left = 0;      // In runs of the job. Unlike the others, a failure sets it back.
   FirstAttempt first_attempt;
   Seconds lost_to_recalls{};  // The time of gangs that were stopped unsaved, since work was saved.
-  std::set<NodeId> badly_linked;  // The nodes that it has left for their links, since then.
+  std::set<NodeId> unused_nodes;  // Stored fields stay in their places.
   std::string hindrance;          // Why a gang that runs is hardly getting on; otherwise empty.
   Epoch newest_gang;              // Those up to it that are not listed have ended.
   // The checkpoints that gangs are restoring, each by the gang that took it and its number.
@@ -251,6 +251,8 @@ inline NodeRef ref_of(const LiveNode& node) {
 
 // What a coordinator asks of the allocator.
 struct Demand {
+  static constexpr std::size_t kFirstFields = 14;
+
   Rank wanted = 0;  // The most nodes that the job can use.
   Seconds remaining_work{};
   bool started = false;
@@ -261,8 +263,7 @@ struct Demand {
   // Set when the coordinator seems cut off, and asks for a successor on another node. It is the
   // Loan::placement that it gives up.
   std::optional<std::uint64_t> resigned_placement;
-  // The last few nodes that asked so, each after the members that it had lost. The latest is last.
-  std::vector<NodeRef> maybe_cut_off;
+  std::vector<NodeRef> unused_nodes;  // Stored fields stay in their places.
   // Nodes that have failed it, and may do so again, though their exclusion is over or will be. The
   // latest is last.
   std::vector<NodeRef> suspects;
@@ -271,6 +272,7 @@ struct Demand {
   Bytes least_disk = 0;  // A node with a smaller disk is of no use for the work that is left.
   std::optional<WallTime> saved_in_stint;  // The Loan::running_since of a trial that saved work.
   bool lacks_input = false;  // It rests because no live holder has its network, or its plan.
+  bool restoring = false;    // A gang that replaces a broken one has yet to compute anything.
 
   bool operator==(const Demand&) const = default;
 };

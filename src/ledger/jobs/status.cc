@@ -9,7 +9,7 @@ namespace harrow {
 namespace {
 
 // The order of a job's keys in a read.
-enum Part { kRecord, kEnd, kProgress, kGangs, kLoan, kResultBlob, kDue, kParts };
+enum Part { kRecord, kEnd, kProgress, kGangs, kLoan, kResultBlob, kDue, kCoordinated, kParts };
 
 constexpr std::size_t kJobsPerRead = 16;
 constexpr std::size_t kRecordsPerPage = 128;
@@ -24,8 +24,7 @@ void describe_ended(JobStatus& status, JobEnd end, Parts parts) {
   if (status.result) status.result->mantissa.blob = decode_entry<BlobRecord>(parts[kResultBlob]);
 }
 
-// A coordinator that dies leaves its list of gangs behind, for its successor. The loan is more
-// recent, so it decides which of them still exist.
+// The allocator may know of a member's death before the coordinator does.
 std::vector<GangStatus> living_gangs(const Entry& listed, const Loan& loan) {
   auto gangs = decode<std::vector<GangStatus>>(listed.value);
   const std::set<NodeId> out = loan.nodes_out();
@@ -38,7 +37,11 @@ std::vector<GangStatus> living_gangs(const Entry& listed, const Loan& loan) {
 void describe_unfinished(JobStatus& status, Parts parts) {
   const Loan loan = decode_entry<Loan>(parts[kLoan]).value_or(Loan{});
   if (loan.coordinator) status.coordinator = loan.coordinator->id;
-  if (parts[kGangs]) status.gangs = living_gangs(*parts[kGangs], loan);
+  // Gangs do not outlive their coordinator, though it leaves their list behind for its successor.
+  const std::optional<Entry>&gangs = parts[kGangs], &coordinated = parts[kCoordinated];
+  if (gangs && coordinated && gangs->modified > coordinated->modified) {
+    status.gangs = living_gangs(*gangs, loan);
+  }
 
   const bool started = status.progress.started_at.has_value();
   if (loan.nodes.empty() && !loan.reason.empty() && !status.gangs.empty()) {
@@ -79,7 +82,7 @@ Transaction reading_of(std::span<const JobId> jobs) {
     reading.reads.insert(reading.reads.end(),
                          {job_keys::record(job), job_keys::end(job), job_keys::progress(job),
                           job_keys::gangs(job), job_keys::loan(job), job_keys::result_blob(job),
-                          archive::kDue + archive::subject_of(job)});
+                          archive::kDue + archive::subject_of(job), job_keys::coordinated(job)});
   }
   return reading;
 }

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "plan/tunables.h"
 #include "schedule/allocator/reasons.h"
 #include "schedule/tunables.h"
 
@@ -44,11 +45,12 @@ Seconds safe_for(const Applicant& holder, const Applicant& waiting) {
   const Seconds least = !waiting.urgent() ? holder.least_running_time()
                         : restores        ? restart_time(holder.entry->shape)
                                           : Seconds{};
-  // One that a failure has met is promised a resume too, so it first gets some time for that.
+  // One that a failure has met is promised a resume too, so its restore is not thrown away.
   const std::optional<WallTime>& failed_at = holder.loan.recovering_since;
   const Seconds left = least - holder.running_for();
   if (!failed_at || holder.preempted()) return left;
-  return std::max(left, *failed_at + kResumePatience / 2 - holder.now);
+  const Seconds granted = holder.demand().restoring ? kPromisedResumeTime : kRecallLimit;
+  return std::max(left, *failed_at + granted - holder.now);
 }
 
 // One that will end within its least running time is left to.

@@ -71,7 +71,6 @@ void start_admitted(std::vector<Applicant>& jobs, NodePool& pool, const Nodes& l
 void note_outcome(Applicant& job, const Capacity& capacity, bool was_urgent) {
   Loan& loan = job.loan;
   const bool has_suspect = capacity.has_suspect(job);
-  loan.could_leave_suspects = has_suspect && !capacity.needs_suspects(job);
   if (!job.running()) return job.note_stop();
   if (!loan.running_since) {
     loan.running_since = job.now;
@@ -123,7 +122,7 @@ void prune(Applicant& job, const Nodes& nodes) {
 
 Loans allocate(const Queue& queue, const Loans& before, const Nodes& live, const FullDisks& full,
                const NodeId& allocator, WallTime now, const std::set<JobId>& silent,
-               const Verdicts& verdicts) {
+               const Verdicts& verdicts, const DiskUse& disk_used) {
   const Loan none;
   const auto loan_before = [&](const JobId& job) -> const Loan& {
     return before.contains(job) ? before.at(job) : none;
@@ -151,7 +150,7 @@ Loans allocate(const Queue& queue, const Loans& before, const Nodes& live, const
   std::optional<NodePool> pool;
   do {
     sort_by_priority(jobs, capacity);
-    hold_back_for_disks(jobs, capacity.nodes());
+    hold_back_for_disks(jobs, capacity.nodes(), disk_used);
     pool.emplace(jobs, capacity, allocator);
   } while (!admit(jobs, capacity, *pool));
   share_out(jobs, capacity);

@@ -13,6 +13,7 @@
 // waits for the node. See journal/decisions/one-priority.md.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -27,6 +28,9 @@ using Nodes = std::map<NodeId, LiveNode>;
 using FullDisks = std::set<NodeId>;
 using Verdicts = std::map<NodeRef, Standing>;  // On the nodes that are not sound: see health.h.
 
+// Of the allocator's own disk, which stands for all, since files are spread evenly. It is dear.
+using DiskUse = std::function<Bytes()>;
+
 // Step 1: drops from the job's loan what has died, failed the job, or been given back.
 void prune(Applicant& job, const Nodes& nodes);
 
@@ -35,6 +39,6 @@ void prune(Applicant& job, const Nodes& nodes);
 // lease to repair. The coordinators of the `silent` jobs are replaced: see commit_watch.h.
 Loans allocate(const Queue& queue, const Loans& before, const Nodes& live, const FullDisks& full,
                const NodeId& allocator, WallTime now, const std::set<JobId>& silent = {},
-               const Verdicts& verdicts = {});
+               const Verdicts& verdicts = {}, const DiskUse& disk_used = {});
 
 }  // namespace harrow::schedule

@@ -1,7 +1,6 @@
 #include "schedule/allocator/allocate.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -54,7 +53,8 @@ class Allocate : public testing::Test {
   void decide() {
     const Verdicts verdicts = health_.judge(queue_, loans_, nodes_, now_);
     loans_ = spare_wanted_nodes(wanted_, queue_, nodes_, loans_, now_, [&](const Nodes& nodes) {
-      return allocate(queue_, loans_, nodes, full_, NodeId{"n0000"}, now_, {}, verdicts);
+      return allocate(queue_, loans_, nodes, full_, NodeId{"n0000"}, now_, {}, verdicts,
+                      disk_used_);
     });
   }
 
@@ -73,6 +73,7 @@ class Allocate : public testing::Test {
 
   Nodes nodes_;
   FullDisks full_;
+  DiskUse disk_used_;
   std::set<NodeId> wanted_;
   Queue queue_;
   Loans loans_;
@@ -288,12 +289,11 @@ TEST_F(Allocate, TwoNodesThatAreCutOffDoNotHandTheCoordinatorBackAndForth) {
     Demand& demand = submit(job, "ann", gang, gang).demand;
     settle();
     for (int turn = 0; turn < 2; ++turn) {
-      demand.maybe_cut_off.push_back(*loan(job).coordinator);
-      demand.excluded = {demand.maybe_cut_off.back()};
+      demand.suspects.push_back(*loan(job).coordinator);
+      demand.excluded = {demand.suspects.back()};
       demand.resigned_placement = loan(job).placement;
       settle();
-      EXPECT_THAT(demand.maybe_cut_off, testing::Not(testing::Contains(*loan(job).coordinator)))
-          << gang;
+      EXPECT_THAT(demand.suspects, testing::Not(testing::Contains(*loan(job).coordinator))) << gang;
     }
   }
 }
@@ -303,11 +303,11 @@ TEST_F(Allocate, WhenEveryNodeIsSuspectedTheCoordinatorGoesToTheOneSuspectedLong
   Demand& demand = submit("a", "ann", 1, 1).demand;
   settle();
   for (const auto& [id, node] : nodes_) {
-    demand.maybe_cut_off.insert(demand.maybe_cut_off.begin(), ref_of(node));
+    demand.suspects.insert(demand.suspects.begin(), ref_of(node));
   }
   demand.resigned_placement = loan("a").placement;
   settle();
-  EXPECT_EQ(loan("a").coordinator, demand.maybe_cut_off.front());
+  EXPECT_EQ(loan("a").coordinator, demand.suspects.front());
 }
 
 TEST_F(Allocate, WithTooFewNodesAJobPausesWithFiguresAndGoesOnWhenTheyReturn) {
@@ -703,15 +703,30 @@ TEST_F(Allocate, AJobThatMadeWayForAStruckOneGoesOnWithinAMinute) {
   EXPECT_GT(tiny_ran, 0u);
 }
 
-// A known issue, which is expected to fail: see journal/bugs/N873-waits-for-disk.md.
 TEST_F(Allocate, NoJobWaitsForDiskBesideIdleNodesWhileAllSumsWouldFit) {
   add_nodes(16);
+  for (auto& [id, node] : nodes_) node.profile.disk_size = 100 * MiB;
+  disk_used_ = [] { return 40 * MiB; };  // Results that have come since these were accepted.
   for (int i = 10; i < 22; ++i) {
     submit(fmt::format("job{}", i), fmt::format("owner{}", i), 1, 1).shape.share_of_disks = 0.065;
   }
   wait(Seconds{60});
   EXPECT_EQ(held("job17"), 1u);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(loan("job18").reason, ""), "waiting for disk");
+  EXPECT_THAT(loan("job18").reason, testing::HasSubstr("waiting for disk"));
+  disk_used_ = [] { return 10 * MiB; };
+  settle();
+  for (const auto& [job, its] : loans_) EXPECT_EQ(its.reason, "");
+}
+
+TEST_F(Allocate, AJobThatIsLongAtAddingUpItsSumsIsNotStoppedForANewOne) {
+  add_nodes(5);
+  Demand& adding = submit("adding", "ann", 1, 5, 1e5).demand;
+  wait(Seconds{600});
+  adding.wanted = 1;
+  adding.remaining_work = {};
+  submit("wide", "ann", 5, 5, 10).priority = 1;
+  wait(Seconds{300});
+  EXPECT_EQ(held("adding"), 1u);
 }
 
 TEST_F(Allocate, OwnersSharesAreEqualAgainAfterADeath) {

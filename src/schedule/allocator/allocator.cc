@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include "base/deadline.h"
 #include "base/hang_detection/watched_thread.h"
 #include "ledger/nodes/full_disks.h"
 #include "ledger/nodes/keys.h"
@@ -85,9 +86,10 @@ class Inputs {
 
 }  // namespace
 
-Allocator::Allocator(Ledger& ledger, Office office)
+Allocator::Allocator(Ledger& ledger, Office office, DiskUse disk_used)
     : ledger_(ledger),
       office_(std::move(office)),
+      disk_used_(std::move(disk_used)),
       thread_([this](std::stop_token stop) { stand(stop); }) {}
 
 PlanningTurns Allocator::answer(const AskForPlanners& request) {
@@ -132,6 +134,12 @@ void Allocator::serve(std::stop_token stop) {
   Inputs inputs(ledger_);
   CommitWatch commits;
   HealthJudge health;
+  const DiskUse disk_used = [this, used = Bytes{}, until = Clock::time_point{}]() mutable {
+    if (Clock::now() < until) return used;
+    used = disk_used_();
+    until = deadline_after(kCampaignInterval);
+    return used;
+  };
   const auto read_by = Clock::now() + kLedgerPatience;
   spdlog::info("allocating, in epoch {}", tenure.epoch);
   while (!stop.stop_requested() && office_.held()) {
@@ -147,7 +155,7 @@ void Allocator::serve(std::stop_token stop) {
     const auto fewer = without_voters_hosts(*nodes, inputs.voters(), *queue, book.loans());
     const auto allocate_among = [&](const Nodes& some) {
       return allocate(*queue, book.loans(), some, inputs.full_disks(), tenure.holder, wall_now(),
-                      silent, verdicts);
+                      silent, verdicts, disk_used);
     };
     const Loans loans = spare_wanted_nodes(wanted_for_planning(), *queue, fewer ? *fewer : *nodes,
                                            book.loans(), wall_now(), allocate_among);

@@ -17,7 +17,8 @@ inline constexpr char kAllocatorRole[] = "allocator";
 class Allocator {
  public:
   // `office` is that of kAllocatorRole.
-  Allocator(Ledger& ledger, Office office);
+  Allocator(
+      Ledger& ledger, Office office, DiskUse disk_used = [] { return UINT64_MAX; });
 
   // For any thread. Throws Unavailable unless this node is in office.
   PlanningTurns answer(const AskForPlanners& request);
@@ -29,6 +30,7 @@ class Allocator {
 
   Ledger& ledger_;
   Office office_;
+  const DiskUse disk_used_;
   std::mutex mutex_;
   std::optional<SubmissionQueue> submissions_;  // While it is in office. Under the mutex.
   std::jthread thread_;

@@ -6,20 +6,6 @@
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
-namespace {
-
-// Each part is zero, or else the higher the more lately the node committed nothing, seemed cut off,
-// or failed as a member.
-using Suspicion = std::tuple<std::uint64_t, std::size_t, std::size_t>;
-
-Suspicion suspicion_of(const NodeRef& node, const Applicant& job, const Capacity& capacity) {
-  const std::vector<NodeRef>& cut_off = job.demand().maybe_cut_off;
-  const auto place = std::ranges::find(cut_off, node);
-  return {job.loan.deposed.contains(node) ? job.loan.deposed.at(node) : 0,
-          place == cut_off.end() ? 0 : place - cut_off.begin() + 1, capacity.doubt(job, node)};
-}
-
-}  // namespace
 
 void depose_coordinator(Loan& loan) {
   if (!loan.coordinator) return;
@@ -31,8 +17,7 @@ void depose_coordinator(Loan& loan) {
 
 // On one of the job's own nodes if possible: that spreads coordinators, and a failure that strikes
 // one would have stopped a gang of the job anyway. A job with no nodes needs a coordinator only to
-// stop excluding nodes, or resting, in due time. A node that had to give the office up may be cut
-// off, or else the members that it lost, and any of them would take long to find that out again.
+// stop excluding nodes, or resting, in due time.
 void place_coordinators(std::vector<Applicant>& jobs, const Capacity& capacity,
                         const NodeId& allocator) {
   std::map<NodeId, std::size_t> duties;
@@ -44,15 +29,19 @@ void place_coordinators(std::vector<Applicant>& jobs, const Capacity& capacity,
     std::vector<NodeRef> candidates;
     for (const Borrowed& borrowed : job.loan.nodes) candidates.push_back(borrowed.node);
     if (candidates.empty() && job.demand().excluded.empty() && !job.demand().resting) continue;
-    const auto suspicion = [&](const NodeRef& node) { return suspicion_of(node, job, capacity); };
-    const auto doubtful = [&](const NodeRef& node) { return suspicion(node) != Suspicion{}; };
+    const auto deposed_at = [&](const NodeRef& node) {
+      return job.loan.deposed.contains(node) ? job.loan.deposed.at(node) : 0;
+    };
+    const auto doubtful = [&](const NodeRef& node) {
+      return deposed_at(node) + capacity.doubt(job, node) > 0;
+    };
     if (std::ranges::all_of(candidates, doubtful)) {
       for (const auto& [id, node] : capacity.nodes()) candidates.push_back(ref_of(node));
     }
     if (candidates.empty()) continue;
     job.loan.coordinator = std::ranges::min(candidates, {}, [&](const NodeRef& node) {
       // A coordinator may have excluded every other node before it fell silent.
-      return std::tuple(job.loan.deposed.contains(node), job.excludes(node), suspicion(node),
+      return std::tuple(deposed_at(node), job.excludes(node), capacity.doubt(job, node),
                         node.id == allocator, duties[node.id]);
     });
     job.loan.placement = job.loan.number + 1;

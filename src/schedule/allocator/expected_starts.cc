@@ -52,7 +52,7 @@ class Future {
 // The slack grows with the whole wait, so a job's estimate is written only a few times.
 void revise(Applicant& job, WallTime start) {
   const Seconds slack =
-      std::max(kLeastExpectedStartSlack, kExpectedStartSlack * (start - job.entry->accepted_at));
+      std::max(kQuickWork, kExpectedStartSlack * (start - job.entry->accepted_at));
   std::optional<WallTime>& expected = job.loan.expected_start;
   if (!expected || std::chrono::abs(start - *expected) > slack) expected = start;
 }

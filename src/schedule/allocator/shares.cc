@@ -65,7 +65,7 @@ void even_out(std::vector<Applicant>& jobs, const NodePool& pool) {
   std::vector<const Applicant*> takers;
   for (const Applicant& job : jobs) {
     held[job.entry->owner] += size_of(job);
-    if (is_settled(job) && job.target >= kLeastGrowth * size_of(job)) takers.push_back(&job);
+    if (is_settled(job) && job.target >= kNoticeable * size_of(job)) takers.push_back(&job);
   }
   for (Applicant& giver : jobs) {
     if (takers.empty() || giver.held() <= giver.target || !is_settled(giver)) continue;

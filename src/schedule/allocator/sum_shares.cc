@@ -5,6 +5,7 @@
 
 #include "schedule/tunables.h"
 #include "store/blob_store.h"
+#include "store/capture_store.h"
 
 namespace harrow::schedule {
 namespace {
@@ -17,8 +18,12 @@ struct SumShares {
   SumShares with(const Applicant& job) const { return with(job.entry->shape.share_of_disks); }
   SumShares with(double share) const { return {std::max(largest, share), total + share}; }
 
-  bool fit() const {
-    return total - largest <= std::max(kLeastRoomBesideSums, kRoomBesideSums * (1 - largest));
+  // A share is of the room that was free at its job's acceptance, and results have taken some
+  // since. So either much of that is left alone, or the shares fit in the part of the disks that is
+  // `free`.
+  bool fit(const std::function<double()>& free) const {
+    return total - largest <= std::max(kLeastRoomBesideSums, kRoomBesideSums * (1 - largest)) ||
+           total + kLeastRoomBesideSums <= free();
   }
 };
 
@@ -64,8 +69,17 @@ double room_of_all(const Nodes& nodes) {
 
 }  // namespace
 
-void hold_back_for_disks(std::vector<Applicant>& jobs, const Nodes& nodes) {
+void hold_back_for_disks(std::vector<Applicant>& jobs, const Nodes& nodes, const DiskUse& used) {
   const double all_disks = room_of_all(nodes);
+  double checkpoints = 0;
+  for (const Applicant& job : jobs)
+    checkpoints += checkpoint_disk_need(job.entry->shape.checkpoint_bytes);
+  // The allocator's node seldom computes, and so lacks the copy that a file's maker keeps.
+  const auto free = [&] {
+    if (!used || all_disks == 0) return 0.0;
+    return 1 - (checkpoints + 1.0 * used() * nodes.size() * kBlobCopies / (kBlobCopies - 1)) /
+                   all_disks;
+  };
   SumShares taken;
   bool some_held_up = false;
   for (Applicant& job : jobs) {
@@ -82,7 +96,7 @@ void hold_back_for_disks(std::vector<Applicant>& jobs, const Nodes& nodes) {
     if (has_its_room || job.loan.paused || job.entry->shape.share_of_disks == 0) continue;
     SumShares with_it = taken.with(job);
     if (has_begun(job)) with_it.total -= share_kept_by(job, all_disks);
-    if (with_it.fit() && (has_begun(job) || !reserved || reserved->with(job).fit())) {
+    if (with_it.fit(free) && (has_begun(job) || !reserved || reserved->with(job).fit(free))) {
       taken = with_it;
       if (reserved) reserved = reserved->with(job);
       continue;

@@ -14,6 +14,6 @@
 namespace harrow::schedule {
 
 // Takes jobs in their order, and says of each that must wait why it must.
-void hold_back_for_disks(std::vector<Applicant>& jobs, const Nodes& nodes);
+void hold_back_for_disks(std::vector<Applicant>& jobs, const Nodes& nodes, const DiskUse& used);
 
 }  // namespace harrow::schedule

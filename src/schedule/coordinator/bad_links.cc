@@ -87,13 +87,6 @@ std::vector<BadlyLinked> judge_links(const std::vector<LinkTime>& links,
   return blamed;
 }
 
-bool reaches_others(const std::vector<LinkTime>& links, const NodeId& node) {
-  const auto works = [&](const LinkTime& link) {
-    return link.from == node && link.to != node && !link.dead;
-  };
-  return std::cmp_greater_equal(std::ranges::count_if(links, works), kFaultyNodes);
-}
-
 std::set<NodeId> testers_to_confirm(std::vector<LinkTime> links,
                                     const std::vector<BadlyLinked>& blamed) {
   const auto was_crowded = [&](const BadlyLinked& one) {

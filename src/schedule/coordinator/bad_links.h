@@ -34,7 +34,4 @@ std::set<NodeId> testers_to_confirm(std::vector<LinkTime> links,
 // Whether most links are so fast that neither the network nor the hosts' load can hold up a gang.
 bool links_are_fast(const std::vector<LinkTime>& links);
 
-// Whether it gets answers, however slowly, from more nodes than could be cut off together with it.
-bool reaches_others(const std::vector<LinkTime>& links, const NodeId& node);
-
 }  // namespace harrow::schedule

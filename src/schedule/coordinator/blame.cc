@@ -11,36 +11,18 @@ namespace {
 using Cause = Finding::Cause;
 
 // Names the members that failed in this way, with the words of the first.
-Finding failures_of(const Gang& gang, Failure::Kind kind, Cause cause) {
-  Finding finding;
+Finding failures_of(const Gang& gang, Cause cause) {
+  Finding finding{cause};
   for (const GangMember& member : gang.members) {
-    if (!member.failure || member.failure->kind != kind) continue;
-    if (finding.culprits.empty()) {
-      finding = {cause,
-                 fmt::format("node {}: {}", member.borrowed.node.id, member.failure->message)};
-    }
-    finding.culprits.push_back(member.borrowed.node);
+    const bool lost = cause == Cause::kLost && member.lost;
+    if (!lost && (!member.failure || member.failure->kind != cause)) continue;
+    const NodeId& node = finding.culprits.emplace_back(member.borrowed.node).id;
+    if (finding.culprits.size() > 1) continue;
+    finding.message = lost ? fmt::format("node {} stopped answering", node)
+                           : fmt::format("node {}: {}", node, member.failure->message);
+    if (!lost) finding.missing_input = member.failure->missing_input;
   }
   return finding;
-}
-
-Finding lost_members(const Gang& gang) {
-  Finding finding;
-  for (const GangMember& member : gang.members) {
-    if (!member.lost) continue;
-    finding.cause = Cause::kLostMembers;
-    finding.message = fmt::format("node {} stopped answering", member.borrowed.node.id);
-    finding.culprits.push_back(member.borrowed.node);
-  }
-  return finding;
-}
-
-Finding missing_input(const Gang& gang) {
-  for (const GangMember& member : gang.members) {
-    if (!member.failure || member.failure->kind != Failure::Kind::kInput) continue;
-    return {Cause::kInput, member.failure->message, {}, member.failure->missing_input};
-  }
-  return {};
 }
 
 // Blames a few members that between them touch every cut link: a greedy vertex cover.
@@ -82,27 +64,19 @@ Finding cut_links(const Gang& gang, const NodeId& coordinator, LinkRecord& recor
 }  // namespace
 
 Finding examine(const Gang& gang, const NodeId& coordinator, LinkRecord& record) {
-  for (Finding finding : {
-           failures_of(gang, Failure::Kind::kSpinning, Cause::kSpinning),
-           failures_of(gang, Failure::Kind::kDeterministic, Cause::kDeterministic),
-           lost_members(gang),
-           missing_input(gang),
-           failures_of(gang, Failure::Kind::kOwn, Cause::kOwnTrouble),
-           failures_of(gang, Failure::Kind::kCheckpoint, Cause::kCheckpoint),
-           failures_of(gang, Failure::Kind::kHoldersAway, Cause::kHoldersAway),
-           failures_of(gang, Failure::Kind::kRestore, Cause::kRestore),
-           failures_of(gang, Failure::Kind::kSum, Cause::kSum),
-       }) {
-    if (finding.cause == Cause::kUnknown) continue;
-    const bool innocent = finding.cause == Cause::kDeterministic ||
-                          finding.cause == Cause::kCheckpoint ||
-                          finding.cause == Cause::kHoldersAway;
+  using enum Failure::Kind;
+  for (const Cause cause : {kSpinning, kDeterministic, kLost, kInput, kOwn, kCheckpoint,
+                            kHoldersAway, kRestore, kSum}) {
+    Finding finding = failures_of(gang, cause);
+    if (finding.culprits.empty()) continue;
+    const bool innocent =
+        cause == kDeterministic || cause == kInput || cause == kCheckpoint || cause == kHoldersAway;
     if (innocent) finding.culprits.clear();
     return finding;
   }
   const Finding links = cut_links(gang, coordinator, record);
-  if (links.cause != Cause::kUnknown) return links;
-  const Finding broken = failures_of(gang, Failure::Kind::kGangBroken, Cause::kUnknown);
+  if (links.cause == kCutLinks) return links;
+  const Finding broken = failures_of(gang, kGangBroken);
   return {.message = broken.culprits.empty() ? "its gang stalled" : broken.message};
 }
 

@@ -10,21 +10,9 @@
 namespace harrow::schedule {
 
 struct Finding {
-  enum class Cause {
-    kSpinning,
-    kDeterministic,
-    kLostMembers,
-    kInput,
-    kOwnTrouble,
-    kCheckpoint,
-    kHoldersAway,
-    kRestore,
-    kSum,
-    kCutLinks,
-    kUnknown,
-  };
+  using Cause = Failure::Kind;
 
-  Cause cause = Cause::kUnknown;
+  Cause cause = Cause::kGangBroken;  // That means that it is not known.
   std::string message;
   std::vector<NodeRef> culprits;
   std::string missing_input;  // With kInput: see Failure.
@@ -33,7 +21,7 @@ struct Finding {
 // How many bad links each node has been an end of.
 using LinkRecord = std::map<NodeRef, unsigned>;
 
-// Returns the first cause that applies, in the order above. A cut link does not show which of its
+// Returns the gravest cause that applies. A cut link does not show which of its
 // ends is at fault, so this blames the end that is on more of the gang's cut links, then the one
 // with the worse `record`, and otherwise spares `coordinator`. It adds the links to `record`.
 Finding examine(const Gang& gang, const NodeId& coordinator, LinkRecord& record);

@@ -11,11 +11,11 @@ namespace {
 enum Part { kEpoch, kPlanHash, kQueue, kProgress, kDone, kGangs, kFallback };
 
 // Names the epoch that it replaces, so that it cannot land late and depose our own next claim.
-Transaction claiming(const JobId& job, const Condition& duty, Revision last_epoch) {
+Transaction claiming(const JobId& job, const Condition& duty, LeaseId lease, Revision last_epoch) {
   return {
       .conditions = {duty, value_is(job_keys::unfinished(job), job.value),
                      modified_at(job_keys::epoch(job), last_epoch)},
-      .puts = {{job_keys::epoch(job), ""}},
+      .puts = {{job_keys::epoch(job), ""}, {job_keys::coordinated(job), "", lease}},
       .reads = {job_keys::epoch(job), job_keys::plan_hash(job), job_keys::queue(job),
                 job_keys::progress(job), job_keys::done_tasks(job), job_keys::gangs(job),
                 job_keys::fallback(job)},
@@ -24,10 +24,12 @@ Transaction claiming(const JobId& job, const Condition& duty, Revision last_epoc
 
 }  // namespace
 
-std::optional<Claim> claim_job(Ledger& ledger, const JobId& job, const Condition& duty) {
-  Outcome outcome = ledger.commit_or_throw(claiming(job, duty, 0));
+std::optional<Claim> claim_job(Ledger& ledger, const JobId& job, const Condition& duty,
+                               LeaseId lease) {
+  Outcome outcome = ledger.commit_or_throw(claiming(job, duty, lease, 0));
+  if (outcome.reads.empty()) return std::nullopt;  // The lease has ended.
   if (!outcome.committed() && outcome.reads[kEpoch]) {
-    outcome = ledger.commit_or_throw(claiming(job, duty, outcome.reads[kEpoch]->modified));
+    outcome = ledger.commit_or_throw(claiming(job, duty, lease, outcome.reads[kEpoch]->modified));
   }
   const auto& reads = outcome.reads;
   if (!outcome.committed()) return std::nullopt;

@@ -39,8 +39,9 @@ struct Claim {
 };
 
 // `duty` holds while the allocator wants this node to coordinate the job. Returns nothing if it
-// does not, or if the job has ended. Throws Unavailable.
-std::optional<Claim> claim_job(Ledger& ledger, const JobId& job, const Condition& duty);
+// does not, or if the job has ended. `lease` is the node's. Throws Unavailable.
+std::optional<Claim> claim_job(Ledger& ledger, const JobId& job, const Condition& duty,
+                               LeaseId lease = {});
 
 Manifests read_manifests(Ledger& ledger, const JobId& job);
 

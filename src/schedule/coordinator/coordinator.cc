@@ -172,7 +172,6 @@ Snapshot Coordinator::snapshot() {
                        (short_of_nodes || job_.resting() || saved_.awaiting_holders());
   job_.progress.trouble = held_up ? job_.faults.last_trouble() : "";
   job_.progress.spins = job_.faults.spins();
-  job_.progress.badly_linked = job_.faults.badly_linked();
   job_.progress.hindrance = monitor_.hindrance();
   job_.progress.being_read = saved_.being_read();
   Snapshot snapshot{.progress = job_.progress, .demand = demand_, .end = end_};

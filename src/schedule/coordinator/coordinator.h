@@ -31,7 +31,6 @@ struct Actions {
   std::vector<Message> messages;     // Tell of those that fail: on_unreachable.
   std::optional<Transaction> write;  // Tell its outcome: on_written. No other comes until then.
   std::vector<Discard> discards;
-  bool test_own_links = false;  // To witnesses. Tell the result: on_own_links_tested.
 };
 
 class Coordinator {
@@ -43,7 +42,6 @@ class Coordinator {
   Order on_report(const Report& report, Seconds now);
   void on_unreachable(const Message& message, SendFailure failure, Seconds now);
   void on_written(const Outcome& outcome, Seconds now);
-  void on_own_links_tested(const std::vector<LinkTime>& links, Seconds now);
   bool on_save_request(const SaveRequest& request, Seconds now);
   void on_failure_rate(double of_a_node) { saved_.policy().note_failure_rate(of_a_node); }
   void on_tick(Seconds now);  // Every kTickInterval.
@@ -52,7 +50,7 @@ class Coordinator {
 
   Actions take_actions();
 
-  // Look for these every kLookForHoldersInterval, and tell of those that are found.
+  // Look for these every kMemberReportInterval, and tell of those that are found.
   Missing missing(Seconds now) const { return saved_.missing(now); }
   void on_input_back(Seconds now);
   void on_checkpoint_back(const CheckpointId& checkpoint, Seconds now);
@@ -117,10 +115,8 @@ class Coordinator {
   void close_inquiry(Epoch epoch);
   void set_sums_aside(const std::vector<std::uint64_t>& tasks);
   void exclude_deposed(const Loan& loan);
-  enum class Doubt { kOnlyItself, kAlsoLostMembers };
-  void resign(Doubt doubt);
+  void resign();
   void note_work_saved(const Gang& gang);
-  void test_own_links();
 
   CoordinatedJob job_;
   const Epoch epoch_;
@@ -149,7 +145,6 @@ class Coordinator {
   Seconds formed_at_;  // Of the newest.
   Seconds ticked_at_;
   Seconds staffing_due_{};
-  Seconds own_link_test_due_{};
   std::set<std::uint64_t> interrupted_;  // Tasks that have not advanced since a failure.
 };
 

@@ -78,8 +78,8 @@ void Coordinator::take_over_from(const Gang& late, Gang& winner) {
   note_outrun(late);
   // Or the winner would grow onto the slow node at once, and be late in its turn.
   if (winner.size() < late.size()) {
-    const auto cost = [&](Rank rank) { return late.restore_cost(rank, job_.shape.sum_bytes); };
-    const Rank slowest = std::ranges::max(std::views::iota(Rank{0}, late.size()), {}, cost);
+    const std::vector<double> costs = late.restore_costs(job_.shape.sum_bytes);
+    const Rank slowest = std::ranges::max_element(costs) - costs.begin();
     job_.faults.suspect(late.members[slowest].borrowed.node, job_.now);
   }
   const Epoch heir = winner.epoch;

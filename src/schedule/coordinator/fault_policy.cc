@@ -22,7 +22,6 @@ FaultPolicy::FaultPolicy(const Claim& claim, NodeRef self, std::size_t cluster_s
       cluster_size_(cluster_size),
       inherited_suspects_(claim.entry.demand.suspects),
       spins_(claim.progress.spins),
-      badly_linked_(claim.progress.badly_linked),
       heard_another_at_(now) {
   for (const NodeRef& node : inherited_suspects_) excluded_.add_suspect(node, now);
   for (const NodeRef& node : claim.entry.demand.excluded) excluded_.add(node, now);
@@ -48,19 +47,21 @@ Remedy FaultPolicy::respond_to(const Finding& finding, const Gang& broken, std::
     case Finding::Cause::kDeterministic:
       return regroup_or(Remedy::kFailJob,
                         ++deterministic_failures_[broken.assignment.task] >= kAttempts);
-    case Finding::Cause::kLostMembers:
+    case Finding::Cause::kLost:
       return regroup_or(Remedy::kResign, seems_cut_off(finding.culprits, gangs_left, now));
     case Finding::Cause::kInput:
       missing_input_ = finding.missing_input;
       last_trouble_ = finding.message;
       break;
-    case Finding::Cause::kOwnTrouble:
+    case Finding::Cause::kOwn:
       rest_if_all_fail(finding.culprits.front(), now);
       [[fallthrough]];
     case Finding::Cause::kCutLinks:
       unexplained_failures_ = 0;
       last_trouble_ = finding.message;
-      break;
+      return regroup_or(Remedy::kResign, std::ranges::any_of(broken.members, [&](const auto& one) {
+                          return one.borrowed.node == self_ && one.has_bad_link();
+                        }));
     case Finding::Cause::kCheckpoint:
       return regroup_or(Remedy::kGiveUpCheckpoint,
                         checkpoint && ++failed_restores_[checkpoint->id] >= kAttempts);
@@ -79,7 +80,7 @@ Remedy FaultPolicy::respond_to(const Finding& finding, const Gang& broken, std::
       failed_fetchers_.erase(tasks.front());
       return Remedy::kSetSumsAside;
     }
-    case Finding::Cause::kUnknown:
+    case Finding::Cause::kGangBroken:
       // Forming the next gang shows a link that is cut outright. Any other fault is found by
       // leaving out each member in turn.
       if (++unexplained_failures_ <= kAttempts) break;
@@ -108,17 +109,6 @@ bool FaultPolicy::should_drop_for_slow_disk(const NodeId& member, bool needed, S
   return !too_many_with(slow_disks_, member) && !(repeat && needed);
 }
 
-bool FaultPolicy::should_leave_for_bad_link(const NodeId& node, bool nothing_to_lose, Seconds now) {
-  const auto last = bad_link_at_.find(node);
-  const bool repeat = last != bad_link_at_.end() && now - last->second <= kFailureMemory;
-  if (repeat) last->second = now;
-  if (repeat && !nothing_to_lose) return false;
-  if (badly_linked_.size() >= kFaultyNodes && !badly_linked_.contains(node)) return false;
-  badly_linked_.insert(node);
-  bad_link_at_[node] = now;
-  return true;
-}
-
 void FaultPolicy::exclude_predecessor(const NodeRef& node, std::string cause, Seconds now) {
   exclude(node, now);
   last_trouble_ = std::move(cause);
@@ -139,37 +129,31 @@ void FaultPolicy::note_report(const NodeRef& from, Seconds now) {
 
 void FaultPolicy::note_step_done() {
   losing_members_since_.reset();
-  lost_since_step_.clear();
   last_trouble_.clear();
 }
 
 void FaultPolicy::note_work_saved() {
   if (trusts_audits()) failed_audits_ = 0;
   unexplained_failures_ = 0;
-  suspects_tried_ = 0;
+  links_left_ = 0;
   troubled_.clear();
   rests_ = 0;
   rest_until_ = {};
-  badly_linked_.clear();
 }
 
 bool FaultPolicy::could_blame(std::size_t more_nodes) const {
   return troubled_.size() + more_nodes <= kFaultyNodes;
 }
 
-// Either this node is cut off, or the members that it lost are, if they are few enough for that.
-std::vector<NodeRef> FaultPolicy::maybe_cut_off() const {
-  std::vector<NodeRef> nodes(lost_since_step_.begin(), lost_since_step_.end());
-  std::erase(nodes, self_);
-  if (nodes.size() > kFaultyNodes) nodes.clear();
-  nodes.push_back(self_);
-  return nodes;
-}
-
+// If it has blamed more nodes than can be faulty, they are innocent.
 std::vector<NodeRef> FaultPolicy::suspects_for_successor() const {
-  std::vector<NodeRef> nodes = inherited_suspects_;
-  std::erase_if(nodes,
-                [&](const NodeRef& node) { return node == self_ || !excluded_.suspects(node); });
+  std::vector<NodeRef> nodes = excluded_.suspects();
+  std::erase(nodes, self_);
+  const auto is_new = [&](const NodeRef& one) {
+    return std::ranges::count(inherited_suspects_, one) == 0;
+  };
+  if (std::cmp_greater_equal(std::ranges::count_if(nodes, is_new), kFaultyNodes))
+    std::erase_if(nodes, is_new);
   nodes.push_back(self_);
   return nodes;
 }
@@ -205,11 +189,7 @@ bool FaultPolicy::seems_cut_off(const std::vector<NodeRef>& lost, std::size_t ga
   for (const NodeRef& node : lost) too_many = too_many_with(lost_since_heard_, node.id);
   const bool hears_nobody =
       too_many && now - heard_another_at_ >= kTimeoutScaling.stretch(kCallTimeout, cluster_size_);
-  lost_since_step_.insert(lost.begin(), lost.end());
-  if (!losing_members_since_) {
-    losing_members_since_ = now;
-    reaches_others_ = false;
-  }
+  if (!losing_members_since_) losing_members_since_ = now;
   const bool gets_nowhere = now - *losing_members_since_ >= kAbandonAfter && gangs_left == 0;
   return hears_nobody || gets_nowhere;
 }

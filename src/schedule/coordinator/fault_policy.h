@@ -47,14 +47,10 @@ class FaultPolicy {
   // Notes that this member's disk is slow, and returns whether to go on without it. It is `needed`
   // if the rest of its gang could not hold the job.
   bool should_drop_for_slow_disk(const NodeId& member, bool needed, Seconds now);
-  // Likewise for a node whose links have failed a test. One that has been left before is kept,
-  // unless there is `nothing_to_lose` by leaving it again.
-  bool should_leave_for_bad_link(const NodeId& node, bool nothing_to_lose, Seconds now);
   // No gang is to grow onto it for a while.
   void suspect(const NodeRef& node, Seconds now) { excluded_.add_suspect(node, now); }
-  // In place of slow members, since work was saved.
-  void note_suspect_tried() { ++suspects_tried_; }
-  unsigned suspects_tried() const { return suspects_tried_; }
+  // How many gangs were broken for a bad link, since work was saved.
+  unsigned& links_left() { return links_left_; }
   // The allocator has deposed it.
   void exclude_predecessor(const NodeRef& node, std::string cause, Seconds now);
 
@@ -63,7 +59,6 @@ class FaultPolicy {
   void note_step_done();
   void note_work_saved();
   void note_input_back() { missing_input_.reset(); }
-  void note_own_links(bool reaches_others) { reaches_others_ = reaches_others; }
   // Lets back the nodes whose backoff is over, and returns whether there were any.
   bool expire_backoffs(Seconds now);
 
@@ -86,17 +81,12 @@ class FaultPolicy {
   // Whether a gang that is not quite stalled may count as broken too. That must not go on for ever.
   bool may_regroup_on_a_guess() const;
 
-  // After kResign: the nodes that should not coordinate next, the likeliest to be cut off last.
-  std::vector<NodeRef> maybe_cut_off() const;
-  // Whether a test has shown that this node reaches others, since it began to lose members.
-  bool is_cleared() const { return reaches_others_; }
-  // Those that it has blamed itself may be innocent, so these are its predecessors', and itself.
+  // After kResign. This node is last.
   std::vector<NodeRef> suspects_for_successor() const;
 
   // For the job's status.
   const std::string& last_trouble() const { return last_trouble_; }
   std::uint64_t spins() const { return spins_; }
-  const std::set<NodeId>& badly_linked() const { return badly_linked_; }
 
  private:
   struct FailedReads {
@@ -130,23 +120,19 @@ class FaultPolicy {
   // Since work was last saved.
   unsigned unexplained_failures_ = 0;
   unsigned failed_audits_ = 0;
-  unsigned suspects_tried_ = 0;
+  unsigned links_left_ = 0;
   std::set<NodeId> troubled_;  // Nodes that failed with troubles of their own.
   unsigned rests_ = 0;         // How often the job has paused for that.
   Seconds rest_until_{};
-  std::set<NodeId> badly_linked_;  // Nodes that were left for that.
 
   // Members whose disks have been slow lately, and when the last one was.
   std::set<NodeId> slow_disks_;
   Seconds slow_disk_at_{};
-  std::map<NodeId, Seconds> bad_link_at_;  // When each node's links last failed a test.
 
   // Whether this coordinator is the one that is cut off.
   Seconds heard_another_at_;                     // The last report from another node.
   std::set<NodeId> lost_since_heard_;            // The members lost since then.
   std::optional<Seconds> losing_members_since_;  // Unless a gang has advanced since.
-  std::set<NodeRef> lost_since_step_;            // The members lost since then.
-  bool reaches_others_ = false;
 };
 
 }  // namespace harrow::schedule

@@ -34,10 +34,10 @@ TEST_F(FaultPolicyTest, AMemberThatMiscalculatesIsLeftOutUnlessTheNextDoesSoToo)
   gang_.members.emplace_back().failure = Failure{.miscalculated = true};
   for (const int culprit : {3, 4}) {
     policy_.note_work_saved();
-    fail(Finding::Cause::kOwnTrouble, culprit);
+    fail(Finding::Cause::kOwn, culprit);
     EXPECT_TRUE(policy_.excluded().contains(node(culprit)) && policy_.trusts_audits());
   }
-  fail(Finding::Cause::kOwnTrouble, 5);
+  fail(Finding::Cause::kOwn, 5);
   policy_.note_work_saved();
   EXPECT_FALSE(policy_.trusts_audits());
 }
@@ -57,7 +57,7 @@ TEST_F(FaultPolicyTest, ACheckpointThatOnlyOneMemberEverTriesToReadIsSetAsideInT
 TEST_F(FaultPolicyTest, AJobRestsWhenNodeAfterNodeFailsUntilWorkIsSaved) {
   for (const int troubled : {1, 2, 3}) {
     EXPECT_FALSE(policy_.resting(now_));
-    fail(Finding::Cause::kOwnTrouble, troubled);
+    fail(Finding::Cause::kOwn, troubled);
   }
   EXPECT_TRUE(policy_.resting(now_));
   policy_.note_work_saved();
@@ -66,24 +66,21 @@ TEST_F(FaultPolicyTest, AJobRestsWhenNodeAfterNodeFailsUntilWorkIsSaved) {
 
 TEST_F(FaultPolicyTest, ACoordinatorThatLosesManyMembersResignsOnlyIfItHearsNoOtherNode) {
   now_ = Seconds{5};
-  for (const int lost : {1, 2}) fail(Finding::Cause::kLostMembers, lost);
+  for (const int lost : {1, 2}) fail(Finding::Cause::kLost, lost);
   policy_.note_report(node(4), now_);
   now_ = Seconds{9};
   for (const int lost : {3, 4}) {
-    EXPECT_EQ(fail(Finding::Cause::kLostMembers, lost), Remedy::kOnlyRegroup);
+    EXPECT_EQ(fail(Finding::Cause::kLost, lost), Remedy::kOnlyRegroup);
   }
   policy_.note_report(node(0), now_);  // Its own.
-  EXPECT_EQ(fail(Finding::Cause::kLostMembers, 5), Remedy::kResign);
+  EXPECT_EQ(fail(Finding::Cause::kLost, 5), Remedy::kResign);
 }
 
-TEST_F(FaultPolicyTest, ACoordinatorThatResignsAlsoSuspectsTheFewMembersThatItLost) {
-  fail(Finding::Cause::kLostMembers, 4);
-  policy_.note_step_done();
-  fail(Finding::Cause::kOwnTrouble, 3);
-  for (const int lost : {1, 2, 1}) fail(Finding::Cause::kLostMembers, lost);
-  EXPECT_EQ(policy_.maybe_cut_off(), (std::vector{node(1), node(2), node(0)}));
-  fail(Finding::Cause::kLostMembers, 3);
-  EXPECT_EQ(policy_.maybe_cut_off(), std::vector{node(0)});
+TEST_F(FaultPolicyTest, ACoordinatorThatResignsAlsoSuspectsAMemberThatItLostButNotMany) {
+  for (const int lost : {1, 1}) fail(Finding::Cause::kLost, lost);
+  EXPECT_EQ(policy_.suspects_for_successor(), (std::vector{node(1), node(0)}));
+  for (const int lost : {2, 3}) fail(Finding::Cause::kLost, lost);
+  EXPECT_EQ(policy_.suspects_for_successor(), std::vector{node(0)});
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "schedule/sort_by_key.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
@@ -75,26 +76,35 @@ void Gang::sample_effort(GangMember& member, Seconds interval) {
 }
 
 // Rank 0 also reads the sum.
-double Gang::restore_cost(Rank rank, Bytes sum_bytes) const {
-  const double bytes = std::max<Bytes>(checkpoint_bytes(), 1);
-  const double share = 1.0 * weights[rank] / std::reduce(weights.begin(), weights.end());
-  return members[rank].worked.count() / (share + (rank == 0 ? sum_bytes / bytes : 0));
+std::vector<double> Gang::restore_costs(Bytes sum_bytes) const {
+  const double per_weight =
+      (checkpoint_bytes() + 1.0) / std::reduce(weights.begin(), weights.end());
+  std::vector<double> costs;
+  for (const GangMember& member : members) {
+    const double all = per_weight * weights[costs.size()] + (costs.empty() ? sum_bytes : 0);
+    const std::optional<Bytes>& so_far = member.bytes_restored;
+    costs.push_back(member.worked.count() / (so_far ? std::min(all, *so_far + 1.0) : all));
+  }
+  return costs;
 }
 
 std::vector<Rank> Gang::slow_to_restore(Bytes sum_bytes) const {
-  if (!has_task() || !assignment.resume_from) return {};
-  std::vector<Rank> slow, others;
-  for (Rank rank = 0; rank < size(); ++rank) {
-    const GangMember& member = members[rank];
-    const bool restores = member.headway && member.headway->steps <= starting_point();
-    const bool is_busy = member.worked >= std::max(kLeastSlowRestore, member.waited);
-    (restores && is_busy ? slow : others).push_back(rank);
+  const auto is_late = [&](const GangMember& one) {
+    return one.headway && one.headway->steps <= starting_point() &&
+           one.worked >= std::max(kLateResume / 2, one.waited);
+  };
+  if (std::ranges::none_of(members, is_late)) return {};
+  const auto cost = [costs = restore_costs(sum_bytes)](Rank rank) { return costs[rank]; };
+  std::vector<Rank> ranks(size());
+  std::iota(ranks.begin(), ranks.end(), 0);
+  sort_by_key(ranks, std::greater(), cost);
+  for (std::size_t slow = 1; slow <= kFaultyNodes && slow < size(); ++slow) {
+    if (!is_late(members[ranks[slow - 1]])) break;
+    if (cost(ranks[slow - 1]) >= kSlowRestoreRatio * cost(ranks[slow])) {
+      return {ranks.begin(), ranks.begin() + slow};
+    }
   }
-  if (slow.empty() || slow.size() > kFaultyNodes || others.empty()) return {};
-  const auto cost = [&](Rank rank) { return restore_cost(rank, sum_bytes); };
-  const double usual = cost(std::ranges::max(others, {}, cost));
-  if (cost(std::ranges::min(slow, {}, cost)) < kSlowRestoreRatio * usual) return {};
-  return slow;
+  return {};
 }
 
 Seconds Gang::time_left(Seconds now) const {

@@ -17,7 +17,8 @@ struct GangMember {
   Waits waits;
   double overrun = 0;
   Seconds worked{}, waited{};  // In this assignment: see Gang::sample_effort.
-  JobCosts costs;              // As far as they have been added to the job's.
+  std::optional<Bytes> bytes_restored;
+  JobCosts costs;  // As far as they have been added to the job's.
   BlockWork block_work;
   BlockWork before_spell;  // See speeds.h.
   std::optional<Headway> headway;
@@ -115,8 +116,8 @@ struct Gang {
   // Counts the time since a member's last report as work or as waiting, by what it is doing now.
   // Nothing counts until all have the job's inputs, which only a newcomer has to fetch.
   void sample_effort(GangMember& member, Seconds interval);
-  // How long a member has worked on its assignment, for each part of the checkpoint that is its.
-  double restore_cost(Rank rank, Bytes sum_bytes) const;
+  // How long each member has worked on its assignment, for each byte that it has restored.
+  std::vector<double> restore_costs(Bytes sum_bytes) const;
   // The one or two members that are still restoring, and have taken several times as long as any
   // other. So there are none where all are slow, or where all wait for the network.
   std::vector<Rank> slow_to_restore(Bytes sum_bytes) const;

@@ -11,6 +11,7 @@
 #include "schedule/rooms.h"
 #include "schedule/silence.h"
 #include "schedule/tunables.h"
+#include "store/tunables.h"
 
 namespace harrow::schedule {
 namespace {
@@ -59,8 +60,7 @@ bool GangMonitor::has_failed_for_slow_disk(const Gang& gang, GangMember& member)
   std::vector<Borrowed> others = gang.nodes();
   std::erase(others, member.borrowed);
   const bool needed =
-      gang.size() > 1 && !job_.loan.could_leave_suspects &&
-      !GangCapacity(job_.shape, others).holds_job() &&
+      gang.size() > 1 && !GangCapacity(job_.shape, others).holds_job() &&
       !job_.can_do_without(gang, [](const GangMember& one) { return one.disk_crawls; });
   return job_.faults.should_drop_for_slow_disk(member.borrowed.node.id, needed, job_.now) &&
          !gang.broken_at && blame(member, "its disk is too slow");
@@ -127,7 +127,7 @@ bool GangMonitor::has_full_disk(Gang& gang) const {
   return true;
 }
 
-bool GangMonitor::start_a_link_test() {
+void GangMonitor::start_a_link_test() {
   Health* next = nullptr;
   for (auto& [epoch, gang] : job_.gangs) {
     Health& health = gang.health;
@@ -135,11 +135,10 @@ bool GangMonitor::start_a_link_test() {
       continue;
     if (!next || health.test_due < next->test_due) next = &health;
   }
-  if (!next || job_.now < link_test_due_) return false;
+  if (!next || job_.now < link_test_due_) return;
   link_test_due_ = job_.now + kSlowLink;
   next->testing_since = job_.now;
   ++next->tests;
-  return true;
 }
 
 std::size_t GangMonitor::replacements_wanted(const Gang& gang) const {
@@ -152,7 +151,7 @@ std::size_t GangMonitor::replacements_wanted(const Gang& gang) const {
 void GangMonitor::take_pace(Gang& gang) {
   Health& health = gang.health;
   ++health.looks;
-  health.idle_looks += gang.all_wait(kIdleWait);
+  health.idle_looks += gang.all_wait(kLeaderReportInterval);
   const Seconds window = job_.now - health.window_began;
   if (window < kPaceWindow) return;
 
@@ -160,10 +159,11 @@ void GangMonitor::take_pace(Gang& gang) {
   const double work = costs.work - health.before_window.work;
   const double traffic = (costs.bytes_sent - health.before_window.bytes_sent) / window.count();
   const bool collapsed = work <= least_pace() * (window * gang.size()).count();
-  const bool unsaved = !gang.duplicate && job_.now - gang.saved_at >
-                                              saved_.checkpoint_interval(gang) + kLateCheckpoint;
+  const bool unsaved =
+      !gang.duplicate &&
+      job_.now - gang.saved_at > saved_.checkpoint_interval(gang) + kMostTimeBetweenPlaces;
   const bool idle =
-      collapsed && traffic < kIdleTraffic && 5 * health.idle_looks >= 4 * health.looks;
+      collapsed && traffic < store::kTrickleRate && 5 * health.idle_looks >= 4 * health.looks;
   health.ailing = collapsed || unsaved;
   health.collapsed_for = collapsed ? health.collapsed_for + window : Seconds{};
   if (!collapsed && !job_.faults.has_rested()) job_.held_up_since.reset();
@@ -230,21 +230,22 @@ bool GangMonitor::has_bad_link(Gang& gang) {
     return false;
   }
   for (const BadlyLinked& one : blamed) members.at(one.node)->bad_link = one.trouble;
-  // A suspect may have got better, and so may the nodes that have used up the job's blame. But bad
-  // ones must not take turns faster than work is saved.
-  const bool tries_suspects = health.vain_tests >> job_.faults.suspects_tried() > 1;
-  const bool replaceable = job_.can_do_without(gang, &GangMember::has_bad_link,
-                                               tries_suspects ? Spares::kAny : Spares::kTrusted);
+  // A suspect may have got better. But bad nodes must not take turns faster than work is saved.
+  unsigned& left = job_.faults.links_left();
+  const bool has_waited = health.vain_tests >> (left - std::min<unsigned>(left, kFaultyNodes)) > 1;
+  const bool has_better = job_.can_do_without(gang, &GangMember::has_bad_link,
+                                              has_waited ? Spares::kAny : Spares::kTrusted);
   bool broken = false;
   for (const BadlyLinked& one : blamed) {
-    const bool has_waited = tries_suspects && replaceable;
-    const bool nothing_to_lose = one.dead || replaceable || job_.loan.could_leave_suspects;
-    if (!job_.faults.should_leave_for_bad_link(one.node, nothing_to_lose, job_.now) && !has_waited)
-      continue;
-    members.at(one.node)->failure = Failure{Failure::Kind::kOwn, one.trouble};
-    broken = true;
+    GangMember& member = *members.at(one.node);
+    const bool is_needed = !has_better && job_.faults.excluded().suspects(member.borrowed.node);
+    if (is_needed && !one.dead) {
+      job_.faults.suspect(member.borrowed.node, job_.now);
+    } else if (left < kFaultyNodes || has_waited) {
+      broken = blame(member, one.trouble);
+    }
   }
-  if (broken && tries_suspects) job_.faults.note_suspect_tried();
+  left += broken;
   // New connections get through where the gang's own do not.
   broken |= blamed.empty() && health.idle_for >= kIdleLimit && links_are_fast(links) &&
             job_.faults.may_regroup_on_a_guess();
@@ -283,7 +284,7 @@ std::string GangMonitor::hindrance() const {
     }
     // Such a gang has no steps to show, and is not listed.
     if (gang.assignment.kind == Assignment::Kind::kAssembly &&
-        job_.now - gang.formed_at >= kAssemblyWorthMentioning) {
+        job_.now - gang.formed_at >= kQuickWork) {
       return fmt::format("its sums are being added up and stored, by node {}",
                          gang.members.front().borrowed.node.id);
     }

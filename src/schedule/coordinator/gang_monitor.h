@@ -19,8 +19,8 @@ class GangMonitor {
   // Likewise, when this member reports it.
   bool has_failed_for_slow_disk(const Gang& gang, GangMember& member);
 
-  // Returns whether one was due. The gang's members hear of it in their orders.
-  bool start_a_link_test();
+  // If one is due. The gang's members hear of it in their orders.
+  void start_a_link_test();
   void note_link_test(Gang& gang, Rank rank, const LinkTest& test);
 
   // The nodes to ask for in place of members that hinder it.

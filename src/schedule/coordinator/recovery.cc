@@ -9,7 +9,6 @@
 
 #include "base/counters.h"
 #include "plan/tunables.h"
-#include "schedule/coordinator/bad_links.h"
 #include "schedule/coordinator/coordinator.h"
 #include "schedule/tunables.h"
 
@@ -79,7 +78,7 @@ void Coordinator::check_gangs() {
     ask_again_to_join(gang);
     if (monitor_.has_failed(gang)) close_inquiry(epoch);
   }
-  if (monitor_.start_a_link_test()) test_own_links();
+  monitor_.start_a_link_test();
 }
 
 void Coordinator::ask_again_to_join(Gang& gang) {
@@ -108,7 +107,7 @@ void Coordinator::close_inquiry(Epoch epoch) {
   counters.gangs_broken += 1;
   spdlog::warn("job {}: gang {} of {} nodes broke at step {}: {}", job_.id, epoch, gang.size(),
                gang.step, finding.message);
-  if (finding.cause == Finding::Cause::kLostMembers) log_silence(job_.id, gang, job_.now);
+  if (finding.cause == Finding::Cause::kLost) log_silence(job_.id, gang, job_.now);
   job_.progress.breaks.add(finding.message, job_.wall_time());
   // A bad link is never found at once, even if it has held up only the gang's checkpoints.
   job_.note_held_up(gang.health.collapsed_for);
@@ -129,9 +128,8 @@ void Coordinator::close_inquiry(Epoch epoch) {
   if (remedy == Remedy::kSetCheckpointAside)
     saved_.set_checkpoint_aside(*gang.assignment.resume_from);
   if (remedy == Remedy::kSetSumsAside) set_sums_aside(gang.sums_out_of_reach());
-  if (remedy == Remedy::kResign) resign(Doubt::kAlsoLostMembers);
+  if (remedy == Remedy::kResign) resign();
   if (remedy == Remedy::kFailJob) end_job(JobState::kFailed, finding.message, std::nullopt);
-  if (remedy != Remedy::kResign && !has_concluded()) test_own_links();
   write_within({});
   staff();
 }
@@ -210,51 +208,13 @@ void Coordinator::note_work_saved(const Gang& gang) {
   saved_.note_work_saved();
 }
 
-void Coordinator::resign(Doubt doubt) {
-  const bool proven = doubt == Doubt::kOnlyItself;
-  spdlog::warn("job {}: its coordinator {}, and asks to be moved", job_.id,
-               proven ? "is badly linked" : "keeps losing members");
+void Coordinator::resign() {
+  spdlog::warn("job {}: its coordinator seems cut off, and asks to be moved", job_.id);
   demand_.resigned_placement = job_.loan.placement;
-  std::vector<NodeRef>& listed = demand_.maybe_cut_off;
-  for (const NodeRef& node :
-       proven ? std::vector{job_.settings.self} : job_.faults.maybe_cut_off()) {
-    std::erase(listed, node);
-    listed.push_back(node);
-  }
-  // Room for what each faulty node lists in turn.
-  while (listed.size() > kFaultyNodes * (kFaultyNodes + 1)) listed.erase(listed.begin());
-  // If only one link of ours can be at fault, our findings stand, and we are fit to be a member.
-  const bool cleared = !proven && job_.faults.is_cleared();
-  demand_.excluded = cleared ? job_.faults.excluded().nodes() : std::vector{job_.settings.self};
-  demand_.suspects =
-      cleared ? job_.faults.excluded().suspects() : job_.faults.suspects_for_successor();
+  demand_.excluded = {job_.settings.self};
+  demand_.suspects = job_.faults.suspects_for_successor();
   demand_.held_up_since = job_.held_up_since;
   demand_.in_use = job_.nodes_in_use();
-}
-
-void Coordinator::test_own_links() {
-  if (job_.now < own_link_test_due_) return;
-  own_link_test_due_ = job_.now + kLinkTestLimit;
-  actions_.test_own_links = true;
-}
-
-void Coordinator::on_own_links_tested(const std::vector<LinkTime>& links, Seconds now) {
-  if (over_ || has_concluded() || demand_.resigned_placement == job_.loan.placement) return;
-  job_.now = now;
-  own_link_test_due_ = now + kLinkTestInterval;
-  const NodeId& self = job_.settings.self.id;
-  job_.faults.note_own_links(reaches_others(links, self));
-  const std::vector<BadlyLinked> blamed =
-      judge_links(links, {self}, [](const NodeId&) { return 0; });
-  if (blamed.empty() || !job_.faults.should_leave_for_bad_link(self, true, now)) return;
-  const std::string cause =
-      fmt::format("node {}, its coordinator: {}", self, blamed.front().trouble);
-  spdlog::warn("job {}: {}", job_.id, cause);
-  job_.progress.breaks.add(cause, job_.wall_time());
-  job_.note_held_up(2 * kEchoLimit);
-  resign(Doubt::kOnlyItself);
-  write_within({});
-  write_if_due();
 }
 
 }  // namespace harrow::schedule

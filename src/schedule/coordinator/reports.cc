@@ -43,6 +43,7 @@ Order Coordinator::on_report(const Report& report, Seconds now) {
   member.waits = report.waits;
   member.overrun = report.overrun;
   member.headway = report.headway;
+  member.bytes_restored = report.bytes_restored;
   member.disk_crawls = report.disk_crawls;
   gang.sample_effort(member, interval);
   if (report.leaving) note_leaving(gang, report.rank);

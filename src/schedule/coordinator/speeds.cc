@@ -65,7 +65,7 @@ void Speeds::measure(Gang& gang, Seconds now) {
     GangMember& member = gang.members[rank];
     const bool shares_host = hosts.at(member.borrowed.host).shared();
     nodes_[member.borrowed.node].add(cost / sound,
-                                     shares_host ? kLeastSlownessOnSharedHost : kLeastSlowness);
+                                     shares_host ? kLeastSlownessOnSharedHost : kNoticeable);
     busiest = std::max(busiest, member.block_work.time);
     member.before_spell = member.block_work;
   }
@@ -87,7 +87,7 @@ void Speeds::History::add(double seen, double least_slowness) {
   const double best = sorted.front(), usual = sorted[sorted.size() / 2], worst = sorted.back();
   if (best >= least_slowness && best > slowness) {
     slowness = usual;
-  } else if (worst < kLeastSlowness) {
+  } else if (worst < kNoticeable) {
     slowness = 1;
   } else if (worst * kLeastLag < slowness) {
     slowness = usual < least_slowness ? 1 : usual;

@@ -159,14 +159,12 @@ void Coordinator::stop_overdue_gangs() {
 }
 
 // Each loss makes a job wait that much longer next time, so one that can save nothing still ends.
-// Only the promise to a struck job comes before that.
+// Only the promise to a job that is resuming comes before that.
 Seconds Coordinator::recall_limit(const Gang& gang) const {
-  const bool for_struck_job = job_.loan.haste == Haste::kStruckJob;
-  // It has nothing to save, and its successor will have to read the checkpoint all over again.
-  if (gang.is_starting())
-    return kRegroupTime + (for_struck_job ? Seconds{} : job_.progress.lost_to_recalls);
-  if (for_struck_job) return kRecallLimitForAStruckJob;
-  return kRecallLimit + saved_.policy().regroup_time() + job_.progress.lost_to_recalls;
+  const bool for_a_resume = job_.loan.haste == Haste::kStruckJob;
+  const Seconds more = for_a_resume ? Seconds{} : job_.progress.lost_to_recalls;
+  if (gang.is_starting()) return kRegroupTime + more;  // It has nothing to save.
+  return kRecallLimit + (for_a_resume ? Seconds{} : saved_.policy().regroup_time() + more);
 }
 
 // Its members learn of it from the reply to their next report.
@@ -208,10 +206,10 @@ void Coordinator::update_demand() {
   next.lacks_input = next.resting && job_.faults.missing_input();
   next.excluded = job_.faults.excluded().nodes();
   // Its other gangs' progress does not show that the one which replaces a broken gang has resumed.
-  const bool resumes = std::ranges::any_of(job_.gangs, [&](const auto& one) {
+  next.restoring = std::ranges::any_of(job_.gangs, [&](const auto& one) {
     return one.second.is_starting() && interrupted_.contains(one.second.assignment.task);
   });
-  if (job_.held_up_since || !resumes) next.held_up_since = job_.held_up_since;
+  if (job_.held_up_since || !next.restoring) next.held_up_since = job_.held_up_since;
   next.suspects = job_.faults.excluded().suspects();
   // In a larger gang, only rank 0 writes the sum.
   next.least_disk = all_committed()             ? 2 * job_.shape.result_bytes
@@ -250,11 +248,11 @@ Rank Coordinator::nodes_wanted() const {
 
 bool Coordinator::has_work_to_give() const {
   return !job_.resting() && !saved_.awaiting_holders() && !job_.pending.empty() &&
-         book_.waiting_sums() < kMostWaitingSums;
+         book_.waiting_sums() < 4 * kSumsPerCommit;
 }
 
 bool Coordinator::worth_growing(const Gang& gang, std::size_t size) const {
-  if (!gang.has_task() || gang.duplicate || size < kLeastGrowth * gang.size()) return false;
+  if (!gang.has_task() || gang.duplicate || size < kNoticeable * gang.size()) return false;
   const Seconds saved = gang.time_left(job_.now) * (1 - static_cast<double>(gang.size()) / size);
   return saved > 2 * saved_.policy().regroup_time();
 }

@@ -129,7 +129,7 @@ bool Stragglers::worth_duplicating(const Gang& gang, Seconds pace) const {
       pace * work_of_run(gang) * (gang.last_step - saved_.saved_step(gang.assignment.task));
   const double done = std::max<std::uint64_t>(gang.step - gang.first_step, 1);
   const Seconds left = spent * ((gang.last_step - gang.step) / done);
-  return left > kLeastLead * afresh + kRegroupTime;
+  return left > kNoticeable * afresh + kRegroupTime;
 }
 
 // Those with the most left to do come first. `pace` is what a duplicate would take for a step, if

@@ -85,20 +85,25 @@ class SectionReader {
 class StoredCheckpoint : public Checkpoint {
  public:
   StoredCheckpoint(CaptureStore& store, Located located, SectionReader::Locate locate,
-                   std::stop_token stop)
+                   OnRestored on_restored, std::stop_token stop)
       : store_(store),
         located_(std::make_shared<const Located>(std::move(located))),
         locate_(std::move(locate)),
+        on_restored_(std::move(on_restored)),
         stop_(std::move(stop)) {}
 
   Position position() const override { return manifest_.position; }
   BlockMap block_map() const override { return BlockMap(manifest_.weights); }
 
   Reader open(Bytes read_ahead) override {
-    const auto reader =
-        std::make_shared<SectionReader>(store_, located_, locate_, read_ahead, stop_);
+    const std::shared_ptr<SectionReader> reader(
+        new SectionReader(store_, located_, locate_, read_ahead, stop_), [this](auto* ended) {
+          delete ended;
+          on_restored_(std::nullopt);
+        });
     return [this, reader](Rank rank, Bytes offset, std::span<std::byte> into) {
       read(*reader, rank, offset, into);
+      on_restored_(bytes_read_ += into.size());
     };
   }
 
@@ -121,6 +126,8 @@ class StoredCheckpoint : public Checkpoint {
   const std::shared_ptr<const Located> located_;
   const Manifest& manifest_ = located_->manifest;
   const SectionReader::Locate locate_;
+  const OnRestored on_restored_;
+  std::atomic<Bytes> bytes_read_ = 0;
   const std::stop_token stop_;
 };
 
@@ -426,7 +433,7 @@ CapturePlacement JobFiles::protect(const CheckpointId& checkpoint, Rank section,
   }
 }
 
-std::unique_ptr<Checkpoint> JobFiles::open(const Manifest& first_placed) {
+std::unique_ptr<Checkpoint> JobFiles::open(const Manifest& first_placed, OnRestored on_restored) {
   const auto locate = [this](const Manifest& known) {
     Manifest manifest = with_retries(stop_, [&] { return as_repaired(parts_.ledger, known); });
     const std::set<NodeId> holders = holders_of(manifest);
@@ -440,7 +447,8 @@ std::unique_ptr<Checkpoint> JobFiles::open(const Manifest& first_placed) {
                       located.holders.size(), holders_of(located.manifest).size(),
                       located.manifest.step);
   }
-  return std::make_unique<StoredCheckpoint>(parts_.captures, std::move(located), locate, stop_);
+  return std::make_unique<StoredCheckpoint>(parts_.captures, std::move(located), locate,
+                                            std::move(on_restored), stop_);
 }
 
 bool JobFiles::holders_answer(const Manifest& first_placed) {

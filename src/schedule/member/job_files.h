@@ -61,6 +61,9 @@ class InputMissing : public Unavailable {
   std::string key;  // Of its record.
 };
 
+// Is told, on any thread, how many bytes of a checkpoint have been read; and none between readers.
+using OnRestored = std::function<void(std::optional<Bytes>)>;
+
 class JobFiles {
  public:
   JobFiles(const NodeParts& parts, JobId job, std::span<const Borrowed> gang, std::stop_token stop);
@@ -102,7 +105,8 @@ class JobFiles {
 
   // Throws HoldersAway. Its reads throw CheckpointLost or CheckpointOutOfReach. This must outlive
   // it.
-  std::unique_ptr<Checkpoint> open(const Manifest& manifest);
+  std::unique_ptr<Checkpoint> open(
+      const Manifest& manifest, OnRestored on_restored = [](auto) {});
 
   // Whether enough of them are live, and list their shards, for a restore to be worth trying.
   bool holders_answer(const Manifest& manifest);

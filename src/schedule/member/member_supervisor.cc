@@ -115,7 +115,7 @@ void MemberSupervisor::reached(const Position& position, const ExecutionStats& s
 void MemberSupervisor::part_way(const Position& position, double share,
                                 const ExecutionStats& so_far) {
   speed_limit_.keep(so_far.flops, stop_);
-  if (Clock::now() - std::max(sampled_at_, headway_sampled_at_) < kHeadwaySampleInterval) return;
+  if (Clock::now() - std::max(sampled_at_, headway_sampled_at_) < kTickInterval) return;
   headway_sampled_at_ = Clock::now();
   move_to(position, share);
   report_headway(so_far);

@@ -225,6 +225,9 @@ bool Members::restore(const Gang& gang, const Nature& nature, std::uint64_t task
     report.headway = Headway{task, std::floor(gang.step)};
     const bool waits = nature.restores_in_step ? !world_.chance(own / longest) : spent >= own;
     if (waits) report.waiting += kStride;
+    const Bytes sum = rank == 0 ? checker_.jobs().at(report.job).shape.sum_bytes : 0;
+    report.bytes_restored = (nature.capture_bytes + sum) * (spent / own);
+    if (nature.restores_in_step || waits) report.bytes_restored.reset();
   }
   return true;
 }

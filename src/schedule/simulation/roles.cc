@@ -5,7 +5,6 @@
 #include "schedule/allocator/allocator.h"
 #include "schedule/eviction.h"
 #include "schedule/simulation/cluster.h"
-#include "schedule/simulation/link_tests.h"
 #include "schedule/tunables.h"
 
 namespace harrow::simulation {
@@ -132,13 +131,7 @@ CoordinatorShell::Io Cluster::io_of(MachineNumber machine, const JobId& job) {
       on_outcome(world_.commit_from(machine, write));
     });
   };
-  const auto test_own_links = [=, this] {
-    test_links(world_, machine, {}, [=, this](const std::vector<LinkTime>& links) {
-      handle(machine, job,
-             [&](Coordinator& it, Seconds now) { it.on_own_links_tested(links, now); });
-    });
-  };
-  return {send, discard, commit, test_own_links};
+  return {send, discard, commit};
 }
 
 void Cluster::take_office(MachineNumber machine, CoordinatorShell& shell, const Entry& duty) {
@@ -147,7 +140,7 @@ void Cluster::take_office(MachineNumber machine, CoordinatorShell& shell, const 
                                      settings_.checkpoint_interval};
   try {
     LedgerLink link(world_, ledger_, machine);
-    if (shell.take_office(link, created_at(duty.key, duty.created), settings))
+    if (shell.take_office(link, created_at(duty.key, duty.created), settings, self.lease))
       keep_time(machine, shell);
   } catch (const Unavailable&) {
     // Once for all its duties, or the tries would multiply.

@@ -49,6 +49,20 @@ class Sharing : public testing::Test {
     cluster_->kill(cluster_->world().number_of(status(job).gangs.at(0).members.back().value));
   }
 
+  // Until so many of `jobs` have been seen to complete a step after their failure.
+  bool await_resumes(const std::vector<JobId>& jobs, std::set<JobId>& seen, std::size_t count,
+                     Seconds limit) {
+    const auto enough = [&] {
+      for (const JobId& job : jobs) {
+        for (const GangStatus& gang : status(job).gangs) {
+          if (gang.resumed_time) seen.insert(job);
+        }
+      }
+      return seen.size() >= count;
+    };
+    return cluster_->run_until(enough, limit);
+  }
+
   bool all_get_done_within(double seconds) {
     cluster_->run_until([&] { return cluster_->all_ended(); }, Seconds{seconds});
     return std::ranges::all_of(cluster_->checker().jobs(), [](const auto& job) {
@@ -197,6 +211,44 @@ TEST_F(Sharing, OfTwoStruckJobsThatDoNotFitTogetherOneGoesOnAndTheyTakeNoTurns) 
   for (const JobId& job : {first, second}) EXPECT_EQ(status(job).progress.recoveries, 1u);
   EXPECT_THAT(status(first).reason, HasSubstr("made way for another job"));
   EXPECT_TRUE(all_get_done_within(7000));
+}
+
+TEST_F(Sharing, AJobThatIsStruckWhileAnotherWaitsForItsNodesResumesAsThatOneDoes) {
+  for (const double gap : {2.0, 5.0, 8.0}) {
+    SCOPED_TRACE(gap);
+    start({.nodes = 9});
+    // The second should end before the first is due to resume, so that one waits for it.
+    const JobId first = submit("ann", 6, 2'000), second = submit("bob", 3, 32);
+    run_for(20);
+    kill_a_member(first);
+    run_for(gap);
+    ASSERT_EQ(status(first).state, JobState::kPaused);
+    kill_a_member(second);
+    std::set<JobId> resumed;
+    EXPECT_TRUE(await_resumes({first, second}, resumed, 1, Seconds{5}));
+    // The other is owed its resume too, and seven nodes do not hold both.
+    EXPECT_TRUE(await_resumes({first, second}, resumed, 2, Seconds{40}));
+    const JobId& waiting = status(first).state == JobState::kPaused ? first : second;
+    EXPECT_THAT(status(waiting).reason, HasSubstr("made way for another job"));
+    EXPECT_TRUE(all_get_done_within(7000));
+    for (const JobId& job : {first, second}) EXPECT_EQ(status(job).progress.recoveries, 1u);
+  }
+}
+
+TEST_F(Sharing, OfTwoStruckJobsThatDoNotFitTogetherEachResumesThoughOneIsSlowToRestore) {
+  start({.nodes = 10, .checkpoint_interval = Seconds{2}});
+  const JobId quick = submit("bob", 3, 4'000);  // It comes first in the order.
+  run_for(1);
+  const JobShape shape{
+      .slice_steps = 100'000, .min_nodes = 6, .gang_size = 6, .work = Seconds{1e4}};
+  const JobId slow =
+      cluster_->submit("ann", shape, {.steps_per_node_second = 10, .restore_time = Seconds{30}});
+  run_for(20);
+  kill_a_member(slow);
+  run_for(3);
+  kill_a_member(quick);
+  std::set<JobId> resumed;
+  EXPECT_TRUE(await_resumes({slow, quick}, resumed, 2, Seconds{60}));
 }
 
 TEST_F(Sharing, FaultsWhileJobsYieldBreakNoPromise) {

@@ -23,8 +23,8 @@ CoordinatorShell::CoordinatorShell(const Timeline& timeline, JobId job, Io io)
     : timeline_(timeline), job_(std::move(job)), io_(std::move(io)) {}
 
 bool CoordinatorShell::take_office(Ledger& ledger, const Condition& duty,
-                                   CoordinatorSettings settings) {
-  const std::optional<Claim> claim = claim_job(ledger, job_, duty);
+                                   CoordinatorSettings settings, LeaseId lease) {
+  const std::optional<Claim> claim = claim_job(ledger, job_, duty, lease);
   if (!claim) return false;
   coordinator_ = std::make_shared<Coordinator>(*claim, std::move(settings), timeline_.now());
   return true;
@@ -37,7 +37,6 @@ void CoordinatorShell::handle(const CoordinatorEvent& event) {
   if (coordinator_->over()) coordinator_.reset();
   io_.send(actions.messages);
   for (const Discard& discard : actions.discards) io_.discard(discard);
-  if (actions.test_own_links) io_.test_own_links();
   if (!actions.write) return;
   io_.commit(std::move(*actions.write),
              [this, writer = std::weak_ptr(coordinator_)](const Outcome& outcome) {

@@ -44,14 +44,14 @@ class CoordinatorShell {
     std::function<void(const std::vector<schedule::Message>&)> send;
     std::function<void(const schedule::Discard&)> discard;
     std::function<void(Transaction, OnOutcome)> commit;  // It may answer at once, later or never.
-    std::function<void()> test_own_links = [] {};
   };
 
   CoordinatorShell(const Timeline& timeline, JobId job, Io io);
   CoordinatorShell(const CoordinatorShell&) = delete;
 
   // Returns false if `duty` does not hold, or the job has ended. Throws Unavailable.
-  bool take_office(Ledger& ledger, const Condition& duty, schedule::CoordinatorSettings settings);
+  bool take_office(Ledger& ledger, const Condition& duty, schedule::CoordinatorSettings settings,
+                   LeaseId lease = {});
   const JobId& job() const { return job_; }
   bool in_office() const { return coordinator_ != nullptr; }
   // The coordinator vanishes without a word, as when its node dies.

@@ -126,7 +126,6 @@ TEST_F(Standstill, TwoHalfDeadNodesLeaveAJobTheTimeForTheLedgersLeadToMove) {
   EXPECT_TRUE(in_time);
 }
 
-// A known issue, which is expected to fail: see journal/bugs/N962-a-dead-gang-stays-listed.md.
 TEST_F(Standstill, AGangThatDiedWithItsCoordinatorIsSoonUnlistedThoughTheAllocatorDiesNext) {
   for (const bool allocator_dies : {false, true}) {
     start(7);
@@ -148,11 +147,7 @@ TEST_F(Standstill, AGangThatDiedWithItsCoordinatorIsSoonUnlistedThoughTheAllocat
       listed = std::ranges::count(status(job).gangs, gang.epoch, &GangStatus::epoch) > 0;
     });
     pass(Seconds{25});
-    if (allocator_dies) {
-      EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(listed), "listed");
-    } else {
-      EXPECT_FALSE(listed);
-    }
+    EXPECT_FALSE(listed) << allocator_dies;
   }
 }
 

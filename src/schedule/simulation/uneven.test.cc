@@ -1,6 +1,5 @@
 // Nodes of different caps and speeds, as a client sees them.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include "ledger/jobs/status.h"
@@ -284,13 +283,10 @@ TEST_F(Uneven, NoMemberIsLeftForARestoreThatIsSlowOnAllOrThatCannotDoWithoutIt) 
   }
 }
 
-// A known issue, which is expected to fail: see journal/bugs/N562-slow-member-of-a-large-gang.md.
-TEST_F(Uneven, AMemberThatIsSlowToReadALargeCheckpointIsNotYetLeftInTime) {
+TEST_F(Uneven, AMemberThatIsSlowToReadALargeCheckpointIsLeftInTime) {
   const GangStatus late = large_restoring_gang(8, {.restore_time = Seconds{20}});
   slow_down(member(1), 25);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(resumes_in_time(late)), "resumes_in_time");
-  watch(Seconds{30});
-  EXPECT_GT(status().gangs.at(0).checkpoint_step, late.checkpoint_step);
+  EXPECT_TRUE(resumes_in_time(late));
 }
 
 TEST_F(Uneven, ARunInDoublesIsNotTakenToLagBesideOneInSinglePrecision) {

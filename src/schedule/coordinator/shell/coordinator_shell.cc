@@ -2,12 +2,9 @@
 
 #include <pthread.h>
 
-#include <future>
-
 #include "base/hang_detection/watched_thread.h"
 #include "base/start_thread.h"
 #include "ledger/nodes/losses.h"
-#include "schedule/link_test.h"
 #include "schedule/member/job_files.h"
 #include "schedule/tunables.h"
 
@@ -107,7 +104,8 @@ bool CoordinatorShell::take_office(std::stop_token stop) {
   const auto self = parts_.self();
   if (!self || ref_of(*self) != placed) return false;
   const std::string duty_key = job_keys::duties(placed.id) + job_.value;
-  const auto claim = claim_job(parts_.ledger, job_, created_at(duty_key, duty_created_));
+  const auto claim =
+      claim_job(parts_.ledger, job_, created_at(duty_key, duty_created_), self->lease);
   if (!claim || stop.stop_requested()) return false;
 
   spdlog::info("job {}: coordinating, in epoch {}", job_, claim->epoch);
@@ -139,38 +137,16 @@ void CoordinatorShell::write_until_over(std::stop_token stop) {
 
 void CoordinatorShell::keep_time(std::stop_token stop) {
   const hang_detection::WatchedThread watched(kMostCpuPerRound);
-  std::future<void> link_test;
   while (rest(kTickInterval, stop)) {
     handle([](Coordinator& it, Seconds now) { it.on_tick(now); });
-    const bool testing =
-        link_test.valid() && link_test.wait_for(Seconds{}) != std::future_status::ready;
-    if (!testing && link_test_wanted_.exchange(false)) {
-      try {
-        link_test = std::async(std::launch::async, [this, stop] { test_own_links(stop); });
-      } catch (const std::system_error&) {  // No thread is to be had just now.
-        link_test_wanted_ = true;
-      }
-    }
     hang_detection::beat();
-  }
-  const hang_detection::Waiting for_the_ledger;
-  link_test = {};
-}
-
-void CoordinatorShell::test_own_links(std::stop_token stop) {
-  try {
-    const std::vector<LinkTime> links = test_links(parts_, {}, choose_witnesses(parts_, {}), stop);
-    handle([&](Coordinator& it, Seconds now) { it.on_own_links_tested(links, now); });
-  } catch (const Error& error) {
-    spdlog::debug("job {}: testing its coordinator's links: {}", job_, error.what());
   }
 }
 
 void CoordinatorShell::look_for_holders(std::stop_token stop) {
   JobFiles files(parts_, job_, {}, stop);
   Seconds rate_due{};
-  for (Seconds took{};
-       rest(std::max(kLookForHoldersInterval, took / kLookForHoldersShare), stop);) {
+  for (Seconds took{}; rest(std::max(kMemberReportInterval, took / kLookForHoldersShare), stop);) {
     const Seconds began = steady_now();
     Missing missing;
     handle([&](Coordinator& it, Seconds now) { missing = it.missing(now); });
@@ -207,7 +183,6 @@ void CoordinatorShell::handle(const std::function<void(Coordinator&, Seconds now
     Actions actions = coordinator_->take_actions();
     sender_.send(std::move(actions.messages));
     sender_.discard(std::move(actions.discards));
-    if (actions.test_own_links) link_test_wanted_ = true;
     if (actions.write) write_ = std::move(actions.write);
     if (coordinator_->over()) coordinator_.reset();
   } catch (const Error& error) {

@@ -43,7 +43,6 @@ class CoordinatorShell {
   bool take_office(std::stop_token stop);
   void write_until_over(std::stop_token stop);
   void keep_time(std::stop_token stop);
-  void test_own_links(std::stop_token stop);
   void look_for_holders(std::stop_token stop);
 
   // Gives the coordinator an event, if there is one, and carries out its actions.
@@ -60,7 +59,6 @@ class CoordinatorShell {
   Versioned<Loan> duty_;
   std::optional<Coordinator> coordinator_;
   std::optional<Transaction> write_;
-  std::atomic<bool> link_test_wanted_ = false;
   std::atomic<bool> stopped_ = false;
   std::jthread writer_;
 };

@@ -73,30 +73,15 @@ void MessageSender::failed(const Message& message, const HttpResult& result) {
   }
 }
 
-void MessageSender::add_chore(std::function<void()> chore) {
-  std::lock_guard lock(mutex_);
-  chores_.push_back(std::move(chore));
-  chore_added_.notify_one();
-  if (!chore_thread_.joinable()) {
-    chore_thread_ = start_thread([this](auto stop) { do_chores(stop); });
-  }
-}
-
 // A chore that fails is dropped: leases and the collection of old data do the same, more slowly.
-void MessageSender::do_chores(std::stop_token stop) {
-  while (true) {
-    std::unique_lock lock(mutex_);
-    chore_added_.wait(lock, stop, [&] { return !chores_.empty(); });
-    if (stop.stop_requested()) return;
-    const std::function<void()> chore = std::move(chores_.front());
-    chores_.pop_front();
-    lock.unlock();
+void MessageSender::add_chore(std::function<void()> chore) {
+  chores_.post({}, [chore = std::move(chore)] {
     try {
       chore();
-    } catch (const Error& error) {
+    } catch (const std::exception& error) {
       spdlog::debug("a coordinator's chore failed: {}", error.what());
     }
-  }
+  });
 }
 
 }  // namespace harrow::schedule

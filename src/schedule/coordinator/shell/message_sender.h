@@ -2,13 +2,12 @@
 // checkpoints. Many messages are under way at once, so a peer that does not answer holds up none.
 #pragma once
 
-#include <condition_variable>
-#include <deque>
 #include <mutex>
 #include <thread>
 
 #include "schedule/coordinator/shell/outbox.h"
 #include "schedule/node_parts.h"
+#include "wire/server/thread_lane.h"
 
 namespace harrow::schedule {
 
@@ -26,16 +25,13 @@ class MessageSender {
   std::optional<Message> next_message();
   void failed(const Message& message, const HttpResult& result);
   void add_chore(std::function<void()> chore);
-  void do_chores(std::stop_token stop);
 
   const NodeParts& parts_;
   const std::function<void(const Message&, SendFailure)> on_failure_;
   std::mutex mutex_;
-  std::condition_variable_any chore_added_;
   Outbox outbox_;
-  std::deque<std::function<void()>> chores_;
   HttpBatch batch_;  // The deliverer's; others only wake it.
-  std::jthread chore_thread_;
+  wire::ThreadLane chores_{"discards", 1};
   std::jthread deliverer_;
 };
 
