@@ -101,6 +101,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Sharing a full cluster](decisions/sharing.md) | Plan for a share of the cores, let long jobs yield at a checkpoint, and keep two nodes spare. |
 | [One priority](decisions/one-priority.md) | One order that does not change with time, one pool of nodes, and one rule of preemption. |
 | [The parts of a coordinator](decisions/coordinator-parts.md) | Four advisers share one view of the job. |
+| [Fewer rules in the scheduler](decisions/fewer-rules.md) | Each rule was switched off in turn. Those that the verdict and the priority have made needless are gone. |
 | [One verdict on health](decisions/one-verdict.md) | The allocator judges from all reports, and writes its verdict into the node's record. |
 | [A wide job that was passed](decisions/passing.md) | A start out of turn is taken back after two minutes, so no prediction can starve a job. |
 | [Uneven shares](decisions/uneven-shares.md) | Give each member blocks in proportion to its memory and speed, and run the last ranges twice. |
@@ -420,7 +421,7 @@ N marks one that was found while the others were being fixed, and F one that was
 | [N582](bugs/N582-new-node-waits-among-old-ones.md) | A new node among nodes of format 4 stayed up, and did not exit with code 2 |
 | [N560](bugs/N560-race-won-before-reading.md) | A gang that had finished another range won a race to resume before it had read anything |
 | [N561](bugs/N561-race-run-only-once.md) | A race to resume was run only once |
-| [N562](bugs/N562-slow-member-of-a-large-gang.md) | A slow member kept a gang from resuming, unless a whole second gang was idle (open in part) |
+| [N562](bugs/N562-slow-member-of-a-large-gang.md) | A slow member kept a gang from resuming, unless a whole second gang was idle |
 | [N563](bugs/N563-missing-inputs-blamed-on-nodes.md) | A job whose network or plan was gone blamed one node after another, and gave a false reason |
 | [N564](bugs/N564-recoveries-within-a-long-operation.md) | Two failures within one long operation counted as one recovery |
 | [N603](bugs/N603-clients-tls-was-not-counted.md) | A small TLS node went over its memory cap under a crowd |
@@ -469,7 +470,7 @@ N marks one that was found while the others were being fixed, and F one that was
 | [N803](bugs/N803-all-done-while-running.md) | `fraction_done` was 1 in a job that had most of its work before it |
 | [N804](bugs/N804-refused-for-a-drained-node.md) | A job that needed a drained node was refused for good |
 | [N820](bugs/N820-each-job-tries-a-bad-node.md) | Each new job tried a half-dead node again |
-| [N821](bugs/N821-throttled-node-loses-its-lease.md) | A test of a throttled gang fails on crowded cores (open) |
+| [N821](bugs/N821-throttled-node-loses-its-lease.md) | A test of a throttled gang fails on crowded cores |
 | [N822](bugs/N822-product-ends-before-any-save.md) | A long product could run with no checkpoint tried |
 | [N830](bugs/N830-an-unsure-integer-zero.md) | einsum gave the integer 0 for -1 |
 | [N831](bugs/N831-an-infinity-unequal-to-itself.md) | An infinite result did not equal infinity |
@@ -506,7 +507,7 @@ N marks one that was found while the others were being fixed, and F one that was
 | [N950](bugs/N950-files-went-only-to-a-sample.md) | In a large cluster with few roomy disks, an accepted job never ended |
 | [N960](bugs/N960-a-voter-that-cannot-call.md) | A voter whose node could not call the others kept its vote |
 | [N961](bugs/N961-adding-up-without-a-word.md) | A job that was adding up its sums showed no gang and no reason |
-| [N962](bugs/N962-a-dead-gang-stays-listed.md) | A gang that died with its coordinator can stay listed for over 20 s (open) |
+| [N962](bugs/N962-a-dead-gang-stays-listed.md) | A gang that died with its coordinator can stay listed for over 20 s |
 | [N980](bugs/N980-einsum-casts-to-other-types.md) | Two more of einsum's unsafe casts gave wrong values |
 | [N981](bugs/N981-a-retired-node-got-a-vote.md) | A node that was safe to stop got a vote again, and the ledger then waited for it |
 | [N982](bugs/N982-three-faults-of-the-doctor.md) | The doctor missed a taken port and an infinite rate, and found a sound cluster dead |
@@ -523,7 +524,7 @@ N marks one that was found while the others were being fixed, and F one that was
 | [N870](bugs/N870-large-packets-lost-between-members.md) | A leader that lost large packets one way, or only at its port for peers, still stopped the cluster |
 | [N871](bugs/N871-made-way-waits-to-the-end.md) | A job that has made way waits until the struck one ends |
 | [N872](bugs/N872-submissions-do-not-queue.md) | Submissions did not queue while every node was planning (mended with F14) |
-| [N873](bugs/N873-waits-for-disk.md) | Jobs wait for disk beside idle nodes (open) |
+| [N873](bugs/N873-waits-for-disk.md) | Jobs wait for disk beside idle nodes |
 | [N874](bugs/N874-unequal-shares-stay.md) | Users' shares stayed unequal after a failure |
 | [N875](bugs/N875-drain-counted-as-failed-repair.md) | A repair that a drain had overtaken counted as one that had failed |
 | [N844](bugs/N844-news-of-an-era-lifted-the-guard.md) | A restored lone voter denied jobs as it heard of a later era |

@@ -34,3 +34,7 @@ One small write to the ledger every 4 s. The newest job makes way for one that u
 ## What failed
 
 At first only fast links cleared a coordinator. On a busy host with real processes it was then not cleared, and resigned as before. Any answer now counts, since a trickle is judged separately.
+
+## Since then
+
+The first two fixes are [gone](../decisions/fewer-rules.md). Their tests pass unchanged, since a job now preempts another before it is lent a suspect.

@@ -32,17 +32,17 @@ At first the job that had tried last went last. That cured the same four seeds, 
 
 Then jobs of one node lost their place too. That broke seed 5757, where it only changed which of several such jobs was lent the suspect.
 
-## Still open
+## What was left at first
 
-No fix has been tried for these. The causes are read from the replays' logs.
+The causes are read from the replays' logs.
 
-**After two faults, a struck job is late.** `Simulation.InAFewFullClustersWithTwoFaultsAStruckJobIsLate` is expected to fail for all five seeds.
+**After two faults, a struck job is late.** Five seeds showed that.
 
 - In seed 2548 a job that is still recovering holds the only sound node with a disk large enough for a second struck job, and makes way for it. It is then owed no resume, though a third job, which nothing has struck, could make way for it.
 - In seed 1991 two struck jobs cannot both fit. The second is struck as it makes way for the first, so the allocator counts it as struck ([N380](N380-struck-while-making-way.md)), and the first makes way in turn. The check seems to count only the first.
 - In seeds 3318, 4877 and 5222 a struck job is lent a second half-dead node, and finding that out uses up its minute. In 3318 and 5222 it then goes back to the first.
 
-**A job waits after the cluster should have come to rest.** `Simulation.InAFewFullClustersJobsStillTakeTurns` is expected to fail for all five seeds. Whether that is wrong, or the check too strict, is not settled.
+**A job waits after the cluster should have come to rest.** Five more showed that. Whether that is wrong, or the check too strict, is not settled.
 
 - In seeds 463 and 550 there is one fault. About five minutes after it, when suspicions are forgotten, a waiting job is started on that node, and another job ends up making way.
 - In seed 2259 a job that had made way before any fault takes its place back at 138 s, on a gang with the half-dead node, and loses it again. At 264 s it takes it back on sound nodes, and keeps it.

@@ -1,4 +1,4 @@
-# N821. A test of a throttled gang fails on crowded cores (open)
+# N821. A test of a throttled gang fails on crowded cores
 
 Found by a developer.
 
@@ -10,6 +10,7 @@ Found by a developer.
 
 The test lets a node run for 3 ms in every 300. On a crowded core the node gets less than that, and loses its lease. Its range then goes to another gang as after any failure, and is not run twice. The job ends all the same.
 
-## Why it is open
+## Fix
 
-A throttle that counts processor time was tried. Beside busy loops one run of each took minutes, and both passed, so nothing showed that it helps. The test is unchanged. It cannot be an expected failure, since it nearly always passes.
+A throttle that counts processor time was tried. Beside busy loops one run of each took minutes, and both passed, so nothing showed that it helps.
+The node is now started with [a speed limit](../decisions/speed-limit.md), which holds only its computing. The job and the assertions are the same.

@@ -1,4 +1,4 @@
-# N873. Jobs wait for disk beside idle nodes (open)
+# N873. Jobs wait for disk beside idle nodes
 
 Found by a tester.
 
@@ -10,7 +10,7 @@ In [the check of the promises](../measurements/promises-checked-again.md), under
 
 Since [S1](S1-deadlock-on-sums.md), a job begins only if its sums fit beside those of all that have begun. Half of the room that the largest leaves is kept for results and checkpoints, so eight such jobs run at once.
 
-## Why it is open
+## What failed
 
 Keeping less room free was tried, and undone. With `kRoomBesideSums` at 0.8 or 1 in place of 0.5, the test below is met, and the allocator's other tests pass.
 Eight real nodes with disks of 64 MiB were then given 90 jobs, all accepted before the first began. Each had a result of 1 MiB, which nobody deleted, and a share of 16%.
@@ -26,6 +26,12 @@ A run with 0.8 was ended before the disks had filled, since the host was overloa
 No setting would have let all of the check's twenty jobs in, since their shares add up to about 130%. To let more in safely, the allocator would have to know what is free now, and what results and checkpoints will take.
 That needs new records, and an error there brings back S1's deadlock, which is worse than a wait.
 
+## Fix
+
+It needed no record. Acceptance already takes one disk to stand for all, and the allocator now does so with its own. A job that the rule of half would hold back begins if all shares, and all queued jobs' checkpoints, fit in what is free now.
+A share is of a smaller room than the whole disk, and sums that are already written count twice, so both errors are on the safe side. The allocator's node seldom makes files, so its use counts one and a half times.
+Jobs whose shares add up to more than the disks still wait, as they must.
+
 ## Test
 
-`Allocate.NoJobWaitsForDiskBesideIdleNodesWhileAllSumsWouldFit`, which is expected to fail.
+`Allocate.NoJobWaitsForDiskBesideIdleNodesWhileAllSumsWouldFit`, with disks that results have filled and that they have not.

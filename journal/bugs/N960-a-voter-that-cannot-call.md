@@ -19,12 +19,14 @@ So that both fit in 120 s, the manager calls every 5 s while no node is in doubt
 Two more things were mended. A node that is being drained, and may have been called safe to stop, is not given the vote of such a voter, whose member works. And a node that was replaced for this comes last among the candidates until the voters have been in order for three minutes.
 At first it did so only until they were in order. A second tester found that two such nodes then passed a vote to and fro for good, though sound ones were spare.
 
-## What is left (open)
+## What was left at first
 
 That tester also found that a leader which can still call one or two of the other voters keeps its vote, and with one the lead too. It blames nobody, since most seem faulty, and does not doubt itself, since some answer.
 A follower is judged only by its calls to the leader. To judge each pair would take a new message, and to depose a leader for three late answers would move the lead on busy hosts. Neither was tried.
 A third tester found that the next manager forgets who was replaced, and may give that node a vote again, so that five sound voters took 200 s. Never to forget would keep voters off a host for one old fault.
-`SilentNodesTest.AManagerThatReachesJustOneDoubtsItself` and `AndAlsoByTheNextManager` are expected to fail.
+
+The manager now holds itself to the rule for any voter: it is unfit once it has missed most of the others for 60 s on end, which a busy host does not cause. One that reaches two replaces the other two.
+A new manager that finds failed candidates in the ledger keeps them for the three minutes. `SilentNodesTest.AManagerThatReachesJustOneDoubtsItself` and `AndAlsoByTheNextManager` have the rules. Neither was tried on real processes.
 
 ## Test
 

@@ -22,4 +22,5 @@ After 5 s the `reason` says that the sums are being added up and stored, and by 
 ## Cost
 
 None. The adding is no faster, and is not saved. The independent check later saw the same status for 110 s on saturated processors, with logs that confirm the cause.
-There the adding began three times, since its node was killed, and then had to make way for another job after 32 s. That was seen once, and is not mended.
+There the adding began three times, since its node was killed, and then had to make way for another job after 32 s. With [one priority](../decisions/one-priority.md) such a job has no time left, and so is stopped only for one that is resuming (`Allocate.AJobThatIsLongAtAddingUpItsSumsIsNotStoppedForANewOne`).
+After a kill the adding still begins again. A partial total is as large as the result, so saving it would cost as much as the storing that takes most of the time.

@@ -18,10 +18,10 @@ the follower of live nodes, waits for jobs, surveys and the removal of marks. A 
 That reading missed three places, which a second tester found. The lanes that plan and that answer `?wait=` left their task for a next one to start the thread, and none ever came, so **the node accepted no job again.** Their callers now wait for the thread.
 And a node that was stopped at such a moment aborted. It now leaves without its farewell.
 
-## What is left (open)
+## What was left at first
 
-A third tester found that a request which meets such a moment on an idle node waits until the next of its kind comes, 130 s and more. The server's loop posts those tasks, and must not wait, so that was left. `ThreadLane.AndSoDoesAPartys` is expected to fail.
-And a node that waits for a thread does not stop until it gets one.
+A third tester found that a request which meets such a moment on an idle node waits until the next of its kind comes, 130 s and more. The server's loop posts those tasks, and must not wait, so that was left. That loop now starts the missing threads of all lanes once a second (`ThreadLane.AndSoDoesAPartys`). A thread that stood by for this would cost every node a process id.
+A node that waits for a thread does not stop until it gets one.
 
 ## Test
 

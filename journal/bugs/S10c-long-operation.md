@@ -38,3 +38,8 @@ The case that first showed it went 10 and 12 s unsaved at most in two runs, with
 Compacting the pool before a capture gave memory to pieces that had none yet, and a phase then took them for computed. `Stages` showed that as a wrong value.
 
 Slicing in the planner was only reasoned about: it multiplies the work of a chain of products, and the planner does not know the pace that a gang will have.
+
+## On one busy core (open)
+
+With five nodes on one hardware thread, at a load of 60, that product still went 17 and 21 s unsaved, where 16 are allowed. The stages are no longer the cause: each save of 1.7 GB took 13 to 17 s, and the next began within a second.
+Two thirds of those bytes are the operands, which do not change. Only checkpoints that refer to an earlier one's shards would spare them, and the first would still take 15 s. That was not built.

@@ -25,3 +25,7 @@ After every broken gang, and whenever a gang's links are tested, the coordinator
 ## What failed
 
 Resigning used to report that no node was in use. A coordinator can now resign while its gangs run, and two old seeds of the simulator caught it giving back nodes that it still used.
+
+## Since then
+
+The coordinator's own test is [gone](../decisions/fewer-rules.md). It resigns if its node fails a gang's test, and the verdict keeps the job from both nodes. Both tests are unchanged.

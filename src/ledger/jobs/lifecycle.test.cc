@@ -90,6 +90,7 @@ TEST_F(JobLifecycle, AGangIsShownOnlyWhileTheJobHasAllItsMembers) {
         {.puts = {{job_keys::gangs(job), encode(gangs)}, {job_keys::loan(job), encode(loan)}}});
   };
 
+  ledger_.commit_or_throw({.puts = {{job_keys::coordinated(job), ""}}});
   lend({.coordinator = first, .nodes = {{.node = first}}, .recalled = {second}});
   EXPECT_EQ(read_job_status(ledger_, job)->gangs, gangs);
   EXPECT_EQ(read_jobs_by_node(ledger_).size(), 2u);

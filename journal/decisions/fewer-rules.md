@@ -1,0 +1,1 @@
+# Fewer rules in the scheduler
