@@ -12,7 +12,6 @@
 #include "execute/transfers.h"
 #include "tensor/sectors/sector_run.h"
 #include "tensor/sectors/slices.h"
-#include "tensor/small_run.h"
 
 namespace harrow {
 namespace {
@@ -22,16 +21,7 @@ RunShape in_type(RunShape shape, ElementType element) {
   return shape;
 }
 
-// Each member of a gang makes all the operands, in thousands of tiny phases that it never repeats.
-std::optional<RunCost> cost_if_small(const Plan& plan, const Phase& phase, const RunShape& shape) {
-  const bool repeats = plan.slices > 1 || plan.sampling;
-  if (plan.gang_size == 1 || repeats || !phase.block_modes.empty()) return std::nullopt;
-  return plan.program.sectors_of(phase.result) ? std::nullopt : small_run_cost(shape);
-}
-
-RunCost cost_of(const Plan& plan, const Phase& phase, const RunShape& shape) {
-  if (const auto small = cost_if_small(plan, phase, shape)) return *small;
-  const Program& program = plan.program;
+RunCost cost_of(const Program& program, const Phase& phase, const RunShape& shape) {
   const SectorPhase* sectors = program.sectors_of(phase.result);
   return sectors ? sectors->cost : run_cost(shape, program.threads_per_run(phase));
 }
@@ -52,7 +42,6 @@ Complex twist_after(const Context& context, const Phase& phase) {
 
 Run compile(const Context& context, const Phase& phase, const RunShape& shape,
             std::vector<Run::Stop>* stops) {
-  if (cost_if_small(context.plan, phase, shape)) return small_run(shape);
   const Program& program = context.program;
   const unsigned threads = program.threads_per_run(phase);
   const SectorPhase* sectors = program.sectors_of(phase.result);
@@ -72,7 +61,7 @@ CompiledPhase::CompiledPhase(Context& context, const Phase& phase)
 
 // Runs are compiled for the plan's threads, since that is what the workspace was sized for.
 CompiledPhase::CompiledPhase(Context& context, const Phase& phase, const RunShape& shape)
-    : CompiledPhase(context, phase, shape, cost_of(context.plan, phase, shape)) {}
+    : CompiledPhase(context, phase, shape, cost_of(context.program, phase, shape)) {}
 
 CompiledPhase::CompiledPhase(Context& context, const Phase& phase, const RunShape& shape,
                              const RunCost& cost, std::vector<Run::Stop> stops)

@@ -12,6 +12,17 @@
 namespace harrow {
 namespace {
 
+// A step as a matrix product: the running tensor has the rows, and the operand the columns.
+ProductShape shape_of(const Modes& input, const RunStep& step, ElementType type) {
+  ProductShape shape{.inner = volume(step.summed), .element = type};
+  for (Mode mode : step.operand) {
+    if (!contains(input, mode)) shape.columns *= mode.size;
+  }
+  shape.batch = volume(step.operand) / (shape.inner * shape.columns);
+  shape.rows = volume(input) / (shape.inner * shape.batch);
+  return shape;
+}
+
 PassKind kind_of(const ProductShape& shape, const TileFit& first_step) {
   if (shape.multiply_adds() < kDirectMultiplyAdds) return PassKind::kDirect;
   const bool wide = shape.rows < 2 * lanes_of(shape.element) && shape.columns > 2 * shape.rows;
@@ -119,16 +130,6 @@ std::vector<std::size_t> cut_into_passes(Modes modes, std::span<const RunStep> s
 }
 
 }  // namespace
-
-ProductShape shape_of(const Modes& input, const RunStep& step, ElementType type) {
-  ProductShape shape{.inner = volume(step.summed), .element = type};
-  for (Mode mode : step.operand) {
-    if (!contains(input, mode)) shape.columns *= mode.size;
-  }
-  shape.batch = volume(step.operand) / (shape.inner * shape.columns);
-  shape.rows = volume(input) / (shape.inner * shape.batch);
-  return shape;
-}
 
 void apply(const RunStep& step, Modes& modes) {
   for (Mode mode : step.operand) {

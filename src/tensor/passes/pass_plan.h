@@ -32,9 +32,6 @@ struct PassPlan {
   std::uint64_t output_elements = 0;
 };
 
-// A step as a matrix product: the running tensor has the rows, and the operand the columns.
-ProductShape shape_of(const Modes& input, const RunStep& step, ElementType type);
-
 // Turns the modes of the running tensor before a step into those after it.
 void apply(const RunStep& step, Modes& modes);
 
