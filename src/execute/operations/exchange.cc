@@ -7,6 +7,7 @@
 #include "base/hang_detection/tick.h"
 #include "execute/tunables.h"
 #include "plan/cost/gang_rates.h"
+#include "plan/tunables.h"
 
 namespace harrow {
 namespace {
@@ -55,11 +56,12 @@ Exchange::Exchange(Context& context, const Phase& phase, Bytes freed_per_block,
   growth_per_block_ = block_room - std::min(block_room, freed_per_block);
 
   // Room for the output of the blocks in hand saves a copy of each. But between hosts the window
-  // comes first, so that the links work while the cores do.
+  // comes first, so that the links work while the cores do, unless their buffers hold a block.
+  const bool output_first = on_one_host_ || block_room <= (context.gang_size - 1) * kMessageBytes;
   const Bytes free = context.values.pool().free_bytes();
   const Bytes spare = free - std::min(free, blocks_to_allocate_ * growth_per_block_);
   held_for_output_ =
-      std::min(blocks_at_once_, spare / (on_one_host_ ? block_room : 2 * block_room)) * block_room;
+      std::min(blocks_at_once_, spare / (output_first ? block_room : 2 * block_room)) * block_room;
 
   blocks_per_message_ = choose_blocks_per_message(shape, result);
   incoming_ = list_incoming();
