@@ -111,7 +111,7 @@ inline constexpr Seconds kJobTime{0.2};
 inline constexpr double kLeastBusyLinks = 1.6, kBusyShareOfOwners = 0.8;
 // A block product packs its right operand, reads and writes its sum, and packs its left operand,
 // which cost as much as so many more rows, inner steps and columns. From
-// tensor_matrix_product_perf.
-inline constexpr double kRampRows = 12, kRampInner = 3, kRampColumns = 1;
+// tensor_matrix_product_perf, and from checked runs, which also measure each sum.
+inline constexpr double kRampRows = 12, kRampInner = 16, kRampColumns = 1;
 
 }  // namespace harrow
