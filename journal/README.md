@@ -19,6 +19,8 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Planning for less time](decisions/planning-time.md) | Each optional stage is weighed against what it is likely to save. Deep circuits' stretches were already as long as we could make them. |
 | [The ends of a sweep](decisions/sweep-ends.md) | The first and last rows are two halves and a matrix product, which no longer costs nodes. A tensor that lives inside a phase is not charged for traffic. |
 | [Diagonal gates](decisions/diagonals.md) | Join the indices on which a tensor is diagonal, so that such gates merge, commute and need no exchange. |
+| [Fusing diagonal gates](decisions/fusing-diagonals.md) | Each step takes a few qubits through as many gates as their partners allow. |
+| [Fewer passes, and longer turns](decisions/fewer-passes.md) | Phases end where passes do. Within a host, members compute first and exchange afterwards. Larger tiles gained nothing. |
 | [Splitting gates](decisions/splitting.md) | Split small tensors of low rank, where that is no more than a rounding and saves flops. |
 | [Checking a rounded split](decisions/checked-splits.md) | Pairs of runs with shifted halves have the whole network's value as their mean, so it need not be contracted. A doubt falls back to it. |
 | [Real norms](decisions/real-norms.md) | Rewrite a ket and its conjugate as a real network: with merged sites for small bonds, and two real halves as one complex tensor for large ones. |

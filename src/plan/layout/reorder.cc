@@ -20,8 +20,9 @@ struct Bundle {
   std::size_t end = 0;
   double size_before = 1;
   double growth = 1;
-  double rise = 1;                       // Its widest tensor over the one before it.
-  Modes touched;                         // Older modes that it sums.
+  double rise = 1;  // Its widest tensor over the one before it.
+  Modes touched;    // Older modes that it sums.
+  Modes kept;       // Older modes that it only reads. They must be in a tile, but not in a block.
   std::vector<std::uint32_t> followers;  // Bundles that must come after it.
   std::uint32_t waiting_for = 0;
 };
@@ -47,10 +48,12 @@ std::vector<Bundle> make_bundles(std::span<const StemStep> steps) {
       for (Mode mode : step.summed) {
         if (std::ranges::find(added, mode) == added.end()) bundle.touched.push_back(mode);
       }
+      bundle.kept = followed_by(without(bundle.kept, step.kept), without(step.kept, added));
       added.insert(added.end(), step.added.begin(), step.added.end());
       bundle.growth *= step.growth();
       bundle.rise = std::max(bundle.rise, bundle.growth);
     }
+    bundle.kept = without(bundle.kept, bundle.touched);
     size *= bundle.growth;
     bundles.push_back(std::move(bundle));
   }
@@ -117,6 +120,10 @@ class Scheduler {
   Scheduler(std::span<const StemStep> steps, double capacity)
       : steps_(steps), capacity_(capacity), bundles_(make_bundles(steps)) {
     link(bundles_, steps);
+    for (Bundle& bundle : bundles_) {
+      if (capacity > kTileElements) bundle.kept.clear();
+      bundle.touched = followed_by(bundle.touched, bundle.kept);
+    }
   }
 
   // The steps of each stretch, by their old numbers.
@@ -181,6 +188,9 @@ class Scheduler {
     stretch.taken.push_back(id);
     stretch.widest = stretch.widest_with(bundle);
     stretch.size *= bundle.growth;
+    for (Mode mode : bundle.kept) {
+      if (!contains(stretch.local, mode)) stretch.local.push_back(mode);
+    }
     for (const StemStep& step : steps_.subspan(bundle.begin, bundle.end - bundle.begin)) {
       for (Mode mode : step.summed) std::erase(stretch.local, mode);
       stretch.local.insert(stretch.local.end(), step.added.begin(), step.added.end());

@@ -11,6 +11,7 @@
 #include "base/error.h"
 #include "plan/order/anneal.h"
 #include "plan/order/bisect.h"
+#include "plan/order/fusion.h"
 #include "plan/order/greedy.h"
 #include "plan/order/meeting.h"
 #include "plan/order/path.h"
@@ -190,6 +191,9 @@ class Searcher {
     if (start == Start::kSweep) seam_ = find_seam(tree);
     if (is_sweep(start)) {
       anneal_sweep(tree, start, iterations);
+      if (tree.totals().is_long() && is_worth_fusing(problem_.graph)) {
+        least = std::min(least, try_fusing(tree.path(), start, iterations));
+      }
     } else if (is_outclassed(tree)) {
       least = std::min(least, problem_.scoring.least_seconds(tree.totals()));
       return;
@@ -197,6 +201,13 @@ class Searcher {
       anneal(tree, {kHot, iterations, width}, random_, effort_);
     }
     least = std::min(least, develop(tree, start, iterations));
+  }
+
+  double try_fusing(const SsaPath& path, Start start, std::size_t iterations) {
+    const SsaPath fused = fused_path(problem_.graph, path, random_, effort_);
+    if (widest_step(problem_.graph, fused).width > kHopelessWidth) return kNever;
+    Tree tree(problem_.graph, problem_.scoring, fused, problem_.required);
+    return develop(tree, start, iterations);
   }
 
   // Whether annealing it would be a waste.

@@ -125,6 +125,20 @@ inline constexpr std::size_t kWidestBeam = 512;
 // Each bisection draws the least share of a side from between this and a half.
 inline constexpr double kLeastSideShare = 0.05;
 
+// ---- Fusion
+
+// It is tried if this share of the indices is on more than two tensors.
+inline constexpr double kLeastHyperShare = 0.1;
+// It takes apart the operands up to the second width, of tensors that have at least the first.
+inline constexpr double kLeastFusingWidth = 16, kWidestRegrouped = 12;
+// A step starts from at most so many indices of the running tensor, and its operand is so wide.
+inline constexpr unsigned kMostFusedAdvances = 3;
+inline constexpr double kWidestFused = 9;
+// A pass ends once its steps have touched this width, so each bit costs a share of a pass.
+inline constexpr double kTileWidth = 12, kWorkOfTileBit = 1.5;
+// Steps whose merits are within this ratio are chosen at random.
+inline constexpr double kFusionNoise = 1.05;
+
 // ---- Scoring
 
 // Multiply-adds that moving one element of a step costs: inside a tile, in a pass over memory, and

@@ -1,0 +1,283 @@
+#include "plan/order/fusion.h"
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+
+#include "plan/order/path.h"
+#include "plan/order/tunables.h"
+
+namespace harrow::order {
+namespace {
+
+// A running tensor, and a step that is being tried on it.
+class Front {
+ public:
+  // Of the operand's indices: those of the running tensor that it sums and keeps, those that it
+  // adds, and those that are summed within it.
+  struct Step {
+    double summed = 0, kept = 0, added = 0, within = 0;
+
+    double operand() const { return summed + kept + added; }
+    double growth() const { return added - summed; }
+  };
+
+  explicit Front(const Graph& graph)
+      : graph_(graph), waits_(graph.size()), held_(graph.indices().pins.size()), tried_(held_) {}
+
+  void start(const Legs& legs, const Tensors& waiting) {
+    for (const TensorId tensor : waiting) waits_[tensor] = true;
+    settle(legs);
+  }
+
+  // The step has been taken, and has left these legs.
+  void settle(const Legs& legs) {
+    for (const IndexId index : std::exchange(indices_, {})) tried_[index] = 0;
+    tensors_.clear();
+    for (const Leg leg : std::exchange(legs_, legs)) held_[leg.index] = 0;
+    for (const Leg leg : legs) held_[leg.index] = leg.pins;
+  }
+
+  const Legs& legs() const { return legs_; }
+  const Tensors& tensors() const { return tensors_; }
+  const Indices& indices() const { return indices_; }
+  double width(IndexId index) const { return graph_.indices().widths[index]; }
+  bool waits(TensorId tensor) const { return waits_[tensor]; }
+  bool holds(IndexId index) const { return held_[index] > 0; }
+  bool sums(IndexId index) const {
+    return held_[index] + tried_[index] == graph_.indices().pins[index];
+  }
+
+  Step step() const {
+    Step step;
+    for (const IndexId index : indices_) {
+      double& kind = holds(index) ? (sums(index) ? step.summed : step.kept)
+                                  : (sums(index) ? step.within : step.added);
+      kind += width(index);
+    }
+    return step;
+  }
+
+  void add(TensorId tensor) {
+    waits_[tensor] = false;
+    tensors_.push_back(tensor);
+    for (const Leg leg : graph_.legs(tensor)) {
+      if (tried_[leg.index] == 0) indices_.push_back(leg.index);
+      tried_[leg.index] += leg.pins;
+    }
+  }
+
+  void keep_first(std::size_t tensors) {
+    for (; tensors_.size() > tensors; tensors_.pop_back()) {
+      waits_[tensors_.back()] = true;
+      for (const Leg leg : graph_.legs(tensors_.back())) tried_[leg.index] -= leg.pins;
+    }
+    while (!indices_.empty() && tried_[indices_.back()] == 0) indices_.pop_back();
+  }
+
+  // Sums the index, and then all the new ones that it can. If false, nothing has changed.
+  bool advance(IndexId index) {
+    if (!try_summing(index)) return false;
+    for (std::size_t i = 0; i < indices_.size();) {
+      i = !holds(indices_[i]) && try_summing(indices_[i]) ? 0 : i + 1;
+    }
+    return true;
+  }
+
+ private:
+  bool try_summing(IndexId index) {
+    if (sums(index) || graph_.holders(index).size() > kMostNeighbours) return false;
+    const std::size_t before = tensors_.size();
+    const double growth = step().growth();
+    for (const TensorId holder : graph_.holders(index)) {
+      if (waits_[holder]) add(holder);
+    }
+    const Step now = step();
+    const bool is_light = now.operand() <= (before == 0 ? kWidestRegrouped : kWidestFused);
+    if (sums(index) && is_light && now.growth() <= growth + kWidthTolerance) return true;
+    keep_first(before);
+    return false;
+  }
+
+  const Graph& graph_;
+  std::vector<bool> waits_;                  // By tensor.
+  std::vector<std::uint32_t> held_, tried_;  // By index: pins in the running tensor, and the step.
+  Legs legs_;
+  Tensors tensors_;  // These two are the step's, in the order in which they came.
+  Indices indices_;
+};
+
+// The last steps, as far back as they fit one pass over memory.
+class Tile {
+ public:
+  // The width that the step would add.
+  double growth(const Front& front) const {
+    double width = 0;
+    for (const IndexId index : front.indices()) {
+      if (front.holds(index) && std::ranges::count(local_, index) == 0) width += front.width(index);
+    }
+    return width;
+  }
+
+  void include(const Front& front) {
+    width_ += growth(front);
+    if (width_ > kTileWidth + kWidthTolerance) {
+      local_.clear();
+      width_ = growth(front);
+    }
+    local_.insert(local_.end(), front.indices().begin(), front.indices().end());
+    std::erase_if(local_, [&](IndexId index) { return front.sums(index); });
+  }
+
+ private:
+  Indices local_;
+  double width_ = 0;
+};
+
+class Fuser {
+ public:
+  Fuser(const Graph& graph, PathBuilder& path, Random& random, Effort& effort)
+      : path_(path), random_(random), effort_(effort), front_(graph) {}
+
+  // Where no index can be summed without widening the tensor, the old order decides.
+  TensorId absorb(TensorId running, const Tensors& old_order) {
+    front_.start(path_.legs(running), old_order);
+    for (const TensorId next : old_order) {
+      while (front_.waits(next)) {
+        choose_step();
+        if (front_.tensors().empty()) front_.add(next);
+        running = take_step(running);
+      }
+    }
+    return running;
+  }
+
+ private:
+  void choose_step() {
+    best_.clear();
+    best_merit_ = 0;
+    extend_step(kMostFusedAdvances, 0);
+    for (const TensorId tensor : best_) front_.add(tensor);
+  }
+
+  // Each further advance must raise the step's merit.
+  void extend_step(unsigned advances, double merit_so_far) {
+    if (advances == 0) return;
+    effort_.spend(kRotationsPerBeamMove * front_.legs().size());
+    const std::size_t before = front_.tensors().size();
+    for (const IndexId index : indices_to_try()) {
+      if (!front_.advance(index)) continue;
+      const double own = merit() * random_.between(1, kFusionNoise);
+      if (own > best_merit_) {
+        best_merit_ = own;
+        best_ = front_.tensors();
+      }
+      if (own > merit_so_far) extend_step(advances - 1, own);
+      front_.keep_first(before);
+    }
+  }
+
+  Indices indices_to_try() const {
+    Indices indices;
+    for (const Leg leg : front_.legs()) indices.push_back(leg.index);
+    return indices;
+  }
+
+  // A step that narrows the tensor makes all later ones cheaper.
+  double merit() const {
+    const Front::Step step = front_.step();
+    const double cost =
+        std::exp2(step.added) + 2 * kFusedElement + kWorkOfTileBit * tile_.growth(front_);
+    return (step.summed + step.within) / cost * std::exp2(-step.growth());
+  }
+
+  TensorId take_step(TensorId running) {
+    tile_.include(front_);
+    TensorId operand = front_.tensors().front();
+    for (const TensorId tensor : front_.tensors() | std::views::drop(1)) {
+      operand = path_.join(operand, tensor);
+    }
+    running = path_.join(running, operand);
+    front_.settle(path_.legs(running));
+    return running;
+  }
+
+  PathBuilder& path_;
+  Random& random_;
+  Effort& effort_;
+  Front front_;
+  Tile tile_;
+  Tensors best_;
+  double best_merit_ = 0;
+};
+
+struct Node {
+  TensorId main = 0, operand = 0;  // Of a step: its wider child, and the other.
+  double width = 0;
+  double peak = 0;       // The width of the widest in its subtree.
+  bool absorbs = false;  // Whether it is a step that may be regrouped.
+  bool vanishes =
+      false;  // Whether it lies within a row of such steps, or in one of their operands.
+};
+
+std::vector<Node> nodes_of(const Graph& graph, const SsaPath& path) {
+  PathBuilder builder(graph);
+  std::vector<Node> nodes;
+  for (TensorId leaf = 0; leaf < graph.size(); ++leaf) {
+    nodes.push_back({.width = builder.width(leaf), .peak = builder.width(leaf)});
+  }
+  for (auto [main, operand] : path) {
+    if (nodes[main].width < nodes[operand].width) std::swap(main, operand);
+    const double width = builder.width(builder.join(main, operand));
+    nodes.push_back(
+        {main, operand, width, std::max({width, nodes[main].peak, nodes[operand].peak}),
+         nodes[main].width >= kLeastFusingWidth && nodes[operand].peak <= kWidestRegrouped});
+  }
+  for (const Node& node : nodes | std::views::drop(graph.size()) | std::views::reverse) {
+    nodes[node.operand].vanishes = node.absorbs || node.vanishes;
+    nodes[node.main].vanishes = node.absorbs ? nodes[node.main].absorbs : node.vanishes;
+  }
+  return nodes;
+}
+
+}  // namespace
+
+bool is_worth_fusing(const Graph& graph) {
+  std::size_t bonds = 0, hyper = 0;
+  for (IndexId index = 0; index < graph.indices().pins.size(); ++index) {
+    bonds += graph.holders(index).size() >= 2;
+    hyper += graph.holders(index).size() > 2;
+  }
+  return hyper > kLeastHyperShare * bonds;
+}
+
+SsaPath fused_path(const Graph& graph, const SsaPath& path, Random& random, Effort& effort) {
+  const std::vector<Node> nodes = nodes_of(graph, path);
+  PathBuilder builder(graph);
+  Fuser fuser(graph, builder, random, effort);
+  Tensors renamed(nodes.size());
+  for (TensorId id = 0; id < nodes.size(); ++id) {
+    if (id < graph.size()) renamed[id] = id;
+    if (id < graph.size() || nodes[id].vanishes) continue;
+    if (!nodes[id].absorbs) {
+      renamed[id] = builder.join(renamed[nodes[id].main], renamed[nodes[id].operand]);
+      continue;
+    }
+    TensorId foot = id;
+    Tensors subtrees, leaves;
+    for (; nodes[foot].absorbs; foot = nodes[foot].main) subtrees.push_back(nodes[foot].operand);
+    while (!subtrees.empty()) {
+      const TensorId next = subtrees.back();
+      subtrees.pop_back();
+      if (next < graph.size()) {
+        leaves.push_back(next);
+      } else {
+        subtrees.insert(subtrees.end(), {nodes[next].operand, nodes[next].main});
+      }
+    }
+    renamed[id] = fuser.absorb(renamed[foot], leaves);
+  }
+  return builder.path();
+}
+
+}  // namespace harrow::order
