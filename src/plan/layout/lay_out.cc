@@ -49,13 +49,6 @@ double score(const Problem& problem, const Program& program, const Limits& limit
   };
   double time = (seconds(expected) + seconds(neighbour)) / 2;
   double held = min_nodes;
-  // Where lost members are sure to be replaced, the allocator keeps a gang at an aligned size.
-  const Rank aligned = std::bit_ceil(expected);
-  if (aligned <= kNearlyAligned * expected && aligned <= kAlignedShareOfNodes * profile.nodes &&
-      !problem.fixed_gang && !limits.multiplies_matter && seconds(aligned) < time) {
-    time = seconds(aligned);
-    if (aligned < 2 * min_nodes) held = aligned;
-  }
   if (limits.multiplies_matter && !problem.fixed_gang && expected > 1) {
     const Rank best = best_gang_size(model, profile, min_nodes, problem.table.slices());
     time = (time + seconds(best)) / 2;

@@ -121,9 +121,6 @@ inline constexpr unsigned kThoroughWays = 8;
 inline constexpr Seconds kWorkPerMember{0.1};
 // The gang chosen is the smallest whose time is within this factor of the best.
 inline constexpr double kGangSlack = 1.02;
-// A gang within this ratio of a power of 2 will get that size, if that is at most this share of the
-// cluster.
-inline constexpr double kNearlyAligned = 1.125, kAlignedShareOfNodes = 0.25;
 // A layout that needs twice the nodes must be up to a fifth faster, since other jobs want them too.
 // That counts for less and less as it needs less than this share of the cluster.
 inline constexpr double kNodesExponent = 0.3, kNegligibleShare = 0.125;
