@@ -64,9 +64,12 @@ def plan_sweep(network: Network, rng: Random) -> tuple[dict, harrow.Plan]:
             setting["nodes"] += 1
 
 
-def compare(seed: int) -> Comparison:
+def compare(seed: int, nodes: int | None = None) -> Comparison:
     network = draw(seed)
     setting, sweep = plan_sweep(network, Random(f"cluster {seed}"))
+    if nodes:
+        setting["nodes"] = nodes
+        sweep = plan_of(network, optimize=network.ssa_path(), **setting)
     try:
         plan = plan_of(network, **setting)
     except harrow.Refused:

@@ -29,9 +29,14 @@ def test_an_order_whose_layout_belies_its_estimate_is_replaced(seed):
     assert compare(seed).ratio <= WORST_RATIO
 
 
-@pytest.mark.parametrize("seed", [170420, 170422])
-def test_a_sweep_that_repairs_cannot_mend_is_begun_again(seed):
-    assert compare(seed).ratio <= WORST_RATIO
+@pytest.mark.parametrize(("seed", "nodes"), [(170420, 14), (170422, None)])
+def test_a_sweep_that_repairs_cannot_mend_is_begun_again(seed, nodes):
+    assert compare(seed, nodes).ratio <= WORST_RATIO
+
+
+@pytest.mark.xfail(reason="a known cliff: see journal/decisions/fewer-passes.md", strict=False)
+def test_an_order_is_found_for_a_cluster_that_the_sweep_fills_to_the_last_megabyte():
+    assert compare(170420, nodes=13).ratio <= WORST_RATIO
 
 
 def test_a_thin_torus_is_sliced_to_fit_one_node():

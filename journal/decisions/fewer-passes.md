@@ -1,0 +1,50 @@
+# Fewer passes, larger messages and longer turns
+
+## The problem
+
+A night of 05bf9aef (seed 96001, 32 threads of a Zen 3, under `perf`) took 199 s, or 6,358 core-seconds. Each sample was attributed to the job that its node was computing for.
+
+| generated kernels | large products | the check's sweeps | chunk copies | the system, in computing threads | other computing | etcd | idle | planning | the rest |
+|---|---|---|---|---|---|---|---|---|---|
+| 2,545 | 580 | 560 | 470 | 645 | 907 | 196 | 177 | 53 | 225 |
+
+Lattices took 3,320 s, deep circuits 1,720, chains 620 and compact circuits 45. The same lattice step cost 30 s a TFlop on a gang of 2, 38 on 37 and 45 on 128, though its kernels took 18 to 19 in each. The three kills lost 150 s.
+Flops were at the best known, and a lattice's bytes at their bound. So what was left lay around the kernels.
+
+## What gained
+
+Five of the night's jobs at once, three of them shortened, on that machine. These are CPU seconds of the computing threads, in single runs of one build with switches. They repeat to about 3%.
+
+| | all | `lattice-00`, short | `lattice-02` | `deep-04` |
+|---|---|---|---|---|
+| as it was, but for the pool | 731 | 307 | 213 | 153 |
+| phases count their passes | 684 | 279 | 202 | 143 |
+| and exchanges suit a host | 653 | 261 | 197 | 139 |
+| and turns of 20 ms | 604 | 246 | 181 | 127 |
+
+The last row was also run first, on fresh memory, and took 672 s, of which zeroing pages was 32. So the turns gain between 2 and 8%. They left about 1% more of the cores idle.
+
+**Phases count their passes.** The search for phases had charged one pass for each, however long. So `lattice-00` took a row as nine sites, two, and two, where ten and three would do; and a lattice of width 10 made two passes where one would.
+They now pass over 221 GB and 13, not 328 and 26. A circuit's steps are gathered for tiles before the phases are cut, and not after, which saves 8% of its passes. That trial gathered them for 8,192 rows; we kept 4,096, since larger tiles lose their generated kernels with AVX-512.
+
+**Exchanges suit a host.** A phase of one pass needs room for its output while it still reads its input. The window went to receives, so each block was written to a staging area and copied. Where the members' own cores move the bytes, receiving early gains nothing.
+So the room now goes to the output, which halved the time in `memmove`, and messages have up to 1 MiB. Pieces that will be freed together are allocated together.
+Between hosts the output also comes first if the sockets' buffers hold a block. With `--tcp-only` that took `memmove` from 3 s to 1, of 48, in one pair of runs. It was not tried on a real network.
+
+**Longer turns.** Two to five members share each core, and Linux switched between them every 3 ms, in the middle of a tile. Between hosts they keep the usual turns, lest the links' thread wait.
+
+**Not timed by themselves:** the pool's holes now grow and shrink in place; and a block product is charged 16 more inner steps, not 3, since one chain ran with an inner extent of 75, at 23 GFlop/s against 30.
+
+## What did not
+
+| | |
+|---|---|
+| Tiles of 16,384 rows, so that a row of twelve sites is one pass (one constant, `kTileRows`) | The lattices pass over 790 GB, not 1,060. But `lattice-02` took 186 s against 181: its copies fell from 21 to 9, and its kernels rose from 95 to 109, since the tile leaves the L2 cache. |
+| "Try plain loops for the tiny phases that every member repeats", and its revert | Each member spends 0.1 to 0.3 s a job on its operands, which is 3% of a night, and half of that on compiling. Relative to loading the leaves, the phases took 3.2 against 3.3. |
+| "Try judging a layout by the aligned gang that it will get", and its revert | Six deep circuits send 9% less, in twice the pieces. The predicted work was the same. |
+| Three times the charge for a piece | A seventh fewer pieces in the lattices, and 1% more passes. At twice the charge, `strip` took blocks so large that losing a node cost it 18%. |
+| 200 tries for each stretch of a circuit, not 12 | 3% fewer passes, and no fewer bytes. |
+| More checkpoints, to lose less at a kill | By Young's rule they would cost more than they save. Not built. |
+
+**A cliff came to light.** The hand sweep of `bench/run cliffs`' seed 170420 now fits 13 nodes, not 14, so its test moved to a smaller cluster. There the search finds only a sliced order, at three times the sweep's time, as it did before these changes.
+Two more searches did not help, though another seed does. The test now names its 14 nodes, and 13 are an expected failure.
