@@ -22,7 +22,8 @@ A plaquette's density matrix holds its four bonds and both diagonals, so four jo
 | and joined with their identity before the search | | 400 |
 | and also in the estimate that chooses the real form | | 103 |
 
-On the longer strip the rough search missed the sweep in two of the jobs, so they ran in complex numbers, at 170 norms each. Joining pairs beforehand too lost: 28 norms for the bonds of 10 × 30, against 26.
+On 12 × 167, with nodes of 1 GiB, they take 113.
+On 12 × 41 the rough search missed the sweep in two of the jobs, so they ran in complex numbers, at 170 norms each. Joining pairs beforehand too lost: 28 norms for the bonds of 10 × 30, against 26.
 A merged plaquette has D^16 entries, so only states whose indices all have size 2 take this way.
 
 **The aim of 50 is missed.** In the bulk, the product that gives a merged plaquette's adjoint has 256 × 256 entries where a site's step has 16 × 16, on a tensor four times as large. That alone is 64 norms, less at the edges.
@@ -68,8 +69,9 @@ It now begins at tensors that are not their own conjugates. That also serves a u
 | 5 × 5, the first call | 0.31 s | 0.60 s | |
 | 5 × 5, three later calls with other values | 0.10 to 0.15 s | 0.24 to 0.26 s | |
 | 8 × 40 | 13.4 s, 134 GFlop | 34.8 s, 749 GFlop | 2.6 |
+| 10 × 24 | 69 s, 1.4 TFlop | 196 s, 8.4 TFlop | 2.8, or 3.5 in processor time |
 
-The flops are still five times the energy's, since the thread doubles both sides of each step and a threaded term's sites cannot be absorbed apart. But its larger steps run twice as fast.
+The flops are still over five times the energy's, since the thread doubles both sides of each step and a threaded term's sites cannot be absorbed apart. But its larger steps run twice as fast. 10 × 200 was not run.
 
 ## Samples
 
