@@ -5,7 +5,6 @@
 
 #include "base/scratch_volume.h"
 #include "execute/accuracy/product_bound.h"
-#include "execute/accuracy/rounding_mode.h"
 #include "execute/spare_threads.h"
 #include "execute/transpose.h"
 #include "tensor/noise.h"
@@ -20,6 +19,7 @@ constexpr double kLeastElements = 1 << 13;
 constexpr double kMostSquares = 0x1p200;
 // A tile's columns decide its roundings, and so do not depend on the threads.
 constexpr std::uint64_t kTileColumns = 256;
+constexpr std::uint64_t kMostPlainTerms = 1 << 14;
 // Ctrl-C is heeded between tiles.
 constexpr double kMostMultiplyAddsPerTile = 2e9;
 constexpr double kMultiplyAddsPerMovedByte = 2;
@@ -137,7 +137,9 @@ std::uint64_t rows_per_tile(const ProductShape& shape, std::uint64_t across, uns
 
 Tally multiply_in_tiles(const ProductShape& shape, const double* left, const double* right,
                         double* sum, Supervisor& supervisor) {
-  const RoundingMode mode(Rounding::kPlain);
+  // The bound holds for plain multiplications and additions. Only a long sum gains by more care.
+  const bool is_long = shape.inner > kMostPlainTerms || shape.columns == 1;
+  const Dither dither{is_long ? Role::kAnswer : Role::kEnclosure};
   const std::uint64_t parts = is_real(shape.element) ? 1 : 2;
   Workers& workers =
       SpareThreads::for_moving(parts * parts * shape.multiply_adds() / kMultiplyAddsPerMovedByte +
@@ -156,7 +158,7 @@ Tally multiply_in_tiles(const ProductShape& shape, const double* left, const dou
                                           .rows = std::min(rows, shape.rows - row),
                                           .inner = shape.inner,
                                           .columns = std::min(columns, shape.columns - column),
-                                          .dither = thread_dither().at(column),
+                                          .dither = dither.at(column),
                                           .first_row = row,
                                           .row_length = shape.columns});
     return Tally{extent.largest, watch.underflowed()};

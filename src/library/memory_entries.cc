@@ -80,6 +80,14 @@ std::optional<LentArray> MemoryEntries::lend(const std::string& name) const {
   return lent && std::isfinite(lent->squares) ? lent : std::nullopt;
 }
 
+Network MemoryEntries::parse(const std::string& json, const MemoryBudget& budget) const {
+  constexpr Bytes kLongestRemembered = 256 * KiB;
+  if (json.empty() || json.size() > kLongestRemembered) return parse_network(json, budget);
+  static thread_local std::pair<std::string, Network> last;
+  if (last.first != json) last = {json, parse_network(json, budget)};
+  return last.second;
+}
+
 void MemoryEntries::read_entry(const std::string& name, std::string_view subject,
                                const Read& read) {
   const auto found = entries_.find(name);

@@ -14,6 +14,8 @@ class MemoryEntries : public NetworkEntries {
 
   void read_entry(const std::string& name, std::string_view subject, const Read& read) override;
   std::optional<LentArray> lend(const std::string& name) const override;
+  // A thread remembers its last structure.
+  Network parse(const std::string& json, const MemoryBudget& budget) const override;
 
  private:
   struct Entry {

@@ -123,7 +123,7 @@ Network structure_in(NetworkEntries& archive, MemoryBudget budget) {
   archive.read_entry("network", "the entry `network`", [&](const ByteSource& source) {
     json = read_npy_text(read_npy_header(source), source, budget);
   });
-  Network network = parse_network(json, budget);
+  Network network = archive.parse(json, budget);
   archive.require_no_tensor_from(network.inputs.size());
   return network;
 }

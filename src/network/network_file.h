@@ -46,6 +46,9 @@ class NetworkEntries {
   // The entry's values, if they are finite doubles that need no copy. `read` then takes only its
   // header.
   virtual std::optional<LentArray> lend(const std::string& /*name*/) const { return std::nullopt; }
+  virtual Network parse(const std::string& json, const MemoryBudget& budget) const {
+    return parse_network(json, budget);
+  }
   // A tensor that `inputs` does not list would be left out of the product.
   virtual void require_no_tensor_from(std::size_t /*count*/) const {}
 

@@ -228,6 +228,21 @@ bool copy_lent(Context& context, const double* numbers, std::uint32_t parts, con
   return true;
 }
 
+// A small leaf that is wanted whole, and lies in one page, needs none of LeafScan's tables.
+bool copy_small(SampleReader& reader, std::uint32_t leaf, const ArrayMap& map, const Modes& layout,
+                const std::vector<Target>& targets) {
+  const std::uint64_t elements = reader.elements(leaf);
+  if (elements > kLeafRowElements || elements != volume(layout) || targets.size() != 1 ||
+      !targets.front().start.padded_values.empty() || volume(map.modes()) != elements) {
+    return false;
+  }
+  const std::span<const Complex> values = reader.read(leaf, 0);
+  if (values.size() < elements) return false;
+  const Projection place(map.modes(), layout);
+  for (std::uint64_t i = 0; i < elements; ++i) targets.front().store(place(i), values[i]);
+  return true;
+}
+
 }  // namespace
 
 Loader::Loader(Context& context, const LeafFile& leaf_file)
@@ -285,9 +300,13 @@ void Loader::read(const Load& load, const ArrayMap& map, std::uint64_t slice, st
   constexpr int kShiftStep = 64;  // No sum has 2^64 terms.
   int shift = 0;
   const UnderflowWatch watch(context_.program.element);
-  const LentArray* lent = summed.empty() && !gauge ? reader_.lent(load.leaf) : nullptr;
-  if (!lent || !copy_lent(context_, lent->numbers() + sample_ * map.elements() * lent->parts,
-                          lent->parts, map, value.modes, targets)) {
+  const auto copy_quickly = [&] {
+    const LentArray* lent = reader_.lent(load.leaf);
+    return copy_small(reader_, load.leaf, map, value.modes, targets) ||
+           (lent && copy_lent(context_, lent->numbers() + sample_ * map.elements() * lent->parts,
+                              lent->parts, map, value.modes, targets));
+  };
+  if (!summed.empty() || gauge || !copy_quickly()) {
     LeafScan scan(reader_, load.leaf, map, value.modes, summed, std::move(gauge));
     while (!scan.fill(targets, shift)) shift += kShiftStep;
   }
