@@ -52,24 +52,31 @@ def sample(
     plain = state_vector(state) if is_state(state) else state_of(as_circuit(state))
     most = _MOST_ENTRIES_OF_STATE if is_state(state) else _MOST_ENTRIES_OF_CIRCUIT
     chain = _Chain(plain, np.random.default_rng(seed).random((n, len(plain.dimensions))))
-    length = 4
+    length = _BlockLength()
     with jobs_of_call(client, options) as jobs:
         while n and chain.rest:
-            block = chain.next_block(length, most)
+            block = chain.next_block(length.sites, most)
             task = chain.network(block), {"tolerance": jobs.tolerance / 4}
             [result] = jobs.run([task], left=len(chain.rest) // len(block))
             chain.draw(block, result, jobs.tolerance)
-            length = _next_length(
-                len(block), result.stats.flops / _FLOPS_PER_TENSOR / len(plain.tensors)
-            )
+            length.learn(len(block), result.stats.flops + _FLOPS_PER_TENSOR * len(plain.tensors))
     return chain.samples
 
 
-def _next_length(sites: int, work: float) -> int:
-    """`work` is the last job's arithmetic over its other costs. A site more about doubles that."""
-    if work < 0.5:
-        return sites + 2
-    return max(sites - (work > 4) - (work > 16) + (work < 1), 1)
+class _BlockLength:
+    """Doubles for as long as that makes a site cheaper."""
+
+    def __init__(self) -> None:
+        self.sites = 2
+        self._least: float | None = math.inf  # Cost of a site. None once the length is settled.
+
+    def learn(self, sites: int, cost: float) -> None:
+        if self._least is None:
+            return
+        if cost / sites < self._least:
+            self.sites, self._least = 2 * sites, cost / sites
+        else:
+            self.sites, self._least = max(sites // 2, 1), None
 
 
 class _Chain:
