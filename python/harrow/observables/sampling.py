@@ -54,9 +54,12 @@ def sample(
     chain = _Chain(plain, np.random.default_rng(seed).random((n, len(plain.dimensions))))
     length = _BlockLength()
     with jobs_of_call(client, options) as jobs:
+        checks: dict[str, Any] = {"tolerance": jobs.tolerance / 4}
+        if is_state(state) and options.get("probe") is None:
+            checks["probe"] = False  # At that tolerance, most would call for a third run.
         while n and chain.rest:
             block = chain.next_block(length.sites, most)
-            task = chain.network(block), {"tolerance": jobs.tolerance / 4}
+            task = chain.network(block), checks
             [result] = jobs.run([task], left=len(chain.rest) // len(block))
             chain.draw(block, result, jobs.tolerance)
             length.learn(len(block), result.stats.flops + _FLOPS_PER_TENSOR * len(plain.tensors))
