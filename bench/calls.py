@@ -105,7 +105,8 @@ CALLS: dict[str, Callable[[], tuple[Call, Call]]] = {
 
 def timed(call: Call, seconds: float) -> tuple[Any, float]:
     value, times = call(), list[float]()
-    while len(times) < 3 or sum(times) < seconds:
+    end = time.perf_counter() + seconds
+    while len(times) < 3 or time.perf_counter() < end:
         began = time.perf_counter()
         call()
         times.append(time.perf_counter() - began)

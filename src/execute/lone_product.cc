@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/pages.h"
 #include "base/scratch_volume.h"
 #include "execute/accuracy/product_bound.h"
 #include "execute/spare_threads.h"
@@ -66,6 +67,10 @@ double* new_array(const Path& path, const Network& network, const Indices& axes)
   File file = File::create(path);
   const std::span<std::byte> memory = scratch::reserve_memory(file, size);
   file.resize(memory.size());
+  // Threads that first touched a huge page together would each clear one.
+  SpareThreads::for_moving(size).for_each(memory.size() / kHugePageBytes, [&](std::uint64_t page) {
+    supply_pages(memory.subspan(page * kHugePageBytes, kHugePageBytes), {});
+  });
   return reinterpret_cast<double*>(memory.data());
 }
 
