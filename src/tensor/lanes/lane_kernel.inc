@@ -155,62 +155,8 @@ struct StepKernel {
     if constexpr (kRows > 1) product<kRows / 2>(memory, start, tables, row, state);
   }
 
-  // A spin model's steps have a few real terms and columns, whose operand stays in registers.
-  template <int kTerms, int kColumns>
-  static HWY_NOINLINE void small_step(Row* memory, LaneOffsets start, const LaneTables& tables,
-                                      PassState& state) {
-    const Row scale = state.scale;
-    Row largest = state.largest;
-    for (const LaneOffsets& batch : tables.batch) {
-      const LaneOffsets at = start.plus(batch);
-      const Row* left[kTerms];
-      Row *result[kColumns], right[kColumns][kTerms];
-#pragma GCC unroll 8
-      for (int i = 0; i < kColumns * kTerms; ++i) {
-        const LaneOffsets &column = tables.columns[i / kTerms], &term = tables.terms[i % kTerms];
-        left[i % kTerms] = memory + (at.left + term.left);
-        result[i / kTerms] = memory + (at.result + column.result);
-        right[i / kTerms][i % kTerms] = memory[at.right + column.right + term.right];
-      }
-      for (const LaneOffsets row : tables.rows) {
-        Row factors[kTerms], most{};
-#pragma GCC unroll 4
-        for (int term = 0; term < kTerms; ++term) factors[term] = left[term][row.left];
-#pragma GCC unroll 4
-        for (int column = 0; column < kColumns; ++column) {
-          Row sum{};
-#pragma GCC unroll 4
-          for (int term = 0; term < kTerms; ++term) {
-            sum = multiply_add(factors[term], right[column][term], sum);
-          }
-          if constexpr (kEnds) {
-            sum *= scale;
-            most = larger(most, size_of_each(sum));
-          }
-          result[column][row.result] = sum;
-        }
-        if constexpr (kEnds) largest = larger(largest, most);
-      }
-    }
-    state.largest = largest;
-  }
-
-  static HWY_INLINE void step(Row* memory, LaneOffsets start, const LaneTables& tables,
-                              PassState& state) {
-    if constexpr (kParts == 1 && !kChecks) {
-      const std::size_t terms = tables.terms.size(), columns = tables.columns.size();
-      if (terms == 2 && columns == 2) return small_step<2, 2>(memory, start, tables, state);
-      if (terms == 2 && columns == 1) return small_step<2, 1>(memory, start, tables, state);
-      if (terms == 1 && columns == 2) return small_step<1, 2>(memory, start, tables, state);
-      if (terms == 1 && columns == 1) return small_step<1, 1>(memory, start, tables, state);
-      if (terms == 4 && columns == 2) return small_step<4, 2>(memory, start, tables, state);
-      if (terms == 2 && columns == 4) return small_step<2, 4>(memory, start, tables, state);
-    }
-    any_step(memory, start, tables, state);
-  }
-
-  static HWY_NOINLINE void any_step(Row* memory, LaneOffsets start, LaneTables tables,
-                                    PassState& shared) {
+  static HWY_NOINLINE void step(Row* memory, LaneOffsets start, LaneTables tables,
+                                PassState& shared) {
     PassState state = shared;
     for (const LaneOffsets& batch : tables.batch) {
       product(memory, start.plus(batch), tables, 0, state);
