@@ -7,8 +7,9 @@ namespace harrow::sampling {
 
 // ---- Lanes
 
-// Two tiles of so many rows fit the first cache. An operand up to this size is levelled at once.
-inline constexpr double kTileRows = 256;
+// With AVX2, two tiles of so many rows fit the first cache. An operand up to this size is levelled
+// at once.
+inline constexpr double kTileRows = 512;
 // Nothing is levelled within a pass, so its numbers must not have time to leave the doubles' range.
 inline constexpr std::size_t kLongestPass = 16;
 // For each thread. Beyond this the usual executor is faster, and nothing is compiled.

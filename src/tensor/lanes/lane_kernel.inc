@@ -117,13 +117,17 @@ struct StepKernel {
     }
 #pragma GCC unroll 16
     for (int i = 0; i < kSums; ++i) {
-      if constexpr (kEnds) {
-        sums[i] *= state.scale;
-        state.largest = larger(state.largest, size_of_each(sums[i]));
-      }
+      if constexpr (kEnds) sums[i] *= state.scale;
       const int element = i / kParts;
       Row* row = memory + (start.result + rows[element / kColumns].result);
       row[columns[element % kColumns].result + i % kParts] = sums[i];
+    }
+    if constexpr (kEnds) {
+      // By itself first, so that a patch need not wait for the last one's comparisons.
+      Row largest = size_of_each(sums[0]);
+#pragma GCC unroll 16
+      for (int i = 1; i < kSums; ++i) largest = larger(largest, size_of_each(sums[i]));
+      state.largest = larger(state.largest, largest);
     }
   }
 
