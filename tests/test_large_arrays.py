@@ -1,6 +1,7 @@
 """Without a cluster, large arrays are read where they lie, and two of them need no plan."""
 
 import gc
+import math
 from unittest import mock
 
 import numpy as np
@@ -31,6 +32,14 @@ def test_any_pair_of_tensors_is_within_its_proved_error():
         exact = np.einsum(a.astype(np.clongdouble), terms[0], b, terms[1], terms[2])
         assert np.abs(result.value - exact).max() <= result.error_estimate * np.abs(exact).max()
         assert result.assurance == "bounded" or exact.size < 100, seed
+
+
+def test_a_long_inner_product_keeps_its_small_terms():
+    terms = np.random.default_rng(0).uniform(0, 1e-17, 1_000_001)
+    terms[:64] = [1, -0.5] * 32
+    result = harrow.contract([terms, np.ones(len(terms))], "aa", ())
+    assert result.assurance == "bounded"
+    assert abs(result.value / math.fsum(terms) - 1) < min(1e-15, result.error_estimate)
 
 
 @pytest.mark.parametrize("equation", ["ab,bc->ca", "ab,bc,cd->da"])

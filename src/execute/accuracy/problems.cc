@@ -31,6 +31,28 @@ double log2_of_root(long double square) {
   return (std::log2(mantissa) + exponent) / 2;
 }
 
+// Of each `stretch` of consecutive elements, which lie in one problem. Few of them need a
+// logarithm.
+class RunningMaximum {
+ public:
+  explicit RunningMaximum(std::uint64_t stretch) : stretch_(stretch) {}
+
+  // Elements come in order, and may begin again at 0.
+  bool is_raised_by(std::uint64_t element, long double size) {
+    if (element == 0 || element == end_) {
+      end_ = element + stretch_;
+    } else if (size <= most_) {
+      return false;
+    }
+    most_ = size;
+    return true;
+  }
+
+ private:
+  std::uint64_t stretch_, end_ = 0;
+  long double most_ = 0;
+};
+
 }  // namespace
 
 std::vector<std::uint32_t> find_problem_axes(const Network& given) {
@@ -63,10 +85,13 @@ ProblemEvidence::ProblemEvidence(const Checks& checks, const ResultSummary& answ
   written_.resize(divide_up(problems_, page_.size()));
 
   std::vector<Complex> elements;
+  RunningMaximum so_far(strides_[checks.problem_axes.back()]);
   for (std::uint64_t done = 0; done < answer.elements(); done += elements.size()) {
     elements.resize(std::min(kSumChunkElements, answer.elements() - done));
     read_elements(File::open(result_file), answer.element, done, elements);
     for (std::size_t i = 0; i < elements.size(); ++i) {
+      const long double real = elements[i].real(), imag = elements[i].imag();
+      if (!so_far.is_raised_by(done + i, real * real + imag * imag)) continue;
       float& largest = record(problem_of(done + i)).log2_largest;
       largest = std::max(largest, -rounded_up(-std::log2(std::abs(elements[i]))));
     }
@@ -74,7 +99,9 @@ ProblemEvidence::ProblemEvidence(const Checks& checks, const ResultSummary& answ
 }
 
 DistanceObserver ProblemEvidence::observer() {
-  return [this](std::uint64_t element, long double square) {
+  RunningMaximum so_far(strides_[checks_.problem_axes.back()]);
+  return [this, so_far](std::uint64_t element, long double square) mutable {
+    if (!so_far.is_raised_by(element, square)) return;
     float& latest = record(problem_of(element)).log2_latest;
     latest = std::max(latest, rounded_up(log2_of_root(square)));
   };

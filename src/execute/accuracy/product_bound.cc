@@ -94,6 +94,8 @@ double bound_error(const ProductShape& shape, const T* left, const T* right, con
 
 double roundings_of_product(const ProductShape& shape) {
   constexpr double kOfComplexParts = 4;  // Two differences before the product, and a sum after it.
+  // A single column is summed with compensation, which only the sum of its roundings escapes.
+  if (shape.columns == 1) return kOfComplexParts + square(2.0 * shape.inner + 32) * 0x1p-52;
   return kOfComplexParts + std::min(shape.inner, kProductDepth) +
          2.0 * divide_up(shape.inner, kProductDepth);
 }
