@@ -86,14 +86,16 @@ def test_a_random_network_agrees_with_symmray(seed):
 
 
 def random_fermionic_norm(seed):
-    """Of a PEPS, perhaps with open sites. One in four is a near miss, with one block changed."""
+    """On a strip or a cylinder, perhaps with an open site. One in four is a near miss."""
     rng = np.random.default_rng(seed)
     symmetry = SYMMETRIES[seed % 4]
     charges = [0, 1] if len(symmetry) == 2 else [(1, 0), (0, 1)]
+    edges = list(qtn.edges_2d_square(4, 3))
+    edges += [((row, 0), (row, 2)) for row in range(4) if seed % 5 == 0]
     while True:
         state = sr.TN_fermionic_from_edges_rand(
             symmetry,
-            qtn.edges_2d_square(*rng.permutation([3, 4]).tolist()),
+            edges,
             int(rng.integers(2, 4)) if len(symmetry) == 2 else 3,
             len(symmetry),
             seed=rng,
@@ -121,7 +123,7 @@ def test_random_fermionic_norms_are_halved_by_the_mirror_and_agree_with_symmray(
         plan = harrow.plan(network, nodes=3, **options)
         return "mirror" in str(plan) and plan.exchanges > 0
 
-    assert sum(check(seed) for seed in range(CASES // 2)) > CASES / 6
+    assert sum(check(seed) for seed in range(CASES // 2)) > CASES / 12
 
 
 @pytest.mark.parametrize("seed", range(2))

@@ -22,6 +22,7 @@ _FIRST_LAYERS_TRIED = 24  # All orders of up to four neighbours.
 class Place(NamedTuple):
     turn: int  # In the sweep.
     across: float
+    site: Site
 
 
 def draw(
@@ -58,7 +59,8 @@ def draw(
         own = sorted(members[site], key=lambda number: not tagged[number])
         own[1:] = sorted(own[1:], key=lambda number: bool(tagged[number]))
         for rank, number in enumerate(own):
-            places[number] = Place(len(places), across + _SITE_WIDTH * rank / max(len(own) - 1, 1))
+            within = _SITE_WIDTH * rank / max(len(own) - 1, 1)
+            places[number] = Place(len(places), across + within, site)
     return [places[number] for number in range(len(inputs))]
 
 

@@ -135,6 +135,7 @@ def _members(bits: int) -> Iterator[int]:
 
 def with_signs(
     tensors: Sequence[tuple[Array, Labels]],
+    places: Sequence[Place],
     pairs: Mapping[Pair, int],
     parities: Mapping[Hashable, Array],
     unchanged: int,
@@ -160,6 +161,15 @@ def with_signs(
         if hosts := [host for host in hosts if all(label in axes[host] for label in varying)]:
             factors[max(hosts)].append(varying)
             continue
+        # A norm keeps its mirror only if each sign stays on a site that has both of its legs.
+        ends = [holders[label] for label in varying] if len(varying) == 2 else [[], []]
+        near = [
+            max(two)
+            for two in itertools.product(*ends)
+            if places[two[0]].site == places[two[1]].site
+        ]
+        if near and all(places[host].site != places[tensor].site for host in near):
+            tensor = near[0]
         grown = axes[tensor] + [label for label in varying if label not in axes[tensor]]
         if (
             len(grown) <= len(tensors[tensor][1]) + _MOST_FURTHER_AXES

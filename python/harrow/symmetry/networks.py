@@ -48,5 +48,6 @@ def plain_network(
         abs(array).max(initial=0) if own else None
         for (array, _), own in zip(tensors, legs, strict=True)
     ]
-    pairs = exchanges(legs, draw(inputs, tags, marks), open_legs(arrays, output))
-    return with_signs(tensors, pairs, parities, unchanged)
+    places = draw(inputs, tags, marks)
+    pairs = exchanges(legs, places, open_legs(arrays, output))
+    return with_signs(tensors, places, pairs, parities, unchanged)
