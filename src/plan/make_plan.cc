@@ -127,12 +127,15 @@ class Planner {
     if (!sparse) return plan();
     if (options_.insists_on_symmetry) return std::move(*sparse);
     const Seconds time = sparse->prediction.time;
+    const double needed_gain = rough.flops > sectors::kClearGainInFlops * sparse->prediction.flops
+                                   ? 1
+                                   : sectors::kClearGain;
     const bool is_sliced = sparse->slices > 1;  // Dense slices share work, and these do not.
     if (options_.share < 1) size_for_whole_cluster(*sparse);
     const double cost = cost_of(*sparse);
     const std::string encoded = encode(*std::exchange(sparse, std::nullopt));
     try {
-      if (is_sliced || (rough.excess == 0 && rough.time < sectors::kClearGain * time)) {
+      if (is_sliced || (rough.excess == 0 && rough.time < needed_gain * time)) {
         if (Plan dense = plan(); cost_of(dense) < cost) return dense;
       }
     } catch (const Refused&) {

@@ -13,8 +13,11 @@ namespace harrow {
 namespace {
 
 // Pieces often lie side by side in the pool, and the kernel and the MAC pay for each stretch.
-void append_joined(Transport::Buffers& buffers, const Allocation& piece) {
-  for (const std::span<std::byte> stretch : piece.stretches()) {
+void append_joined(Transport::Buffers& buffers, const Allocation& piece, Bytes length) {
+  for (std::span<std::byte> stretch : piece.stretches()) {
+    if (length == 0) return;
+    stretch = stretch.first(std::min<Bytes>(length, stretch.size()));
+    length -= stretch.size();
     std::span<std::byte>& last = buffers.back();
     if (last.data() + last.size() == stretch.data()) {
       last = {last.data(), last.size() + stretch.size()};
@@ -24,13 +27,22 @@ void append_joined(Transport::Buffers& buffers, const Allocation& piece) {
   }
 }
 
+void clear_from(const Allocation& piece, Bytes start) {
+  for (const std::span<std::byte> stretch : piece.stretches()) {
+    const Bytes kept = std::min<Bytes>(start, stretch.size());
+    std::memset(stretch.data() + kept, 0, stretch.size() - kept);
+    start -= kept;
+  }
+}
+
 }  // namespace
 
 Exchange::Exchange(Context& context, const Phase& phase, Bytes freed_per_block,
-                   std::uint64_t blocks_held)
+                   std::uint64_t blocks_held, EntriesOfPiece entries)
     : context_(context),
       on_one_host_(is_on_one_host(context)),
       result_(context.values.start_share(phase.result)),
+      entries_(std::move(entries)),
       phase_blocks_(volume(phase.block_modes)),
       result_blocks_(volume(context.program.values[phase.result].block_modes)),
       blocks_to_compute_(context.block_map.owned(context.rank, phase_blocks_).size()),
@@ -108,8 +120,10 @@ void Exchange::deliver(std::uint64_t block, std::vector<Piece> pieces) {
     } else {
       Outgoing& message = gathered_[member];
       message.magnitudes.push_back(pieces[first].magnitude);
-      for (std::uint64_t i = first; i < end; ++i)
+      for (std::uint64_t i = first; i < end; ++i) {
         message.pieces.push_back(std::move(pieces[i].elements));
+        message.lengths.push_back(bytes_to_send(block * pieces_per_block_ + i));
+      }
     }
     first = end;
   }
@@ -203,12 +217,17 @@ void Exchange::for_each_piece(const Message& message, Visit visit) {
   }
 }
 
+Bytes Exchange::bytes_to_send(std::uint64_t number) const {
+  if (!entries_) return piece_bytes();
+  return context_.values.bytes(entries_(number / pieces_per_block_, number % pieces_per_block_));
+}
+
 void Exchange::send_gathered() {
   for (auto& [peer, gathered] : gathered_) {
     const auto message = outgoing_.insert(outgoing_.end(), std::move(gathered));
     Transport::Buffers buffers{std::as_writable_bytes(std::span(message->magnitudes))};
-    for (const Allocation& piece : message->pieces)
-      narrow_ ? narrow_->append_packed(buffers, piece) : append_joined(buffers, piece);
+    for (auto length = message->lengths.begin(); const Allocation& piece : message->pieces)
+      narrow_ ? narrow_->append_packed(buffers, piece) : append_joined(buffers, piece, *length++);
     transfers_.send(peer, std::move(buffers), [this, message] { outgoing_.erase(message); });
   }
   gathered_.clear();
@@ -234,9 +253,11 @@ void Exchange::receive(const Message& message) {
   for_each_piece(message, [&](Piece& piece, Piece& first_of_block, std::uint64_t) {
     if (&piece == &first_of_block) buffers.push_back(bytes_at(piece.magnitude));
   });
-  for_each_piece(message, [&](Piece& piece, Piece&, std::uint64_t) {
+  for_each_piece(message, [&](Piece& piece, Piece&, std::uint64_t number) {
+    const Bytes length = bytes_to_send(number);
+    if (length < piece_bytes()) clear_from(piece.elements, length);
     narrow_ ? narrow_->append_room(buffers, piece.elements)
-            : append_joined(buffers, piece.elements);
+            : append_joined(buffers, piece.elements, length);
   });
   transfers_.receive(context_.block_map.owner(message.blocks.begin, phase_blocks_),
                      std::move(buffers), [this, &message] { on_arrival(message); });

@@ -15,6 +15,7 @@
 // goes first to the output of the block in hand, and messages are few and large.
 #pragma once
 
+#include <functional>
 #include <list>
 #include <map>
 #include <vector>
@@ -26,12 +27,15 @@
 
 namespace harrow {
 
+// By block and piece: the elements before the zeros that pad it, which are then not sent.
+using EntriesOfPiece = std::function<std::uint64_t(std::uint64_t block, std::uint64_t piece)>;
+
 class Exchange {
  public:
   // Computing a block frees `freed_per_block` of the pool. Starts the result's share.
   // `blocks_held` of this member's have their pieces already: see execute/stages.h.
   Exchange(Context& context, const Phase& phase, Bytes freed_per_block,
-           std::uint64_t blocks_held = 0);
+           std::uint64_t blocks_held = 0, EntriesOfPiece entries = {});
 
   // For one that sends nothing, and runs together with another that sets the pace.
   void count_no_progress() { share_per_block_ = 0; }
@@ -66,6 +70,7 @@ class Exchange {
   struct Outgoing {
     std::vector<Magnitude> magnitudes;
     std::vector<Allocation> pieces;
+    std::vector<Bytes> lengths;
   };
 
   std::uint64_t choose_blocks_per_message(const ExchangeShape& shape, const Value& result) const;
@@ -76,6 +81,7 @@ class Exchange {
   // Calls `visit` with each piece's destination, that of its block's first piece, and its number.
   template <typename Visit>
   void for_each_piece(const Message& message, Visit visit);
+  Bytes bytes_to_send(std::uint64_t number) const;
   void send_gathered();
   double progress_by_receiving() const;
   void allocate_for(const Message& message);
@@ -86,6 +92,7 @@ class Exchange {
   Context& context_;
   const bool on_one_host_;
   Share& result_;
+  const EntriesOfPiece entries_;
   std::uint64_t phase_blocks_;
   std::uint64_t result_blocks_;
   std::uint64_t pieces_per_block_ = 1;

@@ -41,7 +41,7 @@ Complex twist_after(const Context& context, const Phase& phase) {
 }
 
 Run compile(const Context& context, const Phase& phase, const RunShape& shape,
-            std::vector<Run::Stop>* stops) {
+            std::vector<Run::Stop>* stops, EntriesOfPiece& entries_of_piece) {
   const Program& program = context.program;
   const unsigned threads = program.threads_per_run(phase);
   const SectorPhase* sectors = program.sectors_of(phase.result);
@@ -50,7 +50,9 @@ Run compile(const Context& context, const Phase& phase, const RunShape& shape,
   std::function<void()> on_miscalculation;
   if (context.auditing == Auditing::kStrict) on_miscalculation = fail_repetition;
   const Complex twist = twist_after(context, phase);
-  return sector_run(program.charges, own, shape, threads, twist, on_miscalculation).run;
+  SectorRun compiled = sector_run(program.charges, own, shape, threads, twist, on_miscalculation);
+  entries_of_piece = std::move(compiled.entries_of_piece);
+  return std::move(compiled.run);
 }
 
 }  // namespace
@@ -67,7 +69,8 @@ CompiledPhase::CompiledPhase(Context& context, const Phase& phase, const RunShap
                              const RunCost& cost, std::vector<Run::Stop> stops)
     : context_(context),
       phase_(phase),
-      run_(compile(context, phase, shape, is_guarded(context) ? &stops : nullptr)),
+      run_(compile(context, phase, shape, is_guarded(context) ? &stops : nullptr,
+                   entries_of_piece_)),
       flops_per_block_(flops_per_multiply_add(shape.element) * cost.multiply_adds),
       allowance_per_block_(
           allowance_for(cost.weighted_multiply_adds, cost.elements_moved + volume(shape.input))),
@@ -167,7 +170,7 @@ void CompiledPhase::execute_with(CompiledPhase& next, Dither own_dither, Dither 
   Exchange at_home(context_, phase_, freed_per_block());
   at_home.count_no_progress();
   const DitherScope of_exchange(next_dither);
-  Exchange exchange(context_, next.phase_, freed_per_block());
+  Exchange exchange(context_, next.phase_, freed_per_block(), 0, next.entries_of_piece_);
   BlockThreads threads(context_, phase_);
   threads.for_each_block([&](std::uint64_t block, BlockScratch& scratch) {
     std::vector<Piece> between, pieces;
@@ -261,7 +264,7 @@ void CompiledPhase::execute_and_exchange() {
   // It outlives the threads, so that one that throws frees nothing while another uses the pool.
   std::map<std::uint64_t, Undelivered> undelivered;
   std::uint64_t next = context_.block_map.owned(context_.rank, volume(phase_.block_modes)).begin;
-  Exchange exchange(context_, phase_, freed_per_block(), held_.size());
+  Exchange exchange(context_, phase_, freed_per_block(), held_.size(), entries_of_piece_);
   BlockThreads threads(context_, phase_);
   threads.for_each_block([&](std::uint64_t block, BlockScratch& scratch) {
     Undelivered* own = nullptr;

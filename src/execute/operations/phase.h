@@ -57,6 +57,7 @@ class CompiledPhase {
 
   Context& context_;
   const Phase& phase_;
+  std::function<std::uint64_t(std::uint64_t, std::uint64_t)> entries_of_piece_;  // See Exchange.
   Run run_;
   std::unique_ptr<PhaseGuard> guard_;
   double flops_per_block_;

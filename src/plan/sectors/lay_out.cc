@@ -19,6 +19,7 @@
 #include "plan/sectors/tunables.h"
 #include "tensor/sectors/sector_gradient.h"
 #include "tensor/sectors/slices.h"
+#include "tensor/sectors/trellis.h"
 #include "tensor/tunables.h"
 
 namespace harrow {
@@ -57,6 +58,30 @@ void measure_all(Program& program) {
   }
 }
 
+// The elements that all of a slice's exchanges move: with their padding, and without it, roughly.
+std::pair<double, double> count_exchanged(const Program& program) {
+  const ChargeTable& charges = program.charges;
+  const auto dealt_share = [&](const Cut& cut) {
+    double states = 0;
+    for (const Sector& sector : dealt_sectors(charges, cut)) states += sector.states;
+    return states / dense_volume(charges, cut.legs);
+  };
+  double padded = 0, entries = 0;
+  for (const Operation& operation : program.operations) {
+    const auto* phase = std::get_if<Phase>(&operation.action);
+    if (!phase || !program.sectors_of(phase->result)) continue;
+    const SectorRunShape& shape = program.sectors_of(phase->result)->shape;
+    if (shape.input_cut.parts == 1 || shape.input_cut == shape.block_cut) continue;
+    const Value& input = program.values[phase->input];
+    const double room = 1.0 * volume(input.block_modes) * volume(input.modes);
+    padded += room;
+    entries += std::min(room, most_stored(charges, shape.input, shape.sliced, {}) *
+                                  dealt_share(shape.input_cut) * dealt_share(shape.block_cut) /
+                                  kept_share(charges));
+  }
+  return {padded, entries};
+}
+
 class Search {
  public:
   Search(const layout::Problem& problem, const Schedule& schedule)
@@ -78,7 +103,7 @@ class Search {
     }
     std::ranges::sort(scores);
     if (!scores.empty()) {
-      if (auto plan = with_spared_legs(scores[0].second, scores[0].first)) return plan;
+      if (auto plan = with_spared_legs(scores[0].second)) return plan;
     }
     for (const auto& [own, blocks] : scores) {
       if (std::optional<Plan> plan = finish(blocks)) return plan;
@@ -87,17 +112,19 @@ class Search {
   }
 
  private:
-  // None unless it beats the score.
-  std::optional<Plan> with_spared_legs(std::uint32_t blocks, double score) const {
+  // None unless it is better so.
+  std::optional<Plan> with_spared_legs(std::uint32_t blocks) const {
     if (blocks == 1 || schedule_.order->by_sites) return std::nullopt;
     std::optional<Schedule> best;
+    double least = score(blocks, kTrafficExponent).value_or(INFINITY);
     for (const double states : kSparedStatesPerBlock) {
       auto passes = plan_passes(problem_.network, schedule_.stem, states * blocks);
       if (!passes) continue;
       Schedule sparing{schedule_.order, schedule_.slicing, schedule_.stem, std::move(*passes)};
-      const double own = Search(problem_, sparing).score(blocks).value_or(INFINITY);
-      if (own >= score) continue;
-      score = own;
+      const double own =
+          Search(problem_, sparing).score(blocks, kTrafficExponent).value_or(INFINITY);
+      if (own >= least) continue;
+      least = own;
       best = std::move(sparing);
     }
     return best ? Search(problem_, *best).finish(blocks) : std::nullopt;
@@ -138,7 +165,7 @@ class Search {
 
   // The time, with a penalty for the nodes and the memory that it keeps from other jobs. None if it
   // does not fit.
-  std::optional<double> score(std::uint32_t blocks) const {
+  std::optional<double> score(std::uint32_t blocks, double traffic_exponent = 0) const {
     const std::optional<Program> program = build(blocks);
     if (!program) return std::nullopt;
     const ClusterProfile& profile = problem_.profile;
@@ -150,7 +177,10 @@ class Search {
     return layout::job_time(model, profile, gang, 1).count() *
            std::pow(1.0 * *fewest / profile.nodes + layout::kNegligibleShare,
                     layout::kNodesExponent) *
-           std::pow(bound_memory(*program, 1).total(), kMemoryExponent);
+           std::pow(bound_memory(*program, 1).total(), kMemoryExponent) *
+           (traffic_exponent == 0
+                ? 1
+                : std::pow(1 + count_exchanged(*program).second, traffic_exponent));
   }
 
   double flops_of_sweep() const {
@@ -196,6 +226,8 @@ class Search {
                        backward::count_multiply_adds(plan.program);
     prediction.width =
         std::max(0.0, std::log2(kept_share(plan.program.charges) * schedule_.widest()));
+    if (const auto [padded, entries] = count_exchanged(plan.program); padded > 0)
+      prediction.bytes_sent *= entries / padded;
     count_as_dense(prediction);
     return plan;
   }

@@ -8,7 +8,8 @@ namespace harrow::sectors {
 // A job of fewer dense flops is left dense.
 inline constexpr double kLeastDenseFlops = 1e9;
 // A plan in sectors that beats the rough estimate of the dense one by this factor is taken at once.
-inline constexpr double kClearGain = 1.5;
+// So is one that is no slower, and has so many times fewer flops.
+inline constexpr double kClearGain = 1.5, kClearGainInFlops = 3;
 
 // A norm with only Z2 is left to its real form, unless a ket is larger than this.
 inline constexpr double kMostElementsOfMergedKet = 128;
@@ -57,6 +58,8 @@ inline constexpr double kMostSlicingOverhead = 32, kSlicingPower = 8;
 inline constexpr double kSmallBlockElements = 1 << 13;
 // Programs are ranked by their time, times this power of their memory.
 inline constexpr double kMemoryExponent = 0.25;
+// Light cones differ little in time, and are also ranked by this power of what they send.
+inline constexpr double kTrafficExponent = 0.25;
 // An exchange has the square of so many pieces.
 inline constexpr std::uint32_t kMostBlocks = 1 << 14;
 // The legs of a cut have at most so many states for each block, or in all if that is more. They

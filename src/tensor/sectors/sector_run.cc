@@ -57,6 +57,7 @@ SectorRun sector_run(const ChargeTable& charges, const SectorRunShape& shape,
     copy = {copying_pass(charges, tensor, shape.input_cut, shape.block_cut, shape.output_cut)};
   const std::vector<SectorPassShape>& passes = copy.empty() ? shape.passes : copy;
   Deals deals;
+  const Storage* sent = nullptr;
   Bytes building_bytes = 0, block_bytes = 0;
   std::uint64_t scratch_rows = 0, thread_rows = 0;
   for (const SectorPassShape& own : passes) {
@@ -73,6 +74,7 @@ SectorRun sector_run(const ChargeTable& charges, const SectorRunShape& shape,
     auto pass = std::make_unique<SectorPass>(std::move(tables), stored.element,
                                              useful_threads(written * own.steps.size(), threads),
                                              sends ? twist : 1.0);
+    if (output.pieces) sent = &pass->tables().stored_output;
     scratch_rows = std::max(scratch_rows, pass->scratch_rows());
     add(std::move(pass), copy.empty() ? own.steps.size() : 0, written);
     tensor = std::move(after);
@@ -91,6 +93,7 @@ SectorRun sector_run(const ChargeTable& charges, const SectorRunShape& shape,
   SectorRun result{Run(std::move(run))};
   result.needs = {workspace, thread_rows * lanes_of(stored.element),
                   result.run.table_bytes() + building_bytes, block_bytes};
+  if (sent) result.entries_of_piece = std::bind_front(&Storage::piece_elements, sent);
   return result;
 }
 

@@ -16,6 +16,8 @@ struct SectorNeeds {
 struct SectorRun {
   Run run;
   SectorNeeds needs;
+  // By block and piece of the output: the elements before its padding. Valid while `run` lives.
+  std::function<std::uint64_t(std::uint64_t, std::uint64_t)> entries_of_piece;
 };
 
 // Those that are worth waking for a pass whose steps write so many elements.
