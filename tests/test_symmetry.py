@@ -17,6 +17,7 @@ from bench.memory import MemoryWatch
 from bench.record_values import amplitude, density_matrix
 from bench.workloads.circuit import Grid
 from bench.workloads.lattice import Lattice
+from bench.workloads.standard import standard_workload
 from bench.workloads.symmetric.circuits import HalfFilled, half_filled_amplitude
 from bench.workloads.symmetric.night import symmetric_night
 from bench.workloads.symmetric.states import SymmetricState, symmetric_norm
@@ -191,6 +192,11 @@ def test_a_half_filled_circuit_multiplies_what_its_plan_says():
     assert_right(problem, result)
     assert plan.symmetry == "U(1)"
     assert result.stats.flops == pytest.approx(2 * plan.flops, rel=0.1)
+
+
+def test_tiles_that_are_cut_into_chunks_give_the_state_vectors_amplitude():
+    problem = standard_workload("half-filled", 0, small=True).recipes[0].make(0)
+    assert_right(problem, contract(problem))
 
 
 def test_the_check_sees_a_cancellation_and_an_underflow_in_sectors():

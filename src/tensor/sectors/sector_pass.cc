@@ -30,9 +30,10 @@ class Worker {
         data_(data),
         operands_(operands),
         tiles_{scratch, scratch + tables.tile_rows},
-        chunk_(tiles_[1] + tables.tile_rows),
+        chunks_{tiles_[1] + tables.tile_rows, tiles_[1] + tables.tile_rows + tables.chunk_rows},
+        picked_(chunks_[1] + tables.chunk_rows),
         weigh_(weigh) {
-    *tiles_[0] = *tiles_[1] = Row{};
+    *tiles_[0] = *tiles_[1] = *chunks_[0] = *chunks_[1] = Row{};
     tally.before.resize(operands.size() + 1);
   }
 
@@ -53,80 +54,126 @@ class Worker {
       weighed_output += written_.squares;
     }
     tally.output.include(written_);
-    output_.scatter(lanes, tiles_[operands_.size() % 2],
+    output_.scatter(lanes, tiles_[tables_.stages.size() % 2],
                     &tables_.output_rows[tables_.output_starts[lanes.sector]]);
   }
 
   TileTally tally;
 
  private:
+  // The rows that one step takes at a time.
+  struct Chunk {
+    const Row* input;
+    const RowNumber* sources;  // Null for the step's own.
+    std::uint32_t kind;
+    bool underflowed = false;  // Before the step.
+  };
+
   void apply_steps(const Dither& dither) {
-    std::size_t rows = tables_.input.rows(lanes_->sector);
-    input_.gather(*lanes_, tiles_[0] + 1);
-    if (weigh_ != Weigh::kNoTiles)
-      read_squares_ = simd_.measure(std::as_bytes(std::span(tiles_[0] + 1, rows))).squares;
-    for (std::size_t step = 0; step < operands_.size(); ++step) {
-      Row* const output = tiles_[(step + 1) % 2] + 1;
-      rows = apply_step(step, tiles_[step % 2], output, dither.at(step)) - output;
-      const std::span written = std::as_writable_bytes(std::span(output, rows));
-      if (const std::int64_t boost = operands_[step].boost_log2) {
-        multiply_by(data_.element, written, Scale<>::of_log2(boost));
+    read_squares_ = input_.gather(*lanes_, tiles_[0] + 1);
+    written_ = {};
+    for (std::size_t number = 0, step = 0; const Stage& stage : tables_.stages) {
+      apply_stage(stage, step, tiles_[number % 2], tiles_[(number + 1) % 2] + 1, dither);
+      step += stage.steps;
+      ++number;
+    }
+  }
+
+  void apply_stage(const Stage& stage, std::size_t first, const Row* input, Row* output,
+                   const Dither& dither) {
+    const std::uint32_t sector = lanes_->sector;
+    if (stage.steps == 1) {
+      apply_step(first, {input, nullptr, sector}, output, dither.at(first));
+      return;
+    }
+    // What underflowed in gathering, or in the boost of the step before, may lie in any chunk.
+    const bool underflowed = dither.checks() && take_underflow_flag();
+    tally.underflowed |= underflowed;
+    const std::size_t last = first + stage.steps - 1;
+    const RowNumber* sources = stage.sources.data() + stage.starts[sector].source;
+    const auto& starts = tables_.steps[first].starts;
+    for (auto number = stage.starts[sector].chunk; number < stage.starts[sector + 1].chunk;
+         ++number) {
+      Chunk chunk{input, sources, stage.kinds[number], underflowed};
+      sources += starts[chunk.kind + 1].source - starts[chunk.kind].source;
+      const Dither own = dither.at(kStepsPerPass + number);
+      for (std::size_t step = first; step < last; ++step) {
+        apply_step(step, chunk, chunks_[step % 2] + 1, own.at(step));
+        chunk = {chunks_[step % 2], nullptr, chunk.kind};
       }
-      if (step + 1 == operands_.size()) written_ = simd_.measure(written);
+      output = apply_step(last, chunk, output, own.at(last));
     }
   }
 
   // Returns the end of what it wrote.
-  Row* apply_step(std::size_t index, const Row* input, Row* const output, const Dither& dither) {
+  Row* apply_step(std::size_t index, const Chunk& chunk, Row* const output, const Dither& dither) {
     const StepTables& step = tables_.steps[index];
     const PackedOperand& operand = operands_[index];
-    const StepTables::Start start = step.starts[lanes_->sector];
-    const RowNumber* sources = step.sources.data() + start.source;
+    const StepTables::Start start = step.starts[chunk.kind];
+    const RowNumber* sources = chunk.sources ? chunk.sources : step.sources.data() + start.source;
+    const auto& short_products =
+        (operand.type == data_.element ? moves_ : tile_moves(operand.type)).multiply;
+    const std::size_t most_short_terms = weighing_ || operand.careful ? 0 : short_products.size();
+    Row* end = output;
+    for (auto number = start.product; number < step.starts[chunk.kind + 1].product; ++number) {
+      const auto [which, groups] = step.products[number];
+      const Matrix& matrix = step.matrices[which];
+      const std::size_t terms = matrix.terms.size();
+      const ShortProduct product{
+          chunk.input, sources, operand.elements + matrix.first_element * size_of(operand.type),
+          end,         groups,  matrix.columns.size()};
+      const std::size_t done =
+          terms <= most_short_terms ? short_products[terms - 1](product, dither) : 0;
+      if (done < groups) multiply_rest(index, matrix, product, done, dither.at(number));
+      sources += groups * terms;
+      end += groups * product.columns;
+    }
+    const std::span written = std::as_writable_bytes(std::span(output, end));
+    if (dither.checks() && (take_underflow_flag() || operand.underflowed || chunk.underflowed)) {
+      tally.underflowed = true;
+      simd_.add_floor(written, range_of(data_.element).floor * power_of_two(operand.level_log2),
+                      dither);
+    }
+    if (operand.boost_log2 != 0)
+      multiply_by(data_.element, written, Scale<>::of_log2(operand.boost_log2));
+    if (index + 1 == operands_.size()) written_.include(simd_.measure(written));
+    return end;
+  }
+
+  // From group `done` on. The general kernel takes a few, and then the short one goes on if it may.
+  [[gnu::noinline]] void multiply_rest(std::size_t index, const Matrix& matrix, ShortProduct left,
+                                       std::size_t done, const Dither& dither) {
+    const PackedOperand& operand = operands_[index];
     const auto& short_products = tile_moves(operand.type).multiply;
-    RowProduct call{.input = chunk_,
-                    .output = output,
+    RowProduct call{.input = picked_,
                     .batch_rows = std::span(kConsecutiveRows).first(1),
                     .careful = operand.careful,
                     .dither = dither};
-    for (std::uint32_t number = start.product; number < step.starts[lanes_->sector + 1].product;
-         ++number) {
-      const Product product = step.products[number];
-      const Matrix& matrix = step.matrices[product.matrix];
-      call.matrix = operand.elements + matrix.first_element * size_of(operand.type);
-      call.inner = matrix.terms.size();
-      call.column_rows = std::span(kConsecutiveRows).first(matrix.columns.size());
-      for (std::size_t left = product.groups; left > 0;) {
-        const auto pass_over = [&](std::size_t groups) {
-          sources += groups * call.inner;
-          call.output += groups * matrix.columns.size();
-          left -= groups;
-        };
-        const bool is_short = !weighing_ && !operand.careful && call.inner <= short_products.size();
-        if (is_short) {
-          pass_over(short_products[call.inner - 1](
-              {input, sources, call.matrix, call.output, left, matrix.columns.size()}, dither));
-          if (left == 0) break;
-        }
-        const std::size_t groups = std::min(left, matrix.group_rows.size());
-        moves_.pick(input, {sources, groups * call.inner}, chunk_);
-        if (weighing_) {
-          const WeighedRows weighed =
-              simd_.weigh(chunk_, groups, {operand.weights + matrix.first_term, call.inner});
-          tally.before[index].squares += weighed.squares;
-          tally.before[index].weighted_squares += weighed.weighted_squares;
-        }
-        call.group_rows = std::span(matrix.group_rows).first(groups);
-        call.dither = call.dither.at(0);
-        operand.multiply(call);
-        pass_over(groups);
+    call.matrix = left.matrix;
+    call.inner = matrix.terms.size();
+    call.column_rows = std::span(kConsecutiveRows).first(left.columns);
+    const auto pass_over = [&](std::size_t groups) {
+      left.sources += groups * call.inner;
+      left.output += groups * left.columns;
+      left.groups -= groups;
+    };
+    for (pass_over(done); left.groups > 0;) {
+      const std::size_t groups = std::min(left.groups, matrix.group_rows.size());
+      moves_.pick(left.rows, {left.sources, groups * call.inner}, picked_);
+      if (weighing_) {
+        const WeighedRows weighed =
+            simd_.weigh(picked_, groups, {operand.weights + matrix.first_term, call.inner});
+        tally.before[index].squares += weighed.squares;
+        tally.before[index].weighted_squares += weighed.weighted_squares;
       }
+      call.output = left.output;
+      call.group_rows = std::span(matrix.group_rows).first(groups);
+      call.dither = call.dither.at(0);
+      operand.multiply(call);
+      pass_over(groups);
+      if (!weighing_ && !operand.careful && call.inner <= short_products.size())
+        pass_over(short_products[call.inner - 1](left, dither));
     }
-    if (dither.checks() && (take_underflow_flag() || operand.underflowed)) {
-      tally.underflowed = true;
-      simd_.add_floor(std::as_writable_bytes(std::span(output, call.output)),
-                      range_of(data_.element).floor * power_of_two(operand.level_log2), dither);
-    }
-    return call.output;
   }
 
   const PassTables& tables_;
@@ -136,8 +183,9 @@ class Worker {
   const SimdKernels& simd_ = simd(data_.element);
   const TileMoves& moves_ = tile_moves(data_.element);
   const Dither dither_ = thread_dither();
-  std::array<Row*, 2> tiles_;  // Steps write them in turn.
-  Row* chunk_;
+  std::array<Row*, 2> tiles_,
+      chunks_;  // Stages write the first in turn, and their steps the second.
+  Row* picked_;
   const TileLanes* lanes_ = nullptr;  // Of the current tile.
   Weigh weigh_;
   bool weighing_ = false;

@@ -9,15 +9,16 @@ namespace {
 
 using Axes = std::vector<StatesByCharge::Axis>;
 
-bool touches(const SectorPassShape& pass, std::uint32_t index) {
-  return std::ranges::count(pass.idle, index) > 0 ||
-         std::ranges::any_of(pass.steps, [&](const SectorStep& step) {
-           return std::ranges::count(step.operand, index, &OperandLeg::index) > 0;
-         });
+bool touches(std::span<const SectorStep> steps, std::uint32_t index) {
+  return std::ranges::any_of(steps, [&](const SectorStep& step) {
+    return std::ranges::count(step.operand, index, &OperandLeg::index) > 0;
+  });
 }
 
 SectorTensor active_part(SectorTensor tensor, const SectorPassShape& pass) {
-  std::erase_if(tensor.legs, [&](SectorLeg leg) { return !touches(pass, leg.index); });
+  std::erase_if(tensor.legs, [&](SectorLeg leg) {
+    return std::ranges::count(pass.idle, leg.index) == 0 && !touches(pass.steps, leg.index);
+  });
   return tensor;
 }
 
@@ -122,17 +123,123 @@ struct StepAxes {
 class RowTracker {
  public:
   RowTracker(const ChargeTable& charges, SectorTensor active, std::span<const Charge> lane_charges,
-             PassTables& tables)
+             PassTables& tables, std::uint32_t& most_rows)
       : charges_(charges),
         group_(charges.group),
         lane_charges_(lane_charges),
         tables_(tables),
+        most_rows_(most_rows),
         active_(std::move(active)),
         rows_(new_rows(active_.legs)) {
-    for_each_tile(dense_axes(charges, active_.legs), [&](std::span<const std::uint32_t> states) {
+    for_each_tile(active_.legs, [&](std::span<const std::uint32_t> states) {
       note_rows(states.size() + 1);
       for (RowNumber row = 1; const std::uint32_t state : states) rows_[state] = row++;
     });
+  }
+
+  // Takes the first few steps, and returns how many.
+  std::size_t add_stage(std::span<const SectorStep> steps) {
+    std::size_t count = 1;
+    if (rows_for(active_, steps.first(1)) > kChunksOfTile * kChunkRows) {
+      while (count < steps.size() &&
+             rows_for(touched_by(steps.first(count + 1)), steps.first(count + 1)) <= kChunkRows)
+        ++count;
+    }
+    tables_.stages.push_back({static_cast<std::uint32_t>(count)});
+    count == 1 ? add(steps.front()) : add_in_chunks(steps.first(count), tables_.stages.back());
+    return count;
+  }
+
+  void finish(const SectorLegs& order) {
+    tables_.output_rows.reserve(rows_.size());
+    for_each_tile(order, [&](std::span<const std::uint32_t> states) {
+      note_rows(states.size());
+      tables_.output_starts.push_back(tables_.output_rows.size());
+      for (const std::uint32_t state : states) tables_.output_rows.push_back(rows_[state]);
+    });
+  }
+
+ private:
+  SectorTensor touched_by(std::span<const SectorStep> steps) const {
+    SectorTensor part = active_;
+    std::erase_if(part.legs, [&](SectorLeg leg) { return !touches(steps, leg.index); });
+    return part;
+  }
+
+  // The most that a tile or a chunk with these legs has during the steps.
+  std::uint64_t rows_for(SectorTensor part, std::span<const SectorStep> steps) const {
+    SectorLegs widest = part.legs;
+    for (const SectorStep& step : steps) {
+      part = after_step(group_, std::move(part), step);
+      if (dense_volume(charges_, part.legs) > dense_volume(charges_, widest)) widest = part.legs;
+    }
+    return std::ranges::max(sectors_of(charges_, widest), {}, &Sector::states).states;
+  }
+
+  // Of some legs of a dense array.
+  StatesByCharge states_within(const SectorLegs& all, const SectorLegs& some) const {
+    const Axes of_all = dense_axes(charges_, all);
+    Axes axes;
+    for (const SectorLeg leg : some)
+      axes.push_back(of_all.at(std::ranges::find(all, leg) - all.begin()));
+    return {group_, axes};
+  }
+
+  void add_in_chunks(std::span<const SectorStep> steps, Stage& stage) {
+    const SectorTensor touched = touched_by(steps);
+    const SectorLegs others = without(active_.legs, touched.legs);
+    const StatesByCharge read = states_within(active_.legs, touched.legs),
+                         chunks = states_within(active_.legs, others);
+    Sectors kinds =
+        combined(group_, values_of({lane_charges_.begin(), lane_charges_.end()}), chunks.sectors());
+    std::erase_if(kinds, [&](Sector kind) {
+      return read.with_charge(group_.subtract(touched.total, kind.charge)).empty();
+    });
+    Basis kind_charges(kinds.size());
+    std::ranges::transform(kinds, kind_charges.begin(), &Sector::charge);
+    RowTracker within(charges_, touched, kind_charges, tables_, tables_.chunk_rows);
+    for (const SectorStep& step : steps) {
+      within.add(step);
+      active_ = after_step(group_, std::move(active_), step);
+    }
+
+    const StepTables& first = *(tables_.steps.end() - std::ssize(steps));
+    const StatesByCharge written = states_within(active_.legs, within.active_.legs),
+                         chunks_after = states_within(active_.legs, others);
+    std::vector<RowNumber> next_rows = new_rows(active_.legs);
+    stage.sources.resize(rows_.size());
+    std::uint32_t sources = 0;
+    const auto note_start = [&] {
+      stage.starts.push_back({static_cast<std::uint32_t>(stage.kinds.size()), sources});
+    };
+    for (const Charge lanes : lane_charges_) {
+      note_start();
+      std::uint32_t rows_before = 0;
+      for (const Sector& own : chunks.sectors()) {
+        const Sector* const sum = find_sector(kinds, group_.add(lanes, own.charge));
+        if (!sum) continue;
+        const std::size_t kind = sum - kinds.data();
+        const std::span inputs = read.with_charge(group_.subtract(touched.total, sum->charge)),
+                        outputs = written.with_charge(group_.subtract(active_.total, sum->charge));
+        for (auto after = chunks_after.with_charge(own.charge).begin();
+             const std::uint32_t chunk : chunks.with_charge(own.charge)) {
+          stage.kinds.push_back(kind);
+          for (auto i = first.starts[kind].source; i < first.starts[kind + 1].source; ++i)
+            stage.sources[sources++] = rows_[chunk + inputs[first.sources[i] - 1]];
+          for (const std::uint32_t state : outputs) {
+            if (const RowNumber row = within.rows_[state])
+              next_rows[*after + state] = rows_before + row;
+          }
+          rows_before += within.written_[kind];
+          ++after;
+        }
+      }
+      note_rows(rows_before + 1);
+    }
+    note_start();
+    stage.sources.resize(sources);
+    stage.sources.shrink_to_fit();
+    rows_ = std::move(next_rows);
   }
 
   void add(const SectorStep& step) {
@@ -145,6 +252,7 @@ class RowTracker {
 
     std::vector<RowNumber> next_rows = new_rows(after.legs);
     tables.sources.resize(rows_.size());
+    written_.clear();
     std::uint32_t sources = 0;
     for (const Charge lanes : lane_charges_) {
       tables.starts.push_back({static_cast<std::uint32_t>(tables.products.size()), sources});
@@ -166,6 +274,7 @@ class RowTracker {
         }
       }
       note_rows(row);
+      written_.push_back(row - 1);
     }
     tables.starts.push_back({static_cast<std::uint32_t>(tables.products.size()), sources});
     tables.sources.resize(sources);
@@ -175,20 +284,6 @@ class RowTracker {
     active_ = std::move(after);
   }
 
-  void finish(const SectorLegs& order) {
-    const Axes own = dense_axes(charges_, active_.legs);
-    Axes axes;
-    for (const SectorLeg leg : order)
-      axes.push_back(own[std::ranges::find(active_.legs, leg) - active_.legs.begin()]);
-    tables_.output_rows.reserve(rows_.size());
-    for_each_tile(axes, [&](std::span<const std::uint32_t> states) {
-      note_rows(states.size());
-      tables_.output_starts.push_back(tables_.output_rows.size());
-      for (const std::uint32_t state : states) tables_.output_rows.push_back(rows_[state]);
-    });
-  }
-
- private:
   // Where a matrix's terms and columns lie among the states.
   struct Block {
     Charge charge = 0;  // Of the legs that the operand has, before the step.
@@ -223,7 +318,7 @@ class RowTracker {
         matrix.group_rows.resize(groups);
         for (std::size_t i = 0; i < groups; ++i)
           matrix.group_rows[i] = i * columns.size() * sizeof(Row);
-        tables_.chunk_rows = std::max<std::uint32_t>(tables_.chunk_rows, groups * terms.size());
+        tables_.picked_rows = std::max<std::uint32_t>(tables_.picked_rows, groups * terms.size());
         tables.matrices.push_back(std::move(matrix));
         tables.packed_elements += terms.size() * columns.size();
         first_term += terms.size();
@@ -234,8 +329,8 @@ class RowTracker {
     return blocks;
   }
 
-  void for_each_tile(const Axes& axes, auto visit) const {
-    const StatesByCharge states(group_, axes);
+  void for_each_tile(const SectorLegs& order, auto visit) const {
+    const StatesByCharge states = states_within(active_.legs, order);
     for (const Charge lanes : lane_charges_)
       visit(states.with_charge(group_.subtract(active_.total, lanes)));
   }
@@ -249,15 +344,17 @@ class RowTracker {
 
   void note_rows(std::uint64_t rows) {
     if (rows > std::numeric_limits<RowNumber>::max()) throw TooWideForTiles();
-    tables_.tile_rows = std::max<std::uint32_t>(tables_.tile_rows, rows);
+    most_rows_ = std::max<std::uint32_t>(most_rows_, rows);
   }
 
   const ChargeTable& charges_;
   const ChargeGroup& group_;
   std::span<const Charge> lane_charges_;
   PassTables& tables_;
+  std::uint32_t& most_rows_;
   SectorTensor active_;  // With the total of the whole tensor.
   std::vector<RowNumber> rows_;
+  std::vector<std::uint32_t> written_;  // By sector: the rows of the last step.
 };
 
 }  // namespace
@@ -274,9 +371,9 @@ PassTables::PassTables(const ChargeTable& charges, const SectorTensor& before, c
       input(walk_of(charges, stored_input, active_part(before, shape), sectors)),
       output(walk_of(charges, stored_output, active_part(after, shape), sectors)),
       lanes(lanes_of_pass(charges, input, output)) {
-  RowTracker tracker(charges, {input.row_legs(), before.total}, sectors, *this);
+  RowTracker tracker(charges, {input.row_legs(), before.total}, sectors, *this, tile_rows);
   steps.reserve(shape.steps.size());
-  for (const SectorStep& step : shape.steps) tracker.add(step);
+  for (std::span left(shape.steps); !left.empty();) left = left.subspan(tracker.add_stage(left));
   tracker.finish(output.row_legs());
 }
 
@@ -297,7 +394,7 @@ Bytes PassTables::block_bytes() const {
 }
 
 std::uint64_t PassTables::thread_rows(ElementType element) const {
-  return std::max<std::uint64_t>(2 * tile_rows + chunk_rows,
+  return std::max<std::uint64_t>(2 * (tile_rows + chunk_rows) + picked_rows,
                                  divide_up(stored_output.scratch_elements(), lanes_of(element)));
 }
 
@@ -308,6 +405,9 @@ Bytes PassTables::heap_bytes() const {
                 lanes.trellis.heap_bytes() + heap_bytes(steps) + heap_bytes(output_starts) +
                 heap_bytes(output_rows);
   for (const LaneTables::Level& level : lanes.levels) bytes += 2 * heap_bytes(level.input);
+  for (const Stage& stage : stages)
+    bytes += 2 * sizeof(stage) + heap_bytes(stage.starts) + heap_bytes(stage.kinds) +
+             heap_bytes(stage.sources);
   for (const StepTables& step : steps) {
     bytes += heap_bytes(step.matrices) + heap_bytes(step.starts) + heap_bytes(step.products) +
              heap_bytes(step.sources);

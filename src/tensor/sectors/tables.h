@@ -4,6 +4,10 @@
 // have one charge, so all lanes have the same allowed states of the other legs. Those are its rows.
 // A step is then a short list of small dense products, one for each charge of the legs that it
 // sums. Each reads its rows through a table, and writes them one after the other.
+//
+// A large tile is cut once more in the same way. A *stage* is a few steps that touch only some of
+// its legs. Each state of the others is a *chunk*, which stays in the nearest caches during those
+// steps.
 #pragma once
 
 #include "tensor/matrix_product.h"
@@ -27,7 +31,7 @@ struct Product {
 };
 
 struct StepTables {
-  // Where each sector of the spectators begins in the two lists below, and then their ends.
+  // Where each kind of chunk begins in the two lists below, and then their ends.
   struct Start {
     std::uint32_t product = 0, source = 0;
   };
@@ -38,6 +42,19 @@ struct StepTables {
   std::vector<Start> starts;
   std::vector<Product> products;
   std::vector<RowNumber> sources;  // By product, group and term.
+};
+
+// One of a single step has no tables: its only chunk is the tile, and that one's kind is its
+// sector.
+struct Stage {
+  struct Start {
+    std::uint32_t chunk = 0, source = 0;
+  };
+
+  std::uint32_t steps = 1;
+  std::vector<Start> starts;         // By sector of the spectators, and then the ends.
+  std::vector<std::uint32_t> kinds;  // By chunk. Those of one kind have the same charge.
+  std::vector<RowNumber> sources;  // In place of the first step's: by chunk, its rows in the tile.
 };
 
 // Lists the states of the spectators, but for the blocks' legs.
@@ -67,7 +84,7 @@ struct PassTables {
   Bytes heap_bytes() const;
   // For each block in hand, and for each thread that works on it.
   Bytes block_bytes() const;
-  // Two tiles and a chunk, or else a slab.
+  // Two tiles, two chunks and the rows picked for a product, or else a slab.
   std::uint64_t thread_rows(ElementType element) const;
 
   ChargeGroup group;
@@ -78,9 +95,10 @@ struct PassTables {
   Walk input, output;
   LaneTables lanes;
   std::vector<StepTables> steps;
+  std::vector<Stage> stages;
   std::vector<std::uint32_t> output_starts;  // By sector.
   std::vector<RowNumber> output_rows;        // In the order in which the walk meets them.
-  std::uint32_t tile_rows = 1, chunk_rows = 0;
+  std::uint32_t tile_rows = 1, chunk_rows = 1, picked_rows = 0;
   Bytes building_bytes = 0;  // That the constructor needed besides.
 };
 

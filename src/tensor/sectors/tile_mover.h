@@ -13,7 +13,8 @@ class TileMover {
             ElementType element, std::span<const Part> parts,
             std::optional<std::int64_t> exp2 = {});
 
-  void gather(const TileLanes& lanes, Row* rows);
+  // Returns about the sum of the squares.
+  double gather(const TileLanes& lanes, Row* rows);
   // `order` has the row for each place.
   void scatter(const TileLanes& lanes, Row* rows, const RowNumber* order);
 
@@ -26,7 +27,7 @@ class TileMover {
     bool operator==(const Run&) const = default;
   };
 
-  void move(const TileLanes& lanes, const TileMoves::OneWay& kernels, TileCopy copy);
+  double move(const TileLanes& lanes, const TileMoves::OneWay& kernels, TileCopy copy);
   void move_stretches(const TileLanes& lanes, const TileMoves::OneWay& kernels, TileCopy copy);
   const Storage::Slab* slabs_of(std::uint32_t in_hand) const {
     return slabs_.data() + std::size_t{in_hand} * slabs_per_state_;
@@ -38,6 +39,7 @@ class TileMover {
   std::uint32_t slabs_per_state_ = 0;
   std::array<LaneKey, kMostLanes> TileLanes::*keys_;
   const TileMoves& moves_;
+  const SimdKernels& simd_;
   std::uint32_t width_;
   bool streams_;
   std::vector<PieceStart> pieces_;

@@ -30,12 +30,16 @@ HWY_INLINE std::byte* row_at(const TileCopy& copy, std::size_t place) {
 
 // If the number of lanes is no power of two, two moves overlap.
 template <class T, bool kGather, std::size_t kBytes = sizeof(Row)>
-void move_run(const TileCopy copy, const LaneRun run) {
+double move_run(const TileCopy copy, const LaneRun run) {
   if constexpr (kBytes > sizeof(T)) {
     if (run.lanes * sizeof(T) < kBytes) return move_run<T, kGather, kBytes / 2>(copy, run);
   }
   using V = Vector<RealOf<T>, std::min(kBytes, kVectorBytes)>;
   const std::size_t beyond = run.lanes * sizeof(T) - kBytes;
+  constexpr std::size_t kVectors = kBytes / sizeof(V);
+  V squares[kVectors] = {};
+  constexpr RealOf<T> kLeastSquared =
+      is_single(kTypeOf<T>) ? 0x1p-60 : 0x1p-500;  // Or it could underflow.
   for (std::size_t i = 0; i < copy.count; ++i) {
     const PieceStart& piece = copy.pieces[copy.places[i].piece];
     const RealOf<T> excess = piece.scale.excess, most = piece.scale.most;
@@ -47,13 +51,23 @@ void move_run(const TileCopy copy, const LaneRun run) {
 #pragma GCC unroll 4
       for (std::size_t done = 0; done < kBytes; done += sizeof(V)) {
         const std::size_t at = start + done;
-        if (kGather) store(load<V>(stored + at) * excess * most, in_tile + at);
-        if (!kGather) store(load<V>(in_tile + at), stored + at);
+        if constexpr (kGather) {
+          const V numbers = load<V>(stored + at) * excess * most;
+          store(numbers, in_tile + at);
+          const V sizes = summation::sizes(numbers) + kLeastSquared;
+          squares[done / sizeof(V)] += sizes * sizes;
+        } else {
+          store(load<V>(in_tile + at), stored + at);
+        }
       }
     };
     move(0);
     if (kBytes > sizeof(T) && kBytes < sizeof(Row)) move(beyond);
   }
+  V all = {};
+#pragma GCC unroll 4
+  for (const V own : squares) all += own;
+  return summation::among<kNumbersIn<V>, true>(all)[0];
 }
 
 // One stretch of each lane.

@@ -36,7 +36,8 @@ struct ShortProduct {
 
 struct TileMoves {
   struct OneWay {
-    void (*run)(TileCopy copy, LaneRun run);
+    // Gathering returns the sum of the squares, with some counted twice.
+    double (*run)(TileCopy copy, LaneRun run);
     void (*stretches)(TileCopy copy, const std::uint32_t* rows, std::uint32_t lanes);
   };
 

@@ -20,6 +20,10 @@ inline constexpr double kConjugatedStates = 4096;
 // The most states of the tile of a pass that only copies.
 inline constexpr std::uint64_t kCopiedStates = 1024;
 
+// A chunk has at most so many rows. A tile is cut into chunks only if it would make so many. See
+// journal/decisions/sector-traffic.md.
+inline constexpr std::uint64_t kChunkRows = 600, kChunksOfTile = 4;
+
 // One call of the kernel takes groups up to so many rows, which stay in the L1 cache.
 inline constexpr std::uint32_t kRowsAtOnce = 192;
 
