@@ -23,8 +23,6 @@ namespace {
 
 #include "tensor/sectors/short_product.inc"
 
-constexpr std::size_t kBufferedBytes = 1024;
-
 template <bool kGather>
 HWY_INLINE std::byte* row_at(const TileCopy& copy, std::size_t place) {
   return copy.rows[kGather ? place : copy.order[place]].bytes;
@@ -139,36 +137,6 @@ HWY_INLINE void stream_stretches(const TileCopy& copy, const Stretches<T>& own,
   }
 }
 
-// The same for long stretches that begin anywhere. They go through a buffer, a part at a time. A
-// part ends at the end of a cache line, which is at another row in each lane.
-template <class T>
-HWY_NOINLINE void stream_long_stretches(const TileCopy& copy, const Stretches<T>& own,
-                                        std::size_t first_row, std::size_t rows,
-                                        std::size_t lanes) {
-  constexpr std::size_t kLine = sizeof(Row), kRows = kBufferedBytes / sizeof(T);
-  Row buffer[own.kLanes][kBufferedBytes / kLine + 1];
-  Stretches<T> buffered;
-  for (std::size_t lane = 0; lane < own.kLanes; ++lane) buffered.stored[lane] = buffer[lane]->bytes;
-  for (std::size_t done = 0; done < rows; done += kRows) {
-    const std::size_t count = std::min(kRows + own.kLanes, rows - done), bytes = count * sizeof(T);
-    transpose_stretches<T, false>(copy, buffered, first_row + done, count);
-    const bool is_last = done + count == rows;
-    for (std::size_t lane = 0; lane < lanes; ++lane) {
-      const std::byte* const from = buffered.stored[lane];
-      std::byte* const to = own.stored[lane] + done * sizeof(T);
-      const auto copy_plainly = [&](std::size_t at, std::size_t end) {
-        for (; at < end; at += sizeof(T)) store(load<T>(from + at), opaque(to + at));
-      };
-      std::size_t at = -reinterpret_cast<std::uintptr_t>(to) % kLine;
-      if (done == 0) copy_plainly(0, at);
-      const std::size_t end = at + (is_last ? (bytes - at) / kLine * kLine : kBufferedBytes);
-      for (; at < end; at += kVectorBytes) stream(load<Vector<double>>(from + at), to + at);
-      if (is_last) copy_plainly(end, bytes);
-    }
-    if (is_last) return;
-  }
-}
-
 template <class T, bool kGather>
 void move_stretches(const TileCopy copy, const std::uint32_t* rows, std::uint32_t lanes) {
   Stretches<T> own;
@@ -176,12 +144,7 @@ void move_stretches(const TileCopy copy, const std::uint32_t* rows, std::uint32_
     return copy.pieces[place.piece].data + place.offset * sizeof(T);
   };
   // The processor follows a long stretch by itself, but not the jumps between short ones.
-  constexpr std::size_t kLongStretchBytes = 512;
-  const auto is_long = [&](std::size_t i) {
-    return !kGather && copy.streams && rows[i] * sizeof(T) >= kLongStretchBytes;
-  };
   const auto request = [&](std::size_t i) {
-    if (is_long(i)) return;
     const std::size_t bytes = std::min<std::size_t>(rows[i] * sizeof(T), kRequestedBytes);
     for (std::size_t lane = 0; lane < lanes; ++lane) {
       const std::byte* const start = address(copy.places[lane * copy.count + i]);
@@ -206,15 +169,10 @@ void move_stretches(const TileCopy copy, const std::uint32_t* rows, std::uint32_
       own.excess[lane] = lane < lanes ? copy.pieces[place.piece].scale.excess : 0;
       own.most[lane] = copy.pieces[place.piece].scale.most;
     }
-    if (streams) {
-      stream_stretches(copy, own, first_row, rows[i]);
-    } else if (is_long(i)) {
-      stream_long_stretches(copy, own, first_row, rows[i], lanes);
-    } else {
-      transpose_stretches<T, kGather>(copy, own, first_row, rows[i]);
-    }
+    if (streams) stream_stretches(copy, own, first_row, rows[i]);
+    if (!streams) transpose_stretches<T, kGather>(copy, own, first_row, rows[i]);
   }
-  if (!kGather && copy.streams) hwy::FlushStream();
+  if (streams) hwy::FlushStream();
 }
 
 void pick(const Row* rows, std::span<const RowNumber> numbers, Row* picked) {
