@@ -54,6 +54,9 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Sharing one block](decisions/sharing-one-block.md) | Without a cluster too, threads share the passes of a small tensor, and change no bit. |
 | [Sector tiles](decisions/sector-tiles.md) | Store only the entries that a symmetry allows, and deal them evenly to blocks. Exchanges and checkpoints are unchanged. |
 | [Slabs and the mirror](decisions/sector-slabs.md) | Passes use pieces in place, a norm stores half, and circuits follow light cones. Memory is the limit. |
+| [Sectors against their aims](decisions/sector-traffic.md) | Less padding, none of it sent, and tiles in chunks. The present figures, beside symmray and YASTN. |
+| [The mirror of fermions](decisions/fermionic-mirror.md) | A fermionic norm is its own image up to a sign, which is found from the values. |
+| [Audits by repetition](decisions/audits-by-repetition.md) | In sectors and environments, a second run finds a fault, and doing passes twice finds the member. |
 | [Environments and slices in sectors](decisions/sector-environments.md) | An adjoint is stored like its tensor, and each slice has its own charges. |
 | [Element types outside the kernels](decisions/element-types.md) | The executor moves bytes. A plan is for real or complex doubles, and any run of it can be in single precision. |
 | [Environments](decisions/environments.md) | Differentiate the finished program, keep snapshots at narrow places, and read expectation values off identities. |

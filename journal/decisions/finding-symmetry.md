@@ -15,7 +15,7 @@ The unknowns are each value's charge on each tensor, and each tensor's total. Ea
   On small random networks it often takes four where one was planted. They are real, and harmless.
 - **Soundness does not rest on the solver.** The chosen charges are checked against every entry, and a stored plan's are checked again step by step.
 - **A dense network** is dismissed after reading 32 tensors.
-- **Time.** Finding the group was not timed by itself. All of planning takes 0.2 to 0.6 s for the 22 symmetric jobs of the night, on a shared machine.
+- **Time.** Finding the group and the mirror of 4,000 tensors took about 0.05 s in a profile, without its allocations. All of planning takes 0.2 to 0.6 s for the 22 symmetric jobs of the night, on a shared machine.
 - **A wrong guess:** a test expected Z2 after flipping one spin of a ket. The charges then allow no entry, since the value is exactly zero, and the job runs dense. It could return zero at once.
 
 **Left to do.** The 12 generators are a basis that elimination happened to leave, and a better one could be a combination of them. A network that is symmetric in under half of its tensors gains nothing.

@@ -1,5 +1,7 @@
 # Slabs and the mirror: fewer trips through memory in sectors
 
+*[Sectors against their aims](sector-traffic.md) has later figures.*
+
 **The problem.** [Sector tiles](sector-tiles.md) gained 1.4 to 10 times over the dense engine, against aims of 2 to 25. In a profile of `bench/run hubbard` the computing threads spent 23% in scattering tiles, 11% in gathering them,
 10% in copying blocks to and from pieces, and only 24% in arithmetic. And the dense engine halves a complex norm by its real form, which sectors could not.
 
