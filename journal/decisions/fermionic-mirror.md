@@ -20,7 +20,7 @@ Norms on 32 nodes of a quiet Zen 3, unchecked, two runs each. The aim is 1.2.
 | the same, complex, in the real form | 1.37 | 1.34 | 0.98 | 1.00 |
 | Z2, D=4, 5 × 60, complex | 1.22 | 1.42 | 1.17 | 1.03 |
 
-Those are running times. From the call to the answer, fermions took 0.6 to 0.8 s more, which is **1.3 to 1.4 times** for jobs this short. Python draws the signs, and the planner weighs a dense plan too.
+Those are running times. From the call to the answer, fermions took 0.6 to 0.8 s more, which is **1.3 to 1.4 times** for jobs this short. Python takes about 0.2 s to draw the signs. Another 0.3 s went to trying to split the axes that carry them, which has since been stopped.
 U(1) and Hubbard states were only planned: they have 0.6 to 1.06 times the bosons' flops, and at most 1.03 times the bytes.
 
 200 random fermionic norms on three nodes agree with symmray, with cylinders, open sites and near misses among them. 64 used the mirror across an exchange.

@@ -95,7 +95,9 @@ Plan plan_real_or_as_given(Network network, LeafFile& leaf_file, const Submissio
   network.labels.clear();
   const std::string given = submission.plan.environments ? encode(network) : "";
   network = {};
-  PlanRequest request = with_symmetry(submission.plan, real->network, leaf_file);
+  PlanRequest request = submission.plan;
+  request.found_symmetry.reset();  // It was that of the given network.
+  request = with_symmetry(std::move(request), real->network, leaf_file);
   request.path = std::move(real->path);
   if (request.environments) request.outer_products = find_outer_products(real->network, leaf_file);
   Plan plan = find_plan(real->network, request, planning);
@@ -191,11 +193,16 @@ bool beats_other_forms(const Symmetry& found, const Network& network, const Plan
          });
 }
 
-std::optional<Plan> plan_if_highly_symmetric(const Network& network, const LeafFile& leaf_file,
+std::optional<Plan> plan_if_highly_symmetric(const Network& network, LeafFile& leaf_file,
                                              Submission submission, const Planning& planning) {
   submission.plan = with_symmetry(std::move(submission.plan), network, leaf_file);
   const std::optional<Symmetry>& found = submission.plan.found_symmetry;
-  if (!found || !beats_other_forms(*found, network, submission.plan)) return std::nullopt;
+  if (!found) return std::nullopt;
+  if (!beats_other_forms(*found, network, submission.plan)) {
+    if (found->signs.origins.empty()) return std::nullopt;
+    // The axes that carry a fermionic norm's signs would all be split off again, for no gain.
+    return plan_real_or_as_given(network, leaf_file, submission, planning);
+  }
   try {
     Plan plan = plan_as_given(network, leaf_file, submission, planning);
     if (!plan.program.sector_phases.empty()) return plan;
