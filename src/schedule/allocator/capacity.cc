@@ -9,9 +9,10 @@ double at_once_on_host(const NodeProfile& one_of_its_nodes) {
   return std::max<double>(one_of_its_nodes.host_cores, 1) / std::max(one_of_its_nodes.threads, 1u);
 }
 
-std::size_t busy_limit_of_host(const NodeProfile& one_of_its_nodes) {
-  const double filling_cores = kThreadsPerCore * at_once_on_host(one_of_its_nodes);
-  return std::max(kLeastBusyPerHost, static_cast<std::size_t>(filling_cores));
+std::size_t busy_limit_of_host(const NodeProfile& one_of_its_nodes, std::size_t hosts) {
+  const double at_once = at_once_on_host(one_of_its_nodes), most = kLeastBusyPerHost;
+  const double least = std::clamp(kCriticalCrowding * at_once, std::max(1.0, most / hosts), most);
+  return static_cast<std::size_t>(std::max(least, kThreadsPerCore * at_once));
 }
 
 }  // namespace
@@ -20,10 +21,11 @@ Capacity::Capacity(const Nodes& nodes, const FullDisks& full, const Verdicts& ve
                    const std::vector<Applicant>& jobs)
     : nodes_(nodes), verdicts_(verdicts) {
   std::map<std::string_view, std::size_t> on_host;
+  for (const auto& [id, node] : nodes) on_host.try_emplace(node.profile.host);
   for (const auto& [id, node] : nodes) {
     by_cap_.push_back(&node);
     const std::size_t before = on_host[node.profile.host]++;
-    if (before < busy_limit_of_host(node.profile)) ++busy_limit_;
+    if (before < busy_limit_of_host(node.profile, on_host.size())) ++busy_limit_;
     at_once_ += std::clamp(at_once_on_host(node.profile) - before, 0.0, 1.0);
     if (full.contains(id)) full_.insert(id);
     if (node.profile.disk_size > 0) least_disk_ = std::min(least_disk_, node.profile.disk_size);
