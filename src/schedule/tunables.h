@@ -17,6 +17,7 @@ inline constexpr double kThreadsPerCore = 2;
 // Beside wide gangs a core has this many, so a narrow job takes that much longer than alone.
 inline constexpr double kCriticalCrowding = 2 * kThreadsPerCore;
 // This many nodes of a host may always work, so that a small cluster is used in full.
+// Several hosts share the number, as far as it would crowd them beyond kCriticalCrowding.
 inline constexpr std::size_t kLeastBusyPerHost = 32;
 
 // From this many nodes on, the ledger needs most of a small host. The voters' hosts then get no
@@ -143,6 +144,8 @@ inline constexpr Seconds kLinkTestInterval{6};
 inline constexpr std::size_t kTestedPeers = 8;
 // A node that more than this many test at once may be slow for that reason alone.
 inline constexpr std::size_t kMostTestersOfOne = 4 * kTestedPeers;
+// Tests are this many times rarer after one that found all links slow.
+inline constexpr double kRarerTestsInOverload = 4;
 // A smaller gang also tests those to this many other nodes, of which most must be sound.
 inline constexpr std::size_t kWitnesses = 5;
 // After one echo that is larger than a jumbo frame, a link carries this many of this size: 1 MiB in

@@ -52,6 +52,7 @@ struct Health {
   std::uint64_t tests = 0;
   unsigned vain_tests = 0;  // Since it was last well.
   Seconds test_due{};
+  Seconds spared_until{};  // No test is due before this while the gang still advances.
   std::optional<Seconds> testing_since;
   std::set<NodeId> testers;  // If only these are to test, to confirm what the last test found.
   std::set<Rank> answered;

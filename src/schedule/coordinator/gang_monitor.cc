@@ -133,6 +133,7 @@ void GangMonitor::start_a_link_test() {
     Health& health = gang.health;
     if (gang.broken_at || health.testing_since || !health.ailing || job_.now < health.test_due)
       continue;
+    if (job_.now < health.spared_until && health.still_for < kStallLimit) continue;
     if (!next || health.test_due < next->test_due) next = &health;
   }
   if (!next || job_.now < link_test_due_) return;
@@ -223,6 +224,9 @@ bool GangMonitor::has_bad_link(Gang& gang) {
   };
   const auto ids = std::views::keys(members);
   const std::vector<BadlyLinked> blamed = judge_links(links, {ids.begin(), ids.end()}, doubt);
+  // Where all links or processors are overloaded, every gang's tests would only add to that.
+  if (blamed.empty() && !links_are_fast(links))
+    health.spared_until = job_.now + kRarerTestsInOverload * (health.test_due - job_.now);
   if (!confirms) health.testers = testers_to_confirm(links, blamed);
   if (!health.testers.empty()) {
     health.testing_since = job_.now;
