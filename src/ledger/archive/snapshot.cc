@@ -185,8 +185,8 @@ std::vector<std::string> keys_of_standing(const Subject& subject) {
 
 std::vector<Standing> read_standings(Ledger& ledger, const std::vector<Subject>& subjects) {
   const auto keys_and_marks_of = [](const Snapshot& one) { return keys_of_standing(one.subject); };
-  // The second read fails if a job has ended since the first, which each does only once.
-  for (std::size_t attempt = 0; attempt <= subjects.size(); ++attempt) {
+  // The second read fails if a job has fallen back or ended since the first. It does each once.
+  for (std::size_t attempt = 0; attempt <= 2 * subjects.size(); ++attempt) {
     std::vector<Standing> standings;
     standings.reserve(subjects.size());
     for (const Subject& subject : subjects) standings.push_back({{subject}});

@@ -123,7 +123,13 @@ void Holdings::review_unnamed(const std::vector<Blob>& blobs) {
   if (singles.empty()) return;
   ReadAhead ledger(parts_.ledger);
   ledger.fetch(keys);
-  for (const auto& [blob, file] : singles) review_unnamed(ledger, blob, file);
+  for (const auto& [blob, file] : singles) {
+    try {
+      review_unnamed(ledger, blob, file);
+    } catch (const Corrupt&) {  // Its job may have ended since those keys were read.
+      review_unnamed(parts_.ledger, blob, file);
+    }
+  }
 }
 
 void Holdings::review_unnamed(Ledger& ledger, const Blob& blob, const ArchiveFile& file) {
