@@ -11,3 +11,6 @@ Eight machines of 8 cores and 32 GiB are the fewest whose memory covers the caps
 
 **The question that those left.** Five of the eight had a voter, whose packets waited behind the tensors of 32 computing nodes, and the ledger collapsed. Does it hold where the voters' hosts can be spared,
 as in any cluster of 4,096 hosts? That takes five machines for the voters. A machine's link carries the same whatever its cores, so the same 64 cores become 32 machines of 128 nodes.
+
+**And then.** The ledger held, but 16 nodes computed on each core, and their link tests took more time than their arithmetic. With both mended, do the nights end? The machines get 4 cores, of which the nodes are told
+of 2, since the tunnels that are their links take the rest.
