@@ -11,7 +11,8 @@ Nodes cluster(std::size_t count, std::size_t hosts) {
   Nodes nodes;
   for (std::size_t i = 0; i < count; ++i) {
     const NodeId id{fmt::format("n{}", i)};
-    nodes[id] = {{.id = id, .host = std::to_string(i % hosts), .memory_cap = 64 * MiB}};
+    nodes[id] = {
+        {.id = id, .host = std::to_string(i % hosts), .memory_cap = 64 * MiB, .host_cores = 8}};
   }
   return nodes;
 }
@@ -22,6 +23,14 @@ Queue job_of(Rank nodes) {
 
 TEST(VotersHosts, AreSparedInALargeClusterOfManyHosts) {
   EXPECT_EQ(without_voters_hosts(cluster(1000, 50), kVoters, job_of(120), {}).value().size(), 900);
+}
+
+TEST(CrowdedHosts, ComputeWithFourNodesToACore) {
+  Queue queue = job_of(1);
+  queue.begin()->second.demand.wanted = 1000;
+  Nodes nodes = cluster(1000, 10);
+  for (auto& [id, node] : nodes) node.profile.host_cores = 2;
+  EXPECT_EQ(allocate(queue, {}, nodes, {}, {"n0"}, {}).at(JobId{"a"}).nodes.size(), 80);
 }
 
 TEST(VotersHosts, WorkWhereNodesOrHostsAreFew) {
