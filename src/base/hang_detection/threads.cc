@@ -1,6 +1,7 @@
 #include "base/hang_detection/threads.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -14,6 +15,8 @@ namespace harrow::hang_detection {
 namespace {
 
 using State = ThreadSample::State;
+
+constexpr char kThreads[] = "/proc/self/task/";
 
 // Empty if the thread has ended.
 std::string start_of(const std::filesystem::path& file) {
@@ -102,18 +105,34 @@ bool is_still_idle(const ThreadSample& last) {
   return idle && !last.pulse && cpu_time(last.id) == last.cpu;
 }
 
+// Listing is costly. The threads are the same if none has ended and
+// they are as many, which the folder's count of links tells.
+std::vector<pid_t> list_threads(const std::vector<ThreadSample>& earlier) {
+  std::vector<pid_t> ids;
+  struct stat folder {};
+  if (::stat(kThreads, &folder) == 0 && folder.st_nlink == earlier.size() + 2 &&
+      std::ranges::all_of(earlier, [](const auto& one) { return cpu_time(one.id).has_value(); })) {
+    for (const ThreadSample& one : earlier) ids.push_back(one.id);
+    return ids;
+  }
+  std::error_code error;
+  for (std::filesystem::directory_iterator task(kThreads, error); !error && task != end(task);
+       task.increment(error)) {
+    ids.push_back(std::stoi(task->path().filename()));
+  }
+  return ids;
+}
+
 }  // namespace
 
 std::vector<ThreadSample> sample_threads(const std::vector<ThreadSample>& earlier) {
   const std::map<pid_t, Pulse> pulses = read_pulses();
   std::vector<ThreadSample> samples;
-  std::error_code error;
-  for (std::filesystem::directory_iterator task("/proc/self/task", error);
-       !error && task != end(task); task.increment(error)) {
-    const pid_t id = std::stoi(task->path().filename());
+  for (const pid_t id : list_threads(earlier)) {
     const auto last = std::ranges::find(earlier, id, &ThreadSample::id);
     const bool known = last != earlier.end() && !pulses.contains(id) && is_still_idle(*last);
-    std::optional<ThreadSample> sample = known ? *last : sample_thread(task->path());
+    std::optional<ThreadSample> sample =
+        known ? *last : sample_thread(kThreads + std::to_string(id));
     if (!sample) continue;
     if (pulses.contains(id)) {
       sample->pulse = pulses.at(id);
