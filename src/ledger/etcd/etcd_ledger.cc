@@ -82,6 +82,11 @@ std::size_t EtcdLedger::voters() const {
   return voters_.size();
 }
 
+std::vector<Address> EtcdLedger::order_of_asking() const {
+  std::lock_guard lock(mutex_);
+  return voters_;
+}
+
 void EtcdLedger::set_second_for_renewals(std::optional<Address> voter) {
   std::lock_guard lock(mutex_);
   second_for_renewals_ = std::move(voter);

@@ -43,6 +43,7 @@ class EtcdLedger : public Ledger {
   void set_voters(std::vector<Address> voters);
 
   std::size_t voters() const;
+  std::vector<Address> order_of_asking() const;
 
   // The more nodes there are, the slower each is to give up on a member.
   void set_cluster_size(std::size_t nodes) {

@@ -1,8 +1,10 @@
 #include "ledger/etcd/witnessed_ledger.h"
 
 #include <algorithm>
+#include <future>
 
 #include "base/error.h"
+#include "base/hang_detection/watched_thread.h"
 #include "base/random.h"
 #include "ledger/etcd/member.h"
 #include "ledger/etcd/messages.h"
@@ -18,6 +20,45 @@ bool agree(const Outcome& one, const Outcome& other) {
 bool agree(const Page& one, const Page& other) {
   return one.more == other.more && one.total == other.total && one.entries == other.entries;
 }
+
+// On a smaller cluster a read is quick, and threads would cost more than they save.
+constexpr std::size_t kNodesToAskAtOnce = 600;
+
+// Asks the second and later witnesses while the caller asks the first.
+template <typename Answer>
+class EarlyWitnesses {
+ public:
+  using Route = EtcdLedger::Route;
+
+  template <typename Ask>
+  EarlyWitnesses(const EtcdLedger& members, std::size_t needed, const Ask& ask) {
+    if (members.cluster_size() < kNodesToAskAtOnce) return;
+    const std::vector<Address> order = members.order_of_asking();
+    for (std::size_t place = 1; place < std::min(needed, order.size()); ++place) {
+      const auto hear = [&ask](Route route) {
+        Answer answer = ask(0, route);
+        return std::pair(route.answered, std::move(answer));
+      };
+      heard_.push_back(std::async(std::launch::async | std::launch::deferred, hear,
+                                  Route{.except = {order.begin(), order.begin() + place}}));
+    }
+  }
+
+  // None if no member that `route` allows has answered: after a failure, two may turn to the same.
+  std::optional<Answer> take(Route& route) {
+    while (next_ < heard_.size()) {
+      const hang_detection::Waiting for_a_member;
+      auto [member, answer] = heard_[next_++].get();
+      route.answered = member;
+      if (std::ranges::count(route.except, member) == 0) return std::move(answer);
+    }
+    return std::nullopt;
+  }
+
+ private:
+  std::vector<std::future<std::pair<Address, Answer>>> heard_;
+  std::size_t next_ = 0;
+};
 
 }  // namespace
 
@@ -67,13 +108,17 @@ auto WitnessedLedger::read(Revisions revisions, Ask ask) {
   using Answer = decltype(ask(0, std::declval<Route&>()));
   // A try that fails turns away from a damaged member.
   for (std::size_t tries = 0; tries < kWitnesses; ++tries) {
+    EarlyWitnesses<Answer> early(members_, witnesses_needed(), ask);
     Route first;
     Answer latest = ask(0, first);
     std::vector<Address> asked{first.answered}, witnesses = asked;
     bool all_agree = true;
     while (asked.size() < witnesses_needed()) {
       Route route{.except = asked};
-      Answer answer = hear_witness([&] { return ask(0, route); });
+      Answer answer = hear_witness([&] {
+        std::optional<Answer> heard = early.take(route);
+        return heard ? std::move(*heard) : ask(0, route);
+      });
       asked.push_back(route.answered);
       const bool agrees = agree(answer, latest);
       all_agree &= agrees;
