@@ -210,6 +210,9 @@ bool EtcdLedger::renew_lease(LeaseId lease) {
   {
     std::lock_guard lock(mutex_);
     if (timeout_scale_.strained(Clock::now()) && !renewed_at_.empty()) route.first = renewed_at_[0];
+    // A follower only passes a renewal on, at more cost than the leader has with it.
+    constexpr unsigned kRenewalsPerDetour = 4;
+    if (!route.first && ++renewals_ % kRenewalsPerDetour != 0) route.first = second_for_renewals_;
     route.second = second_for_renewals_;
   }
   return renew_lease(lease, route);

@@ -123,6 +123,7 @@ class EtcdLedger : public Ledger {
   std::optional<Clock::time_point> passed_over_at_;
   std::vector<Address> renewed_at_;  // The last few members that took a renewal, the latest first.
   std::optional<Address> second_for_renewals_;
+  unsigned renewals_ = 0;
   std::atomic<std::size_t> cluster_size_ = 0;
   TimeoutScale timeout_scale_;
   std::atomic<bool> doubted_ = false;
