@@ -14,3 +14,5 @@ as in any cluster of 4,096 hosts? That takes five machines for the voters. A mac
 
 **And then.** The ledger held, but 16 nodes computed on each core, and their link tests took more time than their arithmetic. With both mended, do the nights end? The machines get 4 cores, of which the nodes are told
 of 2, since the tunnels that are their links take the rest.
+
+**And then.** They ended rightly, but a status took 563 ms, and followers passed one core. Do witnesses that are asked at once, and renewals sent straight to the leader, mend that? Do the leases then outlast the leader's death?

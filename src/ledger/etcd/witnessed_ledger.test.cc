@@ -84,6 +84,22 @@ TEST_F(WitnessTest, AMemberWithAHistoryOfItsOwnIsNeverBelieved) {
   EXPECT_EQ(ledger_.get("job").value_or(Entry{}).value, "accepted");
 }
 
+TEST_F(WitnessTest, WitnessesThatAreAskedAtOnceOutvoteADamagedMember) {
+  ASSERT_NO_FATAL_FAILURE(split_history());
+  members_.set_cluster_size(4096);
+  for (const std::vector<Address>& order : {nodes_, {nodes_[1], nodes_[0], nodes_[2]}}) {
+    members_.set_voters(order);
+    EXPECT_TRUE(ledger_.get("job"));
+    EXPECT_TRUE(members_.take_doubt());
+  }
+}
+
+TEST_F(WitnessTest, AMemberToWhichTwoQuestionsTurnIsOneWitness) {
+  members_.set_cluster_size(4096);
+  members_.set_voters({random_loopback_addresses(1)[0], nodes_[0]});
+  EXPECT_THROW(ledger_.get("key"), Unavailable);
+}
+
 TEST_F(WitnessTest, KeysThatKeepChangingRaiseNoDoubt) {
   const std::jthread writer([&](std::stop_token stop) {
     while (!stop.stop_requested()) ledger_.commit({.puts = {{"busy"}}, .reads = {"busy"}});
