@@ -203,19 +203,22 @@ LeaseId EtcdLedger::grant_lease(std::chrono::seconds lifetime) {
   return ask(etcd::kGrantCall, etcd::grant_request(lifetime), etcd::read_grant, any);
 }
 
+// A follower only passes a renewal on, so most go straight to the leader. Some go with the other
+// calls, since on an idle node only they would notice that a watch's member is gone. After a
+// timeout all stay where the last of those went: that has a connection, and the leader may be gone.
 bool EtcdLedger::renew_lease(LeaseId lease) {
-  // While other calls time out and move on, renewals stay where they have a connection. Otherwise
-  // they go with the rest: on an idle node only they would notice that a watch's member is gone.
-  Route route;
-  {
-    std::lock_guard lock(mutex_);
-    if (timeout_scale_.strained(Clock::now()) && !renewed_at_.empty()) route.first = renewed_at_[0];
-    // A follower only passes a renewal on, at more cost than the leader has with it.
-    constexpr unsigned kRenewalsPerDetour = 4;
-    if (!route.first && ++renewals_ % kRenewalsPerDetour != 0) route.first = second_for_renewals_;
-    route.second = second_for_renewals_;
-  }
-  return renew_lease(lease, route);
+  constexpr unsigned kRenewalsPerDetour = 4;
+  std::unique_lock lock(mutex_);
+  const bool strained = timeout_scale_.strained(Clock::now());
+  const bool goes_straight = !strained && ++renewals_ % kRenewalsPerDetour != 0;
+  Route route{.second = second_for_renewals_};
+  if (goes_straight) route.first = route.second;
+  if (strained && !renewed_at_.empty()) route.first = renewed_at_[0];
+  lock.unlock();
+  const bool renewed = renew_lease(lease, route);
+  lock.lock();
+  if (goes_straight && route.first) std::erase(renewed_at_, *route.first);
+  return renewed;
 }
 
 bool EtcdLedger::renew_lease_in_turn(LeaseId lease, std::size_t members) {

@@ -53,7 +53,7 @@ class EtcdLedger : public Ledger {
 
   // Says where a lease renewal is sent again after a follower has failed it. That should be the
   // leader: waiting for two silent followers in a row would outlast the lease, whereas a silent
-  // leader is replaced, and its successor extends every lease.
+  // leader is replaced, and its successor extends every lease. Most renewals then begin there too.
   void set_second_for_renewals(std::optional<Address> voter);
 
   // Counts the times that a member has failed a call.
