@@ -1,5 +1,5 @@
-// Part of chunk_copy.cc. Whole lines, and squares of rows and lanes, are moved, measured and
-// changed in form at once. Any other chunk takes a sweep for each of those.
+// Part of chunk_copy.cc. Full rows are moved, measured and changed in form at once: as whole lines,
+// as squares of rows and lanes, or by elements. Any other chunk takes a sweep for each of those.
 
 template <class Real>
 void take_rows_apart(std::span<Row> lines) {
@@ -20,11 +20,6 @@ void put_rows_together(std::span<Row> lines) {
     store(first, row);
     store(second, row + kVectorBytes);
   }
-}
-
-template <class T>
-HWY_INLINE std::byte* address_of(const PartAddress* parts, Location location) {
-  return std::bit_cast<std::byte*>(parts[part_of(location)].origin + location * sizeof(T));
 }
 
 // Calls `visit(place, parity)` for each row. Neighbours differ in parity, and so can use other sums.
@@ -90,6 +85,82 @@ double read_lines(const ChunkPlaces& chunk, Row* rows) {
   return squares.total();
 }
 
+template <class V, std::size_t... kPlaces>
+HWY_INLINE auto side_by_side(V first, V second, std::index_sequence<kPlaces...>) {
+  return __builtin_shufflevector(first, second, kPlaces...);
+}
+
+template <std::size_t kWhich, class V, std::size_t... kPlaces>
+HWY_INLINE auto half_of(V whole, std::index_sequence<kPlaces...>) {
+  return __builtin_shufflevector(whole, whole, (kWhich * sizeof...(kPlaces) + kPlaces)...);
+}
+
+// A vector of so many bytes, from one element of each lane.
+template <class T, std::size_t kBytes = kVectorBytes>
+HWY_INLINE Vector<RealOf<T>, kBytes> load_lanes(const LaneInPart<T>* lanes, RowPlace row) {
+  using V = Vector<RealOf<T>, kBytes>;
+  if constexpr (kBytes == sizeof(T)) {
+    return load<V>(lanes->at(row));
+  } else if constexpr (kBytes == 2 * sizeof(double)) {
+    return V(Vector<double, kBytes>{load<double>(lanes[0].at(row)), load<double>(lanes[1].at(row))});
+  } else {
+    return side_by_side(load_lanes<T, kBytes / 2>(lanes, row),
+                        load_lanes<T, kBytes / 2>(lanes + kBytes / 2 / sizeof(T), row),
+                        std::make_index_sequence<kNumbersIn<V>>());
+  }
+}
+
+template <class T, class V>
+HWY_INLINE void store_lanes(V numbers, const LaneInPart<T>* lanes, RowPlace row) {
+  if constexpr (sizeof(V) == sizeof(T)) {
+    store(numbers, lanes->at(row));
+  } else if constexpr (sizeof(V) == 2 * sizeof(double)) {
+    store(Vector<double, sizeof(V)>(numbers)[0], lanes[0].at(row));
+    store(Vector<double, sizeof(V)>(numbers)[1], lanes[1].at(row));
+  } else {
+    constexpr std::make_index_sequence<kNumbersIn<V> / 2> kHalf;
+    store_lanes(half_of<0>(numbers, kHalf), lanes, row);
+    store_lanes(half_of<1>(numbers, kHalf), lanes + sizeof(V) / 2 / sizeof(T), row);
+  }
+}
+
+// All the lanes of a full row.
+template <class T, bool kApart>
+HWY_INLINE auto lanes_in_part(const ChunkPlaces& chunk, RowPlace row) {
+  std::array<LaneInPart<T>, TileRow<RealOf<T>, kApart>::kVectors * kVectorBytes / sizeof(T)> lanes;
+#pragma GCC unroll 16
+  for (std::size_t lane = 0; lane < lanes.size(); ++lane) lanes[lane] = {chunk, lane, row};
+  return lanes;
+}
+
+// For full rows whose lanes lie anywhere, as odd bonds have them.
+template <class T, bool kApart>
+double read_elements(const ChunkPlaces& chunk, Row* rows) {
+  using Real = RealOf<T>;
+  using Own = TileRow<Real, kApart>;
+  constexpr std::size_t kSide = kVectorBytes / sizeof(T), kNumbers = kNumbersIn<Vector<Real>>;
+  Squares<Real> squares;
+  for_each_part(chunk, [&](std::span<const RowPlace> places) HARROW_INLINE_LAMBDA {
+    const auto lanes = lanes_in_part<T, kApart>(chunk, places[0]);
+    std::array<Real, Own::kVectors * kNumbers> by_place;
+#pragma GCC unroll 32
+    for (std::size_t i = 0; i < by_place.size(); ++i) by_place[i] = lanes[i * kSide / kNumbers].scale();
+    Vector<Real> scales[Own::kVectors];
+    std::memcpy(scales, by_place.data(), sizeof scales);
+    for_each_row(places, [&](RowPlace place, std::size_t parity) HARROW_INLINE_LAMBDA {
+      Vector<Real> plain[Own::kVectors];
+#pragma GCC unroll 4
+      for (std::size_t v = 0; v < Own::kVectors; ++v) {
+        plain[v] = scales[v] * load_lanes(&lanes[v * kSide], place);
+        if (is_single(kTypeOf<T>)) continue;
+        squares.add_product((2 * parity + v) % kChains, plain[v], plain[v]);
+      }
+      Own::set(rows[place.row].bytes, plain);
+    });
+  });
+  return squares.total();
+}
+
 // The places of one line of each row. It may have no lanes.
 template <class T>
 TilePlaces places_of_line(TilePlaces places, std::size_t line) {
@@ -99,12 +170,24 @@ TilePlaces places_of_line(TilePlaces places, std::size_t line) {
   return places;
 }
 
+// And the addresses of its parts.
+template <class T>
+bool has_full_rows(const ChunkPlaces& chunk) {
+  return chunk.parts && chunk.places.lanes.size() == lanes_of(kTypeOf<T>) * chunk.form.lines;
+}
+
 template <class T>
 double read_chunk(const Source& source, const ChunkPlaces& chunk, Row* rows) {
   constexpr bool kComplex = !is_real(kTypeOf<T>);
   if (chunk.parts && chunk.whole_lines) {
     return chunk.form.parts_apart ? read_lines<T, kComplex>(chunk, rows)
                                   : read_lines<T, false>(chunk, rows);
+  }
+  if constexpr (sizeof(T) >= sizeof(double)) {
+    if (has_full_rows<T>(chunk) && chunk.places.stretch < kLeastSide) {
+      return chunk.form.parts_apart ? read_elements<T, kComplex>(chunk, rows)
+                                    : read_elements<T, false>(chunk, rows);
+    }
   }
   for (std::size_t line = 0; line < chunk.form.lines; ++line) {
     simd(kTypeOf<T>).gather(source, places_of_line<T>(chunk.places, line), rows + line);
@@ -194,22 +277,37 @@ HWY_INLINE void write_square(const Row* rows, const RowPlace* square, std::size_
 template <class T, bool kApart, bool kStreams>
 Extent write_squares(const Row* rows, const ChunkPlaces& chunk) {
   constexpr std::size_t kRows = lanes_of(kTypeOf<T>);
-  constexpr std::size_t kLanes = TileRow<RealOf<T>, kApart>::kVectors * kVectorBytes / sizeof(T);
   const std::size_t stretch = chunk.places.stretch;
   Writer<RealOf<T>, kStreams> writer;
   for_each_part(chunk, [&](std::span<const RowPlace> places) HARROW_INLINE_LAMBDA {
-    LaneInPart<T> lanes[kLanes];
-#pragma GCC unroll 16
-    for (std::size_t lane = 0; lane < kLanes; ++lane) lanes[lane] = {chunk, lane, places[0]};
+    const auto lanes = lanes_in_part<T, kApart>(chunk, places[0]);
     for (std::size_t first = 0; first < places.size(); first += stretch) {
       const std::size_t last = first + stretch - kRows;
       std::size_t next = first;
       for (; next <= last; next += kRows) {
-        write_square<T, kApart>(rows, &places[next], 0, lanes, writer);
+        write_square<T, kApart>(rows, &places[next], 0, lanes.data(), writer);
       }
       if (kStreams || next == last + kRows) continue;
-      write_square<T, kApart>(rows, &places[last], next - last, lanes, writer);
+      write_square<T, kApart>(rows, &places[last], next - last, lanes.data(), writer);
     }
+  });
+  return writer.extent();
+}
+
+template <class T, bool kApart>
+Extent write_elements(const Row* rows, const ChunkPlaces& chunk) {
+  using Own = TileRow<RealOf<T>, kApart>;
+  Writer<RealOf<T>, false> writer;
+  for_each_part(chunk, [&](std::span<const RowPlace> places) HARROW_INLINE_LAMBDA {
+    const auto lanes = lanes_in_part<T, kApart>(chunk, places[0]);
+    for_each_row(places, [&](RowPlace place, std::size_t parity) HARROW_INLINE_LAMBDA {
+#pragma GCC unroll 4
+      for (std::size_t v = 0; v < Own::kVectors; ++v) {
+        const auto plain = Own::get(rows[place.row].bytes, v);
+        writer.measure(2 * parity + v, plain);
+        store_lanes(plain, &lanes[v * kVectorBytes / sizeof(T)], place);
+      }
+    });
   });
   return writer.extent();
 }
@@ -223,16 +321,19 @@ Extent write_at_once(const Row* rows, const ChunkPlaces& chunk) {
 template <class T>
 Extent write_chunk(Row* rows, const ChunkPlaces& chunk, std::span<const Part> target, bool streams) {
   constexpr bool kComplex = !is_real(kTypeOf<T>);
-  constexpr std::size_t kLanes = lanes_of(kTypeOf<T>);
-  const bool has_squares =
-      chunk.places.stretch >= kLanes && chunk.places.lanes.size() == kLanes * chunk.form.lines;
-  if (chunk.parts && (chunk.whole_lines || has_squares)) {
+  if (has_full_rows<T>(chunk) && (chunk.whole_lines || chunk.places.stretch >= lanes_of(kTypeOf<T>))) {
     if (chunk.form.parts_apart) {
       return streams ? write_at_once<T, kComplex, true>(rows, chunk)
                      : write_at_once<T, kComplex, false>(rows, chunk);
     }
     return streams ? write_at_once<T, false, true>(rows, chunk)
                    : write_at_once<T, false, false>(rows, chunk);
+  }
+  if constexpr (sizeof(T) >= sizeof(double)) {
+    if (has_full_rows<T>(chunk)) {
+      return chunk.form.parts_apart ? write_elements<T, kComplex>(rows, chunk)
+                                    : write_elements<T, false>(rows, chunk);
+    }
   }
   const std::span lines(rows, chunk.places.rows.size() * chunk.form.lines);
   if (chunk.form.parts_apart) put_rows_together<RealOf<T>>(lines);
