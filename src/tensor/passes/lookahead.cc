@@ -3,6 +3,11 @@
 #include <utility>
 
 namespace harrow {
+namespace {
+
+constexpr std::size_t kAtOnce = 8;  // So that the compiler uses vectors.
+
+}  // namespace
 
 // Chunks that start in the same part differ by an offset alone.
 void Lookahead::add(std::span<const Part> parts, const Chunks& chunks, std::size_t chunk,
@@ -30,12 +35,16 @@ void Lookahead::find(std::span<const Part> parts, const Lane& lane) {
   const std::byte** next = addresses_.data() + count_;
   for (const std::uint32_t part : lane.chunks->line_parts) {
     const std::byte* const origin = first[part].data + in_part;
-    for (const Bytes offset : offsets) *next++ = origin + offset;
+    std::span left = offsets;
+    for (; left.size() >= kAtOnce; left = left.subspan(kAtOnce), next += kAtOnce) {
+#pragma GCC unroll 8
+      for (std::size_t i = 0; i < kAtOnce; ++i) next[i] = origin + left[i];
+    }
+    for (const Bytes offset : left) *next++ = origin + offset;
   }
 }
 
 void Lookahead::shift(std::size_t count, std::ptrdiff_t bytes) {
-  constexpr std::size_t kAtOnce = 8;  // So that the compiler uses vectors.
   const std::byte** next = addresses_.data() + count_;
   for (; count >= kAtOnce; count -= kAtOnce, next += kAtOnce) {
 #pragma GCC unroll 8
