@@ -1,6 +1,7 @@
 # How far the kernels are from the processor's limit
 
 **On a Zen 3 with 32 threads at once, some thirty variants of the generated kernels made the night's passes at most 1% faster.** They are limited by the core, and not by memory.
+With cheaper copies, passes gained 1.026 in all. [Whole jobs missed their target](../measurements/unchecked-and-tblis.md).
 This follows [parts-apart.md](parts-apart.md).
 
 ## The problem
@@ -47,6 +48,9 @@ So Winograd's inner product and Strassen, which trade a multiplication for sever
 | Lines are requested before a short loop, and not within it | 1.005 | kept |
 | A copy finds its addresses once for each part, and floats are not weighed | 1.00; on Ice Lake 1.01, and 1.03 in floats | kept |
 | A tile is weighed term by term | 1.02 on circuits and 0.99 on lattices, on Ice Lake | kept |
+| Ragged rows move in one sweep, and not three | 1.02 on odd bonds, on Ice Lake | kept |
+| The list of lines ahead is made eight at a time | From 2.0% of those passes to 0.6%. With the row above, 1.02 on Zen 3. | kept |
+| **Parts stay apart between passes,** so that the first step reads its input where it lies | 1.015 on bonds of 2 and circuits, and nothing on odd bonds | only timed, by leaving out the copy, with wrong numbers |
 | **Differences once for all columns** | 1.00. A step of 16 × 64 gains 5%, and one of 64 × 16 loses 6%. | "Let a turn of many blocks find its differences once", and its revert |
 | **Each height of block with its own width,** so that 12 sums are always in flight | 1.00: odd bonds gain 1%, and bonds of 2 lose it | throwaway, as are the rest |
 | No branches for requests, or a fixed number at each place | 1.01 on lattices, 0.97 on circuits | |
@@ -64,7 +68,7 @@ Blocks of 2 × 4 make an 8 × 8 step 1.14 times as fast on one thread, and no fa
 | change | gain by itself |
 |---|---|
 | A large product adds each patch to its sum in a loop for one role, and requests the right operand's rows | 1.02, and 1.06 in floats. A first figure of 1.08 came from a version that forgot to measure the sum. |
-| Thin products, as for environments, request further ahead, and ragged rows are read without a copy | On Ice Lake with AVX2, 1.1 to 1.4 on 16 × 16,384 × 32 and the like, and 1.03 to 1.09 on odd sizes. Nothing with AVX-512. |
+| Thin products, as for environments, request further ahead, and ragged rows are read without a copy | 1.48 on 16 × 16,384 × 32, and 1.08 on a real 18 × 19,683 × 9. With the row above, 1.03 to 1.04 on the night's blocks. Nothing with AVX-512. |
 | Careful sums of complex rows take one column at a time, which fits the registers | They fell from 17% to about 10% of a checked circuit of plain gates. |
 
 A checked product spends 63% of its time multiplying, 15% on the dither of its sums, and 15% packing. The dither is paid once for each 192 terms or fewer, so the night's blocks of 75 terms run at 23 GFlop/s, and those of 175 at 31.
