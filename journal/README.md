@@ -169,6 +169,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [The night](measurements/night.md) | Every run against the baseline, a profile, and why two threads share a core. |
 | [One job](measurements/one-job.md) | Every run of the single workloads against their targets. |
 | [The peers at their best](measurements/peers.md) | How cotengra, Cyclops, Qulacs and Aer were tuned, and three comparisons with them. |
+| [Unchecked jobs, and TBLIS](measurements/unchecked-and-tblis.md) | On a Zen 3, 1.2 to 1.4 times as fast as e27441a8, and 1.4 to 2.4 times as fast as TBLIS. |
 | [The planner](measurements/planner.md) | Its orders beside sweeps by hand and the public planners, its own time, and its memory bound beside measured peaks. |
 | [One job on separate machines](measurements/separate-machines.md) | `strip` and `fat` scale, and the network sets their pace. |
 | [The night on separate machines](measurements/night-on-machines.md) | Each of 64 machines gave 94% of what each of 16 did. 1,000 nodes overwhelmed the ledger at first. |

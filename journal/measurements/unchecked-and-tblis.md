@@ -16,6 +16,7 @@ The 1.64, 1.49 and 1.29 of [parts-apart.md](../decisions/parts-apart.md) came fr
 
 Of `strip`'s 27.1 s, the multiply-adds alone would take 8.5, at the 53 GFlop/s a thread that [the processor allows](../decisions/kernels-at-the-ports.md). At the replay's rate its passes take 15.
 Planning and the rest before the gang take 1.1. That leaves 11 s for exchanges, checkpoints and waiting, which were not profiled in this run. The target needs 3.2 s less, and that is where to look.
+In `strip --small` on four loaded cores of an Ice Lake, the computing threads spent 57% in generated code, 23% in other code of their own, and 19% in the system, half of that copying pieces between processes.
 
 ## Against cotengra with TBLIS: twice as fast, except in real numbers
 
