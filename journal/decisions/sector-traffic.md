@@ -59,7 +59,7 @@ The load may have slowed the peers more than Harrow. Against their earlier times
 |---|---|
 | **Hands trade states** (`hands.cc`). A piece's size is a quadratic form in two hands, so the heaviest hand swaps until no swap helps. | `u1` holds 377 MiB in place of 415, for 306 of entries. `hubbard`: 116 for 127. A narrower guess at the other legs gave 402 and 113. |
 | **Padding is not sent.** Both ends compute a piece's length. | `u1`: 6,216 MiB to 5,815. `hubbard`: 1,915 to 1,749. |
-| **Three sizes of spared legs,** ranked by bytes too | One shuffling of `half-filled`, with padding: 1.67 GiB to 1.33, or 5.3 times less than dense without it. The timed one was less lucky. |
+| **Three sizes of spared legs,** ranked by bytes too | One shuffling of `half-filled`, with padding: 1.67 GiB to 1.33. Without it, seeds 0 to 3 plan 1.34, 1.12, 0.91 and 1.22 GiB. So the timed seed, 0, is the worst of them. |
 | **Chunks.** Z2's two tiles take 1 MB, twice a Zen 3's L2. A few steps now run on 600 rows at a time. | `z2` 2.75 s to 2.46, `half-filled` 0.92 to 0.73, `u1` 1.33 to 1.20, `hubbard` 0.65 to 0.52. With 300 rows: 2.55, 0.80, 1.27, 0.64. Nothing on an Ice Lake, whose L2 holds the tiles. |
 | Flat walks (`Walk::Route`), shared deals, and sectors found without branches (together) | One core, noisy: U(1)×U(1) lattices 2.1 s to 1.4 and 2.0 to 1.2; U(1) 0 to 25%; Z2 0 to 14%. |
 
@@ -70,6 +70,7 @@ The load may have slowed the peers more than Harrow. Against their earlier times
 | "Stream a sector tile's long stretches wherever they begin" | `z2` 2.75 s against 2.55, `u1` 1.33 against 1.25, `half-filled` 0.92 against 0.84. `z2` should not have changed, so this is also the noise between two clusters. Reverted. |
 | Tiles of 2^16 states, with chunks | `z2` 3.2 s against 2.46, `half-filled` 0.92 against 0.73. |
 | "Try every ready gate as the first of a pass in sectors" | 27 to 29 passes against 27 to 31, and up to 2.1 GiB against 1.33. The best pass leaves scraps behind. Reverted. |
+| Sparing no leg twice in a row; letting gates that enlarge the tensor overtake; sparing legs of small tensors too | On seven circuits, each moved the planned bytes by -4% to +9%. Not committed. |
 
 ## What was checked
 
@@ -79,6 +80,6 @@ All agreed, but for the norm of seed 109, which [again](sector-slabs.md#what-was
 
 ## What remains
 
-1. A search over light cones, in place of three greedy tries. An exchange could also swap only some of the cut legs, as dense ones do.
+1. A search over light cones and orders together, in place of three greedy tries on one order. An exchange could also swap only some of the cut legs, as dense ones do.
 2. Generated kernels for short products with AVX2. They were not worth building while tiles overflowed the cache.
 3. Tables shared between the phases of a lattice. They were a quarter of the computing of small jobs that were forced onto 32 nodes. Bases would first have to be sorted by charge.
