@@ -18,7 +18,7 @@ def bytes_stored(cluster: harrow.LocalCluster, part: str) -> int:
 
 
 def plan_with(disk: str | None) -> harrow.Plan:
-    problem = strip(WIDTH, LENGTH)
+    problem = strip(WIDTH, 2 * LENGTH)  # Long enough for checkpoints, even on 32 nodes.
     options = {"nodes": 32, "memory": "256MiB", "seconds": 0.2, "disk": disk}
     return harrow.plan(problem.inputs, (), problem.size_dict, **options)
 

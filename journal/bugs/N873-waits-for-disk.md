@@ -31,6 +31,7 @@ That needs new records, and an error there brings back S1's deadlock, which is w
 It needed no record. Acceptance already takes one disk to stand for all, and the allocator now does so with its own. A job that the rule of half would hold back begins if all shares, and all queued jobs' checkpoints, fit in what is free now.
 A share is of a smaller room than the whole disk, and sums that are already written count twice, so both errors are on the safe side. The allocator's node seldom makes files, so its use counts one and a half times.
 Jobs whose shares add up to more than the disks still wait, as they must.
+On eight real nodes with such disks, 90 jobs all ended rightly, with shares of 9 to 13% and of 31 to 43%. At most six and two were seen at once, so that shows no gain: the early results had taken the room.
 
 ## Test
 

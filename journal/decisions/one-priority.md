@@ -32,7 +32,8 @@ These were found in the simulator and the allocator's tests.
 | A job that was leaving a drained coordinator was lent nodes, and then had them recalled. | It never got free (6 of 1,000 schedules with drains). | It only claims them. |
 
 The fault checker found one more, on real nodes. A job lost one of its two gangs, and 5 s later was preempted for a job that needed every node and was resuming too. Its new gang had made no step, and it stood still for 66 s.
-A job now counts as resuming until that gang gets on, and is safe meanwhile for up to 15 s. If two such jobs do not fit together and the first needs longer, it still misses its minute.
+A job now counts as resuming until that gang gets on, and is safe meanwhile for up to 15 s. That was not enough for a restore that takes longer, which was thrown away.
+So the coordinator now says when such a gang is restoring, and the job is then safe for its whole minute. The other job can be late only if the two restores together are (`Sharing.OfTwoStruckJobs…OneIsSlowToRestore`).
 
 ## What it gains
 
@@ -54,5 +55,5 @@ The standard night's length is unchanged in the forecast: 379 s against 380 s on
 | `JobsThatPassedAStruckOneMakeWay…` | Room comes from a node's return, since the older job would now be preempted. |
 | `InAFullClusterTheNewestJobMakesWay…` | The resume must come at once. Two new tests have the other side: no preemption if a job ends in time, and none carried out if the node returns. |
 | `TheSuspectOfAWaitingJobIsNotLentToAndFro` | The job that was preempted gets the suspect. There is still no recall afterwards. |
-| `AFailureDoesNotHandAJobsNodesToOneThatWasStruckBefore` | Of two such jobs the earlier now goes first. Both must still resume once, and then rest for 1,000 s. |
+| `AFailureDoesNotHandAJobsNodesToOneThatWasStruckBefore` | Of two such jobs the earlier now goes first. Both must still resume once, and then rest for 1,000 s. `AJobThatIsStruckWhileAnotherWaits…` has the two failures 2, 5 and 8 s apart. |
 | `AJobThatMadeWayForAStruckOneGoesOnWithinAMinute` | The node stays away for 15 s, and not 1 s. Before the wide job is due, it now lets the small one end, so there would be no preemption to test. |

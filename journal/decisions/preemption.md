@@ -27,7 +27,7 @@ Wrong guesses:
 - **Starting the clock before the restore.** Restoring adds no unsaved work.
 - **The job's lifetime and the cluster's rate alone.** With all victims in one gang of 13, after a calm, they gave 16 s between saves for a failure every 20 s, and the job kept 2%.
 
-## Figures
+## The first figures
 
 `python -m bench.preemption`, on 30 nodes and three cores. Every victim is in the job's gang.
 
@@ -46,4 +46,39 @@ The commit "Give the plans of all clusters their valleys" does that for every jo
 
 One more pair of runs had a lattice of width 12 on a gang of all 30 nodes, on three saturated cores, at only 2.4 steps a second. Each had three victims in 60 s, none of them a voter.
 With SIGTERM, and no limit on the notice, the job kept 101% of the pace of a 15 s calm, which had saves of its own. With SIGKILL its net progress was 0%: the first kill took it from step 187 back to 139,
-and it then saved once, at 163. **So the target of 40% without notice was missed in every run.** It has not been tried on a host where a save takes a second or two.
+and it then saved once, at 163. So the target of 40% without notice was missed in all of those runs.
+
+## The two causes
+
+The logs of a gang of 12 on four hardware threads showed them. No failure took long to notice: a new gang had formed within 0.2 s.
+
+1. **Every checkpoint was taken at the tensor's widest.** Saving 1 GiB took 2 to 4 s, and restoring it 2 s, of the 20 s between failures. One save in each gap is all that fits, which keeps about 40% at best.
+2. **The first kill undid the whole calm before it,** since a job that has seen no failure saves every one or two minutes. That was the "0%": a short stream earns no more than its first victim takes. The benchmark now also gives the *steady* pace, without that loss.
+
+| change, each on top of the last | with 10 s of notice | with none | steady, with none | stream |
+|---|---|---|---|---|
+| as it was | 71% | 24% | | 60 s, no notice first |
+| a valley in every phase | | 41% | | the same |
+| **a valley in every fourth phase** instead | 85% | 30% | 61% | 100 s, notice first |
+| **ten notices count as one loss** | 72% | 47% | 52% | the same, at a load of 200 |
+| the same | | 52% | 77% | 100 s, no notice alone; the answer was right to 6e-14 |
+
+These are single runs, at loads of 30 to 200, and the calm pace moved by up to 40% within one. Each stream is compared with the faster calm beside it. Every victim is in the gang of 12 or 13, which is 2.4 times what a tenth of 30 nodes a minute would give it.
+
+- **Valleys** make a checkpoint a quarter of the size. A save takes 0.3 to 1.2 s, and a hand-over 1.2 to 5.7 s, most of it the wait for the valley.
+  One in every phase cost 5% of the processor time: 76.9 s against 73.0 s, for two clusters side by side on the same cores. So they are at least four phases and 2 s apart, which should cost about 1.3%,
+  and only in stems of over 10 s and 128 MiB. They add 0.5 MiB to the memory bound, which raised this job's fewest nodes from 12 to 13 in most runs.
+- Cutting a phase only when a checkpoint is due would cost nothing in a calm. It was not built, since a result's last bits would then depend on when it was saved.
+- **Notices** cost no work, and used to count for nothing. But where nodes are being taken back, some notice will be missing. With them the first kill lost 11 s of work instead of 38. That gains nothing where the first loss comes unannounced.
+- Taking the cluster's age for the time between failures would bound that first loss too. It was rejected by arithmetic: it would cost a job of 100 s on a new cluster 12%.
+
+## A night through five kills and a lost rack
+
+`bench/run night --crowd --racks 12`, with `--kills 5 --lose-rack` and with `--kills 0`: 512 nodes on 32 cores of an EPYC, seed 96001, once each. The host was busier during the first.
+
+| | seconds | right | 95% of quick jobs within | TFlop | the sweep |
+|---|---|---|---|---|---|
+| five kills, and a rack of 43 | 258.9 | 340 of 340 | 3.3 s | 155.9 | 65 s |
+| no fault | 217.9 | 340 of 340 | 2.6 s | 148.1 | 43 s |
+
+That is 1.19 times, against a target of 1.25. The rack stopped only one job, since gangs keep to few racks. The six jobs that were struck had saved next to nothing, and doing their work again was 5% of the night's.

@@ -287,6 +287,8 @@ TEST_F(Uneven, AMemberThatIsSlowToReadALargeCheckpointIsLeftInTime) {
   const GangStatus late = large_restoring_gang(8, {.restore_time = Seconds{20}});
   slow_down(member(1), 25);
   EXPECT_TRUE(resumes_in_time(late));
+  watch(Seconds{30});
+  EXPECT_GT(status().gangs.at(0).checkpoint_step, late.checkpoint_step);
 }
 
 TEST_F(Uneven, ARunInDoublesIsNotTakenToLagBesideOneInSinglePrecision) {
