@@ -9,7 +9,7 @@ The scheduler had grown a rule for each symptom. [One verdict](one-verdict.md) a
 | e27441a8 | 12,931 | 132 |
 | 72d77a55 | 13,590 | 138 |
 | with the verdict and the priority | 14,473 | 128 |
-| after this change | 14,378 | 116 |
+| after this change, and 50 lines for wide gangs | 14,388 | 117 |
 
 Much of the growth is features: the queue of submissions (400 lines), the verdict (190), turns at a disk and shards by rack (170), leaves fetched in parts (140), and relays (110). The simulator is 2,300 of each count.
 
