@@ -16,3 +16,5 @@ as in any cluster of 4,096 hosts? That takes five machines for the voters. A mac
 of 2, since the tunnels that are their links take the rest.
 
 **And then.** They ended rightly, but a status took 563 ms, and followers passed one core. Do witnesses that are asked at once, and renewals sent straight to the leader, mend that? Do the leases then outlast the leader's death?
+
+**And last.** When the leader went silent, 35 leases ended. Is that mended? Idle nodes will do, so eight machines hold them.
