@@ -22,6 +22,7 @@ from .workloads.lattice import Lattice
 from .workloads.standard import Recipe
 
 KILL_AT_FRACTION = 0.3
+KILL_UNSAVED_AT_FRACTION = 0.8
 NOTE_SECONDS = 10
 
 
@@ -43,7 +44,9 @@ def follow(client: harrow.Client, job: harrow.Job, timeout: float) -> dict[str, 
             next_note += NOTE_SECONDS
         if status.steps_done:
             figures.setdefault("first_step_seconds", round(now, 1))
-        if status.gangs and status.fraction_done > KILL_AT_FRACTION and "kill_at" not in figures:
+        has_saved = any(gang.checkpoint_step for gang in status.gangs)
+        due = KILL_AT_FRACTION if has_saved else KILL_UNSAVED_AT_FRACTION
+        if status.gangs and status.fraction_done > due and "kill_at" not in figures:
             members = [pids[node] for node in status.gangs[0].nodes if node in pids]
             figures["sockets_of_a_member"] = statistics.median(map(sockets_of, members[::16]))
             figures["kill_at"] = round(now, 1)
