@@ -57,3 +57,13 @@ The timing is too noisy to give more than its order, a few tens of milliseconds,
 - The keys of `Harrow-Call` are not archived. An attempt that was on its way during the loss of all voters could submit a deleted job anew.
 - Checkpoints' manifests and drains are not archived.
 - Putting back takes a transaction for each subject.
+
+## How a change is written
+
+1. The transaction that changes a subject also marks it as *due*.
+2. A node that is about to tell a client of a due subject first writes its snapshot to three nodes, and clears the mark. If no three disks take it, the client gets 503.
+   Two answers do not wait for that: that a job has failed, and reads while the ledger has under four voters.
+3. The *archivist*, which is the node of etcd's leader, does the same for changes that nobody asks about. A job's network stays on its disks until its end is archived.
+4. Every 10 s the archivist packs those single files into *volumes* of about 64 KiB, each for a range of subjects. Of a deleted job a volume keeps only the id.
+# The archive
+The files are blobs, so [repair](../../docs/node.md#background-care-care) keeps three copies of each. One that has lost all three is written again from the ledger.

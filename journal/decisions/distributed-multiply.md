@@ -183,3 +183,12 @@ and sent 43 GiB, half as much again for its flops as `fat` does.
 | changes of layout, and measuring the sum after each term | 5% |
 
 Products of 375 × 125 × 375 would pack less, but need all 64 nodes, so that one failure would pause the job.
+
+## The fat step in brief
+
+Write it as C[i,j] = Σ A[i,k] B[k,j], where i, j and k number blocks. Each member owns some blocks of C, and adds one value of k to them in each *round*. For that it
+fetches some blocks of A and of B. It keeps whichever set is smaller in memory, streams the other past it, and prefetches as far ahead as its memory allows. Successive rounds
+fetch from different members, so many links are busy at once.
+# The engine
+Where memory allows, the values of k are also split over the members, which sends less. The partial results are then added up by the next
+exchange. A large operand that is itself a product of small tensors is not sent at all: each member builds the blocks that it needs.

@@ -42,3 +42,8 @@ Not built: sending a lone product straight to the kernel, with an error bound fr
 | 2000 × 2000 product | 1,315; 634 unchecked | 24 | 2.5 times; 1.2 |
 
 The first row is from before tiny jobs stopped weighing how to use 32 threads. On two busy cores the product took 9.7 and 5.1 times numpy's time; on 32 the passes on one thread are nearly all of it.
+
+## What a call avoids
+
+**Without a cluster** (`harrow run`, `harrow.contract`) the same engine runs as a gang of one. It reads large arrays of doubles where Python has them, and hands over a large result without a copy.
+Two large tensors need no plan (`execute/lone_product.h`). An answer and its check run side by side, and a call's threads and compiled phases are kept for 5 s.

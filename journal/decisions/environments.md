@@ -129,3 +129,14 @@ A node now lends its planner whatever its gang leaves free, and a new gang recal
 On an overloaded host they were accepted in 3 to 21 s. It also calls `expectations` and `amplitudes` through the library, on a PEPS whose rows are independent states and on a circuit that
 is followed by its inverse. Seed 17005 (c2f16d9), with named episodes, had 11 faults under 146 jobs and broke no promise; three struck a backward sweep, and three those calls. Its first run
 gave 27 false alarms: the new client gave four jobs one name, which the checker takes for one key.
+
+## The design in brief
+
+- **The backward sweep retraces the forward one's layouts.** A phase needs no communication backwards either, except that the gang adds up its small operands'
+  environments. Each block goes through the phase forward again, keeping its intermediates, and then backward. So only tensors between phases are ever whole.
+- **Those tensors are needed in reverse order,** and seldom all fit. Some are kept as *snapshots*, preferably where the tensor is narrow,
+  and [the others are computed again](../../src/plan/backward/replay.h). Snapshots lie in the gang's memory, and in up to half of each member's free disk if that is faster than
+  computing again. With room for all, a job takes 4 times the flops of its value. `harrow plan --disk` shows what goes to disk.
+- **A node's threads each take whole blocks** if it has the memory. Each has its own sums, which are added in a fixed order.
+- Snapshots on disk have no second copy, so they are taken only within 22 s of work from a saved one. A job whose phases take longer than that gains nothing from its disks.
+- Their room is planned from the most that the nodes have had free since they started. If it has since been taken, the job pauses with the figures.

@@ -41,3 +41,15 @@ The test of draining failed on a fast machine, because the job was over before t
 failure to the next faster engine. `tests/holding.py` now stops one member's computing thread with ptrace, from the moment that it exists.
 The job advances in steps of 2 ms while the test needs progress, and stands still until the fault has landed. The thread must stir every
 2 s, or its node would rightly find it hung. We first thought of a switch in the node that holds a job, but tests should use only what production has.
+
+## The shares of a node, in figures
+
+- Strangers can neither crash a node nor push it over its memory cap. No request body is read before its token is checked, and a node allows only 16
+  TLS sessions that have not yet sent a request, 4 for any one address.
+- They can keep nothing that others need. Their unfinished requests and unread replies share 512 KiB of their own. When that or the
+  connections run out, the address that holds most loses its own first. A guessed token is turned away before it takes memory or a thread.
+# Security
+A node has 4 MiB for requests and unread replies. Clients get at most half of that and half of its connections, so the rest is always there for other
+nodes, and 256 KiB are always there for the administrator. A user gets at most three quarters of what other users leave, and beyond that is answered 503.
+When little is left, those who hold more give way to those who hold less, so several users together cannot keep another out either.
+Other nodes, the administrator and each user take turns at a node's threads, and users never occupy all of those that wait for the ledger.

@@ -51,3 +51,8 @@ Plain elements, patched in place, so that focus and selected text survive a refr
 redraw took 0.3 s, and 0.6 s with all 691 waiting rows open, so a canvas was not tried. The first
 timeline drew waiting as thick as running, and a night of 40 jobs was a grey block; waiting is now a
 thin line.
+
+## What keeps it safe
+
+The files need no token and hold no data. The token is sent only in a header. The content security policy allows nothing inline,
+nothing from another origin, and no string to be parsed as HTML. `cluster.js` reads, `main.js` handles clicks, and the other scripts only draw.

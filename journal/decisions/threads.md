@@ -70,3 +70,10 @@ We had no machine with several NUMA nodes. So Debian's kernel was booted in QEMU
 `Pages.AreDealtAmongTheNumaNodesOfTheCallersCoresAndNoOthers` passed there, with huge pages and without. `harrow run` on the cores of two nodes had 4,608 pages of its pool on each and none on
 the third; on the cores of one node it had all 9,216 there. Both times 34 to 36 MiB of the 36 were in huge pages, and the answer was right.
 **That shows where pages go, and nothing about speed:** emulated nodes are all equally near. Whether interleaving beats one Harrow node for each socket is still unknown.
+
+## The rule as it stands
+
+1. If one slice is too little work to share, each thread or group of threads takes whole slices. Their results are added in the order of the slices (`src/execute/batch.h`),
+   and checkpoints are taken between batches of them.
+2. Otherwise each thread takes whole blocks through a phase, if a quarter of the pool suffices for the threads' workspaces.
+3. If it does not, or if there are too few blocks, all threads share each pass. They also share each product of a fat step.

@@ -40,3 +40,14 @@ Five nodes were confined to one core, with an interval of 0.7 s, and ran two of 
 | **waiting 1 s** | 1 | 3.5 | 2.1 | 20 |
 
 That is a small gain, from few runs, and this trial never reached the 6 s of the soak. What is left is the length of one operation, and the save, which took up to 1.9 s. Neither has a bound on an overloaded host.
+
+## When an operation is cut, and what its checkpoint holds
+
+An operation that would take several times as long as a checkpoint, and longer than the gang may go without looking for one, is cut into *stages* (`src/execute/stages.h`). The plan does not change: the gang decides
+as it goes, by its measured pace. A stage is at least one block, or one product of two blocks, for each member. A checkpoint between two stages holds what is unfinished:
+# The engine
+| operation | a stage is | the checkpoint has |
+|---|---|---|
+| fat step | some rounds, or a part of one | both operands, and the result so far |
+| phase | some blocks, whose output stays with their owner until the last stage sends it all | each block's input or its output |
+| backward phase | some blocks | each block's inputs or its adjoint, and the operands' adjoints so far |
