@@ -35,3 +35,8 @@ file system before each step. The reserve rose from 256 MiB, which etcd's logs a
 
 A job that arrived before the first survey was planned on nominal rates, and then kept its hosts too busy to be surveyed. A node's first
 submission now waits for up to 15 s, if the cluster is idle and has no rates. Only the first, since some clusters can never be measured.
+
+## When full disks prevent a checkpoint
+
+- Full disks can prevent checkpoints, and the job's `reason` then says so. That takes more than two full members; or a full member that is alone and can get no other;
+  or a full member that the gang needs, whose part of a tensor is in over 2,048 pieces of under 32 KiB.

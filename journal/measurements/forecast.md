@@ -89,3 +89,34 @@ That [was done](overlap.md#predictions-and-time-left), and the forecast's `netwo
 - A job that lacks the nodes to resume in time should run on those that its memory needs, rather than wait.
 - Young's rule is given a checkpoint's whole duration as its cost, though the gang stands still for a third of it. With
   a failure every five minutes, the largest job was struck ten times before its first checkpoint.
+
+## What the forecast assumes
+
+| it assumes | |
+|---|---|
+| The jobs | The families of [the standard night](../../bench/README.md), with tensors about 4,096 times as large: 3 × 10^18 flops and 8 PB of traffic. |
+| A node | 256 GB, 64 cores of 40 GFlop/s, a link of 12.5 GB/s each way, and a disk of 3 GB/s. |
+| Overlap | A second of traffic costs half a second of computing, as [measured on machines of 8 cores](../measurements/overlap.md#predictions-and-time-left). With no overlap the night is 15% longer. |
+| Threads | They lose nothing where each has a block or a slice of its own. Where they [share one](../decisions/threads.md) they are 15% slower, and wait for each other after each pass. |
+| Checking | Each job runs a second time. The model takes that to be as long as the first, or 0.6 as long if it is [a probe](../../docs/accuracy.md#large-jobs-are-probed). We measured 0.6 to 0.9 for probes, and 1.5 for a circuit of plain gates. |
+| Checkpoints | They move at 60% of the speed of the disk or the link, whichever is slower, and at no more than 1 GB/s for each stream. |
+| Failures | A machine falls silent at random, and is back after 30 minutes. No checkpoint is lost with it. |
+# Capacity: how much work a cluster can do
+The allocator is no limit: its longest round for 4,096 nodes took 45 ms on a busy machine, and 139 ms on an overloaded one.
+
+## Predictions beside measurements
+
+| what ran | measured, s | predicted, s | error |
+|---|---|---|---|
+| [a norm of 39 GB](../measurements/overlap.md#predictions-and-time-left) on 5 machines of 8 cores | 83 | 75 | −10% |
+| [`strip --plain`](../measurements/overlap.md#against-fe8854a) on 32 machines of 2 cores | 28 | 29 | +4% |
+| `strip` there, twice | 49, 54 | 60 | +22%, +11% |
+| *The rest are from before the survey of large nodes was mended:* | | | |
+| `strip --small` on five nodes of six threads, on one host | 3.6 | 4.4 | +22% |
+| [`strip`](../measurements/separate-machines.md#against-fe8854a) on 32 machines of 2 cores, checked | 94 | 109 | +16% |
+| a norm of 348 GB on 16 machines of 8 cores, twice | 320, 325 | 478, 595 | +49%, +83% |
+| a norm of 2.47 TB on 104 such machines | 580 | 963 | +66% |
+| [160 checked jobs](../decisions/bulk-and-control.md#and-once-more) on 1,000 nodes, on 64 machines of 2 cores | 1,042 | 1,445 | +39% |
+# Capacity: how much work a cluster can do
+The times of the large norms leave out what their failures cost. They were faster than predicted because long exchanges reached up to twice the rate that the cluster had measured
+in short ones. The survey now times long ones, but has not been tried on more than five large machines. Four [earlier nights](../measurements/night-on-machines.md) were predicted 3 to 27% too short. So **allow a factor of two either way for one job, and add 40% for a night.**
