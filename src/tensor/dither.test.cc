@@ -131,7 +131,7 @@ TEST(Dither, ACheckInDoublesDropsNoSmallTermsEvenOfAShortSum) {
 }
 
 TEST(Dither, ACheckFindsOneLopsidedRowOrColumnAmongMany) {
-  constexpr std::uint32_t kTerms = 64, kRows = 1024, kColumns = 8;
+  constexpr std::uint32_t kTerms = 64, kRows = 1024;
   constexpr double kSmall = 0x1p-55;
   const DitherScope check(Dither{Role::kDoubleCheck});
   for_every_kernel([&](const Kernel& kernel, ElementType type) {
@@ -140,12 +140,13 @@ TEST(Dither, ACheckFindsOneLopsidedRowOrColumnAmongMany) {
       return
           [=](auto outer, auto term) { return phase * (outer == which && term > 0 ? kSmall : 1); };
     };
-    for (const std::uint32_t row : {0, 333, 1023}) {
-      const std::uint32_t column = row % kColumns;
-      const auto sums = product(kernel, type, kTerms, with_lopsided(row, 1),
+    for (const std::uint32_t row : {0, 333, 500, 1023}) {
+      const std::uint32_t columns = row == 333 ? 600 : 8;  // So many take panels.
+      const std::uint32_t column = row % columns;
+      const auto sums = product({kRows, columns}, type, kTerms, with_lopsided(row, 1),
                                 with_lopsided(column, phase_in(type)));
       for (std::uint32_t i = 0; i < sums.size(); ++i) {
-        if ((i / kColumns == row) == (i % kColumns == column)) continue;
+        if ((i / columns == row) == (i % columns == column)) continue;
         ASSERT_LT(std::abs(sums[i].real() - 1 - (kTerms - 1) * kSmall) * 0x1p52, 2) << i;
       }
     }
