@@ -139,7 +139,8 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Patch releases of etcd](decisions/patch-releases-of-etcd.md) | Try a later one at a node's first start with it, instead of refusing it. |
 | [Parsers from libraries](decisions/parsers-from-libraries.md) | toml++ and protozero replace our own, so a configuration file must be valid TOML. |
 | [Scratch files without a cluster](decisions/embedded-scratch-files.md) | Refuse what cannot fit the disk. Files have no names, or a second process removes them. |
-| [The engine inside Python](decisions/engine-in-process.md) | A C library through ctypes, with scratch files in memory and a cache of plans. |
+| [The engine inside Python](decisions/engine-in-process.md) | A C library through ctypes, with scratch files in memory. It keeps plans, threads and executors. |
+| [Large arrays without a cluster](decisions/large-arrays-in-process.md) | They are read in place. A lone product needs no plan, and its error is proved. |
 
 ## Checking
 
@@ -152,6 +153,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [The fixes, tried independently](measurements/fixes-tried-independently.md) | Other instances of the F bugs, and trials of the new features, with what each found. |
 | [Faults on separate machines](measurements/faults-on-machines.md) | All the runs with real power losses, skewed clocks and destroyed machines. |
 | [Faults found](bugs/faults-found.md) | Each bug that those runs or a review found, and its fix. |
+| [Wrong samples](bugs/samples-shared-a-fault-with-their-check.md) | A miscalculating member could spoil a sample and its check alike. |
 | [Sanitizers and fuzzing](decisions/sanitizers-and-fuzzing.md) | A parser pays for memory before it takes it; a hostile upload had taken 306 MiB. |
 | [References for workloads](decisions/workload-references.md) | Answers are known by construction: isometries, Clifford gates and Kronecker products. |
 | [A speed limit](decisions/speed-limit.md) | Tests hold their nodes to a flop rate, so that jobs last on any processor. |

@@ -7,7 +7,7 @@ At e27441a8 a call without a cluster wrote an .npz file, started the program and
 | option | why not, or why |
 |---|---|
 | nanobind | Its stable ABI needs Python 3.12, and Harrow supports 3.10. The wheel would be one for each version of Python. |
-| **Six C functions, called through ctypes** | One library serves every Python, needs no headers of Python, and the client alone still installs with no compiler. Arrays go by address. |
+| **A few C functions, called through ctypes** | One library serves every Python, needs no headers of Python, and the client alone still installs with no compiler. Arrays go by address. |
 
 - **Each call has a thread of its own.** Python waits for it 50 ms at a time, so Ctrl-C works. That thread resets its floating-point modes, which another library may have changed.
 - **The library exports only those functions,** so that its `operator new` replaces nobody else's.
@@ -24,26 +24,35 @@ beyond that in one file with no name. With a memory limit, all goes to that file
 The library keeps its last plans and rough plans by structure, in 16 MiB each. Free memory and disk are part of a plan's key, so they are rounded to five bits.
 With only whole plans kept, a 6 × 6 norm still took 29 ms: half of it went on the rough plans that choose the real form, and a sixth on factoring tensors of a network too small to be split.
 
-## Large products
+## Small calls
 
-Multiplying is about 40% of the engine's time for a 2000 × 2000 product. The rest is passes over the leaves (unpacking as complex numbers, with checksums, 8%; loading 20%) and over the result (collecting 4%; assembling and comparing 24%), all on one thread.
+With all that, a 4 × 4 `einsum` took 1.4 ms, and a 6 × 6 norm 2.6 times cotengra's time. Arithmetic was a fifth of the engine's share of that norm. The rest, and its cures:
 
-Not built: sending a lone product straight to the kernel, with an error bound from the norms of its rows and columns. That would be level with numpy, checked too. But it is a second engine for one shape of network, and would give `bounded` a second meaning.
+| share | | cure |
+|---|---|---|
+| 24% | compiling phases, for each run | A thread keeps the executors of its last eight small plans (`execute/kept_executors.h`). |
+| 11% | finding the mirror and weighing real forms, all of which lost | Not done below 500,000 flops a tensor. |
+| 10% | timing the plan anew, and sharing it among threads | Not done below 2e8 flops. |
+| 8% | generating kernels, which belong to a thread | A call's thread waits for the next call (`library/call_thread.h`). |
+| 6% | mapping pools, and looking for NUMA domains | The kept executors. |
+| 5% | reading the control group's limits | Every 250 ms, and not 50. |
+| 8% | loading leaves through tables | A small whole leaf is copied directly. |
+| 4% | parsing the structure | A thread remembers its last one. |
 
-## Figures
+The answer and its check also run side by side. On three busy cores the norm's best time fell from 8.6 to 3.1 ms before the last two cures. They were not timed apart.
 
-`bench/run calls` on 32 quiet cores of a Zen 3, checked, in milliseconds. Every aim was missed.
+What is kept is freed after 5 s without a call, or before a call with a memory limit. Idle threads are ended before a fork, since a child would wait for them in vain.
 
-| | Harrow | numpy or cotengra | the aim |
-|---|---|---|---|
-| 4 × 4 `einsum` | 1.4 | 0.003 | 1 |
-| 6 × 6 norm, planned before | 7.9 | 3.0 | level |
-| 4 × 60 norm | 36 | 7.9 | |
-| 2000 × 2000 product | 1,315; 634 unchecked | 24 | 2.5 times; 1.2 |
+`bench/run calls` on 32 threads of a Zen 3, checked, in milliseconds. The second host was busier.
 
-The first row is from before tiny jobs stopped weighing how to use 32 threads. On two busy cores the product took 9.7 and 5.1 times numpy's time; on 32 the passes on one thread are nearly all of it.
+| | before | its peer | now | its peer | aim |
+|---|---|---|---|---|---|
+| 4 × 4 `einsum` | 1.4 | 0.003 | 0.73 | 0.004 | 1 |
+| 6 × 6 norm, planned before | 7.9 | 3.0 | 3.0 | 5.9 | level |
+| 4 × 60 norm | 36 | 7.9 | 13.5 | 15.1 | |
 
-## What a call avoids
+cotengra gains from having one BLAS thread. So limited, on an Ice Lake, its best time for the 6 × 6 norm was 2.97 ms, and ours 3.04 before the last two cures.
 
-**Without a cluster** (`harrow run`, `harrow.contract`) the same engine runs as a gang of one. It reads large arrays of doubles where Python has them, and hands over a large result without a copy.
-Two large tensors need no plan (`execute/lone_product.h`). An answer and its check run side by side, and a call's threads and compiled phases are kept for 5 s.
+A run of that benchmark once seemed to hang in the kept threads. It was the benchmark, which summed all its times anew after each call of 4 µs.
+
+[Large arrays](large-arrays-in-process.md) have their own entry.

@@ -18,6 +18,9 @@ Three things keep it to that:
 - A node keeps to the same three holders for 10 s. Random ones would cost a page of 64 nodes and three TLS handshakes a job.
 - A repeated submission is found only by the commit's conditions. Contracting it again is cheaper than asking first.
 
+The aim had been small inputs on three disks before acceptance, and not on the voters' alone. That was so that no accepted job is lost, and an archived result gives the same.
+Every reply about a job waits for its archiving, and `tests/test_instant_jobs.py` destroys all voters. What is given up is computing the job again, which nothing does for a finished job.
+
 The attempt either makes a finished job or changes nothing, so every refusal still comes from the usual way. It runs on the planner's thread, under the same quarantine and memory. A small upload of a large job loses at most 0.3 s.
 
 Most tests let tiny networks stand for large ones, and would have stopped testing gangs and stored files. So they run with `HARROW_INSTANT_FLOPS=0`.

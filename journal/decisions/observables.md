@@ -79,9 +79,16 @@ By hand, one configuration of 8 × 8 took 64 jobs. `sample` gives a block of sit
 A block doubles while that makes a site cheaper, and settled at four. Each sample has a random number for each site, so the blocks change no sample.
 
 1,000 samples of a complex 8 × 8 PEPS take 15 jobs, 370 GFlop and 28 s on two busy cores of an Ice Lake; the aim was 30 s. Blocks that end a row cost four times as much as the others.
-On 32 cores, four such calls had not ended within the 90 s or so that the benchmark had left, so threads seem to gain little. The cause was not examined.
+Threads gained little, because those jobs have few blocks. With the answer and its check side by side, and no probes, most of which had called for a third run, 32 threads of a Zen 3 take 6.6 s. Planning is 1.8 s of that.
 
-A circuit of up to 26 qubits is one job for its whole vector, which the client then draws from. That was not timed, and the engine's passes over a large result run [on one thread](engine-in-process.md#large-products).
+| also tried | seconds |
+|---|---|
+| 32 slices; a width of 18 | 7.9; 12.2, on the same machine |
+| a slice for each beginning | 37 for 19, on three cores |
+| blocks sized by the last job's work ("Fit each block of sampled sites to the last job's work", reverted) | 22 for 16. A block's place in its row matters more than its length. |
+
+A circuit of up to 26 qubits is one job for its whole vector, which the client then draws from. That was not timed, and the engine's passes over a large result run [on one thread](large-arrays-in-process.md).
+With those passes made parallel, and only one in Python, 1,000 samples of 25 qubits take 1.2 times one amplitude.
 A wider circuit takes the chain, with both a ket and a bra in each job, and no light cones. Left to try: drawing inside the gang that holds the vector.
 
 ## Beside quimb

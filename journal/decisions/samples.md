@@ -77,4 +77,25 @@ A PEPS's amplitudes run as samples. Processor seconds on an open index, and as s
 On 32 cores it was 3.5 times as fast for 12 × 12, with 0.04 of 0.47 s spent contracting, and 1.3 times for 16 × 16, with 0.42 of 2.97 s. On 32 nodes, 16 × 16 took 8.1 s through a kill.
 
 The rest was the timed search, sorting the leaves by sample, and unpacking them. Without a cluster they are now not sorted, and each thread keeps 128 elements of each leaf at hand.
-Unpacking still copies and checksums the input on one thread, and is the next thing to mend.
+The lanes now [read numpy's arrays in place](large-arrays-in-process.md). Timed again, once, on 32 threads of a Zen 3 whose host was busy:
+
+| | seconds | planning, running | times cotengra | aim |
+|---|---|---|---|---|
+| 10,000 of 12 × 12 | 0.108 | 0.02, 0.05 | 18.7 | 10 |
+| 100,000 of those | 0.31 | 0.01, 0.26 | 67 | |
+| 10,000 of 16 × 16, [each made twice](../bugs/samples-shared-a-fault-with-their-check.md) | 2.03 | 0.15, 1.84 | **2.98** | 3 |
+| the same on 32 nodes, through a kill | 8.7 | 0.84, 5.8 | | 30 s |
+| 10,000 and 100,000 of 8 × 8 on 8 nodes of 64 MiB, all within their caps | 1.2 and 6.5 | | | in proportion |
+
+For 16 × 16 the processor's multiply-adds allow 0.26 s. The widest tensors take 2 MB for each thread, so their passes probably wait for memory. Three things were tried afterwards, on one busy Ice Lake core, where a sample took 700 to 990 µs:
+
+| | outcome |
+|---|---|
+| Kernels for two or four terms ("Keep a lane's smallest operands in registers", reverted) | Never called. The guess above, that steps have two terms, was wrong: the planner merges bonds into steps of 4 × 4 to 16 × 8. |
+| Tiles of 256, 512, 1,024 and 4,096 rows | 699, 665, 887 and 746 µs, which is within the noise. 512 was taken, since it makes fewer passes and fits the first cache with AVX2. |
+| Finding a patch's largest number by itself, and not in one chain through the pass | 34 to 32.6 µs for 12 × 12. Kept. |
+
+## Open
+
+In two runs of `night --crowd --racks 12` on a slow host, that sweep of 16 × 16 took 43 and 65 s, where an earlier build had taken 4.5 s. That was before samples were made twice.
+It is 15 to 30 core-seconds, so a fair share of a full cluster could explain much of it. Whether it also waited was not examined.
