@@ -87,7 +87,7 @@ Threads gained little, because those jobs have few blocks. With the answer and i
 | a slice for each beginning | 37 for 19, on three cores |
 | blocks sized by the last job's work ("Fit each block of sampled sites to the last job's work", reverted) | 22 for 16. A block's place in its row matters more than its length. |
 
-A circuit of up to 26 qubits is one job for its whole vector, which the client then draws from. That was not timed, and the engine's passes over a large result run [on one thread](large-arrays-in-process.md).
+A circuit of up to 26 qubits is one job for its whole vector, which the client then draws from. The engine's passes over a large result at first ran [on one thread](large-arrays-in-process.md).
 With those passes made parallel, and only one in Python, 1,000 samples of 25 qubits take 1.2 times one amplitude.
 A wider circuit takes the chain, with both a ket and a bra in each job, and no light cones. Left to try: drawing inside the gang that holds the vector.
 
