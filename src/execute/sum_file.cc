@@ -78,7 +78,9 @@ bool write_tiles(const SumLayout& layout, RangeSum& total, const Magnitude& whol
   const Modes tile_chunks = without(row, layout.chunk);
   const Modes tile_rows = without(layout.chunk, row);
   const Modes tile_layout = followed_by(tile_chunks, layout.chunk);
-  const Modes tiles = without(layout.outer, row);
+  // In the result's order. Each further pass over it could send all its pages to the disk again.
+  Modes tiles = without(layout.outer, row);
+  std::ranges::stable_sort(tiles, std::greater(), [&](Mode mode) { return map.stride(mode); });
 
   const Projection first_chunk(tiles, layout.outer), next_chunk(tile_chunks, layout.outer);
   const Projection row_in_tile(tile_rows, tile_layout), element_in_tile(row, tile_layout);
