@@ -53,6 +53,11 @@ The three middle rules also caught the scattered writes of a result. A trace of 
 The rule is in `File::write`, so it covers uploads, downloads, sums, snapshots and spills, whose own pacing it replaces. It does nothing once the queue has seen the disk take 250 MB/s.
 Time that the writer waited for a core cannot narrow the window, or a crowded host's fast disk would be taken for a slow one.
 
+Further runs, with 64 MiB on a machine at a load of 100 to 200, showed two more causes. A result was assembled slice by slice, in up to 16 passes over its file, which is probably why one write then took 32 s.
+Its tiles now go in the result's order. And several nodes that read their copies back filled the disk's queue with 10 to 28 requests. That is left: in eight runs of the final code no lease ended,
+but the slowest issue of a token, which also writes to the archive, took 6 to 27 s. In one of them the node that added up the sums was twice left out for its slow disk.
+So `test_large_inputs_and_results_leave_room_for_the_ledger` is expected to fail at times.
+
 ## A starved host
 
 A gang of 480, among 500 nodes on five cores, broke 7 times in 124 s at `e27441a8`, each time before its first step. Up to 231 members "were asked to join 10 s ago".
@@ -82,6 +87,7 @@ A running gang now grows only up to the host's busy limit. The coordinator also 
 
 ## Left
 
+- Reads are not paced. One that misses the page cache could take a turn in the same queue.
 - A file that is written out of order, as a transposed result is, is paced only when it is synced. The kernel may write it back before that, all at once.
 - Nodes in containers with separate `/dev/shm`, or on two partitions of one disk, have separate queues. So, 63 times in 64, have two clusters, since a paused saver of one held up the other for up to 4 s.
 - On a starved host a healthy member can be taken for a straggler, once by a factor of 26. Its gang then saves and regroups for nothing, though it does not break. That may be why one gang of 256 on five cores had not ended after five minutes; its logs were not kept.
