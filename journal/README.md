@@ -43,7 +43,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [What a byte costs](decisions/bytes.md) | On loopback the computing thread reads small messages itself. No larger saving was found. |
 | [Cheaper exchanges](decisions/cheaper-exchanges.md) | Links keep sending across a place for a checkpoint, and gangs get sizes at which they send less. No cheaper byte was found. |
 | [Copying once](decisions/copying-once.md) | Within a host, the receiver reads straight from the sender's memory, so a stale member can harm nobody. |
-| [Fewer bits](decisions/fewer-bits.md) | Doubles of 48 bits would send 1.31 times fewer bytes. The kernel was measured, and is not in use. |
+| [Fewer bits](decisions/fewer-bits.md) | Where links bound a job that is checked in doubles, exchanges send 48 bits a number, with subtractive dither. |
 | **[The distributed multiply](decisions/distributed-multiply.md)** | SUMMA with one panel streamed and the inner extent split, which sends 1.09 times COSMA's bytes. |
 | [Idle cores](decisions/idle-cores.md) | On a crowded host, computing threads move themselves to shorter queues. Binding them lost. |
 | [One kernel for four element types](decisions/one-kernel.md) | Rows of one cache line, and lanes changed by transposing. Real and single runs are 2 to 5 times as fast; complex doubles are no faster. |
@@ -175,6 +175,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [The planner](measurements/planner.md) | Its orders beside sweeps by hand and the public planners, its own time, and its memory bound beside measured peaks. |
 | [One job on separate machines](measurements/separate-machines.md) | `strip` and `fat` scale, and the network sets their pace. |
 | [The night on separate machines](measurements/night-on-machines.md) | Each of 64 machines gave 94% of what each of 16 did. 1,000 nodes overwhelmed the ledger at first. |
+| [4,096 nodes](measurements/four-thousand-nodes.md) | Eight small nights at once were right. A status took 312 ms at the 99th percentile. |
 | [A norm of 2.47 TB](measurements/large-run.md) | Right on 104 machines, through the loss of one. It resumed in 28 s, and showed that sound members were dropped for a few shards too many. |
 | [Where links stand idle](measurements/overlap.md) | Send windows shrank for no reason, and the survey was unlike an exchange. On capped links a job takes 1.2 times its sending. |
 | [The forecast](measurements/forecast.md) | Predict production with the real scheduler and model gangs. That showed five bad decisions. |

@@ -50,3 +50,19 @@ A second such trial gave etcd 0.69 cores with the gateway, 0.50 with gRPC, and 0
 The local witnesses were not timed by themselves. The rarer trimming showed no gain at rest.
 
 A later night, on a Zen 3, gave etcd 3.4% of all cores, the HTTP loops 2.2%, and the unnamed threads 2.3%.
+
+## What is left
+
+A full account of a later night gave etcd 196 of 6,358 core-seconds, the chores 28, the hang watch 25, unnamed threads 25, the HTTP loops 15, leases 11 and the allocator's threads 10. That is 4.9% together, so the aim is still missed.
+Three idle clusters of 96 nodes then ran side by side on four busy cores, for 30 s:
+
+| | etcd, cores |
+|---|---|
+| as it is | 0.179 |
+| `GOGC=400` | 0.188 |
+| Raft's heartbeat every 200 ms, and not 100 | 0.181 |
+
+Neither gains, so neither was taken. etcd takes five times as much in the night, so its cost is the requests, and not its timers.
+
+- The hang watch now lists a node's threads only when they have changed. That was not timed, and can gain at most 0.4%.
+- An allocator's thread on voters alone would save one thread of 11, and 0.16%. Not built: another thread would have to start it, so the first job after a recovery would wait for that one too.

@@ -44,3 +44,9 @@ With the paused rack, four gangs broke before one had no silent member, since th
 - Of three racks, a small one still holds a third of everything.
 - A job whose result is lost still says `done`. The count is in `GET /v1/nodes`, `harrow nodes`, the status page, the metrics and the doctor, and the repairer's log names the job.
 - The rack from Slurm was tried with the variables that `srun` documents, and not on a Slurm with a topology.
+
+## A loss of power
+
+A kill keeps what was not synced, and its ports refuse at once. So `bench/run rack r0 --jobs 2 --gang 8 --length 60` ran once on four virtual machines, each a rack of 16 nodes, with a checkpoint every 5 s.
+The one with two voters was cut off silently, and then lost its power for good. All 120 stored results were intact. Each job lost two of its eight members, went on from its last checkpoint, and was right.
+They computed again after **17 and 23 s**. Each broke four gangs on the way, by taking other nodes of the dead host.

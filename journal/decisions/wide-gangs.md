@@ -25,9 +25,24 @@ A coordinator of 64 MiB keeps 161 TLS sessions, so most of its 512 reports a sec
 
 A wrong guess: that a member would use only a few links. A lattice's exchanges reach over 100 peers, so a gang of 128 still ends with its whole mesh, only later. The gain begins above that.
 The links and the relay were not measured apart.
-Not tried: a gang of 1,024 on 32 cores, a tensor of 128 caps, faults other than a kill in a wide gang, and 4,096 nodes. A node still has 11 threads at rest, and a wide gang adds one.
+A node still has 11 threads at rest, and a wide gang adds one.
 
-## The question for a larger machine
+## On 32 cores
 
-Does a gang of 1,024, with a tensor of 128 caps, keep its size through a kill when it has 32 cores to itself? Five shared cores cannot tell a fault of the design from starvation.
-And does it with TLS, where each member's first report costs the coordinator a handshake?
+Five shared cores cannot tell a fault of the design from starvation. So `bench/run wide --real`, a lattice of 14 × 24 with a tensor of 8 GiB or 128 caps, ran on 32 cores of an EPYC. Each run had one kill, kept 1,024 members, and was right.
+
+| | seconds | gangs broken with no fault |
+|---|---|---|
+| as above | 59.6 | 2 |
+| with the two changes below | 49.8 | 0 |
+| and `--tls` | 56.1 | 0 |
+
+In these three the kill came before the first checkpoint, so the job began again.
+
+- **The link test caused what it found.** A member tests the peers that it waits for most, so hundreds tested the same node at once, whose "links to 281 nodes carry only a trickle".
+  A verdict on a node that over 32 tested must now be confirmed by eight of them. Letting only a sample test in the first place would seldom find one bad link.
+- **A slow coordinator ended the relaying just when it was needed,** though only for 10 s. Members and relays had the same timeout, so all turned to the coordinator, each with a handshake.
+  [On full links](../measurements/four-thousand-nodes.md) a gang of 1,366 never got past its first step. A relay now waits longer than its members, and they go directly only when half their time is up. That gang was not tried again.
+
+The two were not measured apart. A member ends with about 430 sockets, and while they are made, that takes up to 9 of the 32 cores. In the first seconds a third of the time goes to clearing fresh pages.
+Not tried: a gang of 1,024 across machines with sound links, and faults other than a kill.
