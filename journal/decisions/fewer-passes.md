@@ -1,5 +1,7 @@
 # Fewer passes, larger messages and longer turns
 
+**Five jobs together took 1.14 to 1.2 times less computing, but the whole night gained only 1.04, with everything else that had changed. Its target is still missed.**
+
 ## The problem
 
 A night of 05bf9aef (seed 96001, 32 threads of a Zen 3, under `perf`) took 199 s, or 6,358 core-seconds. Each sample was attributed to the job that its node was computing for.
@@ -35,6 +37,28 @@ Between hosts the output also comes first if the sockets' buffers hold a block. 
 
 **Not timed by themselves:** the pool's holes now grow and shrink in place; and a block product is charged 16 more inner steps, not 3, since one chain ran with an inner extent of 75, at 23 GFlop/s against 30.
 
+## The whole night
+
+The same night, at c5b5faa9, took 192 s, with all 40 jobs right and every cap held. That commit also makes the check's sweeps within the chunk copies. It ran once, on another machine of the same kind, whose generated kernels took about 5% longer
+for the same flops, though its zgemm was 4% faster. Allowing for the first would make the gain 1.09.
+
+| core-seconds | generated kernels | large products | the check's sweeps | chunk copies | the system, in computing threads | other computing | etcd | idle | planning | the rest |
+|---|---|---|---|---|---|---|---|---|---|---|
+| before | 2,545 | 580 | 560 | 470 | 645 | 907 | 196 | 177 | 53 | 225 |
+| after | 2,631 | 576 | about 200 | about 490 | 564 | about 890 | 198 | 328 | 52 | 209 |
+
+The first row counts some 50 s of copies among the sweeps.
+
+**We had expected about 160 s, and were wrong in three ways.**
+
+- The five jobs were mostly square lattices on wide gangs, which gain the most. Most others took 2 to 13% less, and `lattice-01` took 10% more: it now has two phases a row, in smaller blocks.
+- One to three cores idled throughout, while jobs waited. We take that for the price of exchanging late and of long turns, since each round of an exchange then waits longer for a core. That was not tested, and neither were the likely cures: three threads a core, or shorter turns.
+- `memmove` rose from 41 s to 66, since more phases now have one pass. We did not find which of their pieces are still staged.
+
+`--tcp-only` was stopped after about 180 s, with 36 jobs right and none wrong; the night above had finished 38 by then. So it misses its target too, by an unknown margin. `--plain` was not timed.
+
+**The roofline.** Multiplying takes 3,200 core-seconds, or 100 s of this machine, at close to [its limit](parts-apart.md). Twice the pace of e27441a8 would be about 135 to 145 s. That allows some 1,300 core-seconds for all else, which now takes 2,900, and no item of that is over 600.
+
 ## What did not
 
 | | |
@@ -42,7 +66,7 @@ Between hosts the output also comes first if the sockets' buffers hold a block. 
 | Tiles of 16,384 rows, so that a row of twelve sites is one pass (one constant, `kTileRows`) | The lattices pass over 790 GB, not 1,060. But `lattice-02` took 186 s against 181: its copies fell from 21 to 9, and its kernels rose from 95 to 109, since the tile leaves the L2 cache. |
 | "Try plain loops for the tiny phases that every member repeats", and its revert | Each member spends 0.1 to 0.3 s a job on its operands, which is 3% of a night, and half of that on compiling. Relative to loading the leaves, the phases took 3.2 against 3.3. |
 | "Try judging a layout by the aligned gang that it will get", and its revert | Six deep circuits send 9% less, in twice the pieces. The predicted work was the same. |
-| Three times the charge for a piece | A seventh fewer pieces in the lattices, and 1% more passes. At twice the charge, `strip` took blocks so large that losing a node cost it 18%. |
+| Three times the charge for a piece | A quarter fewer pieces in the lattices, and 1% more passes. At twice the charge, `strip` took blocks so large that losing a node cost it 18%. |
 | 200 tries for each stretch of a circuit, not 12 | 3% fewer passes, and no fewer bytes. |
 | More checkpoints, to lose less at a kill | By Young's rule they would cost more than they save. Not built. |
 
