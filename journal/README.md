@@ -69,6 +69,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | **[Checked by default](decisions/checked-by-default.md)** | Bound every error by a proof, or measure it by further runs, with a margin that narrows as they agree. |
 | [Cheaper checks](decisions/cheaper-checks.md) | Remove the waste from checks, and find a node that miscalculates by audits. |
 | [Probing by default](decisions/probing-by-default.md) | Check large jobs in single precision, made sound by a floor of noise and a trail. Audit each pass, and seal tensors between steps. |
+| [Guards within passes](decisions/guards-in-passes.md) | Seal, sign and roughen chunks in the cache. Probe real jobs too, excuse blocks that are all noise, and let a plain run answer after a doubt. |
 | [Trials against integers](decisions/blind-spots.md) | Try the checks on underflow, small cancellations and absorbed terms, against exact values. |
 | [Error estimates](decisions/error-estimates.md) | Always follow the cancellation in each step. That running estimate is all that an unchecked job has. |
 | [Thinly spread loss](decisions/thinly-spread-loss.md) | Since replaced: real networks carried a perturbation in their imaginary parts, and complex ones were probed. |

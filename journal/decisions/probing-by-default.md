@@ -1,5 +1,7 @@
 # Probing by default
 
+*The guards have since [moved into the passes](guards-in-passes.md), real jobs are probed too, and the missed split [is cured](checked-splits.md#a-miss-and-wider-shifts).*
+
 ## The problem
 
 [A check cost a whole run](cheaper-checks.md), so the night did 150 TFlop for a workload of 100. A probe in single precision existed, but was off for three reasons.
