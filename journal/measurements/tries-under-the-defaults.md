@@ -24,7 +24,7 @@ They ran on three cores, on commits from `05bf9aef` to `ccc54389`, each soon aft
 | `probe=True` on real and complex networks that lose digits: bad gauges, echoes, sectors that cancel, long equal sums | 7,000, of which 1,300 raised `Inexact` | None passed beyond 1e-10. One estimate, after ten runs, was 8.2e-11 for 8.7e-11. |
 | The same, with a sector that cancels and is enlarged again | 677, and 109 of those on gangs | No estimate too low. The probe alone passed only three. |
 | Exchanges of 48 bits, with a pinned slow link | 42 jobs, of which 9 fell back | No estimate too low, and no new alarm. No fault was aimed at them. |
-| Bits flipped in a member's registers: sectors, environments, slices, samples, probed and large `bounded` jobs | 550 jobs; many flips hit a number that was not used | Right or `Inexact`, but for N988. |
+| Bits flipped in a member's registers: sectors, environments, slices, samples, probed and large `bounded` jobs | 460 jobs; many flips hit a number that was not used | Right or `Inexact`, but for N988. |
 | 22 jobs of 11 kinds, through SIGTERMs with lost disks, and two backups into other clusters | Three times; twice with a speed limit, so that half were unfinished | Right, and no progress went back. A hand-over took 0.7 to 15 s. |
 
 The scripts kept from earlier bugs passed, for lost data, the ledger, wrong numbers and crashes; those for standstills were not run. Some speak plain HTTP, and now need `--allow-http`.
