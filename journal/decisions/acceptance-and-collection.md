@@ -46,3 +46,27 @@ a node that has gone for good is known for ever. So the known nodes are only the
 | A killed holder's copy replaced | 14.5 s in one run, 0.45 s in another |
 
 The last row depends on who notices the death. With no job running, that is the lease or the next scrub.
+
+## The steps of acceptance
+
+1. The upload is streamed to disk, and its checksum is checked.
+2. If its idempotency key has already made a job, that job is the reply. A key that was used for another request is refused.
+3. The network is unpacked and [planned](../../docs/planner.md). If it fits only with nodes that are absent, it will wait for them as `paused`.
+   It is refused if it does not fit even then, or if the disks cannot hold its partial sums and three copies of its result. If possible, the sums are sized to fit after two more failures.
+4. An intent record in the ledger protects its files from garbage collection.
+5. The tensors and the plan are synced to three nodes' disks.
+6. One transaction creates the job, provided that the intent record stands, the key is unused, the token is valid, and the user's [quota](../../docs/formats/users.md) and share of the disks have room.
+7. The job is [archived](../../docs/archive.md), and the client gets its id.
+
+## When a planner fails, or must stop
+
+- **Time.** Planning stops when its client has gone, a gang needs its memory, or a stage has used 400 s of processor time. A longer `planning_seconds` and large tensors raise that limit.
+- **Failure.** Another planner is tried, or the client sends the upload again. While there is no allocator, each node plans what it is sent.
+
+## What a node keeps
+
+| the ledger has | the node keeps |
+|---|---|
+| the job's intent record, the unfinished job, or an end that is not yet archived | all its files |
+| the job, done | its result |
+| the job, failed or cancelled; or nothing about it | nothing |

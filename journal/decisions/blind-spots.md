@@ -38,3 +38,33 @@ Before those fixes, five of the smaller families were also run in two other ways
 - 600 jobs on kernels without fused multiply-adds, by an engine that was linked to choose those.
 
 None of the families found N51's worse cases, N140 or N141. Those were made after reading the checks.
+
+## The remedies, with their figures
+
+**Underflow.** A check keeps each tensor 2^200 times as large as the answer does, and so holds numbers that are that much farther below the largest. What is smaller still would be lost in both.
+So wherever a step of a check underflows, random noise is added to all that the step wrote: about 2^-1160 of the tensor's largest entry, where an underflow takes 2^-1274 from the check and 2^-1074 from the answer.
+The rest of the contraction is linear in that tensor, so it enlarges the noise just as it would have enlarged what was
+lost, and independent noises do not cancel. Either the check kept a number that the answer lost, and the distance shows the loss, or it shows noise that is far larger than the loss. No assumption
+is made on how a loss grows. The noise is far below any number that the answer can hold, so it raises an alarm only if the network enlarges a part that the answer has lost whole, by more than about 2^1120.
+A network without negative numbers then gets the proof above in its place.
+
+**Sums that cancel.** The difference of two nearly equal numbers is a whole number of their last places, and that is zero in about one run of five. So a check moves each such sum by a random
+fraction of the last place of its *terms*. A fused multiply-add needs no such help, since it keeps the low digits of the product.
+
+**Small terms of long sums.** A plain sum drops a term below its last place, always in the same direction. So no long sum is plain:
+
+- Inner products and small steps are summed with compensation.
+- Slices, and the parts of a long matrix product, are added with each rounding up or down at random, which has no bias. The same job still gives the same bits.
+- The fast kernels look at their factors. Where more than 14 terms of a sum could be below 2^-24 of the largest, they compensate after every 16 terms.
+  Generated kernels instead make every sum from at most 16 stretches of at most 16 terms, each summed from zero.
+
+What is left is at most 15 additions in a row. A check compensates those too, and the two terms of a complex product, and so sees what the answer dropped. In a complex network the first check does so for only a random
+sample of the short sums, with a correction that is right on average. `verify=True` treats them all.
+
+**Sums outside the contraction.** Those within one tensor are exact until they are rounded to a double, which a check does at random. Those that [turn a real form's environments back](../../docs/real-norms.md#environments) carry a running bound on their rounding, which is
+added to the estimate.
+
+## Underflow in a bounded job
+
+That argument needs every rounding to be relative, and an underflow is not. The processor flags each one, also in loading a tensor, and the note travels with the numbers
+to the result. Only a factor that is exactly zero clears it. If it arrives, the count is set aside, and the network is contracted twice more, rounding upward and downward.

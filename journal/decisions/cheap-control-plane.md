@@ -66,3 +66,9 @@ Neither gains, so neither was taken. etcd takes five times as much in the night,
 
 - The hang watch now lists a node's threads only when they have changed. That was not timed, and can gain at most 0.4%.
 - An allocator's thread on voters alone would save one thread of 11, and 0.16%. Not built: another thread would have to start it, so the first job after a recovery would wait for that one too.
+
+## How clients are answered
+
+Every answer about a job is a linearizable read of the ledger. A node caches nothing about jobs, so it cannot be stale: it answers, or says why it cannot.
+Requests that arrive during one read share the next, and those that wait for a job share one etcd watch.
+Lists are made on threads of their own, one at a time for each user, so a crowd that lists slows only itself.

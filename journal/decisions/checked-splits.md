@@ -97,3 +97,8 @@ A real circuit of that size should take seven, and one with four times as many g
 
 The forecast sees no values, so it predicts whole tensors. A norm whose gates round is either split or made real, whichever is less work, and never both. A gate whose halves meet
 in the tree's first steps need not have been split, and leaving it whole would lower the noise.
+
+## What a user's job takes
+
+The gates that split only approximately are those in a rotated basis, or with 6e-17 in place of cos(π/2). Such a job takes three runs, or in real numbers often five or seven, and at most nine.
+The noise is 20 to 200 times that of an ordinary check.

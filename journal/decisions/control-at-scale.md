@@ -143,3 +143,13 @@ memory rose by up to 0.8 MiB. So it is free space in the heap, and no leak was s
 
 A database never shrinks by itself, and a new member copies the leader's file, free pages and all. So the steward
 defragments it.
+
+## What grows with the cluster
+
+Control traffic is batched and thinned, so that neither a coordinator nor the ledger becomes a bottleneck.
+
+- **Heartbeats.** A gang's first member reports four times a second, and the others once a second. In a job of over 128 nodes they report every 2 s.
+- **Commits.** A coordinator commits up to 256 ranges and about 1 MiB of manifests in one transaction, five times a second. Mere progress is committed once a second, and as seldom as every 3 s beyond 300 nodes.
+- **Inputs** are broadcast along a tree. Eight members fetch the plan and the leaves from their holders, and each then serves eight more. A member goes to the holders if its parent fails, or if no byte has come to any of its ancestors for 5 s.
+- **The voters' hosts** get no work in a cluster of 600 nodes or more, if it can spare them (`allocator/voters_hosts.h`), so that etcd has their cores to itself.
+  When a voter is replaced, the nodes beside the new one finish what they have, and are then lent no more. Only a node that still coordinates a job can be lent again meanwhile.

@@ -109,3 +109,14 @@ a computing thread in arrears, or 0.2 s of processor time past a beat, and no tr
 - A node forgets a crawl when its gang ends, so each job that is lent it loses 12 s to find that out again.
 
 If a shared disk stalls for 15 s, all of its nodes withdraw. Their jobs go back to their checkpoints.
+
+## The states that count as hung
+
+The threads that a job can wait for are *watched*: they signal progress after each step, round, or 4 MiB of a file. A thread is hung once it has spent 15 s more in one of these states than out of it:
+
+| thread | state |
+|---|---|
+| any | stopped, or waiting for a disk, without running at all |
+| watched | stopped, waiting for a disk, or asleep on a lock, without progress; a declared wait for a peer or for work does not count |
+| a coordinator or the allocator | using the processor without progress |
+| compute | over its budget of processor time: 15 s without a *tick*, which every loop over a tensor gives, or a thousand times the predicted time with ticks |

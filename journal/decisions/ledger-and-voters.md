@@ -183,3 +183,123 @@ node. Making a node read before it repeats a failed renewal gave 9.2 to 11.3 s, 
 
 etcd compacts its history every minute. Under about 40 writes of 15 kB a second to 50 keys, the database grew
 for three minutes and then stayed at 71 MiB to the end of the run, a minute later. [A longer run](control-at-scale.md#night-after-night) came later.
+
+## The rules in detail
+
+| | |
+|---|---|
+| Calls | Nodes speak gRPC to etcd (`etcd/rpc.h`). Only rare orders go through its JSON gateway. |
+| Leases | A node's lease lasts 10 s and is renewed every 2 s, on a stream that stays open. An election starts all leases afresh. etcd and the renewing thread have the highest CPU priorities, so a busy host causes no false failures. |
+| Roles | A role, such as the allocator's, is held under a lease. The revision at which it was taken is its *epoch*, the fencing token. |
+| Finding the voters | Each node stores the *roster*: the members, up to 16 other nodes, and a committed log position. A returning node finds the ledger if it has its old address, or if any node in its roster or configuration is still in the cluster. |
+| Failover | A node speaks to etcd's leader, or from 400 nodes on to a follower. It leaves a silent member after 1.2 s on a read or 2.5 s on a write, and later under load. A write is never sent twice. |
+| Ports | A member listens 1000 (clients) and 2000 (peers) above its node's port, with mutual TLS derived from [the cluster's secret](../../docs/security.md#setting-up). A voter's address must not change. |
+
+### Founding
+
+The *founders* are the five nodes that `--voters` names. The one with the lowest address founds the ledger when all five answer, and none has a roster, a damaged disk or a log that ever had a leader.
+So one empty disk cannot start a second ledger. Five would, unless their nodes have `--rejoin`. With fewer founders, the ledger grows to five voters as nodes join.
+
+### Joining, while there is a quorum
+
+The node of etcd's leader is the *membership manager* (`voters/membership_rules.h`). It replaces a voter when:
+
+- its member's port refuses connections, or the member has been silent or has applied nothing for 8 s (a silent former leader goes at once, since on waking it might revoke every lease);
+- its node is being drained, has failed, or for 60 s could not call or be called;
+- its rack or host has too many voters; or
+- its data is [corrupt](../../docs/ledger.md#silent-corruption).
+
+A voter that seems lost is first taken off the list that clients see, and probed once more. If it answers, it stays. So if five voters are listed after a fault has ended, that fault will not cost one.
+
+To replace a voter, the manager adds a live node as a non-voting *learner*, with a new id and an empty log, preferring the racks and then the hosts with the fewest voters. Nodes that have failed to join come last.
+It promotes the learner when that has caught up, and **only then removes the predecessor**. Before it removes a drained voter, it tells all live nodes the roster.
+
+Six voters survive as many failures as five, so a replacement costs nothing, even if the manager is wrong about who has failed.
+A node that succeeds its own member must have that removed first, but only once it has ended. So there are always four, five or six voters.
+
+A deposed manager's order may land late, and etcd cannot make a removal conditional. So each removal is first recorded in the ledger, and no other begins until that member has gone.
+Ids are never reused, so a late order finds nothing to remove.
+
+### A member that is alive but useless
+
+Raft replaces a leader only if its heartbeats stop, and a hung disk or a bad link can leave those running. So every voter has a *watchdog* (`voters/watchdog_rules.h`).
+It judges a member against the others, so an overloaded host gets nobody blamed. It discards no data, so safety does not depend on its clock.
+
+| fault | response |
+|---|---|
+| Its own member does not answer, lags, or leads with a slow disk, for 10 s. | It kills the member, which is replaced as after a crash. If fewer than three others run, it first waits until every voter's node answers, since the ledger will have to restart. |
+| Three followers have missed the manager for 8 s. | The leader is asked to hand over. If it does not, the most advanced of the three stands for election. |
+| The leader's links keep delaying reads. | The same, after 15 to 25 s. Each move that does not help doubles that time. |
+
+A manager that has failed at a repair for 30 s hands over by itself, or after 90 s while a learner is joining.
+Recovery takes 10 to 20 s. Leases may end in that time, and running jobs then go back to their checkpoints. Three members that hang at once [need the operator](../../docs/failure-model.md#what-needs-the-operator).
+
+### Silent corruption
+
+etcd's database has no checksums, and etcd reads its log only when it starts. Four measures find the damage:
+
+| measure | what it does |
+|---|---|
+| Checksums | Each entry carries one. A node that reads a bad entry asks another member. |
+| Witnesses (`etcd/witnessed_ledger.h`) | **No read, and no transaction's outcome, counts until three members have given it.** One of any three is sound. From 600 nodes on, a read asks them at once. A node that reaches fewer counts as cut off, and lets its lease end. |
+| Scrub (`voters/folder_scrub.h`) | Every 30 s each voter reads its files from the disk. One that finds the same fault twice is replaced. |
+| Audit (`voters/audit_rules.h`) | The manager compares the members' hashes every 30 s, after a change of leader or a doubtful answer, and before each change of voters. A content that three share is right. A member that differs, skips writes or has a bad entry is replaced. |
+
+A new member is a copy of the leader. So **no voter is added, promoted or relieved of its disk unless an audit has just shown the leader right**, and a learner is audited before it votes.
+If no three agree for 8 s and a member is stopped, the ledger is restarted so that its disk is heard too. Failing that, the audit takes the content of the most undamaged voters, or changes nothing and logs why.
+While more than two voters are down or damaged, reads that the damage touches wait for the manager's repair.
+
+Watches, leases, registrations and *glances*, which are cheap looks at one member's own copy, have no witnesses, since an error there costs only time. Each node checks its registration, and its view of the live nodes, every 30 s.
+
+### Restarting, when there is no quorum
+
+After a general power loss, the ledger must start from a log that has every acknowledged write, though two disks may have lost some. `voters/restart_rules.h` has an example.
+Only a linearizable read proves that there is a quorum, and each voter tries one twice a second. Without one:
+
+1. **Hear every voter.** Each node reads its log without starting etcd. The newest log names the voters, and both sets if a change of members may not have committed. All must answer.
+   If a quorum is still running, it first has 30 s to elect a leader.
+2. **Ask the roster's other nodes.** If one has a roster later than the newest log, that log is never started. Three silent nodes could be all that know of later voters,
+   so the restart waits while five are silent, or while three are and a disk has plainly lost something. Otherwise it gives three or four silent nodes 20 s. Nodes that had failed or were drained are not in the roster.
+3. **Stop every member.** One voter has all adopt one new ballot, and asks again. If all still hold it, there was a moment when no member ran and every earlier command was void.
+4. **Copy the newest log's last entries** to other logs, until at most two are behind.
+5. **Start the voters that have their own logs,** with at most two that are behind. The manager then replaces the rest.
+
+Four voters with two bad disks have no quorum, though the other two hold every write. One of the bad disks is then set aside, and its voter begins an empty log under its old id, so the voters never become fewer.
+A log that cannot be read counts as bad only after 10 s of failed reads, and is never deleted.
+
+#### Why this is safe
+
+- *The newest log has every acknowledged write.* Each was on three disks, one of which is still good and has been heard. By Raft's comparison of logs, any log that is at least
+  as new has it too. Copying removes no entry that the newest has, so it can be interrupted.
+- *Only such a log can win.* At most two members that are behind run, and a quorum is three or more, under any membership that a stale disk may believe in. So every election
+  needs the vote of a member with the whole log, which Raft denies to a log behind its own. Where a member may see fewer than four voters, correspondingly fewer may be behind.
+- *Forgotten votes and acknowledgements do no harm.* Whoever counted on them was stopped in step 3. Every member starts as a follower, in the latest term that any disk knows,
+  so no term gets a second leader.
+- *A stale disk does not revive an old membership.* The change that ended it was on three of its disks. While one of them is good, it has a later log or a later
+  roster, since a node deletes its log only after it has stored one. But retired voters' disks are never repaired, so in time all three may go bad. That is what step 2 is for.
+- *A ledger of one or two voters may restart from bad disks, but it has confirmed no write.* So a roster of four voters *supersedes* every roster of fewer, and members of a superseded ledger are stopped.
+  A node that starts with a roster of under four tells clients nothing of jobs or users until that ledger has grown or is recovered again.
+
+The restart also ends: every quorum includes a member with the whole log, so no single member's failure stops the election.
+`voters/search.test.cc` runs these rules and the manager's in a model of Raft, with faults between any two steps.
+
+Two [known issues](../../docs/known-issues.md#after-an-operators-mistake) remain, both while the nodes that know better are off. Retired voters with three bad disks can restart if step 2 has no reason to wait.
+And a ledger's only voter, restored from a backup, can grow anew on empty nodes.
+
+### Giving up a log
+
+Every member has a key in the ledger for good, written before it first starts. A node deletes its log only when a quorum confirms that its member has that key and is a member no longer.
+A ledger that lacks the key is another history: the node keeps its log, results and checkpoints, and says so (`lineage.h`).
+
+Logs from before a recovery are never deleted, but go to `ledger/member/set-aside/`. So does a log that turns up at another address, as when two nodes swap disks.
+
+### A recovery
+
+`harrow recover` is the way out. It shows what each voter holds and what is at risk. With the operator's consent it then:
+
+1. Tries etcd on a private copy of the newest log, and checks its records for up to 20 s. If that fails, the disk is left as it was, and the next is tried.
+   A disk that has failed is the last choice of a later `recover`, and is then used unchecked. If no log is left, it begins an empty one.
+2. Starts that log alone, at whatever address its disk now has, in a new *era*. An era is later than all before it, and no less than the time on the operator's machine, since two recoveries may have no node in common.
+3. Has the nodes put back what the log lacks from [the archive](../../docs/archive.md).
+
+The command succeeds only once the ledger has taken a write and confirmed a read. Clients can then read, and their changes wait for four voters.

@@ -57,3 +57,27 @@ The standard night's length is unchanged in the forecast: 379 s against 380 s on
 | `TheSuspectOfAWaitingJobIsNotLentToAndFro` | The job that was preempted gets the suspect. There is still no recall afterwards. |
 | `AFailureDoesNotHandAJobsNodesToOneThatWasStruckBefore` | Of two such jobs the earlier now goes first. Both must still resume once, and then rest for 1,000 s. `AJobThatIsStruckWhileAnotherWaits…` has the two failures 2, 5 and 8 s apart. |
 | `AJobThatMadeWayForAStruckOneGoesOnWithinAMinute` | The node stays away for 15 s, and not 1 s. Before the wide job is due, it now lets the small one end, so there would be no preemption to test. |
+
+## The rules in detail
+
+- Each first has its *least running time*: five times what saving and restoring it costs, and at least 5 s. A job that will end within that time is left to. Neither holds against a job that a failure has stopped, which is due within 15 s. But a job that is itself resuming first finishes its restore, within its own 60 s.
+- A job stands just before one that it has preempted. So where two long jobs do not fit together, one waits until a node returns or a job ends. They do not take turns.
+- A job that has overrun its prediction is judged by its own pace.
+
+**Fair shares.** The remaining nodes go to the running jobs, equally between users. A job keeps more than its share until another needs the nodes, or would save more than that least running time by them.
+A share is moved by up to an eighth to a size at which the job [sends much less](cheaper-exchanges.md#gang-sizes), such as 32 in place of 31.
+
+**A recall has a deadline** if another job waits for the nodes. The gang then saves after its next operation or stage. If it has not done so in 15 s, it is stopped for a job that is resuming, and loses what it had not saved.
+For any other job it also gets the time of a regrouping, and all the time that it has lost in this way since it last saved. So a job that can save nothing still ends.
+No work is thrown away for a drain, or so that another job can grow.
+
+| | |
+|---|---|
+| A waiting job | says why it waits. Its `starts_in_seconds` comes from playing the present queue forward, so a later submission can delay it. |
+| Spares | A cluster of 128 nodes keeps one from long jobs, and one of 256 or more keeps two. They replace a failed node at once, and run *quick* jobs: those with under 5 s of work. |
+| Racks | Idle nodes are lent rack by rack, the emptiest first, so that a gang spans few. |
+| Planning | A busy cluster [plans jobs for fewer cores](sharing.md), since a smaller gang sends less. If no node has the memory to [plan a submission](../../docs/node.md#the-queue-of-submissions), one is recalled meanwhile. |
+| Partial sums | stay on the disks until their job ends. So a job begins only if its sums fit beside those of all that have begun, in the room that is free now. One whose result has up to 2 KiB never waits for that. One that has had no nodes for five minutes keeps only the room that it has filled, and may have to wait for the rest. |
+| A small disk | is lent last to a job whose sums it could not add up, and not at all if it is too small for the work that is left. |
+| A full disk | is lent only to a job that has too few other nodes, unless most are full. A disk is full when it has less free than the node's memory cap, or than an eighth of itself if that is less, and until it has twice that. A cap above 1 GiB counts as an eighth of itself, or 1 GiB. |
+| Nodes that share cores | The allocator lends only as many as put two compute threads on each core, or 32 a host if that is more, so nodes may be idle while jobs wait. Quick jobs are exempt, and so are narrow ones that would outlast the queue. A job that is due starts beside those that it could preempt. Single-threaded nodes [balance themselves over the cores](idle-cores.md). |

@@ -27,3 +27,8 @@ Repair already follows those records, placement already samples them, and `harro
 A coordinator still finds which member has broken its gang, and a transfer still hedges a lagging peer: they must act within seconds, and the first is where the reports come from. The voters' watchdog works without a ledger.
 Repair now needs the allocator to act on missed echoes, and copies the files of at most a twentieth of the nodes on that ground.
 So `Care.CopiesOnANodeThatPassesOnlySmallMessagesAreMadeAnew` now runs an allocator too, with the same fault and assertions.
+
+## Two limits
+
+At most a twentieth of the nodes are quarantined, or two. If more are accused, or more than two but not all of one host's, the cause is taken to be the network or an overloaded host, and they are not.
+If a suspect fails a preempted job too, that job goes back to waiting.

@@ -100,3 +100,13 @@ host can take minutes to succeed. The runs above began after it had.
 - Slurm on separate machines, with cgroups, at its time limit, with a host that dies, or with `HARROW_INTERFACE`.
 - A real processor without AVX2: the test masks Highway's instruction sets. The slow BLAS kernel was caused by hand; its test judges names.
 - Of the six alerts, only `HarrowNodeDown` was seen to fire.
+
+## What a drain moves
+
+| what the node has | how it is moved |
+|---|---|
+| a place in a gang | It leaves at the end of a range, or at a checkpoint taken for the purpose. A job that cannot do without it pauses, and says how many nodes it needs. |
+| a job's coordinator | The job restarts under another, and shows as `paused` meanwhile. |
+| copies and shards | The repairer moves them. A checkpoint that is being saved is waited for. |
+| a vote, or a place in the roster | It votes until its successor does. It leaves the roster, so that no [restart of the ledger](../../docs/ledger.md#restarting-when-there-is-no-quorum) waits for it. |
+| the allocator's or the repairer's role | It loses that at once, unless all voters are being drained. |

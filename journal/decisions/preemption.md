@@ -82,3 +82,19 @@ These are single runs, at loads of 30 to 200, and the calm pace moved by up to 4
 | no fault | 217.9 | 340 of 340 | 2.6 s | 148.1 | 43 s |
 
 That is 1.19 times, against a target of 1.25. The rack stopped only one job, since gangs keep to few racks. The six jobs that were struck had saved next to nothing, and doing their work again was 5% of the night's.
+
+## When a gang saves, in detail
+
+Unless the nodes are started with `--checkpoint-seconds`, the interval follows Young's formula, sqrt(2 × cost × mean time between failures).
+That time is the job's own, or follows from the nodes that the cluster has lately lost, whichever is shorter. Ten that gave notice count as one. Time that broken gangs have lost counts towards the next checkpoint.
+The cost is measured; at first a member is assumed to save 200 MB/s, and a host at most 800. The time between failures is taken to be an hour until the job has seen one.
+
+A checkpoint that is due waits for [a place that the plan has marked](../../docs/engine.md#checkpoints), but only for one more interval, or a second if that is longer. It is then taken after
+any operation, provided that it is no larger than at some marked place, or than 256 MiB for each of the job's fewest nodes. A long operation has such places [within it](../../docs/engine.md#within-a-long-operation).
+A large one waits up to 5 s for a *valley*, where the tensor is far smaller; long jobs are planned with some.
+A larger checkpoint is taken within an operation too, once the unsaved work is as long as saving is assumed to take, and if the disks then have room for another. Saving has a higher priority than computing, and is abandoned when its range ends.
+So that slow saves do not starve the work, one that took over half a second is followed by a rest three times as long. That rest is at most an eighth of the gang's time at its range, and ends 7 s after the save began; but after two slow saves in a row it may last a quarter of the quicker one's time.
+
+**Nodes that share a disk take turns,** through two queues in `/dev/shm` (`store/disk_queue.h`). Each admits as many bytes as the disk has lately finished in a set time.
+Members send about 2 s of captures at once, and holders write about 50 ms of shards at once. So a save goes at the disk's speed, and the ledger's writes get through beside it.
+On a disk of under 250 MB/s, a gang waits for members that are queued, and that time is added to the interval, since it adds no unsaved work. Containers that share a disk should share `/dev/shm` too.

@@ -50,3 +50,9 @@ With the paused rack, four gangs broke before one had no silent member, since th
 A kill keeps what was not synced, and its ports refuse at once. So `bench/run rack r0 --jobs 2 --gang 8 --length 60` ran once on four virtual machines, each a rack of 16 nodes, with a checkpoint every 5 s.
 The one with two voters was cut off silently, and then lost its power for good. All 120 stored results were intact. Each job lost two of its eight members, went on from its last checkpoint, and was right.
 They computed again after **17 and 23 s**. Each broke four gangs on the way, by taking other nodes of the dead host.
+
+## Shards, and holders that are gone
+
+Each member's part of a checkpoint has up to eight shards, with at most two in a rack or on a host if there are several. So a checkpoint takes 1.33 times its size on four racks or more, 1.5 times on three, and twice on two.
+A gang on fewer than four hosts, or with over a quarter of its members in one rack, borrows disks elsewhere.
+A holder counts as gone when its lease has ended, its port refuses connections, it has been silent for 20 s, or it passes no large messages.

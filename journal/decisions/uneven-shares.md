@@ -75,3 +75,19 @@ coordinator sees both gangs, and the sum's key is written only if absent, as bef
 - A node that is dropped as slow goes back to the pool, and the next job has to find that out again, in about 5 s.
 - So a gang of equal nodes at its fewest cannot unload a slow member, and needs a spare.
 - A node that is faster than a third of its gang gets no extra blocks for that.
+
+## The rules in detail
+
+- **Different memory caps.** A node's *capacity* for a job is the largest share of the blocks that fits its cap, and that it could restore within the promised 60 s.
+  Some nodes can run a job if their capacities add up to the whole. A plan's `min_nodes` counts the cluster's largest nodes; smaller ones serve too, in greater numbers.
+- **Stragglers.** A member is a straggler if it takes 1.15 times as long for a block as its peers, for about four seconds in a row. Between nodes of one host the threshold
+  is 1.75. At the next checkpoint or range it is replaced by a spare, or given fewer blocks, if that saves 8% of the time and repays the change twice over.
+- **Speculative execution.** When no range is left to hand out, one that has taken 1.5 times the usual time is also given to an idle gang, from its last checkpoint.
+  The first copy to finish is committed. The second copy takes no checkpoints, and gives up its nodes as soon as anything else needs them.
+- **A race to resume.** A gang that has computed nothing 20 s after it was given a checkpoint, or after the plan's time to restore if that is longer, gets such a second copy too,
+  on any nodes that can hold the job, and another if that one is lost. Whichever resumes first goes on alone. So a very slow node is left, and on a busy host no restore is thrown away.
+  A gang of several nodes is not raced if each has over 256 MiB to read, since that would slow it further.
+- **A member that is slow to restore.** A gang that is so late, and has no racer, goes on without a member that takes three times as long for a byte as any other.
+  That holds for up to two members, if the job can do without them. On an overloaded host or a slow network no member stands out, and none is left.
+
+Two kinds of straggler are not noticed: a member whose network link alone is slow, unless [the job's pace collapses](../../docs/scheduling.md#gangs-that-hardly-get-on), and a slow node that runs a job of one range by itself.
