@@ -60,7 +60,7 @@ The standard night's length is unchanged in the forecast: 379 s against 380 s on
 
 ## The rules in detail
 
-- Each first has its *least running time*: five times what saving and restoring it costs, and at least 5 s. A job that will end within that time is left to. Neither holds against a job that a failure has stopped, which is due within 15 s. But a job that is itself resuming first finishes its restore, within its own 60 s.
+- A job that is to be preempted first has its *least running time*: five times what saving and restoring it costs, and at least 5 s. A job that will end within that time is left to. Neither holds against a job that a failure has stopped, which is due within 15 s. But a job that is itself resuming first finishes its restore, within its own 60 s.
 - A job stands just before one that it has preempted. So where two long jobs do not fit together, one waits until a node returns or a job ends. They do not take turns.
 - A job that has overrun its prediction is judged by its own pace.
 
