@@ -38,6 +38,8 @@ Five shared cores cannot tell a fault of the design from starvation. So `bench/r
 | and `--tls` | 56.1 | 0 |
 
 In these three the kill came before the first checkpoint, so the job began again.
+So a fourth asked whether 1,024 also restore one, with `--tls --length 60`. It resumed from its checkpoint 20 s after the break, kept its size, broke for no other reason, and was right after 195 s.
+It also took a new block map twice, for members that seemed slow, and over 7,000 reports failed. With TLS, a coordinator of 64 MiB has little to spare at this size.
 
 - **The link test caused what it found.** A member tests the peers that it waits for most, so hundreds tested the same node at once, whose "links to 281 nodes carry only a trickle".
   A verdict on a node that over 32 tested must now be confirmed by eight of them. Letting only a sample test in the first place would seldom find one bad link.
