@@ -1,6 +1,7 @@
 """Checks that sample their care, and probes in single precision, on networks made against them."""
 
 from dataclasses import replace
+from fractions import Fraction
 from pathlib import Path
 
 import numpy as np
@@ -99,3 +100,29 @@ def test_only_a_large_job_is_probed_by_default(sizes, probed):
         found[probe] = result.mantissa
     assert (found[None] == found[probed]).all()
     assert (found[None] != found[not probed]).any()
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_terms_of_a_few_last_places_do_not_round_one_way_in_a_probed_answer(seed):
+    """Each of 2^24 sums has 128 terms near 1, whose signs cancel later, and then 64 tiny ones."""
+    rng, large, depth = np.random.default_rng(seed), 128, 192
+    parities = np.array([(-1.0) ** i.bit_count() for i in range(64)])
+    signs = np.outer(parities, parities)[:, :, None]
+    arrays, sums = [], []
+    for is_first in True, False:
+        factors = 1.04 * (1 + 0.004 * rng.uniform(-1, 1, (2, depth)))
+        factors[:, large:] = (10.8 * np.spacing(1.04**2 * large)) ** 0.5
+        signed = (np.arange(depth) < large) == is_first
+        if is_first:
+            factors[:, 0], signed[0] = (2e-6 * large) ** 0.5, False
+        factors = factors.astype(np.float32).astype(float)
+        arrays += [np.where(signed, signs * factor, factor) for factor in factors]
+        terms = factors.prod(axis=0)  # These are exact, and so are the weighted entries below.
+        sums.append([sum(map(Fraction, terms[part])) for part in (signed, ~signed)])
+    exact = sums[0][0] * sums[1][0] + sums[0][1] * sums[1][1]
+    for array in arrays[:2]:
+        weights = np.kron(1 + rng.integers(2**14, size=(32, 32)) / 2**24, np.ones((2, 2)))
+        array *= weights[:, :, None]
+        exact *= Fraction(weights.sum())
+    result = harrow.contract(arrays, ["abk", "cdk", "acl", "bdl"], [], tolerance=1e-8)
+    assert abs(result.value / float(exact) - 1) < min(result.error_estimate, 1e-11)

@@ -57,6 +57,7 @@ Further runs, with 64 MiB on a machine at a load of 100 to 200, showed two more 
 Its tiles now go in the result's order. And several nodes that read their copies back filled the disk's queue with 10 to 28 requests. That is left: in eight runs of the final code no lease ended,
 but the slowest issue of a token, which also writes to the archive, took 6 to 27 s. In one of them the node that added up the sums was twice left out for its slow disk.
 So `test_large_inputs_and_results_leave_room_for_the_ledger` is expected to fail at times.
+Tried independently of the code, nine nodes with files of 40 MiB on a disk of 15 MB/s broke no gang, but the ledger was once out of reach.
 
 ## A starved host
 
@@ -87,7 +88,7 @@ A running gang now grows only up to the host's busy limit. The coordinator also 
 
 ## Left
 
-- Reads are not paced. One that misses the page cache could take a turn in the same queue.
+- Reads are not paced. One that misses the page cache could take a turn in the same queue, or do without the kernel's readahead of 2.5 MiB.
 - A file that is written out of order, as a transposed result is, is paced only when it is synced. The kernel may write it back before that, all at once.
 - Nodes in containers with separate `/dev/shm`, or on two partitions of one disk, have separate queues. So, 63 times in 64, have two clusters, since a paused saver of one held up the other for up to 4 s.
 - On a starved host a healthy member can be taken for a straggler, once by a factor of 26. Its gang then saves and regroups for nothing, though it does not break. That may be why one gang of 256 on five cores had not ended after five minutes; its logs were not kept.

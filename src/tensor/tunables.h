@@ -108,9 +108,10 @@ inline constexpr std::uint64_t kLeastRowTermsForThree = 4, kMostRowTermsForThree
 // cannot see that. So the answer adds at most kPlainTerms plainly, unless all but that many of its
 // terms are within 2^24 of the largest: unless each factor has few numbers that are kLopsided times
 // smaller than its largest. A check in doubles must drop nothing, and allows no such number. Its
-// ratio keeps each term above the last place of a sum of kMostTileExtent.
+// ratio keeps each term 2^7 last places of a sum of kMostTileExtent, so that a gauge of 1/64
+// changes how it rounds: see journal/bugs/N990-small-terms-round-one-way.md.
 inline constexpr std::size_t kPlainTerms = 16;
-inline constexpr double kLopsided = 0x1p12, kLopsidedInChecks = 0x1p21;
+inline constexpr double kLopsided = 0x1p12, kLopsidedInChecks = 0x1p18;
 
 // A step of at least so many multiply-adds gets generated kernels. Each thread keeps them in this
 // much memory.
