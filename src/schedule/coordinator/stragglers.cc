@@ -9,6 +9,21 @@
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
+namespace {
+
+// If even its slowest member mostly waits, uneven shares would only put more on the others' links.
+bool is_bound_by_links(const Gang& gang) {
+  const auto is_elsewhere = [&](const GangMember& member) {
+    return member.borrowed.host != gang.members.front().borrowed.host;
+  };
+  const auto mostly_waits = [](const GangMember& member) {
+    return member.costs.waiting > member.costs.computing;
+  };
+  return std::ranges::any_of(gang.members, is_elsewhere) &&
+         std::ranges::all_of(gang.members, mostly_waits);
+}
+
+}  // namespace
 
 std::size_t Stragglers::count_slow_members(const Gang& gang) const {
   return std::ranges::count_if(gang.members, [&](const GangMember& member) {
@@ -36,6 +51,7 @@ std::size_t Stragglers::spares_worth_asking_for(const Gang& gang) const {
 bool Stragglers::worth_changing_to(const Gang& gang,
                                    const std::vector<MemberCapacity>& capacities) const {
   if (!gang.has_task() || gang.duplicate || gang.steps_worked == 0) return false;
+  if (gang.is_even() && is_bound_by_links(gang)) return false;
   const Rooms& rooms = job_.shape.rooms;
   const double at_present = time_for_blocks(rooms, job_.capacities_of(gang.nodes()), gang.weights);
   const double changed = time_for_blocks(rooms, capacities, choose_weights(rooms, capacities));
