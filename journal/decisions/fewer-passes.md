@@ -59,6 +59,16 @@ The first row counts some 50 s of copies among the sweeps.
 
 **The roofline.** Multiplying takes 3,200 core-seconds, or 100 s of this machine, at close to [its limit](parts-apart.md). Twice the pace of e27441a8 would be about 135 to 145 s. That allows some 1,300 core-seconds for all else, which now takes 2,900, and no item of that is over 600.
 
+**Three threads to a core.** The longer turns left more cores idle, so the allocator's two, from [an earlier trial](../measurements/night.md), were tried again. These are single nights without kills, on one machine:
+
+| threads to a core | seconds | idle core-seconds | zgemm limit just before, GFlop/s | median turnaround, s |
+|---|---|---|---|---|
+| 2 | 169 | 473 | 991 | 35 |
+| 3 | 159 | 337 | 1,175 | 39 |
+| 4 | 184 | 334 | 974 | 52 |
+
+We took three. Only the idle time, or 2.5% of the night, is plainly its gain, since the machine was faster in that run. The crowded night was timed with two.
+
 ## What did not
 
 | | |

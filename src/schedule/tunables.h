@@ -12,12 +12,12 @@ namespace harrow::schedule {
 
 // Where nodes share a host, this many compute threads to a core keep it busy while some wait for
 // each other. More finish no more jobs, and make each take longer: see
-// journal/measurements/night.md.
-inline constexpr double kThreadsPerCore = 2;
+// journal/decisions/fewer-passes.md.
+inline constexpr double kThreadsPerCore = 3;
 // Beside wide gangs a core has this many, so a narrow job takes that much longer than alone.
 inline constexpr double kCriticalCrowding = 2 * kThreadsPerCore;
 // This many nodes of a host may always work, so that a small cluster is used in full.
-// Several hosts share the number, as far as it would crowd them beyond kCriticalCrowding.
+// Several hosts share the number, as far as it would give a core over one thread more.
 inline constexpr std::size_t kLeastBusyPerHost = 32;
 
 // From this many nodes on, the ledger needs most of a small host. The voters' hosts then get no

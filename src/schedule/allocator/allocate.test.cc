@@ -166,7 +166,7 @@ TEST_F(Allocate, OnALargeClusterAFailedNodeIsReplacedWithoutWaitingForAnotherJob
 }
 
 TEST_F(Allocate, AShareIsMovedToANearbySizeAtWhichTheJobSendsLess) {
-  add_nodes(200, 64 * MiB, "crowded", 32);
+  add_nodes(200, 64 * MiB, "crowded", 21);
   submit("short of one", "ann", 31, 64).shape.aligned_sizes = {32, 64};
   submit("far from one", "bob", 37, 64, 1).shape.aligned_sizes = {64};
   settle();

@@ -11,7 +11,8 @@ double at_once_on_host(const NodeProfile& one_of_its_nodes) {
 
 std::size_t busy_limit_of_host(const NodeProfile& one_of_its_nodes, std::size_t hosts) {
   const double at_once = at_once_on_host(one_of_its_nodes), most = kLeastBusyPerHost;
-  const double least = std::clamp(kCriticalCrowding * at_once, std::max(1.0, most / hosts), most);
+  const double least =
+      std::clamp((kThreadsPerCore + 1) * at_once, std::max(1.0, most / hosts), most);
   return static_cast<std::size_t>(std::max(least, kThreadsPerCore * at_once));
 }
 
