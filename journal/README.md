@@ -527,7 +527,7 @@ N marks one that was found while the others were being fixed, and F one that was
 | [N986](bugs/N986-the-bound-leaves-out-tls-and-planning.md) | A node's measured peak can pass a plan's bound, with TLS or while it plans (open) |
 | [N987](bugs/N987-a-test-missed-a-resumption-at-step-0.md) | A test of a hung disk missed a gang that rightly resumed at step 0 |
 | [N988](bugs/N988-lanes-share-a-fault-with-their-check.md) | Tiny samples shared a miscalculation with their check |
-| [N989](bugs/N989-the-slurm-trial-ran-too-fast.md) | The Slurm trial ran too fast to meet its time limit |
+| [N989](bugs/N989-deployment-trials-were-stale.md) | The Slurm trial ran too fast to meet its time limit |
 | [N990](bugs/N990-small-terms-round-one-way.md) | Small terms rounded one way, and the probe passed the answer |
 | [N839](bugs/N839-a-reused-key-holds-every-planner.md) | One user with a reused key could hold every planner |
 | [N840](bugs/N840-a-file-on-its-way-to-drained-nodes.md) | A file on its way was committed on nodes that were safe to stop |
