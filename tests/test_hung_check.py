@@ -9,7 +9,8 @@ from .test_hangs import assert_resumes_without
 
 def test_a_check_goes_on_without_a_member_whose_thread_hangs():
     problem = strip(8, 160)
-    with harrow.LocalCluster(7, "64MiB", max_flops=2e9, checkpoint_seconds=0.5) as cluster:
+    # The check outlasts the 15 s in which a hang is found, or a duplicate would end it unseen.
+    with harrow.LocalCluster(7, "64MiB", max_flops=7e8, checkpoint_seconds=0.5) as cluster:
         client = cluster.client()
         job = submit(client, problem, gang_size=3, verify=True)
         assert job.status().slices_total == 1  # So each run has one range.

@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "base/confinement.h"
+#include "base/deadline.h"
 #include "base/file_chunks.h"
+#include "base/rest.h"
 #include "node/backup/tunables.h"
 #include "schedule/job_shape.h"
 #include "schedule/member/job_files.h"
@@ -90,7 +92,15 @@ class Runner {
 
   Errand::Reply operator()(const Errand::Fit& task) const {
     const Bytes needed = task.plan.size * kMemoryPerPlanByte;
-    const auto loan = parts_.gang_memory.borrow(needed, needed, std::stop_source());
+    const auto borrow = [&] {
+      return parts_.gang_memory.borrow(needed, needed, std::stop_source());
+    };
+    const auto deadline = deadline_after(kWaitForLentMemory);
+    auto loan = borrow();
+    while (!loan && needed <= parts_.gang_memory.size() && !parts_.gang_memory.has_gang() &&
+           Clock::now() < deadline && rest(kPollPeriod, stop_)) {
+      loan = borrow();
+    }
     if (!loan) throw Unreadable("this node has no memory to spare for the plan");
     const Plan plan = decode_checked_plan(read_file(folder_.path_of(task.plan)));
     // Equal nodes would be taken for those that the plan was made for.

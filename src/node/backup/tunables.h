@@ -19,6 +19,8 @@ inline constexpr unsigned kTriesOfAFile = 4;
 
 // A plan in memory, with the walks that bound it, against its file.
 inline constexpr Bytes kMemoryPerPlanByte = 24;
+// The survey of a new cluster borrows all its nodes' memory, for a few seconds.
+inline constexpr Seconds kWaitForLentMemory{10};
 
 // How often the node in charge looks at what it waits for.
 inline constexpr Seconds kPollPeriod{0.1};
