@@ -52,12 +52,14 @@ def test_a_short_job_does_not_wait_for_long_ones_to_end(client, flood):
 
 
 def test_another_owner_gets_a_fair_share_of_a_flooded_cluster(client, flood):
-    [last] = [status for job in flood if not (status := job.status()).gangs]
     others = [submit_endless_job(client, owner="bob") for _ in range(3)]
-    eventually(lambda: (running(flood), running(others)) == (3, 2))
-    # The one that was waiting already may have given its place to an earlier short job.
-    text = "made way for another job"
-    assert sum(text in job.status().reason for job in flood) == 2 + (text in last.reason)
+
+    def made_way() -> list[harrow.Job]:
+        return [job for job in flood if "made way for another job" in job.status().reason]
+
+    # One that has made way may take a younger one's node in turn, and for a moment both say so.
+    eventually(lambda: (running(flood), running(others), len(made_way())) == (3, 2, 2))
+    assert flood[-1] not in made_way()
 
     for job in others:
         job.cancel()

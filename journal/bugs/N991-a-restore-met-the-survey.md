@@ -5,5 +5,8 @@ By the code, the survey of rates borrows all of a new cluster's memory for a few
 
 Two other tests failed once in the same run, and neither kept its logs. So their causes are inferred.
 
-- `test_another_owner_gets_a_fair_share_of_a_flooded_cluster` counted three jobs that had made way, and expected two. The job that was waiting before it began can have made way in the test before. It now expects two more than there were.
-- `test_a_check_goes_on_without_a_member_whose_thread_hangs` found its job done after 15.5 s, before the hung gang was replaced. A duplicate gang can end so short a check. The job now runs at a third of the speed, with the same assertions.
+- `test_another_owner_gets_a_fair_share_of_a_flooded_cluster` counted three jobs that had made way, and expected two. We first guessed that the waiting job had made way in the test before. Checked independently, the order of jobs rules that out.
+  More likely an older job that had made way was taking a younger one's node. The test now waits for exactly two, and the last job must not be among them.
+- `test_a_check_goes_on_without_a_member_whose_thread_hangs` found its job done after 15.5 s, before the hung gang was replaced. A duplicate gang can end so short a check. The job now runs at a third of the speed, with the same assertions. Checked independently, that is as strict.
+
+`test_a_plan_says_whether_its_checkpoints_fit` has a strip of twice the length. The old one was predicted to take 0.8 s, too short for checkpoints, so small disks no longer raised its fewest nodes.
