@@ -43,6 +43,8 @@ def test_a_sound_job_passes_its_first_check_and_all_its_audits(client, recipe, p
     if probe and isinstance(recipe.shape, Grid):
         problem = with_random_phases(problem, tmp_path)
     options = {"optimize": problem.ssa_path, "probe": probe, "gang_size": 3, "min_slices": 2}
+    if probe and recipe.real:
+        options["tolerance"] = 16e-10  # Its margin has a further factor of 16.
     result = client.submit(problem.arrays, problem.inputs, problem.output, **options).result()
     assert problem.reference.error_of(result.mantissa, result.exp2) < result.error_estimate
     assert (result.assurance, result.stats.runs, result.stats.recoveries) == ("measured", 2, 0)
@@ -124,5 +126,5 @@ def test_terms_of_a_few_last_places_do_not_round_one_way_in_a_probed_answer(seed
         weights = np.kron(1 + rng.integers(2**14, size=(32, 32)) / 2**24, np.ones((2, 2)))
         array *= weights[:, :, None]
         exact *= Fraction(weights.sum())
-    result = harrow.contract(arrays, ["abk", "cdk", "acl", "bdl"], [], tolerance=1e-8)
+    result = harrow.contract(arrays, ["abk", "cdk", "acl", "bdl"], [], tolerance=1e-7, probe=True)
     assert abs(result.value / float(exact) - 1) < min(result.error_estimate, 1e-11)

@@ -45,6 +45,8 @@ One of the night's plain circuits, of 27 qubits, still ran a third time. We did 
 
 ## Real probes
 
+They were the default until [N992](../bugs/N992-real-probes-odds.md), which also widened this margin.
+
 Two forced real probes had passed errors of twice the tolerance. Real noise is below 1/m of an independent error of its own width once in 1.6 m times, and in some families the answer's noise is several times the probe's.
 With other random numbers for the floor, neither miss recurred, so we take both for that luck.
 

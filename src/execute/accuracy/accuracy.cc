@@ -50,7 +50,10 @@ bool can_audit(const Plan& plan) {
   return work <= kMostWorkOfAudits || work * plan.prediction.flops < kFlopsOfFreeAudits;
 }
 
+// A probe would save a real job a tenth of its time, but with its margin seldom passes at the usual
+// tolerance. Ask for one if that is 1e-8 or more: see journal/bugs/N992-real-probes-odds.md.
 bool is_worth_probing(const Plan& plan) {
+  if (is_real(plan.program.element)) return false;
   double elements = 0;
   for (const Indices& indices : plan.network.inputs) {
     double own = 1;

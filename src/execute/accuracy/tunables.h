@@ -39,7 +39,8 @@ inline constexpr double kLeastFlopsToTurn = 1e7;
 inline constexpr double kProbeMargin = 2 * kMargins[0], kFarthestProbe = 1e-3;
 // Noise with no random phase, as that of real numbers, is below 1/m of the error once in 1.6 m
 // times. So such a probe gets a wider margin, and so does the running estimate, which has no luck.
-inline constexpr double kMarginOfRealProbe = 4 * kProbeMargin, kMarginOfEstimateBesideIt = 128;
+// The margin allows 16 for equal small terms, which round alike within a sum of the answer.
+inline constexpr double kMarginOfRealProbe = 64 * kProbeMargin, kMarginOfEstimateBesideIt = 128;
 // As the check of a plain answer, a gauged run's distance counts so many times. Its sampled care
 // needs a probe's margin, and it moves the leaves less than a perturbed run does.
 inline constexpr double kWeightOfGaugedCheck = kProbeMargin / kMargins[0];
