@@ -180,7 +180,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [A norm of 2.47 TB](measurements/large-run.md) | Right on 104 machines, through the loss of one. It resumed in 28 s, and showed that sound members were dropped for a few shards too many. |
 | [Where links stand idle](measurements/overlap.md) | Send windows shrank for no reason, and the survey was unlike an exchange. On capped links a job takes 1.2 times its sending. |
 | [The forecast](measurements/forecast.md) | Predict production with the real scheduler and model gangs. That showed five bad decisions. |
-| [The night with probes](measurements/the-night-with-probes.md) | About 1.5 times the jobs an hour of format 6. |
+| [The night with probes](measurements/the-night-with-probes.md) | About 1.6 times the jobs an hour of format 6. |
 
 ## Bugs
 

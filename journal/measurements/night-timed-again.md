@@ -99,3 +99,60 @@ We put that at 1 to 2% of a night, which is below what we can time.
 1. **The check,** which adds about 45%. It is a whole second contraction, at 0.6 of the first one's time. We know of no cheaper one that is as trustworthy.
 2. **Moving bytes:** 400 to 1,000 GB a night, at about a processor second for each. A lattice must send its widest tensor once a row. RDMA, or shared memory between the nodes of one host, would take most of that off the processors.
 3. **Waiting at the end of each phase.** A night fills those gaps with other jobs, but a single job idles for about a fifth of its time. The next idea is to begin a phase on a part of its input, which [changes the memory bound](overlap.md#large-nodes).
+
+# The summary of these runs
+
+## How the figures were taken
+
+They are medians of three seeds, with the range in brackets, on 32 virtual cores of an AMD EPYC that ran nothing else: a Zen 3 with AVX2, or a Zen 5 with AVX-512. The versions ran in alternation.
+Every answer was right and every memory cap held.
+**They date from before [the bugs](../README.md#bugs) were fixed,** which [has cost time](what-the-fixes-cost.md).
+
+## Against the last version that checked nothing
+
+That version also computed everything in complex doubles. Seconds are from the first submission to the last answer.
+
+| `bench/run ...` | machine | that version, s | checked, the default, s | `--verify no`, s | speed-up, checked | speed-up, unchecked |
+|---|---|---|---|---|---|---|
+| `night --plain` | Zen 3 | 151 (149 to 168) | 131 (127 to 135) | 95 (82 to 95) | 1.17 (1.15 to 1.24) | 1.77 (1.58 to 1.82) |
+| `night` | Zen 3 | 168 (160 to 174) | 218 (211 to 220) | 148 (146 to 164) | 0.79 (0.73 to 0.79) | 1.08 (1.06 to 1.15) |
+| `strip --plain` | Zen 3 | 35.9 (35.9 to 36.5) | 23.5 (23.2 to 23.6) | 16.3 (15.7 to 16.7) | 1.53 (1.52 to 1.57) | 2.20 (2.15 to 2.32) |
+| `strip --plain --real` | Zen 3 | 36.3 (35.9 to 37.1) | 22.8 (22.5 to 23.0) | 16.0 (15.1 to 16.1) | 1.61 (1.56 to 1.63) | 2.30 (2.25 to 2.40) |
+| `strip` | Zen 5 | 18.4 (18.0 to 18.7) | 26.7 (26.3 to 28.3) | 18.2 (18.0 to 18.7) | 0.68 (0.65 to 0.70) | 1.00 (1.00 to 1.01) |
+| `deep` | Zen 3 | 4.0 (3.9 to 4.3) | 5.4 (5.1 to 5.4) | 4.0 (3.9 to 4.1) | 0.75 (0.73 to 0.79) | 0.98 (0.94 to 1.10) |
+| `fat` | Zen 5 | 11.5 (11.3 to 11.8) | 17.8 (17.3 to 17.8) | 11.5 (11.4 to 11.6) | 0.64 (0.63 to 0.68) | 1.01 (0.98 to 1.01) |
+
+**Where the networks are real, or are norms, a checked answer now comes sooner than an unchecked one did.** Where they have no such structure, Harrow is about as fast as it was, and the check is paid in full.
+
+| | that version | checked | `--verify no` |
+|---|---|---|---|
+| `night --plain`, correct jobs an hour | 954 | 1,095 | 1,513 |
+| `night --plain`, median turnaround in seconds | 28 | 34 | 19 |
+| `night --plain`, flops really done, as a share of the limit | 47% | 51% | 37% |
+| `night`, correct jobs an hour | 859 | 660 | 971 |
+| `night`, median turnaround in seconds | 34 | 49 | 26 |
+| `night`, flops really done, as a share of the limit | 44% | 65% | 47% |
+
+*The limit* is the flop rate of zgemm on all cores, which `harrow limit` measured at about 1,100 GFlop/s. The checked times on this page are from when checks ran in single precision, whose flops cost half as much. [They are now in doubles](../bugs/N51-hidden-bias-of-short-sums.md), so add about a quarter.
+
+- Checking makes `night --plain` 1.42 times as long, and `night` 1.45 times.
+- The night's three kills [added 6 to 11%](checked-night.md#three-things-that-these-runs-decided) when that was last measured.
+- `strip --plain` runs on 7 nodes of 128 MiB, where it needed 12.
+- [On 32 separate machines](overlap.md#against-fe8854a) it is 1.6 times as fast unchecked. The disguised `strip` takes about as long there as before: the links set its pace.
+
+To repeat a row, copy `bench/` over a checkout of fe8854a, and run `make build` in both. Then, for three seeds S:
+
+    bench/run night --plain --seed S               # in each checkout
+    bench/run night --plain --seed S --verify no   # in the newer one
+
+## Against the baseline
+
+[The baseline](baseline.md) is the first complete version, whose commit is in `bench/BASELINE`. The same commands run in a checkout of it.
+
+| `bench/run ...` | machine | the baseline, s | checked, s | `--verify no`, s | speed-up, checked | speed-up, unchecked |
+|---|---|---|---|---|---|---|
+| `night` | Zen 3 | 295 (292 to 301) | 218 (211 to 220) | 148 (146 to 164) | 1.34 (1.34 to 1.42) | 1.97 (1.80 to 2.06) |
+| `night --small` | Zen 5 | 28.3 (23.4 to 30.1) | 25.3 (24.3 to 37.2) | 17.5 (11.6 to 18.5) | 0.92 (0.76 to 1.24) | 1.63 (1.34 to 2.43) |
+| `strip --small` | Zen 5 | 2.8 (2.7 to 2.9) | 3.0 (3.0 to 3.0) | 2.1 (2.1 to 2.2) | 0.92 (0.89 to 0.96) | 1.30 (1.27 to 1.36) |
+| `fat --small` | Zen 5 | 5.5 (5.2 to 5.7) | 4.7 (4.5 to 4.7) | 3.3 (3.2 to 3.3) | 1.17 (1.14 to 1.22) | 1.65 (1.54 to 1.78) |
+

@@ -159,3 +159,30 @@ Three traps, each of which could flatter us:
 **Cyclops** is commit c3f9582, which is 191 commits after 1.5.5, with HPTT 9425386. Its driver was written anew, and plays a list of steps made from `bench/peers/formulation.py`.
 Cyclops transposes an operand back when it is freed, which the driver prevents. In an earlier try with another driver, the last and tiny dot product came out wrong on 32 ranks, so the timed runs leave it to numpy.
 We did not see that again, in five runs on 32 ranks that gave it to Cyclops.
+
+## The peers' formulation
+
+cotengra and Cyclops get the same network, from `bench/peers/formulation.py`. Each step costs them one or more passes over
+memory, so sites or gates are merged into larger operands, which trades arithmetic for passes. All bonds
+between two operands are fused into one. For every peer, glibc's malloc is set to use huge pages and never to give memory back.
+
+**cotengra 0.8.3** runs in one process, on 32 threads.
+
+- With **pytblis 0.0.16**, which contracts tensors without transposing them first. Its operands had 2^12 elements: two sites, or six qubits.
+  One later run of `deep` with five qubits took 3.32 s, which is less than Harrow's median with the check.
+  We set `BLIS_ARCH_TYPE=skx`: left alone, it does not recognise this processor and is five times slower.
+- With **numpy 2.4.6** and its own OpenBLAS. numpy transposes on one thread, so we give cotengra a `tensordot` that shares the copy among all. That makes it about
+  twice as fast as it comes. Its best operands had 2^12 to 2^16 elements.
+
+**Qulacs 0.6.14** and **Qiskit Aer 0.18.4** keep the whole state vector, in doubles. They get the circuit as dense two-qubit gates, with all one-qubit gates
+already multiplied in (`bench/peers/state_vector.py`). Both ran with no further fusion: it slows Qulacs, and Aer declines to fuse these gates.
+Qulacs's published wheel uses no AVX, so we compiled it for the processor. qsim is left out because it computes in single precision.
+
+**Cyclops**, from its development branch after 1.5.5, is compiled at `-O3 -march=native` with HPTT for transposes. It runs on 32 single-threaded
+ranks of Open MPI 4.1.4, over shared memory, with the AVX-512 kernels of OpenBLAS 0.3.34. No tensor keeps a home copy, and none is transposed back before it is freed.
+
+- `strip` and `deep`: operands have up to 2^16 elements, three sites or eight qubits. The large tensor is
+  placed by hand, over the indices that are summed furthest in the future, and is moved before a step that sums one of them.
+  A result reuses the storage of an earlier one. The last, tiny dot product is left off its clock.
+- `fat`: each multiply is one contraction of two tensors with six indices, mapped by Cyclops. Building the
+  operands from their factors is left off its clock.

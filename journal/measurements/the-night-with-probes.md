@@ -34,3 +34,16 @@ Single runs at 1047c3e4, on one host. Every answer was right.
 | `night --crowd`, seed 95006, with three kills | | 196 | | |
 
 In the crowded night 95% of the quick jobs were answered within 2.1 s, and the sweep took 4.5 s. At 3e5beba5, with seed 94001 and on another host, the symmetric night took 88 s.
+
+## Timed again
+
+After [fewer passes](../decisions/fewer-passes.md) and [guards within them](../decisions/guards-in-passes.md), at 51516f5f with three threads to a core. That is before [N990](../bugs/N990-small-terms-round-one-way.md)'s fix, which takes more care.
+The runs alternated on one Zen 3, in this order. Each had 40 right answers and three recoveries, and held its caps.
+
+| seed | seconds, e27441a8 and now | jobs an hour | ratio | zgemm limits, GFlop/s | seconds that the cores waited for their host |
+|---|---|---|---|---|---|
+| 97001 | 434.0, 238.8 | 332, 603 | 1.82 | 735, 772 | 1,175, 241 |
+| 97002 | 274.4, 151.8 | 525, 949 | 1.81 | 772, 1,297 | 29, 1 |
+| 97003 | 244.9, 154.8 | 588, 930 | 1.58 | 1,298, 1,340 | 2, 1 |
+
+The host grew quieter through the first two pairs, which flatters them. **So the gain is about 1.6, and the aim of 2 is missed.** In the first new run a node's peak was 0.4 MB above its plan's bound, as [N986](../bugs/N986-the-bound-leaves-out-tls-and-planning.md) allows.
