@@ -531,6 +531,7 @@ N marks one that was found while the others were being fixed, and F one that was
 | [N990](bugs/N990-small-terms-round-one-way.md) | Small terms rounded one way, and the probe passed the answer |
 | [N991](bugs/N991-a-restore-met-the-survey.md) | A restore into a new cluster could not fit a plan to it |
 | [N992](bugs/N992-real-probes-odds.md) | Real probes had worse odds than promised, and are no longer the default |
+| [N993](bugs/N993-a-planner-was-taken-for-crashed.md) | A valid job was refused, since its planner was said to have crashed (open) |
 | [N839](bugs/N839-a-reused-key-holds-every-planner.md) | One user with a reused key could hold every planner |
 | [N840](bugs/N840-a-file-on-its-way-to-drained-nodes.md) | A file on its way was committed on nodes that were safe to stop |
 | [N841](bugs/N841-a-dead-disk-under-a-running-node.md) | A disk that died under a running node was repaired only at the scrub's pace |

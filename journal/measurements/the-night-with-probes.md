@@ -47,3 +47,14 @@ The runs alternated on one Zen 3, in this order. Each had 40 right answers and t
 | 97003 | 244.9, 154.8 | 588, 930 | 1.58 | 1,298, 1,340 | 2, 1 |
 
 The host grew quieter through the first two pairs, which flatters them. **So the gain is about 1.6, and the aim of 2 is missed.** In the first new run a node's peak was 0.4 MB above its plan's bound, as [N986](../bugs/N986-the-bound-leaves-out-tls-and-planning.md) allows.
+
+Further nights of the same commit, each with three kills and three recoveries:
+
+| | seeds | seconds | right |
+|---|---|---|---|
+| `--small` | 97011 to 97013 | 40.2, 35.2, 38.5 | [39](../bugs/N993-a-planner-was-taken-for-crashed.md), 40, 40 |
+| `--at-once` | 97021 to 97023 | 229.8 on a busy host, 208.1, 169.0 | all |
+| `timeline --small --full-cluster` | | 67.5 | all |
+| `--plain` | 95005 | 109.5 | all |
+
+e27441a8 had taken 336 s for that plain night, on another host. Real jobs were still probed in it, which [they no longer are](../bugs/N992-real-probes-odds.md).
