@@ -49,3 +49,8 @@ Standstills came only on starved cores. That suggests, but does not show, the ca
 - **Jobs that are done when accepted.** Their result's bytes are looked for in the archive's files. That is excused while two nodes are away, since a ledger of three voters answers before it archives.
 - **Miscalculation** excuses an alarm only in the struck job, and a wrong number only if that job is `bounded`.
 - **The two mutants that were anchored anew** remove the same safeguards as before. They were read, and not run.
+
+## A soak of eight clusters
+
+Seeds 98001 to 98008 at 3b336353 had 104 faults under 728 jobs, with no wrong answer and nothing lost. In 98003 a job that had made way for another stood still for 64 s, which breaks the promise of 60; that was not examined.
+98005 and 98007 were stopped before their last jobs had ended, so their records are incomplete.
