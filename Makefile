@@ -44,7 +44,8 @@ soak: build .venv/tools.stamp
 mutants: build
 	.venv/bin/python -m tests.faults.mutants --jobs $(JOBS) $(MUTANTS)
 
-sanitize: sanitize-address sanitize-thread
+sanitize: sanitize-address sanitize-thread build
+	JOBS=$(JOBS) .venv/bin/python tools/check_unwinding.py
 
 sanitize-%: .venv/tools.stamp
 	cmake -S . -B build-$* -G Ninja -DHARROW_SANITIZE=$(SANITIZERS_$*)

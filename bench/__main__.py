@@ -11,10 +11,11 @@ import sys
 import time
 from collections.abc import Iterator
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import harrow
 
+from .deaths import last_words
 from .driver import Driver, generate, say
 from .figures import Limit, job_figures, run_figures, zgemm_limit
 from .multiples import multiplied
@@ -29,6 +30,7 @@ from .workloads.symmetric.night import symmetric_night
 class Cluster(NamedTuple):
     addresses: list[str]
     token: str | None
+    logs: dict[str, str]  # By node, as far as they are known.
     ready_seconds: float | None = None  # If it was started here.
 
 
@@ -98,14 +100,19 @@ def one_node_slowed(cluster: harrow.LocalCluster, factor: float | None):
         return throttled(min(client.nodes(), key=lambda node: node.voter), factor)
 
 
+def logs_of(layout: dict[str, Any]) -> dict[str, str]:
+    return {node["id"]: node["log"] for node in layout["nodes"]}
+
+
 @contextlib.contextmanager
 def open_cluster(arguments: argparse.Namespace, workload: Workload) -> Iterator[Cluster]:
     if arguments.dir:
         layout = json.loads((arguments.dir / "cluster.json").read_text())
-        yield Cluster(layout["addresses"], Path(layout["token_file"]).read_text().strip())
+        secret = Path(layout["token_file"]).read_text().strip()
+        yield Cluster(layout["addresses"], secret, logs_of(layout))
     elif arguments.address:
         token = arguments.token_file and arguments.token_file.read_text().strip()
-        yield Cluster(arguments.address.split(","), token)
+        yield Cluster(arguments.address.split(","), token, {})
     else:
         nodes, memory = arguments.nodes or workload.nodes, arguments.memory or workload.memory
         say(f"starting {nodes} nodes of {memory}")
@@ -120,7 +127,9 @@ def open_cluster(arguments: argparse.Namespace, workload: Workload) -> Iterator[
         ) as cluster:
             ready_seconds = round(time.monotonic() - began, 2)
             with one_node_slowed(cluster, arguments.slow):
-                yield Cluster(cluster.addresses, cluster.token, ready_seconds)
+                yield Cluster(
+                    cluster.addresses, cluster.token, logs_of(cluster.layout), ready_seconds
+                )
 
 
 def kill_times(arguments: argparse.Namespace, workload: Workload) -> tuple[float, ...]:
@@ -165,6 +174,8 @@ def main() -> int:
         driver = Driver(client, entries, arguments.timeout, status, **job_options(arguments))
         lose_rack_at = (0.5,) if arguments.lose_rack else ()
         run = driver.run(kill_times(arguments, workload), arguments.seed, sweep, lose_rack_at)
+        for report in last_words(run, cluster.logs):
+            say(report)
 
     for failure in run.failures():
         say(f"FAILED: {failure}")

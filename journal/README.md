@@ -16,11 +16,13 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | **[Layouts](decisions/layouts.md)** | Reorder steps that commute, and place the exchanges by a shortest path. Cheap exchanges beat few. |
 | [No cliffs](decisions/planner-cliffs.md) | Sweeps are repaired where they are dearest, and meet at the open indices. A refusal comes only after the whole budget. |
 | [Cheaper plans](decisions/cheaper-plans.md) | Sweeps turn at the end of a row. Light cones were built, and removed. |
+| [Searches that found nothing](decisions/needless-searches.md) | A faster beam, and bounds in place of searches whose results were thrown away. |
 | [Planning for less time](decisions/planning-time.md) | Each optional stage is weighed against what it is likely to save. Deep circuits' stretches were already as long as we could make them. |
 | [The ends of a sweep](decisions/sweep-ends.md) | The first and last rows are two halves and a matrix product, which no longer costs nodes. A tensor that lives inside a phase is not charged for traffic. |
 | [Diagonal gates](decisions/diagonals.md) | Join the indices on which a tensor is diagonal, so that such gates merge, commute and need no exchange. |
 | [Fusing diagonal gates](decisions/fusing-diagonals.md) | Each step takes a few qubits through as many gates as their partners allow. |
 | [Fewer passes, and longer turns](decisions/fewer-passes.md) | Phases end where passes do. Within a host, members compute first and exchange afterwards. Larger tiles gained nothing. |
+| [Fewer pieces](decisions/fewer-pieces.md) | Where nodes share cores, a program is shaped for its aligned gang, and two exchanges share the modes that change. |
 | [Splitting gates](decisions/splitting.md) | Split small tensors of low rank, where that is no more than a rounding and saves flops. |
 | [Checking a rounded split](decisions/checked-splits.md) | Pairs of runs with shifted halves have the whole network's value as their mean, so it need not be contracted. A doubt falls back to it. |
 | [Real norms](decisions/real-norms.md) | Rewrite a ket and its conjugate as a real network: with merged sites for small bonds, and two real halves as one complex tensor for large ones. |
@@ -68,6 +70,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 |---|---|
 | **[Checked by default](decisions/checked-by-default.md)** | Bound every error by a proof, or measure it by further runs, with a margin that narrows as they agree. |
 | [Cheaper checks](decisions/cheaper-checks.md) | Remove the waste from checks, and find a node that miscalculates by audits. |
+| [One span for both factors](decisions/one-span.md) | A check takes care only where a column and its rows together span over 2^36. |
 | [Probing by default](decisions/probing-by-default.md) | Check large jobs in single precision, made sound by a floor of noise and a trail. Audit each pass, and seal tensors between steps. |
 | [Guards within passes](decisions/guards-in-passes.md) | Seal, sign and roughen chunks in the cache. Probe real jobs too, excuse blocks that are all noise, and let a plain run answer after a doubt. |
 | [Trials against integers](decisions/blind-spots.md) | Try the checks on underflow, small cancellations and absorbed terms, against exact values. |
@@ -89,6 +92,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [HTTP in 64 MiB](decisions/http-server.md) | Handlers run in three lanes of threads, and a waiting connection has no buffer. |
 | [TLS](decisions/security.md) | Nodes sign their own certificates from the cluster's secret. Gang messages got a MAC, and are [now encrypted](bugs/F12-tensors-in-the-clear.md). |
 | [Cheaper encryption](decisions/cheaper-encryption.md) | Gang links use the wide AES instructions, and encrypt only what the socket has room for. |
+| [What a byte still costs](decisions/what-a-byte-still-costs.md) | A copy within a host is near a core's speed at cold memory. Encrypted TCP costs three times as much. |
 | [Acceptance and collection](decisions/acceptance-and-collection.md) | Each file belongs to one job, so a node can delete its own with no clock. |
 | [A node's memory](decisions/node-memory.md) | Keep glibc's malloc, with two arenas, and trim it every second. |
 | [Large results](decisions/large-results.md) | Sums are counted against the disks, and fetched one at a time. There is a range for each gang while that pays. |
@@ -150,11 +154,11 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [The history checker](decisions/history-checker.md) | The recorder, the fault driver and the checker meet only in two files. |
 | [Checking the checker](decisions/checking-the-checker.md) | Builds that lack a safeguard must be caught, and each change to a fault test is reviewed. |
 | [Every soak](measurements/soaks.md) | All the runs, failed ones too, and the recovery times for each kind of fault. |
+| [A soak of 539 faults](measurements/a-soak-of-539-faults.md) | No wrong answer and no job lost, but seven long waits and a lost checkpoint. Also the mutants and a fresh clone. |
 | [The promises, checked again](measurements/promises-checked-again.md) | Every run of the independent check and of the soak on the fixed code, and what each violation was. |
 | [The fixes, tried independently](measurements/fixes-tried-independently.md) | Other instances of the F bugs, and trials of the new features, with what each found. |
 | [Faults on separate machines](measurements/faults-on-machines.md) | All the runs with real power losses, skewed clocks and destroyed machines. |
 | [Faults found](bugs/faults-found.md) | Each bug that those runs or a review found, and its fix. |
-| [Wrong samples](bugs/samples-shared-a-fault-with-their-check.md) | A miscalculating member could spoil a sample and its check alike. |
 | [Sanitizers and fuzzing](decisions/sanitizers-and-fuzzing.md) | A parser pays for memory before it takes it; a hostile upload had taken 306 MiB. |
 | [References for workloads](decisions/workload-references.md) | Answers are known by construction: isometries, Clifford gates and Kronecker products. |
 | [A speed limit](decisions/speed-limit.md) | Tests hold their nodes to a flop rate, so that jobs last on any processor. |
@@ -164,6 +168,8 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | | what was decided, or found |
 |---|---|
 | [The night in format 7](measurements/the-night-in-format-7.md) | 1.1 to 1.3 times the jobs an hour of e27441a8. Twice that needs fewer flops. |
+| [The night, profiled last](measurements/the-night-profiled-last.md) | Wide lattices take 12% less, and the night 1 to 5%. Multiplying is 53% of it. |
+| [The final timings of format 7](measurements/final-timings-of-format-7.md) | The night at 1.8 times e27441a8, and the symmetric night at 6. |
 | [Tries at the new parts](measurements/tries-at-the-new-parts.md) | A contrived network passed the probe, and a second backup erased a result. Both are fixed. |
 | [The baseline](measurements/baseline.md) | Speed is measured against `fbad079`, where the workloads were frozen. |
 | [The night with every answer checked](measurements/checked-night.md) | Faster than before where the networks have structure, and slower where they hide it. Every run, a profile, and what holds it back. |
@@ -180,7 +186,10 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [A norm of 2.47 TB](measurements/large-run.md) | Right on 104 machines, through the loss of one. It resumed in 28 s, and showed that sound members were dropped for a few shards too many. |
 | [Where links stand idle](measurements/overlap.md) | Send windows shrank for no reason, and the survey was unlike an exchange. On capped links a job takes 1.2 times its sending. |
 | [The forecast](measurements/forecast.md) | Predict production with the real scheduler and model gangs. That showed five bad decisions. |
+| [The scheduler's rules](measurements/what-the-schedulers-rules-earn.md) | 24 rules were turned off in turn, and one could go. |
+| [The accuracy trials in format 7](measurements/accuracy-trials-in-format-7.md) | No miss by default, with probes or with 48 bits. One in samples, which is fixed. |
 | [The night with probes](measurements/the-night-with-probes.md) | About 1.6 times the jobs an hour of format 6. |
+| [The sanitizers in format 7](measurements/sanitizers-in-format-7.md) | No report, in a partial run. No crash at 43,000 ended plannings. |
 
 ## Bugs
 
@@ -528,16 +537,44 @@ N marks one that was found while the others were being fixed, and F one that was
 | [N987](bugs/N987-a-test-missed-a-resumption-at-step-0.md) | A test of a hung disk missed a gang that rightly resumed at step 0 |
 | [N988](bugs/N988-lanes-share-a-fault-with-their-check.md) | Tiny samples shared a miscalculation with their check |
 | [N989](bugs/N989-deployment-trials-were-stale.md) | The Slurm trial ran too fast to meet its time limit |
+| [N1000](bugs/N1000-long-sums-outgrow-a-probe.md) | In a very long sum, or in many slices, the answer's error outgrew a probe's noise |
+| [N1001](bugs/N1001-gauges-of-a-long-sliced-index.md) | A probed job took quadratic time in a long sliced index |
+| [N1002](bugs/N1002-problems-lost-after-the-job.md) | Further instances of F2 and F5, after the job had ended rightly |
+| [N1003](bugs/N1003-tiny-samples-estimates-too-low.md) | The estimates of tiny real samples were too low in up to 4% of them |
+| [N1020](bugs/N1020-operators-that-are-not-square.md) | An operator of the wrong shape was taken if it had the right number of entries |
+| [N1021](bugs/N1021-a-limit-on-flops-counted-unsaved-work.md) | A test's limit on flops could fail a sound run |
+| [N1004](bugs/N1004-lanes-enclosed-what-was-already-lost.md) | A tiny sample's enclosure left out what its leaves had lost |
 | [N990](bugs/N990-small-terms-round-one-way.md) | Small terms rounded one way, and the probe passed the answer |
 | [N991](bugs/N991-a-restore-met-the-survey.md) | A restore into a new cluster could not fit a plan to it |
 | [N992](bugs/N992-real-probes-odds.md) | Real probes had worse odds than promised, and are no longer the default |
-| [N993](bugs/N993-a-planner-was-taken-for-crashed.md) | A valid job was refused, since its planner was said to have crashed (open) |
+| [N993](bugs/N993-a-planner-was-taken-for-crashed.md) | A node crashed when its planning was ended at the wrong allocation |
 | [N839](bugs/N839-a-reused-key-holds-every-planner.md) | One user with a reused key could hold every planner |
 | [N840](bugs/N840-a-file-on-its-way-to-drained-nodes.md) | A file on its way was committed on nodes that were safe to stop |
 | [N841](bugs/N841-a-dead-disk-under-a-running-node.md) | A disk that died under a running node was repaired only at the scrub's pace |
 | [N842](bugs/N842-two-edges-of-the-connectors.md) | A QASM input named tau, and einsum's narrow floats |
 | [N843](bugs/N843-config-on-a-host-of-another-cluster.md) | On a host of another cluster, `--config` acted on that one |
 | [N870](bugs/N870-large-packets-lost-between-members.md) | A leader that lost large packets one way, or only at its port for peers, still stopped the cluster |
+| [N1010](bugs/N1010-newer-jobs-passed-a-preempted-one.md) | Newer jobs kept a preempted one waiting for over a minute |
+| [N1011](bugs/N1011-a-sweep-was-left-with-one-node.md) | A sweep was left with one node beside hundreds of idle ones |
+| [N1012](bugs/N1012-full-clusters-that-settle-late.md) | A full cluster with a half-dead node can settle late (open) |
+| [N1013](bugs/N1013-two-tests-under-overload.md) | Two tests each failed once on an overloaded host (open) |
+| [N1030](bugs/N1030-a-paused-jobs-shards-were-not-rebuilt-in-time.md) | A paused job's shards were not rebuilt in time (open) |
+| [N1031](bugs/N1031-waits-in-a-full-cluster.md) | Jobs in a full cluster stood still for up to 114 s (open) |
+| [N1050](bugs/N1050-arithmetic-on-problems-far-apart.md) | Arithmetic on problems that are far apart recursed, or lost digits |
+| [N1070](bugs/N1070-samples-beside-a-single-result.md) | Samples lost their exponents in arithmetic with a single result |
+| [N1071](bugs/N1071-order-of-a-terms-sites.md) | A term's own order of sites was ignored |
+| [N1072](bugs/N1072-gradient-at-zero-energy.md) | An MPO whose energy is zero had no gradient |
+| [N1073](bugs/N1073-jax-and-labels-that-do-not-fit.md) | `harrow.jax` gave Python's own errors for labels that do not fit |
+| [N1060](bugs/N1060-a-deep-circuit-took-four-runs.md) | A deep circuit took four runs, since its roundings lie at the edge of the margins (the cost remains) |
+| [N1080](bugs/N1080-adjoint-of-an-odd-operator.md) | `c.H` gave the one-particle matrix the wrong sign |
+| [N1081](bugs/N1081-gradient-in-blocks-not-stored.md) | A fermionic gradient was zero in blocks that were not stored |
+| [N1082](bugs/N1082-operators-and-masks-that-do-not-fit.md) | Operators and masks that did not fit gave numbers |
+| [N1083](bugs/N1083-reused-key-cancelled-jobs.md) | A key reused for other terms cancelled the first call's jobs |
+| [N1090](bugs/N1090-one-rule-for-arithmetic-on-problems.md) | Arithmetic on problems shared one exponent and one error; now each entry has its own |
+| [N1100](bugs/N1100-mpo-on-a-fermionic-bra.md) | An MPO on a fermionic bra gave a wrong energy |
+| [N1101](bugs/N1101-mpo-on-pruned-charges.md) | An MPO was refused on a site with pruned charges |
+| [N1102](bugs/N1102-number-operator-refused.md) | Products of number operators were refused on states without double occupancy |
+| [N1103](bugs/N1103-gauges-as-vectors.md) | Gauges kept as vectors on the bonds raised `AttributeError` |
 | [N871](bugs/N871-made-way-waits-to-the-end.md) | A job that has made way waits until the struck one ends |
 | [N872](bugs/N872-submissions-do-not-queue.md) | Submissions did not queue while every node was planning (mended with F14) |
 | [N873](bugs/N873-waits-for-disk.md) | Jobs wait for disk beside idle nodes |

@@ -283,5 +283,7 @@ def test_a_member_is_not_dropped_for_holding_more_than_its_share_of_a_checkpoint
             with (max(checkpoints_of(node)) / "surplus").open("wb") as surplus:
                 surplus.truncate(free - reserve - 2 * capture)
             hold.advance_until(lambda: saved_step() > before)
-            assert node["id"] in job.status().gangs[0].nodes
+            logs = "".join(Path(one["log"]).read_text() for one in cluster.layout["nodes"])
+            regroupings = re.findall(".*(?: broke at |new block map).*", logs)
+            assert node["id"] in job.status().gangs[0].nodes, "\n".join(regroupings)
         assert not logging(cluster, "its disk has no room for a checkpoint")

@@ -1,5 +1,6 @@
 """Checks that sample their care, and probes in single precision, on networks made against them."""
 
+import re
 from dataclasses import replace
 from fractions import Fraction
 from pathlib import Path
@@ -92,6 +93,17 @@ def test_after_a_probes_doubt_the_answer_is_that_of_the_users_own_entries(field)
     assert probed.stats.runs > 2 and probed.value == plain.value
 
 
+def test_the_log_says_why_a_job_takes_further_runs(cluster, client):
+    problem = RECIPES[3].make(0)
+    options = {"optimize": problem.ssa_path, "probe": True, "tolerance": 1e-17}
+    job = client.submit(problem.arrays, problem.inputs, problem.output, **options)
+    with pytest.raises(harrow.Inexact):
+        job.result()
+    logs = "".join(Path(node["log"]).read_text() for node in cluster.layout["nodes"])
+    said = re.search(rf"job {job.id}: needs a further run: the probe is (\S+) off", logs)
+    assert said and 1e-10 < float(said[1]) < 1e-3
+
+
 @pytest.mark.parametrize(("sizes", "probed"), [((8, 10, 12), True), ((4, 5, 6), False)])
 def test_only_a_large_job_is_probed_by_default(sizes, probed):
     problem = Recipe("products", Chain(sizes, 2)).make(0)
@@ -128,3 +140,37 @@ def test_terms_of_a_few_last_places_do_not_round_one_way_in_a_probed_answer(seed
         exact *= Fraction(weights.sum())
     result = harrow.contract(arrays, ["abk", "cdk", "acl", "bdl"], [], tolerance=1e-7, probe=True)
     assert abs(result.value / float(exact) - 1) < min(result.error_estimate, 1e-11)
+
+
+def equal_terms_in_equal_slices(seed: int, slices: int) -> tuple[list, list, complex]:
+    """Each sum has four large terms, of which signs cancel three later, and then 188 equal ones."""
+    rng, depth = np.random.default_rng(seed), 192
+    signs = np.array([[1.0, 1, 1, 1], [1, -1, 1, -1], [1, 1, -1, -1], [1, -1, -1, 1]])
+    arrays, exact = [np.full(slices, 1j)], Fraction(slices * 4**4)
+    for pair in range(2):
+        factors = rng.uniform(1.05, 1.1, (2, depth))
+        factors[:, 4:] = rng.uniform(1.1, 1.8, (2, 1)) * 2.0**-14
+        kinds = np.where(np.arange(depth) < 4, 1 - pair, 2 + pair)
+        if pair == 0:
+            factors[:, 0], kinds[0] = 0.06, 0
+        arrays += [signs[:, None, kinds] * signs[:, kinds] * factor for factor in factors]
+        exact *= sum(Fraction(a) * Fraction(b) for a, b in factors.T[kinds == 0])
+    return arrays, ["s", "abk", "cdk", "acl", "bdl"], 1j * float(exact)
+
+
+def test_so_many_equal_slices_that_they_outgrow_a_probes_noise_are_checked_in_doubles():
+    arrays, inputs, exact = equal_terms_in_equal_slices(seed=1, slices=4096)
+    options = {"optimize": [(0, 1), (5, 2), (3, 4), (6, 7)], "sliced_indices": ["s"]}
+    asked, plain = (
+        harrow.contract(arrays, inputs, [], probe=probe, tolerance=1e-8, **options)
+        for probe in (True, False)
+    )
+    assert abs(asked.value / exact - 1) < asked.error_estimate == plain.error_estimate
+
+
+@pytest.mark.parametrize(("terms", "is_probed"), [(256, True), (520, False)])
+def test_so_is_a_very_long_sum(terms, is_probed):
+    left, right = np.exp(1j * np.random.default_rng(0).uniform(size=(2, 16, 256, terms)))
+    network = [left, right, np.ones(16)], ["ajk", "bjk", "a"], "ab"
+    probed, plain = (harrow.contract(*network, probe=probe) for probe in (True, False))
+    assert np.array_equal(probed.value, plain.value) != is_probed

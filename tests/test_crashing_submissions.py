@@ -12,6 +12,9 @@ import numpy as np
 import pytest
 
 import harrow
+from bench.deaths import last_words
+from bench.driver import Run
+from bench.memory import MemoryWatch
 
 from .support import PATIENCE_SECONDS, eventually, solve, strip, submit
 from .test_greedy_users import is_planning
@@ -73,12 +76,17 @@ def test_environments_beyond_any_machine_are_refused(cluster):
 )
 def test_a_submission_that_crashes_a_node_is_refused_by_the_others(cluster, number, send):
     client = cluster.client()
+    run = Run([], MemoryWatch(client.nodes()), None)
     with ThreadPoolExecutor() as pool:
         submitted = pool.submit(submit, client, strip(6, 40), planning_seconds=60)
         strike_the_planner(cluster, number, send)
         with pytest.raises(harrow.Refused, match="crashed while it planned this very submission"):
             submitted.result(PATIENCE_SECONDS)
     eventually(lambda: sum(node.alive for node in client.nodes()) == NODES - 1)
+
+    logs = {node["id"]: node["log"] for node in cluster.layout["nodes"]}
+    [report] = eventually(lambda: last_words(run, logs))
+    assert "(+0x" in report.partition(f"crashed with signal {number:d}")[2]
 
 
 def test_a_submission_whose_node_is_killed_is_taken_by_another(cluster):

@@ -253,3 +253,10 @@ def test_a_type_or_an_out_that_numpy_refuses_is_refused():
         harrow.einsum("i,i", [1e30], [1e30], dtype=ml_dtypes.bfloat16, casting="unsafe")
     with pytest.raises(ValueError, match="2 axes"):
         harrow.einsum("i->i", [1.0, 2.0], out=np.zeros((3, 2)))
+
+
+@pytest.mark.parametrize("least", [0, -(10**4)])
+@pytest.mark.parametrize("options", [{}, {"min_slices": 4}])
+def test_integers_are_given_if_no_sum_can_pass_the_last_unit(least, options):
+    a, b, c = np.random.default_rng(0).integers(least, 10**4, (3, 150, 150))
+    assert np.array_equal(harrow.einsum("ab,bc,cd->ad", a, b, c, **options), a @ b @ c)

@@ -144,3 +144,22 @@ def test_a_negative_value_has_only_a_complex_logarithm():
     assert found == pytest.approx(complex(math.log(2), math.pi))
     with pytest.raises(Exception, match="no logarithm in float64"):
         harrow.jax.log_contract([np.array([-1.0]), np.array([2.0])], ["a", "a"]).block_until_ready()
+
+
+def test_a_problem_below_the_range_is_no_zero_beside_larger_ones():
+    weights = jax.numpy.array([1e-50, 1e-165])
+    with pytest.raises(Exception, match="beyond the range of float64"):
+        harrow.jax.contract([weights, weights], ["t", "t"], "t").block_until_ready()
+
+
+@pytest.mark.parametrize(
+    "inputs, output, complaint",
+    [
+        (["abc", "bc"], None, "tensor 0 has shape"),
+        (["ab"], None, "2 arrays, but labels for 1"),
+        (["ab", "bc"], "z", "no tensor has the open index 'z'"),
+    ],
+)
+def test_labels_that_do_not_fit_are_refused(inputs, output, complaint):
+    with pytest.raises(harrow.Refused, match=complaint):
+        harrow.jax.contract([jax.numpy.eye(2)] * 2, inputs, output)

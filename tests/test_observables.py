@@ -10,8 +10,9 @@ import pytest
 import quimb
 import quimb.tensor as qtn
 from qiskit import QuantumCircuit
+from qiskit.circuit.library import CXGate
 from qiskit.circuit.random import random_circuit
-from qiskit.quantum_info import Pauli, SparsePauliOp, Statevector
+from qiskit.quantum_info import Pauli, PauliList, SparsePauliOp, Statevector
 
 import harrow
 from bench.workloads.disguise import gaussian
@@ -283,6 +284,26 @@ def test_a_heisenberg_gradient_takes_five_jobs_and_that_of_an_mpo_or_a_pauli_sum
         assert_is_gradient(chain, terms, whole)
 
 
+def test_quimbs_hamiltonian_stands_for_its_terms():
+    state, hamiltonian = qtn.MPS_rand_state(4, 2, seed=0), qtn.ham_1d_heis(4)
+    values = harrow.expectations(state, hamiltonian).value
+    assert np.array_equal(values, harrow.expectations(state, hamiltonian.terms).value)
+    assert harrow.energy_and_gradient(state, hamiltonian)[0].value == pytest.approx(values.sum())
+
+
+def test_an_operator_that_is_not_square_a_bad_tolerance_and_bad_sites_are_refused():
+    state = qtn.MPS_rand_state(4, 2, seed=0)
+    for shape in (2, 8), (16,), (16, 1):
+        with pytest.raises(harrow.Refused, match="must be an operator on 4 states"):
+            harrow.expectations(state, {(0, 1): np.ones(shape)})
+    for tolerance in -1, "x":
+        with pytest.raises(harrow.Refused, match=f"not negative, not {tolerance!r}"):
+            harrow.expectations(state, {0: "Z"}, tolerance=tolerance)
+    for sites in 2, [[0]]:
+        with pytest.raises(harrow.Refused, match="must be a list of the state's sites"):
+            harrow.correlations(state, "Z", "Z", sites=sites)
+
+
 def test_the_gradient_of_an_eigenstate_raises_no_alarm_but_lost_digits_do():
     terms = dict.fromkeys(itertools.pairwise(range(6)), kron("ZZ"))
     assert_is_gradient(qtn.MPS_ghz_state(6), terms, terms)
@@ -302,3 +323,88 @@ def test_all_jobs_of_a_call_share_one_bar(client, on_cluster, capsys, monkeypatc
     assert len(percentages) == shown.count("%")
     assert on_cluster or percentages == [0, 25, 50, 75]
     assert len(re.findall("\r +\r", shown)) <= 1, "it is erased only at the end"
+
+
+@pytest.mark.parametrize("size", [1e-170, 1e160])
+def test_correlations_beyond_the_range_of_doubles_are_refused(size):
+    with pytest.raises(harrow.Refused, match="range of doubles"):
+        harrow.correlations(qtn.MPS_ghz_state(3), size * np.eye(2), size * np.eye(2))
+
+
+@pytest.mark.parametrize("operator", [Pauli("XZ"), SparsePauliOp(["XZ", "IX"]), CXGate()])
+def test_a_term_of_qiskits_has_its_qubit_0_on_the_first_site(operator):
+    circuit = QuantumCircuit(3)
+    circuit.ry(0.4, 0)
+    circuit.ry(1.3, 2)
+    due = Statevector(circuit).expectation_value(operator, [2, 0])
+    assert harrow.expectations(circuit, {(2, 0): operator}).value == pytest.approx([due])
+
+
+def test_a_pauli_sum_may_keep_phases_in_its_strings():
+    terms = SparsePauliOp(PauliList(["-ZI", "iIZ"]), [1, 2], ignore_pauli_phase=True)
+    assert harrow.expectations(QuantumCircuit(2), terms).value == pytest.approx(-1 + 2j)
+
+
+def test_a_term_whose_axes_are_for_another_order_of_sites_is_refused():
+    state = qtn.MPS_product_state([np.ones(2), np.ones(3)])
+    term = np.eye(6).reshape(2, 3, 2, 3)
+    assert harrow.expectations(state, {(0, 1): term}).value == pytest.approx([1])
+    with pytest.raises(harrow.Refused, match=r"sites need \(3, 2, 3, 2\)"):
+        harrow.expectations(state, {(1, 0): term})
+
+
+@pytest.mark.parametrize("spins", ["++++", "+0-1"])
+def test_an_mpo_whose_energy_is_zero_has_a_gradient(spins):
+    state = qtn.MPS_computational_state(spins)
+    energy, gradient = harrow.energy_and_gradient(state, qtn.MPO_ham_ising(4))
+    assert abs(energy) < 1e-14
+    vectors = [state[site].data.ravel() for site in range(4)]
+    z = [0, *(vector @ PAULI["Z"] @ vector for vector in vectors), 0]
+    for site, vector in enumerate(vectors):
+        due = (z[site] + z[site + 2]) * (PAULI["Z"] @ vector - z[site + 1] * vector) / 4
+        assert gradient[site].value.ravel() == pytest.approx(due, abs=1e-14)
+
+
+@pytest.mark.parametrize("form", ["lists", "grouped", "qiskit"])
+def test_axes_for_another_order_of_sites_are_refused_in_any_form(form):
+    from qiskit.quantum_info import Operator
+
+    state = qtn.MPS_product_state([np.arange(1.0, size + 1) for size in (2, 2, 3)])
+    six, twelve = (np.diag([0, 0, 1.0] * times) for times in (2, 4))  # Is the last site in state 2?
+    sites, operator = {
+        "lists": ((1, 2), six.reshape(2, 3, 2, 3).tolist()),
+        "grouped": ((0, 1, 2), twelve.reshape(4, 3, 4, 3)),
+        "qiskit": ((2, 1), Operator(six, (3, 2), (3, 2))),
+    }[form]
+    assert harrow.expectations(state, {sites: operator}).value == pytest.approx([9 / 14])
+    with pytest.raises(harrow.Refused, match="its sites need"):
+        harrow.expectations(state, {sites[::-1]: operator})
+
+
+def test_a_mask_is_not_taken_for_the_sites_0_and_1():
+    with pytest.raises(harrow.Refused, match="list of the state's sites"):
+        harrow.correlations(qtn.MPS_rand_state(4, 2), "Z", "Z", sites=np.arange(4) > 1)
+
+
+def test_a_masked_configuration_is_refused():
+    table = np.ma.masked_equal([[0, 1, 0]], 1)
+    for form in table, iter(table):
+        with pytest.raises(harrow.Refused, match="a whole number for each"):
+            harrow.amplitudes(qtn.MPS_rand_state(3, 2), form)
+
+
+def test_an_mpo_that_is_not_finite_is_refused_before_the_norm_is_computed():
+    operator = qtn.MPO_identity(3)
+    operator[1].modify(data=operator[1].data * np.nan)
+    with pytest.raises(harrow.Refused, match="the operator is not finite"):
+        harrow.expectations(qtn.MPS_rand_state(3, 2), operator)
+
+
+def test_a_key_reused_for_other_terms_cancels_no_job_of_the_first_call(client):
+    state, key = qtn.MPS_rand_state(12, 2, seed=0), "for other terms"
+    shared = {(site, site + 2): "ZZ" for site in (0, 3, 6, 9)}  # They make the first job.
+    harrow.expectations(state, shared | {(1, 3): "ZZ"}, client, idempotency_key=key)
+    with mock.patch.object(harrow.Job, "cancel") as cancel:
+        with pytest.raises(harrow.Refused, match="use a new key"):
+            harrow.expectations(state, shared | {(4, 6): "ZZ"}, client, idempotency_key=key)
+        cancel.assert_not_called()

@@ -62,13 +62,14 @@ def test_on_one_exponent_only_the_temperatures_that_underflow_raise(where, sign,
     assert str(z).count("inexact") == 2
 
 
-def test_a_sweep_within_range_passes_until_a_power_spreads_it():
+def test_a_power_may_spread_a_sweep_beyond_one_exponent():
     z = harrow.contract(*rings(1000))
     assert z.stats.runs == 1 and np.allclose(z.log(), log_z(1000), rtol=0, atol=1e-9)
     for square in (z * z, abs(z) ** 2, (-z) * (-z), ((z + z) / 2) ** 2):
         assert square[2].log().real == pytest.approx(2 * log_z(1000)[2], abs=1e-9)
+        assert square.log().real == pytest.approx(2 * log_z(1000), abs=1e-9)
         with pytest.raises(harrow.Inexact):
-            square.log()
+            _ = square.mantissa
 
 
 @pytest.mark.parametrize("sign", [1, -1])
@@ -155,14 +156,15 @@ def test_more_problems_than_a_page_holds_keep_their_places():
     left, right = rng.uniform(1, 2, (300, 3, 2)), -rng.uniform(1, 2, (300, 700, 2))
     left[[7, 250]] = 1
     right[7, 699] = right[250, 3] = [1 + 1e-13, -1]
-    found = harrow.contract([left, right, np.ones(700)], ["axs", "abs", "b"], "axb")
+    found = harrow.contract([left, right, np.ones(700)], ["axs", "abs", "b"], "axb", verify=True)
     assert np.argwhere(found._problems.inexact[:, 0]).tolist() == [[7, 699], [250, 3]]
 
 
 def test_einsum_allows_for_chance_in_a_large_batch_but_not_for_a_loss():
     rows = np.random.default_rng(2).normal(size=(100_000, 2))
     rows[5] = [1 + 2e-7, -1]
-    assert np.allclose(harrow.einsum("bi,bi->b", rows, np.ones_like(rows)), rows.sum(1))
+    found = harrow.einsum("bi,bi->b", rows, np.ones_like(rows), verify=True)
+    assert np.allclose(found, rows.sum(1))
     signs = np.array([[1.0, 1], [1, -1]])
     assert harrow.einsum("bi,bi->b", signs, np.ones((2, 2))).tolist() == [2, 0]
     rows = rows[:1000]
@@ -176,4 +178,94 @@ def test_einsum_excuses_no_problem_of_the_usual_size():
     rows[0] = 1e8
     rows[5] = [1e8 / 3 + 3, -1e8 / 3]
     with pytest.raises(harrow.Inexact):
-        harrow.einsum("bi,bi->b", rows, np.full_like(rows, 0.7))
+        harrow.einsum("bi,bi->b", rows, np.full_like(rows, 0.7), verify=True)
+
+
+@pytest.mark.parametrize("spins", [300, 3000])
+def test_an_operand_of_any_range_costs_no_problem_its_digits(spins):
+    z = harrow.contract(*rings(spins))
+    logs = np.linspace(-500, 500, len(z))
+    weights = np.exp(logs)
+    results = [harrow.contract([weight], [()]) for weight in weights]
+    for product in z * weights, weights * z, z / weights[::-1], z * results:
+        np.testing.assert_allclose(product.log().real, log_z(spins) + logs, 1e-12)
+
+
+def test_nor_does_a_huge_term_that_is_added_to_another_problem():
+    z = harrow.contract([np.array([1, 1e-150])] * 2, ["t", "t"], "t")
+    np.testing.assert_allclose((z + np.array([1e100, 0])).log10(), [100, -300])
+
+
+def test_configurations_are_problems_also_if_one_tensor_has_all_sites():
+    states = np.ones((2, 2, 2))
+    states[0, 0] = 0.3, -0.1 - 1e-13
+    tensors = qtn.Tensor(states, ["k0", "k1", "b"], ["I0", "I1"]) & qtn.Tensor([0.1, 0.3], ["b"])
+    state = tensors.view_as(
+        qtn.TensorNetworkGenVector, sites=[0, 1], site_tag_id="I{}", site_ind_id="k{}"
+    )
+    amplitudes = harrow.amplitudes(state, ["00", "01"])
+    assert amplitudes[1].value == pytest.approx(0.4)
+    with pytest.raises(harrow.Inexact):
+        amplitudes[0]
+
+
+def test_a_term_may_be_far_below_the_error_of_a_problem_that_cancelled():
+    z = harrow.contract([np.array([1e100, 2e100])] * 2, ["t", "t"], "t")
+    for total in z - z + 1e-200, z[0] - z[0] + 1e-200:
+        assert total.error_estimate > 1
+
+
+def test_problems_are_compared_with_numbers_of_any_range():
+    z, other = (
+        harrow.contract([roots] * 2, ["t", "t"], "t") for roots in ([1, 1e-150], [1e50, 1e-40])
+    )
+    assert list(z > np.array([1e100, 0])) == [False, True]
+    assert list(z > other * [1, 0]) == [False, True]
+
+
+def test_a_problem_far_below_the_error_of_another_is_no_exact_zero():
+    z, apart = (
+        harrow.contract([roots] * 2, ["t", "t"], "t") for roots in ([1, 1e100, 1], [1, 1, 1e200])
+    )
+    one = ((z + 1) * apart)[0]
+    assert one.error_estimate > 1 or one.value == pytest.approx(2)
+
+
+def test_a_product_that_would_be_subnormal_before_it_is_scaled_keeps_its_digits():
+    weights = np.array([1, 1.2345e-161, 1e-100])
+    z = harrow.contract([weights, np.ones(3)], ["t", "t"], "t")
+    product = z * weights[::-1]
+    assert product[0].log10() == pytest.approx(-100)
+    assert product[1].log10() == pytest.approx(2 * np.log10(weights[1]), abs=1e-12)
+
+
+@pytest.mark.parametrize("kind", [lambda samples: samples, list], ids=["samples", "list"])
+def test_samples_keep_their_exponents_beside_a_single_result(kind):
+    weights, inputs, _ = rings(2400)
+    z = kind(harrow.contract_many(weights, [labels[1:] for labels in inputs]))
+    due = log_z(2400)
+    assert (z / z[0]).log().real == pytest.approx(due - due[0], abs=1e-9)
+    assert (z[0] / z).log().real == pytest.approx(due[0] - due, abs=1e-9)
+    assert (z + z[3])[3].log().real == pytest.approx(due[3] + np.log(2))
+
+
+def test_problems_that_are_far_apart_compare_with_a_number():
+    weights, inputs, _ = rings(2400)
+    samples = harrow.contract_many(weights, [labels[1:] for labels in inputs])
+    assert list(samples / samples[1] > 1) == [True, False, True, False]
+    assert (samples > 1).all() and (harrow.contract(*rings(2400)) > 1).all()
+
+
+def test_a_comparison_has_the_axes_of_its_left_side_at_any_scale():
+    ones = harrow.contract([np.ones((2, 2))] * 4, ["ab"] * 4, "ab")
+    apart = harrow.contract([np.array([[1, 1e100], [1e-100, 1]])] * 4, ["ab"] * 4, "ba")
+    assert (ones < apart).tolist() == [[False, True], [False, False]]
+
+
+def test_an_amplitude_that_underflows_is_not_taken_for_a_forbidden_one():
+    circuit = QuantumCircuit(3)
+    circuit.ry(1e-110, range(3))
+    with pytest.raises(harrow.Inexact):
+        _ = harrow.amplitudes(circuit, ["000", "111"]).value
+    twice = harrow.amplitudes(circuit, ["000", "000"])
+    assert (twice * [1e200, 1e-200]).log10() == pytest.approx([200, -200])

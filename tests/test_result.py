@@ -153,6 +153,14 @@ def test_a_result_rounds_to_an_integer():
     assert (round(count), int(count), round(count / 7, 2)) == (12, 11, 1.71)
 
 
+def test_a_count_beyond_the_last_unit_of_doubles_gives_no_integer():
+    count = result(0.75, 60)
+    for whole in round, int:
+        with pytest.raises(OverflowError, match="last unit"):
+            whole(count)
+    assert round(count, 2) == float(count)
+
+
 def test_numpy_takes_logarithms_at_any_scale_and_gives_plain_numbers_otherwise():
     huge = harrow.contract([np.full(2, 1e200)] * 3, ["a"] * 3, "")
     assert np.log10(huge) == pytest.approx(600 + math.log10(2))

@@ -209,6 +209,11 @@ def test_bad_input_names_the_tensor_and_the_sample(where):
     assert len(harrow.contract_many([good[:0]], ["ab"], (), **where)) == 0
 
 
+def test_a_sample_of_another_shape_is_named():
+    with pytest.raises(harrow.Refused, match=r"tensor 1 has shape \(3,\) in sample 2, but \(2,\)"):
+        harrow.contract_many([[1, 2], [[1, 2], [3, 4], [5, 6, 7]]], ["a", "a"], (), None)
+
+
 def test_a_hundred_thousand_samples_are_counted_and_can_be_picked_up(client):
     rows = np.random.default_rng(0).uniform(1, 2, (100_000, 4, 4))
     job = client.submit_many([rows, rows[0], rows], ["ab", "bc", "ca"], ())
@@ -245,15 +250,32 @@ def test_a_kill_changes_no_tiny_sample_and_repeats_none_that_was_saved(slow_clus
     scales = np.arange(1.0, 30_001)
     arrays = [*(scales[:, None, None] * bond for bond in shared[:8]), *shared[8:]]
     job = slow_client.submit_many(arrays, list(lattice.sizes), ())
-    eventually(lambda: job.status().slices_done)
-    kill(slow_client, eventually(lambda: job.status().gangs)[0].nodes[0])
+    share_saved = eventually(lambda: job.status().slices_done) / len(scales)
+    gangs = eventually(lambda: job.status().gangs)
+    kill(slow_client, gangs[0].nodes[0])
+    attempts = {(gang.range, gang.epoch) for gang in gangs}
+
+    def has_ended():
+        status = job.status()
+        attempts.update((gang.range, gang.epoch) for gang in status.gangs + status.duplicates)
+        return status.ended
+
+    eventually(has_ended)
+    worked_on = {number for number, _ in attempts}
+    ranges = max(worked_on) + 1
+    assert len(worked_on) <= ranges - round(share_saved * ranges)
     results = job.result(PATIENCE_SECONDS)
     np.testing.assert_allclose(
         results.value, scales**8 * partition_function(lattice, shared), 1e-12
     )
-    assert job.status().slices_done == len(scales)
+    assert job.status().slices_done == len(scales) and set(results.runs) == {1}
+    # If the victim coordinated, each node's range begins again. The last ones may get a duplicate.
+    repeats = len(attempts) - len(worked_on)
+    assert repeats < 2 * len(slow_cluster.addresses)
+    # Flops also count unsaved work that was lost, and duplicates, of which two may go unseen.
+    repeated = (repeats + 2) / ranges
     made_twice = 2 * harrow.contract_many(arrays, lattice.sizes, ()).stats.flops
-    assert results.stats.flops < 1.7 * made_twice
+    assert results.stats.flops < (1 + repeated) * made_twice
 
 
 def test_a_long_sample_goes_on_from_its_checkpoint(slow_cluster):
@@ -269,3 +291,22 @@ def test_a_long_sample_goes_on_from_its_checkpoint(slow_cluster):
     due = starts @ np.linalg.matrix_power(turn, 400)
     np.testing.assert_allclose(job.result(PATIENCE_SECONDS).value, due, rtol=1e-11)
     assert max(resumed_from(slow_cluster)) > 0
+
+
+def test_a_check_that_gives_the_answers_very_bits_does_not_make_its_estimate_too_low():
+    """Two digits cancel, so the two runs are often the same few last places from the truth."""
+    left, right = np.random.default_rng(0).uniform(1, 2, (2, 5000, 2))
+    right[:, 1] = -0.99 * left[:, 0] * right[:, 0] / left[:, 1]
+    results = harrow.contract_many([left, right], ["a", "a"], "")
+    errors = abs(results.value / (left.astype(np.longdouble) * right).sum(axis=1) - 1)
+    assert np.count_nonzero(errors > results.error_estimates) <= 5
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+@pytest.mark.parametrize("small", [1e-180, 1.2345678e-140])
+def test_an_entry_that_is_lost_as_its_leaf_is_scaled_raises_only_where_it_counts(is_shared, small):
+    wide = np.array([small, 1e180])
+    arrays = [wide if is_shared else np.stack([wide, wide]), np.array([[1.0, 0], [1, 1]])]
+    results = harrow.contract_many(arrays, ["a", "a"], "")
+    assert list(results.inexact) == [True, False]
+    assert results[1].value == pytest.approx(1e180)

@@ -12,7 +12,7 @@ from qiskit.circuit.random import random_circuit
 from qiskit.quantum_info import Statevector
 
 import harrow
-from harrow.observables import sampling
+from harrow.observables import jobs, sampling
 
 from .test_symmray import assert_close, in_full, random_state
 
@@ -92,6 +92,17 @@ def test_a_cluster_draws_the_same_samples(client):
     with in_small_blocks():
         found = harrow.sample(state, 3, client=client)
     np.testing.assert_array_equal(found, harrow.sample(state, 3))
+
+
+def test_a_circuit_a_little_too_wide_for_one_job_takes_two():
+    circuit = random_circuit(12, 4, max_operands=2, seed=5)
+    with (
+        mock.patch.object(sampling, "_MOST_ENTRIES_OF_CIRCUIT", 2**9),
+        mock.patch.object(jobs, "contract", wraps=jobs.contract) as contract,
+    ):
+        samples = harrow.sample(circuit, 50)
+    assert contract.call_count == 2
+    np.testing.assert_array_equal(samples, harrow.sample(circuit, 50))
 
 
 def test_a_circuit_too_wide_for_its_vector_is_sampled():

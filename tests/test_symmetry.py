@@ -4,6 +4,7 @@ HARROW_SYMMETRIC_CASES sets the number of random networks.
 """
 
 import os
+import re
 import signal
 from collections import Counter
 
@@ -36,6 +37,7 @@ from .symmetric import peps_norm, random_symmetric_network, random_symmetric_nor
 from .test_environments import steps_resumed_from
 
 CASES = int(os.environ.get("HARROW_SYMMETRIC_CASES", 40))
+CANCELLING_NORM = 109  # This seed's order loses five digits, which its estimate must cover.
 SPIN = [-1, 0, 0, 1], [0, 1]
 HUBBARD = [0, 1, 1000, 1001], [0, 1, 1000, 1001]
 
@@ -94,12 +96,14 @@ def test_random_norms_store_half_of_their_entries_and_agree_with_numpy(client):
         path += [(3 * kets + n - 2 if n > 1 else 2 * kets, 2 * kets + n) for n in range(1, kets)]
         options = {"symmetry": True, "gang_size": seed // 8 % 3 + 2, "optimize": path}
         right = with_numpy(*network)
-        got = client.submit(*network, **options).result(PATIENCE_SECONDS).value
-        np.testing.assert_allclose(got, right, rtol=0, atol=1e-11 * abs(right).max())
+        result = client.submit(*network, **options).result(PATIENCE_SECONDS)
+        allowed = result.error_estimate if seed == CANCELLING_NORM else 1e-11
+        np.testing.assert_allclose(result.value, right, rtol=0, atol=allowed * abs(right).max())
         plan = harrow.plan(*network, nodes=options["gang_size"], **options)
         return "mirror" in str(plan) and plan.exchanges > 0
 
-    assert sum(for_each_seed(check, range(CASES * 3 // 4), CORES)) > CASES / 4
+    seeds = [*range(CASES * 3 // 4), CANCELLING_NORM]
+    assert sum(for_each_seed(check, seeds, CORES)) > CASES / 4
 
 
 def test_random_slices_agree_with_numpy(client):
@@ -169,6 +173,15 @@ def test_a_job_that_fits_only_in_slices_keeps_its_symmetry():
     network = peps_norm(5, 5, *SPIN, dtype=complex)
     plan = harrow.plan(*network, memory="28MiB", symmetry=True)
     assert plan.symmetry == "U(1)" and plan.slices > 1
+
+
+def test_a_refusal_asks_only_for_the_nodes_that_the_symmetry_needs():
+    network = peps_norm(7, 12, *SPIN)
+    options = {"memory": "128MiB", "threads": 1, "search_threads": 1, "planning_seconds": 0.01}
+    with pytest.raises(harrow.Refused) as refusal:
+        harrow.plan(*network, nodes=4, **options)
+    nodes = int(re.search(r"with its symmetry, (\d+) nodes", str(refusal.value))[1])
+    assert harrow.plan(*network, nodes=nodes, **options).symmetry == "U(1)"
 
 
 def test_an_energy_takes_far_fewer_flops_in_sectors(client):

@@ -238,6 +238,17 @@ def test_paths_are_over_the_given_tensors_although_signs_add_some(client):
         assert_close(client.submit(network, optimize=order).result().value, right)
 
 
+def test_a_symmetry_does_not_keep_a_torus_from_a_good_order():
+    edges = qtn.edges_2d_square(4, 6, cyclic=True)
+    norm = sr.TN_fermionic_from_edges_rand(
+        "Z2", edges, 2, 2, seed=0, dtype="complex128"
+    ).make_norm()
+    for seed in range(4):
+        options = {"seed": seed, "threads": 1, "search_threads": 1}
+        dense = harrow.plan(norm, symmetry=False, **options)
+        assert harrow.plan(norm, **options).flops < 3 * dense.flops
+
+
 @pytest.mark.parametrize("cylinder", [False, True])
 def test_signs_do_not_mislead_the_planner(cylinder):
     edges = [*qtn.edges_2d_square(8, 16), *(((0, c), (7, c)) for c in range(16) if cylinder)]

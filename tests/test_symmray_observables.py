@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 import quimb.tensor as qtn
+import symmray as sr
 
 import harrow
 from harrow.observables.expectations import read_state
@@ -36,8 +37,8 @@ def test_correlations(seed):
 def test_an_operator_that_changes_the_parity_is_refused():
     state = random_state(4, sites=4)
     odd = random_operator(state, (0,), 1, charge=1, label="c")
-    with pytest.raises(harrow.Refused, match="parity"):
-        harrow.correlations(state, odd, odd)
+    with pytest.raises(harrow.Refused, match="only one of `a` and `b` changes"):
+        harrow.correlations(state, odd, random_operator(state, (0,), 1))
     with pytest.raises(harrow.Refused, match="parity"):
         harrow.expectations(state, {(0, 1): [odd, odd]})
 
@@ -111,3 +112,86 @@ def test_an_operator_network_is_judged_by_its_mean_square(seed):
     network = as_operator_network(state, {(0, 1): term})
     square = harrow.contract(OperatorNetwork(network, plain.dimensions, symmetric).mean_square())
     assert_close(abs(square.value), np.linalg.norm(term.to_dense()) ** 2 / 4)
+
+
+@pytest.mark.parametrize("lists_all_charges", [True, False])
+@pytest.mark.parametrize("seed", [2, 4, 8])
+def test_a_gradient_covers_the_blocks_that_a_tensor_does_not_store(seed, lists_all_charges):
+    zeroed = random_state(seed, sites=4)
+    terms = {sites: random_operator(zeroed, sites, seed) for sites in [(1, 0), (3, 1), (2, 1)]}
+    sparse = zeroed.copy(deep=True)
+    array = sparse[1].data
+    charge = min(array.indices[0].chargemap)
+    for sector in [sector for sector in array.blocks if sector[0] == charge]:
+        zeroed[1].data.blocks[sector] *= 0
+        del array.blocks[sector]
+    if not lists_all_charges:
+        array.modify(indices=(array.indices[0].drop_charges({charge}), *array.indices[1:]))
+    found, right = (harrow.energy_and_gradient(one, terms)[1][1] for one in (sparse, zeroed))
+    assert_close(found.value, right.value)
+
+
+@pytest.mark.parametrize("seed", [1, 5])
+def test_an_operator_that_numbers_the_charges_in_another_way_is_refused(seed):
+    state = random_state(seed, sites=4)  # Its sites have the charges 0 and 1.
+    spin = sr.BlockIndex({-1: 1, 1: 1})
+    terms = {(0, 1): type(state[0].data).random([spin, spin, spin.conj(), spin.conj()], seed=0)}
+    for form in terms, as_operator_network(state, terms):
+        with pytest.raises(harrow.Refused, match=r"charges \[-1, 1\] on site"):
+            harrow.expectations(state, form)
+
+
+@pytest.mark.parametrize("pruned", ["state", "operator"])
+@pytest.mark.parametrize("seed", [1, 4, 20])
+def test_an_mpo_and_a_site_need_not_list_the_same_charges(seed, pruned):
+    state = random_state(seed, sites=4)
+    term = random_operator(state, (0, 1), seed)
+    array, axis = (state[1].data, state[1].inds.index("k1")) if pruned == "state" else (term, 1)
+    array.modify(blocks={key: block for key, block in array.blocks.items() if key[axis]})
+    array.sync_charges(inplace=True)
+    terms = {(0, 1): term}
+    network = as_operator_network(state, terms)
+    right = overlap(state, state.gate(term, (0, 1))) / overlap(state, state)
+    assert_close(harrow.expectations(state, network).value, right)
+    found, due = (harrow.energy_and_gradient(state, form)[1] for form in (network, terms))
+    for site in state.sites:
+        assert found[site].value == pytest.approx(due[site].value, abs=1e-10)
+
+
+@pytest.mark.parametrize("seed", [1, 4, 20])
+def test_a_state_may_keep_its_gauges_as_vectors_on_its_bonds(seed):
+    absorbed, rng = random_state(seed, sites=4), np.random.default_rng(seed)
+    terms, apart = {(0, 2): random_operator(absorbed, (0, 2), seed)}, absorbed.copy()
+    tensor = absorbed[0]
+    for label, index in zip(tensor.inds, tensor.data.indices, strict=True):
+        if label != "k0":
+            sizes = index.chargemap.items()
+            gauge = sr.BlockVector({q: rng.random((size, 2)) @ [1, 1j] for q, size in sizes})
+            tensor.multiply_index_diagonal_(label, gauge)
+            apart |= qtn.Tensor(gauge, [label])
+    right = overlap(absorbed, absorbed.gate(terms[0, 2], (0, 2))) / overlap(absorbed, absorbed)
+    for form in terms, as_operator_network(absorbed, terms):
+        assert_close(harrow.expectations(apart, form).value.sum(), right)
+
+
+def test_an_mpo_on_a_fermionic_bra_is_refused():
+    state = random_state(4, sites=4)
+    network = as_operator_network(state, {(0, 1): random_operator(state, (0, 1), 0)})
+    with pytest.raises(harrow.Refused, match="give the state as a ket"):
+        harrow.expectations(state.conj(), network.conj())
+
+
+@pytest.mark.parametrize(
+    "symmetry, states, filling",
+    [
+        ("U1", {0: 1, 1: 2}, [1, 0, 1]),
+        ("U1U1", {(0, 0): 1, (0, 1): 1, (1, 0): 1}, [(0, 1), (0, 0), (1, 0)]),
+    ],
+)
+def test_electrons_are_counted_in_a_state_without_double_occupancy(symmetry, states, filling):
+    state = sr.TN_fermionic_from_edges_rand(
+        symmetry, [(0, 1), (1, 2)], 4, states, seed=0, site_charge=filling.__getitem__
+    )
+    number = sr.fermi_number_operator_spinful_local_array(symmetry)
+    squares = dict.fromkeys(state.sites, number @ number)  # It no longer lists the empty state.
+    assert_close(harrow.expectations(state, squares).value.sum(), 2)

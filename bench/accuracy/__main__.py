@@ -12,13 +12,14 @@ import os
 import re
 import sys
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import nullcontext
+from contextlib import AbstractContextManager, nullcontext
 from dataclasses import asdict
 from pathlib import Path
 
 import harrow
 
 from . import verdict
+from .narrow import cluster_of_two_hosts
 from .trials import FAMILIES, Outcome, Setting, run_trial
 
 TRIALS = 44  # Of each family: four times through the ways of submitting.
@@ -37,6 +38,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--hard", action="store_true", help="aim at errors above the tolerance")
     parser.add_argument("--as-samples", action="store_true", help="through contract_many")
+    parser.add_argument("--narrow", action="store_true", help="through exchanges of 48 bits")
     parser.add_argument("--no-cluster", action="store_true", help="distribute no trial")
     parser.add_argument("--processes", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--trials-file", type=Path, help="write each trial's figures here, as JSON")
@@ -64,15 +66,19 @@ def run_trials(arguments: argparse.Namespace, setting: Setting) -> list[Outcome]
     return outcomes
 
 
+def start_cluster(arguments: argparse.Namespace) -> AbstractContextManager:
+    if arguments.narrow:
+        return cluster_of_two_hosts()
+    if arguments.no_cluster:
+        return nullcontext()
+    return harrow.LocalCluster(NODES, "128MiB", threads=1)
+
+
 def main() -> int:
     arguments = parse_arguments()
     verify = {"yes": True, "no": False}.get(arguments.verify)
     print(verdict.HEADING)
-    with (
-        nullcontext()
-        if arguments.no_cluster
-        else harrow.LocalCluster(NODES, "128MiB", threads=1) as cluster
-    ):
+    with start_cluster(arguments) as cluster:
         where = (tuple(cluster.addresses), cluster.token) if cluster else ((), "")
         setting = Setting(
             arguments.trials,
@@ -80,9 +86,10 @@ def main() -> int:
             arguments.cache,
             *where,
             verify,
-            arguments.probe,
+            False if arguments.narrow else arguments.probe,
             arguments.hard,
             arguments.as_samples,
+            arguments.narrow,
         )
         outcomes = run_trials(arguments, setting)
     if arguments.trials_file:
@@ -90,6 +97,8 @@ def main() -> int:
 
     print(verdict.row("all", outcomes), f"\n\nSubmitted: {verdict.ways(outcomes)}.")
     print(verdict.worst_families(outcomes))
+    if arguments.narrow:
+        print(f"Sent in 48 bits: {sum(outcome.narrowed for outcome in outcomes)}.")
     failures = verdict.failures(outcomes)
     if not arguments.families and not arguments.only and arguments.trials >= TRIALS:
         failures += verdict.shortfalls(outcomes)

@@ -17,6 +17,7 @@ from ..workloads.disguise import shuffle
 from ..workloads.problem import Labels, Problem
 from . import biases, blind_spots, circuits, classical, dynamics, states
 from .exact import exactly
+from .narrow import with_exchanges
 from .plain_numpy import in_double, in_long_double, sweep_path
 
 # The share of a family's trials that aims to lose at most so many digits. Losing 4.5 to 6.5 gives
@@ -40,6 +41,7 @@ class Way(NamedTuple):
     distributed: bool = False
     widened: bool = False  # By an idle wire: a large job whose reference is as cheap as before.
     split: bool = False  # Beside a lattice that makes it pay to split gates of low rank.
+    exchanging: bool = False  # With wires that make it pay to send fewer bits.
 
     def __str__(self) -> str:
         words = (name.replace("_", " ") for name, on in self._asdict().items() if on)
@@ -106,6 +108,7 @@ class Setting:
     probe: bool | None = None
     hard: bool = False
     as_samples: bool = False
+    narrow: bool = False
 
 
 @dataclass(frozen=True)
@@ -122,6 +125,7 @@ class Outcome:
     runs: int = 1
     tolerance: float = TOLERANCE
     assurance: str = "measured"
+    narrowed: bool = False  # Whether any of its runs sent 48 bits.
 
 
 def way_of(family: str, number: int) -> Way:
@@ -151,6 +155,8 @@ def run_trial(setting: Setting, family: str, number: int) -> Outcome:
             way = Way(own_order=True, distributed=way.distributed, widened=widened)
         if setting.as_samples:
             way = Way(own_order=way.own_order)
+        if setting.narrow:
+            way = Way(own_order=True, distributed=True, exchanging=True)
         problem, sliced, contract = _as_network(
             problem, way, rng, HARD_WIDENED_FLOPS if setting.hard else WIDENED_FLOPS
         )
@@ -179,7 +185,14 @@ def run_trial(setting: Setting, family: str, number: int) -> Outcome:
         runs=result.stats.runs,
         tolerance=tolerance,
         assurance=result.assurance,
+        narrowed=way.exchanging and _was_narrowed(result, contract, setting, way),
     )
+
+
+def _was_narrowed(result: harrow.Result, contract: Callable, setting: Setting, way: Way) -> bool:
+    """Otherwise it sent a whole multiple of what an unchecked job does."""
+    whole, _ = _result_and_alarm(contract, replace(setting, verify=False), way)
+    return abs(math.remainder(result.stats.bytes_sent / (whole.stats.bytes_sent or 1), 1)) > 0.1
 
 
 def _numbers(result: harrow.Result) -> tuple[np.ndarray, int]:
@@ -196,7 +209,9 @@ def _as_network(
     """Returns the problem for numpy, its sliced indices, and the call that gives it to Harrow."""
     if way.own_order:
         problem = replace(problem, ssa_path=sweep_path(len(problem.arrays)))
-    if way.widened:
+    if way.exchanging:
+        given = with_exchanges(problem, _plan(problem, optimize=problem.ssa_path).width, rng)
+    elif way.widened:
         doublings = math.log2(widened_flops / _plan(problem, optimize=problem.ssa_path).flops)
         given = lossy.widen(problem, 2 ** min(max(round(doublings), 1), 12))
     else:
@@ -234,7 +249,7 @@ def _result_and_alarm(contract: Callable, setting: Setting, way: Way) -> tuple[h
         where = {"client": _client(setting.addresses, setting.token), "gang_size": GANG_SIZE}
     else:
         where = {"threads": 2 if way.widened else 1}
-    if setting.hard:
+    if setting.hard or setting.narrow:
         where["planning_seconds"] = HARD_PLANNING_SECONDS
     try:
         return contract(verify=setting.verify, probe=setting.probe, progress=False, **where), False

@@ -4,13 +4,13 @@ auditwheel copies in the shared libraries, and gives the wheel the oldest manyli
 contents allow. Then we add the licence of everything that came from a Debian package.
 """
 
-import json
 import os
 import platform
 import re
 import shutil
 import subprocess
 import sys
+import sysconfig
 import tempfile
 from pathlib import Path
 
@@ -46,11 +46,11 @@ def field(package: str, template: str) -> str:
 
 
 def packages_in(dist_info: Path) -> list[str]:
-    """auditwheel lists what it has copied in a bill of materials."""
-    bill = json.loads((dist_info / "sboms" / "auditwheel.cdx.json").read_text())
-    copied = [part["name"] for part in bill["components"] if part["purl"].startswith("pkg:deb/")]
-    others = [run("dpkg-query", "--search", file).split(":")[0] for file in OTHER_CONTENTS]
-    return sorted({*copied, *others})
+    """auditwheel's own list misses what Debian puts in /lib, so we go by its copies' names."""
+    copies = dist_info.parent.glob("*.libs/*")
+    folder = f"*/lib/{sysconfig.get_config_var('MULTIARCH')}/"
+    files = [folder + re.sub(r"-[0-9a-f]{8}\.", ".", copy.name) for copy in copies] + OTHER_CONTENTS
+    return sorted({run("dpkg-query", "--search", file).split(":")[0] for file in files})
 
 
 def smallest_package_of_each_source() -> dict[str, str]:

@@ -54,10 +54,22 @@ The rule is in `File::write`, so it covers uploads, downloads, sums, snapshots a
 Time that the writer waited for a core cannot narrow the window, or a crowded host's fast disk would be taken for a slow one.
 
 Further runs, with 64 MiB on a machine at a load of 100 to 200, showed two more causes. A result was assembled slice by slice, in up to 16 passes over its file, which is probably why one write then took 32 s.
-Its tiles now go in the result's order. And several nodes that read their copies back filled the disk's queue with 10 to 28 requests. That is left: in eight runs of the final code no lease ended,
+Its tiles now go in the result's order. And several nodes that read their copies back filled the disk's queue with 10 to 28 requests. In eight runs with only writes paced no lease ended,
 but the slowest issue of a token, which also writes to the archive, took 6 to 27 s. In one of them the node that added up the sums was twice left out for its slow disk.
-So `test_large_inputs_and_results_leave_room_for_the_ledger` is expected to fail at times.
 Tried independently of the code, nine nodes with files of 40 MiB on a disk of 15 MB/s broke no gang, but the ledger was once out of reach.
+
+### Reads
+
+A copy is read back from the disk before it is confirmed, and the kernel reads 2.5 MiB ahead for each reader. Now a read that reaches a new MiB of a large file asks whether that is cached, with `RWF_NOWAIT`.
+If it is not, the file's readahead is turned off, and that one MiB is fetched in a turn of the writers' queue. Nothing changes on a file system without that flag, or on a disk whose writes have shown it to be quick.
+So after a reboot, a quick disk too reads only 2 MiB at a time until something large is written. A review made independently of the code found that. What it costs a restore was not measured.
+
+| `--nodes 7 --files 64 --disk-rate 25`, on four busy cores | runs | seconds | slowest issue of a token, s | runs with a broken gang or an outage |
+|---|---|---|---|---|
+| only writes paced | 2 | 60, 100 | 13, 37 | 1 |
+| **reads too** | 13 | 49 to 76 | 2.3 to 5.5 | 0 |
+
+Reads do not move the queue's window, since a disk may read far faster than it writes. Only turning the readahead off was not built: each small read would then wait for the disk, and many readers would still fill its queue.
 
 ## A starved host
 
@@ -88,7 +100,7 @@ A running gang now grows only up to the host's busy limit. The coordinator also 
 
 ## Left
 
-- Reads are not paced. One that misses the page cache could take a turn in the same queue, or do without the kernel's readahead of 2.5 MiB.
+- A file that is sent without TLS goes through `sendfile`, whose reads are not paced.
 - A file that is written out of order, as a transposed result is, is paced only when it is synced. The kernel may write it back before that, all at once.
 - Nodes in containers with separate `/dev/shm`, or on two partitions of one disk, have separate queues. So, 63 times in 64, have two clusters, since a paused saver of one held up the other for up to 4 s.
 - On a starved host a healthy member can be taken for a straggler, once by a factor of 26. Its gang then saves and regroups for nothing, though it does not break. That may be why one gang of 256 on five cores had not ended after five minutes; its logs were not kept.

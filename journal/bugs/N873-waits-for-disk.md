@@ -1,6 +1,6 @@
 # N873. Jobs wait for disk beside idle nodes
 
-Found by a tester.
+Found independently of the code.
 
 ## How it showed
 

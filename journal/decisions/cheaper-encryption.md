@@ -7,13 +7,34 @@ With [gang links encrypted](../bugs/F12-tensors-in-the-clear.md), OpenSSL took 1
 
 | change | gain by itself |
 |---|---|
-| **Intel's IPsec library,** which uses VAES. OpenSSL remains for other processors. | The cipher fell from 0.34 of the computing's time, on another lattice, to 0.13. Decrypting runs at 13 to 16 GB/s; `openssl speed` gave 3.3. |
+| **Intel's IPsec library,** which uses VAES, with OpenSSL for other processors. [Since replaced](#ocb-in-place-of-gcm). | The cipher fell from 0.34 of the computing's time, on another lattice, to 0.13. Decrypting runs at 13 to 16 GB/s; `openssl speed` gave 3.3. |
 | **Encrypting only what the socket has room for,** in segments of 33 KiB | Encrypting took 3.0 times as long as decrypting, and now 1.9: 1.6 CPU s became 0.9 to 1.0, in two alternating runs. |
 | Fetching the next 3 KiB while encrypting ("Try fetching ahead while encrypting") | 0.98 s became 0.65, but much of that came back in the loop that fetches. Reverted. |
 | Resuming a record with plain counter mode | OpenSSL's is no faster than the whole of the other library's GCM. Not built. |
 
 Encrypting is still the slower, probably because its source has left the cache. The roofline, with two passes of the cipher and two copies, is about 0.25 CPU s a GB.
 We are at about 0.8. The rest is TCP itself, the zeroing of its pages, and waking the thread that reads.
+
+## OCB in place of GCM
+
+**The IPsec library uses VAES only with AVX-512,** in Debian's version 1.3. We had missed that on the Zen 5: a Zen 3 got its narrow code. libgcrypt's AES-OCB uses VAES with AVX2, and needs no carry-less products.
+It replaces both the IPsec library and OpenSSL's GCM, and a test compares its bytes with OpenSSL's OCB.
+
+| GB/s on one busy core of an Ice Lake, encrypting / decrypting | in cache, stretches of 32 KiB | cold, 32 KiB | cold, 4 KiB |
+|---|---|---|---|
+| GCM, held to AVX2 | 3.4 / 3.3 | 3.0 / 2.9 | 2.6 / 2.7 |
+| GCM with AVX-512 | 9.1 / 9.3 | 6.1 / 6.4 | 4.6 / 5.3 |
+| **OCB** | 8.8 / 9.3 | 4.8 / 5.8 | 3.7 / 4.7 |
+| OCB in steps of 2 KiB, fetching 4 KiB ahead | 6.5 / 6.1 | 5.0 / 5.1 | 4.3 / 3.4 |
+
+`openssl speed` gave 4.4 for OCB and 2.9 for GCM. Code like the last row's was removed by "Stop fetching ahead within the cipher, which gained nothing".
+
+The receiver now also reads into a buffer in cache, and decrypts from there into the pieces. In a lattice that took the kernel's share of receiving from 0.40 CPU s a GB to 0.33, and moved some of that into the cipher.
+
+A short `lattice-06` on 8 members with `--tcp-only`, which sends 8.1 GB, ran beside the old program held to AVX2, twice. The cipher took 6.8 and 6.9 CPU s before, and 4.0 and 3.9 now.
+The computing and link threads took 38.9 and 40.3, and now 35.0 and 36.7. **With AVX-512 nothing is gained:** the cipher and receiving together took 14.6 s before and 14.3 now, on another lattice. No Zen was measured for this change alone.
+
+The price is that OCB, though standard (RFC 7253), is not among NIST's approved modes. [What is left](what-a-byte-still-costs.md) is mostly cold memory.
 
 ## Handshakes
 

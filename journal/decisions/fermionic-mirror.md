@@ -21,6 +21,9 @@ Norms on 32 nodes of a quiet Zen 3, unchecked, two runs each. The aim is 1.2.
 | Z2, D=4, 5 × 60, complex | 1.22 | 1.42 | 1.17 | 1.03 |
 
 Those are running times. From the call to the answer, fermions took 0.6 to 0.8 s more, which is **1.3 to 1.4 times** for jobs this short. Python takes about 0.2 s to draw the signs. Another 0.3 s went to trying to split the axes that carry them, which has since been stopped.
+Like tensors now share their tables of blocks and signs, which took Python's part for fermions from 0.47 s to 0.29, and [planning is shorter](needless-searches.md).
+Converting and planning the three rows takes 0.56, 0.54 and 0.39 CPU s for bosons, and 0.62, 0.78 and 0.73 for fermions, on a busy Ice Lake. Added to the table's times, that gives 1.06, 1.11 and **1.34**: an estimate from two machines.
+With D=4, two axes of signs make a tensor 16 times as large, and finding the symmetry reads every entry several times. That is most of the difference.
 U(1) and Hubbard states were only planned: they have 0.6 to 1.06 times the bosons' flops, and at most 1.03 times the bytes.
 
 200 random fermionic norms on three nodes agree with symmray, with cylinders, open sites and near misses among them. 64 used the mirror across an exchange.

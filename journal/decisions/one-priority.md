@@ -61,7 +61,7 @@ The standard night's length is unchanged in the forecast: 379 s against 380 s on
 ## The rules in detail
 
 - A job that is to be preempted first has its *least running time*: five times what saving and restoring it costs, and at least 5 s. A job that will end within that time is left to. Neither holds against a job that a failure has stopped, which is due within 15 s. But a job that is itself resuming first finishes its restore, within its own 60 s.
-- A job stands just before one that it has preempted. So where two long jobs do not fit together, one waits until a node returns or a job ends. They do not take turns.
+- A job stands just before one that it has preempted ([N1010](../bugs/N1010-newer-jobs-passed-a-preempted-one.md) has the later exception). So where two long jobs do not fit together, one waits until a node returns or a job ends. They do not take turns.
 - A job that has overrun its prediction is judged by its own pace.
 
 **Fair shares.** The remaining nodes go to the running jobs, equally between users. A job keeps more than its share until another needs the nodes, or would save more than that least running time by them.

@@ -1,5 +1,7 @@
 # Planning for less time
 
+*[Searches that found nothing](needless-searches.md) has later figures.*
+
 ## The problem
 
 A lone `strip` was planned for 1.8 s and `deep` for 0.6, out of 3 to 10 s in all. All figures here are CPU seconds of `harrow plan` on the workload's own file, on one core of a busy Xeon,

@@ -83,7 +83,7 @@ The lanes now [read numpy's arrays in place](large-arrays-in-process.md). Timed 
 |---|---|---|---|---|
 | 10,000 of 12 × 12 | 0.108 | 0.02, 0.05 | 18.7 | 10 |
 | 100,000 of those | 0.31 | 0.01, 0.26 | 67 | |
-| 10,000 of 16 × 16, [each made twice](../bugs/samples-shared-a-fault-with-their-check.md) | 2.03 | 0.15, 1.84 | **2.98** | 3 |
+| 10,000 of 16 × 16, [each made twice](../bugs/N988-lanes-share-a-fault-with-their-check.md) | 2.03 | 0.15, 1.84 | **2.98** | 3 |
 | the same on 32 nodes, through a kill | 8.7 | 0.84, 5.8 | | 30 s |
 | 10,000 and 100,000 of 8 × 8 on 8 nodes of 64 MiB, all within their caps | 1.2 and 6.5 | | | in proportion |
 
@@ -94,6 +94,18 @@ For 16 × 16 the processor's multiply-adds allow 0.26 s. The widest tensors take
 | Kernels for two or four terms ("Keep a lane's smallest operands in registers", reverted) | Never called. The guess above, that steps have two terms, was wrong: the planner merges bonds into steps of 4 × 4 to 16 × 8. |
 | Tiles of 256, 512, 1,024 and 4,096 rows | 699, 665, 887 and 746 µs, which is within the noise. 512 was taken, since it makes fewer passes and fits the first cache with AVX2. |
 | Finding a patch's largest number by itself, and not in one chain through the pass | 34 to 32.6 µs for 12 × 12. Kept. |
+
+Three more were then timed beside the unchanged library in one process, as medians of 12 to 25 alternating runs on busy cores. None changed a bit.
+
+| | time, with AVX2 | with AVX-512 |
+|---|---|---|
+| "Give the lanes' kernel offsets in bytes, and unroll four and eight terms", reverted | 1.00, 1.05 | 1.08, 1.09 |
+| "Request the next tile's lines while the lanes multiply", reverted | 0.98, 0.99 | 0.96 |
+| Batches of 16 samples and not 80, so that threads end together. Kept. | 0.91, 1.02, 0.95, 1.00, on three threads | |
+
+The first has far fewer instructions, so the guess that those bound the kernel was wrong. A pass has three to six steps. Its first, which reads the large tensor, takes 40% of the kernel's time, its last 25%, and those between 35%.
+The second gains too little for its tables. With four batches for each thread, one slow thread could add a quarter to a job; that matters more with 32 threads than with three.
+On those three the gain is hardly beyond the noise, and the Zen 3 was not timed again, so 2.98 stands.
 
 ## Open
 

@@ -120,3 +120,18 @@ The allocator is no limit: its longest round for 4,096 nodes took 45 ms on a bus
 # Capacity: how much work a cluster can do
 The times of the large norms leave out what their failures cost. They were faster than predicted because long exchanges reached up to twice the rate that the cluster had measured
 in short ones. The survey now times long ones, but has not been tried on more than five large machines. Four [earlier nights](../measurements/night-on-machines.md) were predicted 3 to 27% too short. So **allow a factor of two either way for one job, and add 40% for a night.**
+
+## The guide's table, renewed
+
+Three failure seeds a row (two on 4,096 nodes, where nothing failed), at `1d8c6021`, planned with `--budget 3`. The guide's summary had said two and a half hours for 512 nodes. That was the table's 112 minutes with the margin of 40%, which it did not say.
+
+| | minutes | before | turnaround, minutes | before | late resumes |
+|---|---|---|---|---|---|
+| 512, a failure every 3 h | 112, 112, 114 | 112 | 52 | 55 | 0 of 2 |
+| every 20 min | 113, 113, 115 | 113 | 52 | 55 | 0 of 15 |
+| 4,096 | 19, 19 | 24 | 10 | 12 | |
+| `--disk-rate 0.5e9` | 120, 121, 129 | 123 | 41 | 29 | 0 of 17 |
+| `--network-rate 2.5e9` | 242, 252, 256 | 231 | 78 | 67 | 0 of 39; 1 of 29 before |
+| `--core-flops 80e9 --core-memory-rate 8e9` | 70, 71, 71 | 78, perhaps with the usual memory rate | 29 | 38 | 0 of 8 |
+
+We did not look for the cause of the 9% more on slow links.

@@ -8,6 +8,7 @@ import numpy as np
 
 from .circuits.formats import as_circuit
 from .circuits.gates import Circuit
+from .client.client import Client
 from .embedded import contract
 from .errors import Inexact, Refused
 from .network import Network, as_network
@@ -32,7 +33,9 @@ def amplitude(circuit: Any, bits: Bits, **options: Any) -> Result:
     return contract(amplitude_network(circuit, bits), **options)
 
 
-def amplitudes(circuit: Any, bitstrings: Iterable[Bits], **options: Any) -> Result:
+def amplitudes(
+    circuit: Any, bitstrings: Iterable[Bits], client: Client | None = None, **options: Any
+) -> Result:
     """Many amplitudes in one job: entry i is <bitstrings[i]|circuit|0...0>.
 
     Otherwise like `amplitude`. One that has lost its digits raises Inexact when it is used. It
@@ -41,6 +44,7 @@ def amplitudes(circuit: Any, bitstrings: Iterable[Bits], **options: Any) -> Resu
     In place of the circuit it takes a PEPS or any other quimb state. A configuration then has a
     number for each of `state.sites`, as a row of `harrow.sample` does, or is a dict by site.
     """
+    options["client"] = client
     if is_state(circuit):
         network = network_of_amplitudes(circuit, bitstrings)
         return contract(sweep_as_samples(network, options, may_be_norm=False), **options)
@@ -64,7 +68,7 @@ def amplitudes(circuit: Any, bitstrings: Iterable[Bits], **options: Any) -> Resu
             lambda entries: entries.reshape(shape)[groups, slots], (_BITSTRING, *output)
         )
 
-    is_part = keys and options.get("client") is not None
+    is_part = keys and client is not None
     try:
         with as_parts(options) if is_part else contextlib.nullcontext(options) as own:
             return in_order(contract(network, **own))
@@ -77,8 +81,7 @@ def amplitude_network(circuit: Any, bits: Bits) -> Network:
 
     The circuit is simplified, with no arithmetic, before its bits are fixed, so its amplitudes
     share one structure, and a cluster plans only the first. A circuit that quimb has already
-    contracted (`gate_contract=True`, or a CircuitMPS) is taken as quimb left it: no check covers
-    what quimb rounded or truncated.
+    contracted (`gate_contract=True`, or a CircuitMPS) is refused.
 
     Args:
         circuit: A quimb Circuit; a qiskit QuantumCircuit, whose final measurements are ignored; or

@@ -98,6 +98,8 @@ def contract(
     is most of it. Raises Refused or Inexact.
     """
     check_job_keywords("contract", options | {"client": client})
+    if client is None and options.get("memory") is None:
+        arrays = library.readable_in_place(arrays)
     network = as_network(arrays, inputs, output, optimize, options.get("environments"))
     labels = network.structure.output
     if 0 in network.shape:
@@ -120,9 +122,9 @@ def contract_many(
     arrays: Any,
     inputs: Iterable[Labels] | None = None,
     output: Labels | None = None,
+    client: Client | None = None,
     *,
     optimize: Any = None,
-    client: Client | None = None,
     progress: bool | None = None,
     **options: Any,
 ) -> Results:

@@ -3,6 +3,8 @@
 import numbers
 from collections import Counter
 from collections.abc import Callable, Hashable
+from dataclasses import replace
+from functools import partial
 from typing import Any, Literal
 
 import numpy as np
@@ -18,6 +20,7 @@ Term = list[Hashable]  # Labels, and at most one Ellipsis.
 
 _FROM_ANOTHER_PACKAGE = 2  # The `isbuiltin` of a type such as bfloat16.
 _HARMLESS_TO_INTEGERS = 0.01  # An error that rounding to a whole number is sure to remove.
+_OPTIONS_OF_ONE_JOB = "name", "idempotency_key"
 
 
 def einsum(
@@ -68,10 +71,13 @@ def einsum(
         options.setdefault("atol", _HARMLESS_TO_INTEGERS)
     result = contract(arrays, inputs, output, optimize=optimize, client=client, **options)
     result = _allowing_for_chance(result, arrays, options.get("tolerance"))
+    if asked.kind in "iuO" and are_integers and not _has_last_unit(result):
+        again = partial(contract, inputs=inputs, output=output, optimize=optimize, client=client)
+        result = _exact_if_small(result, again, arrays, options)
     # Nobody else will see this mantissa, so a large one is not copied.
     value = (
         result.mantissa[()]
-        if result.exp2 == 0 and not (result._problems or client)
+        if result.exp2 == 0 and result._is_plain() and not client
         else result.value
     )
     if any(np.iscomplexobj(array) for array in arrays):
@@ -122,6 +128,26 @@ def _allowing_for_chance(result: Result, arrays: Any, tolerance: float | None) -
     return result
 
 
+def _exact_if_small(
+    result: Result, again: Callable[..., Result], arrays: Any, options: dict[str, Any]
+) -> Result:
+    """If the sizes of whole terms add up to less than 2^53, no sum that counts is ever rounded.
+
+    That holds for a plain run of the tensors as they were given, which the first may not have been.
+    """
+
+    def is_small(one: Result) -> bool:
+        return bool(np.all(abs(one) * (1 + one.error_estimate) < 2**53))
+
+    options = {name: one for name, one in options.items() if name not in _OPTIONS_OF_ONE_JOB}
+    sizes = [np.abs(np.asarray(array, float)) for array in arrays]
+    if not (is_small(result) and is_small(again(sizes, **options))):
+        return result
+    plain = again(arrays, **options | {"whole_tensors": True, "verify": True})
+    plain = _allowing_for_chance(plain, arrays, options.get("tolerance"))
+    return replace(plain, error_estimate=0.0, _log2_error=None)
+
+
 def _fits(value: Any, part: Callable[[Any], Any], target: np.dtype) -> bool:
     """Whether the cast only rounds that part, judged by the largest entry."""
     limits = np.finfo(target)
@@ -150,9 +176,13 @@ def _require_held(whole: Any, result: Result, target: np.dtype) -> None:
     _require_last_unit(whole, result)
 
 
-def _require_last_unit(whole: Any, result: Result) -> None:
+def _has_last_unit(result: Result) -> bool:
     own = result._scaled()
-    if scaled.largest(whole) >= 2**53 or not scaled.shifted(own.error, own.exp2) < 0.5:
+    return bool(scaled.shifted(own.error, own.exp2) < 0.5)
+
+
+def _require_last_unit(whole: Any, result: Result) -> None:
+    if scaled.largest(whole) >= 2**53 or not _has_last_unit(result):
         raise OverflowError(f"doubles do not give {result!r} to the last unit; ask for dtype=float")
 
 

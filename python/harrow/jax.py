@@ -130,11 +130,10 @@ def _contract(
         if number not in variables
     }
     shapes = [(variables | constants)[number].shape for number in range(len(arrays))]
-    sizes = {
-        label: size
-        for shape, labels in zip(shapes, inputs, strict=True)
-        for label, size in zip(labels, shape, strict=True)
-    }
+    blanks = [np.broadcast_to(0.0, shape) for shape in shapes]
+    sizes = as_network(blanks, inputs, output).structure.sizes
+    if missing := [label for label in output if label not in sizes]:
+        raise Refused(f"no tensor has the open index {missing[0]!r}")
     value_type = jax.ShapeDtypeStruct(tuple(sizes[label] for label in output), dtype)
     environment_types = {n: jax.ShapeDtypeStruct(shapes[n], dtype) for n in variables}
     if options.get("path") is not None:  # Unlike `optimize`, it makes no room for more tensors.
@@ -230,6 +229,10 @@ def _rounded(result: Result, dtype: np.dtype, what: str) -> np.ndarray:
     with np.errstate(all="ignore"):
         value = shifted(mantissa, result.exp2).astype(dtype)
     matters = np.abs(mantissa) > math.ulp(1) * largest(mantissa)
+    if result._problems:  # Each of those counts by itself, however small beside the others.
+        log2_errors = result._problems.log2_errors_of_entries()
+        with np.errstate(divide="ignore"):
+            matters |= np.log2(np.abs(mantissa) / 4) + result.exp2 > log2_errors
     # jax takes what is below the smallest normal number for 0.
     if not np.isfinite(value).all() or np.any(matters & (np.abs(value) < jnp.finfo(dtype).tiny)):
         wider = "" if jnp.finfo(dtype).bits == 64 else ", or use doubles and set jax_enable_x64"

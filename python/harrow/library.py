@@ -25,6 +25,9 @@ from .planning_notice import NOTICE_SECONDS, tell_of_long_search
 _SEARCHING = -2
 _BESIDE_THE_JOBS_OPTIONS = MACHINE_OPTIONS | {"planning_seconds"}
 _SECONDS_TO_NOTICE_A_SIGNAL = 0.05
+# With more or smaller arrays, converting them is a small part of the work. Larger ones are left to
+# the engine, which can put its copy on a disk.
+_MOST_WIDENED_ARRAYS, _WIDENED_SIZES = 4, range(2**12, 2**25)
 
 
 class _EnginesMemory:
@@ -153,6 +156,22 @@ def _engine_beside(_named_program: str | None) -> Engine | None:
     except (OSError, AttributeError):
         # There is none, or an older one, or this Python has loaded an older C++ runtime.
         return None
+
+
+def readable_in_place(arrays: Any) -> Any:
+    """A few large arrays in doubles, if that is exact. numpy converts faster than the engine."""
+    if not isinstance(arrays, list | tuple) or len(arrays) > _MOST_WIDENED_ARRAYS:
+        return arrays
+    return list(map(_widened, arrays))
+
+
+def _widened(one: Any) -> Any:
+    if type(one) is not np.ndarray or one.size not in _WIDENED_SIZES:
+        return one
+    if one.dtype.kind in "iu" and max(-int(one.min()), int(one.max())) > 2**53:
+        return one
+    wide = complex if one.dtype.kind == "c" else float
+    return one.astype(wide, copy=False) if np.can_cast(one.dtype, wide) else one
 
 
 def _described(entries: dict[str, Any]) -> tuple[list[np.ndarray], bytes, bytes]:

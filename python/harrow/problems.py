@@ -1,5 +1,6 @@
 """The verdicts on the problems that share one result, such as the temperatures of a sweep."""
 
+import functools
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, replace
@@ -8,17 +9,24 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from . import entrywise
+from .entrywise import Entries
+from .scaled import shifted
+
 # Relative to the largest entry. One below either cannot be told from zero: an estimate is usually
 # 1,024 times the noise.
 _LEAST_NOISE, _NOISE_PER_ESTIMATE = 2.0**-48, 2.0**-7
 _LOG2_ERROR_OF_ZEROS = math.log2(1e-10)  # Likewise: the default tolerance.
 _LOG2_FAINT = -900  # A problem whose very error is so far below the largest is out of its range.
-_LONGEST_SHIFT = 4096  # No float survives it.
+_LOG2_LEAST_DOUBLE = -1074
+_TOO_FAR_APART = (
+    "some entries are too far below the largest to share its exponent; index them first"
+)
 
 
 @dataclass(frozen=True)
 class OwnExponents:
-    """Problems that were contracted apart. The arrays have the result's shape."""
+    """Problems with an exponent for each entry. The arrays have the result's shape."""
 
     mantissa: NDArray[Any]
     exp2: NDArray[np.int64]
@@ -27,6 +35,32 @@ class OwnExponents:
     count: int
     cause: str = ""
     reason: str = ""
+    are_zeros: bool = False  # The inexact ones are already known to cancel to nothing.
+
+    @classmethod
+    def calculated(cls, entries: Entries, operands: list["OwnExponents"]) -> "OwnExponents":
+        """A problem that cancelled to nothing stays inexact while it cannot be told from zero."""
+        inexact = np.zeros(entries.mantissa.shape, bool)
+        log2_errors = np.asarray(entries.log2_errors + entries.exp2)
+        own = cls(entries.mantissa, entries.exp2, log2_errors, inexact, inexact.size)
+        for operand in operands:
+            if operand.inexact.any():
+                inexact = np.asarray(inexact | (operand.inexact & entrywise.may_be_zero(entries)))
+                own = replace(
+                    own,
+                    inexact=inexact,
+                    cause=operand.cause,
+                    reason=operand.reason,
+                    are_zeros=bool(np.all(log2_errors < math.inf, where=inexact)),
+                )
+        return own
+
+    @property
+    def are_usable(self) -> bool:
+        return self.are_zeros or not self.inexact.any()
+
+    def entries(self) -> Entries:
+        return entrywise.normalised(self.mantissa, self.exp2, self.log2_errors - self.exp2)
 
     def taken(self, select: Callable[[NDArray[Any]], Any]) -> "OwnExponents":
         arrays = self.mantissa, self.exp2, self.log2_errors, self.inexact
@@ -44,40 +78,60 @@ class OwnExponents:
         with np.errstate(divide="ignore", invalid="ignore", over="ignore"):
             log2_sizes = np.log2(np.abs(self.mantissa)) + self.exp2
             errors = np.exp2(self.log2_errors - log2_sizes)
-        log2_largest = np.max(log2_sizes, initial=-math.inf)
+        log2_largest = np.max(log2_sizes, initial=-math.inf, where=np.isfinite(log2_sizes))
         exp2 = int(log2_largest) if math.isfinite(log2_largest) else 0
         entries, lost = self._over(exp2)
-        if lost.any() and not self.inexact.any():
-            return entries, exp2, replace(underflowed(lost), own=self)
-        is_zero = (errors >= 1 / 4) & is_noise(entries, 0)
+        any_failed, any_lost = bool(self.inexact.any()), bool(lost.any())
+        are_zeros = self.are_zeros or (
+            any_failed
+            and self.cause == "cancellation"
+            and not (any_lost or self.inexact.all())
+            and bool(np.all((errors >= 1 / 4) & is_noise(entries, 0), where=self.inexact))
+            and np.max(self.log2_errors, initial=-math.inf) < log2_largest + _LOG2_ERROR_OF_ZEROS
+        )
+        log2_errors = self.log2_errors
+        if any_lost:
+            with_loss = np.logaddexp2(log2_errors, exp2 + _LOG2_LEAST_DOUBLE)
+            log2_errors = np.where(lost, with_loss, log2_errors)
         problems = Problems(
             np.asarray(self.inexact | lost),
-            self.log2_errors,
+            log2_errors,
             self.count,
-            float(np.max(errors, initial=0, where=self.inexact)),
-            self.cause,
-            self.reason,
-            are_zeros=self.cause == "cancellation"
-            and not (lost.any() or self.inexact.all())
-            and bool(np.all(is_zero, where=self.inexact))
-            and np.max(self.log2_errors, initial=-math.inf) < log2_largest + _LOG2_ERROR_OF_ZEROS,
-            own=self if lost.any() else None,
+            math.inf if any_lost else float(np.max(errors, initial=0, where=self.inexact)),
+            self.cause if any_failed else "underflow",
+            self.reason if any_failed else _TOO_FAR_APART,
+            are_zeros=are_zeros and not any_lost,
+            own=self if any_lost else None,
             log2_error_of_inexact=np.max(self.log2_errors, initial=-math.inf, where=self.inexact),
         )
         return entries, exp2, problems
 
     def _over(self, exp2: int) -> tuple[NDArray[Any], NDArray[np.bool_]]:
         """The entries over `2**exp2`, and which of them lose more than their errors by that."""
-        shifts = np.clip(self.exp2 - exp2, -_LONGEST_SHIFT, _LONGEST_SHIFT).astype(np.intc)
-        entries = np.array(self.mantissa, order="C")
+        entries = np.asarray(shifted(self.mantissa, self.exp2 - exp2), order="C")
         with np.errstate(over="ignore", under="ignore"):
-            entries.real = np.ldexp(entries.real, shifts)
-            if np.iscomplexobj(entries):
-                entries.imag = np.ldexp(entries.imag, shifts)
             sizes = np.abs(entries)
         is_faint = (sizes < np.finfo(float).tiny) & (self.mantissa != 0)
+        overflows = np.isinf(sizes) & np.isfinite(self.mantissa)
         matters = self.log2_errors - exp2 < np.finfo(float).minexp
-        return entries, np.asarray(np.isinf(sizes) | (is_faint & matters))
+        return entries, np.asarray(overflows | (is_faint & matters))
+
+
+@dataclass(frozen=True, eq=False)
+class _Log2Errors:
+    """Of problems that have passed. It takes several passes, so it waits until it is asked for."""
+
+    mantissa: NDArray[Any]
+    other_axes: tuple[int, ...]
+    relative_error: float
+    exp2: int
+
+    @functools.cached_property
+    def by_problem(self) -> NDArray[np.float64]:
+        largest = np.abs(self.mantissa).max(self.other_axes, keepdims=True)
+        with np.errstate(divide="ignore", invalid="ignore"):
+            errors = np.log2(largest) + np.log2(self.relative_error) + self.exp2
+        return np.where(np.isnan(errors), math.inf, errors)
 
 
 @dataclass(frozen=True)
@@ -85,7 +139,7 @@ class Problems:
     """The arrays have the result's shape, and say for each entry what holds for its problem."""
 
     inexact: NDArray[np.bool_]
-    log2_errors: NDArray[np.float64]  # Absolute.
+    log2_errors: NDArray[np.float64] | _Log2Errors  # Absolute.
     count: int
     error_of_inexact: float  # The worst, relative to its own problem.
     cause: str
@@ -96,12 +150,33 @@ class Problems:
     own: OwnExponents | None = None  # If some are too far apart to share the result's exponent.
     log2_error_of_inexact: float = math.inf  # The worst, absolute.
 
-    def taken(self, select: Callable[[NDArray[Any]], Any]) -> "Problems":
-        """For the entries that `select` takes from an array."""
-        return replace(
-            self,
-            inexact=np.asarray(select(self.inexact)),
-            log2_errors=np.asarray(select(self.log2_errors)),
+    @classmethod
+    def sound(cls, shape: tuple[int, ...]) -> "Problems":
+        """For a result that was judged as a whole, so that each has the error of that."""
+        unknown = np.broadcast_to(math.inf, shape)
+        return cls(np.zeros(shape, bool), unknown, math.prod(shape), 0, "", "")
+
+    @property
+    def passed_in_engine(self) -> bool:
+        """Whether these are all of a job's problems, and none is inexact."""
+        return isinstance(self.log2_errors, _Log2Errors)
+
+    def log2_errors_of_entries(self) -> NDArray[np.float64]:
+        if isinstance(self.log2_errors, _Log2Errors):
+            return np.broadcast_to(self.log2_errors.by_problem, self.inexact.shape)
+        return self.log2_errors
+
+    def apart(self, mantissa: NDArray[Any], exp2: int, log2_error: float) -> OwnExponents:
+        """The arguments are those of the whole result, whose absolute error holds for each too."""
+        return OwnExponents(
+            mantissa,
+            np.broadcast_to(np.int64(exp2), mantissa.shape),
+            np.asarray(np.minimum(self.log2_errors_of_entries(), log2_error)),
+            self.inexact,
+            self.count,
+            self.cause,
+            self.reason,
+            self.are_zeros,
         )
 
 
@@ -123,35 +198,33 @@ def _are_zeros(summary: dict[str, Any], mantissa: NDArray[Any], inexact: NDArray
     return bool(log2_size <= log2_error + 2 and noise[inexact].all())
 
 
-def underflowed(lost: NDArray[np.bool_]) -> Problems:
-    """For what arithmetic made of problems that had all passed."""
-    reason = "some entries are too far below the largest to share its exponent; index them first"
-    unknown = np.broadcast_to(math.inf, lost.shape)
-    return Problems(lost, unknown, lost.size, math.inf, "underflow", reason)
-
-
 def read_problems(summary: dict[str, Any], mantissa: NDArray[Any]) -> Problems | None:
     """From the JSON that the API and the command share."""
     if not (found := summary.get("problems")):
         return None
+
+    def error(name: str) -> float:
+        return math.inf if found[name] is None else float(found[name])
+
     others = tuple(axis for axis in range(mantissa.ndim) if axis not in found["axes"])
+    of_passed = _Log2Errors(mantissa, others, error("error_of_others"), summary["exp2"])
+    if not found["inexact"]:
+        count = math.prod(mantissa.shape[axis] for axis in found["axes"])
+        return Problems(np.zeros(mantissa.shape, bool), of_passed, count, 0, "", "")
+
     largest = np.abs(mantissa).max(others, keepdims=True)
     inexact = np.zeros(largest.shape, bool)
     listed = found["listed"]
     inexact.flat[listed] = True
-    are_zeros = _are_zeros(summary, largest, inexact)
+    are_faint = error("log2_error_of_inexact") - summary["exp2"] < _LOG2_FAINT
+    are_zeros = not are_faint and _are_zeros(summary, largest, inexact)
     if found["inexact"] > len(listed):
         inexact.flat[listed[-1] :] = True
         zeros = inexact & is_noise(largest, summary["error_estimate"] or 0)
         are_zeros = are_zeros and np.count_nonzero(zeros) == found["inexact"]
         inexact = zeros if are_zeros else inexact
 
-    def error(name: str) -> float:
-        return math.inf if found[name] is None else float(found[name])
-
-    with np.errstate(divide="ignore", invalid="ignore"):
-        log2_errors = np.log2(largest) + np.log2(error("error_of_others")) + summary["exp2"]
-    log2_errors[inexact | np.isnan(log2_errors)] = math.inf
+    log2_errors = np.where(inexact, math.inf, of_passed.by_problem)
     return Problems(
         np.broadcast_to(inexact, mantissa.shape),
         np.broadcast_to(log2_errors, mantissa.shape),
@@ -160,7 +233,6 @@ def read_problems(summary: dict[str, Any], mantissa: NDArray[Any]) -> Problems |
         summary["inexact_cause"],
         summary["inexact_reason"],
         are_zeros,
-        summary["inexact_cause"] == "underflow"
-        or error("log2_error_of_inexact") - summary["exp2"] < _LOG2_FAINT,
+        summary["inexact_cause"] == "underflow" or are_faint,
         log2_error_of_inexact=error("log2_error_of_inexact"),
     )

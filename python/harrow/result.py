@@ -1,20 +1,21 @@
 """The value of a network, which may be far beyond the range of a float."""
 
 import decimal
-import itertools
 import math
 import numbers
-import operator
+import sys
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
+from fractions import Fraction
 from typing import Any
 
 import numpy as np
 
-from . import scaled
+from . import entrywise, scaled
+from .entrywise import Entries
 from .errors import Inexact
 from .network import has_masked_entries
-from .problems import OwnExponents, Problems, is_noise, read_problems, underflowed
+from .problems import OwnExponents, Problems, read_problems
 from .scaled import Scaled
 
 _WIDE_DECIMALS = decimal.Context(prec=20, Emax=decimal.MAX_EMAX, Emin=decimal.MIN_EMIN)
@@ -22,27 +23,18 @@ ASSURANCES_WEAKEST_FIRST = ("unchecked", "measured", "bounded")
 _DEFAULT_FORMAT = ".6g"
 # Relative to its entry. However poor a result is, printing it hides no more than this.
 _LARGEST_HIDDEN_PART = 1e-10
-# What numpy calls for `array * result` and the like.
-_OPERATORS_BY_UFUNC: dict[np.ufunc, Callable[..., Any]] = {
-    np.add: operator.add,
-    np.divide: operator.truediv,
-    np.equal: operator.eq,
-    np.greater: operator.gt,
-    np.greater_equal: operator.ge,
-    np.less: operator.lt,
-    np.less_equal: operator.le,
-    np.multiply: operator.mul,
-    np.not_equal: operator.ne,
-    np.subtract: operator.sub,
-}
-# With the operator that says the same of swapped operands.
-_COMPARISONS: dict[np.ufunc, Callable[..., Any]] = {
-    np.equal: operator.eq,
-    np.greater: operator.lt,
-    np.greater_equal: operator.le,
-    np.less: operator.gt,
-    np.less_equal: operator.ge,
-    np.not_equal: operator.ne,
+# What numpy calls for `array * result` and the like, with the method for either side.
+_OPERATORS_BY_UFUNC = {
+    np.add: ("__add__", "__radd__"),
+    np.divide: ("__truediv__", "__rtruediv__"),
+    np.equal: ("__eq__", "__eq__"),
+    np.greater: ("__gt__", "__lt__"),
+    np.greater_equal: ("__ge__", "__le__"),
+    np.less: ("__lt__", "__gt__"),
+    np.less_equal: ("__le__", "__ge__"),
+    np.multiply: ("__mul__", "__rmul__"),
+    np.not_equal: ("__ne__", "__ne__"),
+    np.subtract: ("__sub__", "__rsub__"),
 }
 _LOGARITHMS = (np.log, np.log2, np.log10)
 
@@ -71,6 +63,16 @@ class _NumberedLabels(tuple):
     """After `rho.transpose(1, 0)`, whose numbers are its labels but may be meant as positions."""
 
 
+class _Withheld:
+    """Stands in for the mantissa of a result, if that does not hold all its problems' digits.
+
+    A subclass would not do: Python would swap a comparison's operands, and so the axes it gives.
+    """
+
+    def __get__(self, result: "Result | None", owner: type) -> np.ndarray:
+        raise AttributeError("mantissa") if result is None else result._alarm()
+
+
 @dataclass(frozen=True, eq=False, repr=False)
 class Result:
     """The tensor `mantissa * 2**exp2`, with one axis for each index of the output.
@@ -80,9 +82,11 @@ class Result:
     those of the operands, whose `assurance` is the weakest of theirs, and which has no `stats`.
     Two results with labels are matched by those, and not by the order of their axes; but after
     `.T` or numpy's `transpose`, axes meet by position, as in numpy.
+
+    If an operand holds separate problems, each entry is calculated with its own exponent and error.
     """
 
-    mantissa: np.ndarray
+    mantissa: np.ndarray = _Withheld()  # type: ignore[assignment]
     exp2: int
     error_estimate: float  # Of the largest error, relative to the largest entry.
     stats: Stats
@@ -96,12 +100,19 @@ class Result:
     _problems: Problems | None = field(default=None, kw_only=True)
 
     @property
+    def _whole(self) -> "Result":
+        """The same, with its mantissa even if that is withheld."""
+        return vars(self).get("_whole", self)
+
+    @property
     def value(self) -> Any:
         """The tensor in doubles: an array, or a number if there is no open index.
 
         Raises OverflowError rather than give infinity or a false zero.
         """
-        if not self._problems and (plain := scaled.in_range(self.mantissa, self.exp2)) is not None:
+        if self._problems and (own := self._problems.own) and own.are_usable:
+            return own.value()
+        if self._is_plain() and (plain := scaled.in_range(self.mantissa, self.exp2)) is not None:
             return plain
         value = scaled.shifted(self.mantissa, self.exp2)
         with np.errstate(over="ignore", under="ignore"):
@@ -126,7 +137,7 @@ class Result:
 
     @property
     def shape(self) -> tuple[int, ...]:
-        return self.mantissa.shape
+        return self._whole.mantissa.shape
 
     @property
     def ndim(self) -> int:
@@ -138,18 +149,18 @@ class Result:
 
     @property
     def dtype(self) -> np.dtype:
-        return self.mantissa.dtype
+        return self._whole.mantissa.dtype
 
     @property
     def real(self) -> "Result":
-        return self._part(self.mantissa.real)
+        return self._part(np.real)
 
     @property
     def imag(self) -> "Result":
-        return self._part(self.mantissa.imag)
+        return self._part(np.imag)
 
     def conj(self) -> "Result":
-        return self._part(self.mantissa.conj())
+        return self._part(np.conj)
 
     conjugate = conj
 
@@ -191,19 +202,20 @@ class Result:
         labels = self.labels and type(self.labels)(
             label for place, label in enumerate(self.labels) if place not in summed
         )
-        total = _derived(scaled.total(self._scaled(), axis), self.assurance, labels)
         if self._problems:
-            total = replace(total, _problems=underflowed(np.zeros(total.shape, bool)))
+            total = _of_entries(entrywise.total(self._entries(), axis), self.assurance, labels)
+        else:
+            total = _derived(scaled.total(self._scaled(), axis), self.assurance, labels)
         if not keepdims:
             return total
         shape = [1 if place in summed else size for place, size in enumerate(self.shape)]
-        return total._with_entries(total.mantissa.reshape(shape), self.labels)
+        return total._taken(lambda entries: entries.reshape(shape), self.labels)._guarded()
 
     def trace(self) -> "Result":
         """Of a matrix, as in `rho / rho.trace()`."""
         if self.ndim != 2:
             raise ValueError(f"only a matrix has a trace, and this has the shape {self.shape}")
-        return self._with_entries(self.mantissa.diagonal(), None).sum()
+        return self._taken(np.diagonal, None).sum()
 
     def __getitem__(self, index: Any) -> "Result":
         """As in numpy, or by label: `result[{"k0": 1}]`.
@@ -220,7 +232,7 @@ class Result:
         return taken._guarded()
 
     def __len__(self) -> int:
-        return len(self.mantissa)
+        return len(self._whole.mantissa)
 
     def __iter__(self) -> Iterator["Result"]:
         return (self[position] for position in range(len(self)))
@@ -236,11 +248,11 @@ class Result:
         return float(self._as_real().value)
 
     def __int__(self) -> int:
-        return int(float(self))
+        return int(self._with_last_unit())
 
     def __round__(self, digits: int | None = None) -> float:
         """`round(result)` is the nearest integer, as for a network that counts something."""
-        return round(float(self), digits)
+        return round(self._with_last_unit() if digits is None else float(self), digits)
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> np.ndarray:
         return np.asarray(self.value, dtype=dtype)
@@ -252,63 +264,55 @@ class Result:
                 mantissa, exp2 = self._digits()
                 return ufunc(mantissa) + exp2 * ufunc(2)
             if ufunc in _OPERATORS_BY_UFUNC:
-                operands = list(map(_as_result, inputs))
-                if any(operand is None for operand in operands):
-                    return NotImplemented
-                if ufunc in _COMPARISONS:  # The other operand is compared as it was given.
-                    left, right = inputs
-                    if isinstance(left, Result):
-                        return _OPERATORS_BY_UFUNC[ufunc](left, right)
-                    return _COMPARISONS[ufunc](right, left)
-                return _OPERATORS_BY_UFUNC[ufunc](*operands)
+                left, right = inputs
+                direct, reflected = _OPERATORS_BY_UFUNC[ufunc]
+                if isinstance(left, Result):
+                    return getattr(left, direct)(right)
+                return getattr(right, reflected)(left)
         plain = (one.value if isinstance(one, Result) else one for one in inputs)
+        if any(one._problems or one.size == 1 for one in inputs if isinstance(one, Result)):
+            return scaled.unless_out_of_range(getattr(ufunc, method), *plain, **options)
         return getattr(ufunc, method)(*plain, **options)
 
     def __neg__(self) -> "Result":
-        return self._part(-self.mantissa)
+        return self._part(np.negative)
 
     def __pos__(self) -> "Result":
         return self
 
     def __abs__(self) -> "Result":
-        moduli = _derived(scaled.magnitude(self._scaled()), self.assurance, self.labels)
-        return _judged(moduli, self)
+        return self._calculated(scaled.magnitude, entrywise.magnitude)
 
     def __add__(self, other: Any) -> "Result":
-        return self._combine(other, scaled.add)
+        return self._combine(other, lambda rules, a, b: rules.add(a, b))
 
     __radd__ = __add__
 
     def __sub__(self, other: Any) -> "Result":
-        return self._combine(other, scaled.subtract)
+        return self._combine(other, lambda rules, a, b: rules.subtract(a, b))
 
     def __rsub__(self, other: Any) -> "Result":
-        return self._combine(other, lambda a, b: scaled.subtract(b, a))
+        return self._combine(other, lambda rules, a, b: rules.subtract(b, a))
 
     def __mul__(self, other: Any) -> "Result":
-        return self._combine(other, scaled.multiply, is_product=True)
+        return self._combine(other, lambda rules, a, b: rules.multiply(a, b))
 
     __rmul__ = __mul__
 
     def __truediv__(self, other: Any) -> "Result":
-        return self._combine(other, scaled.divide, is_product=True)
+        return self._combine(other, lambda rules, a, b: rules.divide(a, b))
 
     def __rtruediv__(self, other: Any) -> "Result":
-        return self._combine(other, lambda a, b: scaled.divide(b, a), is_product=True)
+        return self._combine(other, lambda rules, a, b: rules.divide(b, a))
 
     def __pow__(self, exponent: float) -> "Result":
         """Any real power of what is not negative, as in `norm**0.5`; whole powers of anything."""
         if not isinstance(exponent, numbers.Real):
             return NotImplemented
-        base = self._as_real() if exponent % 1 else self
-        if exponent % 1 and (base.mantissa < 0).any():
+        ratio = Fraction(exponent if isinstance(exponent, int | Fraction) else float(exponent))
+        if ratio % 1 and np.any(self._as_real()._signs_against(0).real < 0):
             raise ValueError(f"{self} is negative, so it has no real power {exponent}")
-        base = base._scaled()
-        if exponent % 1:  # The imaginary part was dropped. Near 0 that may move a root by more.
-            dropped = scaled.shifted(scaled.largest(self.mantissa.imag), self.exp2 - base.exp2)
-            base = Scaled(base.mantissa, base.exp2, base.error + 2 * float(dropped))
-        power = _derived(scaled.power(base, float(exponent)), self.assurance, self.labels)
-        return _judged(power, self, is_product=True)
+        return self._calculated(scaled.power, entrywise.power, ratio)
 
     def __eq__(self, other: Any) -> Any:
         signs = self._signs_against(other)
@@ -341,6 +345,9 @@ class Result:
         """Each entry as a float would be: f"{result:.2e}" gives 3.14e+1737."""
         return self._text(spec or _DEFAULT_FORMAT)
 
+    def _is_plain(self) -> bool:
+        return not self._problems or self._problems.passed_in_engine
+
     def _scaled(self) -> Scaled:
         if largest := scaled.largest(self.mantissa):
             error = self.error_estimate * largest
@@ -363,29 +370,54 @@ class Result:
             labels = _MovedLabels(labels[::-1] if axes is None else (labels[i] for i in axes))
         return replace(moved, labels=labels)._guarded()
 
-    def _part(self, entries: np.ndarray) -> "Result":
-        return replace(self._with_entries(entries, self.labels), _problems=self._problems)
+    def _apart(self) -> OwnExponents:
+        """Its problems, whether or not they are inexact."""
+        assert self._problems
+        if self._problems.own:
+            return self._problems.own
+        whole = self._whole
+        return self._problems.apart(whole.mantissa, self.exp2, whole._log2_noise() + self.exp2)
+
+    def _log2_noise(self) -> float:
+        """Of the mantissa's absolute error."""
+        largest = scaled.largest(self.mantissa)
+        if not largest and self._log2_error is not None:
+            return self._log2_error - self.exp2
+        if not (math.isfinite(self.error_estimate) and math.isfinite(largest)):
+            return math.inf
+        if not (largest and self.error_estimate):
+            return -math.inf
+        return math.log2(self.error_estimate) + math.log2(largest)
+
+    def _entries(self) -> Entries:
+        """Raises Inexact if a problem has lost its digits."""
+        if not self._problems:
+            return entrywise.normalised(self.mantissa, self.exp2, self._log2_noise())
+        if not (own := self._apart()).are_usable:
+            raise self._alarm()
+        return own.entries()
+
+    def _calculated(
+        self, of_tensor: Callable[..., Scaled], of_entries: Callable[..., Entries], *arguments: Any
+    ) -> "Result":
+        if self._problems:
+            entries = of_entries(self._entries(), *arguments)
+            return _of_entries(entries, self.assurance, self.labels, self)
+        return _derived(of_tensor(self._scaled(), *arguments), self.assurance, self.labels)
+
+    def _part(self, take: Callable[[np.ndarray], Any]) -> "Result":
+        return self._calculated(scaled.part, entrywise.part, take)
 
     def _taken(self, select: Selection, labels: tuple[Hashable, ...] | None) -> "Result":
         """The selected entries with their own error, whether or not they are inexact."""
-        if self._problems and self._problems.own:
-            return of_problems(self._problems.own.taken(select), self.assurance, labels)
-        taken = self._with_entries(select(self.mantissa), labels)
-        if self._problems is None:
-            return taken
-        problems, own = self._problems.taken(select), taken._scaled()
-        with np.errstate(over="ignore"):
-            error = float(np.exp2(problems.log2_errors.max(initial=-math.inf) - own.exp2))
-        if error < own.error:
-            taken = _derived(Scaled(own.mantissa, own.exp2, error), self.assurance, labels)
-        return replace(taken, _problems=problems)
+        if self._problems:
+            return of_problems(self._apart().taken(select), self.assurance, labels)
+        return self._with_entries(select(self.mantissa), labels)
 
     def _rearranged(self, select: Selection, labels: tuple[Hashable, ...]) -> "Result":
-        """The same job's result, with its entries in other places."""
-        return replace(self._taken(select, labels), stats=self.stats)._guarded()
-
-    def _is_noise(self) -> np.ndarray:
-        return is_noise(self.mantissa, self.error_estimate)
+        """The same job's result, with its entries in other places. They count as problems."""
+        whole = self if self._problems else replace(self, _problems=Problems.sound(self.shape))
+        return replace(whole._taken(select, labels), stats=self.stats)._guarded()
 
     def _digits(self) -> tuple[np.ndarray, Any]:
         """The mantissa and its exponents, provided that every problem has kept its digits."""
@@ -399,16 +431,29 @@ class Result:
         """For its inexact problems. The result that it carries gives out all its numbers."""
         assert self._problems
         accepted = replace(self._problems, inexact=np.broadcast_to(False, self.shape), own=None)
-        return Inexact(replace(self, _problems=accepted), accepted.cause, accepted.reason)
+        return Inexact(replace(self._whole, _problems=accepted), accepted.cause, accepted.reason)
 
     def _guarded(self) -> "Result":
         problems = self._problems
-        is_spoilt = problems and problems.inexact.any() and not problems.are_zeros
-        return _PartlyInexact(self) if is_spoilt else self
+        if not problems or problems.are_zeros or not problems.inexact.any():
+            return self
+        guarded = replace(self)
+        vars(guarded)["_whole"] = self
+        del vars(guarded)["mantissa"]
+        return guarded
+
+    def _with_last_unit(self) -> float:
+        if abs(number := float(self)) >= 2**53:
+            raise OverflowError(f"doubles do not give {self!r} to the last unit; use float() first")
+        return number
 
     def _as_real(self) -> "Result":
-        noise = max(self.error_estimate, _LARGEST_HIDDEN_PART) * scaled.largest(self.mantissa)
-        if scaled.largest(self.mantissa.imag) > noise:
+        if self._problems:
+            is_real = entrywise.are_real(self._entries(), _LARGEST_HIDDEN_PART)
+        else:
+            noise = max(self.error_estimate, _LARGEST_HIDDEN_PART) * scaled.largest(self.mantissa)
+            is_real = not scaled.largest(self.mantissa.imag) > noise
+        if not is_real:
             raise TypeError(f"{self} is not real; take its `.real`, or use complex() or abs()")
         return self.real
 
@@ -418,22 +463,19 @@ class Result:
         return self._signs_against(other).real
 
     def _signs_against(self, other: Any) -> np.ndarray:
-        if isinstance(other, Result):
-            return self._combine(other, scaled.signs_of_difference).mantissa
-        if _as_result(other) is None:
+        if (entries := _entries_of(self._matched(other)[0])) is None:
             return NotImplemented
-        return _signs_of_difference(self._scaled(), other)
+        return entrywise.signs_of_difference(self._entries(), entries)
 
     def _axis_of(self, label: Hashable) -> int:
         if label not in (self.labels or ()):
             raise KeyError(f"no axis is labelled {label!r}; the labels are {self.labels}")
         return self.labels.index(label)
 
-    def _combine(
-        self, other: Any, operation: Callable[[Scaled, Scaled], Scaled], is_product: bool = False
-    ) -> "Result":
-        if (other := _as_result(other)) is None:
-            return NotImplemented
+    def _matched(self, other: Any) -> tuple[Any, tuple[Hashable, ...]]:
+        """The operand with its axes in this result's order, and the labels of what they give."""
+        if not isinstance(other, Result):
+            return other, self.labels or ()
         labels = self.labels or other.labels or ()
         any_moved = _MovedLabels in (type(self.labels), type(other.labels))
         if self.labels and other.labels and self.labels != other.labels:
@@ -448,18 +490,43 @@ class Result:
                 )
             else:
                 other = other.transpose(*self.labels)
-        weakest = weakest_assurance([self.assurance, other.assurance])
-        labels = _MovedLabels(labels) if any_moved else labels
-        if any(one._problems and one._problems.own for one in (self, other)):
-            return _entry_by_entry(lambda a, b: a._combine(b, operation), [self, other], labels)
-        value = operation(self._scaled(), other._scaled())
-        result = _derived(value, weakest, labels if len(labels) == value.mantissa.ndim else None)
-        return _judged(result, self, other, is_product=is_product)
+        return other, _MovedLabels(labels) if any_moved else labels
+
+    def _combine(self, other: Any, operation: Callable[[Any, Any, Any], Any]) -> "Result":
+        """`operation` gets `scaled` or `entrywise`, and both operands in that module's form."""
+        other, labels = self._matched(other)
+        results = [self, *_results_in(other)]
+        weakest = weakest_assurance(one.assurance for one in results)
+        are_problems = self._gives_problems_with(other)
+        if (operand := _entries_of(other) if are_problems else _scaled_of(other)) is None:
+            return NotImplemented
+        rules, own = (entrywise, self._entries()) if are_problems else (scaled, self._scaled())
+        value = operation(rules, own, operand)
+        labels = labels if len(labels) == value.mantissa.ndim else None
+        if are_problems:
+            return _of_entries(value, weakest, labels, self, other)
+        return _derived(value, weakest, labels)
+
+    def _gives_problems_with(self, other: Any) -> bool:
+        """The results in a sequence are problems, and so is what an array makes of one number."""
+        if isinstance(other, Result):
+            return bool(self._problems or other._problems)
+        return bool(self._problems) or _is_taken_by_item(other) or self.size == 1 < np.size(other)
 
     def _text(self, spec: str, prefix: str = "") -> str:
-        return _array_text(
-            self.mantissa, lambda one: self._format_entry(complex(one), spec), prefix
-        )
+        if self._whole is self:
+            return _array_text(
+                self.mantissa, lambda one: self._format_entry(complex(one), spec), prefix
+            )
+        own = self._apart()
+
+        def text(place: Any) -> str:
+            entry = own.taken(lambda entries: entries.flat[place])
+            return (
+                "inexact" if entry.inexact else f"{of_problems(entry, self.assurance, ()):{spec}}"
+            )
+
+        return _array_text(np.arange(self.size).reshape(self.shape), text, prefix)
 
     def _format_entry(self, entry: complex, spec: str) -> str:
         """Leaves out a real or imaginary part that is only the other's rounding error."""
@@ -478,80 +545,7 @@ class Result:
         return f"{real}{'+' if real and imag[0] not in '+-' else ''}{imag}j"
 
 
-class _PartlyInexact(Result):
-    """Some of its problems have lost their digits, so its numbers are had only by indexing."""
-
-    _whole: Result
-    _problems: Problems
-
-    def __init__(self, whole: Result):
-        vars(self).update(vars(whole), _whole=whole)
-
-    @property
-    def mantissa(self) -> np.ndarray:  # type: ignore[override]
-        raise self._alarm()
-
-    def _alarm(self) -> Inexact:
-        return self._whole._alarm()
-
-    @property
-    def shape(self) -> tuple[int, ...]:
-        return self._whole.shape
-
-    @property
-    def dtype(self) -> np.dtype:
-        return self._whole.dtype
-
-    def __len__(self) -> int:
-        return len(self._whole)
-
-    def _taken(self, select: Selection, labels: tuple[Hashable, ...] | None) -> Result:
-        return self._whole._taken(select, labels)
-
-    def _mapped(self, operation: Callable[[Result], Result]) -> Result:
-        self._digits()
-        return _entry_by_entry(operation, [self], self.labels)
-
-    @property
-    def real(self) -> Result:
-        return self._mapped(operator.attrgetter("real"))
-
-    @property
-    def imag(self) -> Result:
-        return self._mapped(operator.attrgetter("imag"))
-
-    def conj(self) -> Result:
-        return self._mapped(Result.conj)
-
-    conjugate = conj
-
-    def __neg__(self) -> Result:
-        return self._mapped(operator.neg)
-
-    def __abs__(self) -> Result:
-        return self._mapped(abs)
-
-    def __pow__(self, exponent: float) -> Result:
-        return self._mapped(lambda entry: entry**exponent)
-
-    def sum(self, axis: Any = None, out: None = None, **options: Any) -> Any:
-        """Entries that are too small for the largest one's exponent are lost in its error too."""
-        self._digits()
-        if axis is not None and np.size(axis) < self.ndim:
-            raise self._alarm()
-        return replace(self._whole, _problems=None).sum(axis, out, **options)
-
-    def _text(self, spec: str, prefix: str = "") -> str:
-        if own := self._problems.own:
-
-            def text(place: Any) -> str:
-                entry = self._taken(lambda entries: entries.flat[place], None)
-                return "inexact" if own.inexact.flat[place] else entry._text(spec)
-
-            places = np.arange(self.size).reshape(self.shape)
-            return _array_text(places, text, prefix)
-        entries = np.where(self._problems.inexact, np.nan, self._whole.mantissa)
-        return replace(self._whole, mantissa=entries)._text(spec, prefix).replace("NaN", "inexact")
+_PartlyInexact = Result  # Earlier pickles name it.
 
 
 def _array_text(entries: np.ndarray, text: Callable[[Any], str], prefix: str) -> str:
@@ -563,9 +557,10 @@ def _array_text(entries: np.ndarray, text: Callable[[Any], str], prefix: str) ->
 def of_problems(own: OwnExponents, assurance: str, labels: tuple[Hashable, ...] | None) -> Result:
     """It is yet to be guarded."""
     mantissa, exp2, problems = own.on_one_exponent()
-    log2_error = float(own.log2_errors.max(initial=-math.inf))
+    log2_error = float(problems.log2_errors_of_entries().max(initial=-math.inf))
     with np.errstate(over="ignore", divide="ignore", invalid="ignore"):
         estimate = float(np.exp2(log2_error - exp2 - np.log2(scaled.largest(mantissa))))
+    estimate = math.inf if math.isnan(estimate) else max(estimate, sys.float_info.min)
     return Result(
         mantissa,
         exp2,
@@ -578,40 +573,16 @@ def of_problems(own: OwnExponents, assurance: str, labels: tuple[Hashable, ...] 
     )
 
 
-def _entry_by_entry(
-    operation: Callable[..., Result], operands: list[Result], labels: tuple[Hashable, ...] | None
+def _of_entries(
+    entries: Entries, assurance: str, labels: tuple[Hashable, ...] | None, *operands: Any
 ) -> Result:
-    """For operands whose entries are too far apart to share an exponent."""
-
-    def entry(result: Result, place: int) -> Result:
-        return result[np.unravel_index(place, result.shape)]
-
-    places = np.broadcast(*(np.arange(one.size).reshape(one.shape) for one in operands))
-    outcomes = [operation(*map(entry, operands, own))._scaled() for own in places]
-    mantissa, exp2, errors = (
-        np.reshape([getattr(one, part) for one in outcomes], places.shape)
-        for part in ("mantissa", "exp2", "error")
-    )
-    with np.errstate(divide="ignore"):
-        log2_errors = np.log2(errors) + exp2
-    own = OwnExponents(mantissa, exp2, log2_errors, np.zeros(places.shape, bool), places.size)
-    weakest = weakest_assurance(one.assurance for one in operands)
-    return of_problems(own, weakest, labels if len(labels or ()) == places.nd else None)._guarded()
-
-
-def _judged(outcome: Result, *operands: Result, is_product: bool = False) -> Result:
-    """Arithmetic on problems gives problems. A product may spread them beyond one exponent."""
-    if not any(operand._problems for operand in operands):
-        return outcome
-    lost = is_product & (np.abs(outcome.mantissa) < np.finfo(float).tiny)
-    for operand in operands:
-        lost = lost & (operand.mantissa != 0)
-    problems = underflowed(np.asarray(lost))
-    for operand in operands if not lost.any() else ():
-        if operand._problems and operand._problems.are_zeros:
-            zeros = problems.inexact | (operand._problems.inexact & outcome._is_noise())
-            problems = replace(operand._problems, inexact=zeros, log2_errors=problems.log2_errors)
-    return replace(outcome, _problems=problems)._guarded()
+    """Each is a problem, which was calculated from the same place in the operands."""
+    sources = [
+        one._apart()
+        for one in operands
+        if isinstance(one, Result) and one._problems and one._problems.inexact.any()
+    ]
+    return of_problems(OwnExponents.calculated(entries, sources), assurance, labels)._guarded()
 
 
 def weakest_assurance(assurances: Iterable[str]) -> str:
@@ -632,52 +603,42 @@ def _derived(value: Scaled, assurance: str, labels: tuple[Hashable, ...] | None)
     )
 
 
-def _as_result(operand: Any) -> Result | None:
-    """A plain number or array is exact. None stands for anything else."""
+def _scaled_of(operand: Any) -> Scaled | None:
+    """Plain numbers are exact. What is no number gives None."""
+    return operand._scaled() if isinstance(operand, Result) else scaled.exact(_unmasked(operand))
+
+
+def _entries_of(operand: Any) -> Entries | None:
+    """Likewise, and it may be a sequence of results."""
     if isinstance(operand, Result):
-        return operand
+        return operand._entries()
+    if not _is_taken_by_item(operand):
+        return entrywise.exact(operand)
+    parts = list(map(_entries_of, operand))
+    return None if any(part is None for part in parts) else entrywise.stack(parts)
+
+
+def _unmasked(operand: Any) -> Any:
     if has_masked_entries(operand):
         raise ValueError("a result has no mask, so fill the operand's masked entries first")
-    if _is_taken_by_item(operand):
-        parts = list(map(_as_result, operand))
-        if any(part is None for part in parts):
-            return None
-        weakest = weakest_assurance(part.assurance for part in parts)
-        return _derived(scaled.stack([part._scaled() for part in parts]), weakest, None)
-    plain = scaled.exact(operand)
-    return None if plain is None else _derived(plain, "bounded", None)
-
-
-def _signs_of_difference(own: Scaled, operand: Any) -> np.ndarray:
-    """The operand is not brought to one exponent, since its small items would underflow."""
-    whole = _as_result(operand)
-    if isinstance(operand, Result):
-        return scaled.signs_of_difference(own, whole._scaled()).mantissa
-    if not _is_taken_by_item(operand):
-        plain = np.asarray(operand)
-        other = Scaled(plain, 0, 0) if plain.dtype.kind in "fc" else whole._scaled()
-        return scaled.signs_of_difference(own, other).mantissa
-    entries = np.broadcast_to(own.mantissa, np.broadcast_shapes(own.mantissa.shape, whole.shape))
-    signs = [
-        _signs_of_difference(Scaled(part, own.exp2, 0), item)
-        for part, item in zip(np.moveaxis(entries, -whole.ndim, 0), itertools.cycle(operand))
-    ]
-    return np.stack(signs, -whole.ndim) if signs else entries
+    return operand
 
 
 def _is_taken_by_item(operand: Any) -> bool:
     """numpy has no type for some numbers, such as 10**400, and keeps them as objects."""
-    if _holds_results(operand):
+    if _results_in(operand):
         return True
-    plain = np.asarray(operand)
+    plain = np.asarray(_unmasked(operand))
     return plain.dtype == object and plain.ndim > 0 and plain.size > 0
 
 
-def _holds_results(operand: Any) -> bool:
-    """numpy would take their values, and forget their errors."""
+def _results_in(operand: Any) -> list[Result]:
+    """At any depth. numpy would take their values, and forget their errors."""
+    if isinstance(operand, np.ndarray) and operand.dtype == object:
+        operand = list(operand.flat)
     if isinstance(operand, str) or not isinstance(operand, Sequence):
-        return isinstance(operand, Result)
-    return any(map(_holds_results, operand))
+        return [operand] if isinstance(operand, Result) else []
+    return [result for item in operand for result in _results_in(item)]
 
 
 def _labels_left(labels: tuple[Hashable, ...] | None, index: Any) -> tuple[Hashable, ...] | None:

@@ -51,6 +51,24 @@ class Results(Sequence[Result]):
     def __repr__(self) -> str:
         return f"Results({len(self)} samples, {np.count_nonzero(self.inexact)} inexact)"
 
+    def __eq__(self, other: Any) -> Any:
+        return self._as_problems() == other
+
+    def __ne__(self, other: Any) -> Any:
+        return self._as_problems() != other
+
+    def __lt__(self, other: Any) -> Any:
+        return self._as_problems() < other
+
+    def __le__(self, other: Any) -> Any:
+        return self._as_problems() <= other
+
+    def __gt__(self, other: Any) -> Any:
+        return self._as_problems() > other
+
+    def __ge__(self, other: Any) -> Any:
+        return self._as_problems() >= other
+
     @property
     def inexact(self) -> NDArray[np.bool_]:
         """Which samples have lost their digits."""
@@ -84,6 +102,9 @@ class Results(Sequence[Result]):
         for sample in np.flatnonzero(self.inexact)[:1]:
             self[sample].log()  # It raises.
         return _entries(self._records, [0, *(axis + 1 for axis in self._axes)])
+
+    def _as_problems(self) -> Result:
+        return of_problems(self._together(), ASSURANCES_WEAKEST_FIRST[0], None)._guarded()
 
     def _result_of(self, record: Any, name: str) -> Result:
         labels = self._structure.output if self._structure else None

@@ -34,7 +34,7 @@ def as_samples(
         inputs = optimize.inputs
     if inputs is None or is_from_quimb(arrays):
         raise TypeError("give arrays with `inputs`; those that vary have the samples on axis 0")
-    arrays = [as_doubles(array, f"tensor {number}") for number, array in enumerate(arrays)]
+    arrays = [_stacked(array, f"tensor {number}") for number, array in enumerate(arrays)]
     given = [tuple(labels) for labels in inputs]
     if len(arrays) != len(given):
         raise Refused(f"there are {len(arrays)} arrays, but labels for {len(given)}")
@@ -54,6 +54,21 @@ def as_samples(
     structure = Structure(with_index, one.output, {**one.sizes, index: count}, given)
     structure.sample_index = (index,)
     return Network(structure, arrays, [])
+
+
+def _stacked(samples: Any, what: str) -> NDArray[Any]:
+    """From an array, or a list with one for each sample."""
+    try:
+        return as_doubles(samples, what)
+    except Refused:
+        shapes = []
+        for number, one in enumerate(samples if isinstance(samples, list | tuple) else ()):
+            shapes.append(as_doubles(one, f"{what} of sample {number}").shape)
+            if shapes[-1] != shapes[0]:
+                raise Refused(
+                    f"{what} has shape {shapes[-1]} in sample {number}, but {shapes[0]} in sample 0"
+                ) from None
+        raise
 
 
 def count_samples(network: Network) -> int:

@@ -5,24 +5,29 @@ rounding of the operation itself. `Result` is built on this.
 """
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
 from decimal import Decimal
 from fractions import Fraction
+from typing import Any
 
 import numpy as np
 
 # Relative. It covers one operation on complex doubles, a division included.
-_ROUNDING = 8 * 2.0**-53
-# No float survives a shift of more bits than this, and numpy's exponents are narrow integers.
-_LONGEST_SHIFT = 4096
+ROUNDING = 8 * 2.0**-53
+# Not even a long double survives a longer shift, and numpy's exponents are narrow integers.
+_LONGEST_SHIFT = 2**16
 # A divisor's least entry is raised to this power of two, lest the quotient overflow. To raise it
 # further would cost the quotient's small entries their digits.
 _LEAST_DIVISOR_EXP2 = -1010
 
 
-def shifted(values: np.ndarray | float, bits: int) -> np.ndarray:
+def shifted(values: np.ndarray | float, bits: np.ndarray | int) -> np.ndarray:
     """`values * 2**bits`, which is exact unless it overflows or underflows."""
-    bits = max(-_LONGEST_SHIFT, min(bits, _LONGEST_SHIFT))
+    if isinstance(bits, np.ndarray):
+        bits = bits.clip(-_LONGEST_SHIFT, _LONGEST_SHIFT).astype(np.intc)
+    else:
+        bits = max(-_LONGEST_SHIFT, min(int(bits), _LONGEST_SHIFT))
     values = np.array(values)
     with np.errstate(over="ignore", under="ignore"):
         values.real = np.ldexp(values.real, bits)
@@ -42,6 +47,18 @@ def in_range(values: np.ndarray, bits: int) -> np.ndarray | None:
     except FloatingPointError:
         return None
     return product if is_ordinary else None
+
+
+def unless_out_of_range(function: Callable[..., Any], *arguments: Any, **options: Any) -> Any:
+    """Calls one of numpy's. Raises OverflowError rather than give infinity or a false zero."""
+    mishaps = []
+    with np.errstate(over="call", under="call", call=lambda kind, _: mishaps.append(kind)):
+        outcome = function(*arguments, **options)
+    if mishaps and outcome is not None:
+        sizes = np.abs(outcome)
+        if not np.all(np.isfinite(sizes) & (sizes >= np.finfo(float).tiny)):
+            raise OverflowError("the outcome is beyond the range of a float; use operators instead")
+    return outcome
 
 
 def largest(values: np.ndarray | float) -> float:
@@ -75,14 +92,14 @@ def exact(value: object) -> Scaled | None:
     """From a plain number or array; None from anything else."""
     if isinstance(value, int):  # It may be too large for a float.
         bits = value.bit_length()
-        return normalised(np.array(value / 2**bits), bits, 0 if bits <= 53 else _ROUNDING)
+        return normalised(np.array(value / 2**bits), bits, 0 if bits <= 53 else ROUNDING)
     if isinstance(value, Fraction) or (isinstance(value, Decimal) and value.is_finite()):
         ratio = Fraction(value)
         bits = ratio.numerator.bit_length() - ratio.denominator.bit_length()
         ratio /= Fraction(2) ** bits
         rounded = float(ratio)
         return normalised(
-            np.array(rounded), bits, 0 if rounded == ratio else _ROUNDING * abs(rounded)
+            np.array(rounded), bits, 0 if rounded == ratio else ROUNDING * abs(rounded)
         )
     array = np.asarray(value)
     if array.dtype.kind not in "biufc":
@@ -93,11 +110,16 @@ def exact(value: object) -> Scaled | None:
         array = array / np.ldexp(np.longdouble(1), exp2 - 1) / 2
     doubles = array.astype(complex if array.dtype.kind == "c" else float)
     rounded = np.abs(doubles) >= 2**53 if array.dtype.kind in "iu" else doubles != array
-    return normalised(doubles, exp2, _ROUNDING * largest(doubles) if rounded.any() else 0)
+    return normalised(doubles, exp2, ROUNDING * largest(doubles) if rounded.any() else 0)
 
 
 def _rounded(mantissa: np.ndarray, exp2: int, errors: np.ndarray | float) -> Scaled:
-    return normalised(np.asarray(mantissa), exp2, errors + _ROUNDING * np.abs(mantissa))
+    return normalised(np.asarray(mantissa), exp2, errors + ROUNDING * np.abs(mantissa))
+
+
+def part(a: Scaled, take: Callable[[Any], Any]) -> Scaled:
+    """For what rounds nothing and enlarges no error, such as the real part."""
+    return normalised(take(a.mantissa), a.exp2, a.error)
 
 
 def magnitude(a: Scaled) -> Scaled:
@@ -116,35 +138,12 @@ def total(a: Scaled, axis: int | tuple[int, ...] | None) -> Scaled:
     """The sum along `axis`. In whatever order numpy adds n terms, each is rounded under n times."""
     sums = np.asarray(a.mantissa.sum(axis))
     terms = a.mantissa.size // max(sums.size, 1)
-    rounding = (terms - 1) * _ROUNDING * np.abs(a.mantissa).sum(axis)
+    rounding = (terms - 1) * ROUNDING * np.abs(a.mantissa).sum(axis)
     return normalised(sums, a.exp2, terms * a.error + rounding)
 
 
 def subtract(a: Scaled, b: Scaled) -> Scaled:
     return add(a, Scaled(-b.mantissa, b.exp2, b.error))
-
-
-def signs_of_difference(a: Scaled, b: Scaled) -> Scaled:
-    """Of each entry's real and imaginary part, however small that is beside the other entries."""
-    shift = max(-_LONGEST_SHIFT, min(a.exp2 - b.exp2, _LONGEST_SHIFT))
-
-    def signs(left: np.ndarray, right: np.ndarray) -> np.ndarray:
-        (left, left_exp2), (right, right_exp2) = np.frexp(left), np.frexp(right)
-        left = np.ldexp(left, np.clip(shift + left_exp2 - right_exp2, -2, 2))
-        with np.errstate(invalid="ignore"):  # Equal infinities have no difference.
-            return np.where(left == right, 0, np.sign(left - right))
-
-    real, imag = (signs(part(a.mantissa), part(b.mantissa)) for part in (np.real, np.imag))
-    return Scaled(np.asarray(real + 1j * imag), 0, 0)
-
-
-def stack(parts: list[Scaled]) -> Scaled:
-    """Along a new first axis."""
-    exp2 = max((part.exp2 for part in parts if part.error or part.mantissa.any()), default=0)
-    entries = np.stack([shifted(part.mantissa, part.exp2 - exp2) for part in parts])
-    error = max(float(shifted(part.error, part.exp2 - exp2)) for part in parts)
-    may_underflow = any(part.exp2 < exp2 and _may_be_nonzero(part).any() for part in parts)
-    return normalised(entries, exp2, error + 2 * math.ulp(0) * may_underflow)
 
 
 def multiply(a: Scaled, b: Scaled) -> Scaled:
@@ -175,8 +174,10 @@ def divide(a: Scaled, b: Scaled) -> Scaled:
         return _rounded(quotient, a.exp2 - b.exp2, errors)
 
 
-def power(a: Scaled, exponent: float) -> Scaled:
-    """Unless `exponent` is whole, the mantissa must be real and not negative."""
+def power(a: Scaled, exponent: Fraction) -> Scaled:
+    """Unless `exponent` is whole, no real part may be negative, and imaginary ones are errors."""
+    if exponent % 1:
+        a = normalised(a.mantissa.real, a.exp2, a.error + 2 * largest(a.mantissa.imag))
     product = Scaled(np.ones_like(a.mantissa), 0, 0)
     if exponent < 0:
         return divide(product, power(a, -exponent))
@@ -189,9 +190,10 @@ def power(a: Scaled, exponent: float) -> Scaled:
     return multiply(product, _root(a, fraction)) if fraction else product
 
 
-def _root(a: Scaled, exponent: float) -> Scaled:
-    """For 0 < exponent < 1. The slope bounds the error, except near 0, where concavity does."""
-    exp2, rest = divmod(Fraction(exponent) * a.exp2, 1)
+def _root(a: Scaled, fraction: Fraction) -> Scaled:
+    """For 0 < fraction < 1. The slope bounds the error, except near 0, where concavity does."""
+    exp2, rest = divmod(fraction * a.exp2, 1)
+    exponent = float(fraction)
     with np.errstate(all="ignore"):
         steepest_slope = exponent * np.maximum(a.mantissa - a.error, 0) ** (exponent - 1)
         errors = np.fmin(steepest_slope * a.error, a.error**exponent)

@@ -17,12 +17,14 @@
 #include "base/file_chunks.h"
 #include "base/hang_detection/tunables.h"
 #include "base/hang_detection/watched_thread.h"
+#include "base/read_ahead.h"
 #include "base/scratch_volume.h"
 
 namespace harrow {
 namespace {
 
 std::atomic<WriteBehind> write_behind = nullptr;
+std::atomic<ReadAhead> read_ahead = nullptr;
 
 [[noreturn]] void fail(std::string_view action, const Path& path) {
   const std::string cause = std::generic_category().message(errno);
@@ -58,6 +60,10 @@ void write_back_in_pieces(const File& file) {
 
 void set_write_behind(WriteBehind function) {
   write_behind = function;
+}
+
+void set_read_ahead(ReadAhead function) {
+  read_ahead = function;
 }
 
 File::File(Path path, int flags) : path_(std::move(path)) {
@@ -118,7 +124,10 @@ void File::read(Bytes offset, std::span<std::byte> into) const {
   }
   while (!into.empty()) {
     heed_confinement();
-    const ssize_t count = ::pread(descriptor_, into.data(), piece_of(into.size()), offset);
+    const Bytes piece = piece_of(into.size());
+    for (Bytes ahead = round_up(offset, MiB); read_ahead && ahead < offset + piece; ahead += MiB)
+      read_ahead.load()(*this, ahead, MiB);
+    const ssize_t count = ::pread(descriptor_, into.data(), piece, offset);
     if (count < 0 && errno == EINTR) continue;
     if (count < 0) fail("read", path_);
     if (count == 0) throw Corrupt("{} ends before byte {}", path_.string(), offset + into.size());

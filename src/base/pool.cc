@@ -48,11 +48,14 @@ void Allocation::copy_from(const std::byte* source) {
 Pool::Pool(Bytes planned_bytes, Bytes allocated_bytes)
     : planned_bytes_(round_up(planned_bytes, kGrain)),
       free_bytes_(round_up(allocated_bytes, kGrain)) {
-  mapped_bytes_ = std::max(planned_bytes_ + free_bytes_, kGrain);
+  // Another member reads a piece page by page, and the processor fetches ahead only within a page.
+  constexpr Bytes kPage = 4 * KiB;
+  const Bytes start = round_up(planned_bytes_, free_bytes_ > 0 ? kPage : kGrain);
+  mapped_bytes_ = std::max(start + free_bytes_, kGrain);
   mapping_ = map_huge_pages(mapped_bytes_);
-  if (free_bytes_ > 0) free_.insert({mapping_ + planned_bytes_, free_bytes_});
+  if (free_bytes_ > 0) free_.insert({mapping_ + start, free_bytes_});
   // To the address sanitizer the mapping would be one object. Other builds compile these away.
-  ASAN_POISON_MEMORY_REGION(mapping_ + planned_bytes_, free_bytes_);
+  ASAN_POISON_MEMORY_REGION(mapping_ + planned_bytes_, mapped_bytes_ - planned_bytes_);
 }
 
 Pool::~Pool() {
@@ -80,6 +83,42 @@ Allocation Pool::allocate(Bytes bytes) {
     bytes -= count;
   }
   return allocation;
+}
+
+void Pool::allocate_each(std::span<Allocation* const> allocations, Bytes bytes) {
+  const Bytes room = round_up(bytes, kGrain);
+  for (auto next = allocations.begin(); next != allocations.end();) {
+    const Allocation& first = ** next++ = allocate(bytes);
+    const auto hole = first.contiguous() ? free_.find({first.data() + room}) : free_.end();
+    if (hole == free_.end()) continue;
+    const Bytes count = std::min<Bytes>(hole->length / room, allocations.end() - next);
+    if (count == 0) continue;
+    note_exception(hole->start + count * room);
+    for (const auto end = next + count; next != end; ++next) {
+      Allocation neighbour;
+      neighbour.pool_ = this;
+      neighbour.stretches_.push_back(take(hole, bytes));
+      **next = std::move(neighbour);
+    }
+  }
+}
+
+void Pool::free_each(std::span<Allocation* const> allocations) {
+  std::span<std::byte> joined;
+  for (Allocation* allocation : allocations) {
+    if (!allocation->contiguous() || is_pinned(allocation->pin_)) {
+      if (!allocation->stretches_.empty()) *allocation = {};
+      continue;
+    }
+    if (joined.data() + joined.size() != allocation->data()) {
+      if (!joined.empty()) give_back(joined);
+      joined = {allocation->data(), 0};
+    }
+    joined = {joined.data(), joined.size() + round_up(allocation->stretches_[0].size(), kGrain)};
+    allocation->stretches_.clear();
+    allocation->pin_ = 0;
+  }
+  if (!joined.empty()) give_back(joined);
 }
 
 void Pool::foresee(Bytes bytes) {

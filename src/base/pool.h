@@ -64,6 +64,10 @@ class Pool {
   // Throws Bug if less is free: the plan's bound was wrong.
   Allocation allocate(Bytes bytes);
 
+  // The same as allocating or freeing each in turn, but neighbours cost only one search together.
+  void allocate_each(std::span<Allocation* const> allocations, Bytes bytes);
+  void free_each(std::span<Allocation* const> allocations);
+
   // So much is about to be allocated. If that needs pinned room, its readers are told to hurry now,
   // and not only when the room is nearly gone.
   void foresee(Bytes bytes);

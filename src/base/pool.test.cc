@@ -58,6 +58,47 @@ TEST(Pool, AlwaysTakesTheFirstHoleThatFits) {
   }
 }
 
+TEST(Pool, AllocatesAndFreesManyTogetherJustAsItWouldEachInTurn) {
+  Pool together(0, 64 * KiB), in_turn(0, 64 * KiB);
+  std::vector<Allocation> ours(200), theirs(200);
+  const auto places = [](const Pool& pool, const Allocation& allocation) {
+    std::vector<std::pair<Bytes, Bytes>> found;
+    for (const auto stretch : allocation.stretches()) {
+      found.emplace_back(stretch.data() - pool.whole().data(), stretch.size());
+    }
+    return found;
+  };
+  std::mt19937 random(1);
+  for (int turn = 0; turn < 5000; ++turn) {
+    const std::size_t first = random() % 170, count = 1 + random() % 30;
+    std::vector<Allocation*> some(count);
+    std::iota(some.begin(), some.end(), &ours[first]);
+    together.free_each(some);
+    for (std::size_t i = 0; i < count; ++i) theirs[first + i] = {};
+    const Bytes bytes = 1 + random() % 700;
+    some.resize(std::min<Bytes>(count, in_turn.free_bytes() / round_up(bytes, Pool::kGrain)));
+    together.allocate_each(some, bytes);
+    for (std::size_t i = 0; i < some.size(); ++i) theirs[first + i] = in_turn.allocate(bytes);
+    for (std::size_t i = first; i < first + count; ++i) {
+      ASSERT_EQ(places(together, ours[i]), places(in_turn, theirs[i]));
+    }
+    ASSERT_EQ(together.free_bytes(), in_turn.free_bytes());
+  }
+}
+
+TEST(Pool, FreeingManyTogetherSparesOneThatIsPinned) {
+  Pool pool(0, 4 * KiB);
+  std::array<Allocation, 3> held;
+  const std::array all{&held[0], &held[1], &held[2]};
+  pool.allocate_each(all, KiB);
+  const std::byte* const pinned = held[1].data();
+  const std::shared_ptr<Pins> pins = pool.pin(std::array{&held[1]});
+  pool.free_each(all);
+  pool.allocate_each(all, KiB);
+  for (const Allocation& allocation : held) EXPECT_NE(allocation.data(), pinned);
+  pins->release(0);
+}
+
 TEST(Pool, CompactingKeepsContentsAndJoinsTheHoles) {
   Pool pool(0, 1024);
   std::vector<Allocation> held;

@@ -20,6 +20,7 @@
 #include "ledger/etcd/etcd_process.h"
 #include "ledger/etcd/etcd_trial.h"
 #include "ledger/etcd/member.h"
+#include "node/crash_trace.h"
 #include "node/folder_format.h"
 #include "node/machine.h"
 #include "node/node.h"
@@ -275,6 +276,7 @@ ExitCode NodeCommand::run() const {
   if (!log.empty()) redirect_output(log);
   if (!pid_file.empty()) std::ofstream(pid_file) << ::getpid() << '\n';
   start_log(config.id, log_format);
+  trace_crashes();
   claim_folder(config.data, config.id);
 
   std::promise<std::string> refusal;

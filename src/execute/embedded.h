@@ -8,7 +8,7 @@
 namespace harrow {
 
 struct EmbeddedResult {
-  ResultSummary summary;
+  ResultSummary summary = ResultSummary();
   Accuracy accuracy;
   std::uint32_t runs = 1;
   ExecutionStats stats;                     // Of all runs.

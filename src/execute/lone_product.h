@@ -1,9 +1,11 @@
-// A network of two large tensors, without a cluster, is one product of matrices. It needs no plan,
-// pool or sums: the kernel reads the tensors where they lie, and writes the result where it stays.
+// Without a cluster, a few large tensors need no plan, pool or sums: they are read where they lie,
+// and the result is written where it stays. Two of them are a batch of products of matrices. Where
+// there are few terms, up to four take plain loops (loop_nest.h).
 //
-// Nor does it need a second run. No term of an entry is rounded more than n times, and by Cauchy
-// and Schwarz the terms' sizes add up to at most the norm of its row times that of its column. So
-// the error is bounded, signs or not. The sums of the result's rows audit the processor.
+// Nor do they need a second run. In a product of matrices no term of an entry is rounded more than
+// n times, and by Cauchy and Schwarz the terms' sizes add up to at most the norm of its row times
+// that of its column. So the error is bounded, signs or not, for each of the batch by itself. The
+// sums of the result's rows audit the processor.
 //
 // This way can only let a job pass. In any doubt the job is planned and checked like any other.
 #pragma once

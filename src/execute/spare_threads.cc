@@ -1,6 +1,7 @@
 #include "execute/spare_threads.h"
 
 #include <optional>
+#include <utility>
 
 namespace harrow {
 namespace {
@@ -14,12 +15,10 @@ thread_local std::optional<Workers> all, two;
 
 }  // namespace
 
-SpareThreads::SpareThreads(unsigned threads) {
-  given = threads;
-}
+SpareThreads::SpareThreads(unsigned threads) : before_(std::exchange(given, threads)) {}
 
 SpareThreads::~SpareThreads() {
-  given = 0;
+  given = before_;
 }
 
 Workers& SpareThreads::for_moving(Bytes size) {

@@ -25,7 +25,7 @@ class SpareThreads {
   ~SpareThreads();
 
   // The workers for a pass that takes as long as moving so many bytes. Their tasks must not ask
-  // again.
+  // again, unless the caller has since made a SpareThreads(1).
   static Workers& for_moving(Bytes size);
 
   // Calls `work` once for each of those.
@@ -37,6 +37,9 @@ class SpareThreads {
   static bool are_given();
   // Ends those of the calling thread.
   static void dismiss();
+
+ private:
+  const unsigned before_;
 };
 
 }  // namespace harrow

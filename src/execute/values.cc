@@ -1,5 +1,6 @@
 #include "execute/values.h"
 
+#include <algorithm>
 #include <set>
 
 #include "base/error.h"
@@ -25,6 +26,12 @@ Part Piece::contiguous(std::byte* staging) const {
 void Piece::update(const Part& part) {
   if (part.data != elements.data()) elements.copy_from(part.data);
   magnitude = part.magnitude;
+}
+
+std::vector<Allocation*> elements_of(std::span<Piece> pieces) {
+  std::vector<Allocation*> elements(pieces.size());
+  std::ranges::transform(pieces, elements.begin(), [](Piece& piece) { return &piece.elements; });
+  return elements;
 }
 
 Share share_shape(const Value& value, ElementType element, Rank rank, const BlockMap& block_map) {

@@ -25,6 +25,8 @@ struct Piece {
   void update(const Part& part);
 };
 
+std::vector<Allocation*> elements_of(std::span<Piece> pieces);
+
 // One member's blocks of a blocked value.
 struct Share {
   BlockRange blocks;

@@ -77,8 +77,9 @@ class Night {
       if (arrival.at + scenario_.planning_time > now()) return;
       if (!job.refusal.empty()) continue;
       const JobId id{fmt::format("{:06}", accepted_)};
-      create_job(ledger_,
-                 {{.id = id, .owner = arrival.owner, .shape = job.shape, .accepted_at = now()}});
+      const JobRecord record{
+          .id = id, .owner = arrival.owner, .shape = job.shape, .accepted_at = now()};
+      create_job(ledger_, {record});
       runs_.try_emplace(id, id, job.plan, site_, scenario_, ledger_, timeline_, dead_);
     }
   }

@@ -19,7 +19,7 @@ class ClusterStamp;
 class HttpServer;
 
 struct LedgerConfig {
-  NodeProfile self;                    // `disk` and `pid` are filled in here.
+  NodeProfile self = NodeProfile();    // `disk` and `pid` are filled in here.
   Path folder;                         // For the ledger alone, inside the node's folder.
   Path stamp;                          // The file that names the cluster. By default in `folder`.
   std::string secret;                  // The cluster's.

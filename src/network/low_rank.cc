@@ -74,11 +74,12 @@ class Elimination {
   std::vector<std::size_t> pivots_;
 };
 
-// Takes a * b from `rest`. False if that was rounded.
-bool subtract_exactly(long double& rest, long double a, long double b) {
+// Takes a * b from `rest`, and clears `exact` if that was rounded. The test of a product is a slow
+// call of the library, so it comes last.
+void subtract_product(long double& rest, long double a, long double b, bool& exact) {
   const long double product = a * b, before = std::exchange(rest, rest - product);
-  return product == 0 ||
-         (before - rest == product && rest + product == before && std::fma(a, b, -product) == 0);
+  exact = exact && (product == 0 || (before - rest == product && rest + product == before &&
+                                     (std::abs(a) == 1 || std::fma(a, b, -product) == 0)));
 }
 
 // Even a long double loses a term that is 1e-20 of the others, so a small error proves nothing.
@@ -87,10 +88,10 @@ class Residual {
   explicit Residual(Complex entry) : real_(entry.real()), imag_(entry.imag()) {}
 
   void subtract(Complex a, Complex b) {
-    exact_ &= subtract_exactly(real_, a.real(), b.real());
-    exact_ &= subtract_exactly(real_, -a.imag(), b.imag());
-    exact_ &= subtract_exactly(imag_, a.real(), b.imag());
-    exact_ &= subtract_exactly(imag_, a.imag(), b.real());
+    subtract_product(real_, a.real(), b.real(), exact_);
+    subtract_product(real_, -a.imag(), b.imag(), exact_);
+    subtract_product(imag_, a.real(), b.imag(), exact_);
+    subtract_product(imag_, a.imag(), b.real(), exact_);
     terms_ += modulus(Wide(a) * Wide(b));
   }
 

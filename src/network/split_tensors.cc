@@ -39,17 +39,18 @@ Unfolding unfold(const Network& network, const Indices& axes, std::span<const Co
     (in_rows >> axis & 1 ? unfolding.row_axes : unfolding.column_axes).push_back(axes[axis]);
     if (in_rows >> axis & 1) unfolding.rows *= network.sizes[axes[axis]];
   }
-  for (std::size_t place = 0; place < values.size(); ++place) {
-    std::size_t row_stride = values.size() / unfolding.rows, column_stride = 1, target = 0;
-    for (std::size_t axis = axes.size(), rest = place; axis-- > 0;) {
-      const std::uint64_t size = network.sizes[axes[axis]];
-      std::size_t& stride = in_rows >> axis & 1 ? row_stride : column_stride;
-      target += rest % size * stride;
-      stride *= size;
-      rest /= size;
-    }
-    unfolding.matrix[target] = values[place];
+  std::vector<std::size_t> targets(values.size());
+  std::size_t row_stride = values.size() / unfolding.rows, column_stride = 1;
+  for (std::size_t axis = axes.size(), known = 1; axis-- > 0;) {
+    const std::uint64_t size = network.sizes[axes[axis]];
+    std::size_t& stride = in_rows >> axis & 1 ? row_stride : column_stride;
+    for (std::size_t place = known; place < known * size; ++place)
+      targets[place] = targets[place - known] + stride;
+    stride *= size;
+    known *= size;
   }
+  for (std::size_t place = 0; place < values.size(); ++place)
+    unfolding.matrix[targets[place]] = values[place];
   return unfolding;
 }
 

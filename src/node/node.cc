@@ -31,7 +31,7 @@
 #include "plan/memory_bound.h"
 #include "schedule/scheduler.h"
 #include "store/folders.h"
-#include "store/paced_writes.h"
+#include "store/paced_files.h"
 
 namespace harrow {
 namespace {
@@ -70,6 +70,10 @@ HttpServerOptions server_options(const NodeConfig& config, Callers& callers,
       .plain_http = config.plain_http};
 }
 
+Peer peer_of(const NodeConfig& config) {
+  return {.id = config.id, .host = config.host, .address = config.address, .rack = config.rack};
+}
+
 // Traffic leaves from the node's own address, so that a firewall can tell a host's nodes apart.
 HttpClientOptions client_options(const NodeConfig& config, const LedgerService& ledger_service) {
   return {.source_ip = config.listen.ip == config.address.ip ? config.address.ip : "",
@@ -89,7 +93,7 @@ Bytes disk_size(const NodeConfig& config) {
 }
 
 LedgerConfig ledger_config(const NodeConfig& config, const HangWatch& hang_watch) {
-  return {.self = {.id = config.id,
+  NodeProfile self{.id = config.id,
                    .host = config.host,
                    .address = config.address.text(),
                    .memory_cap = config.memory_cap,
@@ -99,7 +103,8 @@ LedgerConfig ledger_config(const NodeConfig& config, const HangWatch& hang_watch
                    .pinned = config.pinned,
                    .disk_room = measure_room(made_store(config), config.disk_budget),
                    .format = own_version().format,
-                   .rack = config.rack},
+                   .rack = config.rack};
+  return {.self = std::move(self),
           .folder = config.data / "ledger",
           .stamp = config.data / "cluster",
           .secret = config.secret,
@@ -189,8 +194,7 @@ struct StepBack {
 // Each part uses only those before it.
 struct Node::Parts {
   const NodeConfig config;
-  const Peer self{
-      .id = config.id, .host = config.host, .address = config.address, .rack = config.rack};
+  const Peer self = peer_of(config);
   // These two ask later parts only once started.
   HttpServer server{server_options(config, callers, ledger_service)};
   HttpClient client{client_options(config, ledger_service)};
@@ -246,7 +250,7 @@ Node::Node(NodeConfig config) : parts_(new Parts{.config = std::move(config)}) {
     parts_->callers.adopted().read(parts_->shared.ledger);
     return Done{};
   });
-  store::pace_all_writes(parts_->disk);
+  store::pace_all_files(parts_->disk);
   parts_->server.start();
 }
 

@@ -2,10 +2,10 @@
 // memory bound, the cost model and the executor all take it from here, so they cannot disagree.
 #pragma once
 
-#include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <vector>
 
+#include "base/small_vector.h"
 #include "plan/block_map.h"
 #include "plan/program.h"
 #include "tensor/run.h"
@@ -43,7 +43,7 @@ class Projection {
 };
 
 // The values that an operation reads, and those that it makes.
-using ValueIds = boost::container::small_vector<ValueId, 8>;
+using ValueIds = SmallVector<ValueId, 8>;
 ValueIds inputs_of(const Operation& operation);
 ValueIds results_of(const Operation& operation);
 // Of a Load, a Phase, a Multiply or a Copy, which make one.

@@ -17,7 +17,6 @@
 #include "plan/order/tunables.h"
 #include "plan/plan.h"
 #include "plan/sectors/lay_out.h"
-#include "plan/sectors/orders.h"
 #include "plan/sectors/tunables.h"
 #include "plan/tunables.h"
 
@@ -121,21 +120,23 @@ class Planner {
 
   // The faster of a plan in sectors and a dense one.
   Plan plan_with_symmetry() {
-    const RoughPlan rough = harrow::rough_plan(network_, cluster_, options_, stop_);
+    RoughPlan rough = harrow::rough_plan(network_, cluster_, options_, stop_);
     if (rough.flops < sectors::kLeastDenseFlops && !options_.insists_on_symmetry) return plan();
-    std::optional<Plan> sparse = plan_in_sectors(rough.path);
-    if (!sparse) return plan();
+    std::optional<Plan> sparse = plan_in_sectors(rough);
+    if (!sparse) return plan_densely_or_advise(rough.path);
     if (options_.insists_on_symmetry) return std::move(*sparse);
     const Seconds time = sparse->prediction.time;
     const double needed_gain = rough.flops > sectors::kClearGainInFlops * sparse->prediction.flops
                                    ? 1
                                    : sectors::kClearGain;
-    const bool is_sliced = sparse->slices > 1;  // Dense slices share work, and these do not.
+    // Dense slices share work, and these do not.
+    const bool may_lose_by_slices =
+        sparse->slices > 1 && rough.flops < sectors::kClearGainOfSlices * sparse->prediction.flops;
     if (options_.share < 1) size_for_whole_cluster(*sparse);
     const double cost = cost_of(*sparse);
     const std::string encoded = encode(*std::exchange(sparse, std::nullopt));
     try {
-      if (is_sliced || (rough.excess == 0 && rough.time < needed_gain * time)) {
+      if (may_lose_by_slices || (rough.excess == 0 && rough.time < needed_gain * time)) {
         if (Plan dense = plan(); cost_of(dense) < cost) return dense;
       }
     } catch (const Refused&) {
@@ -158,12 +159,55 @@ class Planner {
   }
 
  private:
-  std::optional<Plan> plan_in_sectors(const SsaPath& dense_order) const {
-    std::vector orders = sweeps_for_sectors(network_, options_, search_deadline_);
-    if (!options_.path && !dense_order.empty()) orders.push_back({dense_order});
-    std::optional<Plan> plan = lay_out_in_sectors(network_, orders, profile_, options_);
-    if (plan && scoring_.limits_time() && plan->prediction.time > kAbsurdTime) return std::nullopt;
-    return plan;
+  std::optional<SectorPlan> sectors_along(const SsaPath& dense_order) const {
+    return lay_out_in_sectors(network_, dense_order, profile_, options_, search_deadline_);
+  }
+
+  // It may replace `rough` by a better one: that of a compact network can be a hundred times off.
+  std::optional<Plan> plan_in_sectors(RoughPlan& rough) const {
+    std::optional<SectorPlan> found = sectors_along(rough.path);
+    if (!found) return std::nullopt;
+    const Seconds time = found->plan.prediction.time;
+    if (!found->is_even && !options_.path && !rough.path.empty() &&
+        time > sectors::kLeastTimeToSearch) {
+      const std::string first = encode(std::exchange(found, std::nullopt)->plan);
+      RoughPlan other = searched_as_if_faster(std::max(1.0, rough.time / time));
+      if (!other.path.empty()) found = sectors_along(other.path);
+      if (!found || found->plan.prediction.time > time) found.emplace().plan = decode<Plan>(first);
+      if (std::tie(other.excess, other.time) < std::tie(rough.excess, rough.time))
+        rough = std::move(other);
+    }
+    if (scoring_.limits_time() && found->plan.prediction.time > kAbsurdTime) return std::nullopt;
+    return std::move(found->plan);
+  }
+
+  // A whole search, but with the budget of a run that takes so many times less.
+  RoughPlan searched_as_if_faster(double gain) const {
+    ClusterProfile faster = cluster_;
+    faster.rates.flops_per_core *= gain;
+    faster.rates.network_bytes_per_node *= gain;
+    RoughPlan found = Planner(network_, faster, options_, stop_).rough_plan();
+    found.time *= gain;
+    return found;
+  }
+
+  // A dense refusal counts dense sizes, and so would ask for far too many nodes.
+  Plan plan_densely_or_advise(const SsaPath& dense_order) try {
+    return plan();
+  } catch (const Refused& refusal) {
+    if (!profile_.memory || options_.gang_size || stop_.stop_requested()) throw;
+    ClusterProfile larger = profile_;
+    larger.cores = static_cast<unsigned>(scoring_.cores());  // Or it would be shaped for speed.
+    const auto fewest_of = [&](Rank nodes) {
+      larger.nodes = nodes;
+      const auto plan = lay_out_in_sectors(network_, dense_order, larger, options_,
+                                           Deadline(kHopelessBudget, stop_));
+      return plan ? plan->plan.min_nodes : 0;
+    };
+    const Rank nodes = fewest_of(sectors::kMostAdvisedGrowth * profile_.nodes);
+    if (nodes <= profile_.nodes || fewest_of(nodes) == 0) throw;
+    throw Refused("with its symmetry, {} nodes of {} would fit it. Without, {}", nodes,
+                  format_bytes(*profile_.memory), refusal.what());
   }
 
   Findings follow_path() const {
@@ -307,7 +351,8 @@ class Planner {
     // Estimates rank long trees well, unless the best one's layout has just belied its own.
     const bool belied =
         least_cost_ > kFinalistRatio * scoring_.link_optimism() * best_->score.seconds;
-    const double gain = best_->totals.is_long() && !belied ? kPolishGain : kDoubtfulFinalistGain;
+    const double gain =
+        found_.counts_as_long(*best_) && !belied ? kPolishGain : kDoubtfulFinalistGain;
     const Seconds worth = worth_of_run(best_time_, scoring_.cores(), options_);
     return options_.objective == Objective::kTime && ratio < kFinalistRatio &&
            gain * worth > kLayoutTimePerTensor * graph_.size() &&

@@ -112,13 +112,13 @@ struct Plan {
 
   Network network;  // Without its labels, which only cost memory on a node.
   SsaPath path;
-  Program program;
+  Program program = Program();
   std::uint64_t slices = 1;
   std::uint64_t slices_per_range = 1;  // Ranges are the units of commit.
   Rank min_nodes = 1;  // The smallest gang that fits, and that resumes in time if any can.
   Rank gang_size = 1;  // The best gang when nodes are to spare; no more help.
-  Prediction prediction;
-  Checks checks;
+  Prediction prediction = Prediction();
+  Checks checks = Checks();
   ComplexResult complex_result = ComplexResult::kNone;
   // If it gives the environments of a real form: the user's network, encoded, whose values follow
   // the plan's own in the leaf file.

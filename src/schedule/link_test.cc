@@ -133,7 +133,8 @@ std::vector<LinkTime> ask_witnesses(const NodeParts& parts, const std::vector<Pe
     TimeYourLinks others;
     for (const Peer& peer : witnesses) {
       if (peer.id == asked[i].id) continue;
-      others.peers.push_back({{peer.id}, peer.host, peer.address.text()});
+      const NodeRef node{peer.id};
+      others.peers.push_back({node, peer.host, peer.address.text()});
     }
     return others;
   };

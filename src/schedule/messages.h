@@ -139,7 +139,7 @@ struct Headway {
 
 struct Finished {
   std::uint64_t serial = 0;
-  Content sum;                      // Of a task.
+  Content sum = Content();          // Of a task.
   std::optional<JobResult> result;  // Of the assembly.
   std::vector<JobCosts> costs;      // By rank, since the gang began.
   std::uint32_t next_run = 0;       // Of an assembly with no result: the run that it needs.

@@ -7,7 +7,7 @@
 
 #include "base/file_chunks.h"
 #include "store/folders.h"
-#include "store/paced_writes.h"
+#include "store/paced_files.h"
 #include "store/roll_call.h"
 #include "store/scrubber.h"
 #include "store/transfer/blob_download.h"

@@ -6,7 +6,7 @@
 
 #include "base/block_checksums.h"
 #include "store/folders.h"
-#include "store/paced_writes.h"
+#include "store/paced_files.h"
 #include "store/rebuilder.h"
 #include "store/roll_call.h"
 #include "store/shards/shard_maker.h"

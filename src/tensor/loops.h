@@ -3,10 +3,10 @@
 
 #include <algorithm>
 #include <array>
-#include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <span>
 
+#include "base/small_vector.h"
 #include "tensor/modes.h"
 
 namespace harrow {
@@ -44,7 +44,7 @@ struct Loop {
 };
 
 // Nested loops, the innermost first. There is at least one.
-using Loops = boost::container::small_vector<Loop, 2>;
+using Loops = SmallVector<Loop, 2>;
 
 // Loops over `modes`, the last varying fastest, merged wherever all the layouts allow.
 Loops loops_over(const Modes& modes, std::initializer_list<const Layout*> layouts);

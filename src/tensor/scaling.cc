@@ -65,19 +65,35 @@ void multiply_by(ElementType type, std::span<std::byte> elements, Scale<> scale)
   });
 }
 
+// As joining them all would give it, but without a root for each: a block can have hundreds of
+// pieces.
 Magnitude whole_of(std::span<const Part> parts) {
-  if (parts.size() == 1) return levelled(parts.front().magnitude);
-  const Part& leader = *std::ranges::max_element(
-      parts, {}, [](const Part& part) { return claim(levelled(part.magnitude)); });
-  Magnitude whole = leader.magnitude;
+  Magnitude leader = levelled(parts.front().magnitude);
+  if (parts.size() == 1) return leader;
+  const std::int64_t level = level_log2();
+  for (const Part& part : parts) {
+    const Magnitude& own = part.magnitude;
+    if (leader.largest > 0 && own.exp2 + exponent_of(own.largest) - level <= leader.exp2) continue;
+    if (const Magnitude rival = levelled(own); claim(leader) < claim(rival)) leader = rival;
+  }
+  Magnitude whole{.exp2 = leader.exp2};
+  double signal = 0, noise = 0, fresh_noise = 0;  // Squares.
   for (const Part& part : parts) {
     hang_detection::tick();
-    if (&part != &leader) whole = joined(whole, part.magnitude);
+    const Magnitude own = with_exponent(part.magnitude, whole.exp2);
+    signal += own.rms * own.rms;
+    noise += own.noise * own.noise;
+    fresh_noise += own.fresh_noise * own.fresh_noise;
+    whole.largest = std::max(whole.largest, own.largest);
+    whole.seal += own.seal;
+    whole.trail += own.trail;
+    whole.roundings = std::max(whole.roundings, own.roundings);
+    whole.lost_log2 = std::max(whole.lost_log2, own.lost_log2);
   }
-  const double mean = 1 / std::sqrt(static_cast<double>(parts.size()));
-  whole.rms *= mean;
-  whole.noise *= mean;
-  whole.fresh_noise *= mean;
+  const auto count = static_cast<double>(parts.size());
+  whole.rms = std::sqrt(signal / count);
+  whole.noise = std::sqrt(noise / count);
+  whole.fresh_noise = std::sqrt(fresh_noise / count);
   return whole;
 }
 

@@ -26,7 +26,7 @@ struct Address {
 struct Peer {
   NodeId id;
   std::string host;  // Names the machine: nodes that share one may fail together.
-  Address address;
+  Address address = Address();
   bool draining = false;     // It is given files only if no other node will take them.
   std::string rack;          // Nodes that share one may fail together too. Empty if none is named.
   bool voter = false;        // Set only where the copies of a file are placed.

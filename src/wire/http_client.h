@@ -56,7 +56,7 @@ using BodySink = std::function<void(std::span<const std::byte>)>;
 BodySink sink_to_file(const Path& path);
 
 struct HttpCall {
-  Address to;
+  Address to = Address();
   std::string method = "GET";
   std::string target;  // Path and query: see url_escape.
   HttpHeaders headers;

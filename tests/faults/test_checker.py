@@ -131,6 +131,36 @@ def miscalculated(id: str, result: dict, error: float) -> Record:
     )
 
 
+def miscalculated_and_bounded(flops: float, key: str = "key") -> Record:
+    result = RESULT | {"assurance": "bounded", "stats": {"runs": 1, "flops": flops}}
+    return story(
+        submit=request("submit", 1, key=key, reply=job(0, name=key)),
+        flips=event("detail", 22, fault=2, miscalculated="j"),
+        done=sight(25, done(name=key, result=result)),
+        result=request("result", 26, sha256="abc", error=1e-3),
+    )
+
+
+def restored(began: float, deleted: bool = False, cancel: bool = False, **seen: object) -> Record:
+    """With nothing seen, the new cluster lacks the job."""
+    line = event("restored", 60, job="j", state="done", result=RESULT, sha256="abc") | seen
+    return story(
+        backup=event("backup", began + 1, began=began),
+        restored=line if seen else None,
+        delete=request("delete", 30) if deleted else None,
+        cancel=request("cancel", 25.5, reply=done()) if cancel else None,
+    )
+
+
+def checkpoint_lost_with(*nodes: str) -> Record:
+    racks = dict(zip(NODES, "aaabbcc", strict=True))
+    return story(
+        settings=event("settings", 0, racks=racks),
+        before=sight(9, job(50, gang(1, 50, 45))),
+        strike=strike(1, 10, *nodes),
+    )
+
+
 def without_a_node(caps: list[int]) -> Record:
     """The job needs the six largest nodes, and is paused for as long as n1 is away."""
     settings = event("settings", 0, caps={n: mib << 20 for n, mib in zip(NODES, caps, strict=True)})
@@ -223,7 +253,18 @@ BREACHES = {
         story(result=request("result", 26, sha256="abc", error=error))
         for error in (2e-10, math.inf, math.nan)
     ]
-    + [lossy(RESULT, error=2e-10), miscalculated("j", RESULT, error=2e-10)],
+    + [lossy(RESULT, error=2e-10), miscalculated("j", RESULT, error=2e-10)]
+    + [miscalculated_and_bounded(1e11), miscalculated_and_bounded(1e6, key="key-samples")],
+    "backups_hold_what_was_confirmed": [
+        restored(began=5),
+        restored(began=5, state="paused"),
+        restored(began=5, state="cancelled"),
+        restored(began=28, cancel=True, state="cancelled"),
+        restored(began=5, error=2e-10),
+        restored(began=5, result=ALARM),
+        restored(began=28, sha256="other", result=RESULT | {"sha256": "other"}),
+        restored(began=35, deleted=True, error=0),
+    ],
     "errors_are_bounded_or_measured": [
         story(done=sight(25, done(result=RESULT | {"assurance": "unchecked"}))),
         story(done=sight(25, done(result=RESULT | {"stats": {"runs": 1}}))),
@@ -346,6 +387,7 @@ BREACHES = {
         ),
     ],
     "only_work_since_the_checkpoint_is_redone": [
+        checkpoint_lost_with("n0", "n1", "n2"),
         story(before=sight(9, job(50, gang(1, 50, 45)))),
         story(formed=sight(19, job(50, gang(2, 0, 0)))),
     ],
@@ -379,6 +421,10 @@ BREACHES = {
 }
 INNOCENT = {
     "nothing amiss": story(),
+    "a restored job ends with the right answer": restored(began=5, error=1e-14),
+    "a backup lacks a deleted job": restored(began=35, deleted=True),
+    "three failures in two racks lose a checkpoint": checkpoint_lost_with("n1", "n2", "n3"),
+    "a small bounded job misses a flipped bit": miscalculated_and_bounded(1e10),
     "resumed just in time": story(resumed=69.5),
     "checkpoints come a little late": computing(checkpoint_every=15),
     "a gang is behind its checkpoint": computing_beside_a_checkpoint(40),
@@ -483,6 +529,7 @@ def test_a_job_that_is_done_when_it_is_accepted_needs_three_copies_of_its_result
         request("submit", 1, reply=done()),
         event("copies", 1.1, job="j", key="key", holders={}, of_result=NODES[:copies]),
         request("result", 2, sha256="abc", error=1e-14),
+        strike(1, 0.2, "n5", "n6"),
         event("end", 3),
     ]
     found = [violation.check for violation in check(Record(history, []))]

@@ -17,7 +17,6 @@ def on_a_slow_disk(options):
     return json.loads(subprocess.check_output(command + options.split(), cwd=REPOSITORY))
 
 
-@pytest.mark.xfail(reason="F15: reads are not paced, which breaks a gang at times", strict=False)
 def test_large_inputs_and_results_leave_room_for_the_ledger():
     seen = on_a_slow_disk("--nodes 7 --files 64")
     assert not any(seen[name] for name in ("gangs_broken", "hangs", "outages")), seen

@@ -89,7 +89,7 @@ def main() -> None:
         driver.wait_for_repair()
         for node in cluster.nodes.values():
             node.disk.remember()
-        with recording(cluster, history, seed, options):
+        with recording(cluster, history, seed, [*options, "--backup", str(driver.backup)]):
             inject(driver, episodes, seed, arguments.faults, arguments.seconds)
 
 

@@ -6,7 +6,13 @@ from typing import Any
 import numpy as np
 
 from ..errors import Refused
-from ..network import Network, as_network, factors_of_power_of_ten, real_exponent
+from ..network import (
+    Network,
+    as_network,
+    factors_of_power_of_ten,
+    has_masked_entries,
+    real_exponent,
+)
 from ..symmetry.arrays import is_symmray
 from ..symmetry.networks import plain_network
 from .states import Array, State, Tensor
@@ -46,6 +52,8 @@ def network_of_amplitudes(state: Any, configurations: Any) -> Network:
         raise Refused(f"the state has the open index {min(map(str, loose))!r}, which is no site's")
     table = _read_configurations(configurations, plain.dimensions)
     tensors = with_fixed_indices(plain.tensors, dict(zip(indices, table.T, strict=True)))
+    if sum(CONFIGURATION in labels for _, labels in tensors) < 2:  # Or they would be one problem.
+        tensors.append((np.ones(len(table)), (CONFIGURATION,)))
     arrays, inputs = zip(*tensors, strict=True)
     network = as_network(arrays, inputs, [CONFIGURATION])
     network.factors.extend(factors_of_power_of_ten(real_exponent(state.exponent)))
@@ -59,6 +67,8 @@ def _read_configurations(configurations: Any, dimensions: Mapping[Hashable, int]
     try:
         if not isinstance(configurations, np.ndarray):
             configurations = [_as_row(one, dimensions) for one in configurations]
+        if has_masked_entries(configurations):
+            raise ValueError
         table = np.asarray(configurations)
     except (ValueError, KeyError):
         table = np.empty(())

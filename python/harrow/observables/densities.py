@@ -59,7 +59,7 @@ def from_densities(
         try:
             return _from_sweeps(few, state, terms, fermions, jobs)
         except Refused:  # They may be too wide. Any other refusal comes again at once.
-            jobs.cancel()
+            jobs.abandon()
     return _from_sweeps(narrow, state, terms, fermions, jobs)
 
 

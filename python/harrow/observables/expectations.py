@@ -32,9 +32,9 @@ def expectations(state: Any, terms: Any, client: Client | None = None, **options
             `amplitude` reads, whose sites are its qubits. It need not be normalised.
         terms: As for quimb's `compute_local_expectation`: from a site, or a tuple of sites, to an
             operator on them. That is a dense or a sparse matrix, a list with a matrix for each
-            site, or a string such as "XZZ". In place of the dict, give an MPO, a PEPO or a Pauli
-            sum, and the result is one number. A Pauli sum is qiskit's, or a dict such as
-            {"XXI": 0.5, "IZZ": 1}, with the first site first.
+            site, or a string such as "XZZ". quimb's local Hamiltonians stand for their terms. With
+            an MPO, a PEPO or a Pauli sum, the result is one number. A Pauli sum is qiskit's, or a
+            dict such as {"XXI": 0.5, "IZZ": 1}, with the first site first.
         client: By default the jobs run on this machine.
         **options: Those of `contract`. `tolerance` is relative to each operator's norm, so a term
             that vanishes raises no alarm.

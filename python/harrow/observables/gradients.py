@@ -38,7 +38,7 @@ def energy_and_gradient(
     The arguments are those of `expectations`, and the state must have one tensor for each site.
     Each derivative has its tensor's shape and order of axes. For a real state, the derivative by
     the tensor itself is twice the real part of that. For a symmray array, it is by the entries of
-    its `to_dense()`.
+    its `to_dense()` that its charge allows, whether or not it stores their blocks.
 
     Raises Inexact, which carries the energy, if that may be off by more than `tolerance` times the
     sum of the terms' norms; or a derivative by more than that times the one of log <psi|psi>.
@@ -76,9 +76,12 @@ def energy_and_gradient(
     with jobs_of_call(client, options) as jobs:
         own = {"environments": True, "tolerance": jobs.tolerance * _SHARE_OF_TOLERANCE}
         norm, *parts = jobs.run(((network, own) for network in networks), count)
-    if not norm:
-        raise Refused("the state's norm is zero")
-    total = functools.reduce(operator.add, parts) / norm
+        if not norm:
+            raise Refused("the state's norm is zero")
+        total = functools.reduce(operator.add, parts) / norm
+        # An energy that cancels says nothing of the operator's size.
+        if is_operator_network(terms) and (not total or parts[0].error_estimate > own["tolerance"]):
+            scale = float(whole.least_norm(jobs))
     scale = max(scale, float(abs(total)))
     energy = judged_number(total, scale, jobs)
 

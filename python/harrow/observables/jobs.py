@@ -14,7 +14,7 @@ from ..client.job import Job
 from ..embedded import contract
 from ..errors import Inexact, JobFailed, Refused
 from ..network import Network, as_network
-from ..options import DEFAULT_TOLERANCE
+from ..options import DEFAULT_TOLERANCE, plain_scalar
 from ..parts import as_parts, key_of_part
 from ..progress import CallBar, one_bar
 from ..result import Result, Stats, weakest_assurance
@@ -52,9 +52,14 @@ def is_within(result: Result, scale: Result | float, tolerance: float) -> bool:
 
 
 class Jobs:
-    def __init__(self, client: Client | None, options: dict[str, Any], bar: CallBar):
-        self._client, self._options, self._bar = client, dict(options), bar
-        tolerance = self._options.pop("tolerance", None)
+    def __init__(self, client: Client | None, options: dict[str, Any], bar: CallBar, keyed: bool):
+        self._client, self._options, self._bar, self._keyed = client, dict(options), bar, keyed
+        tolerance = plain_scalar(self._options.pop("tolerance", None))
+        # The engine sees only a share of it.
+        if tolerance is not None and not (isinstance(tolerance, int | float) and tolerance >= 0):
+            raise Refused(
+                f"the option tolerance must be a number that is not negative, not {tolerance!r:.60}"
+            )
         self.tolerance: float = DEFAULT_TOLERANCE if tolerance is None else tolerance
         self._progress = self._options.pop("progress", None)
         self._stats: list[Stats] = []
@@ -95,7 +100,10 @@ class Jobs:
             _log2_error=math.log2(error) if 0 < error < math.inf else None,
         )
 
-    def cancel(self) -> None:
+    def abandon(self) -> None:
+        """Cancels the unfinished jobs, unless the user's key lets another call collect them."""
+        if self._keyed:
+            self._unfinished.clear()
         while self._unfinished:
             self._unfinished.pop().cancel()
 
@@ -122,10 +130,9 @@ class Jobs:
 def jobs_of_call(client: Client | None, options: dict[str, Any]) -> Iterator[Jobs]:
     parts = contextlib.nullcontext(options) if client is None else as_parts(options)
     with parts as own, one_bar(options.get("progress")) as bar:
-        jobs = Jobs(client, own, bar)
+        jobs = Jobs(client, own, bar, keyed=bool(options.get("idempotency_key")))
         try:
             yield jobs
         except (Refused, JobFailed):
-            if not options.get("idempotency_key"):  # Then nobody could collect them.
-                jobs.cancel()
+            jobs.abandon()
             raise

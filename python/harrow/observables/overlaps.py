@@ -7,12 +7,12 @@ from typing import Any
 import numpy as np
 
 from ..errors import Refused
-from ..network import Network, as_doubles, as_network, factors_of_power_of_ten, real_exponent
+from ..network import Network, as_network, factors_of_power_of_ten, real_exponent
 from ..result import Result
 from ..symmetry.states import SymmetricState
 from .jobs import Estimate, Jobs
 from .states import State, Tensor
-from .terms import Dimensions, Term
+from .terms import Dimensions, Term, finite
 
 # The errors of the value and of the norm add up, and a light cone's may come on top.
 SHARE_OF_TOLERANCE = 0.25
@@ -37,10 +37,8 @@ class Overlaps:
         [found] = self._run([(operator, 0)])
         if found.error_estimate <= self._jobs.tolerance:
             return found, 0
-        [square] = self._jobs.run([(operator.mean_square(), {"tolerance": 0.01})])
-        if not square.error_estimate < 1:
+        if not (scale := operator.least_norm(self._jobs)):
             return found, 0
-        scale = (abs(square) * (1 - square.error_estimate)) ** 0.5
         return self._run([(operator, scale)])[0], scale
 
     def _around(self, operator: "Term | OperatorNetwork") -> list[Tensor]:
@@ -89,14 +87,26 @@ class OperatorNetwork:
         for index, (_, site) in self._legs.items():
             if site not in dimensions:
                 raise Refused(f"the operator has the site {site!r}, which the state lacks")
-            if index not in network.ind_map or network.ind_size(index) != dimensions[site]:
+            # symmray's indices may list only some charges, and are compared by those.
+            if index not in network.ind_map or (
+                not symmetric and network.ind_size(index) != dimensions[site]
+            ):
                 raise Refused(f"on site {site!r} the operator needs {dimensions[site]} states")
         if loose := set(network.outer_inds()) - set(self._legs):
             raise Refused(f"the operator has the open index {min(loose)!r}, which is no site's")
-        self._states = [dimensions[site] for site in sites]
+        self._states = [
+            max(dimensions[site], network.ind_size(network.upper_ind(site))) for site in sites
+        ]
         self._network, self._symmetric = network, symmetric
-        read = symmetric.like_state if symmetric else as_doubles
-        self._given = [(read(one.data, "the operator"), one.inds) for one in network.tensors]
+
+        def read(tensor: Any) -> Any:
+            if not symmetric:
+                return finite(tensor.data, "the operator")
+            legs = enumerate(map(self._legs.get, tensor.inds))
+            by_axis = {axis: leg[1] for axis, leg in legs if leg}
+            return symmetric.on_sites(tensor.data, by_axis, "the operator")
+
+        self._given = [(read(one), one.inds) for one in network.tensors]
         factors = factors_of_power_of_ten(real_exponent(network.exponent))
         self._given += [(np.array(factor), ()) for factor in factors]
 
@@ -118,6 +128,13 @@ class OperatorNetwork:
         tags += [()] * (len(tensors) - len(tags))
         network: list[Any] = self._symmetric.around(list(arrays), list(inputs), tags, whole)
         return network
+
+    def least_norm(self, jobs: Jobs) -> Result | float:
+        """A lower bound on its norm, which takes a job."""
+        [square] = jobs.run([(self.mean_square(), {"tolerance": 0.01})])
+        if not square.error_estimate < 1:
+            return 0
+        return (abs(square) * (1 - square.error_estimate)) ** 0.5
 
     def mean_square(self) -> Network | list[Tensor]:
         """The network for the mean of its squared singular values."""

@@ -29,6 +29,7 @@ from .states import Array, Sites, State, is_state
 
 # The most entries of one job's result. A deep circuit costs as much for one entry as for all.
 _MOST_ENTRIES_OF_STATE, _MOST_ENTRIES_OF_CIRCUIT = 2**18, 2**26
+_MOST_FIRST_ENTRIES_PER_SAMPLE = 32  # About as many as any later block has.
 _FLOPS_PER_TENSOR = 2e7  # What a job costs besides its arithmetic.
 
 
@@ -100,6 +101,8 @@ class _Chain:
 
         if self._is_amplitude(self.rest) and fits(self.rest):
             return self.rest
+        if not self._drawn and (head := self._all_but_the_last_block(most_entries)):
+            return head
         while length > 1 and not fits(self.rest[:length]):
             length -= 1
         return self.rest[:length]
@@ -145,6 +148,17 @@ class _Chain:
         self._log2_weights = log2_weights[self._examples]
         self._drawn += block
         self.rest = self.rest[len(block) :]
+
+    def _all_but_the_last_block(self, most_entries: int) -> Sites:
+        """Those sites if they are few, or else none. Each job pays for a deep circuit anew."""
+        count, state = len(self.samples), self._state
+        for cut in range(1, len(self.rest) if self._is_amplitude(self.rest) else 0):
+            head, tail = (math.prod(state.shape(one)) for one in (self.rest[:cut], self.rest[cut:]))
+            if head > min(_MOST_FIRST_ENTRIES_PER_SAMPLE * count, most_entries):
+                break
+            if min(head, count) * tail <= most_entries:
+                return self.rest[:cut]
+        return ()
 
     def _head_of(self, block: Sites) -> Sites:
         """The first sites, such that their weights and those of the samples' tails are fewest."""

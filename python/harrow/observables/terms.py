@@ -5,7 +5,7 @@ import math
 import numbers
 from collections.abc import Hashable, Mapping
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -16,7 +16,7 @@ from .states import Array, Sites
 
 Dimensions = Mapping[Hashable, int]  # Of each site, in the state's order.
 
-_LARGEST_NORM = 1e290  # Of a product. Its value and its error are kept in doubles.
+LARGEST_NORM = 1e290  # Of a product. Its value and its error are kept in doubles.
 
 PAULIS: dict[str, Array] = {
     "I": np.eye(2),
@@ -46,14 +46,24 @@ class Term:
         return math.prod(float(np.linalg.norm(matrix, 2)) for _, matrix in self.factors)
 
 
+class Pair(NamedTuple):
+    """The two operators of a correlation, as matrices on one site."""
+
+    a: Array
+    b: Array
+    product: Array
+
+
 def read_terms(
     terms: Any, dimensions: Dimensions, symmetric: SymmetricState | None = None
 ) -> tuple[list[Term], Array | None]:
     """With their coefficients if they are a Pauli sum, whose total is wanted."""
+    if isinstance(getattr(terms, "terms", None), Mapping):  # One of quimb's local Hamiltonians.
+        terms = terms.terms
     if (strings := _pauli_sum(terms)) is not None:
         sites = tuple(dimensions)
         read = [_read_term(sites, string, dimensions, symmetric) for string, _ in strings]
-        coefficients = _finite([coefficient for _, coefficient in strings], "the Pauli sum")
+        coefficients = finite([coefficient for _, coefficient in strings], "the Pauli sum")
     elif isinstance(terms, Mapping):
         read = [_read_term(where, one, dimensions, symmetric) for where, one in terms.items()]
         coefficients = None
@@ -73,11 +83,12 @@ def read_matrix(operator: Any, dimension: int, what: str) -> Array:
     is_sparse = hasattr(operator, "nnz") and hasattr(operator, "toarray")
     if not is_sparse:
         operator = as_doubles(operator, what)
-    if math.prod(operator.shape) != dimension**2:
+    rows, columns = operator.shape[: operator.ndim // 2], operator.shape[operator.ndim // 2 :]
+    if not math.prod(rows) == math.prod(columns) == dimension:
         raise Refused(
             f"{what} has shape {operator.shape}, but must be an operator on {dimension} states"
         )
-    return _finite(operator.toarray() if is_sparse else operator, what).reshape(dimension, -1)
+    return finite(operator.toarray() if is_sparse else operator, what).reshape(dimension, -1)
 
 
 def require_even(matrix: Array, sites: Sites, fermions: SymmetricState, what: str) -> None:
@@ -85,12 +96,10 @@ def require_even(matrix: Array, sites: Sites, fermions: SymmetricState, what: st
         functools.reduce(np.add.outer, fermions.parities(sites) or [], np.array(0)).ravel() % 2
     )
     if matrix[parities[:, None] != parities].any():
-        raise Refused(
-            f"{what} changes the fermions' parity; give `expectations` terms on pairs of sites"
-        )
+        raise Refused(f"{what} changes the fermions' parity; give the whole term as one array")
 
 
-def _finite(values: Any, what: str) -> Array:
+def finite(values: Any, what: str) -> Array:
     array = as_doubles(values, what)
     if not np.isfinite(array).all():
         raise Refused(f"{what} is not finite")
@@ -113,9 +122,7 @@ def _read_term(
     elif symmetric:
         operator = symmetric.matrix(operator, sites, what)
     if not _is_product(operator, sites):
-        return Term(
-            [(sites, read_matrix(operator, math.prod(map(dimensions.__getitem__, sites)), what))]
-        )
+        return _one_matrix(operator, sites, dimensions, what)
     if len(operator) != len(sites):
         raise Refused(f"{what} has {len(operator)} factors for {len(sites)} sites")
     given = list(zip(sites, operator, strict=True))
@@ -125,13 +132,33 @@ def _read_term(
     term = Term(
         [((site,), read_matrix(one, dimensions[site], what)) for site, one in acting or given[:1]]
     )
-    if not 1 / _LARGEST_NORM < term.norm < _LARGEST_NORM and all(
+    if not 1 / LARGEST_NORM < term.norm < LARGEST_NORM and all(
         one.any() for _, one in term.factors
     ):
         raise Refused(
             f"{what} has a norm beyond the range of doubles; scale its factors to about 1"
         )
     return term
+
+
+def _one_matrix(operator: Any, sites: Sites, dimensions: Dimensions, what: str) -> Term:
+    if any(str(kind.__module__).startswith("qiskit.") for kind in type(operator).__mro__):
+        sites = sites[::-1]  # Its qubit 0 is the last factor of its matrix.
+    sizes = tuple(dimensions[site] for site in sites)
+    matrix, shape = read_matrix(operator, math.prod(sizes), what), np.shape(operator)
+    if hasattr(operator, "input_dims"):  # qiskit's.
+        shape = (*operator.input_dims(), *operator.output_dims())[::-1]
+    if not all(_fits(half, sizes) for half in (shape[: len(shape) // 2], shape[len(shape) // 2 :])):
+        raise Refused(f"{what} has shape {shape}, but its sites need {sizes * 2}")
+    return Term([(sites, matrix)])
+
+
+def _fits(axes: tuple[int, ...], sizes: tuple[int, ...]) -> bool:
+    """Whether those axes are the sites', or only join them, or only split them."""
+    if len(axes) == len(sizes):
+        return axes == sizes
+    given, needed = set(np.cumprod(axes)) - {1}, set(np.cumprod(sizes)) - {1}
+    return given <= needed or needed <= given
 
 
 def _symmetric_factor(operator: Any, site: Hashable, state: SymmetricState, what: str) -> Array:
@@ -148,12 +175,17 @@ def _is_product(operator: Any, sites: Sites) -> bool:
     return isinstance(operator, str)
 
 
+def _from_qiskit(pauli: Any, coefficient: Any) -> tuple[str, Any]:
+    """qiskit writes a phase first, and qubit 0 last."""
+    return pauli.to_label().lstrip("-i")[::-1], coefficient * [1, -1j, -1, 1j][pauli.phase]
+
+
 def _pauli_sum(terms: Any) -> list[tuple[str, Any]] | None:
     """Strings, with the first site first, and their coefficients."""
-    if hasattr(terms, "to_list") and hasattr(terms, "paulis"):  # qiskit writes qubit 0 last.
-        return [(label[::-1], coefficient) for label, coefficient in terms.to_list()]
+    if hasattr(terms, "to_list") and hasattr(terms, "paulis"):
+        return list(map(_from_qiskit, terms.paulis, terms.coeffs))
     if hasattr(terms, "to_label") and hasattr(terms, "phase"):
-        return [(terms.to_label().lstrip("-i")[::-1], [1, -1j, -1, 1j][terms.phase])]
+        return [_from_qiskit(terms, 1)]
     if isinstance(terms, str):
         return [(terms, 1)]
     pairs = list(terms.items()) if isinstance(terms, Mapping) else terms

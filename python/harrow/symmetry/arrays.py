@@ -11,6 +11,7 @@ from ..errors import Refused
 
 Array = NDArray[Any]
 Labels = Sequence[Hashable]
+Places = list[tuple[Any, ...] | None]  # By block: its slices of the dense array, if it is there.
 
 
 @dataclass
@@ -30,6 +31,10 @@ class Basis:
             end += size
         return spans
 
+    def charges(self) -> list[Any]:
+        """By state."""
+        return [charge for charge, size in sorted(self.sizes.items()) for _ in range(size)]
+
     def parities(self) -> Array:
         charges = sorted(self.sizes)
         odd = np.array([self.symmetry.parity(charge) for charge in charges], bool)
@@ -37,7 +42,7 @@ class Basis:
 
 
 def is_symmray(array: Any) -> bool:
-    return any(kind.__module__.startswith("symmray.") for kind in type(array).__mro__)
+    return any(str(kind.__module__).startswith("symmray.") for kind in type(array).__mro__)
 
 
 def has_charges(array: Any) -> bool:
@@ -111,8 +116,13 @@ def sector_sizes(array: Any) -> list[Mapping[Any, int]]:
     return [{charge: len(block) for charge, block in array.blocks.items()}]
 
 
-def dense(array: Any, bases: Sequence[Basis], what: str) -> Array:
-    """With one basis for each axis. Blocks of charges that those lack are left out."""
+def dense(
+    array: Any, bases: Sequence[Basis], what: str, known: dict[Hashable, Places] | None = None
+) -> Array:
+    """With one basis for each axis. Blocks of charges that those lack are left out.
+
+    The tensors of a lattice have few structures, which `known` remembers from call to call.
+    """
     if is_fermionic(array):
         array = array.phase_sync()
     blocks = {key: np.asarray(block) for key, block in array.blocks.items()}
@@ -120,15 +130,35 @@ def dense(array: Any, bases: Sequence[Basis], what: str) -> Array:
         [len(basis) for basis in bases],
         np.result_type(*({block.dtype for block in blocks.values()} or [float])),
     )
-    spans, sizes = [basis.spans() for basis in bases], sector_sizes(array)
-    charged = has_charges(array)
-    for key, block in blocks.items():
-        sector = key if charged else (key,)
-        if charged and not array.is_valid_sector(sector):
-            raise Refused(f"{what} has charge {array.charge}, which forbids its block {sector}")
-        if block.shape != tuple(own.get(q) for own, q in zip(sizes, sector, strict=True)):
-            raise Refused(f"{what} has a block {sector} of shape {block.shape}, unlike its indices")
-        place = tuple(own.get(charge) for own, charge in zip(spans, sector, strict=True))
-        if None not in place:
+    structure = (
+        (array.symmetry, array.charge, array.duals) if has_charges(array) else None,
+        tuple(tuple(own.items()) for own in (*sector_sizes(array), *(one.sizes for one in bases))),
+        tuple((key, block.shape) for key, block in blocks.items()),
+    )
+    known = {} if known is None else known
+    if (places := known.get(structure)) is None:
+        places = known[structure] = _places_of_blocks(array, bases, what)
+    for place, block in zip(places, blocks.values(), strict=True):
+        if place is not None:
             entries[place] = block
     return entries
+
+
+def in_own_basis(array: Any, what: str) -> Array:
+    array = in_blocks(array)
+    return dense(array, [Basis(dict(sizes)) for sizes in sector_sizes(array)], what)
+
+
+def _places_of_blocks(array: Any, bases: Sequence[Basis], what: str) -> Places:
+    spans, sizes = [basis.spans() for basis in bases], sector_sizes(array)
+    charged = has_charges(array)
+    places: Places = []
+    for key, block in array.blocks.items():
+        sector, shape = key if charged else (key,), tuple(np.shape(block))
+        if charged and not array.is_valid_sector(sector):
+            raise Refused(f"{what} has charge {array.charge}, which forbids its block {sector}")
+        if shape != tuple(own.get(q) for own, q in zip(sizes, sector, strict=True)):
+            raise Refused(f"{what} has a block {sector} of shape {shape}, unlike its indices")
+        place = tuple(own.get(charge) for own, charge in zip(spans, sector, strict=True))
+        places.append(None if None in place else place)
+    return places

@@ -181,6 +181,7 @@ def with_signs(
             apart.append((_signs([varying], varying, parities), varying))
 
     signed = list(tensors)
+    known: dict[Hashable, Array] = {}  # A lattice has the same few in every row.
     for number, own in factors.items():
         array, labels = tensors[number]
         if number < unchanged:
@@ -188,7 +189,18 @@ def with_signs(
             apart.append((_signs(own, used, parities), used))
         else:
             array = array.reshape(array.shape + (1,) * (len(axes[number]) - len(labels)))
-            signed[number] = array * _signs(own, axes[number], parities), axes[number]
+            pattern = (
+                array.ndim,
+                *(
+                    tuple(
+                        (axes[number].index(label), parities[label].tobytes()) for label in factor
+                    )
+                    for factor in own
+                ),
+            )
+            if pattern not in known:
+                known[pattern] = _signs(own, axes[number], parities)
+            signed[number] = array * known[pattern], axes[number]
     return signed + apart
 
 

@@ -5,7 +5,7 @@ from collections.abc import Collection, Hashable, Sequence
 from typing import Any
 
 from ..errors import Refused
-from .arrays import Array, Labels, dense, find_bases, in_blocks, is_fermionic, is_symmray
+from .arrays import Array, Labels, Places, dense, find_bases, in_blocks, is_fermionic, is_symmray
 from .drawing import draw
 from .fermions import Leg, exchanges, legs_of, open_legs, with_signs
 
@@ -25,11 +25,12 @@ def plain_network(
     bases = find_bases(arrays, inputs)
     tensors: list[tuple[Array, Labels]] = []
     legs: list[list[Leg]] = []
+    known: dict[Hashable, Places] = {}
     for number, (array, labels) in enumerate(zip(arrays, inputs, strict=True)):
         what = f"tensor {number}"
         legs.append(legs_of(array, labels, what) if is_fermionic(array) else [])
         if is_symmray(array):
-            array = dense(array, [bases[label] for label in labels], what)
+            array = dense(array, [bases[label] for label in labels], what, known)
         tensors.append((array, labels))
     if not any(legs):
         return tensors

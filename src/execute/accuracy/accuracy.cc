@@ -1,11 +1,14 @@
 #include "execute/accuracy/accuracy.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <cmath>
 #include <numeric>
 #include <ranges>
 
 #include "base/error.h"
+#include "execute/accuracy/alike_terms.h"
 #include "execute/accuracy/auditing.h"
 #include "execute/accuracy/bound.h"
 #include "execute/accuracy/perturbation.h"
@@ -153,6 +156,21 @@ void undo_leaf_factors(const Plan& plan, std::uint32_t run, const Path& file,
     scale_result({file, {all.mantissa * leaf_factor(run, own.leaf) / 2, all.exp2 + 1}}, own);
 }
 
+// Errors are relative to the largest element. `stray_trail` is given if a probe's was too far off.
+std::string describe(const Evidence& evidence, std::optional<double> stray_trail) {
+  const RunningErrors& running = evidence.running;
+  std::vector<std::string> found;
+  if (running.unbalanced) found.emplace_back("the answer failed an audit or a seal");
+  if (running.underflow > 0) found.emplace_back("the answer underflowed");
+  if (stray_trail) found.push_back(fmt::format("the probe's trail is {:.1e} off", *stray_trail));
+  if (evidence.probe)
+    found.push_back(fmt::format("the probe is {:.1e} off", *evidence.probe / evidence.largest));
+  for (const double distance : evidence.distances)
+    found.push_back(fmt::format("a check is {:.1e} off", distance / evidence.largest));
+  found.push_back(fmt::format("the steps suggest {:.1e}", running.rounding / evidence.largest));
+  return fmt::to_string(fmt::join(found, ", "));
+}
+
 // Takes the result of `answer_run` as the answer, and weighs it by the later ones of `runs`.
 Conclusion weigh_answer(const Plan& plan, std::uint32_t answer_run,
                         const std::vector<std::uint32_t>& runs, Adder& add_up,
@@ -178,10 +196,15 @@ Conclusion weigh_answer(const Plan& plan, std::uint32_t answer_run,
     const ResultSummary& output = answer.output(i);
     evidence[i] = {.runs = runs, .largest = output.largest, .running = output.running};
   }
+  std::optional<double> stray_trail;
   for (const std::uint32_t run : made(Rounding::kProbe)) {
     if (run != runs.back()) continue;  // It has left a doubt.
     const LaterRun probe{run, scratch_file, add_up(run, scratch_file)};
-    if (!(std::abs(probe.summary.running.trail - answer.running.trail) <= kFarthestTrail)) continue;
+    const double apart = std::abs(probe.summary.running.trail - answer.running.trail);
+    if (!(apart <= kFarthestTrail)) {
+      stray_trail = apart;
+      continue;
+    }
     evidence.front().probe = compare_outputs(plan, answer, result_file, {probe}, observe).front();
     if (problems) problems->count_as_probe();
   }
@@ -223,6 +246,13 @@ Conclusion weigh_answer(const Plan& plan, std::uint32_t answer_run,
   const auto* whole = std::get_if<Accuracy>(&conclusion.verdict);
   if (problems && whole && whole->inexactness == Inexactness::kNone) {
     conclusion.verdict = problems->weigh_each(evidence.front(), *whole);
+  }
+  if (auto* next = std::get_if<NextRun>(&conclusion.verdict)) {
+    const auto doubted = std::ranges::find_if(evidence, [&](const Evidence& own) {
+      return std::holds_alternative<NextRun>(weigh(plan.checks, own));
+    });
+    next->doubt = doubted != evidence.end() ? describe(*doubted, stray_trail)
+                                            : "it passes as a whole, but not in each problem";
   }
   return conclusion;
 }
@@ -269,7 +299,8 @@ Checks choose_checks(const Plan& plan, const std::optional<LeafFile>& leaf_file,
     checks.first_runs = 2;
     checks.turned = goal.verify != true && can_turn(plan);
     checks.audited = goal.verify != true && goal.probe.value_or(is_worth_probing(plan)) &&
-                     can_audit(plan) && can_gauge(plan, leaf_file);
+                     can_audit(plan) && most_alike_terms(plan) <= kMostAlikeTerms &&
+                     can_gauge(plan, leaf_file);
     if (checks.audited) checks.runs = {Rounding::kGauged, Rounding::kProbe, Rounding::kPlain};
     checks.runs.insert(checks.runs.end(), kMargins.size(), Rounding::kPerturbed);
   }
@@ -316,7 +347,8 @@ Conclusion conclude(const Plan& plan, const std::vector<std::uint32_t>& further_
   // A processor may have miscalculated, in either of the first runs or in both.
   const std::uint32_t spare = std::max(plan.checks.first_runs, answer + 1);
   for (const std::uint32_t run : {spare, spare + 1}) {
-    if (std::ranges::count(runs, run) == 0) return {std::move(first.summary), NextRun{run}};
+    if (std::ranges::count(runs, run) == 0)
+      return {std::move(first.summary), NextRun{run, "no cancellation explains how runs differ"}};
   }
   Conclusion second = with_answer(spare);
   const auto* accuracy = std::get_if<Accuracy>(&second.verdict);

@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "execute/accuracy/perturbation.h"
-#include "tensor/dither.h"
 
 namespace harrow {
 namespace {
@@ -16,11 +15,16 @@ long double draw(const Dither& dither) {
 
 }  // namespace
 
+long double AxisGauge::compute(std::uint64_t value) const {
+  return draw(own.at(value)) / draw(next.at(value));
+}
+
 Complex LeafGauge::apply(Complex value, std::uint64_t offset) const {
   long double product = 1;
-  for (const std::vector<long double>& factors : by_axis | std::views::reverse) {
-    product *= factors[offset % factors.size()];
-    offset /= factors.size();
+  for (const AxisGauge& axis : by_axis | std::views::reverse) {
+    const std::uint64_t place = offset % axis.size;
+    offset /= axis.size;
+    product *= axis.table.empty() ? axis.compute(place) : axis.table[place];
   }
   const long double real = product * factor.real(), imag = product * factor.imag();
   return {static_cast<double>(real * value.real() - imag * value.imag()),
@@ -40,7 +44,7 @@ Gauges::Gauges(const Network& network, bool turned) : network_(network), turned_
   }
 }
 
-LeafGauge Gauges::of(std::uint32_t leaf) const {
+LeafGauge Gauges::of(std::uint32_t leaf, std::uint64_t elements) const {
   const Dither of_leaves = Dither().at(0).at(0), of_axes = Dither().at(0).at(1);
   const std::uint32_t next_leaf = (leaf + 1) % first_axis_.size();
   LeafGauge gauge{draw(of_leaves.at(leaf)) / draw(of_leaves.at(next_leaf))};
@@ -50,11 +54,11 @@ LeafGauge Gauges::of(std::uint32_t leaf) const {
   }
   std::uint32_t axis = first_axis_[leaf];
   for (const IndexId index : network_.inputs[leaf]) {
-    const Dither own = of_axes.at(axis), next = of_axes.at(next_in_ring_[axis]);
-    std::vector<long double>& factors = gauge.by_axis.emplace_back(network_.sizes[index]);
-    for (std::size_t value = 0; value < factors.size(); ++value) {
-      factors[value] = draw(own.at(value)) / draw(next.at(value));
-    }
+    AxisGauge own{of_axes.at(axis), of_axes.at(next_in_ring_[axis]), network_.sizes[index]};
+    if (own.size <= elements) own.table.resize(own.size);
+    for (std::size_t value = 0; value < own.table.size(); ++value)
+      own.table[value] = own.compute(value);
+    gauge.by_axis.push_back(std::move(own));
     ++axis;
   }
   return gauge;

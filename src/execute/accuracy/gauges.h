@@ -7,8 +7,18 @@
 #include <vector>
 
 #include "network/network.h"
+#include "tensor/dither.h"
 
 namespace harrow {
+
+// The factors for the values of one axis of a leaf.
+struct AxisGauge {
+  long double compute(std::uint64_t value) const;
+
+  Dither own, next;  // That of the next axis with the same index.
+  std::uint64_t size = 0;
+  std::vector<long double> table;  // Empty if few of them are wanted.
+};
 
 // The factors for one leaf's elements. Each is within a few percent of 1 in modulus.
 struct LeafGauge {
@@ -16,7 +26,7 @@ struct LeafGauge {
   Complex apply(Complex value, std::uint64_t offset) const;
 
   std::complex<long double> factor = 1;
-  std::vector<std::vector<long double>> by_axis;
+  std::vector<AxisGauge> by_axis;
 };
 
 class Gauges {
@@ -24,7 +34,8 @@ class Gauges {
   // If it is `turned`, the leaves' factors have random phases.
   Gauges(const Network& network, bool turned);
 
-  LeafGauge of(std::uint32_t leaf) const;
+  // For so many of its elements. A slice may have far fewer than a sliced index has values.
+  LeafGauge of(std::uint32_t leaf, std::uint64_t elements) const;
 
  private:
   // All leaves' axes are numbered in turn. Those that have the same index form a ring.

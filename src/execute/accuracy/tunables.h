@@ -47,6 +47,9 @@ inline constexpr double kWeightOfGaugedCheck = kProbeMargin / kMargins[0];
 // A smaller job would gain a fraction of a second by a probe. So would one with fewer flops for
 // each element of its leaves, which must be gauged.
 inline constexpr double kLeastFlopsToProbe = 1e10, kLeastFlopsPerGaugedElement = 2000;
+// A job is not probed if more of its terms can round alike (alike_terms.h). In networks tuned to
+// that, each such term adds about 5e-9 to the chance of an estimate that is too low.
+inline constexpr double kMostAlikeTerms = 1 << 17;
 // A job of a few core-seconds is hardly ever hit by a faulty processor, and can be sent again.
 inline constexpr double kLeastFlopsToAudit = 1e11;
 // A run replaces the answer only if its estimate is so many halvings lower, which luck hardly does.

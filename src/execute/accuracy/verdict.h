@@ -23,6 +23,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <variant>
 #include <vector>
 
@@ -43,6 +44,7 @@ struct Evidence {
 
 struct NextRun {
   std::uint32_t run = 0;  // One of the plan's that has not been made.
+  std::string doubt;      // For the log, from conclude(): what the runs so far have shown.
 };
 
 using AccuracyVerdict = std::variant<Accuracy, NextRun>;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
-#include <ranges>
+#include <numeric>
 
 #include "base/hang_detection/tick.h"
 #include "execute/tunables.h"
@@ -54,9 +54,12 @@ Exchange::Exchange(Context& context, const Phase& phase, Bytes freed_per_block,
   const Modes piece_modes(result.modes.begin(), result.modes.begin() + result.piece_modes);
   pieces_per_block_ = volume(shape.cutting);
   staying_ = Projection(phase.block_modes, result.block_modes);
-  arriving_ = Projection(shape.cutting, result.block_modes);
   leaving_ = Projection(phase.block_modes, piece_modes);
-  within_ = Projection(shape.cutting, piece_modes);
+  const Projection arriving(shape.cutting, result.block_modes), within(shape.cutting, piece_modes);
+  piece_places_.resize(pieces_per_block_);
+  for (std::uint64_t piece = 0; piece < pieces_per_block_; ++piece) {
+    piece_places_[piece] = arriving(piece) * result_.pieces_per_block + within(piece);
+  }
   if (context.plan.checks.narrow && !phase.block_modes.empty() &&
       phase.block_modes != result.block_modes) {
     narrow_.emplace(piece_bytes(), thread_dither());
@@ -89,7 +92,7 @@ bool Exchange::has_room_for_block() const {
 }
 
 void Exchange::allocate_block(std::span<Piece> pieces) {
-  for (Piece& piece : pieces) piece.elements = context_.values.pool().allocate(piece_bytes());
+  context_.values.pool().allocate_each(elements_of(pieces), piece_bytes());
   --blocks_to_allocate_;
 }
 
@@ -107,18 +110,32 @@ void Exchange::narrow_if_planned(std::uint64_t block, std::span<Piece> pieces) c
   }
 }
 
+auto Exchange::destinations(std::uint64_t block) {
+  // It may wrap around, but its sum with the place of a piece for this member does not.
+  const std::uint64_t start =
+      (staying_(block) - result_.blocks.begin) * result_.pieces_per_block + leaving_(block);
+  return [this, start](std::uint64_t piece) -> Piece& {
+    return result_.pieces[start + piece_places_[piece]];
+  };
+}
+
 void Exchange::deliver(std::uint64_t block, std::vector<Piece> pieces) {
   for (const Piece& piece : pieces) {
     HARROW_CHECK(std::memcmp(&piece.magnitude, &pieces[0].magnitude, sizeof(Magnitude)) == 0);
   }
   for (std::uint64_t first = 0; first < pieces.size();) {
-    const Rank member =
-        context_.block_map.owner(staying_(block) + arriving_(first), result_blocks_);
+    const Rank member = context_.block_map.owner(
+        staying_(block) + piece_places_[first] / result_.pieces_per_block, result_blocks_);
     const std::uint64_t end = pieces_for(member, block).end;
     if (member == context_.rank) {
-      for (std::uint64_t i = first; i < end; ++i) destination(block, i) = std::move(pieces[i]);
+      const auto destination = destinations(block);
+      for (std::uint64_t i = first; i < end; ++i) destination(i) = std::move(pieces[i]);
     } else {
       Outgoing& message = gathered_[member];
+      if (message.pieces.empty()) {
+        message.pieces.reserve(end - first);
+        message.lengths.reserve(end - first);
+      }
       message.magnitudes.push_back(pieces[first].magnitude);
       for (std::uint64_t i = first; i < end; ++i) {
         message.pieces.push_back(std::move(pieces[i].elements));
@@ -166,10 +183,10 @@ BlockRange Exchange::pieces_for(Rank member, std::uint64_t block) const {
   hang_detection::tick();
   const BlockRange owned = context_.block_map.owned(member, result_blocks_);
   const std::uint64_t base = staying_(block);
-  const auto pieces = std::views::iota(std::uint32_t{0}, std::uint32_t(pieces_per_block_));
   const auto pieces_before = [&](std::uint64_t result_block) -> std::uint64_t {
-    const auto goes_earlier = [&](auto piece) { return base + arriving_(piece) < result_block; };
-    return std::ranges::partition_point(pieces, goes_earlier) - pieces.begin();
+    const std::uint64_t limit = (std::max(result_block, base) - base) * result_.pieces_per_block;
+    const auto goes_earlier = [&](std::uint64_t place) { return place < limit; };
+    return std::ranges::partition_point(piece_places_, goes_earlier) - piece_places_.begin();
   };
   return {pieces_before(owned.begin), pieces_before(owned.end)};
 }
@@ -201,19 +218,15 @@ std::vector<Exchange::Message> Exchange::list_incoming() const {
   return incoming;
 }
 
-Piece& Exchange::destination(std::uint64_t block, std::uint64_t piece) {
-  hang_detection::tick();
-  return result_.block(staying_(block) + arriving_(piece))[leaving_(block) + within_(piece)];
-}
-
 template <typename Visit>
 void Exchange::for_each_piece(const Message& message, Visit visit) {
   for (std::uint64_t block = message.blocks.begin; block < message.blocks.end; ++block) {
     const BlockRange pieces = pieces_for(context_.rank, block);
     if (pieces.size() == 0) continue;
-    Piece& first = destination(block, pieces.begin);
+    const auto destination = destinations(block);
+    Piece& first = destination(pieces.begin);
     for (std::uint64_t i = pieces.begin; i < pieces.end; ++i)
-      visit(destination(block, i), first, block * pieces_per_block_ + i);
+      visit(destination(i), first, block * pieces_per_block_ + i);
   }
 }
 
@@ -228,10 +241,17 @@ void Exchange::send_gathered() {
     Transport::Buffers buffers{std::as_writable_bytes(std::span(message->magnitudes))};
     for (auto length = message->lengths.begin(); const Allocation& piece : message->pieces)
       narrow_ ? narrow_->append_packed(buffers, piece) : append_joined(buffers, piece, *length++);
-    transfers_.send(peer, std::move(buffers), [this, message] { outgoing_.erase(message); });
+    transfers_.send(peer, std::move(buffers), [this, message] { on_departure(message); });
   }
   gathered_.clear();
   blocks_gathered_ = 0;
+}
+
+void Exchange::on_departure(std::list<Outgoing>::iterator message) {
+  std::vector<Allocation*> pieces(message->pieces.size());
+  std::iota(pieces.begin(), pieces.end(), message->pieces.data());
+  context_.values.pool().free_each(pieces);
+  outgoing_.erase(message);
 }
 
 double Exchange::progress_by_receiving() const {
@@ -239,13 +259,18 @@ double Exchange::progress_by_receiving() const {
 }
 
 // The pieces for one block lie side by side, since they will be freed together. The pool then has
-// few holes, and the next messages few stretches.
-void Exchange::allocate_for(const Message& message) {
-  std::vector<Piece*> pieces;
-  pieces.reserve(message.pieces);
-  for_each_piece(message, [&](Piece& piece, Piece&, std::uint64_t) { pieces.push_back(&piece); });
+// few holes, and the next messages few stretches. One message often has only one piece for each
+// block, so all that fit are allocated together.
+void Exchange::allocate_for(std::span<const Message> messages) {
+  std::vector<Allocation*> pieces;
+  pieces.reserve(std::transform_reduce(messages.begin(), messages.end(), std::uint64_t{0},
+                                       std::plus(), std::mem_fn(&Message::pieces)));
+  for (const Message& message : messages) {
+    for_each_piece(message,
+                   [&](Piece& piece, Piece&, std::uint64_t) { pieces.push_back(&piece.elements); });
+  }
   std::ranges::sort(pieces);
-  for (Piece* piece : pieces) piece->elements = context_.values.pool().allocate(piece_bytes());
+  context_.values.pool().allocate_each(pieces, piece_bytes());
 }
 
 void Exchange::receive(const Message& message) {
@@ -275,12 +300,14 @@ void Exchange::receive_while_there_is_room() {
   Pool& pool = context_.values.pool();
   const Bytes reserved =
       blocks_to_allocate_ == 0 ? 0 : blocks_to_allocate_ * growth_per_block_ + held_for_output_;
-  for (; receives_posted_ < incoming_.size(); ++receives_posted_) {
-    const Message& message = incoming_[receives_posted_];
-    if (pool.free_bytes() < reserved + message.pieces * piece_room_) return;
-    allocate_for(message);
-    receive(message);
+  const std::size_t first = receives_posted_;
+  for (Bytes needed = reserved; receives_posted_ < incoming_.size(); ++receives_posted_) {
+    needed += incoming_[receives_posted_].pieces * piece_room_;
+    if (needed > pool.free_bytes()) break;
   }
+  const auto messages = std::span(incoming_).subspan(first, receives_posted_ - first);
+  allocate_for(messages);
+  for (const Message& message : messages) receive(message);
 }
 
 }  // namespace harrow

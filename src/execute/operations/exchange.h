@@ -77,14 +77,16 @@ class Exchange {
   BlockRange pieces_for(Rank member, std::uint64_t block) const;
   Message message_from(Rank peer, std::uint64_t turn) const;
   std::vector<Message> list_incoming() const;
-  Piece& destination(std::uint64_t block, std::uint64_t piece);
+  // Returns a function from each of the block's pieces for this member to its destination.
+  auto destinations(std::uint64_t block);
   // Calls `visit` with each piece's destination, that of its block's first piece, and its number.
   template <typename Visit>
   void for_each_piece(const Message& message, Visit visit);
   Bytes bytes_to_send(std::uint64_t number) const;
   void send_gathered();
+  void on_departure(std::list<Outgoing>::iterator message);
   double progress_by_receiving() const;
-  void allocate_for(const Message& message);
+  void allocate_for(std::span<const Message> messages);
   void receive(const Message& message);
   void on_arrival(const Message& message);
   void receive_while_there_is_room();
@@ -96,10 +98,10 @@ class Exchange {
   std::uint64_t phase_blocks_;
   std::uint64_t result_blocks_;
   std::uint64_t pieces_per_block_ = 1;
-  Projection staying_;   // From a block of the phase to the first result block that it feeds,
-  Projection arriving_;  // from one of its pieces to how far beyond that the piece goes,
-  Projection leaving_;   // from the block to its first place inside those blocks,
-  Projection within_;    // and from the piece to how far beyond that place it lies.
+  // A piece's place among all the result's pieces is the sum of its block's and its own.
+  Projection staying_;  // From a block of the phase to the first result block that it feeds,
+  Projection leaving_;  // and to its first place inside those blocks.
+  std::vector<std::uint64_t> piece_places_;
   std::optional<NarrowPieces> narrow_;
 
   // Of the pool.

@@ -293,7 +293,7 @@ void Loader::read(const Load& load, const ArrayMap& map, std::uint64_t slice, st
 
   const Modes summed =
       without(without(without(map.modes(), value.modes), value.block_modes), sliced);
-  std::optional<LeafGauge> gauge = gauge_of(load.leaf, run);
+  std::optional<LeafGauge> gauge = gauge_of(load.leaf, run, elements * targets.size());
   // By the leaf's place alone, since the cache keeps it for other slices.
   const DitherScope of_leaf(
       Dither{thread_dither().role}.at(run).at(load.leaf).at(slice_start.offset));
@@ -338,11 +338,12 @@ void Loader::read(const Load& load, const ArrayMap& map, std::uint64_t slice, st
   if (is_single(values.element())) convert_to_single(load.result);
 }
 
-std::optional<LeafGauge> Loader::gauge_of(std::uint32_t leaf, std::uint32_t run) {
+std::optional<LeafGauge> Loader::gauge_of(std::uint32_t leaf, std::uint32_t run,
+                                          std::uint64_t elements) {
   const Rounding rounding = context_.plan.checks.runs[run];
   if (rounding != Rounding::kGauged && rounding != Rounding::kProbe) return std::nullopt;
   if (!gauges_) gauges_.emplace(context_.plan.network, context_.plan.checks.turned);
-  return gauges_->of(leaf);
+  return gauges_->of(leaf, elements);
 }
 
 void Loader::set_magnitude(Part& part, std::uint64_t elements, std::uint32_t run,

@@ -26,7 +26,7 @@ class Loader {
   void read(const Load& load, const ArrayMap& map, std::uint64_t slice, std::uint32_t run);
   void set_magnitude(Part& part, std::uint64_t elements, std::uint32_t run,
                      const LeafPlace& place) const;
-  std::optional<LeafGauge> gauge_of(std::uint32_t leaf, std::uint32_t run);
+  std::optional<LeafGauge> gauge_of(std::uint32_t leaf, std::uint32_t run, std::uint64_t elements);
   void convert_to_single(ValueId id);
 
   Context& context_;

@@ -54,7 +54,7 @@ class Summa {
  private:
   // An operand block that has been asked for, or is this member's own.
   struct Requested {
-    Piece received;
+    Piece received = Piece();
     const Piece* piece = nullptr;  // Once it is here.
   };
 

@@ -366,7 +366,7 @@ void CompiledPhase::end_block(std::uint64_t block) {
 
 void CompiledPhase::release_input(std::uint64_t block) {
   if (!consumes_input()) return;
-  for (Piece& piece : context_.values.share(phase_.input).block(block)) piece = {};
+  context_.values.pool().free_each(elements_of(context_.values.share(phase_.input).block(block)));
 }
 
 Bytes CompiledPhase::freed_per_block() const {

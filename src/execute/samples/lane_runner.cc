@@ -113,7 +113,7 @@ bool LaneRunner::run_machine(Group group, std::uint32_t run) {
 }
 
 void LaneRunner::make_run(Group group, std::uint32_t run) {
-  load(group, run == 0 ? kToAnswer : kToCheck);
+  load(group, run == 0 ? kToAnswer : kToCheck, run);
   const bool underflowed = run_machine(group, run);
 
   // The flag does not say which lane has underflowed. Samples without signs are all enclosed, which
@@ -148,7 +148,7 @@ void LaneRunner::repeat_answers(Group group) {
     return checks_of(*trial).assurance == Assurance::kBounded;
   };
   if (std::ranges::none_of(group, is_bounded)) return;
-  load(group, kToCheck);
+  load(group, kToCheck, 0);
   run_machine(group, 0);
   for (std::uint32_t number = 0; number < group.size(); ++number) {
     const Trial& trial = *group[number];
@@ -180,8 +180,12 @@ void LaneRunner::load_shared() {
   shared_underflowed_ = take_underflow_flag();
 }
 
-// Spare lanes repeat the last sample.
-void LaneRunner::load(Group group, Purpose purpose) {
+// Spare lanes repeat the last sample. Scaling a leaf can underflow, so it must round as the run
+// does.
+void LaneRunner::load(Group group, Purpose purpose, std::uint32_t run) {
+  const RoundingMode mode(checks_[0].runs[run], run);
+  const int direction = std::fegetround();
+  if (std::exchange(loaded_direction_, direction) != direction) purpose_.reset();
   if (std::exchange(purpose_, purpose) != purpose) load_shared();
   if (std::ranges::equal(group, loaded_, {}, &Trial::sample)) return;
   loaded_.clear();
@@ -260,7 +264,8 @@ void LaneRunner::take_check(Trial& trial, std::uint32_t lane, std::uint32_t run)
     }
     const double distance = WideFactor{std::sqrt(worst)}.in_units_of(0);
     if (checks_[0].runs[run] == Rounding::kPerturbed) {
-      evidence.distances.push_back(distance);
+      // No random factor parts the two runs, so the check's last rounding can hide their distance.
+      evidence.distances.push_back(distance + 0x1p-53 * evidence.largest);
     } else if (checks_[0].runs[run] == Rounding::kUpward) {
       evidence.distances = {distance};  // Until the other side is known.
     } else {

@@ -44,7 +44,7 @@ class LaneRunner {
   void make_run(Group group, std::uint32_t run);
   bool run_machine(Group group, std::uint32_t run);
   void repeat_answers(Group group);
-  void load(Group group, Purpose purpose);
+  void load(Group group, Purpose purpose, std::uint32_t run);
   void load_shared();
   bool load_leaf(std::uint32_t leaf, std::uint32_t lane);
   std::uint32_t lane_of(std::uint32_t number) const {
@@ -69,6 +69,7 @@ class LaneRunner {
   bool shared_are_monotonic_ = true;
   bool shared_underflowed_ = false;
   std::optional<Purpose> purpose_;     // Of what is loaded.
+  int loaded_direction_ = 0;           // In which they were rounded, as fegetround() gives it.
   std::vector<std::uint64_t> loaded_;  // The samples.
   bool loaded_underflowed_ = false;
   std::vector<double> numbers_;

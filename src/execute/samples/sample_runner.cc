@@ -115,7 +115,12 @@ Checksum SampleRunner::run(SliceRange samples, RecordFile& records, bool strict_
   counted_until_ = Clock::now();
   std::uint64_t batch = 1;
   if (setup_.plan.sampling->lane_bytes > 0) {
-    const std::uint64_t even = divide_up(samples.end - samples.begin, 4 * hands_.size() - 3);
+    std::uint64_t even = divide_up(samples.end - samples.begin, 4 * hands_.size() - 3);
+    if (hands_.size() > 1) {
+      const Plan& plan = setup_.plan;
+      const double flops = plan.prediction.flops / plan.sampling->samples.count();
+      even = std::min<double>(even, sampling::kLaneBatchFlops / std::max(flops, 1.0) + 1);
+    }
     batch = std::min(LaneRunner::batch_size(setup_.plan), round_up(even, kSamplesPerVector));
   }
   std::atomic<std::uint64_t> next = samples.begin;

@@ -39,7 +39,7 @@ struct RpcRequest {
     kWatch,  // Its replies go to `take_message`, until that returns false.
   };
 
-  Address to;
+  Address to = Address();
   std::string_view method;
   std::string message;
   Seconds timeout{};

@@ -68,7 +68,7 @@ struct JobShape {
   double check_work = 1;      // Of the second run, against each other: less in single precision.
   // Of the disks' free room, the most that its sums take. 0 if the ledger holds them.
   double share_of_disks = 0;
-  Rooms rooms;
+  Rooms rooms = Rooms();
   // Sizes at which a gang sends much less than at those next to them, because they divide the
   // blocks.
   std::vector<Rank> aligned_sizes;
@@ -98,7 +98,7 @@ struct JobRecord {
   std::string name;
   std::int32_t priority = 0;  // Among the owner's own jobs; the greatest goes first.
   double tolerance = 1e-10;
-  JobShape shape;
+  JobShape shape = JobShape();
   WallTime submitted_at{};
   WallTime accepted_at{};
   Seconds planning_time{};
@@ -165,7 +165,7 @@ struct Progress {
   std::optional<WallTime> started_at;
   std::string trouble;      // Why a job that has its nodes cannot go on; otherwise empty.
   std::uint64_t spins = 0;  // Members found spinning. Their nodes withdraw, so coordinators change.
-  Breaks breaks;
+  Breaks breaks = Breaks();
   std::string unsaved;       // Why its last checkpoint was not saved; otherwise empty.
   double fraction_done = 0;  // Of its predicted time.
   double work_left = 0;      // In runs of the job. Unlike the others, a failure sets it back.
@@ -289,7 +289,7 @@ struct QueueEntry {
 struct Borrowed {
   static constexpr std::size_t kFirstFields = 4;
 
-  NodeRef node;
+  NodeRef node = NodeRef();
   std::string host;
   std::string address;
   Bytes memory_cap = 0;

@@ -105,6 +105,9 @@ TEST_F(UnreadableLogTest, ItIsNeverDeleted) {
 }
 
 TEST_F(UnreadableLogTest, ALackOfDescriptorsIsNeverBlamedOnTheDisk) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "the sanitizers need a pipe to check a virtual call";
+#endif
   rlimit limit;
   getrlimit(RLIMIT_NOFILE, &limit);
   const rlimit none{0, limit.rlim_max};

@@ -28,7 +28,7 @@ struct Restart {
   std::vector<Address> conveners;
   Seconds grace{};             // They first give late nodes this long to answer.
   std::set<Address> stopping;  // All of these must be stopped at one moment.
-  Address source;              // It has the newest log, and may be unable to start.
+  Address source = Address();  // It has the newest log, and may be unable to start.
   LogMarks marks;
   // If there is one, the source must first be given it, and the rest decided again.
   std::optional<ClosingEntry> closing;

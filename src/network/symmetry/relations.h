@@ -7,10 +7,11 @@
 // generators always give the group as a product of cyclic ones, as Smith's normal form would.
 #pragma once
 
-#include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <deque>
 #include <vector>
+
+#include "base/small_vector.h"
 
 namespace harrow::symmetry {
 
@@ -20,7 +21,7 @@ struct Term {
   Unknown unknown = 0;
   std::int32_t times = 0;
 };
-using Sum = boost::container::small_vector<Term, 2>;
+using Sum = SmallVector<Term, 2>;
 
 class Relations {
  public:

@@ -194,7 +194,8 @@ bool beats_other_forms(const Symmetry& found, const Network& network, const Plan
 }
 
 std::optional<Plan> plan_if_highly_symmetric(const Network& network, LeafFile& leaf_file,
-                                             Submission submission, const Planning& planning) {
+                                             Submission submission, const Planning& planning,
+                                             std::exception_ptr& refusal) {
   submission.plan = with_symmetry(std::move(submission.plan), network, leaf_file);
   const std::optional<Symmetry>& found = submission.plan.found_symmetry;
   if (!found) return std::nullopt;
@@ -207,7 +208,7 @@ std::optional<Plan> plan_if_highly_symmetric(const Network& network, LeafFile& l
     Plan plan = plan_as_given(network, leaf_file, submission, planning);
     if (!plan.program.sector_phases.empty()) return plan;
   } catch (const Refused&) {
-    // Another form may fit.
+    refusal = std::current_exception();  // Another form may fit.
   }
   return std::nullopt;
 }
@@ -222,11 +223,8 @@ double flops_if_quickly_known(const Network& network, const Planning& planning) 
   return planning.recall_rough(network, {}, {.objective = Objective::kFlops}).flops;
 }
 
-PreparedJob prepare_with_values(Network network, LeafFile& leaf_file, const Submission& submission,
-                                const Planning& planning) {
-  network = with_diagonals_joined(std::move(network), leaf_file, submission);
-  if (auto plan = plan_if_highly_symmetric(network, leaf_file, submission, planning))
-    return {std::move(*plan)};
+PreparedJob prepare_cheapest_form(Network network, LeafFile& leaf_file,
+                                  const Submission& submission, const Planning& planning) {
   const double flops = flops_if_quickly_known(network, planning);
   if (flops <= kFlopsPerTensorToMirror * network.inputs.size() && !submission.plan.environments) {
     return {plan_as_given(network, leaf_file, submission, planning)};
@@ -252,6 +250,22 @@ PreparedJob prepare_with_values(Network network, LeafFile& leaf_file, const Subm
     network = std::move(split->network);
   }
   return {plan_real_or_as_given(std::move(network), leaf_file, submission, planning)};
+}
+
+PreparedJob prepare_with_values(Network network, LeafFile& leaf_file, const Submission& submission,
+                                const Planning& planning) {
+  network = with_diagonals_joined(std::move(network), leaf_file, submission);
+  std::exception_ptr refusal;  // In sectors, which need the fewest nodes.
+  if (auto plan = plan_if_highly_symmetric(network, leaf_file, submission, planning, refusal))
+    return {std::move(*plan)};
+  try {
+    return prepare_cheapest_form(std::move(network), leaf_file, submission, planning);
+  } catch (const TooLarge&) {
+    throw;
+  } catch (const Refused&) {
+    if (refusal) std::rethrow_exception(refusal);
+    throw;
+  }
 }
 
 }  // namespace

@@ -8,12 +8,12 @@
 
 #include "base/codec.h"
 #include "base/confinement.h"
+#include "node/crash_trace.h"
 #include "node/tunables.h"
 
 namespace harrow {
 namespace {
 
-constexpr int kCrashSignals[] = {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT};
 constexpr char kSuspect[] = "/suspect";
 
 std::atomic<bool> armed, crashed, surely_its_fault, reported;

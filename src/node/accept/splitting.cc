@@ -4,6 +4,7 @@
 #include "network/samples.h"
 #include "node/accept/planning_memory.h"
 #include "node/tunables.h"
+#include "plan/order/deep_splits.h"
 
 namespace harrow {
 namespace {
@@ -29,8 +30,14 @@ double rough_flops(const Network& network, const std::stop_token& stop) {
 // network is also one of the split network, so a needless split costs little, and a missed one
 // much.
 bool is_cheaper(const Network& split, const Network& whole, std::stop_token stop) {
-  const double flops = rough_flops(whole, stop);
-  return flops > kLeastFlopsToSplit && rough_flops(split, stop) < flops;
+  if (whole.sample_index) {
+    const double flops = rough_flops(whole, stop);
+    return flops > kLeastFlopsToSplit && rough_flops(split, stop) < flops;
+  }
+  const RoughPlan rough = rough_plan(whole, {}, {.objective = Objective::kFlops}, stop);
+  return rough.flops > kLeastFlopsToSplit &&
+         !order::no_sweep_gains_by_split(whole, rough.path, split) &&
+         rough_flops(split, stop) < rough.flops;
 }
 
 }  // namespace

@@ -21,7 +21,8 @@ struct Upload {
   std::string call;             // Likewise. See NewJob.
   std::string sha256;           // Likewise.
   WallTime arrived_at{};
-  schedule::PlanningTurn turn;  // Without a planner, it is only tried as an instant job.
+  schedule::PlanningTurn turn =
+      schedule::PlanningTurn();  // Without a planner, it is only tried as an instant job.
   bool may_be_instant = false;
   std::string_view options;  // Their line, once it has been cut from `body`.
 };

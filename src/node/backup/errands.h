@@ -41,7 +41,7 @@ struct Errand {
   };
 
   struct Reply {
-    Piece piece;
+    Piece piece = Piece();
     std::vector<NodeId> holders;  // Of what was loaded.
     std::string unreadable;       // Why the store could not give what was to be saved.
     std::optional<JobShape> shape;

@@ -12,7 +12,8 @@ using archive::record_at;
 using archive::Snapshot;
 
 std::optional<JobId> job_of(const Snapshot& snapshot) {
-  return Item{{snapshot.subject}}.job();
+  const Snapshot bare{snapshot.subject};
+  return Item{bare}.job();
 }
 
 std::optional<TokenRecord> token_in(const Snapshot& snapshot) {

@@ -1,15 +1,15 @@
 // The choice of block modes for one phase, given those of the phase before.
 #pragma once
 
-#include <boost/container/small_vector.hpp>
 #include <span>
 
+#include "base/small_vector.h"
 #include "plan/layout/limits.h"
 #include "plan/layout/stem.h"
 
 namespace harrow::layout {
 
-using Blocking = boost::container::small_vector<LiveMode, 16>;
+using Blocking = SmallVector<LiveMode, 16>;
 
 struct BlockingGoal {
   std::uint32_t end = 0;  // No block mode may be summed before this step.

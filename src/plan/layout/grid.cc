@@ -27,9 +27,13 @@ class GridSearch {
   Grid run() {
     cut_result();
     cut_inner();
-    return {.left = {.block_modes = block_modes_of(left_), .modes = block(rows_, inner_)},
-            .right = {.block_modes = block_modes_of(right_), .modes = block(inner_, columns_)},
-            .result = {.block_modes = grid_, .modes = block(rows_, columns_)},
+    // Not nested in the grid's braces: see tools/check_unwinding.py.
+    Value left{.block_modes = block_modes_of(left_), .modes = block(rows_, inner_)};
+    Value right{.block_modes = block_modes_of(right_), .modes = block(inner_, columns_)};
+    Value result{.block_modes = grid_, .modes = block(rows_, columns_)};
+    return {.left = std::move(left),
+            .right = std::move(right),
+            .result = std::move(result),
             .split = split_,
             .blocks_per_group = largest_group(),
             .window_elements = window()};

@@ -30,15 +30,39 @@ struct Candidate {
   Limits limits;
   Rank min_nodes = 1;
   double score = 0;
+  std::optional<Rank> aligned_gang;
 };
+
+// Where nodes share their hosts' cores, a job whose fewest nodes already fill its share of those
+// gets no more, but for the few that align its gang with its blocks. None if that is not so, or if
+// no such gang is near.
+std::optional<Rank> aligned_gang(const Problem& problem, const Program& program,
+                                 const Limits& limits, Rank min_nodes) {
+  const double at_once = concurrent_nodes(problem.profile);
+  const bool is_crowded = 2 * at_once <= problem.share * problem.profile.nodes;
+  if (!is_crowded || min_nodes < std::max(2.0, at_once) || problem.fixed_gang ||
+      limits.multiplies_matter)
+    return std::nullopt;
+  const Value& widest = *std::ranges::max_element(program.values, {}, [](const Value& value) {
+    return value.blocked() ? elements_of(value.block_modes) * elements_of(value.modes) : 0;
+  });
+  double size = 1;
+  for (auto mode = widest.block_modes.begin(); size < min_nodes; size *= mode++->size) {
+    if (mode == widest.block_modes.end()) return std::nullopt;
+  }
+  if (size > std::min<double>(kMostGrowthToAlign * min_nodes, problem.most_nodes))
+    return std::nullopt;
+  return static_cast<Rank>(size);
+}
 
 // Lower is better: the time of a program shaped for `gang_size`, with a penalty for the nodes that
 // it keeps from other jobs.
 //
-// Judges by two neighbouring gangs, since one size may divide the blocks evenly by luck. A
-// multiply sends far less on a gang that matches its grid, so there the best gang counts as much.
+// Judges by two neighbouring gangs, since one size may divide the blocks evenly by luck,
+// unless the job will run on an `aligned` one. A multiply sends far less on a gang that matches its
+// grid, so there the best gang counts as much.
 double score(const Problem& problem, const Program& program, const Limits& limits, Rank gang_size,
-             Rank min_nodes) {
+             Rank min_nodes, std::optional<Rank> aligned = {}) {
   const ClusterProfile& profile = problem.profile;
   const CostModel model(program, profile, problem.runs);
   const Rank expected = std::clamp(gang_size, min_nodes, problem.most_nodes);
@@ -47,7 +71,7 @@ double score(const Problem& problem, const Program& program, const Limits& limit
   const auto seconds = [&](Rank size) {
     return job_time(model, profile, size, problem.table.slices()).count();
   };
-  double time = (seconds(expected) + seconds(neighbour)) / 2;
+  double time = aligned ? seconds(*aligned) : (seconds(expected) + seconds(neighbour)) / 2;
   double held = min_nodes;
   if (limits.multiplies_matter && !problem.fixed_gang && expected > 1) {
     const Rank best = best_gang_size(model, profile, min_nodes, problem.table.slices());
@@ -77,6 +101,7 @@ class Search {
       best_->limits.multiplies_matter ? reshape_for_multiplies() : reshape_phases();
     }
     if (gang_size_ > 1 && !hurried()) {
+      if (auto program = try_aligned_gang()) return {.plan = finish(std::move(*program))};
       Limits thorough = best_->limits;
       thorough.ways = kThoroughWays;
       Program program = build(thorough);
@@ -130,6 +155,19 @@ class Search {
     const Rank first_size = std::exchange(gang_size_, best_->min_nodes);
     const Limits limits = best_->limits;
     if (!try_program(build(limits), limits)) gang_size_ = first_size;
+  }
+
+  // A program for that gang alone sends more on any other, and so must gain clearly.
+  std::optional<Program> try_aligned_gang() {
+    if (!alignable_ || alignable_->score > kMostGainOfAligning * best_->score) return std::nullopt;
+    Limits limits = alignable_->limits;
+    limits.ways = kThoroughWays;
+    limits.aligned = true;
+    const Rank first_size = std::exchange(gang_size_, alignable_->aligned_gang.value());
+    Program program = build(limits);
+    if (try_program(program, limits, kLeastGainOfAligning)) return program;
+    gang_size_ = first_size;
+    return std::nullopt;
   }
 
   // A multiply needs more nodes than its tensors first suggest, and its grid should be chosen for
@@ -266,9 +304,13 @@ class Search {
     const std::optional<Rank> min_nodes =
         fewest_nodes(program, problem_.profile, problem_.most_nodes);
     if (!min_nodes) return !best_ && miss_.note(program);
+    const std::optional<Rank> aligned = aligned_gang(problem_, program, limits, *min_nodes);
     const Candidate candidate{limits, *min_nodes,
-                              score(problem_, program, limits, gang_size_, *min_nodes)};
+                              score(problem_, program, limits, gang_size_, *min_nodes,
+                                    limits.aligned ? aligned : std::nullopt),
+                              aligned};
     last_score_ = candidate.score;
+    if (aligned && (!alignable_ || candidate.score < alignable_->score)) alignable_ = candidate;
     if (best_ && best_->score <= candidate.score * least_gain) return false;
     best_ = candidate;
     return true;
@@ -316,8 +358,9 @@ class Search {
   const Deadline& deadline_;
   Rank gang_size_ = 1;  // That programs are being shaped for.
   std::optional<Candidate> best_;
-  std::size_t builds_ = 0;  // Since the first that fitted.
-  double last_score_ = 0;   // Of the last program that fitted.
+  std::optional<Candidate> alignable_;  // The best of those with an aligned gang.
+  std::size_t builds_ = 0;              // Since the first that fitted.
+  double last_score_ = 0;               // Of the last program that fitted.
   NearestMiss miss_;
 };
 

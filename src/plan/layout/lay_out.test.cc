@@ -152,6 +152,21 @@ TEST(LayOut, ALargeGangSendsAStripAboutOnceARow) {
   EXPECT_LE(plan.prediction.bytes_sent, 1.4 * kRows * 4 * GiB);
 }
 
+TEST(LayOut, OnCrowdedHostsAStripsExchangesShareTheModesThatChange) {
+  ClusterProfile profile = cluster(512, 64 * MiB);
+  profile.cores = 2;
+  const Plan plan = checked_plan(layout::strip_example(12, 40, 4), profile);
+  double blocks = 0, pieces = 0;
+  for (const Operation& operation : plan.program.operations) {
+    const auto* phase = std::get_if<Phase>(&operation.action);
+    if (!phase) continue;
+    blocks += volume(phase->block_modes);
+    pieces += volume(phase->block_modes) * volume(exchange_shape(plan.program, *phase).cutting);
+  }
+  EXPECT_EQ(plan.gang_size, 32);
+  EXPECT_LT(pieces / blocks, 1.25 * 32);
+}
+
 TEST(LayOut, PiecesFitTheHolesThatAFullPoolHas) {
   const Program program =
       checked_plan(layout::circuit_example(26, 100), cluster(37, 64 * MiB)).program;

@@ -28,6 +28,7 @@ struct Limits {
   // Whether multiplies take enough of the time to be tuned. If not, they get the least memory.
   bool multiplies_matter = false;
   double product_block = 0;  // Of a block of a multiply.
+  bool aligned = false;      // Whether the job will run on the very gang that it is shaped for.
 
   // Of a tensor of so many elements. Balance may ask for smaller blocks than memory does.
   double usual_block(double elements) const {

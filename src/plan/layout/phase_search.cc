@@ -5,6 +5,7 @@
 #include <memory>
 #include <utility>
 
+#include "base/small_vector.h"
 #include "plan/layout/block_modes.h"
 #include "plan/layout/pass_estimate.h"
 #include "plan/layout/tunables.h"
@@ -13,7 +14,7 @@
 namespace harrow::layout {
 namespace {
 
-using ModeList = boost::container::small_vector<Mode, 16>;
+using ModeList = SmallVector<Mode, 16>;
 
 ModeList modes_of(const Blocking& blocking) {
   ModeList modes;
@@ -143,7 +144,27 @@ class PhaseSearch {
       if (!turning) continue;
       const BlockingGoal goal{end, blocks_needed(end)};
       try_phase(choose_blocking(previous, spectators, goal), end);
-      if (rates_.gang_size() > 1) try_phase(rank_blocking(previous, spectators, goal), end);
+      if (rates_.gang_size() == 1) continue;
+      try_phase(rank_blocking(previous, spectators, goal), end);
+      if (limits_.aligned) try_renewing_at_home(previous, spectators, goal);
+    }
+  }
+
+  // An exchange that stays at home may as well replace all the block modes that choose no owner, so
+  // that the next one need not. Pieces multiply with the modes that change at once: 4 and then 5
+  // halvings make 48 of a block, where 1 and then 8 make 258. It costs more at first, so only a
+  // search that remembers several ways can use it.
+  void try_renewing_at_home(const Blocking& previous, std::span<const LiveMode> spectators,
+                            BlockingGoal goal) {
+    Blocking owners;
+    double members = 1;
+    for (const LiveMode live : previous) {
+      if (members >= rates_.gang_size()) {
+        return try_phase(choose_blocking(owners, spectators, goal), goal.end);
+      }
+      if (live.until < goal.end) return;
+      owners.push_back(live);
+      members *= live.mode.size;
     }
   }
 

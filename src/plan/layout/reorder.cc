@@ -94,7 +94,8 @@ struct Stretch {
   std::vector<std::uint32_t> ready;  // Ascending, so the first is the earliest bundle left.
   double size = 1;                   // Of the running tensor after it.
   Modes local;                       // The live modes that it has added.
-  double widest = 1;                 // Of its tensors, without their spectators.
+  double local_elements = 1;
+  double widest = 1;  // Of its tensors, without their spectators.
 
   // By what factor the bundle enlarges the part of the tensor that the stretch touches.
   double price(const Bundle& bundle) const {
@@ -103,8 +104,8 @@ struct Stretch {
     return factor;
   }
 
-  double widest_with(const Bundle& bundle) const {
-    return price(bundle) * std::max(widest, elements_of(local) * bundle.rise);
+  double widest_with(const Bundle& bundle, double price) const {
+    return price * std::max(widest, local_elements * bundle.rise);
   }
 
   bool may_take(std::uint32_t id, const Bundle& bundle) const {
@@ -171,8 +172,9 @@ class Scheduler {
     double best_price = 0;
     for (std::uint32_t id : stretch.ready | std::views::take(kMostReadySteps)) {
       const Bundle& bundle = bundles_[id];
-      if (!stretch.may_take(id, bundle) || stretch.widest_with(bundle) > capacity_) continue;
+      if (!stretch.may_take(id, bundle)) continue;
       double price = stretch.price(bundle);
+      if (stretch.widest_with(bundle, price) > capacity_) continue;
       if (price == 1) return id;
       price *= 1 + noise * random_() / random_.max();
       if (best) had_choice_ = true;
@@ -186,7 +188,7 @@ class Scheduler {
   void take(Stretch& stretch, std::uint32_t id) {
     const Bundle& bundle = bundles_[id];
     stretch.taken.push_back(id);
-    stretch.widest = stretch.widest_with(bundle);
+    stretch.widest = stretch.widest_with(bundle, stretch.price(bundle));
     stretch.size *= bundle.growth;
     for (Mode mode : bundle.kept) {
       if (!contains(stretch.local, mode)) stretch.local.push_back(mode);
@@ -195,6 +197,7 @@ class Scheduler {
       for (Mode mode : step.summed) std::erase(stretch.local, mode);
       stretch.local.insert(stretch.local.end(), step.added.begin(), step.added.end());
     }
+    stretch.local_elements = elements_of(stretch.local);
     std::erase(stretch.ready, id);
     for (std::uint32_t follower : bundle.followers) {
       if (--bundles_[follower].waiting_for > 0) continue;

@@ -72,15 +72,19 @@ double piece_elements(const Value& value) {
 }
 
 // In a full pool a block's output goes into the holes that its input leaves. A piece that is larger
-// than those would be scattered, and copied twice.
-void fit_pieces_to_holes(std::span<Value> values) {
+// than those would be scattered, and copied twice. A block crosses a valley at once, so there the
+// holes are those of the tensor before it.
+void fit_pieces_to_holes(std::span<Value> values, bool crosses_valleys) {
   const auto elements = [](const Value& value) {
     return elements_of(value.block_modes) * elements_of(value.modes);
   };
   double widest = 0;
   for (const Value& value : values) widest = std::max(widest, elements(value));
   for (std::size_t i = 1; i < values.size(); ++i) {
-    const Value& input = values[i - 1];
+    const bool after_valley = crosses_valleys && i > 1 &&
+                              values[i - 1].block_modes == values[i - 2].block_modes &&
+                              elements(values[i - 1]) <= kValleyShare * elements(values[i - 2]);
+    const Value& input = values[after_valley ? i - 2 : i - 1];
     Value& result = values[i];
     if (!input.blocked() || !result.blocked() || elements(input) < kFullShare * widest) continue;
     const double most = std::max(kUncutPieceElements, piece_elements(input));
@@ -115,7 +119,8 @@ std::vector<Value> lay_out_results(const Stem& stem, const std::vector<Segment>&
         value_between(own, i + 1 < segments.size() ? segments[i + 1].block_modes : last, cursor));
   }
   const bool exact = demand.kind == Demand::Kind::kExact;
-  fit_pieces_to_holes(std::span(results).first(results.size() - exact));
+  fit_pieces_to_holes(std::span(results).first(results.size() - exact),
+                      limits.valleys != Limits::Valleys::kAll);
   for (Value& result : results) {
     if (result.blocked()) put_tile_beside_lanes(result, limits.lanes);
   }

@@ -116,6 +116,11 @@ inline constexpr double kBuildShareOfRun = 0.25;
 
 // The best block size is tried once more, with a search for phases that remembers so many ways.
 inline constexpr unsigned kThoroughWays = 8;
+// The allocator makes a gang up to this much larger to align it: see schedule::kMostAlignment.
+inline constexpr double kMostGrowthToAlign = 1.125;
+// A program for an aligned gang alone must gain the first factor, and cannot gain the second. See
+// journal/decisions/fewer-pieces.md.
+inline constexpr double kLeastGainOfAligning = 1.02, kMostGainOfAligning = 1.1;
 
 // A member is worth adding to a gang if it gets this much work; forming a gang takes about as long.
 inline constexpr Seconds kWorkPerMember{0.1};

@@ -45,7 +45,7 @@ struct Room {
 inline double step_cost(const StepWidths& step, const Room& room) {
   constexpr double kMostCounted = 1000;  // Sums of such costs must stay finite.
   const double excess = std::max(0.0, room.held_by(step) - room.width);
-  return std::exp2(std::min(step.work + kSweepExcessPenalty * excess, kMostCounted));
+  return elements_of_width(std::min(step.work + kSweepExcessPenalty * excess, kMostCounted));
 }
 
 // By place in `order`: the cost of taking in its tensor. `closed` is from with_output().

@@ -9,7 +9,6 @@
 namespace harrow::order {
 namespace {
 
-constexpr std::size_t kSeenSlots = 16 * kWidestBeam;
 constexpr std::size_t kStepsPerCount = 16;
 
 // Identifies a set of tensors: the exclusive or of its members' keys.
@@ -19,9 +18,12 @@ std::uint64_t tensor_key(TensorId tensor) {
 
 // All states of a beam have absorbed the same number of tensors.
 struct State {
+  bool has(TensorId tensor) const { return (absorbed[tensor / 64] >> tensor % 64 & 1) != 0; }
+  void add(TensorId tensor) { absorbed[tensor / 64] |= std::uint64_t{1} << tensor % 64; }
+
   Legs boundary;
-  std::vector<bool> absorbed;
-  double work = 0;  // Beyond that of the best state.
+  std::vector<std::uint64_t> absorbed;  // A std::vector<bool> copies its last word bit by bit.
+  double work = 0;                      // Beyond that of the best state.
   std::uint64_t key = 0;
   std::size_t cursor = 0;  // The first place in the old order whose tensor is not absorbed.
 };
@@ -29,12 +31,30 @@ struct State {
 struct Move {
   double rank = 0;
   double work = 0;
+  std::uint64_t key = 0;    // Of the state that it leads to.
   std::uint32_t place = 0;  // Of the tensor, in the old order.
   std::uint32_t state = 0;
 
-  bool operator>(const Move& other) const {
-    return rank != other.rank ? rank > other.rank : place > other.place;
+  bool operator<(const Move& other) const {
+    return rank < other.rank || (rank == other.rank && place < other.place);
   }
+};
+
+// A tensor, and how it meets the boundary whose moves are being weighed.
+struct Contact {
+  double width = 0;
+  Overlap overlap;
+  double age =
+      0;  // Of the oldest leg: the share of the boundary's width that came with it or later.
+  std::uint32_t place = 0;
+  bool is_listed = false;
+  bool may_widen = false;  // It touches the boundary by more than shortcuts.
+};
+
+// A tensor that has an index, and how many of the index's pins it lacks.
+struct Holder {
+  TensorId tensor = 0;
+  std::uint32_t missing_pins = 0;
 };
 
 // How a state was reached.
@@ -53,26 +73,28 @@ class Beam {
         order_(order),
         settings_(settings),
         joiner_(graph.indices()),
-        place_(graph.size()),
-        offered_(graph.size()),
-        ages_(widths_.size()),
-        seen_(std::min(kSeenSlots, 16 * settings.states)) {
-    for (std::size_t place = 0; place < order.size(); ++place) place_[order[place]] = place;
+        contacts_(graph.size()),
+        first_holder_(widths_.size() + 1) {
+    for (std::uint32_t place = 0; place < order.size(); ++place)
+      contacts_[order[place]] = {.width = width_of(graph.legs(order[place]), widths_),
+                                 .place = place};
+    list_holders();
     trail_.reserve((order.size() - settings.kept) * settings.states);
-    State state{.absorbed = std::vector<bool>(graph_.size()), .cursor = settings.kept};
+    State state{.absorbed = std::vector<std::uint64_t>(graph_.size() / 64 + 1),
+                .cursor = settings.kept};
     Legs next;
     for (TensorId tensor : std::span(order).first(settings.kept)) {
       joiner_.join(state.boundary, graph_.legs(tensor), next);
       std::swap(state.boundary, next);
-      state.absorbed[tensor] = true;
+      state.add(tensor);
     }
     states_ = {state};
   }
 
   void advance() {
     moves_.clear();
+    hopeless_width_ = INFINITY;
     for (std::size_t state = 0; state < states_.size(); ++state) offer_moves(state);
-    uncounted_moves_ += moves_.size();
     take_best_moves();
   }
 
@@ -94,13 +116,28 @@ class Beam {
   }
 
  private:
+  void list_holders() {
+    for (IndexId index = 0, total = 0; index < widths_.size(); ++index)
+      first_holder_[index + 1] = first_holder_[index] = total += graph_.holders(index).size();
+    holders_.resize(first_holder_.back());
+    for (const TensorId tensor : order_) {
+      for (const Leg leg : graph_.legs(tensor))
+        holders_[--first_holder_[leg.index]] = {tensor,
+                                                graph_.indices().pins[leg.index] - leg.pins};
+    }
+  }
+
+  std::span<const Holder> holders(IndexId index) const {
+    return {holders_.data() + first_holder_[index], holders_.data() + first_holder_[index + 1]};
+  }
+
   void absorb(const State& state, TensorId tensor, State& next) {
     joiner_.join(state.boundary, graph_.legs(tensor), next.boundary);
     next.absorbed = state.absorbed;
-    next.absorbed[tensor] = true;
+    next.add(tensor);
     next.key = state.key ^ tensor_key(tensor);
     next.cursor = state.cursor;
-    while (next.cursor < order_.size() && next.absorbed[order_[next.cursor]]) ++next.cursor;
+    while (next.cursor < order_.size() && next.has(order_[next.cursor])) ++next.cursor;
   }
 
   // Its elements, with the same penalty as a step has.
@@ -108,71 +145,102 @@ class Beam {
     return step_cost({.result = width, .work = width}, settings_.room);
   }
 
-  // The boundary's neighbours, and the old order's next tensor so that there is always a move.
+  // Lists the boundary's neighbours, and the old order's next tensor so that there is always a
+  // move.
+  void list_contacts(const State& state, double width) {
+    const auto contact_with = [&](TensorId tensor) -> Contact& {
+      if (!std::exchange(contacts_[tensor].is_listed, true)) listed_.push_back(tensor);
+      return contacts_[tensor];
+    };
+    const auto meet = [&](Contact& contact, Leg leg, std::uint32_t missing_pins, double age) {
+      contact.overlap.shared += widths_[leg.index];
+      contact.overlap.summed += leg.pins == missing_pins ? widths_[leg.index] : 0;
+      contact.age = std::max(contact.age, age);
+    };
+    contact_with(order_[state.cursor]).may_widen = true;
+    crowded_.clear();
+    double younger = width;
+    for (const Leg leg : state.boundary) {
+      const double age = younger / width;
+      younger -= widths_[leg.index];
+      if (holders(leg.index).size() > kMostNeighbours) {
+        crowded_.emplace_back(leg, age);
+        continue;
+      }
+      for (const auto [tensor, missing_pins] : holders(leg.index)) {
+        if (state.has(tensor)) continue;
+        Contact& contact = contact_with(tensor);
+        contact.may_widen |= !shortcuts_[leg.index];
+        meet(contact, leg, missing_pins, age);
+      }
+    }
+    // A crowded index makes no tensor a neighbour, but counts for those that are.
+    if (crowded_.empty()) return;
+    const auto index_of = [](const auto& one) { return one.first.index; };
+    std::ranges::sort(crowded_, {}, index_of);
+    for (const TensorId tensor : listed_) {
+      for (const auto [index, pins] : graph_.legs(tensor)) {
+        const auto found = std::ranges::lower_bound(crowded_, index, {}, index_of);
+        if (found == crowded_.end() || found->first.index != index) continue;
+        meet(contacts_[tensor], found->first, graph_.indices().pins[index] - pins, found->second);
+      }
+    }
+  }
+
   void offer_moves(std::uint32_t number) {
     const State& state = states_[number];
     const double width = width_of(state.boundary, widths_);
     const double age_charge = kAgeCharge * holding_cost(width);
-    ++offer_round_;
-    const auto offer = [&](TensorId tensor, bool may_widen) {
-      if (state.absorbed[tensor] || offered_[tensor] == offer_round_) return;
-      const Legs& legs = graph_.legs(tensor);
-      const Overlap overlap = joiner_.overlap_held(legs, widths_);
-      StepWidths step{.left = width, .right = width_of(legs, widths_)};
-      step.work = step.left + step.right - overlap.shared;
-      step.result = step.work - overlap.summed;
-      if (!may_widen && step.result > width + kWidthTolerance) return;
-      offered_[tensor] = offer_round_;
-      const double work =
-          state.work + step_cost(step, settings_.room) + age_charge * oldest_of(legs);
-      const double rank = work + settings_.horizon * holding_cost(step.result);
-      moves_.push_back({rank, work, place_[tensor], number});
-    };
-    joiner_.hold(state.boundary);
-    note_ages(state.boundary, width);
-    offer(order_[state.cursor], true);
-    for (Leg leg : state.boundary) {
-      const auto holders = graph_.holders(leg.index);
-      if (holders.size() > kMostNeighbours) continue;
-      for (TensorId holder : holders) offer(holder, !shortcuts_[leg.index]);
+    list_contacts(state, width);
+    for (const TensorId tensor : listed_) {
+      const Contact contact = contacts_[tensor];
+      contacts_[tensor] = {.width = contact.width, .place = contact.place};
+      StepWidths step{.left = width, .right = contact.width};
+      step.work = step.left + step.right - contact.overlap.shared;
+      step.result = step.work - contact.overlap.summed;
+      if (!contact.may_widen && step.result > width + kWidthTolerance) continue;
+      ++uncounted_moves_;
+      if (step.result >= hopeless_width_) continue;
+      const double holding = settings_.horizon * holding_cost(step.result);
+      const bool is_full = moves_.size() == settings_.states;
+      if (is_full && least_work_ + holding > moves_.back().rank) {
+        hopeless_width_ = step.result;
+        continue;
+      }
+      const double work = state.work + step_cost(step, settings_.room) + age_charge * contact.age;
+      Move move{.rank = work + holding, .work = work, .place = contact.place, .state = number};
+      if (is_full && !(move < moves_.back())) continue;
+      move.key = state.key ^ tensor_key(tensor);
+      keep(move);
     }
-    joiner_.release(state.boundary);
-    for (Leg leg : state.boundary) ages_[leg.index] = 0;
+    listed_.clear();
   }
 
-  // A leg's age is the share of the boundary's width that came with it or later.
-  void note_ages(const Legs& boundary, double width) {
-    double younger = width;
-    for (Leg leg : boundary) {
-      ages_[leg.index] = younger / width;
-      younger -= widths_[leg.index];
+  // In place of a worse way to the same state, or of the worst move if there is no room.
+  void keep(const Move& move) {
+    auto place = std::ranges::find(moves_, move.key, &Move::key);
+    if (place == moves_.end()) {
+      if (moves_.size() < settings_.states) moves_.emplace_back();
+      place = moves_.end() - 1;
+    } else if (!(move < *place)) {
+      return;
     }
-  }
-
-  double oldest_of(const Legs& legs) const {
-    double age = 0;
-    for (Leg leg : legs) age = std::max(age, ages_[leg.index]);
-    return age;
+    for (; place != moves_.begin() && move < place[-1]; --place) *place = place[-1];
+    *place = move;
   }
 
   void take_best_moves() {
-    std::ranges::make_heap(moves_, std::greater<>());
-    const double least_work = moves_.front().work;
     const std::size_t row = trail_.size();
     trail_.resize(row + settings_.states);
-    next_states_.resize(settings_.states);
-    std::size_t count = 0;
-    for (; count < settings_.states && !moves_.empty(); moves_.pop_back()) {
-      std::ranges::pop_heap(moves_, std::greater<>());
-      const Move& move = moves_.back();
-      const TensorId tensor = order_[move.place];
-      const std::uint64_t key = states_[move.state].key ^ tensor_key(tensor);
-      if (std::exchange(seen_[key % seen_.size()], key) == key && count > 0) continue;
-      absorb(states_[move.state], tensor, next_states_[count]);
-      next_states_[count].work = move.work - least_work;
-      trail_[row + count++] = {move.state, tensor};
+    next_states_.resize(moves_.size());
+    least_work_ = 0;
+    for (std::size_t number = 0; number < moves_.size(); ++number) {
+      const Move& move = moves_[number];
+      absorb(states_[move.state], order_[move.place], next_states_[number]);
+      next_states_[number].work = move.work - moves_.front().work;
+      least_work_ = std::min(least_work_, next_states_[number].work);
+      trail_[row + number] = {move.state, order_[move.place]};
     }
-    next_states_.resize(count);
     std::swap(states_, next_states_);
   }
 
@@ -182,14 +250,16 @@ class Beam {
   const Tensors& order_;
   const BeamSettings settings_;
   Joiner joiner_;
-  std::vector<std::uint32_t> place_;    // By tensor.
-  std::vector<std::uint32_t> offered_;  // By tensor: the last round in which it was.
-  std::vector<double> ages_;            // By index, while one state's moves are offered.
-  std::uint32_t offer_round_ = 0;
-  std::vector<std::uint64_t> seen_;  // Keys of recent states, to drop a second way to one.
-  std::vector<State> states_;        // Best first.
+  std::vector<Contact> contacts_;  // By tensor.
+  Tensors listed_;
+  std::vector<std::pair<Leg, double>> crowded_;  // Legs of the boundary, with their ages.
+  std::vector<std::uint32_t> first_holder_;      // By index.
+  std::vector<Holder> holders_;
+  std::vector<State> states_;  // Best first.
   std::vector<State> next_states_;
-  std::vector<Move> moves_;
+  double least_work_ = 0;             // Of any state.
+  std::vector<Move> moves_;           // The best so far, best first, and each to another state.
+  double hopeless_width_ = INFINITY;  // No move to so wide a boundary can get among them.
   std::size_t uncounted_moves_ = 0;
   std::vector<Footprint> trail_;  // By step, then state.
 };

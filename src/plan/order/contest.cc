@@ -66,21 +66,26 @@ void rank_gamble(std::vector<Candidate>& gambles, const Candidate& entrant, cons
 }
 
 // The most that a search may take by its share of the run's core-seconds.
-Seconds longest_by_core_share(const Totals& best, const Budget& budget) {
+Seconds longest_by_core_share(bool is_long, const Budget& budget) {
   if (budget.cluster_share() < 1) return kBusyClusterBudget;
-  return best.is_long() ? Seconds() : kCompactBudget;
+  return is_long ? Seconds() : kCompactBudget;
 }
 
-Seconds default_budget(const Candidate& best, const Tree& tree, const Budget& budget) {
+Seconds default_budget(const Candidate& best, bool is_long, const Tree& tree,
+                       const Budget& budget) {
   const double core_share =
       tree.graph().size() >= kLargeNetwork ? kLargeCoreShare : kCompactCoreShare;
   const Seconds run_time(best.score.seconds);
   const Seconds if_alone = budget.cluster_share() * run_time;
   return std::max(kBudgetShare * if_alone, std::min(core_share * tree.scoring().cores() * run_time,
-                                                    longest_by_core_share(best.totals, budget)));
+                                                    longest_by_core_share(is_long, budget)));
 }
 
 }  // namespace
+
+bool Findings::counts_as_long(const Candidate& candidate) const {
+  return candidate.totals.is_long() || long_seconds < kMostGainOfEnds * candidate.score.seconds;
+}
 
 void Findings::include(Findings earlier) {
   if (earlier.nearest && (!nearest || burden(*earlier.nearest) < burden(*nearest))) {
@@ -90,6 +95,7 @@ void Findings::include(Findings earlier) {
   least_work = std::min(least_work, earlier.least_work);
   least_seconds = std::min(least_seconds, earlier.least_seconds);
   leader_seconds = std::min(leader_seconds, earlier.leader_seconds);
+  long_seconds = std::min(long_seconds, earlier.long_seconds);
   hopeless &= earlier.hopeless;
   spent += earlier.spent;
 }
@@ -129,6 +135,8 @@ void Contest::note(const Candidate& entrant, const Tree& tree) {
     findings_.least_work = std::min(findings_.least_work, entrant.totals.work);
     findings_.least_seconds = std::min(findings_.least_seconds, entrant.score.seconds);
   }
+  if (entrant.score.excess == 0 && entrant.totals.is_long())
+    findings_.long_seconds = std::min(findings_.long_seconds, entrant.score.seconds);
   const Seconds time(tree.scoring().limits_time() ? entrant.score.seconds : 0);
   if (std::max(std::exp2(entrant.score.excess), time / kAbsurdTime) < kHopelessRatio) {
     findings_.hopeless = false;
@@ -149,9 +157,10 @@ void Contest::set_budget(const Tree& tree) {
   const Candidate& likely = gamble_leads ? gambles_.front() : fits ? best : *findings_.nearest;
   const Seconds run_time(likely.score.seconds);
   const bool would_run = (gamble_leads || fits) && scoring.limits_time() && run_time < kAbsurdTime;
-  budget_.set_default(default_budget(likely, tree, budget_), would_run);
+  const bool is_long = findings_.counts_as_long(likely);
+  budget_.set_default(default_budget(likely, is_long, tree, budget_), would_run);
   budget_.set_run(budget_.persistence() * run_time, scoring.cores());
-  const double share = likely.totals.is_long() ? kLongLeastShare : kLeastShareOfRun;
+  const double share = is_long ? kLongLeastShare : kLeastShareOfRun;
   least_search_ = would_run ? share * budget_.cluster_share() * run_time : Seconds();
 }
 
@@ -192,10 +201,15 @@ double Contest::best_seconds() const {
   return fits ? candidates_.front().score.seconds : std::numeric_limits<double>::infinity();
 }
 
+bool Contest::is_compact() const {
+  const std::lock_guard lock(mutex_);
+  return !candidates_.empty() && !findings_.counts_as_long(candidates_.front());
+}
+
 bool Contest::converged(Seconds spent) const {
   const std::lock_guard lock(mutex_);
   if (candidates_.empty()) return true;  // Every start was hopeless.
-  const bool is_long = candidates_.front().totals.is_long();
+  const bool is_long = findings_.counts_as_long(candidates_.front());
   const double patience = budget_.given() ? kGivenBudgetPatience
                           : is_long       ? kLongPatience
                                           : kPatience;

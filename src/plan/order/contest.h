@@ -37,10 +37,14 @@ struct Findings {
   double least_work = INFINITY;
   double least_seconds = INFINITY;
   double leader_seconds = INFINITY;  // Of the best tree that seemed sure to fit.
+  double long_seconds = INFINITY;    // Of the best such tree that is long.
   // Whether every tree was far beyond the cluster's memory, or beyond a year of its time.
   bool hopeless = true;
   bool is_large = false;  // Whether the network is beyond what annealing can rearrange.
   Seconds spent{};        // By the first thread.
+
+  // Whether it is long, or little faster than a tree that is.
+  bool counts_as_long(const Candidate& candidate) const;
 
   // Takes in the figures of an earlier search.
   void include(Findings earlier);
@@ -64,6 +68,10 @@ class Contest {
 
   // Infinite until some candidate fits.
   double best_seconds() const;
+
+  // Whether a few steps have most of the work of the best tree, and of all that are nearly as fast.
+  // A short strip is not compact just because its cheapest tree has a large step at each end.
+  bool is_compact() const;
 
   // Whether a thread that has spent so much should give up hope of progress.
   bool converged(Seconds spent) const;

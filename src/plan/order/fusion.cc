@@ -1,6 +1,7 @@
 #include "plan/order/fusion.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <ranges>
 
@@ -34,6 +35,7 @@ class Front {
   void settle(const Legs& legs) {
     for (const IndexId index : std::exchange(indices_, {})) tried_[index] = 0;
     tensors_.clear();
+    steps_.resize(1);
     for (const Leg leg : std::exchange(legs_, legs)) held_[leg.index] = 0;
     for (const Leg leg : legs) held_[leg.index] = leg.pins;
   }
@@ -48,27 +50,28 @@ class Front {
     return held_[index] + tried_[index] == graph_.indices().pins[index];
   }
 
-  Step step() const {
-    Step step;
-    for (const IndexId index : indices_) {
-      double& kind = holds(index) ? (sums(index) ? step.summed : step.kept)
-                                  : (sums(index) ? step.within : step.added);
-      kind += width(index);
-    }
-    return step;
-  }
+  Step step() const { return steps_.back(); }
 
   void add(TensorId tensor) {
     waits_[tensor] = false;
     tensors_.push_back(tensor);
-    for (const Leg leg : graph_.legs(tensor)) {
-      if (tried_[leg.index] == 0) indices_.push_back(leg.index);
-      tried_[leg.index] += leg.pins;
+    Step step = steps_.back();
+    for (const auto [index, pins] : graph_.legs(tensor)) {
+      double& unsummed = holds(index) ? step.kept : step.added;
+      if (tried_[index] == 0) {
+        indices_.push_back(index);
+        unsummed += width(index);
+      }
+      tried_[index] += pins;
+      if (!sums(index)) continue;
+      unsummed -= width(index);
+      (holds(index) ? step.summed : step.within) += width(index);
     }
+    steps_.push_back(step);
   }
 
   void keep_first(std::size_t tensors) {
-    for (; tensors_.size() > tensors; tensors_.pop_back()) {
+    for (; tensors_.size() > tensors; tensors_.pop_back(), steps_.pop_back()) {
       waits_[tensors_.back()] = true;
       for (const Leg leg : graph_.legs(tensors_.back())) tried_[leg.index] -= leg.pins;
     }
@@ -105,6 +108,7 @@ class Front {
   Legs legs_;
   Tensors tensors_;  // These two are the step's, in the order in which they came.
   Indices indices_;
+  std::vector<Step> steps_{1};  // Before its first tensor, and after each.
 };
 
 // The last steps, as far back as they fit one pass over memory.
@@ -156,31 +160,29 @@ class Fuser {
   void choose_step() {
     best_.clear();
     best_merit_ = 0;
-    extend_step(kMostFusedAdvances, 0);
+    extend_step(kMostFusedAdvances, 0, random_.bits());
     for (const TensorId tensor : best_) front_.add(tensor);
   }
 
-  // Each further advance must raise the step's merit.
-  void extend_step(unsigned advances, double merit_so_far) {
+  // Each further advance must raise the step's merit. `key` identifies the set of advances so far,
+  // which gives the same step in any order.
+  void extend_step(unsigned advances, double merit_so_far, std::uint64_t key) {
     if (advances == 0) return;
     effort_.spend(kRotationsPerBeamMove * front_.legs().size());
     const std::size_t before = front_.tensors().size();
-    for (const IndexId index : indices_to_try()) {
-      if (!front_.advance(index)) continue;
+    for (const Leg leg : front_.legs()) {
+      const std::uint64_t next_key = key ^ Random(leg.index).bits();
+      std::uint64_t& seen = seen_[next_key % seen_.size()];
+      if (seen == next_key || !front_.advance(leg.index)) continue;
+      seen = next_key;
       const double own = merit() * random_.between(1, kFusionNoise);
       if (own > best_merit_) {
         best_merit_ = own;
         best_ = front_.tensors();
       }
-      if (own > merit_so_far) extend_step(advances - 1, own);
+      if (own > merit_so_far) extend_step(advances - 1, own, next_key);
       front_.keep_first(before);
     }
-  }
-
-  Indices indices_to_try() const {
-    Indices indices;
-    for (const Leg leg : front_.legs()) indices.push_back(leg.index);
-    return indices;
   }
 
   // A step that narrows the tensor makes all later ones cheaper.
@@ -207,6 +209,7 @@ class Fuser {
   Effort& effort_;
   Front front_;
   Tile tile_;
+  std::array<std::uint64_t, 1024> seen_{};  // The keys of recent steps.
   Tensors best_;
   double best_merit_ = 0;
 };

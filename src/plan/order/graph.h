@@ -5,6 +5,8 @@
 // open indices need no cases of their own.
 #pragma once
 
+#include <bit>
+#include <cmath>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -26,6 +28,15 @@ using Legs = std::vector<Leg>;  // Distinct indices, in no order.
 
 // By index: log2 of its size.
 using Widths = std::vector<double>;
+
+// 2 to this power. Most widths are whole numbers, which need no call of the library.
+inline double elements_of_width(double width) {
+  if (width >= 0 && width < 1024) {
+    const auto whole = static_cast<std::int64_t>(width);
+    if (static_cast<double>(whole) == width) return std::bit_cast<double>((1023 + whole) << 52);
+  }
+  return std::exp2(width);
+}
 
 struct IndexTable {
   std::vector<std::uint64_t> sizes;  // As the engine pads them.

@@ -122,12 +122,7 @@ class Searcher {
     return budget_.justifies(kEndsTime, steps * best.typical_step() / best.work);
   }
 
-  // Whether a few steps have most of the best tree's work.
-  bool is_compact() const {
-    const std::vector<Candidate> leaders = contest_.leaders();
-    return !leaders.empty() && !leaders.front().totals.is_long();
-  }
-
+  bool is_compact() const { return contest_.is_compact(); }
   bool is_large() const { return problem_.graph.size() >= kLargeNetwork; }
   bool is_small_and_compact() const { return !is_large() && is_compact(); }
 

@@ -20,8 +20,8 @@ Tree::Tree(const Graph& graph, const Scoring& scoring, const SsaPath& path, Slic
 
 Tree::Figures Tree::step_figures(const Figures& left, const Figures& right, double width,
                                  double summed) const {
-  const double elements = std::exp2(width);
-  const double multiply_adds = std::exp2(width + summed);
+  const double elements = elements_of_width(width);
+  const double multiply_adds = elements_of_width(width + summed);
   const StepSizes sizes{left.elements, right.elements, elements, summed};
   const bool varies = left.varies || right.varies;
   const double repeats = varies ? slices_ : scoring_->invariant_repeats(slices_, sizes);
@@ -43,7 +43,7 @@ void Tree::reslice(Slicing slicing) {
 
   for (TensorId leaf = 0; is_leaf(leaf); ++leaf) {
     const double width = width_of(nodes_[leaf].legs, widths_);
-    nodes_[leaf].figures = {.width = width, .elements = std::exp2(width)};
+    nodes_[leaf].figures = {.width = width, .elements = elements_of_width(width)};
   }
   for (const SlicedIndex& sliced : slicing_) {
     for (TensorId leaf : graph_->holders(sliced.index)) nodes_[leaf].figures.varies = true;

@@ -238,6 +238,8 @@ inline constexpr std::size_t kMoreFirstSweeps = 3;
 inline constexpr double kNewSweepGain = 0.75;
 // A tree is long if its work is spread as widely as over so many equal steps.
 inline constexpr double kLongSteps = 64;
+// Cheaper ends may gain up to this ratio, and leave much of a long tree's work in a few steps.
+inline constexpr double kMostGainOfEnds = 1.4;
 // Searching a compact network for longer often halves its work, and takes one core where the run
 // takes them all. So it may also have this share of the run's core-seconds, up to this long.
 inline constexpr double kCompactCoreShare = 0.02;

@@ -19,6 +19,8 @@ inline constexpr double kMostLaneMultiplyAdds = 1e9;
 inline constexpr Bytes kBytesPerLaneStep = 1024;
 // The samples that a thread judges together hold so much, and this for each output.
 inline constexpr Bytes kLaneBatchBytes = 256 * KiB, kEvidenceBytes = 512;
+// With several threads they take about so many flops at most, since all wait for the last batch.
+inline constexpr double kLaneBatchFlops = 2e8;
 
 // For one sample, in a vector of about six.
 inline constexpr Seconds kLaneProductTime{0.06e-9};  // Of two real numbers.

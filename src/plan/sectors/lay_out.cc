@@ -15,7 +15,7 @@
 #include "plan/layout/tunables.h"
 #include "plan/memory_bound.h"
 #include "plan/sectors/build_program.h"
-#include "plan/sectors/schedule.h"
+#include "plan/sectors/choose_order.h"
 #include "plan/sectors/tunables.h"
 #include "tensor/sectors/sector_gradient.h"
 #include "tensor/sectors/slices.h"
@@ -87,7 +87,8 @@ class Search {
   Search(const layout::Problem& problem, const Schedule& schedule)
       : problem_(problem), schedule_(schedule) {}
 
-  // Few blocks pad less, and many fit and balance. Goes up until it has got worse three times.
+  // Few blocks pad less, and many fit and balance. Goes up until it has got worse three times, or
+  // clearly worse with a block for each thread.
   std::optional<Plan> run() {
     const double widest = schedule_.widest();
     std::vector<std::pair<double, std::uint32_t>> scores;
@@ -100,6 +101,11 @@ class Search {
       if (const std::optional<double> own = score(blocks)) scores.emplace_back(*own, blocks);
       if (widest / blocks < 2 * kSmallBlockElements) break;
       if (scores.end() - std::ranges::min_element(scores) > 3) break;
+      if (!scores.empty() &&
+          blocks > concurrent_nodes(problem_.profile) * problem_.profile.threads &&
+          scores.back().first > kClearlyTooManyBlocks * std::ranges::min(scores).first) {
+        break;
+      }
     }
     std::ranges::sort(scores);
     if (!scores.empty()) {
@@ -114,11 +120,13 @@ class Search {
  private:
   // None unless it is better so.
   std::optional<Plan> with_spared_legs(std::uint32_t blocks) const {
-    if (blocks == 1 || schedule_.order->by_sites) return std::nullopt;
+    if (blocks == 1 || schedule_.order.by_sites) return std::nullopt;
     std::optional<Schedule> best;
     double least = score(blocks, kTrafficExponent).value_or(INFINITY);
-    for (const double states : kSparedStatesPerBlock) {
-      auto passes = plan_passes(problem_.network, schedule_.stem, states * blocks);
+    // Fewer states give longer phases, but more padding.
+    for (const Sparing way :
+         {Sparing{1.0 * blocks}, Sparing{2.0 * blocks}, Sparing{1.0 * blocks, true}}) {
+      auto passes = plan_passes(problem_.network, schedule_.stem, way);
       if (!passes) continue;
       Schedule sparing{schedule_.order, schedule_.slicing, schedule_.stem, std::move(*passes)};
       const double own =
@@ -239,31 +247,29 @@ class Search {
 }  // namespace
 }  // namespace sectors
 
-std::optional<Plan> lay_out_in_sectors(const Network& network, std::span<const SectorOrder> orders,
-                                       const ClusterProfile& profile,
-                                       const PlanOptions& options) try {
+std::optional<SectorPlan> lay_out_in_sectors(const Network& network, const SsaPath& dense_order,
+                                             const ClusterProfile& profile,
+                                             const PlanOptions& options,
+                                             const Deadline& deadline) try {
   if (!options.symmetry || count_elements(network, network.output) > sectors::kMostResultElements)
     return std::nullopt;
   using namespace sectors;
-  std::optional<Schedule> best;
-  for (const SectorOrder& order : orders) {
-    std::optional<Schedule> own = schedule_as_asked(network, order, options);
-    if (own && (!best || own->work() < best->work())) best = std::move(own);
-  }
+  std::optional<Schedule> best = choose_order(network, dense_order, options, deadline);
   if (!best) return std::nullopt;
   const double work_as_asked = best->work();
   double unsliced_work = work_as_asked;
   if (!best->slicing.empty()) {
-    if (const auto whole = make_schedule(network, *best->order, {}, options))
+    if (const auto whole = make_schedule(network, best->order, {}, options))
       unsliced_work = whole->work();
   }
   for (; best && best->work() <= kMostSlicingOverhead * work_as_asked;
        best = sliced_further(network, *best, SlicingAim::kWidth, options)) {
     std::optional<Plan> plan =
-        Search({network, best->order->path, best->slicing, profile, options}, *best).run();
+        Search({network, best->order.path, best->slicing, profile, options}, *best).run();
     if (!plan) continue;
     plan->prediction.unsliced_flops = plan->prediction.flops * (unsliced_work / best->work());
-    return plan;
+    const bool even = is_even(*best);
+    return SectorPlan{std::move(*plan), even};
   }
   return std::nullopt;
 } catch (const TooWideForTiles&) {

@@ -9,9 +9,15 @@
 
 namespace harrow {
 
-// It takes the cheapest of the orders. `options` must have a symmetry. None if it does not fit,
-// even in slices, or if no order is of a kind that sectors can follow.
-std::optional<Plan> lay_out_in_sectors(const Network& network, std::span<const SectorOrder> orders,
-                                       const ClusterProfile& profile, const PlanOptions& options);
+struct SectorPlan {
+  Plan plan;
+  bool is_even = false;  // Otherwise a longer search may find a far better order.
+};
+
+// It follows `dense_order` or a cheaper one (choose_order.h). `options` must have a symmetry. None
+// if it does not fit, even in slices, or if no order is of a kind that sectors can follow.
+std::optional<SectorPlan> lay_out_in_sectors(const Network& network, const SsaPath& dense_order,
+                                             const ClusterProfile& profile,
+                                             const PlanOptions& options, const Deadline& deadline);
 
 }  // namespace harrow

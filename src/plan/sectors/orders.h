@@ -1,5 +1,5 @@
 // Orders that suit sectors. The ordinary search tunes its trees to dense products, and their
-// branches often make a far wider stem than the plain sweep from which it began.
+// branches may make a far wider stem than the plain sweep from which it began.
 #pragma once
 
 #include "plan/deadline.h"
@@ -12,9 +12,14 @@ struct SectorOrder {
   bool by_sites = false;  // Of a norm: each ket is meant to be absorbed with its bra.
 };
 
-// Or the user's own order. They heed no bound on memory, since they count dense sizes. `options`
-// must have a symmetry.
-std::vector<SectorOrder> sweeps_for_sectors(const Network& network, const PlanOptions& options,
-                                            const Deadline& deadline);
+struct SectorSweep {
+  bool by_sites = false;
+  std::uint64_t number = 0;  // Each gives another sweep.
+  std::size_t repairs = 1;   // Its most rounds of them.
+};
+
+// It heeds no bound on memory, since it counts dense sizes. `options` must have a symmetry.
+SectorOrder sweep_for_sectors(const Network& network, const PlanOptions& options, SectorSweep sweep,
+                              const Deadline& deadline);
 
 }  // namespace harrow

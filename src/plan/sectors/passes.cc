@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/hang_detection/tick.h"
+#include "plan/order/tunables.h"
 #include "plan/sectors/tunables.h"
 #include "tensor/sectors/slices.h"
 #include "tensor/sectors/trellis.h"
@@ -15,11 +16,18 @@ namespace {
 
 using Steps = std::vector<std::uint32_t>;
 
+// Names a leg of the running tensor by the next step that has it.
+struct Need {
+  std::uint32_t step = 0, number = 0;
+
+  bool operator==(const Need&) const = default;
+};
+
 // It goes by dense sizes alone.
 class Scheduler {
  public:
-  Scheduler(const Network& network, const Stem& stem, double spared_states)
-      : last_(network.sizes.size()), spared_states_(spared_states) {
+  Scheduler(const Network& network, const Stem& stem, Sparing sparing)
+      : last_(network.sizes.size()), sparing_(sparing) {
     double elements = 1, widest = 1;
     for (std::uint32_t step = 0; step < stem.steps.size(); ++step) {
       if (step <= 1 || stem.may_end[step - 1]) tasks_.emplace_back();
@@ -30,12 +38,14 @@ class Scheduler {
       if (task.waiting == 0) ready_.insert(tasks_.size() - 1);
       widest = std::max(widest, elements * task.tile.most / task.tile.first);
       elements *= task.tile.last / task.tile.first;
+      most_elements_ = std::max(most_elements_, elements);
     }
     tile_states_ = std::min(kTileStates, std::max(widest / kSpectatorStates, std::sqrt(widest)));
     take(0);
   }
 
   bool finished() const { return ready_.empty(); }
+  std::size_t spared_legs() const { return held_.size(); }  // By the last pass.
 
   // It ends where it has done the most for the size of what it reads and writes.
   Steps next_pass() {
@@ -85,7 +95,10 @@ class Scheduler {
 
   bool may_come_next(std::uint32_t step) const {
     const Task& task = tasks_[step];
-    return !task.is_held && (step == *ready_.begin() || task.tile.last <= task.tile.first);
+    if (task.is_held) return false;
+    const double growth = task.tile.last / task.tile.first;
+    return step == *ready_.begin() || growth <= 1 ||
+           (!held_.empty() && elements_ * growth <= most_elements_ * order::kNearlyOne);
   }
 
   std::uint32_t first_step() {
@@ -100,13 +113,13 @@ class Scheduler {
   }
 
   void release_held() {
-    for (const std::uint32_t step : std::exchange(held_, {})) tasks_[step].is_held = false;
+    for (const Need need : std::exchange(held_, {})) tasks_[need.step].is_held = false;
   }
 
   // A leg of the running tensor.
   struct Wire {
     double size = 1;
-    std::uint32_t next_step = 0;
+    Need need;
     std::bitset<kStepsInCone> blocked;  // Of the next steps, those that must wait for that one.
   };
 
@@ -120,8 +133,9 @@ class Scheduler {
       for (const std::uint32_t later : tasks_[step].feeds) {
         if (const auto found = cones.find(later); found != cones.end()) cone |= found->second;
       }
-      for (const auto& [earlier, size] : tasks_[step].needs) {
-        if (tasks_[earlier].is_taken) wires.push_back({size, step, cone});
+      for (std::uint32_t number = 0; const auto& [earlier, size] : tasks_[step].needs) {
+        if (tasks_[earlier].is_taken) wires.push_back({size, {step, number}, cone});
+        ++number;
       }
     }
     return wires;
@@ -129,22 +143,30 @@ class Scheduler {
 
   // Greedily, from each first leg. A small tensor needs no cut, and so spares none.
   void spare_legs() {
+    const std::vector<Need> before = held_;
     release_held();
-    if (spared_states_ == 1) return;
+    if (sparing_.states == 1) return;
     hang_detection::tick();
-    const std::vector<Wire> all = wires();
-    double all_states = 1;
-    for (const Wire& wire : all) all_states *= wire.size;
-    if (all_states < spared_states_ * tile_states_) return;
+    std::vector<Wire> all = wires();
+    const auto all_states = [&] {
+      double states = 1;
+      for (const Wire& wire : all) states *= wire.size;
+      return states;
+    };
+    if (all_states() < sparing_.states * tile_states_) return;
+    if (sparing_.never_twice)
+      std::erase_if(all,
+                    [&](const Wire& wire) { return std::ranges::count(before, wire.need) > 0; });
+    if (all_states() < sparing_.states) return;
     for (std::size_t first = 0, fewest = SIZE_MAX; first < all.size(); ++first) {
       std::vector<Wire> left = all;
       Wire spared;
-      Steps held;
+      std::vector<Need> held;
       for (auto next = left.begin() + static_cast<std::ptrdiff_t>(first);
-           spared.size < spared_states_;) {
+           spared.size < sparing_.states;) {
         spared.size *= next->size;
         spared.blocked |= next->blocked;
-        held.push_back(next->next_step);
+        held.push_back(next->need);
         left.erase(next);
         next = std::ranges::min_element(
             left, {}, [&](const Wire& wire) { return (spared.blocked | wire.blocked).count(); });
@@ -153,7 +175,7 @@ class Scheduler {
       fewest = spared.blocked.count();
       held_ = std::move(held);
     }
-    for (const std::uint32_t step : held_) tasks_[step].is_held = true;
+    for (const Need need : held_) tasks_[need.step].is_held = true;
   }
 
   void add_to_last_task(const Network& network, std::uint32_t number, const SectorStep& step) {
@@ -198,6 +220,7 @@ class Scheduler {
 
   void take(std::uint32_t step) {
     ready_.erase(step);
+    elements_ *= tasks_[step].tile.last / tasks_[step].tile.first;
     tasks_[step].pass = pass_;
     tasks_[step].is_taken = true;
     for (const std::uint32_t later : tasks_[step].feeds) {
@@ -207,6 +230,7 @@ class Scheduler {
 
   void put_back(std::uint32_t step) {
     tasks_[step].is_taken = false;
+    elements_ *= tasks_[step].tile.first / tasks_[step].tile.last;
     ready_.insert(step);
     for (const std::uint32_t later : tasks_[step].feeds) {
       if (tasks_[later].waiting++ == 0) ready_.erase(later);
@@ -215,8 +239,9 @@ class Scheduler {
 
   std::vector<Task> tasks_;
   std::vector<std::optional<std::uint32_t>> last_;  // By index: the latest task that has it.
-  double spared_states_;
-  Steps held_;
+  Sparing sparing_;
+  std::vector<Need> held_;
+  double elements_ = 1, most_elements_ = 1;  // Of the tensor now, and in the stem's own order.
   std::set<std::uint32_t> ready_;
   std::uint32_t pass_ = 0;
   double tile_states_ = 0;
@@ -339,10 +364,10 @@ bool count_slices(const Stem& stem, ElementType element, SectorRunShape& run, Pl
 }  // namespace
 
 std::optional<std::vector<PlannedPass>> plan_passes(const Network& network, const Stem& stem,
-                                                    double spared_states) {
+                                                    Sparing sparing) {
   std::vector<PlannedPass> passes{{.steps = {0}}};
-  for (Scheduler scheduler(network, stem, spared_states); !scheduler.finished();)
-    passes.push_back({scheduler.next_pass()});
+  for (Scheduler scheduler(network, stem, sparing); !scheduler.finished();)
+    passes.push_back({.steps = scheduler.next_pass(), .spared_legs = scheduler.spared_legs()});
   SectorRunShape run;
   for (PlannedPass& pass : passes) {
     if (!count_slices(stem, network.element, run, pass) || pass.elements == 0) return std::nullopt;

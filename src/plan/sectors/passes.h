@@ -4,7 +4,8 @@
 // tile. A step may overtake those with which it shares no index, unless it enlarges the tensor.
 //
 // It can also look ahead to the phases. It then *spares* a few legs, on which the fewest steps
-// depend, and takes all other steps first. In a circuit that is a whole light cone.
+// depend, and takes all other steps first. In a circuit that is a whole light cone. Steps may then
+// enlarge the tensor out of turn, but never beyond its widest.
 #pragma once
 
 #include "plan/sectors/stem.h"
@@ -29,11 +30,19 @@ struct PlannedPass {
   double work = 0;    // As RunCost::weighted_multiply_adds.
   double states = 0;  // Of the legs that it touches, summed over its steps.
   double operand_elements = 0;
+  std::size_t spared_legs = 0;
+};
+
+struct Sparing {
+  double states = 1;  // Of the spared legs.
+  // An exchange cannot deal a leg in two ways, so sparing one twice in a row may take two
+  // exchanges.
+  bool never_twice = false;
 };
 
 // The first has only the stem's first step, and is not executed. None if a step is too wide for a
-// tile, or if the charges allow no entry at all. The spared legs have `spared_states`.
+// tile, or if the charges allow no entry at all.
 std::optional<std::vector<PlannedPass>> plan_passes(const Network& network, const Stem& stem,
-                                                    double spared_states = 1);
+                                                    Sparing sparing = {});
 
 }  // namespace harrow::sectors

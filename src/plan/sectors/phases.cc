@@ -110,10 +110,13 @@ class Cutter {
     }
   }
 
+  // A leg beyond the spared ones would end the phase within their light cone. The next cut could
+  // not have them again, so the rest of that cone would take several exchanges.
   Choice best_cut(const SectorLegs& candidates) const {
     Choice best;
-    const std::size_t last = last_end();
+    const std::size_t last = last_end(), spared = passes_[next_].spared_legs;
     for_each_cut(candidates, [&](const SectorLegs& legs) {
+      if (best.end > 0 && spared > 0 && legs.size() > spared) return;
       weigh(legs, std::min<std::size_t>(last, next_pass(legs.back())), best);
     });
     return best;

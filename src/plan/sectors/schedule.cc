@@ -64,7 +64,7 @@ std::optional<Schedule> make_schedule(const Network& network, const SectorOrder&
           make_stem(problem, *options.symmetry, std::move(operands), !conjugates.empty());
       std::optional passes = stem ? plan_passes(network, *stem) : std::nullopt;
       if (!passes) continue;
-      Schedule own{&order, slicing, std::move(*stem), std::move(*passes),
+      Schedule own{order, slicing, std::move(*stem), std::move(*passes),
                    !options.environments.empty()};
       if (!best || own.work() < best->work()) best = std::move(own);
     }
@@ -96,7 +96,7 @@ std::optional<Schedule> sliced_further(const Network& network, const Schedule& s
   const auto index = static_cast<IndexId>(best - weights.begin());
   Slicing slicing = schedule.slicing;
   slicing.push_back({index, padded_size(network.sizes[index])});
-  return make_schedule(network, *schedule.order, slicing, options);
+  return make_schedule(network, schedule.order, slicing, options);
 }
 
 std::optional<Schedule> schedule_as_asked(const Network& network, const SectorOrder& order,

@@ -13,7 +13,7 @@ struct Schedule {
   double slices() const;
   double work() const;  // Of all slices.
 
-  const SectorOrder* order = nullptr;
+  SectorOrder order;
   Slicing slicing;
   Stem stem;
   std::vector<PlannedPass> passes;
@@ -21,7 +21,6 @@ struct Schedule {
 };
 
 // Kets and bras merged or apart, whichever is less work. None if sectors cannot follow the order.
-// The order must outlive it.
 std::optional<Schedule> make_schedule(const Network& network, const SectorOrder& order,
                                       const Slicing& slicing, const PlanOptions& options);
 

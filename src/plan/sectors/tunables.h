@@ -3,6 +3,8 @@
 
 #include <cstdint>
 
+#include "base/units.h"
+
 namespace harrow::sectors {
 
 // A job of fewer dense flops is left dense.
@@ -10,12 +12,25 @@ inline constexpr double kLeastDenseFlops = 1e9;
 // A plan in sectors that beats the rough estimate of the dense one by this factor is taken at once.
 // So is one that is no slower, and has so many times fewer flops.
 inline constexpr double kClearGain = 1.5, kClearGainInFlops = 3;
+// A sliced one needs this ratio, since a full search may find ten times fewer flops than a rough
+// one.
+inline constexpr double kClearGainOfSlices = 10 * kClearGainInFlops;
+
+// A shorter job keeps the orders that a rough search gave it, even if they are uneven.
+inline constexpr Seconds kLeastTimeToSearch{0.3};
+
+// A refusal says how many nodes sectors would need, up to this multiple of the cluster's.
+inline constexpr std::uint32_t kMostAdvisedGrowth = 64;
 
 // A norm with only Z2 is left to its real form, unless a ket is larger than this.
 inline constexpr double kMostElementsOfMergedKet = 128;
 
 // Besides the dense order, so many sweeps are tried, each with up to so many rounds of repairs.
 inline constexpr std::size_t kSweeps = 2, kRepairsOfSweep = 2;
+// A schedule is even if its tensors add up to so many of the widest, and are on average this share
+// of it. A further sweep then gains a few percent at most, which repays its search only in a job of
+// this much work, or about three minutes of a core.
+inline constexpr double kEvenTensors = 8, kEvenShare = 0.25, kWorkToTryAllSweeps = 5e11;
 
 // An operand is dense. These bound its elements, the memory and the work of making it, and its
 // leaves.
@@ -45,10 +60,8 @@ inline constexpr double kPhaseOperandElements = 1 << 19;
 inline constexpr double kTapeTensors = 16, kTablesOfGradient = 2;
 // A pass looks for further steps among so many that are ready.
 inline constexpr std::size_t kStepsInView = 64;
-// It looks so many steps ahead for the legs to spare, which have so many states for each block.
+// It looks so many steps ahead for the legs to spare.
 inline constexpr std::size_t kStepsInCone = 512;
-// Fewer give longer phases, but more padding.
-inline constexpr double kSparedStatesPerBlock[] = {1, 2, 4};
 
 // Slices that only make a job fit may multiply its work by so much. They take the index that is on
 // the largest tensors, going by this power of their sizes.
@@ -58,6 +71,8 @@ inline constexpr double kMostSlicingOverhead = 32, kSlicingPower = 8;
 inline constexpr double kSmallBlockElements = 1 << 13;
 // Programs are ranked by their time, times this power of their memory.
 inline constexpr double kMemoryExponent = 0.25;
+// Once that is worse by this ratio than with fewer blocks, more will not help.
+inline constexpr double kClearlyTooManyBlocks = 1.1;
 // Light cones differ little in time, and are also ranked by this power of what they send.
 inline constexpr double kTrafficExponent = 0.25;
 // An exchange has the square of so many pieces.

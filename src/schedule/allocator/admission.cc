@@ -214,9 +214,10 @@ class Admission {
   }
 
   bool may_backfill(const Applicant& job) const {
-    return job.interrupted() || std::ranges::all_of(reservations_, [&](const Reservation& one) {
-             return one.is_after(job) || job.need() <= one.nodes_to_spare;
-           });
+    if (job.interrupted() || job.long_preempted()) return true;
+    return std::ranges::all_of(reservations_, [&](const Reservation& one) {
+      return one.is_after(job) || job.need() <= one.nodes_to_spare;
+    });
   }
 
   bool serves(const GangCapacity& room, const Applicant& job) const {

@@ -2,7 +2,7 @@
 // priority.h, so a job never waits because another has more than it needs.
 //
 // **Backfill.** A job that finds too few nodes gets a reservation. Later jobs may start only if
-// that is not expected to delay it.
+// that is not expected to delay it, or if they are due to resume.
 //
 // **Preemption** has one rule. A job that would not start by the time that it is due stops, at a
 // checkpoint, running jobs that come after it or are ten times longer, once they have had their

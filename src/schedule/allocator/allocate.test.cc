@@ -1008,6 +1008,16 @@ TEST_F(Allocate, ALongNarrowJobDoesNotWaitForProcessorsOnlyToEndAlone) {
   EXPECT_THAT(loan("brief").reason, HasSubstr("waiting for processors"));
 }
 
+TEST_F(Allocate, ASweepGetsAShareOfProcessorsThatWideGangsFill) {
+  add_nodes(512, 64 * MiB, "host", 32);
+  for (int i = 0; i < 3; ++i) submit(fmt::format("job{}", i), "ann", 32, 32);
+  settle();
+  JobShape& shape = submit("sweep", "bob", 1, 128, 25).shape;
+  shape.slices = std::exchange(shape.gang_size, 1);
+  wait(Seconds{10});
+  EXPECT_EQ(held("sweep"), 8u);
+}
+
 TEST_F(Allocate, ARunningGangDoesNotGrowBeyondTheProcessors) {
   add_nodes(512, 64 * MiB, "host", 32);
   submit("other", "bob", 8, 8, 100);

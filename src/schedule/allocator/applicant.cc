@@ -10,6 +10,10 @@ Seconds restart_time(const JobShape& shape) {
   return kRegroupTime + 2 * std::max(Seconds{0}, shape.resume_time - kFailureNoticeTime);
 }
 
+bool Applicant::long_preempted() const {
+  return preempted() && now - loan.stopped_at >= kResumePatience;
+}
+
 bool Applicant::urgent() const {
   const bool fails_for_good =
       loan.recovering_since && loan.stopped_at - *loan.recovering_since > kPromisedResumeTime;

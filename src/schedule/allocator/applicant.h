@@ -52,6 +52,8 @@ struct Applicant {
   bool stranded() const { return loan.paused || demand().resting || !lack_of_disk.empty(); }
   // It was stopped for another job, and has not got on since.
   bool preempted() const { return loan.yield != Yield::kNone; }
+  // That was kResumePatience ago or more, so it is due to go on.
+  bool long_preempted() const;
   // It has lost its nodes to a failure, a drain or planning, and is promised a resume.
   bool interrupted() const { return demand().started && !running() && !preempted(); }
   // It has not got going since a failure, though it may have nodes again.

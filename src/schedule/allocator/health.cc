@@ -62,10 +62,7 @@ std::set<NodeRef> HealthJudge::hear(const Queue& queue, const Loans& loans, Seco
   };
   for (const auto& [job, entry] : queue) {
     for (const NodeRef& node : accused_by(entry.demand)) {
-      Record& record = accuse(node, job);
-      if (std::ranges::count(entry.demand.excluded, node) > 0) {
-        record.excluded_for += now - judged_at_.value_or(now);
-      }
+      accuse(node, job);
       accused.insert(node);
     }
   }
@@ -80,7 +77,7 @@ std::set<NodeRef> HealthJudge::hear(const Queue& queue, const Loans& loans, Seco
 Verdicts HealthJudge::judge(const Queue& queue, const Loans& loans, const Nodes& nodes,
                             Seconds now) {
   const std::set<NodeRef> accused = hear(queue, loans, now);
-  const bool takes_over = !std::exchange(judged_at_, now);
+  const bool takes_over = !std::exchange(has_judged_, true);
   std::vector<NodeRef> unreachable;
   for (const auto& [id, node] : nodes) {
     if (node.profile.misses_echoes) unreachable.push_back(ref_of(node));
@@ -107,9 +104,7 @@ Verdicts HealthJudge::judge(const Queue& queue, const Loans& loans, const Nodes&
     const bool counts = is_confirmed(node) || accused.contains(node) || one_waits;
     if (counts && !is_at_work(node, queue, loans)) suspects.push_back(node);
   }
-  sort_by_key(suspects, std::greater(), [&](const NodeRef& node) {
-    return std::pair(is_confirmed(node), records_.at(node).excluded_for);
-  });
+  sort_by_key(suspects, std::greater(), is_confirmed);
 
   Verdicts verdicts;
   // Either end of a bad link may be accused.

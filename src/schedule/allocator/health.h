@@ -27,13 +27,12 @@ class HealthJudge {
     std::set<JobId> accusers;
     bool convicted = false;  // As a coordinator, or by an earlier allocator.
     Seconds accused_at{};
-    Seconds excluded_for{};  // By all jobs together. It tells the likeliest of too many.
   };
 
   std::set<NodeRef> hear(const Queue& queue, const Loans& loans, Seconds now);
 
   std::map<NodeRef, Record> records_;
-  std::optional<Seconds> judged_at_;
+  bool has_judged_ = false;
 };
 
 // Brings the nodes' records in the ledger into line, for repair and placement. Throws Unavailable.

@@ -37,6 +37,30 @@ WallTime due_to_resume(const Applicant& job) {
          std::max(job.entry->shape.resume_time, kFailureNoticeTime);
 }
 
+// Among jobs that came together, the least work goes first.
+auto by_age(const Place& one) {
+  return std::tuple(one.due, one.job->entry->shape.work, std::string_view(one.job->id->value));
+}
+
+// A job that has been stopped once is passed by no newer one. Or short jobs, each due before it,
+// could keep it from resuming for minutes.
+void keep_behind_stopped_jobs(std::vector<Place>& places) {
+  std::ranges::sort(places, {}, [](const Place& one) {
+    return std::pair(one.job->entry->accepted_at, by_age(one));
+  });
+  WallTime earliest{};
+  for (Place& one : places) {
+    one.due = std::max(one.due, earliest);
+    if (one.job->loan.stopped_at != WallTime{}) earliest = one.due + std::chrono::milliseconds(1);
+  }
+}
+
+// A newer job that has preempted another may turn out to be no shorter than that one.
+bool keeps_its_lead(const Applicant& preemptor, const Applicant& victim) {
+  return preemptor.entry->accepted_at <= victim.entry->accepted_at || preemptor.loan.resumed ||
+         !victim.long_preempted() || kWaitPerRunTime * preemptor.time_left() < victim.time_left();
+}
+
 }  // namespace
 
 void sort_by_priority(std::vector<Applicant>& jobs, const Capacity& capacity) {
@@ -45,12 +69,10 @@ void sort_by_priority(std::vector<Applicant>& jobs, const Capacity& capacity) {
   for (Applicant& job : jobs) {
     places.push_back({&job, is_resuming(job), due_to_start(job, capacity)});
     job.due = job.interrupted() ? due_to_resume(job) : places.back().due;
+    if (job.preempted()) job.due = std::min(job.due, job.loan.stopped_at + kResumePatience);
     unplaced[job.id->value] = &job;
   }
-  // Among jobs that came together, the least work goes first.
-  const auto by_age = [](const Place& one) {
-    return std::tuple(one.due, one.job->entry->shape.work, std::string_view(one.job->id->value));
-  };
+  keep_behind_stopped_jobs(places);
   std::ranges::sort(places, {}, [&](const Place& one) {
     return std::pair(-std::int64_t{one.job->entry->priority}, by_age(one));
   });
@@ -68,8 +90,10 @@ void sort_by_priority(std::vector<Applicant>& jobs, const Capacity& capacity) {
   for (const Place& one : places) {
     const std::size_t place = sorted.size();
     for (auto next = unplaced.extract(one.job->id->value); next;) {
-      const Loan& loan = sorted.insert(sorted.begin() + place, std::move(*next.mapped()))->loan;
-      next = unplaced.extract(loan.preempted_by.value_or(JobId{}).value);
+      const Applicant& job = *sorted.insert(sorted.begin() + place, std::move(*next.mapped()));
+      const auto preemptor = unplaced.find(job.loan.preempted_by.value_or(JobId{}).value);
+      if (preemptor == unplaced.end() || !keeps_its_lead(*preemptor->second, job)) break;
+      next = unplaced.extract(preemptor);
     }
   }
   HARROW_CHECK(sorted.size() == jobs.size());

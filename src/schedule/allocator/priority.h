@@ -5,9 +5,11 @@
 //      An owner's own jobs go by their `priority`, and then as in 3.
 //   3. The job that is *due* first. That is at its acceptance plus ten times its running time, and
 //      after kQueuePatience at the latest. So short jobs go first, but pass no job for long.
+//      No job is due before an older one that has ever been stopped.
 //
-// A job that has preempted another stands just before it, for as long as that one waits. Otherwise
-// the order depends neither on the time nor on who runs, so jobs do not take turns.
+// A job that has preempted another stands just before it while that one waits; a newer one only for
+// kResumePatience, and then while it has a tenth as long left. Otherwise the order depends neither
+// on the time nor on who runs, so jobs do not take turns.
 #pragma once
 
 #include "schedule/allocator/capacity.h"

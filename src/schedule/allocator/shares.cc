@@ -41,6 +41,14 @@ void align_targets(std::vector<Applicant>& jobs, std::size_t spare) {
   }
 }
 
+// What a job gets of the idle nodes though the processors are busy. Wide gangs may fill those at
+// their fewest nodes, which would leave one node to a job of many independent tasks.
+std::size_t share_of_idle_nodes(const Applicant& job, const Capacity& capacity, std::size_t jobs) {
+  if (capacity.is_on_critical_path(job)) return job.most();
+  if (job.entry->shape.gang_size > 1 || job.quick()) return 0;
+  return std::min<std::size_t>(job.most(), capacity.at_once() / jobs);
+}
+
 // A job that runs alone can replace a failed node from its own surplus.
 std::size_t spares_kept_idle(const std::vector<Applicant>& jobs, const Capacity& capacity) {
   const auto admitted = [](const Applicant& job) { return job.target > 0; };
@@ -108,9 +116,11 @@ void share_out(std::vector<Applicant>& jobs, const Capacity& capacity) {
     ++owners[job.entry->owner];
     if (++job.target == job.most()) growing.erase(next);
   }
+  const std::size_t long_jobs = std::ranges::count_if(
+      jobs, [](const Applicant& job) { return job.target > 0 && !job.quick(); });
   for (Applicant* job : growing) {
-    if (!capacity.is_on_critical_path(*job)) continue;
-    for (; shared < open && job->target < job->most(); ++shared) ++job->target;
+    const std::size_t share = share_of_idle_nodes(*job, capacity, long_jobs);
+    for (; shared < open && job->target < share; ++shared) ++job->target;
   }
   align_targets(jobs, open - std::min(open, shared));
 }

@@ -11,7 +11,8 @@ namespace harrow::schedule {
 
 // Raises the targets of admitted jobs until they fill the processors: equally between owners, and
 // for each owner where the most work is left for each node. Jobs that are nearly over come last.
-// A target that is near one of its job's aligned sizes is then moved there.
+// Narrow jobs may get idle nodes beyond that. A target that is near one of its job's aligned sizes
+// is then moved there.
 void share_out(std::vector<Applicant>& jobs, const Capacity& capacity);
 
 // Lends idle nodes up to the targets. A job keeps more than its target until another job needs the

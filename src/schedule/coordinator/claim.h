@@ -30,7 +30,7 @@ struct Claim {
   Epoch epoch;
   Digest plan;
   QueueEntry entry;
-  Progress progress;
+  Progress progress = Progress();
   Revision progress_revision = 0;
   TaskSet done;
   Manifests manifests;

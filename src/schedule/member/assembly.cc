@@ -1,5 +1,7 @@
 #include "schedule/member/assembly.h"
 
+#include <spdlog/spdlog.h>
+
 #include "execute/accuracy/accuracy.h"
 #include "execute/samples/assembly.h"
 #include "execute/samples/records.h"
@@ -69,6 +71,7 @@ Finished assemble(const NodeParts& parts, JobFiles& files, const JobId& job,
                                     : conclude(plan, assignment.further_runs, sums, leaves,
                                                mantissa.path(), other_run.path());
   if (const auto* next = std::get_if<NextRun>(&conclusion.verdict)) {
+    if (!next->doubt.empty()) spdlog::info("job {}: needs a further run: {}", job, next->doubt);
     return {.serial = assignment.serial, .next_run = next->run};
   }
   const ResultSummary& summary = conclusion.summary;

@@ -3,7 +3,7 @@
 #include "base/deadline.h"
 #include "schedule/tunables.h"
 #include "store/capture_store.h"
-#include "store/paced_writes.h"
+#include "store/paced_files.h"
 #include "store/tunables.h"
 
 namespace harrow::schedule {

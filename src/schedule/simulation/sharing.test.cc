@@ -251,6 +251,48 @@ TEST_F(Sharing, OfTwoStruckJobsThatDoNotFitTogetherEachResumesThoughOneIsSlowToR
   EXPECT_TRUE(await_resumes({slow, quick}, resumed, 2, Seconds{60}));
 }
 
+// Twelve clients keep seven nodes full, with jobs that take several times as long as predicted.
+// A wait is excused while the nodes are filled by jobs that are older, or began before it stopped.
+TEST_F(Sharing, NewerJobsDoNotPassAPreemptedOneForAMinute) {
+  for (const std::uint64_t seed : {7, 8, 19}) {
+    start({.seed = seed, .nodes = 7});
+    World& world = cluster_->world();
+    struct Client {
+      JobId job;
+      Rank nodes = 0;
+      Seconds accepted{}, began = Seconds::max(), ran{}, excused{};
+      bool runs = false;
+    };
+    std::vector<Client> clients(12);
+    Seconds longest{};
+    for (; world.now() < Seconds{600}; run_for(1)) {
+      for (Client& one : clients) {
+        if (one.nodes == 0 || status(one.job).state == JobState::kDone) {
+          const Rank nodes = world.chance(0.7) ? 1 : 2 + world.below(3);
+          const JobShape shape{.slice_steps = 1000,
+                               .min_nodes = nodes,
+                               .gang_size = nodes,
+                               .work = Seconds{std::exp(world.uniform(-2, 3.5))}};
+          const double pace = shape.steps() / shape.work.count() / world.uniform(2, 15);
+          one = {cluster_->submit("ann", shape, {pace}), nodes, world.now()};
+        }
+        one.runs = status(one.job).state == JobState::kRunning;
+        if (one.runs) one.began = std::min(one.began, one.ran = world.now());
+      }
+      for (Client& one : clients) {
+        Rank needed = one.nodes;
+        for (const Client& other : clients) {
+          if (other.runs && (other.accepted <= one.accepted || other.began <= one.ran))
+            needed += other.nodes;
+        }
+        if (one.runs || one.began > world.now() || needed > 7) one.excused = world.now();
+        longest = std::max(longest, world.now() - one.excused);
+      }
+    }
+    EXPECT_LT(longest.count(), 45) << seed;
+  }
+}
+
 TEST_F(Sharing, FaultsWhileJobsYieldBreakNoPromise) {
   std::size_t yields = 0;
   for (std::uint64_t seed = 0; seed < 40; ++seed) {

@@ -186,6 +186,28 @@ TEST_F(Standstill, ABadLinkIsNotYetLeftAsSoonAsPlansAssume) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "late");
 }
 
+// Known issues, which are expected to fail: see journal/bugs/N1031-waits-in-a-full-cluster.md.
+TEST_F(Standstill, AJobThatNeedsEveryNodeDoesNotYetGetPastABadLink) {
+  start(7);
+  const JobId job = run(long_job(7, 7));
+  const GangStatus before = status(job).gangs.at(0);
+  strike(*cluster_, Fault::kTrickle, member(job, 3), member(job, 4), kForEver);
+  const bool went_on = goes_on(job, before);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(went_on), "went_on");
+}
+
+TEST_F(Standstill, AJobThatMadeWayForAnotherOwnerDoesNotYetGoOnWithinAMinute) {
+  start(7);
+  run(long_job(2, 2));
+  const JobId job = run(long_job(4, 4));
+  const auto runs = [&] { return status(job).state == JobState::kRunning; };
+  ASSERT_TRUE(runs());
+  cluster_->submit("bob", long_job(2, 2), {kPace});
+  ASSERT_TRUE(cluster_->run_until([&] { return !runs(); }, Seconds{300}));
+  const bool went_on = cluster_->run_until(runs, Seconds{60});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(went_on), "went_on");
+}
+
 TEST_F(Standstill, AJobLeavesTwoBadLinksAtOnce) {
   const Fault faults[] = {Fault::kDropLargeOnALink, Fault::kTrickle, Fault::kTrickleOnALink,
                           Fault::kKill};

@@ -7,6 +7,7 @@
 #include <cstring>
 #include <thread>
 
+#include "tensor/passes/care.h"
 #include "tensor/simd/chunk_copy.h"
 #include "tensor/testing/reference.h"
 
@@ -178,6 +179,50 @@ TEST(GeneratedProduct, InItsFormACheckFindsOneTinyNumberButPassesOverZeros) {
         EXPECT_EQ(chunk_kernels(type).spread_log2(lines), number == 0 ? 1 : -std::ilogb(number));
         EXPECT_EQ(simd(type).has_lopsided_rows(Reformed(type, made).product),
                   number != 0 && std::abs(number) * kLopsidedInChecks < 1);
+      }
+    }
+  });
+}
+
+// One number of each factor is small. The output starts as zeros, so what is not was made again.
+TEST(GeneratedProduct, ACheckMakesAgainJustTheSumsWhoseFactorsTogetherAreTooSpread) {
+  with_every_instruction_set([] {
+    Random random(3);
+    for (int trial = 0; trial < 1000; ++trial) {
+      const ElementType type = trial % 2 == 0 ? ElementType::kFloat64 : ElementType::kComplex128;
+      const std::size_t inner = 2 + random() % 40, in_sum = inner * size_of(type) / sizeof(double);
+      RandomProduct made(type, inner, random);
+      made.product.dither.role = Role::kDoubleCheck;
+      made.product.shared = nullptr;
+      const std::size_t batches = made.batches.size(), groups = made.groups.size(),
+                        columns = made.columns.size();
+      // Returns the stretch of `each` numbers that got the small one, and its spread.
+      const auto fill = [&](Elements& factor, std::size_t stretches, std::size_t each) {
+        const std::span numbers(reinterpret_cast<double*>(factor.at(0)), stretches * each);
+        std::ranges::fill(numbers, -3);
+        const std::size_t place = random() % numbers.size();
+        const auto halvings = static_cast<int>(random() % 40);
+        numbers[place] = std::ldexp(3, -halvings);
+        return std::pair(place / each, halvings + 1);
+      };
+      const auto [small_group, of_rows] =
+          fill(made.input, batches * groups, in_sum * lanes_of(type));
+      const auto [small_column, of_column] = fill(made.matrix, batches * columns, in_sum);
+      const Reformed reformed(type, made);
+      const RowProduct& product = trial % 4 < 2 ? reformed.product : made.product;
+      Care(type, product.matrix, batches, columns, inner, product.dither).correct(product);
+
+      for (std::size_t i = 0; i < batches * groups * columns; ++i) {
+        const std::size_t group = i / columns, batch = group / groups, column = i % columns;
+        const std::span row(product.output->bytes + product.batch_rows[batch] +
+                                product.group_rows[group % groups] + product.column_rows[column],
+                            product.form.lines * sizeof(Row));
+        const bool was_made =
+            std::ranges::any_of(row, [](std::byte byte) { return byte != std::byte(); });
+        const int rows = group == small_group ? of_rows : 1;
+        const int own = batch * columns + column == small_column ? of_column : 1;
+        ASSERT_TRUE(was_made ? rows + of_column > kMostSpreadLog2 : rows + own <= kMostSpreadLog2)
+            << trial;
       }
     }
   });

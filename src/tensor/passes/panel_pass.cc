@@ -4,6 +4,7 @@
 
 #include "base/hang_detection/tick.h"
 #include "tensor/noise.h"
+#include "tensor/passes/care.h"
 #include "tensor/simd/three.h"
 
 namespace harrow {
@@ -129,24 +130,22 @@ class PanelPass::Panel {
     const std::uint64_t groups = groups_in_chunk(first_group);
     const Dither dither = dither_.at(first_term).at(skipped_groups_ + first_group);
     Row* const sums = sums_ + first_group * columns_;
-    RowProduct product{.input = packed_rows_,
-                       .matrix = packed_columns_,
-                       .shared = shared_,
-                       .output = first_term == 0 ? sums : later_terms_.data(),
-                       .inner = inner_,
-                       .batch_rows = kOneBatch,
-                       .group_rows = std::span(group_rows_).first(groups),
-                       .column_rows = std::span(column_rows_).first(columns_),
-                       .careful = careful_columns_ == columns_,
-                       .dither = dither,
-                       .ahead = ahead};
-    simd_.multiply(product);
-    if (careful_columns_ > 0 && !product.careful) {
-      const Bytes skipped = first_careful_ * inner_ * size_of(pass_.whole_.element);
-      product.matrix += skipped;
-      if (product.shared) product.shared += skipped / 2;
-      product.column_rows = product.column_rows.subspan(first_careful_, careful_columns_);
-      simd_.multiply_carefully(product);
+    const RowProduct product{.input = packed_rows_,
+                             .matrix = packed_columns_,
+                             .shared = shared_,
+                             .output = first_term == 0 ? sums : later_terms_.data(),
+                             .inner = inner_,
+                             .batch_rows = kOneBatch,
+                             .group_rows = std::span(group_rows_).first(groups),
+                             .column_rows = std::span(column_rows_).first(columns_),
+                             .careful = care_.has_lopsided_columns(),
+                             .dither = dither,
+                             .ahead = ahead};
+    if (simd_.may_sample_care(product) || care_.covers(product)) {
+      simd_.multiply(product);
+    } else {
+      simd_.multiply_plainly(product);
+      care_.correct(product);
     }
     if (first_term == 0) return;
     simd_.add(std::as_writable_bytes(std::span(sums, groups * columns_)), {},
@@ -171,25 +170,12 @@ class PanelPass::Panel {
     const MatrixPlaces places{.columns = std::span(factor_columns_).first(columns_),
                               .terms = std::span(column_terms_).first(inner_)};
     simd_.pack(factor, places, packed_columns_, weights_.data());
-    find_careful_columns();
+    care_ = Care(pass_.whole_.element, packed_columns_, 1, columns_, inner_, dither_);
     if (pass_.seed_for_three_) {
       shared_ = simd_.prepare_three(packed_columns_, columns_, inner_, *pass_.seed_for_three_);
     }
     if (first_row_ > 0) return;
     for (std::uint64_t k = 0; k < inner_; ++k) tally_.column_factor += weights_[k];
-  }
-
-  // Among thousands of random numbers one is often tiny, and only its column needs care.
-  void find_careful_columns() {
-    const Bytes bytes = inner_ * size_of(pass_.whole_.element);
-    const auto need_care = [&](std::uint64_t first, std::uint64_t count) {
-      return simd_.needs_care(packed_columns_ + first * bytes, count, inner_, dither_);
-    };
-    std::uint64_t first = 0, end = need_care(0, columns_) ? columns_ : 0;
-    while (first < end && !need_care(first, 1)) ++first;
-    while (first < end && !need_care(end - 1, 1)) --end;
-    first_careful_ = first;
-    careful_columns_ = end - first;
   }
 
   void pack_rows(const Source& factor, std::uint64_t first_group) {
@@ -215,7 +201,7 @@ class PanelPass::Panel {
   Row *sums_ = nullptr, *packed_rows_ = nullptr;
   std::byte* packed_columns_ = nullptr;
   const std::byte* shared_ = nullptr;  // As in RowProduct.
-  std::uint64_t first_careful_ = 0, careful_columns_ = 0;
+  Care care_;
   std::array<Row, kChunkGroups * kPanelColumns> later_terms_;
   RowLocations factor_lanes_, output_lanes_;
   std::array<Location, kPanelColumns> factor_columns_;

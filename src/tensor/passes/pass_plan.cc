@@ -3,6 +3,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "base/small_vector.h"
 #include "tensor/loops.h"
 #include "tensor/passes/panel_pass.h"
 #include "tensor/passes/tile_fit.h"
@@ -76,7 +77,7 @@ struct Stretch {
   std::uint64_t output_elements = 0;
   double speed = 1;
 };
-using Stretches = boost::container::small_vector<Stretch, 4>;
+using Stretches = SmallVector<Stretch, 4>;
 
 // The longest pass over the first steps, and the shorter ones that may be better: those that end on
 // a smaller tensor, or run faster, than all the longer ones.

@@ -1,8 +1,7 @@
 // Whether consecutive steps fit one tile, and so can share a pass over memory. From sizes alone.
 #pragma once
 
-#include <boost/container/small_vector.hpp>
-
+#include "base/small_vector.h"
 #include "tensor/modes.h"
 
 namespace harrow {
@@ -23,7 +22,7 @@ class TileFit {
   std::uint64_t operand_elements() const { return operand_elements_; }
 
  private:
-  using SmallModes = boost::container::small_vector<Mode, 40>;
+  using SmallModes = SmallVector<Mode, 40>;
 
   SmallModes untouched_, touched_;
   std::uint64_t spectators_ = 1, touched_elements_ = 1, rows_ = 1, operand_elements_ = 0;

@@ -8,34 +8,6 @@
 namespace harrow {
 namespace {
 
-// Of an operand's columns that need no care, and so are not lopsided.
-int spread_log2(std::span<const double> numbers) {
-  double most = 0, least = INFINITY;
-  for (const double number : numbers) {
-    most = std::max(most, std::abs(number));
-    if (number != 0) least = std::min(least, std::abs(number));
-  }
-  return static_cast<int>(std::clamp<std::int64_t>(exponent_of(most) - exponent_of(least) + 1, 0,
-                                                   exponent_of(kLopsidedInChecks)));
-}
-
-// Among thousands of random numbers one is often tiny, and only its column needs care.
-void find_careful_columns(const TileStep& step, std::uint64_t matrices, PackedOperand& packed) {
-  const std::size_t columns = step.column_offsets.size();
-  const auto needs_care = [&](std::size_t column) {
-    for (; column < matrices * columns; column += columns) {
-      const std::byte* const first = packed.elements + column * step.inner * size_of(packed.type);
-      if (simd(packed.type).needs_care(first, 1, step.inner, thread_dither())) return true;
-    }
-    return false;
-  };
-  std::size_t first = 0, end = columns;
-  while (first < end && !needs_care(first)) ++first;
-  while (first < end && !needs_care(end - 1)) --end;
-  packed.first_careful = first;
-  packed.careful_columns = end - first;
-}
-
 void describe(const PassData& data, const PackedOperands& operands, PassWatch& watch) {
   watch.magnitude_of_input = data.magnitude;
   watch.output.exp2 = watch.input.exp2 = data.input.exp2;
@@ -80,15 +52,9 @@ double TilePass::pack(ElementType type, std::size_t index, const Part& operand,
   }
   packed.type = drop_zero_parts(type, packed.elements, matrices * matrix_bytes / size_of(type));
   packed.multiply = simd(packed.type).multiply;
-  packed.careful = simd(packed.type)
-                       .needs_care(packed.elements, matrices * step.column_offsets.size(),
-                                   step.inner, thread_dither());
-  if (packed.careful) find_careful_columns(step, matrices, packed);
-  if (thread_dither().role == Role::kDoubleCheck && !is_single(type)) {
-    const Bytes bytes = matrices * matrix_bytes / size_of(type) * size_of(packed.type);
-    packed.spread_log2 =
-        spread_log2({reinterpret_cast<const double*>(packed.elements), bytes / sizeof(double)});
-  }
+  packed.care = Care(packed.type, packed.elements, matrices, step.column_offsets.size(), step.inner,
+                     thread_dither());
+  packed.careful = packed.care.has_lopsided_columns();
   if (step.multiply_adds >= kLeastSparseMultiplyAdds) {
     packed.zeros =
         generated::zeros_of(packed.type, packed.elements, matrices, matrix_bytes / size_of(type));

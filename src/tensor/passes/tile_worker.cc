@@ -29,41 +29,6 @@ std::size_t stretches_of(const TileStep& step, Role role) {
   return role == Role::kAnswer && step.is_large() && stretches <= kPlainTerms ? stretches : 1;
 }
 
-void skip_columns(RowProduct& product, ElementType type, std::size_t columns) {
-  const Bytes bytes = columns * product.inner * size_of(type);
-  product.matrix += bytes;
-  if (product.shared) product.shared += bytes / 2;
-}
-
-RowProduct one_matrix(RowProduct product, ElementType type, std::size_t batch) {
-  skip_columns(product, type, batch * product.column_rows.size());
-  product.input += batch * product.group_rows.size() * product.inner * product.form.lines;
-  product.batch_rows = product.batch_rows.subspan(batch, 1);
-  return product;
-}
-
-// This and the next take a product with one matrix.
-RowProduct careful_columns(RowProduct product, const PackedOperand& operand) {
-  skip_columns(product, operand.type, operand.first_careful);
-  product.column_rows = product.column_rows.subspan(operand.first_careful, operand.careful_columns);
-  return product;
-}
-
-// Does those from the first to the last lopsided group again, with care.
-void redo_lopsided_groups(const SimdKernels& kernels, const RowProduct& product) {
-  const auto groups = [&](std::size_t first, std::size_t count) {
-    RowProduct some = product;
-    some.input += first * product.inner * product.form.lines;
-    some.group_rows = product.group_rows.subspan(first, count);
-    return some;
-  };
-  if (!kernels.has_lopsided_rows(product)) return;
-  std::size_t first = 0, end = product.group_rows.size();
-  while (first < end && !kernels.has_lopsided_rows(groups(first, 1))) ++first;
-  while (first < end && !kernels.has_lopsided_rows(groups(end - 1, 1))) --end;
-  kernels.multiply_carefully(groups(first, end - first));
-}
-
 }  // namespace
 
 void TileTally::include(const TileTally& other) {
@@ -260,22 +225,9 @@ void TileWorker::multiply(Step& step, const PackedOperand& operand) const {
     kernels.correct_some_groups(product);
     return;
   }
-  if (product.careful && operand.careful_columns == product.column_rows.size())
-    return kernels.multiply_carefully(product);
-  // The rows are screened afterwards, when they are in the cache. Only if they and the operand are
-  // too spread as a whole is each sum looked at by itself.
+  if (operand.care.covers(product)) return kernels.multiply_carefully(product);
   step.generated->multiply(product);
-  const std::size_t lines =
-      product.batch_rows.size() * product.group_rows.size() * product.inner * product.form.lines;
-  const bool is_spread = dither_.role != Role::kDoubleCheck ||
-                         copies_.spread_log2({product.input, lines}) + operand.spread_log2 >
-                             2 * exponent_of(kLopsidedInChecks);
-  if (!is_spread && !product.careful) return;
-  for (std::size_t batch = 0; batch < product.batch_rows.size(); ++batch) {
-    const RowProduct one = one_matrix(product, operand.type, batch);
-    if (is_spread) redo_lopsided_groups(kernels, one);
-    if (product.careful) kernels.multiply_carefully(careful_columns(one, operand));
-  }
+  operand.care.correct(product);
 }
 
 // The chunk is read where it lies if it can be, and otherwise is copied.

@@ -7,6 +7,7 @@
 
 #include "tensor/generated/generated_product.h"
 #include "tensor/guards/pass_watch.h"
+#include "tensor/passes/care.h"
 #include "tensor/passes/lookahead.h"
 #include "tensor/passes/part_addresses.h"
 
@@ -24,12 +25,11 @@ struct PackedOperand {
   double* weights = nullptr;  // For each matrix and term, the squares of its columns.
   double squares = 0;
   bool underflowed = false;
-  bool careful = false;                                // As in RowProduct.
-  std::size_t first_careful = 0, careful_columns = 0;  // The columns that need it are among these.
+  bool careful = false;  // As in RowProduct.
+  Care care;
   std::int64_t level_log2 = 0;  // It was packed so much larger than the tile's growth asks.
   std::int64_t boost_log2 = 0;  // The step's output is enlarged by this power of two.
   generated::Zeros zeros;
-  int spread_log2 = 0;  // In a check: its numbers, but for zeros, lie within this power of two.
 };
 using PackedOperands = boost::container::static_vector<PackedOperand, kStepsPerPass>;
 

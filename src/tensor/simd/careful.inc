@@ -57,18 +57,22 @@ void add_floor_to_output(const RowProduct& product, double floor) {
   }
 }
 
+// A fused multiply-add keeps the low digits of a product whose sum cancels, and so needs no dither.
+// But the ones of a plain sum, which only that has for a matrix, leave no such digits.
+template <class T>
+bool needs_dither(const std::byte* matrix, std::size_t terms, const Dither& dither) {
+  if (!dither.checks()) return false;
+  if (!HWY_NATIVE_FMA) return terms > 1 || !is_real(kTypeOf<T>);
+  const T first = load<T>(matrix);
+  return terms > 1 && load<T>(matrix + sizeof(T)) == first &&
+         (first == T(1) || first == T(power_of_two(level_log2())));
+}
+
 template <class T>
 bool needs_care(const std::byte* matrix, std::size_t columns, std::size_t terms,
                 const Dither& dither) {
   using Real = RealOf<T>;
-  // A fused multiply-add keeps the low digits of a product whose sum cancels, and so needs no
-  // dither. But the ones of a plain sum, which only that has for a matrix, leave no such digits.
-  if (dither.checks() && terms > 1) {
-    const T first = load<T>(matrix);
-    const bool is_one = first == T(1) || first == T(power_of_two(level_log2()));
-    if (!HWY_NATIVE_FMA || (is_one && load<T>(matrix + sizeof(T)) == first)) return true;
-  }
-  if (dither.checks() && !HWY_NATIVE_FMA && !is_real(kTypeOf<T>)) return true;
+  if (needs_dither<T>(matrix, terms, dither)) return true;
   const summation::Lopsidedness lopsided(dither);
   for (std::size_t c = 0; lopsided.matters<T>(terms) && c < columns; ++c) {
     const std::byte* const column = matrix + c * terms * sizeof(T);
@@ -78,29 +82,64 @@ bool needs_care(const std::byte* matrix, std::size_t columns, std::size_t terms,
 }
 
 template <class T>
-bool has_lopsided_rows(const RowProduct& product) {
+int spread_of_column(const std::byte* column, std::size_t terms, const Dither& dither) {
   using V = Vector<RealOf<T>>;
-  const summation::Lopsidedness lopsided(product.dither);
-  if (product.stretches > 1 || !lopsided.matters<T>(product.inner)) return false;
-  const std::size_t groups = product.batch_rows.size() * product.group_rows.size();
-  const std::size_t lines = product.inner * product.form.lines;  // Of a group.
-  if (product.dither.checks() &&
-      spread_log2({product.input, groups * lines}) <= exponent_of(lopsided.ratio)) {
-    return false;
+  if (!dither.checks() || !summation::Lopsidedness(dither).matters<T>(terms) ||
+      needs_dither<T>(column, terms, dither)) {
+    return needs_care<T>(column, 1, terms, dither) ? kTooSpread : 0;
   }
+  const std::size_t count = terms * sizeof(T) / sizeof(RealOf<T>);
+  const std::size_t vectors = divide_up(count, kNumbersIn<V>);
+  return summation::spread_log2<V, kNumbersIn<V>>(column, sizeof(V), vectors,
+                                                  count - (vectors - 1) * kNumbersIn<V>);
+}
+
+// Calls `test(together, first, stride, vectors)` for the terms of each vector of lanes, until one
+// holds. Each `together` neighbouring places are one lane.
+template <class T>
+HWY_INLINE bool any_lanes(const RowProduct& product, auto test) {
+  const std::size_t groups = product.batch_rows.size() * product.group_rows.size();
   const Bytes row_bytes = product.form.lines * sizeof(Row);
   for (std::size_t group = 0; group < groups; ++group) {
-    const std::byte* const first = product.input[group * lines].bytes;
+    const std::byte* const first = product.input[group * product.inner * product.form.lines].bytes;
     if (!is_real(kTypeOf<T>) && product.form.parts_apart) {
-      if (lopsided.in_any_lane<V, 1>(first, sizeof(V), 2 * product.inner)) return true;
+      if (test(kFixed<1>, first, kVectorBytes, 2 * product.inner)) return true;
       continue;
     }
-    for (Bytes in_row = 0; in_row < row_bytes; in_row += sizeof(V)) {
+    for (Bytes in_row = 0; in_row < row_bytes; in_row += kVectorBytes) {
       constexpr std::size_t kParts = sizeof(T) / sizeof(RealOf<T>);
-      if (lopsided.in_any_lane<V, kParts>(first + in_row, row_bytes, product.inner)) return true;
+      if (test(kFixed<kParts>, first + in_row, row_bytes, product.inner)) return true;
     }
   }
   return false;
+}
+
+template <class T>
+bool has_lopsided_rows(const RowProduct& product) {
+  const summation::Lopsidedness lopsided(product.dither);
+  if (product.stretches > 1 || !lopsided.matters<T>(product.inner)) return false;
+  const std::size_t lines =
+      product.batch_rows.size() * product.group_rows.size() * product.inner * product.form.lines;
+  if (product.dither.checks() && spread_log2({product.input, lines}) <= exponent_of(lopsided.ratio)) {
+    return false;
+  }
+  return any_lanes<T>(product, [&](auto together, auto... terms) HARROW_INLINE_LAMBDA {
+    return lopsided.in_any_lane<Vector<RealOf<T>>, decltype(together)::value>(terms...);
+  });
+}
+
+template <class T>
+int spread_of_rows(const RowProduct& product) {
+  if (!product.dither.checks() || !summation::Lopsidedness(product.dither).matters<T>(product.inner)) {
+    return has_lopsided_rows<T>(product) ? kTooSpread : 0;
+  }
+  int most = 0;
+  any_lanes<T>(product, [&](auto together, auto... terms) HARROW_INLINE_LAMBDA {
+    using V = Vector<RealOf<T>>;
+    most = std::max(most, summation::spread_log2<V, decltype(together)::value>(terms...));
+    return most > kMostSpreadLog2;
+  });
+  return most;
 }
 
 // The matrix counts as real, with two columns for each complex one. So many are taken at once.

@@ -9,6 +9,7 @@
 
 #include "base/hang_detection/tick.h"
 #include "base/pool.h"
+#include "tensor/simd/spread.h"
 #include "tensor/tunables.h"
 
 // Highway includes this file again for each instruction set. Packing needs vectors of a known size.

@@ -20,12 +20,7 @@ HWY_INLINE Vector vector_of(Numbers numbers) {
 #include "tensor/simd/product_packing.inc"
 #include "tensor/simd/product_patch.inc"
 
-// A sum needs care if the spreads of its two factors add up to more than this. In a check they are
-// measured, and one factor may use what the other leaves: among thousands of random numbers one is
-// often tiny. In the answer a factor has no spread unless it is lopsided, and then too much.
-constexpr int kMostSpreadLog2 = 36, kTooSpread = kMostSpreadLog2 + 1;
-static_assert(kLopsidedInChecks * kLopsidedInChecks == std::uint64_t{1} << kMostSpreadLog2);
-
+// A sum needs care if the spreads of its two factors add up to more than kMostSpreadLog2.
 template <std::size_t kTogether>
 HWY_INLINE int spread_of(const Real* first, std::size_t stride, std::size_t vectors,
                          std::size_t in_last, const Dither& dither) {

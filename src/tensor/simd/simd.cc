@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/hang_detection/tick.h"
+#include "tensor/simd/spread.h"
 
 // Highway includes this file again for each instruction set. Rows need vectors of a known size.
 #define HWY_DISABLED_TARGETS \
@@ -40,7 +41,10 @@ const SimdKernels kKernels{gather<T>,
                            pack<T>,
                            prepare_three<T>,
                            needs_care<T>,
+                           spread_of_column<T>,
+                           spread_of_rows<T>,
                            multiply<T>,
+                           multiply_plainly<T>,
                            multiply_carefully<T>,
                            has_lopsided_rows<T>,
                            may_sample_care<T>,

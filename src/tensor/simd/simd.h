@@ -118,7 +118,12 @@ struct SimdKernels {
   // Whether a packed matrix, not yet rewritten, calls for sums with compensation and dither.
   bool (*needs_care)(const std::byte* matrix, std::size_t columns, std::size_t terms,
                      const Dither& dither);
-  void (*multiply)(const RowProduct& product);  // Only for plain rows.
+  // Of one column of such a matrix, and of the worst lane of any group: see kMostSpreadLog2.
+  int (*spread_of_column)(const std::byte* column, std::size_t terms, const Dither& dither);
+  int (*spread_of_rows)(const RowProduct& product);
+  // These two are only for plain rows. The first takes care where it must.
+  void (*multiply)(const RowProduct& product);
+  void (*multiply_plainly)(const RowProduct& product);
   void (*multiply_carefully)(const RowProduct& product);
   bool (*has_lopsided_rows)(const RowProduct& product);  // If so, multiply() takes care.
   // Whether plain sums will do, whatever the numbers, if some groups are corrected afterwards.

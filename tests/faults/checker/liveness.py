@@ -273,9 +273,11 @@ def _last_status(job: Job, time: float) -> dict:
 
 
 def only_work_since_the_checkpoint_is_redone(record: Record) -> Breaches:
-    """Unless more nodes have failed since it was written than a checkpoint survives."""
+    """Unless more nodes have failed since it was written than a checkpoint survives: two, or all
+    of one rack."""
     for faults, time, sentence in _lost_checkpoints(record):
-        if len(victims(faults)) <= TOLERATED_FAILURES:
+        racks = {record.racks.get(node) or node for node in victims(faults)}
+        if len(victims(faults)) <= TOLERATED_FAILURES or len(racks) == 1:
             yield time, sentence
 
 

@@ -72,6 +72,7 @@ class Record:
         self.end: float = max(event["time"] for event in history)
         settings = next(iter(self.events("settings")), {})
         self.room = Room(settings.get("caps") or dict.fromkeys(self.nodes, ANY_CAP))
+        self.racks: dict[str, str | None] = settings.get("racks", {})
         self.checkpoint_seconds: float = settings.get("checkpoint_seconds", math.inf)
         # Given only where single-threaded nodes all share one host.
         cores = settings.get("host_cores", math.inf)

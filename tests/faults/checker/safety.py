@@ -17,6 +17,8 @@ FEWEST_RUNS = {"bounded": 1, "measured": 2}
 ESTIMATE_SLACK = 10
 # A closed form ignores that the submitted tensors were rounded.
 REFERENCE_ERROR = 1e-12
+# docs/accuracy.md: a `bounded` job of so many is audited.
+AUDITED_FLOPS = 1e11
 PROGRESS = ("slices_done", "steps_done", "fraction_done")
 COPIES = 3
 # docs/node.md: no file is collected before it is this old.
@@ -32,9 +34,7 @@ def accepted_jobs_are_on_three_disks(record: Record) -> Breaches:
         sights = record.jobs[id].sights
         lost = victims([f for f in record.faults_during(sent, looked) if f.kind in DISK_LOSSES])
         if "of_result" in look:  # It was done already, and needs nothing else.
-            # docs/archive.md: a ledger that lacks two voters answers before it has archived.
-            away = victims([f for f in record.faults if f.struck <= looked <= f.recovered])
-            if len({*look["of_result"], *lost}) < COPIES and len(away) < 2:
+            if len({*look["of_result"], *lost}) < COPIES:
                 yield looked, f"job {id} was accepted as done, with copies on {look['of_result']}"
             continue
         under_way = any(s.invoked > looked and not has_ended(s.status) for s in sights)
@@ -77,24 +77,34 @@ def one_key_makes_one_job(record: Record) -> Breaches:
 
 def answers_are_right(record: Record) -> Breaches:
     """Or say that they are not, which the next check allows only to a job made to lose digits."""
-    miscalculated = record.miscalculated_jobs()
-    excused = {
-        id
-        for id, result in _announced_results(record).items()
-        # docs/accuracy.md: a small job that is `bounded` does not notice a processor that errs.
-        if result["inexact"] or (result["assurance"] == "bounded" and id in miscalculated)
-    }
+    results = _announced_results(record).items()
+    excused = {id for id, result in results if may_be_wrong(record, record.jobs[id], result)}
     for request in record.events("result", "library"):
         job = request.get("job", "of the library")
         if "error" in request and not request["error"] <= TOLERANCE and job not in excused:
             yield request["time"], f"job {job} has a relative error of {request['error']:.3g}"
 
 
+def may_be_wrong(record: Record, job: Job, result: dict) -> bool:
+    """docs/accuracy.md: only a small, `bounded` job of no samples misses a processor that errs."""
+    return result["inexact"] or (
+        result["assurance"] == "bounded"
+        and job.id in record.miscalculated_jobs()
+        and result["stats"]["flops"] < AUDITED_FLOPS
+        and not job.sights[0].status["name"].endswith("-samples")
+    )
+
+
+def may_be_inexact(record: Record, job: Job) -> bool:
+    return job.sights[0].status["name"].endswith("-lossy") or job.id in record.miscalculated_jobs()
+
+
 def results_are_whole_and_final(record: Record) -> Breaches:
-    results, miscalculated = defaultdict(set), record.miscalculated_jobs()
+    results = defaultdict(set)
     for job in record.jobs.values():
+        alarm_is_allowed = may_be_inexact(record, job)
         for sight in (sight for sight in job.sights if "result" in sight.status):
-            if flaw := _flaw_in(sight.status, job.id in miscalculated):
+            if flaw := _flaw_in(sight.status, alarm_is_allowed):
                 yield sight.returned, f"job {job.id} {flaw}, says {sight.node}"
             if result := sight.status["result"]:
                 results[job.id].add((result["sha256"], result["exp2"]))
@@ -106,7 +116,7 @@ def results_are_whole_and_final(record: Record) -> Breaches:
             yield request["time"], f"{request['node']} gave other bytes than job {id} announced"
 
 
-def _flaw_in(status: dict, miscalculated: bool) -> str | None:
+def _flaw_in(status: dict, alarm_is_allowed: bool) -> str | None:
     counts = [(status[f"{unit}_done"], status[f"{unit}_total"]) for unit in ("slices", "steps")]
     if any(done > total for done, total in counts):
         return f"has done more than there is: {counts}"
@@ -114,7 +124,7 @@ def _flaw_in(status: dict, miscalculated: bool) -> str | None:
         return f"has a result while {status['state']}" if status["result"] else None
     if any(done < total for done, total in counts) or not status["result"]:
         return f"is done with only {counts}"
-    if status["result"]["inexact"] and not (miscalculated or status["name"].endswith("-lossy")):
+    if status["result"]["inexact"] and not alarm_is_allowed:
         return "is marked inexact"
     return None
 

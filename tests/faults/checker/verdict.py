@@ -3,7 +3,7 @@
 from collections import Counter
 from dataclasses import dataclass
 
-from . import liveness, safety
+from . import backups, liveness, safety
 from .figures import recoveries, table
 from .record import Record
 
@@ -22,6 +22,7 @@ CHECKS = [
     safety.nodes_stop_cleanly,
     safety.no_reply_is_a_bug,
     safety.memory_stays_under_the_cap,
+    backups.backups_hold_what_was_confirmed,
     liveness.accepted_jobs_finish,
     liveness.results_stay_until_deleted,
     liveness.jobs_resume_within_a_minute,

@@ -38,6 +38,7 @@ class Driver:
         self.view = View(cluster)
         self.rng = random.Random()
         self.faults = 0
+        self.backup = history.with_name("backup")  # The folder of the latest.
         self._room = Room(cluster.caps)
         self._log = log
         self._history = history
@@ -143,6 +144,9 @@ class Driver:
         since = time.monotonic()
         yield
         self._log.write("drained", node=draining, since=since)
+
+    def note_backup(self, began: float) -> None:
+        self._log.write("backup", began=began)
 
     def wait_for_repair(self) -> None:
         """Until the nodes that are well all serve, five vote, and every blob has three copies."""

@@ -2,7 +2,6 @@
 
 import shutil
 import subprocess
-import tempfile
 import time
 from pathlib import Path
 
@@ -54,7 +53,10 @@ def rolling_upgrade(driver: Driver, first: Fault) -> None:
 
 
 def backup_and_restore(driver: Driver, first: Fault) -> None:
-    """A node fails during each. The checker sees any job that the restore sets back or revives."""
+    """A node fails during each. The checker sees any job that the restore sets back or revives.
+
+    At the trial's end, the recorder also gives the last backup to a new cluster.
+    """
     api = driver.cluster.api
     access = flags(
         address=",".join(api.addresses.values()),
@@ -62,15 +64,15 @@ def backup_and_restore(driver: Driver, first: Fault) -> None:
         ca_file=api.ca_file,
         patience=REPAIR_SECONDS,
     )
-    folder = tempfile.mkdtemp(prefix="harrow-backup-")
-    try:
-        for verb in ("backup", "restore", "backup", "restore"):
-            nodes, aim = driver.choose(driver.rng.choice([aims.exchange, aims.coordinator]))
-            with subprocess.Popen([find_program(), verb, folder, *access]) as command:
-                time.sleep(driver.rng.uniform(0, 0.5))
-                number = driver.strike(first, nodes[:1], aim, partner=nodes[1])
-            assert command.returncode == 0, f"the {verb} has failed"
-            driver.heal(number)
-            driver.wait_for_repair()
-    finally:
-        shutil.rmtree(folder)
+    shutil.rmtree(driver.backup, ignore_errors=True)
+    for verb in ("backup", "restore", "backup", "restore"):
+        nodes, aim = driver.choose(driver.rng.choice([aims.exchange, aims.coordinator]))
+        began = time.monotonic()
+        with subprocess.Popen([find_program(), verb, driver.backup, *access]) as command:
+            time.sleep(driver.rng.uniform(0, 0.5))
+            number = driver.strike(first, nodes[:1], aim, partner=nodes[1])
+        assert command.returncode == 0, f"the {verb} has failed"
+        if verb == "backup":
+            driver.note_backup(began)
+        driver.heal(number)
+        driver.wait_for_repair()

@@ -158,7 +158,9 @@ class Cluster:
         self._watch = threading.Thread(target=self._watch_nodes, daemon=True)
 
     def __enter__(self) -> "Cluster":
-        self._log.write("settings", checkpoint_seconds=CHECKPOINT_SECONDS, caps=self.caps)
+        self._log.write(
+            "settings", checkpoint_seconds=CHECKPOINT_SECONDS, caps=self.caps, racks=self.racks
+        )
         for node in self.nodes.values():
             node.start()
         self._watch.start()

@@ -28,6 +28,7 @@ from .clients import (
     submit_jobs,
     use_the_library,
 )
+from .restoring import restore_elsewhere
 from .users import issue_tokens, pry
 from .workloads import KINDS, prepared
 
@@ -75,6 +76,7 @@ def parse_arguments() -> argparse.Namespace:
         "--clients", nargs="*", choices=VARIED_SUBMITTERS, help="adds only these of those clients"
     )
     parser.add_argument("--folders", type=json.loads, default={}, help='{"NODE": "DATA", ...}')
+    parser.add_argument("--backup", type=Path, help="a folder to restore at the end, if it exists")
     return parser.parse_args()
 
 
@@ -144,7 +146,6 @@ def record(
         thread.join(deadline - time.monotonic())
     shared.over.set()
     record_unfinished_calls(shared)
-    shared.history.write("end")
 
 
 def main() -> None:
@@ -165,6 +166,9 @@ def main() -> None:
     for number in (signal.SIGTERM, signal.SIGINT):
         signal.signal(number, lambda *_: shared.stopping.set())
     record(shared, clients, calls, users, arguments.load, arguments.seconds)
+    if arguments.backup and arguments.backup.exists():
+        restore_elsewhere(shared, arguments.backup)
+    history.write("end")
 
 
 if __name__ == "__main__":

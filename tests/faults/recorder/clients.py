@@ -7,7 +7,7 @@ import threading
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 
@@ -37,6 +37,7 @@ class Shared:
     over: threading.Event = field(default_factory=threading.Event)  # Ask no more.
     watched: set[str] = field(default_factory=set)
     ended: queue.Queue = field(default_factory=queue.Queue)  # Of (time, job, submission).
+    submissions: dict[str, Submission] = field(default_factory=dict)  # By job, with no bodies.
     calls_under_way: dict[str, float] = field(default_factory=dict)  # When each was invoked.
 
 
@@ -104,6 +105,7 @@ def submit_jobs(shared: Shared, name: str, kinds: list[str], rest_seconds: float
         if shared.stopping.is_set() or not (job := client.submit(submission)):
             return
         shared.watched.add(job)
+        shared.submissions[job] = replace(submission, body=b"")
         if number >= len(kinds) and client.rng.random() < SHARE_CANCELLED:
             client.requests.cancel(client.any_node(), job)
         client.collect(job, submission)

@@ -55,7 +55,7 @@ class Requests:
         reply, line = self._send(node, "GET", f"/v1/jobs/{done['id']}/result", timeout=15)
         if reply.ok:
             line["sha256"] = hashlib.sha256(reply.body).hexdigest()
-            line["error"] = _error_of(reply.body, done["result"], submission)
+            line["error"] = error_of(reply.body, done["result"], submission)
             if submission.kind.endswith("-samples"):
                 line["runs"] = fewest_runs(reply.body, done["result"])
         self._history.write("result", job=done["id"], **line)
@@ -81,7 +81,7 @@ class Requests:
         return reply
 
 
-def _error_of(mantissa: bytes, result: dict, submission: Submission) -> float:
+def error_of(mantissa: bytes, result: dict, submission: Submission) -> float:
     if "environments" in submission.kind:
         return worst_error_of_outputs(mantissa, result, submission)
     if submission.kind.endswith("-samples"):

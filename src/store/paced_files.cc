@@ -1,14 +1,16 @@
-#include "store/paced_writes.h"
+#include "store/paced_files.h"
 
 #include <fcntl.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 
 #include <system_error>
 
 #include "base/cores.h"
 #include "base/error.h"
 #include "base/hang_detection/watched_thread.h"
+#include "base/read_ahead.h"
 #include "store/tunables.h"
 
 namespace harrow::store {
@@ -47,20 +49,45 @@ void take_turn(DiskQueue& queue, const File& file, Bytes offset, Bytes size, Pag
   hang_detection::count_file_bytes(turn.under_way());
 }
 
+// The size of a file on the paced disk, while that is not quick.
+std::optional<Bytes> paced_size(const File& file) {
+  struct stat status {};
+  if (is_quick(*paced_queue) || ::fstat(file.descriptor(), &status) != 0) return std::nullopt;
+  return status.st_dev == paced_device ? std::optional<Bytes>(status.st_size) : std::nullopt;
+}
+
+// Brings a range into the page cache. Errors are left to the read that follows. Its time does not
+// move the window, since a disk may read far faster than it writes.
+void fetch_in_turn(const File& file, Bytes offset, Bytes size) {
+  const Bytes file_size = paced_size(file).value_or(0);
+  if (file_size <= std::max(offset, size)) return;
+  size = std::min(size, file_size - offset);
+  const auto read_last_byte = [&](int flags) {
+    std::byte last{};
+    const iovec into{&last, 1};
+    return ::preadv2(file.descriptor(), &into, 1, offset + size - 1, flags);
+  };
+  if (read_last_byte(RWF_NOWAIT) >= 0 || errno != EAGAIN) return;
+  ::posix_fadvise(file.descriptor(), 0, 0, POSIX_FADV_RANDOM);  // Ends the kernel's readahead.
+  const DiskQueue::Turn turn(*paced_queue, kWritingPace, size);
+  ::posix_fadvise(file.descriptor(), offset, size, POSIX_FADV_WILLNEED);
+  // The last page was asked for before the others, so the one before it is the last to arrive.
+  size -= std::min(size - 1, 64 * KiB);
+  read_last_byte(0);
+  hang_detection::count_file_bytes(turn.under_way());
+}
+
 }  // namespace
 
-void pace_all_writes(const Disk& disk) {
+void pace_all_files(const Disk& disk) {
   struct stat folder {};
   if (::stat(disk.folder().c_str(), &folder) != 0) return;
   paced_device = folder.st_dev;
   paced_queue = &disk.queue("writes");
   set_write_behind([](const File& file, Bytes offset, Bytes size) {
-    struct stat status {};
-    if (!is_quick(*paced_queue) && ::fstat(file.descriptor(), &status) == 0 &&
-        status.st_dev == paced_device) {
-      take_turn(*paced_queue, file, offset, size, Pages::kDirty);
-    }
+    if (paced_size(file)) take_turn(*paced_queue, file, offset, size, Pages::kDirty);
   });
+  set_read_ahead(fetch_in_turn);
 }
 
 void write_back_in_turns(const Disk& disk, const File& file) {

@@ -1,0 +1,41 @@
+#include "plan/sectors/choose_order.h"
+
+#include "plan/sectors/tunables.h"
+
+namespace harrow::sectors {
+
+bool is_even(const Schedule& schedule) {
+  const double tensors = schedule.sum(&PlannedPass::elements) / schedule.widest();
+  return tensors > std::max(kEvenTensors, kEvenShare * schedule.passes.size());
+}
+
+std::optional<Schedule> choose_order(const Network& network, const SsaPath& dense_order,
+                                     const PlanOptions& options, const Deadline& deadline) {
+  std::optional<Schedule> best;
+  const auto offer = [&](const SectorOrder& order) {
+    std::optional<Schedule> own = schedule_as_asked(network, order, options);
+    if (own && (!best || own->work() < best->work())) best = std::move(own);
+  };
+  const auto is_in_doubt = [&] {
+    return !best || options.budget || best->work() > kWorkToTryAllSweeps || !is_even(*best);
+  };
+  const bool is_norm = !options.symmetry->conjugates.empty();
+  if (options.path) {
+    offer({*options.path});
+    if (is_norm) offer({*options.path, true});
+    return best;
+  }
+  if (!dense_order.empty()) offer({dense_order});
+  for (std::uint64_t number = 0; number < kSweeps; ++number) {
+    for (const bool by_sites : {true, false}) {
+      if (by_sites && !is_norm) continue;
+      const bool is_mirrored = best && !best->stem.charges.images.empty();
+      if (!is_in_doubt() && (number > 0 || is_mirrored)) return best;
+      const std::size_t repairs = by_sites || is_in_doubt() ? kRepairsOfSweep : 1;
+      offer(sweep_for_sectors(network, options, {by_sites, number, repairs}, deadline));
+    }
+  }
+  return best;
+}
+
+}  // namespace harrow::sectors
