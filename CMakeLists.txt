@@ -2,7 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 project(harrow VERSION 0.1.0 LANGUAGES C CXX)
 
 # Raise it in each release that adds to what nodes store or send: docs/formats/versions.md.
-set(HARROW_FORMAT 7)
+set(HARROW_FORMAT 8)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)

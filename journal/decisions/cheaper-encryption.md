@@ -7,7 +7,7 @@ With [gang links encrypted](../bugs/F12-tensors-in-the-clear.md), OpenSSL took 1
 
 | change | gain by itself |
 |---|---|
-| **Intel's IPsec library,** which uses VAES, with OpenSSL for other processors. [Since replaced](#ocb-in-place-of-gcm). | The cipher fell from 0.34 of the computing's time, on another lattice, to 0.13. Decrypting runs at 13 to 16 GB/s; `openssl speed` gave 3.3. |
+| **Intel's IPsec library,** which uses VAES, with OpenSSL for other processors. | The cipher fell from 0.34 of the computing's time, on another lattice, to 0.13. Decrypting runs at 13 to 16 GB/s; `openssl speed` gave 3.3. |
 | **Encrypting only what the socket has room for,** in segments of 33 KiB | Encrypting took 3.0 times as long as decrypting, and now 1.9: 1.6 CPU s became 0.9 to 1.0, in two alternating runs. |
 | Fetching the next 3 KiB while encrypting ("Try fetching ahead while encrypting") | 0.98 s became 0.65, but much of that came back in the loop that fetches. Reverted. |
 | Resuming a record with plain counter mode | OpenSSL's is no faster than the whole of the other library's GCM. Not built. |
@@ -16,6 +16,8 @@ Encrypting is still the slower, probably because its source has left the cache. 
 We are at about 0.8. The rest is TCP itself, the zeroing of its pages, and waking the thread that reads.
 
 ## OCB in place of GCM
+
+**This was built, and taken back:** a node with it could not share a gang with one of format 7, so a cluster could not have been upgraded host by host.
 
 **The IPsec library uses VAES only with AVX-512,** in Debian's version 1.3. We had missed that on the Zen 5: a Zen 3 got its narrow code. libgcrypt's AES-OCB uses VAES with AVX2, and needs no carry-less products.
 It replaces both the IPsec library and OpenSSL's GCM, and a test compares its bytes with OpenSSL's OCB.

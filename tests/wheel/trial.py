@@ -49,7 +49,7 @@ def test_the_wheel_has_a_licence_for_etcd_and_for_the_libraries(wheel):
     names = zipfile.ZipFile(wheel).namelist()
     licences = {Path(name).name for name in names if ".dist-info/licenses/" in name}
     assert {"LICENSE", "etcd", "golang-google-grpc", "openblas", "curl", "openssl"} <= licences
-    assert {"libgcrypt20", "libgpg-error", "bzip2", "keyutils"} <= licences
+    assert {"bzip2", "keyutils"} <= licences
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="debootstrap and chroot need root")
