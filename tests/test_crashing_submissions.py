@@ -19,7 +19,7 @@ from bench.memory import MemoryWatch
 from .support import PATIENCE_SECONDS, eventually, solve, strip, submit
 from .test_greedy_users import is_planning
 
-NODES = 6
+NODES = 7
 
 
 @pytest.fixture
@@ -71,15 +71,13 @@ def test_environments_beyond_any_machine_are_refused(cluster):
     assert all(node.alive for node in client.nodes())
 
 
-@pytest.mark.parametrize(
-    ("number", "send"), [(signal.SIGSEGV, os.kill), (signal.SIGABRT, to_planning_thread)]
-)
-def test_a_submission_that_crashes_a_node_is_refused_by_the_others(cluster, number, send):
+@pytest.mark.parametrize("number", [signal.SIGSEGV, signal.SIGABRT])
+def test_a_submission_that_crashes_a_node_is_refused_by_the_others(cluster, number):
     client = cluster.client()
     run = Run([], MemoryWatch(client.nodes()), None)
     with ThreadPoolExecutor() as pool:
         submitted = pool.submit(submit, client, strip(6, 40), planning_seconds=60)
-        strike_the_planner(cluster, number, send)
+        strike_the_planner(cluster, number, to_planning_thread)
         with pytest.raises(harrow.Refused, match="crashed while it planned this very submission"):
             submitted.result(PATIENCE_SECONDS)
     eventually(lambda: sum(node.alive for node in client.nodes()) == NODES - 1)
@@ -97,19 +95,12 @@ def test_a_submission_whose_node_is_killed_is_taken_by_another(cluster):
 
 
 @pytest.mark.parametrize(
-    ("number", "send"), [(signal.SIGABRT, os.kill), (signal.SIGSEGV, to_main_thread)]
+    ("number", "send"),
+    [(signal.SIGABRT, os.kill), (signal.SIGSEGV, os.kill), (signal.SIGSEGV, to_main_thread)],
 )
-def test_one_crash_that_is_not_the_planners_refuses_no_job(cluster, number, send):
+def test_crashes_that_are_not_the_planners_refuse_no_job(cluster, number, send):
     with ThreadPoolExecutor() as pool:
         solved = pool.submit(solve, cluster.client(), strip(6, 40), planning_seconds=4)
-        strike_the_planner(cluster, number, send)
+        first = strike_the_planner(cluster, number, send)
+        strike_the_planner(cluster, number, send, dead=first)
         solved.result(PATIENCE_SECONDS)
-
-
-def test_a_second_crash_with_one_submission_is_held_against_it(cluster):
-    with ThreadPoolExecutor() as pool:
-        submitted = pool.submit(submit, cluster.client(), strip(6, 40), planning_seconds=60)
-        first = strike_the_planner(cluster, signal.SIGSEGV, to_main_thread)
-        strike_the_planner(cluster, signal.SIGSEGV, to_main_thread, dead=first)
-        with pytest.raises(harrow.Refused, match="crashed while it planned this very submission"):
-            submitted.result(PATIENCE_SECONDS)

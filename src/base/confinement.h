@@ -1,13 +1,15 @@
 // Holds a piece of work to a budget of memory and of processor time, and to a stop token, whatever
 // code it runs. That is for work whose cost its input decides, such as planning a user's network.
 //
-// The program's `operator new` and `operator delete` count what a confined thread holds. An
-// allocation that would exceed the budget throws Breach instead, and so does any allocation or
-// use of a File once the work has been stopped, or has used up its time.
+// Work that has been stopped, or has used up its time, ends at its next *stopping point*: a call of
+// heed_confinement(), which each use of a File makes too. That throws Breach.
 //
-// So confined code must bear an exception at any allocation. Whatever shares state with other work,
-// such as a call to the ledger, and any destructor that allocates, must leave the confinement
-// first.
+// The program's `operator new` and `operator delete` count what a confined thread holds. The cap
+// cannot wait for a stopping point, so an allocation beyond the budget fails, with a Breach too. So
+// does one of work that has ended, and then computed for seconds without passing a stopping point.
+// tests/test_ended_planning.py shows that confined code bears that at every allocation. Whatever
+// shares state with other work, such as a call to the ledger, and any destructor that allocates,
+// must leave the confinement first.
 #pragma once
 
 #include <atomic>
@@ -52,15 +54,17 @@ class Confinement {
   // The most that it has held, or has asked for in vain.
   Bytes peak() const { return peak_; }
 
-  // For `operator new` and `operator delete`. A breach is final: take() then always throws.
+  // For `operator new` and `operator delete`.
   void take(Bytes bytes);
   void give_back(Bytes bytes);
+  // A breach is final: this then always throws.
   void heed();
 
  private:
   Bytes held() const;
-  void make_room();
-  void throw_if_breached() const;
+  bool make_room();
+  void end(Breach::Kind kind);
+  void look_at_time_and_stop();
 
   const Grant grant_;
   const std::stop_token stop_;
@@ -101,7 +105,8 @@ class FilesStoppedBy {
   const std::stop_token* const before_;
 };
 
-// For a long loop that neither allocates nor reads a file. Does nothing on an unconfined thread.
+// A stopping point, for each loop that may run long. It takes a few nanoseconds, and does nothing
+// on an unconfined thread. Not for a destructor, or anything else that is noexcept.
 void heed_confinement();
 
 // Blocks from this size up are taken to have a mapping of their own.

@@ -50,7 +50,7 @@ TEST_F(ConfinedWork, EndsAtOneBlockThatIsTooLargeEvenForTheSystem) {
 TEST_F(ConfinedWork, EndsAtManySmallBlocksAndStaysEnded) {
   EXPECT_EQ(outcome_of([] { std::list<int>(1 * MiB).clear(); }), Breach::Kind::kMemory);
   EXPECT_LT(confinement_.peak(), 4 * MiB + 100);
-  EXPECT_EQ(outcome_of([] { hold(1); }), Breach::Kind::kMemory);
+  EXPECT_EQ(outcome_of(heed_confinement), Breach::Kind::kMemory);
   hold(8 * MiB);
 }
 
@@ -66,7 +66,7 @@ TEST_F(ConfinedWork, SharesItsBudgetAmongItsThreads) {
   EXPECT_EQ(outcome_of(work), Breach::Kind::kMemory);
 }
 
-TEST_F(ConfinedWork, EndsWhenItsTimeIsUsedUp) {
+TEST_F(ConfinedWork, EndsWhenItsTimeIsUsedUpThoughItHasNoStoppingPoint) {
   confinement_.allow(Seconds(0.01));
   const auto endless = [] {
     while (true) hold(100);
@@ -74,15 +74,29 @@ TEST_F(ConfinedWork, EndsWhenItsTimeIsUsedUp) {
   EXPECT_EQ(outcome_of(endless), Breach::Kind::kTime);
 }
 
-TEST_F(ConfinedWork, EndsAtTheFirstAllocationOnceStopped) {
+TEST_F(ConfinedWork, EndsAtAStoppingPointWhenItsTimeIsUsedUp) {
+  confinement_.allow(Seconds(0.01));
+  bool is_at_stopping_point = false;
+  const auto endless = [&] {
+    for (;; is_at_stopping_point = false) {
+      for (int block = 0; block < 1000; ++block) hold(100);
+      is_at_stopping_point = true;
+      heed_confinement();
+    }
+  };
+  EXPECT_EQ(outcome_of(endless), Breach::Kind::kTime);
+  EXPECT_TRUE(is_at_stopping_point);
+}
+
+TEST_F(ConfinedWork, EndsAtTheFirstStoppingPointOnceStopped) {
   int allocations = 0;
   const auto work = [&] {
-    hold(100);
     stop_.request_stop();
-    for (;; ++allocations) hold(100);
+    for (; allocations < 1000; ++allocations) hold(100);
+    heed_confinement();
   };
   EXPECT_EQ(outcome_of(work), Breach::Kind::kStopped);
-  EXPECT_EQ(allocations, 0);
+  EXPECT_EQ(allocations, 1000);
 }
 
 TEST_F(ConfinedWork, EndsWhenStoppedAndStillCleansUp) {

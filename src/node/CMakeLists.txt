@@ -10,3 +10,15 @@ add_custom_command(
   DEPENDS ${page_files} ${embed})
 target_sources(harrow_node PRIVATE page_files.inc)
 target_include_directories(harrow_node PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+
+# For tests/test_ended_planning.py. Even in a plain build it has the address sanitizer's allocator,
+# which sees every double free. That needs fixed addresses on some kernels.
+if(NOT SKBUILD)
+  add_executable(ended_planning accept/testing/main.cc)
+  target_link_libraries(ended_planning PRIVATE harrow_node)
+  target_link_options(ended_planning PRIVATE LINKER:--wrap=_ZN6harrow16heed_confinementEv)
+  if(NOT HARROW_SANITIZE)
+    target_link_options(ended_planning PRIVATE -fsanitize=address -no-pie)
+  endif()
+  add_dependencies(test_programs ended_planning)
+endif()

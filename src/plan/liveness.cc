@@ -1,11 +1,13 @@
 #include "plan/liveness.h"
 
 #include "base/checksum.h"
+#include "base/confinement.h"
 #include "plan/geometry.h"
 
 namespace harrow {
 
 Lifetimes::Lifetimes(const Program& program) : last_use_(program.values.size()) {
+  heed_confinement();
   // The invariant operations count as having the longest period of all.
   std::vector<std::uint32_t> periods(program.values.size());
   for (std::uint32_t number = 0; number < program.operations.size(); ++number) {

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/codec.h"
+#include "base/confinement.h"
 #include "base/error.h"
 #include "plan/checkpoint_places.h"
 #include "plan/layout/gang_size.h"
@@ -389,6 +390,7 @@ class Planner {
   // Slices until the user's min_slices and max_width hold, and the tree is `narrowing` bits
   // narrower. The search could not ensure the first two, since it saw only the simplified network.
   bool slice_as_asked(Candidate& finalist, double narrowing) {
+    heed_confinement();
     Tree tree(graph_, scoring_, finalist.path, finalist.slicing);
     slice_to_count(tree, options_.min_slices, random_);
     const double width =

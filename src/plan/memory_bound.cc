@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/confinement.h"
 #include "plan/backward/gradient_shape.h"
 #include "plan/geometry.h"
 #include "plan/liveness.h"
@@ -91,6 +92,7 @@ class BlockedMemory {
   Holdings during(const Ones&) const { return {}; }
   Holdings during(const Collect& collect) const { return {.worked = consumed(collect.adjoint)}; }
   Holdings during(const Copy& copy) const {
+    heed_confinement();
     // It also lists the magnitudes of one block.
     const Holding list{0, count_block_pieces(program_.values[copy.result])};
     return {.worked = consumed(copy.input) + share(copy.result) + list};

@@ -1,11 +1,13 @@
 #include "plan/run_costs.h"
 
+#include "base/confinement.h"
 #include "plan/geometry.h"
 #include "plan/tunables.h"
 
 namespace harrow {
 
 RunCost RunCosts::of(const Program& program, const Phase& phase, unsigned threads) {
+  heed_confinement();
   const SectorPhase* sectors = program.sectors_of(phase.result);
   if (!sectors) return of(run_shape(program, phase), threads);
   RunCost cost = sectors->cost;

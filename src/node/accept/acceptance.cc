@@ -46,8 +46,8 @@ void refer_to_larger_node(Ledger& ledger, const Upload& upload, Bytes own_cap,
 
 // All that an instant job reads, but for its id.
 std::vector<std::string> keys_for_instant(const Upload& upload, const NodeId& self) {
-  std::vector<std::string> keys = Quarantine::keys_of(upload);
-  keys.insert(keys.end(), {kGrowingKey, kFullKey, kKnownPrefix + self.value});
+  std::vector<std::string> keys{Quarantine::key_of(upload), kGrowingKey, kFullKey,
+                                kKnownPrefix + self.value};
   if (const Caller& caller = upload.caller; !caller.administrator) {
     keys.insert(keys.end(),
                 {kLedgerShareKey, quota_key(caller.owner), token_key({caller.token_id})});
@@ -109,9 +109,8 @@ Acceptance::Acceptance(const NodeConfig& config, const NodeParts& parts)
 
 JobId Acceptance::accept(const Upload& upload, ReadAhead& ledger, std::stop_token stop) {
   // A large upload takes minutes to check.
-  Confinement until_stopped([](Bytes needed) { return needed; }, stop);
   {
-    const Confined confined(&until_stopped);
+    const FilesStoppedBy stopper(stop);
     check_as_it_was_sent(upload);
   }
   if (upload.may_be_instant) ledger.fetch(keys_for_instant(upload, config_.id));
@@ -127,7 +126,7 @@ JobId Acceptance::accept(const Upload& upload, ReadAhead& ledger, std::stop_toke
   };
   try {
     {
-      const Confined confined(&until_stopped);
+      const FilesStoppedBy stopper(stop);
       options = take_options(*upload.body, (cap - gang_allowance(cap)) / kOptionsExpansion);
       // Nothing else would show a misread option.
       if (upload.body->size() < whole) rule_out_damage();

@@ -36,7 +36,7 @@ class PlanningMemory {
   // Stops with the constructor's, and when a gang needs what was borrowed.
   std::stop_token stop() const { return stop_.get_token(); }
 
-  // Runs `work` within this memory, which it enlarges as needed, and ends it wherever it is once it
+  // Runs `work` within this memory, which it enlarges as needed, and ends it once it
   // is stopped or out of time: see base/confinement.h. Then throws Unsuited, TooLarge, Unavailable
   // if its client has gone, or Refused if it took too long.
   void confine(const std::function<void()>& work);

@@ -14,9 +14,7 @@
 namespace harrow {
 namespace {
 
-constexpr char kSuspect[] = "/suspect";
-
-std::atomic<bool> armed, crashed, surely_its_fault, reported;
+std::atomic<bool> armed, crashed, reported;
 std::atomic<pid_t> accepting_thread;
 std::atomic<bool> reporter_may_go;
 struct sigaction actions_before[NSIG];
@@ -28,17 +26,18 @@ void release_reporter() {
   reporter_may_go.notify_all();
 }
 
-// A signal that is sent to the whole process reaches any thread. Of those, SIGABRT is how a
-// supervisor ends a process, and the others can only stand for a fault.
+// A signal that is sent to the whole process reaches any thread, and is no fault of that thread's.
+// SIGBUS tells of this node's memory or disk.
 bool points_at_the_upload(const siginfo_t& signal) {
-  if (signal.si_code == SI_USER || signal.si_code == SI_QUEUE) return signal.si_signo != SIGABRT;
+  if (signal.si_code == SI_USER || signal.si_code == SI_QUEUE || signal.si_signo == SIGBUS) {
+    return false;
+  }
   return ::gettid() == accepting_thread || Confinement::current() != nullptr;
 }
 
 // The crash may have left a lock held that the reporter needs, so the wait has a limit.
 void on_crash(int number, siginfo_t* signal, void*) {
-  if (armed) {
-    if (points_at_the_upload(*signal)) surely_its_fault = true;
+  if (armed && points_at_the_upload(*signal)) {
     crashed = true;
     release_reporter();
     constexpr std::chrono::microseconds kStep{10'000};
@@ -60,18 +59,11 @@ void handle_crashes() {
   });
 }
 
-std::string key_of(const Upload& upload) {
-  const std::string identity = encode(std::pair(upload.caller.owner, upload.checksum));
-  return "jobs/quarantine/" + digest(bytes_of(identity)).hex();
-}
-
-void report(Ledger& ledger, const std::string& key, bool guilty, const NodeId& self,
-            const std::string& user) {
+void report(Ledger& ledger, const std::string& key, const NodeId& self, const std::string& user) {
   try {
     const LeaseId lease = ledger.grant_lease(kQuarantineTime);
-    ledger.commit({.puts = {{guilty ? key : key + kSuspect, self.value, lease}}});
-    spdlog::critical("crashed while accepting an upload of {}, which {}", user,
-                     guilty ? "all nodes now refuse" : "need not be the cause");
+    ledger.commit({.puts = {{key, self.value, lease}}});
+    spdlog::critical("crashed while accepting an upload of {}, which all nodes now refuse", user);
   } catch (const Error& error) {
     spdlog::critical("crashed while accepting an upload of {}: {}", user, error.what());
   }
@@ -80,26 +72,24 @@ void report(Ledger& ledger, const std::string& key, bool guilty, const NodeId& s
 
 }  // namespace
 
-std::vector<std::string> Quarantine::keys_of(const Upload& upload) {
-  const std::string key = key_of(upload);
-  return {key, key + kSuspect};
+std::string Quarantine::key_of(const Upload& upload) {
+  const std::string identity = encode(std::pair(upload.caller.owner, upload.checksum));
+  return "jobs/quarantine/" + digest(bytes_of(identity)).hex();
 }
 
 Quarantine::Quarantine(Ledger& ledger, const NodeId& self, const Upload& upload) {
   const std::string key = key_of(upload);
-  const auto marks = ledger.get_all(keys_of(upload));
-  if (const std::optional<Entry>& victim = marks[0]) {
+  if (const std::optional<Entry> victim = ledger.get(key)) {
     throw Refused(
         "node {} crashed while it planned this very submission, so no node takes it for {} "
         "minutes; that is a bug in Harrow, so please report it, with the network and the options",
         victim->value, kQuarantineTime / std::chrono::minutes(1));
   }
   reporter_may_go = false;
-  reporter_ =
-      std::thread([&ledger, key, self, user = upload.caller.owner, suspect = marks[1].has_value()] {
-        reporter_may_go.wait(false);
-        if (crashed) report(ledger, key, surely_its_fault || suspect, self, user);
-      });
+  reporter_ = std::thread([&ledger, key, self, user = upload.caller.owner] {
+    reporter_may_go.wait(false);
+    if (crashed) report(ledger, key, self, user);
+  });
   const stack_t stack{.ss_sp = handler_stack, .ss_size = sizeof handler_stack};
   ::sigaltstack(&stack, &stack_before_);
   handle_crashes();

@@ -2,9 +2,9 @@
 //
 // A client takes a node that dies for one that has failed, and sends the same upload to another. So
 // a node that crashes while it accepts an upload says so in the ledger before it ends, and all
-// nodes then refuse that upload for a while. Only a fault of the program's own counts: a node that
-// is killed, or loses its power, leaves nothing against the job. A crash in other work of the node
-// makes the upload only a suspect, which is refused if a second node crashes with it.
+// nodes then refuse that upload for a while. Only a fault in a thread that works on the upload
+// counts: a node that is sent a signal, loses its power or crashes in other work leaves nothing
+// against the job.
 #pragma once
 
 #include <signal.h>
@@ -25,8 +25,8 @@ class Quarantine {
   Quarantine(const Quarantine&) = delete;
   ~Quarantine();
 
-  // Those that the constructor reads.
-  static std::vector<std::string> keys_of(const Upload& upload);
+  // The one that the constructor reads.
+  static std::string key_of(const Upload& upload);
 
  private:
   stack_t stack_before_{};

@@ -5,6 +5,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/confinement.h"
 #include "plan/backward/tunables.h"
 #include "plan/geometry.h"
 #include "plan/liveness.h"
@@ -61,6 +62,7 @@ Replay::Replay(std::span<const ForwardValue> values, const SnapshotRoom& room)
     : values_(values), room_(room), states_(values.size()) {}
 
 std::vector<ReplayStep> Replay::obtain(const ValueIds& values) {
+  heed_confinement();
   using Kind = ReplayStep::Kind;
   const Chain chain = chain_to(values);
   if (chain.empty()) return {};

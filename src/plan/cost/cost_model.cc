@@ -4,6 +4,7 @@
 #include <bit>
 #include <set>
 
+#include "base/confinement.h"
 #include "plan/backward/gradient_shape.h"
 #include "plan/liveness.h"
 #include "plan/multiply_geometry.h"
@@ -176,6 +177,7 @@ Cost CostModel::operation(std::size_t number, const GangRates& rates) const {
 }
 
 ProgramCost CostModel::program(const GangRates& rates) const {
+  heed_confinement();
   ProgramCost total;
   for (std::size_t number = 0; number < program_.operations.size(); ++number) {
     const Cost cost = operation(number, rates);

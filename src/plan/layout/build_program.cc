@@ -4,6 +4,7 @@
 #include <deque>
 #include <iterator>
 
+#include "base/confinement.h"
 #include "plan/geometry.h"
 #include "plan/layout/grid.h"
 #include "plan/layout/invariants.h"
@@ -72,6 +73,7 @@ class Builder {
 
  private:
   void carry_out(const Request& first) {
+    heed_confinement();
     Tasks waiting{first};
     while (!waiting.empty()) {
       Task task = std::move(waiting.front());

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/confinement.h"
 #include "plan/geometry.h"
 #include "plan/layout/tunables.h"
 #include "plan/multiply_geometry.h"
@@ -167,6 +168,7 @@ class GridSearch {
 }  // namespace
 
 Grid choose_grid(const ModeTree& tree, TreeId step, const Limits& limits, Rank gang_size) {
+  heed_confinement();
   const TreeNode& node = tree[step];
   return GridSearch(tree[node.main].modes, tree[node.operand].modes, node.modes, limits, gang_size)
       .run();

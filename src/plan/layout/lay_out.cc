@@ -4,6 +4,7 @@
 #include <bit>
 #include <cmath>
 
+#include "base/confinement.h"
 #include "plan/backward/tunables.h"
 #include "plan/checkpoint_places.h"
 #include "plan/geometry.h"
@@ -317,6 +318,7 @@ class Search {
   }
 
   Program build(const Limits& limits) const {
+    heed_confinement();
     const Rank size = gang_size_;
     const GangRates rates(problem_.profile, problem_.network.element, size,
                           count_gangs(problem_.profile, size, problem_.table.slices()));

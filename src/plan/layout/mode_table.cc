@@ -1,5 +1,6 @@
 #include "plan/layout/mode_table.h"
 
+#include "base/confinement.h"
 #include "base/error.h"
 #include "plan/geometry.h"
 #include "plan/tunables.h"
@@ -51,6 +52,7 @@ void ModeTable::append(Modes& modes, std::uint32_t begin, std::uint32_t end) con
 }
 
 Modes ModeTable::modes_on(const Indices& axes) const {
+  heed_confinement();
   Modes modes;
   for (IndexId index : axes) append(modes, spans_[index].unsliced, spans_[index].end);
   return modes;

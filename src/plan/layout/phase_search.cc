@@ -5,6 +5,7 @@
 #include <memory>
 #include <utility>
 
+#include "base/confinement.h"
 #include "base/small_vector.h"
 #include "plan/layout/block_modes.h"
 #include "plan/layout/pass_estimate.h"
@@ -127,6 +128,7 @@ class PhaseSearch {
   }
 
   void leave_place() {
+    heed_confinement();
     Blocking previous;
     for (Mode mode : way_->last.block_modes) previous.push_back(cursor_.lifetime(mode));
 

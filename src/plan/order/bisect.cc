@@ -5,6 +5,7 @@
 #include <numeric>
 #include <queue>
 
+#include "base/confinement.h"
 #include "plan/order/path.h"
 #include "plan/order/tunables.h"
 
@@ -78,6 +79,7 @@ class Cutter {
   }
 
   void move(TensorId tensor) {
+    heed_confinement();
     ++moves_;
     flip(tensor);
     free_[tensor] = false;
@@ -149,6 +151,7 @@ class Cutter {
 
 // The recursion is shallow, since no side has less than a fixed share of its part.
 TensorId join_part(std::span<TensorId> part, double share, Cutter& cutter, PathBuilder& builder) {
+  heed_confinement();
   if (part.size() == 1) return part.front();
   const std::size_t first = cutter.split(part, std::max<std::size_t>(1, share * part.size()));
   const TensorId left = join_part(part.first(first), share, cutter, builder);

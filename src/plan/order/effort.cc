@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/confinement.h"
 #include "plan/order/tunables.h"
 
 namespace harrow::order {
@@ -47,6 +48,7 @@ bool Budget::stopped() const {
 }
 
 bool Effort::spend(double rotations) {
+  heed_confinement();
   spent_ += rotations * kRotationTime;
   budget_.count(rotations * kRotationTime);
   return !exhausted();

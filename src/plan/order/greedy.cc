@@ -5,6 +5,7 @@
 #include <queue>
 #include <tuple>
 
+#include "base/confinement.h"
 #include "plan/order/tunables.h"
 
 namespace harrow::order {
@@ -55,6 +56,7 @@ class Greedy {
 
   // Offers the steps between `tensor` and its neighbours; on a crowded index, only the newest.
   void enter(TensorId tensor) {
+    heed_confinement();
     Tensors neighbours;
     for (Leg leg : builder_.legs(tensor)) {
       Tensors& holders = holders_[leg.index];

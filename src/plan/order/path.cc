@@ -3,6 +3,7 @@
 #include <numeric>
 #include <queue>
 
+#include "base/confinement.h"
 #include "base/error.h"
 
 namespace harrow::order {
@@ -66,6 +67,7 @@ PathBuilder::PathBuilder(const Graph& graph)
 }
 
 TensorId PathBuilder::join(TensorId left, TensorId right) {
+  heed_confinement();
   const TensorId result = legs_.size();
   Legs legs;
   joiner_.join(legs_[left], legs_[right], legs);

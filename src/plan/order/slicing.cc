@@ -5,6 +5,7 @@
 #include <limits>
 #include <optional>
 
+#include "base/confinement.h"
 #include "plan/order/tunables.h"
 
 namespace harrow::order {
@@ -85,6 +86,7 @@ Shares measure_shares(const Tree& tree) {
 }  // namespace
 
 bool slice_further(Tree& tree, Random& random) {
+  heed_confinement();
   const Shares shares = measure_shares(tree);
   const std::vector<std::uint64_t> sizes = remaining_sizes(tree);
   const bool needs_more = tree.slices() < tree.scoring().min_slices();
