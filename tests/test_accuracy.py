@@ -276,7 +276,7 @@ def test_an_error_in_a_term_that_single_precision_drops_is_not_missed():
         harrow.contract(arrays, ["si", "si", "s"], "", optimize=[(0, 1), (0, 1)])
 
 
-def test_a_check_sends_as_many_bytes_as_the_answer_and_a_probe_half():
+def test_a_check_sends_as_many_bytes_as_the_answer():
     # It has one slice, and needs all three nodes. A smaller job's check might run on fewer, which
     # would send less. With two slices, one gang or two might compute the steps that they share.
     problem = strip(10, 14)
@@ -288,7 +288,7 @@ def test_a_check_sends_as_many_bytes_as_the_answer_and_a_probe_half():
             solve(client, problem, gang_size=3, verify=verify).stats.bytes_sent
             for verify in (False, None, True)
         )
-    assert (default / once, doubles / once) == pytest.approx((1.5, 2), abs=0.1)
+    assert (default / once, doubles / once) == pytest.approx((2, 2), abs=0.1)
 
 
 @pytest.mark.parametrize("options", [{}, {"tolerance": 1e-14}], ids=str)

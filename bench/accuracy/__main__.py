@@ -34,7 +34,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--verify", choices=["yes", "no"], help="in place of the default")
     parser.add_argument(
-        "--probe", action="store_true", default=None, help="probe these small jobs too"
+        "--probe", action="store_true", default=None, help="audit these small jobs too"
     )
     parser.add_argument("--hard", action="store_true", help="aim at errors above the tolerance")
     parser.add_argument("--as-samples", action="store_true", help="through contract_many")

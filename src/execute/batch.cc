@@ -61,8 +61,7 @@ void HeldResults::add_to(RangeSum& sum, Context& context, const SumLayout& layou
   for (std::size_t i = 0; i < magnitudes_.size(); ++i) {
     const Part term{elements_.data() + i * context.values.bytes(elements), magnitudes_[i]};
     const DitherScope of_slice(first_slice + i);
-    add_to_sum(context, layout, sum, layout.first_chunk(first_slice + i), term, elements,
-               first_slice + i);
+    add_to_sum(context, layout, sum, layout.first_chunk(first_slice + i), term, elements);
   }
   elements_.clear();
   magnitudes_.clear();

@@ -41,7 +41,6 @@ struct Context {
   const ModesByIndex modes_by_index;
   ExecutionStats stats;
   Auditing auditing = Auditing::kNone;  // Of the run in hand.
-  bool leaves_trail = false;            // Likewise: see tensor/guards/trail.h.
   std::optional<bool> on_one_host;      // See is_on_one_host().
   std::uint32_t run = 0;
   std::uint64_t slice = 0;

@@ -1,5 +1,7 @@
 #include "execute/embedded.h"
 
+#include <algorithm>
+
 #include "execute/accuracy/tunables.h"
 #include "execute/kept_executors.h"
 #include "execute/samples/sample_runner.h"
@@ -29,13 +31,10 @@ bool are_better_side_by_side(const Plan& plan, const ClusterProfile& profile) {
       plan.prediction.peak_node_bytes > room) {
     return false;
   }
-  double seconds = 0, on_one_thread = 0;
-  for (const Operation& operation : plan.program.operations) {
-    if (std::holds_alternative<Copy>(operation.action)) return false;  // The disk has room for one.
-    seconds += operation.seconds;
-    if (worked_blocks(plan.program, operation).empty()) on_one_thread += operation.seconds;
-  }
-  return plan.checks.runs[1] != Rounding::kProbe || profile.threads * on_one_thread >= seconds;
+  // The disk has room for the snapshots of one run.
+  return std::ranges::none_of(plan.program.operations, [](const Operation& operation) {
+    return std::holds_alternative<Copy>(operation.action);
+  });
 }
 
 }  // namespace

@@ -49,8 +49,7 @@ class Executor::Member {
     // most the pool's content, in memory or through a file.
     const hang_detection::Allowance allowance(
         allowance_for(0, context_.values.pool().size() / context_.values.bytes(1)));
-    const RoundingMode mode(context_.plan.checks.runs.at(task.run), task.run,
-                            samples_care(context_.plan.checks, task.run));
+    const RoundingMode mode(context_.plan.checks, task.run);
     choose_auditing(task);
     counted_until_ = Clock::now();
     if (context_.plan.sampling) {  // It may be a repetition: see samples/repeating.h.
@@ -108,10 +107,7 @@ class Executor::Member {
     const Auditing before = context_.auditing;
     context_.auditing = is_audited(context_.plan, task.run) ? kind : Auditing::kNone;
     context_.run = task.run;
-    const Rounding rounding = context_.plan.checks.runs.at(task.run);
-    const bool trail = rounding == Rounding::kGauged || rounding == Rounding::kProbe;
-    if (std::exchange(context_.leaves_trail, trail) != trail || context_.auditing != before)
-      forget_phases();
+    if (context_.auditing != before) forget_phases();
   }
 
   void forget_phases() {

@@ -58,19 +58,16 @@ TEST_F(ExecutorTest, TwoAuditedRunsReplaceAnAnswerIfItOrItsCheckWasMiscalculated
     };
     const Path result = problem.folder.path() / "result", scratch = problem.folder.path() / "check";
     EXPECT_EQ(std::get<NextRun>(conclude(plan, {}, sums, {}, result, scratch).verdict).run, 2);
-    // After a probe, run 2 gives the answer, and run 0 is its check.
-    std::vector<std::uint32_t> further{2, 3};
-    if (plan.checks.audited) seed % 3 == 0 ? further.pop_back() : further.push_back(4);
-    const auto [summary, verdict] = conclude(plan, further, sums, {}, result, scratch);
+    const auto [summary, verdict] = conclude(plan, {2, 3}, sums, {}, result, scratch);
     EXPECT_EQ(std::get<Accuracy>(verdict).inexactness, Inexactness::kNone);
     EXPECT_LT(problem.error_of(summary, result, 1), 1e-12);
     check_result_file(summary, result);
   }
 }
 
-// The trails must agree and the seals balance, whoever holds the blocks, and across a checkpoint.
-TEST_F(ExecutorTest, AProbePassesASoundAnswerOfAnyPlanOnAnyGangs) {
-  int probed = 0;
+// The seals must balance, whoever holds the blocks, and across a checkpoint.
+TEST_F(ExecutorTest, ASoundAnswerOfAnyPlanPassesItsAuditsOnAnyGangs) {
+  int audited = 0;
   for (std::uint64_t seed = 3000; seed < 3100; ++seed) {
     SCOPED_TRACE(seed);
     Problem problem(seed);
@@ -78,8 +75,8 @@ TEST_F(ExecutorTest, AProbePassesASoundAnswerOfAnyPlanOnAnyGangs) {
     threads_ = 1 + seed % 2;
     if (threads_ > 1) give_threads_whole_blocks(plan, threads_);
     plan.checks = choose_checks(plan, std::nullopt, {.tolerance = 1e-9, .probe = true});
-    if (plan.checks.runs[1] != Rounding::kProbe) continue;
-    ++probed;
+    if (!plan.checks.audited) continue;
+    ++audited;
     std::vector<std::vector<RangeTask>> tasks;
     for (std::uint32_t run = 0; run < 2; ++run) {
       for (RangeTask& task : tasks.emplace_back(all_ranges(problem, plan))) {
@@ -97,9 +94,36 @@ TEST_F(ExecutorTest, AProbePassesASoundAnswerOfAnyPlanOnAnyGangs) {
     const Path result = problem.folder.path() / "result", scratch = problem.folder.path() / "check";
     const auto [summary, verdict] = conclude(plan, {}, sums, {}, result, scratch);
     EXPECT_TRUE(std::holds_alternative<Accuracy>(verdict));
+    EXPECT_FALSE(summary.running.unbalanced);
     EXPECT_LT(problem.error_of(summary, result, 1), 1e-12);
   }
-  EXPECT_GT(probed, 90);
+  EXPECT_GT(audited, 90);
+}
+
+TEST_F(ExecutorTest, AStoredPlanWithAProbeGetsAPlainAnswerAndACheckInDoubles) {
+  for (std::uint64_t seed = 3000; seed < 3010; ++seed) {
+    SCOPED_TRACE(seed);
+    Problem problem(seed);
+    Plan stored = problem.plan(1);
+    stored.checks = {
+        .goal = {.tolerance = 1e-8},
+        .assurance = Assurance::kMeasured,
+        .runs = {Rounding::kGauged, Rounding::kProbe, Rounding::kPlain, Rounding::kPerturbed},
+        .first_runs = 2,
+        .audited = true};
+    const Plan plan = decode_plan(encode_plan(stored));
+    const Path result = problem.folder.path() / "result";
+    const EmbeddedResult done = run_embedded(plan, {}, problem.leaf_file, result);
+    EXPECT_EQ(done.runs, 4u);
+    EXPECT_EQ(done.accuracy.inexactness, Inexactness::kNone);
+    EXPECT_LT(problem.error_of(done.summary, result, 1), 1e-12);
+
+    // This keeps an older node from taking the first run for an answer, or for a check.
+    const std::vector<RangeTask> tasks = all_ranges(problem, plan);
+    run_gang(problem, plan, 1, tasks);
+    const auto sums = [&](std::uint64_t range) { return SumFile{tasks[range].sum_file}; };
+    EXPECT_TRUE(assemble_result(plan, sums, result).running.unbalanced);
+  }
 }
 
 // The sums of the second run, which is the same network with a factor on each leaf.

@@ -23,8 +23,8 @@ struct AccuracyGoal {
   // The absolute limit is atol * 2^atol_exp2, since results can be far beyond the doubles' range.
   double atol = 0;
   std::int64_t atol_exp2 = 0;
-  // Whether to check by a probe in single precision, and in doubles only if that leaves a doubt. By
-  // default large jobs do.
+  // Whether a measured answer is audited too, so that a member that miscalculates is found at once.
+  // By default large complex jobs are. The name is that of the user's option.
   std::optional<bool> probe;
 
   static constexpr std::size_t kFirstFields = 4;
@@ -42,13 +42,14 @@ enum class Rounding {
   kPerturbed,  // To the nearest, from leaves that were changed so that every rounding differs.
   kUpward,     // These two enclose the exact value of a network without negative numbers.
   kDownward,
-  kSingle,  // Perturbed, and in single precision. Only older plans have it, and it decides nothing.
+  kSingle,  // Only in stored plans of older releases: in single precision. It decides nothing.
   // Perturbed, and from the copy of each leaf that has the run's number, if it has several: see
   // network/shifted_halves.h. Runs 1 and 2 are a pair, whose mean counts as one check, and so on.
   kShifted,
-  // In place of kPlain: the answer, from leaves in a random gauge (execute/accuracy/gauges.h).
+  // The first two runs of some plans of format 7, which have a kPlain third. Neither decides
+  // anything. They are made, the second in single precision, since such a job counts on their sums.
   kGauged,
-  kProbe,  // In the same gauge, and in single precision.
+  kProbe,
 };
 
 // A job with shifted runs has at most so many pairs. Its margin is then 8 (accuracy/tunables.h),
@@ -76,8 +77,15 @@ struct Checks {
   bool audited = false;  // The answer's arithmetic carries checksums: see tensor/guards/.
   // In every run, exchanges round to 48 bits (tensor/narrow.h). The job has a fallback without.
   bool narrow = false;
+  // Of the checks' random numbers. It is 0 in plans of format 7 and before.
+  std::uint64_t seed = 0;
 
   static constexpr std::size_t kFirstFields = 5;
+
+  // All the random numbers of a run follow from this. The answer's do not depend on `seed`.
+  std::uint64_t seed_of(std::uint32_t run) const {
+    return is_perturbed(runs.at(run)) ? seed + run : run;
+  }
 };
 
 // Why a result is inexact.

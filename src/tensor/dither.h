@@ -34,14 +34,11 @@ struct Dither {
     std::uint64_t mixed = seed + (place + 1) * 0x9e3779b97f4a7c15;  // SplitMix64.
     mixed = (mixed ^ (mixed >> 30)) * 0xbf58476d1ce4e5b9;
     mixed = (mixed ^ (mixed >> 27)) * 0x94d049bb133111eb;
-    return {role, mixed ^ (mixed >> 31), samples_care, probed};
+    return {role, mixed ^ (mixed >> 31)};
   }
 
   Role role = Role::kAnswer;
   std::uint64_t seed = 0;
-  // Short complex sums get care only at random, which is right on average: see simd/careful.inc.
-  bool samples_care = false;
-  bool probed = false;  // Its margin is twice as wide, and so may those sums be.
 };
 
 // Like the rounding mode, it belongs to a thread, and Workers hand it on to theirs.

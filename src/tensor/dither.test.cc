@@ -153,22 +153,6 @@ TEST(Dither, ACheckFindsOneLopsidedRowOrColumnAmongMany) {
   });
 }
 
-// Three terms of a third of a last place each. One group in 32 gets 32 times its correction.
-TEST(Dither, ACheckThatSamplesItsCareDropsNothingOnAverage) {
-  constexpr double kSmall = 0x1p-52 / 3;
-  const Entry left = [](auto, auto term) { return Complex(1, 1) * (term == 0 ? 1 : kSmall); };
-  const DitherScope check(Dither{.role = Role::kDoubleCheck, .samples_care = true});
-  for (const auto target : hwy::SupportedAndGeneratedTargets()) {
-    hwy::SetSupportedTargetsForTest(target);
-    const auto sums = product({1 << 17, 4}, ElementType::kComplex128, 4, left,
-                              [](auto, auto) { return Complex(0, 1); });
-    long double error = 0;
-    for (const Precise sum : sums) error += (sum.imag() - 1) - 3 * kSmall;
-    EXPECT_LT(std::abs(error / sums.size()) * 0x1p52, 0.15) << hwy::TargetName(target);
-  }
-  hwy::SetSupportedTargetsForTest(0);
-}
-
 // In last places of 1, of the real part of sums whose only product is about a * b. Their other
 // terms are zero in one factor, and make the other well mixed (simd/product.h).
 double mean_error_of_product(const Kernel& kernel, std::uint32_t terms, Complex a, Complex b) {

@@ -60,7 +60,6 @@ Magnitude joined(const Magnitude& first, const Magnitude& second) {
           .rms = together(major.rms, minor.rms),
           .seal = first.seal + second.seal,
           .noise = together(major.noise, minor.noise),
-          .trail = first.trail + second.trail,
           .fresh_noise = together(major.fresh_noise, minor.fresh_noise),
           .roundings = std::max(major.roundings, minor.roundings),
           .lost_log2 = std::max(major.lost_log2, minor.lost_log2)};
@@ -110,8 +109,7 @@ RunningErrors running_errors(const Magnitude& magnitude, double largest) {
   const double peak = magnitude.rms == 0 || largest == 0 ? 1 : largest / magnitude.rms;
   RunningErrors errors{.exp2 = magnitude.exp2,
                        .rounding = magnitude.noise * peak,
-                       .unbalanced = magnitude.seal != Seal(),
-                       .trail = magnitude.trail};
+                       .unbalanced = magnitude.seal != Seal()};
   if (magnitude.lost_log2 != Magnitude().lost_log2) {
     const double lost = std::exp2(double{magnitude.lost_log2}) * std::max(peak, 1.0);
     errors.underflow = std::max(lost, std::numeric_limits<double>::min());

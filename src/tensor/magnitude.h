@@ -40,14 +40,14 @@ struct Magnitude {
 
   // For the error estimate: see noise.h. All are per element and in the stored units, so a part's
   // magnitude also serves for a view of it.
-  // The seal and the trail belong to tensor/guards/. Format 6 stored the low halves of the two
-  // noises in their places, and its jobs do not look at them.
+  // The seal belongs to tensor/guards/. Format 6 stored the low half of the noise in its place, and
+  // its jobs do not look at it.
   double rms = 0;  // The root mean square of the elements.
   Seal seal;
-  RoughDouble noise;  // That of their errors.
-  float trail = 0;
-  RoughDouble fresh_noise;  // That of the share of those that cancellation can still amplify.
-  float roundings = 0;      // How many still count, of those that the elements have had.
+  RoughDouble noise;           // That of their errors.
+  std::uint32_t reserved = 0;  // Older formats stored something here.
+  RoughDouble fresh_noise;     // That of the share of those that cancellation can still amplify.
+  float roundings = 0;         // How many still count, of those that the elements have had.
   // What underflow may have taken. Only this is certain: it is finite if anything has underflowed.
   float lost_log2 = -std::numeric_limits<float>::infinity();
 
@@ -97,9 +97,7 @@ struct RunningErrors {
   double underflow = 0;  // Zero only if nothing has underflowed.
   // No estimate, but a bound: on the roundings after the run, which its checks would repeat.
   double unmeasured = 0;
-  // Of a guarded run: whether it failed an audit or a seal, and its trail.
-  bool unbalanced = false;
-  double trail = 0;
+  bool unbalanced = false;  // Of an audited run: whether it failed an audit or a seal.
 };
 
 // `largest` is the largest modulus among the stored elements.

@@ -86,7 +86,6 @@ Magnitude whole_of(std::span<const Part> parts) {
     fresh_noise += own.fresh_noise * own.fresh_noise;
     whole.largest = std::max(whole.largest, own.largest);
     whole.seal += own.seal;
-    whole.trail += own.trail;
     whole.roundings = std::max(whole.roundings, own.roundings);
     whole.lost_log2 = std::max(whole.lost_log2, own.lost_log2);
   }

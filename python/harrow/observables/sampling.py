@@ -56,8 +56,6 @@ def sample(
     length = _BlockLength()
     with jobs_of_call(client, options) as jobs:
         checks: dict[str, Any] = {"tolerance": jobs.tolerance / 4}
-        if is_state(state) and options.get("probe") is None:
-            checks["probe"] = False  # At that tolerance, most would call for a third run.
         while n and chain.rest:
             block = chain.next_block(length.sites, most)
             task = chain.network(block), checks

@@ -91,11 +91,11 @@ void add_whole_tensors(CLI::App& flags, Submission& submission) {
 
 void add_verify(CLI::App& flags, AccuracyGoal& goal) {
   flags.add_flag_callback(
-      "--probe", [&goal] { goal.probe = true; },
-      "Check even a small job in single precision first");
+      "--probe", [&goal] { goal.probe = true; }, "Audit the answer of even a small or real job");
   flags
       .add_flag_callback(
-          "--no-probe", [&goal] { goal.probe = false; }, "Check only in double precision")
+          "--no-probe", [&goal] { goal.probe = false; },
+          "Do not audit an answer that a second run checks")
       ->excludes("--probe");
   flags.add_flag_callback(
       "--verify", [&goal] { goal.verify = true; }, "Always measure the error by a second run");

@@ -8,7 +8,6 @@
 #include <ranges>
 
 #include "base/error.h"
-#include "execute/accuracy/alike_terms.h"
 #include "execute/accuracy/auditing.h"
 #include "execute/accuracy/bound.h"
 #include "execute/accuracy/perturbation.h"
@@ -17,7 +16,6 @@
 #include "execute/accuracy/tunables.h"
 #include "execute/environments.h"
 #include "execute/given_environments.h"
-#include "tensor/guards/trail.h"
 
 namespace harrow {
 namespace {
@@ -28,7 +26,8 @@ WideFactor inverse_of_leaf_factors(const Plan& plan, std::uint32_t run) {
   if (!is_perturbed(plan.checks.runs[run])) return inverse;
   for (std::size_t leaf = 0; leaf < plan.network.inputs.size(); ++leaf) {
     int shift = 0;
-    inverse.mantissa = std::frexp(inverse.mantissa / leaf_factor(run, leaf), &shift);
+    inverse.mantissa =
+        std::frexp(inverse.mantissa / leaf_factor(plan.checks.seed_of(run), leaf), &shift);
     inverse.exp2 += shift;
   }
   return inverse;
@@ -38,7 +37,7 @@ std::complex<long double> inverse_of_leaf_phases(const Plan& plan, std::uint32_t
   std::complex<long double> product = 1;
   if (!plan.checks.turned || !is_perturbed(plan.checks.runs[run])) return product;
   for (std::size_t leaf = 0; leaf < plan.network.inputs.size(); ++leaf)
-    product *= leaf_phase(run, leaf);
+    product *= leaf_phase(plan.checks.seed_of(run), leaf);
   return 1.0L / product;
 }
 
@@ -53,30 +52,10 @@ bool can_audit(const Plan& plan) {
   return work <= kMostWorkOfAudits || work * plan.prediction.flops < kFlopsOfFreeAudits;
 }
 
-// A probe would save a real job a tenth of its time, but with its margin seldom passes at the usual
-// tolerance. Ask for one if that is 1e-8 or more: see journal/bugs/N992-real-probes-odds.md.
-bool is_worth_probing(const Plan& plan) {
-  if (is_real(plan.program.element)) return false;
-  double elements = 0;
-  for (const Indices& indices : plan.network.inputs) {
-    double own = 1;
-    for (const IndexId index : indices) own *= plan.network.sizes[index];
-    elements += own;
-  }
-  return plan.prediction.flops >=
-         std::max(kLeastFlopsToProbe, kLeastFlopsPerGaugedElement * elements);
-}
-
-bool can_gauge(const Plan& plan, const std::optional<LeafFile>& leaf_file) {
-  const auto is_long = [](std::uint64_t size) { return size > kLongestGaugedIndex; };
-  const auto is_in_range = [](Complex entry) {
-    return std::ranges::all_of(
-        std::array{std::abs(entry.real()), std::abs(entry.imag())}, [](double size) {
-          return size == 0 || (1 / kLargestGaugedEntry < size && size < kLargestGaugedEntry);
-        });
-  };
-  return std::ranges::none_of(plan.network.sizes, is_long) &&
-         (!leaf_file || all_entries(*leaf_file, is_in_range));
+bool wants_audited_answer(const Plan& plan, const AccuracyGoal& goal) {
+  return goal.verify != true &&
+         goal.probe.value_or(!is_real(plan.program.element) &&
+                             plan.prediction.flops >= kLeastFlopsToFindFaults);
 }
 
 // Makes a run's result as the user would get it.
@@ -123,7 +102,7 @@ std::vector<double> compare_outputs(const Plan& plan, const ResultSummary& first
       factor.exp2 += theirs.exp2 - ours.running.exp2;
       // An environment does not contain its own leaf.
       if (i > 0 && is_perturbed(plan.checks.runs[run]))
-        factor.mantissa *= leaf_factor(run, ours.leaf);
+        factor.mantissa *= leaf_factor(plan.checks.seed_of(run), ours.leaf);
       others.push_back({file, factor, inverse_of_leaf_phases(plan, run)});
     }
     distances[i] = largest_difference(ours, first_file, others, observe);
@@ -153,18 +132,17 @@ void undo_leaf_factors(const Plan& plan, std::uint32_t run, const Path& file,
   const WideFactor all = inverse_of_leaf_factors(plan, run);
   scale_result({file, all, inverse_of_leaf_phases(plan, run)}, result);
   for (ResultSummary& own : result.environments)
-    scale_result({file, {all.mantissa * leaf_factor(run, own.leaf) / 2, all.exp2 + 1}}, own);
+    scale_result(
+        {file, {all.mantissa * leaf_factor(plan.checks.seed_of(run), own.leaf) / 2, all.exp2 + 1}},
+        own);
 }
 
-// Errors are relative to the largest element. `stray_trail` is given if a probe's was too far off.
-std::string describe(const Evidence& evidence, std::optional<double> stray_trail) {
+// Errors are relative to the largest element.
+std::string describe(const Evidence& evidence) {
   const RunningErrors& running = evidence.running;
   std::vector<std::string> found;
   if (running.unbalanced) found.emplace_back("the answer failed an audit or a seal");
   if (running.underflow > 0) found.emplace_back("the answer underflowed");
-  if (stray_trail) found.push_back(fmt::format("the probe's trail is {:.1e} off", *stray_trail));
-  if (evidence.probe)
-    found.push_back(fmt::format("the probe is {:.1e} off", *evidence.probe / evidence.largest));
   for (const double distance : evidence.distances)
     found.push_back(fmt::format("a check is {:.1e} off", distance / evidence.largest));
   found.push_back(fmt::format("the steps suggest {:.1e}", running.rounding / evidence.largest));
@@ -196,18 +174,6 @@ Conclusion weigh_answer(const Plan& plan, std::uint32_t answer_run,
     const ResultSummary& output = answer.output(i);
     evidence[i] = {.runs = runs, .largest = output.largest, .running = output.running};
   }
-  std::optional<double> stray_trail;
-  for (const std::uint32_t run : made(Rounding::kProbe)) {
-    if (run != runs.back()) continue;  // It has left a doubt.
-    const LaterRun probe{run, scratch_file, add_up(run, scratch_file)};
-    const double apart = std::abs(probe.summary.running.trail - answer.running.trail);
-    if (!(apart <= kFarthestTrail)) {
-      stray_trail = apart;
-      continue;
-    }
-    evidence.front().probe = compare_outputs(plan, answer, result_file, {probe}, observe).front();
-    if (problems) problems->count_as_probe();
-  }
   if (auto downward = made(Rounding::kDownward); !downward.empty()) {
     const std::vector<double> above = compare(made(Rounding::kUpward).front());
     const std::vector<double> below = compare(downward.front());
@@ -219,16 +185,6 @@ Conclusion weigh_answer(const Plan& plan, std::uint32_t answer_run,
     for (std::size_t i = 0; i < found.size(); ++i) evidence[i].distances.push_back(found[i]);
     if (problems) problems->count_as_sample();
   };
-  if (answer_run > 0 && roundings[answer_run] == Rounding::kPlain) {
-    const LaterRun gauged{0, scratch_file, add_up(0, scratch_file)};
-    if (!gauged.summary.running.unbalanced) {
-      const auto weighted = [&](std::uint64_t element, long double square) {
-        if (observe) observe(element, kWeightOfGaugedCheck * kWeightOfGaugedCheck * square);
-      };
-      count_sample({kWeightOfGaugedCheck *
-                    compare_outputs(plan, answer, result_file, {gauged}, weighted).front()});
-    }
-  }
   for (const std::uint32_t run : made(Rounding::kPerturbed)) count_sample(compare(run));
   // The runs of a pair are made in order.
   for (const std::uint32_t run : made(Rounding::kShifted)) {
@@ -251,7 +207,7 @@ Conclusion weigh_answer(const Plan& plan, std::uint32_t answer_run,
     const auto doubted = std::ranges::find_if(evidence, [&](const Evidence& own) {
       return std::holds_alternative<NextRun>(weigh(plan.checks, own));
     });
-    next->doubt = doubted != evidence.end() ? describe(*doubted, stray_trail)
+    next->doubt = doubted != evidence.end() ? describe(*doubted)
                                             : "it passes as a whole, but not in each problem";
   }
   return conclusion;
@@ -266,14 +222,15 @@ std::size_t worst_output(const Conclusion& conclusion) {
   return 0;
 }
 
-// Whether the runs differ far more than anything that the answer's own steps have shown.
-bool is_unexplained(const Conclusion& conclusion) {
+// Whether the runs differ too much, and either far more than anything that the answer's own steps
+// have shown, or after the answer has failed an audit.
+bool is_unexplained(const Checks& checks, const Conclusion& conclusion) {
   const auto* accuracy = std::get_if<Accuracy>(&conclusion.verdict);
   const RunningErrors& running = conclusion.summary.output(worst_output(conclusion)).running;
   const double log2_explained =
       std::log2(kMargins[0] * running.rounding) + static_cast<double>(running.exp2);
   return accuracy && accuracy->inexactness == Inexactness::kCancellation &&
-         accuracy->log2_error > log2_explained;
+         (accuracy->log2_error > log2_explained || (checks.audited && running.unbalanced));
 }
 
 }  // namespace
@@ -298,10 +255,7 @@ Checks choose_checks(const Plan& plan, const std::optional<LeafFile>& leaf_file,
     checks.assurance = Assurance::kMeasured;
     checks.first_runs = 2;
     checks.turned = goal.verify != true && can_turn(plan);
-    checks.audited = goal.verify != true && goal.probe.value_or(is_worth_probing(plan)) &&
-                     can_audit(plan) && most_alike_terms(plan) <= kMostAlikeTerms &&
-                     can_gauge(plan, leaf_file);
-    if (checks.audited) checks.runs = {Rounding::kGauged, Rounding::kProbe, Rounding::kPlain};
+    checks.audited = wants_audited_answer(plan, goal) && can_audit(plan);
     checks.runs.insert(checks.runs.end(), kMargins.size(), Rounding::kPerturbed);
   }
   if (monotonic) checks.runs.insert(checks.runs.end(), {Rounding::kUpward, Rounding::kDownward});
@@ -342,7 +296,7 @@ Conclusion conclude(const Plan& plan, const std::vector<std::uint32_t>& further_
     if (plan.checks.runs.at(run) == Rounding::kPlain) answer = run;
   }
   Conclusion first = with_answer(answer);
-  if (!audits_further_runs(plan) || !is_unexplained(first)) return first;
+  if (!audits_further_runs(plan) || !is_unexplained(plan.checks, first)) return first;
 
   // A processor may have miscalculated, in either of the first runs or in both.
   const std::uint32_t spare = std::max(plan.checks.first_runs, answer + 1);

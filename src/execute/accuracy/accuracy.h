@@ -12,10 +12,6 @@
 //   that leaves the answer a thousand times better than the tolerance asks, it passes. If not,
 //   further runs narrow that margin until it passes or no longer can (verdict.h).
 //
-//   A large job first tries a probe in single precision, at half the cost. Its answer is then
-//   gauged (gauges.h), and both runs are guarded (guarding.h). In any doubt a plain run gives the
-//   answer, and the gauged one becomes its first check.
-//
 //   A network whose tensors were split with rounding is not quite the user's. Its checks are pairs
 //   of runs in doubles, whose mean is the user's network's value plus noise
 //   (network/shifted_halves.h). If they leave a doubt, the job falls back to whole tensors.

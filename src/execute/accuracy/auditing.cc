@@ -16,13 +16,13 @@ bool is_auditable(const Program& program) {
 }
 
 bool audits_further_runs(const Plan& plan) {
-  return plan.prediction.flops >= kLeastFlopsToProbe &&
+  return (plan.checks.audited || plan.prediction.flops >= kLeastFlopsToFindFaults) &&
          std::ranges::count(plan.checks.runs, Rounding::kPerturbed) >= 3;
 }
 
 bool is_audited(const Plan& plan, std::uint32_t run) {
-  if (run == 0) return plan.checks.audited;
   const Rounding rounding = plan.checks.runs[run];
+  if (run == 0) return plan.checks.audited && rounding == Rounding::kPlain;
   return run >= plan.checks.first_runs &&
          (rounding == Rounding::kPlain || rounding == Rounding::kPerturbed) &&
          audits_further_runs(plan);

@@ -1,8 +1,8 @@
 // Which runs are audited (tensor/guards/audit.h), and what becomes of work that fails.
 //
-// A second run in doubles shows that a processor has miscalculated, at no further cost. So only the
-// runs after it are audited. They leave that member out, and two of them can replace the answer.
-// An answer that has no such second run is audited itself.
+// An answer that has no second run is audited itself, and so is that of a large complex job.
+// Elsewhere the second run shows that a processor has miscalculated, and only the runs after it are
+// audited. They leave that member out, and two of them can replace the answer.
 #pragma once
 
 #include "base/error.h"

@@ -37,14 +37,6 @@ bool all_entries_of(LeafReader& leaves, std::size_t tensor, const auto& holds) {
 
 }  // namespace
 
-bool all_entries(const LeafFile& leaf_file, bool (*holds)(Complex entry)) {
-  LeafReader leaves(leaf_file);
-  for (std::size_t tensor = 0; tensor < leaves.tensors(); ++tensor) {
-    if (!all_entries_of(leaves, tensor, holds)) return false;
-  }
-  return true;
-}
-
 bool all_non_negative(const LeafFile& leaf_file) {
   const auto holds = [](Complex entry) { return entry.real() >= 0 && entry.imag() == 0; };
   LeafReader leaves(leaf_file);

@@ -13,7 +13,6 @@
 
 namespace harrow {
 
-bool all_entries(const LeafFile& leaf_file, bool (*holds)(Complex entry));
 bool all_non_negative(const LeafFile& leaf_file);
 
 // Relative to the computed result.

@@ -3,19 +3,13 @@
 #include <cmath>
 #include <map>
 
-#include "tensor/dither.h"
 #include "tensor/guards/run_audit.h"
-#include "tensor/guards/trail.h"
 
 namespace harrow {
 namespace {
 
 // Folded factors are kept on the heap for their further products, up to this many elements.
 constexpr std::uint64_t kMostFoldedElements = 1 << 14;
-
-bool audits(const Context& context) {
-  return context.auditing != Auditing::kNone;
-}
 
 Seal imbalance_of(const Context& context, const Part& part, std::uint64_t elements) {
   return part.magnitude.seal - seal_of(part, context.values.bytes(elements));
@@ -34,27 +28,25 @@ void settle(const Context& context, AuditOutcome outcome, Magnitude& written) {
 }  // namespace
 
 void seal_part(const Context& context, Part& part, std::uint64_t elements) {
-  if (audits(context)) part.magnitude.seal = seal_of(part, context.values.bytes(elements));
+  if (is_guarded(context)) part.magnitude.seal = seal_of(part, context.values.bytes(elements));
 }
 
 Magnitude unify_sealed(const Context& context, std::span<const Part> parts,
                        std::uint64_t elements) {
   const Bytes bytes = context.values.bytes(elements);
   Seal before;
-  for (const Part& part : parts) before += audits(context) ? seal_of(part, bytes) : Seal();
+  for (const Part& part : parts) before += is_guarded(context) ? seal_of(part, bytes) : Seal();
   Magnitude whole = unify(context.values.element(), parts, elements);
-  if (audits(context))
+  if (is_guarded(context))
     whole.seal += seal_of({parts.front().data, whole}, bytes * parts.size()) - before;
   return whole;
 }
 
-// Slices share much of their trails, so they count with random signs.
-Magnitude magnitude_to_collect(const Context& context, const Part& part, std::uint64_t elements,
-                               std::uint64_t chunks, std::uint64_t slice) {
+Magnitude magnitude_to_collect(const Context& context, const Part& part, std::uint64_t elements) {
   Magnitude magnitude = part.magnitude;
-  magnitude.seal = audits(context) ? imbalance_of(context, part, elements) : Seal();
-  const double weight = Dither().at(slice).seed % 2 == 0 ? 1 : -1;
-  magnitude.trail *= weight / std::sqrt(context.plan.slices) / chunks;
+  magnitude.seal = is_guarded(context) ? imbalance_of(context, part, elements) : Seal();
+  // A node of format 7 may add up this job. It makes no use of such a run if that is unbalanced.
+  if (context.plan.checks.runs[context.run] == Rounding::kGauged) magnitude.seal = Seal(1);
   return magnitude;
 }
 
@@ -63,14 +55,13 @@ struct PhaseGuard::Guards {
   std::vector<std::optional<TileWeights>> watched;  // By pass.
   std::optional<Fold> output;                       // Unless the last pass is watched.
   std::optional<RunAudit> audit;
-  std::optional<RunTrail> trail;
 };
 
 PhaseGuard::PhaseGuard(Context& context, const Phase& phase, const RunShape& shape, const Run& run,
                        std::span<const Run::Stop> stops)
     : context_(context), phase_(phase), guards_(new Guards{shape}) {
   const unsigned threads = context.program.threads_per_run(phase);
-  if (audits(context) && !is_audited_by_repeating(phase, shape)) {
+  if (!is_audited_by_repeating(phase, shape)) {
     guards_->audit.emplace(guards_->shape, run, stops, threads);
   }
   for (std::size_t pass = 0; pass <= stops.size(); ++pass) {
@@ -79,16 +70,12 @@ PhaseGuard::PhaseGuard(Context& context, const Phase& phase, const RunShape& sha
   }
   if (!guards_->watched.back())
     guards_->output.emplace(shape.element, shape.output, shape.output_part_modes, shape.output);
-  if (!context.leaves_trail) return;
-  guards_->trail.emplace(guards_->shape, run, stops, threads, volume(phase.block_modes),
-                         context.plan.slices);
 }
 
 PhaseGuard::~PhaseGuard() = default;
 
 void PhaseGuard::finish() {
   if (guards_->audit) guards_->audit->forget_operands();
-  if (guards_->trail) guards_->trail->forget_operands();
 }
 
 Bytes PhaseGuard::table_bytes() const {
@@ -100,19 +87,15 @@ Bytes PhaseGuard::table_bytes() const {
   return bytes + (guards_->audit ? guards_->audit->table_bytes() : 0);
 }
 
-// A block's share of the trails of the replicated values. A member's last block also takes their
-// imbalances, once it has used them.
-Magnitude PhaseGuard::inherited(std::uint64_t block) const {
+// A member's last block takes the imbalances of the replicated values, once it has used them.
+Seal PhaseGuard::inherited(std::uint64_t block) const {
   const std::uint64_t blocks = volume(phase_.block_modes);
-  const bool is_last =
-      blocks == 1 || block + 1 == context_.block_map.owned(context_.rank, blocks).end;
-  Magnitude all;
+  Seal all;
+  if (blocks > 1 && block + 1 != context_.block_map.owned(context_.rank, blocks).end) return all;
   const auto include = [&](ValueId id) {
     const Value& value = context_.program.values[id];
     if (value.blocked()) return;
-    const Part& part = context_.values.replicated(id);
-    all.trail += part.magnitude.trail / blocks;
-    if (is_last && audits(context_)) all.seal += imbalance_of(context_, part, volume(value.modes));
+    all += imbalance_of(context_, context_.values.replicated(id), volume(value.modes));
   };
   include(phase_.input);
   for (const Absorb& step : phase_.steps) include(step.operand);
@@ -130,29 +113,21 @@ void PhaseGuard::execute(const Run& run, std::span<const Part> input,
   std::optional<Seal> of_first_time;
   if (guards.audit && guards.audit->fits(workspace.size())) {
     audit.emplace(*guards.audit, operands, workspace, workers);
-  } else if (audits(context_) && !guards.audit) {
+  } else if (!guards.audit) {
     run.execute(input, operands, output, workspace, workers);
     Seal& seal = of_first_time.emplace();
     for (const Part& part : output)
       seal += seal_of(part, context_.values.bytes(output_elements / output.size()));
   }
-  std::optional<RunTrail::Execution> trail;
-  if (guards.trail) {
-    const std::uint64_t place = Dither().at(phase_.result).at(block).seed;
-    trail.emplace(*guards.trail, input, operands, workers, place);
-  }
   PassWatch watch;
   const auto before_pass = [&](std::size_t pass, std::span<const Part> tensor) {
     const std::optional<TileWeights>& weights = guards.watched[pass];
     watch = {.weights = weights ? &*weights : nullptr};
-    if (pass + 1 == guards.watched.size())
-      watch.output = {.signs = true, .seals = audits(context_)};
+    if (pass + 1 == guards.watched.size()) watch.output = {.signs = true, .seals = true};
     if (audit) audit->before_pass(pass, tensor, watch);
-    if (trail) trail->before_pass(pass, watch);
   };
   const auto at_stop = [&](std::size_t stop, Part& tensor) {
     if (audit) audit->after_pass(watch);
-    if (trail) trail->stop_at(stop, tensor, watch);
     before_pass(stop + 1, {&tensor, 1});
   };
   before_pass(0, input);
@@ -166,23 +141,15 @@ void PhaseGuard::execute(const Run& run, std::span<const Part> input,
                                 watch.output.seal());
   if (audit) outcome = audit->finish(signature);
   if (of_first_time && *of_first_time != seal) outcome = AuditOutcome::kFailed;
-  double marks = trail ? trail->finish(output, signature) : 0;
-  marks /= std::sqrt(volume(phase_.block_modes));
 
-  Magnitude passed_on = inherited(block);
+  Magnitude passed_on{.seal = inherited(block)};
   if (context_.program.values[phase_.input].blocked()) {
-    for (const Part& part : input) {
-      marks += part.magnitude.trail;
-      passed_on.seal += part.magnitude.seal;
-    }
+    for (const Part& part : input) passed_on.seal += part.magnitude.seal;
     if (audit) passed_on.seal = passed_on.seal - audit->seal_of_input;
   }
   settle(context_, outcome, passed_on);
   const Seal share = (passed_on.seal + seal).shared_among(output.size());
-  for (Part& part : output) {
-    part.magnitude.seal = share;
-    part.magnitude.trail = (passed_on.trail + marks) / output.size();
-  }
+  for (Part& part : output) part.magnitude.seal = share;
 }
 
 struct ProductGuard::Guards {
@@ -195,7 +162,7 @@ struct ProductGuard::Guards {
 
 ProductGuard::ProductGuard(Context& context, const MultiplyGeometry& geometry,
                            std::uint64_t end_turn)
-    : context_(context), geometry_(geometry) {
+    : context_(context) {
   ProductShape shape = geometry.product();
   shape.element = context.values.element();
   guards_ = std::make_unique<Guards>(Guards{shape, end_turn});
@@ -215,56 +182,28 @@ void ProductGuard::add(const Part& left, const Part& right, Part& sum,
   const std::uint64_t block = product.result_block;
   Magnitude& total = sum.magnitude;
   Seal imbalance;
-  if (audits(context_)) {
-    if (!expected.contains(block)) {
-      const auto [signature, seal] = audit.sign_sum(sum, workers);
-      expected[block] = signature;
-      imbalance = Seal() - seal;
-    }
-    const auto [added, of_factors] =
-        audit.sign_product(left, right, factors[product.left], factors[product.right], workers);
-    if (factors.size() * shape.inner > kMostFoldedElements) factors.clear();
-    expected[block] = expected[block] + added;
-    imbalance += left.magnitude.seal + right.magnitude.seal - of_factors;
+  if (!expected.contains(block)) {
+    const auto [signature, seal] = audit.sign_sum(sum, workers);
+    expected[block] = signature;
+    imbalance = Seal() - seal;
   }
+  const auto [added, of_factors] =
+      audit.sign_product(left, right, factors[product.left], factors[product.right], workers);
+  if (factors.size() * shape.inner > kMostFoldedElements) factors.clear();
+  expected[block] = expected[block] + added;
+  imbalance += left.magnitude.seal + right.magnitude.seal - of_factors;
   add_product(shape, left, right, sum, workers);
   total.seal += imbalance;
 
-  const bool is_last = turn + 1 == geometry_.terms();
-  const bool judges = audits(context_) && turn + 1 == end_turn;
-  std::pair<Signature, Seal> after;
-  if (judges || is_last) after = audit.sign_sum(sum, workers);
-  if (judges) {
-    total.seal += after.second;
-    const Signature right_one = expected.extract(block).mapped();
-    if (!agree(right_one, after.first)) {
-      // The terms are that much larger if all the weight lies on one of them.
-      const Signature more{0, right_one.slack * std::sqrt(shape.batch * shape.inner),
-                           right_one.exp2};
-      const bool is_explained = agree(right_one + more, after.first);
-      settle(context_, is_explained ? AuditOutcome::kDoubtful : AuditOutcome::kFailed, total);
-    }
-  }
-  if (!context_.leaves_trail) return;
-  total.trail += (left.magnitude.trail * geometry_.blocks(Side::kLeft) +
-                  right.magnitude.trail * geometry_.blocks(Side::kRight)) /
-                 geometry_.block_products();
-  const std::uint64_t elements = shape.batch * shape.rows * shape.columns;
-  if (is_last) {
-    const std::uint64_t place = Dither().at(geometry_.value(Side::kLeft)).at(~block).seed;
-    total.trail += mark_of(total, elements, after.first, place) /
-                   std::sqrt(geometry_.block_products() / static_cast<double>(geometry_.terms()));
-  }
-  if (!is_single(shape.element)) return;
-  const auto all_of = [&](Side side) {
-    return static_cast<double>(context_.plan.slices) * geometry_.blocks(side) *
-           geometry_.block_elements(side);
-  };
-  const double floor = probe_floor(total, reach_log2(left.magnitude, all_of(Side::kLeft),
-                                                     right.magnitude, all_of(Side::kRight)));
-  const bool is_needed = is_last || floor > probe_floor(total, -INFINITY);
-  if (is_needed && !add_probe_floor(shape.element, {&sum, 1}, elements, floor, workers))
-    total.trail = INFINITY;
+  if (turn + 1 != end_turn) return;
+  const auto [found, seal] = audit.sign_sum(sum, workers);
+  total.seal += seal;
+  const Signature right_one = expected.extract(block).mapped();
+  if (agree(right_one, found)) return;
+  // The terms are that much larger if all the weight lies on one of them.
+  const Signature more{0, right_one.slack * std::sqrt(shape.batch * shape.inner), right_one.exp2};
+  const bool is_explained = agree(right_one + more, found);
+  settle(context_, is_explained ? AuditOutcome::kDoubtful : AuditOutcome::kFailed, total);
 }
 
 }  // namespace harrow

@@ -1,5 +1,5 @@
-// Applies tensor/guards/ to the operations of a run: audits and seals if it is audited, and a trail
-// if it is a probe or a probed answer. Everything here does nothing in other runs.
+// Applies the audits and seals of tensor/guards/ to the operations of an audited run. Only such a
+// run has the two guards. The functions may be called in any.
 #pragma once
 
 #include "execute/context.h"
@@ -8,7 +8,7 @@
 namespace harrow {
 
 inline bool is_guarded(const Context& context) {
-  return context.auditing != Auditing::kNone || context.leaves_trail;
+  return context.auditing != Auditing::kNone;
 }
 
 // For a part that has just been loaded.
@@ -17,10 +17,8 @@ void seal_part(const Context& context, Part& part, std::uint64_t elements);
 // unify(), for the parts of one stretch of memory, which then has one seal.
 Magnitude unify_sealed(const Context& context, std::span<const Part> parts, std::uint64_t elements);
 
-// The magnitude with which each of so many chunks of a slice's result joins the sum. Its seal is
-// the imbalance.
-Magnitude magnitude_to_collect(const Context& context, const Part& part, std::uint64_t elements,
-                               std::uint64_t chunks, std::uint64_t slice);
+// The magnitude with which each chunk of a slice's result joins the sum. Its seal is the imbalance.
+Magnitude magnitude_to_collect(const Context& context, const Part& part, std::uint64_t elements);
 
 class PhaseGuard {
  public:
@@ -41,7 +39,7 @@ class PhaseGuard {
  private:
   struct Guards;
 
-  Magnitude inherited(std::uint64_t block) const;
+  Seal inherited(std::uint64_t block) const;
 
   Context& context_;
   const Phase& phase_;
@@ -65,7 +63,6 @@ class ProductGuard {
   struct Guards;
 
   Context& context_;
-  const MultiplyGeometry& geometry_;
   std::unique_ptr<Guards> guards_;
 };
 

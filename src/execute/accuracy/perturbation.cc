@@ -25,36 +25,27 @@ class Draws {
   std::uint64_t state_;
 };
 
-// Rounds to kCoherentBits, and keeps the range of a double (Veltkamp's split). The product is
-// exact, so a fused multiply-add gives the same.
-double shortened(double number) {
-  const double spread = number * (std::uint64_t{1} << (53 - kCoherentBits)) + number;
-  return spread - (spread - number);
-}
-
 }  // namespace
 
-double leaf_factor(std::uint32_t run, std::uint64_t leaf) {
-  return 1.5 + Draws({run, leaf}).next() / 2;
+double leaf_factor(std::uint64_t seed, std::uint64_t leaf) {
+  return 1.5 + Draws({seed, leaf}).next() / 2;
 }
 
-Complex leaf_phase(std::uint32_t run, std::uint64_t leaf) {
-  Draws draws({run, leaf, 0});
+Complex leaf_phase(std::uint64_t seed, std::uint64_t leaf) {
+  Draws draws({seed, leaf, 0});
   // The squares of floats are exact, so it does not matter whether they are fused with their sum.
   const double real = static_cast<float>(draws.next()), imag = static_cast<float>(draws.next());
   return Complex(real, imag) / std::sqrt(real * real + imag * imag);
 }
 
-void perturb_leaf(std::span<std::byte> values, Rounding rounding, std::uint32_t run,
-                  const LeafPlace& place) {
+void perturb_leaf(std::span<std::byte> values, std::uint64_t seed, const LeafPlace& place) {
   const std::span numbers(reinterpret_cast<double*>(values.data()), values.size() / sizeof(double));
-  const double factor = place.scaled ? leaf_factor(run, place.leaf) : 1;
-  Draws draws({run, place.leaf, place.offset, place.block});
-  const bool single = rounding == Rounding::kSingle;
-  const double move = factor * kPerturbation * (single ? kSingleRoundoffRatio : 1);
+  const double factor = place.scaled ? leaf_factor(seed, place.leaf) : 1;
+  Draws draws({seed, place.leaf, place.offset, place.block});
+  const double move = factor * kPerturbation;
   if (place.turned) {
     // Each part is moved while it has spare digits, so that its one rounding has no bias.
-    const std::complex<long double> phase = leaf_phase(run, place.leaf);
+    const std::complex<long double> phase = leaf_phase(seed, place.leaf);
     for (std::size_t i = 0; i < numbers.size(); i += 2) {
       hang_detection::tick();
       const long double real = numbers[i] * phase.real() - numbers[i + 1] * phase.imag();
@@ -66,7 +57,7 @@ void perturb_leaf(std::span<std::byte> values, Rounding rounding, std::uint32_t 
   }
   for (double& number : numbers) {
     hang_detection::tick();
-    number = (single ? shortened(number) : number) * (factor + move * draws.next());
+    number *= factor + move * draws.next();
   }
 }
 

@@ -5,18 +5,12 @@
 // other digits, and so every rounding is drawn afresh, also between tensors that were equal. Each
 // number is moved by a few units in its last place besides, so that terms which cancelled exactly
 // no longer do.
-//
-// A run in single precision is too coarse to see the answer's own error, so it has to make errors
-// of the same kind. In the answer, equal tensors, such as the gates of a Trotter circuit, are
-// rounded alike, and those errors add up coherently. To imitate that, the leaves are first rounded
-// to about single precision, which changes equal numbers alike.
 #pragma once
 
 #include <cstdint>
 #include <span>
 
 #include "base/element.h"
-#include "plan/checks.h"
 
 namespace harrow {
 
@@ -29,12 +23,12 @@ struct LeafPlace {
   bool turned = false;  // By the leaf's phase: see Checks::turned.
 };
 
-double leaf_factor(std::uint32_t run, std::uint64_t leaf);
+// The `seed` is that of the run: see Checks::seed_of().
+double leaf_factor(std::uint64_t seed, std::uint64_t leaf);
 // Its modulus is 1 but for rounding, and it has the same bits on every machine.
-Complex leaf_phase(std::uint32_t run, std::uint64_t leaf);
+Complex leaf_phase(std::uint64_t seed, std::uint64_t leaf);
 
 // The values must be doubles, and far from overflowing.
-void perturb_leaf(std::span<std::byte> values, Rounding rounding, std::uint32_t run,
-                  const LeafPlace& place);
+void perturb_leaf(std::span<std::byte> values, std::uint64_t seed, const LeafPlace& place);
 
 }  // namespace harrow

@@ -124,10 +124,6 @@ void ProblemEvidence::count_as_enclosure() {
   }
 }
 
-void ProblemEvidence::count_as_probe() {
-  count_as_enclosure();
-}
-
 AccuracyVerdict ProblemEvidence::weigh_each(const Evidence& of_whole, Accuracy whole) {
   const RunningErrors& running = of_whole.running;
   const double relative_rounding = of_whole.largest == 0 ? 0 : running.rounding / of_whole.largest;
@@ -147,7 +143,6 @@ AccuracyVerdict ProblemEvidence::weigh_each(const Evidence& of_whole, Accuracy w
                                           ? power(kLog2LeastDouble - unit)
                                           : 0};
     std::ranges::fill(evidence.distances, power(own.log2_samples - log2_root_of_samples - unit));
-    if (evidence.probe) evidence.probe = power(own.log2_enclosure - unit);
     if (evidence.enclosure) evidence.enclosure = power(own.log2_enclosure - unit);
 
     const AccuracyVerdict verdict = weigh(checks_, evidence);

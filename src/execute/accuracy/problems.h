@@ -22,11 +22,10 @@ class ProblemEvidence {
  public:
   ProblemEvidence(const Checks& checks, const ResultSummary& answer, const Path& result_file);
 
-  // Takes the distances of one later run from the answer. One of the next three calls must follow.
+  // Takes the distances of one later run from the answer. One of the next two calls must follow.
   DistanceObserver observer();
   void count_as_sample();
   void count_as_enclosure();
-  void count_as_probe();
 
   // Adds the problems' verdicts to that on the whole, which has passed, or asks for another run.
   AccuracyVerdict weigh_each(const Evidence& of_whole, Accuracy whole);
@@ -35,9 +34,9 @@ class ProblemEvidence {
   // Logarithms, since problems differ by more than the doubles' range. The unit is the mantissa's.
   struct Record {
     float log2_largest = -INFINITY;
-    float log2_latest = -INFINITY;     // The distance that has not been counted yet.
-    float log2_samples = -INFINITY;    // The root of the sum of their squares.
-    float log2_enclosure = -INFINITY;  // Until there is one, the probe's distance.
+    float log2_latest = -INFINITY;   // The distance that has not been counted yet.
+    float log2_samples = -INFINITY;  // The root of the sum of their squares.
+    float log2_enclosure = -INFINITY;
   };
 
   std::uint64_t problem_of(std::uint64_t element) const;

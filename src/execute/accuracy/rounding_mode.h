@@ -11,24 +11,16 @@ namespace harrow {
 constexpr Role role_of(Rounding rounding) {
   if (rounding == Rounding::kPlain) return Role::kAnswer;
   if (rounding == Rounding::kSingle || rounding == Rounding::kProbe) return Role::kSingleCheck;
-  if (rounding == Rounding::kGauged) return Role::kDoubleCheck;  // Its sums must have no bias.
+  if (rounding == Rounding::kGauged) return Role::kDoubleCheck;
   return is_perturbed(rounding) ? Role::kDoubleCheck : Role::kEnclosure;
-}
-
-// Only the first check in doubles, and a probed answer, have the margin for it.
-inline bool samples_care(const Checks& checks, std::uint32_t run) {
-  const Rounding rounding = checks.runs.at(run);
-  const bool is_first_check = run == 1 && rounding == Rounding::kPerturbed;
-  return checks.turned && (rounding == Rounding::kGauged || is_first_check);
 }
 
 class RoundingMode {
  public:
-  explicit RoundingMode(Rounding rounding, std::uint32_t run = 0, bool samples_care = false)
-      : dither_(Dither{.role = role_of(rounding),
-                       .samples_care = samples_care,
-                       .probed = rounding == Rounding::kGauged}
-                    .at(run)) {
+  RoundingMode(const Checks& checks, std::uint32_t run)
+      : RoundingMode(checks.runs.at(run), checks.seed_of(run)) {}
+  explicit RoundingMode(Rounding rounding, std::uint64_t seed = 0)
+      : dither_(Dither{.role = role_of(rounding)}.at(seed)) {
     std::fesetround(rounding == Rounding::kUpward     ? FE_UPWARD
                     : rounding == Rounding::kDownward ? FE_DOWNWARD
                                                       : FE_TONEAREST);

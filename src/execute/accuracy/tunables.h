@@ -12,14 +12,6 @@ namespace harrow {
 // the last place. Less would leave too many as they were, and more would overstate the error.
 inline constexpr double kPerturbation = 0x1p-52;
 
-// How much coarser the roundings of single precision are than those of doubles.
-inline constexpr double kSingleRoundoffRatio = 0x1p29;
-
-// The leaves of such a run are first rounded to this many bits, to imitate errors that add up in
-// step. With single precision's own 24, uniform lattices and Trotter circuits of 4,000 tensors were
-// at the edge of a doubt, though only products of leaves are rounded in the answer, and not leaves.
-inline constexpr int kCoherentBits = 26;
-
 // After n perturbed runs, the error is taken to be kMargins[n - 1] times the root mean square of
 // their distances from the answer. That is too low with a chance of at most 0.5 / margin^n: 1 in
 // 2,000 for the first, and under 1 in 5,000 for the others. The first cannot be much wider, since
@@ -31,36 +23,19 @@ inline constexpr std::array<double, 8> kMargins{1024, 64, 16, 8, 5, 4, 3.2, 2.7}
 // high.
 inline constexpr double kMarginOfTurnedPair = 128;
 
-// Smaller jobs take no time anyway, so their checks are not turned, and take care everywhere.
+// Smaller jobs take no time anyway, so their checks are not turned.
 inline constexpr double kLeastFlopsToTurn = 1e7;
 
-// A probe's distance, over kSingleRoundoffRatio, stands for the answer's error only in size. So it
-// gets twice the first margin. Beyond the second figure, relative to the result, it says nothing.
-inline constexpr double kProbeMargin = 2 * kMargins[0], kFarthestProbe = 1e-3;
-// Noise with no random phase, as that of real numbers, is below 1/m of the error once in 1.6 m
-// times. So such a probe gets a wider margin, and so does the running estimate, which has no luck.
-// The margin allows 16 for equal small terms, which round alike within a sum of the answer.
-inline constexpr double kMarginOfRealProbe = 64 * kProbeMargin, kMarginOfEstimateBesideIt = 128;
-// As the check of a plain answer, a gauged run's distance counts so many times. Its sampled care
-// needs a probe's margin, and it moves the leaves less than a perturbed run does.
-inline constexpr double kWeightOfGaugedCheck = kProbeMargin / kMargins[0];
-// A smaller job would gain a fraction of a second by a probe. So would one with fewer flops for
-// each element of its leaves, which must be gauged.
-inline constexpr double kLeastFlopsToProbe = 1e10, kLeastFlopsPerGaugedElement = 2000;
-// A job is not probed if more of its terms can round alike (alike_terms.h). In networks tuned to
-// that, each such term adds about 5e-9 to the chance of an estimate that is too low.
-inline constexpr double kMostAlikeTerms = 1 << 17;
+// From this size on, audits find the member that makes the runs of a measured job differ.
+inline constexpr double kLeastFlopsToFindFaults = 1e10;
 // A job of a few core-seconds is hardly ever hit by a faulty processor, and can be sent again.
 inline constexpr double kLeastFlopsToAudit = 1e11;
 // A run replaces the answer only if its estimate is so many halvings lower, which luck hardly does.
 inline constexpr double kLeastGainOfReplacementLog2 = 8;
 
-// Audits that take more than this share of the answer's work, and these flops, undo a probe's gain.
+// Audits that take more than this share of the answer's work, and these flops, are not made.
 inline constexpr double kMostWorkOfAudits = 0.35, kFlopsOfFreeAudits = 1e10;
 inline constexpr std::uint64_t kMostRepeatedMultiplyAdds = 1 << 16;
-// A gauge has a table for each index, and must not push an entry out of the doubles' range.
-inline constexpr std::uint64_t kLongestGaugedIndex = 1 << 16;
-inline constexpr double kLargestGaugedEntry = 0x1p900;
 
 // The running estimate can be thousands of times too high, so measurements overrule it, but only
 // this many together. Where terms cancel to the last bit, one run in four gives the same zero

@@ -38,21 +38,10 @@ class Judge {
     return accuracy(0, distance / std::max(0.5, 1 - distance / evidence_.largest - 0x1p-50));
   }
 
-  AccuracyVerdict probed() const {
-    const double distance = evidence_.probe.value_or(INFINITY);
-    if (!underflowed() && !is_spoilt() && distance <= kFarthestProbe * evidence_.largest) {
-      const double noise = distance / kSingleRoundoffRatio, running = evidence_.running.rounding;
-      const double error = checks_.turned ? std::max(kProbeMargin * noise, running)
-                                          : std::max(kMarginOfRealProbe * noise,
-                                                     kMarginOfEstimateBesideIt * running);
-      const Accuracy found = accuracy(error, 0);
-      if (found.inexactness == Inexactness::kNone) return found;
-    }
-    return unmade(Rounding::kPlain).value_or(unmade(Rounding::kPerturbed).value());
-  }
-
   AccuracyVerdict measured() const {
-    if (evidence_.distances.empty()) return probed();
+    // The first runs of a stored plan of an older release may give no answer, or no check.
+    if (const auto answer = unmade(Rounding::kPlain)) return *answer;
+    if (evidence_.distances.empty()) return unmade(Rounding::kPerturbed).value();
     const double error = measured_error();
     if (evidence_.enclosure && *evidence_.enclosure < error) return enclosed();
     const Accuracy so_far = blames_underflow() ? accuracy(0, error) : accuracy(error, 0);

@@ -12,9 +12,6 @@
 //   2e-12, 3e-12, 1e-12           16 * 2.2e-12      passes
 //   1e-9                        1024 * 1e-9         fails, since no further run could save it
 //
-// A run in single precision cannot see roundings that all go one way. So it counts only as a probe
-// of a gauged answer, which has none, and is forgotten if it leaves a doubt.
-//
 // The running estimate is certain about whether anything underflowed, but not about how that loss
 // grows, so no checked result relies on its figure. A perturbed run measures the loss along with
 // the roundings (tensor/dither.h), or overstates it. If that leaves a doubt, or there is no such
@@ -39,7 +36,6 @@ struct Evidence {
   RunningErrors running;
   std::vector<double> distances;    // From the answer, of each perturbed run or shifted pair.
   std::optional<double> enclosure;  // Of the upward run or the downward one, whichever is farther.
-  std::optional<double> probe;      // Its distance from the answer, if their trails agree.
 };
 
 struct NextRun {

@@ -57,25 +57,6 @@ TEST(Verdict, AWrongResultPassesLessThanOnceInAThousandTimes) {
   }
 }
 
-// A probe's noise stands for the answer's only in size, and may be 64 times narrower.
-TEST(Verdict, ARealProbePassesAWrongResultLessOftenThanACheckInDoubles) {
-  constexpr int kTrials = 200'000;
-  const Checks checks{.assurance = Assurance::kMeasured,
-                      .runs = {Rounding::kGauged, Rounding::kProbe, Rounding::kPerturbed}};
-  const auto passes = [&](double noise, double running) {
-    return std::holds_alternative<Accuracy>(weigh(
-        checks,
-        {.runs = {0, 1}, .largest = 1, .running = {.rounding = running}, .probe = 0x1p29 * noise}));
-  };
-  std::mt19937_64 random(1);
-  std::normal_distribution<double> probe(0, 1e-10 / 64);
-  int passed = 0;
-  for (int trial = 0; trial < kTrials; ++trial) passed += passes(std::abs(probe(random)), 0);
-  EXPECT_LT(passed, kTrials / 2000);
-  EXPECT_TRUE(passes(3e-15 / 16, 1e-14));
-  EXPECT_FALSE(passes(0, 1e-12));
-}
-
 TEST(Verdict, OneLuckyRunDoesNotOverruleTheRunningEstimateButSeveralDo) {
   const auto [accuracy, runs] = verdict_and_runs(
       measured(), {.largest = 1, .running = {.rounding = 1e-8}}, [] { return 1e-15; });

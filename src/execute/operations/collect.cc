@@ -63,9 +63,8 @@ void collect_output(Context& context, const SumLayout& layout, std::size_t outpu
 // A chunk at a time, so that a dismissed member is soon free for its next gang, even on a slow
 // disk.
 void add_to_sum(Context& context, const SumLayout& layout, RangeSum& sum, std::uint64_t chunk,
-                const Part& term, std::uint64_t elements, std::uint64_t slice) {
-  const Magnitude magnitude =
-      magnitude_to_collect(context, term, elements, elements / layout.chunk_elements, slice);
+                const Part& term, std::uint64_t elements) {
+  const Magnitude magnitude = magnitude_to_collect(context, term, elements);
   for (std::uint64_t done = 0; done < elements; done += layout.chunk_elements) {
     sum.add(chunk++, context.values.element(), {term.data + context.values.bytes(done), magnitude});
     context.supervisor.check_alive();
@@ -85,7 +84,7 @@ void collect_result(Context& context, const SumLayout& layout, std::uint64_t sli
   std::uint64_t chunk = layout.first_chunk(slice);
   if (!value.blocked()) {
     const Part& whole = context.values.replicated(result);
-    if (sum) add_to_sum(context, layout, *sum, chunk, whole, volume(value.modes), slice);
+    if (sum) add_to_sum(context, layout, *sum, chunk, whole, volume(value.modes));
     return;
   }
 
@@ -95,7 +94,7 @@ void collect_result(Context& context, const SumLayout& layout, std::uint64_t sli
   for (std::uint64_t block = 0; sum && block < blocks; ++block) {
     const Rank owner = context.block_map.owner(block, blocks);
     for (const Part& part : fetch_block(context, share, block, owner)) {
-      add_to_sum(context, layout, *sum, chunk, part, share.piece_elements, slice);
+      add_to_sum(context, layout, *sum, chunk, part, share.piece_elements);
       chunk += share.piece_elements / layout.chunk_elements;
     }
   }

@@ -16,6 +16,6 @@ void collect_environment(Context& context, const SumLayout& layout, const Collec
 
 // Adds a term of so many elements, to the chunks from `chunk` on.
 void add_to_sum(Context& context, const SumLayout& layout, RangeSum& sum, std::uint64_t chunk,
-                const Part& term, std::uint64_t elements, std::uint64_t slice);
+                const Part& term, std::uint64_t elements);
 
 }  // namespace harrow

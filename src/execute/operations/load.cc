@@ -77,9 +77,8 @@ struct Target {
 class LeafScan {
  public:
   LeafScan(SampleReader& reader, std::uint32_t leaf, const ArrayMap& map, const Modes& layout,
-           const Modes& summed, std::optional<LeafGauge> gauge)
+           const Modes& summed)
       : reader_(reader),
-        gauge_(std::move(gauge)),
         leaf_(leaf),
         map_(map),
         terms_(volume(summed)),
@@ -121,13 +120,9 @@ class LeafScan {
     std::uint64_t target = 0;
   };
 
-  Complex gauged(Complex value, const Place& start, const Element& element) const {
-    return gauge_ ? gauge_->apply(value, start.offset + element.source.offset) : value;
-  }
-
   void copy_row(const Place& start, const Target& target, std::uint64_t offset) {
     for (const Element& element : row_) {
-      target.store(offset + element.target, gauged(read(start, element), start, element));
+      target.store(offset + element.target, read(start, element));
     }
   }
 
@@ -138,7 +133,7 @@ class LeafScan {
       const Complex sum(sums[i].first.scaled_down(shift, dither.at(0)),
                         sums[i].second.scaled_down(shift, dither.at(1)));
       if (!std::isfinite(sum.real()) || !std::isfinite(sum.imag())) return false;
-      target.store(offset + row_[i].target, gauged(sum, start, row_[i]));
+      target.store(offset + row_[i].target, sum);
     }
     return true;
   }
@@ -169,7 +164,6 @@ class LeafScan {
   }
 
   SampleReader& reader_;
-  std::optional<LeafGauge> gauge_;
   std::uint32_t leaf_;
   const ArrayMap& map_;
   std::uint64_t terms_;
@@ -293,10 +287,11 @@ void Loader::read(const Load& load, const ArrayMap& map, std::uint64_t slice, st
 
   const Modes summed =
       without(without(without(map.modes(), value.modes), value.block_modes), sliced);
-  std::optional<LeafGauge> gauge = gauge_of(load.leaf, run, elements * targets.size());
   // By the leaf's place alone, since the cache keeps it for other slices.
-  const DitherScope of_leaf(
-      Dither{thread_dither().role}.at(run).at(load.leaf).at(slice_start.offset));
+  const DitherScope of_leaf(Dither{thread_dither().role}
+                                .at(context_.plan.checks.seed_of(run))
+                                .at(load.leaf)
+                                .at(slice_start.offset));
   constexpr int kShiftStep = 64;  // No sum has 2^64 terms.
   int shift = 0;
   const UnderflowWatch watch(context_.program.element);
@@ -306,8 +301,8 @@ void Loader::read(const Load& load, const ArrayMap& map, std::uint64_t slice, st
            (lent && copy_lent(context_, lent->numbers() + sample_ * map.elements() * lent->parts,
                               lent->parts, map, value.modes, targets));
   };
-  if (!summed.empty() || gauge || !copy_quickly()) {
-    LeafScan scan(reader_, load.leaf, map, value.modes, summed, std::move(gauge));
+  if (!summed.empty() || !copy_quickly()) {
+    LeafScan scan(reader_, load.leaf, map, value.modes, summed);
     while (!scan.fill(targets, shift)) shift += kShiftStep;
   }
   const bool underflowed = watch.underflowed();
@@ -338,22 +333,13 @@ void Loader::read(const Load& load, const ArrayMap& map, std::uint64_t slice, st
   if (is_single(values.element())) convert_to_single(load.result);
 }
 
-std::optional<LeafGauge> Loader::gauge_of(std::uint32_t leaf, std::uint32_t run,
-                                          std::uint64_t elements) {
-  const Rounding rounding = context_.plan.checks.runs[run];
-  if (rounding != Rounding::kGauged && rounding != Rounding::kProbe) return std::nullopt;
-  if (!gauges_) gauges_.emplace(context_.plan.network, context_.plan.checks.turned);
-  return gauges_->of(leaf, elements);
-}
-
 void Loader::set_magnitude(Part& part, std::uint64_t elements, std::uint32_t run,
                            const LeafPlace& place) const {
   const ElementType type = context_.program.element;
   const std::span bytes(part.data, elements * size_of(type));
   part.magnitude = normalize(type, bytes);
-  const Rounding rounding = context_.plan.checks.runs[run];
-  if (!is_perturbed(rounding)) return;
-  perturb_leaf(bytes, rounding, run, place);
+  if (!is_perturbed(context_.plan.checks.runs[run])) return;
+  perturb_leaf(bytes, context_.plan.checks.seed_of(run), place);
   const Magnitude unperturbed = std::exchange(part.magnitude, normalize(type, bytes));
   part.magnitude.exp2 += unperturbed.exp2;
   part.magnitude.lost_log2 = std::max(part.magnitude.lost_log2, unperturbed.lost_log2);

@@ -2,7 +2,6 @@
 // values perturbed for the checks on rounding, alike on any gang.
 #pragma once
 
-#include "execute/accuracy/gauges.h"
 #include "execute/accuracy/perturbation.h"
 #include "execute/array_map.h"
 #include "execute/context.h"
@@ -26,13 +25,11 @@ class Loader {
   void read(const Load& load, const ArrayMap& map, std::uint64_t slice, std::uint32_t run);
   void set_magnitude(Part& part, std::uint64_t elements, std::uint32_t run,
                      const LeafPlace& place) const;
-  std::optional<LeafGauge> gauge_of(std::uint32_t leaf, std::uint32_t run, std::uint64_t elements);
   void convert_to_single(ValueId id);
 
   Context& context_;
   SampleReader reader_;
   LeafCache cache_;
-  std::optional<Gauges> gauges_;
   std::uint32_t cached_run_ = 0;
   std::uint64_t sample_ = 0;
 };

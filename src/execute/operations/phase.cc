@@ -35,7 +35,7 @@ Complex twist_after(const Context& context, const Phase& phase) {
   for (const Operation& operation : context.program.operations) {
     if (std::get_if<Phase>(&operation.action) == &phase) break;
     if (const auto* load = std::get_if<Load>(&operation.action))
-      product *= leaf_phase(context.run, load->leaf);
+      product *= leaf_phase(checks.seed_of(context.run), load->leaf);
   }
   return Complex(product / std::conj(product));
 }

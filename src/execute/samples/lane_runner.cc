@@ -103,7 +103,7 @@ LaneRunner::Outcome LaneRunner::run(SliceRange samples) {
 bool LaneRunner::run_machine(Group group, std::uint32_t run) {
   bool underflowed = loaded_underflowed_;
   {
-    const RoundingMode mode(checks_[0].runs[run], run);
+    const RoundingMode mode(checks_[0], run);
     take_underflow_flag();
     machine_.run();
     underflowed |= take_underflow_flag();
@@ -183,7 +183,7 @@ void LaneRunner::load_shared() {
 // Spare lanes repeat the last sample. Scaling a leaf can underflow, so it must round as the run
 // does.
 void LaneRunner::load(Group group, Purpose purpose, std::uint32_t run) {
-  const RoundingMode mode(checks_[0].runs[run], run);
+  const RoundingMode mode(checks_[0], run);
   const int direction = std::fegetround();
   if (std::exchange(loaded_direction_, direction) != direction) purpose_.reset();
   if (std::exchange(purpose_, purpose) != purpose) load_shared();

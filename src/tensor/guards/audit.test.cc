@@ -80,7 +80,6 @@ TEST(Audit, TheGrowthOfAUnitaryIsOneAndThatOfAProjectorItsNorm) {
     Elements matrix(ElementType::kFloat32, std::vector<Complex>{8, 8, 8, last});
     const Part operand = matrix.normalized();
     EXPECT_NEAR(Growth(shape).log2(0, 1, {&operand, 1}), std::log2(norm), 1e-6);
-    EXPECT_GE(Growth(shape).rough_log2(0, 1, {&operand, 1}), std::log2(norm));
   }
 }
 

@@ -71,24 +71,6 @@ double growth_of_step_log2(const RunStep& step, const Modes& batch, const Part& 
 
 }  // namespace
 
-double norm_log2(const Magnitude& magnitude, double elements) {
-  return std::log2(magnitude.rms * std::sqrt(elements)) + static_cast<double>(magnitude.exp2);
-}
-
-double largest_log2(const Magnitude& magnitude) {
-  return std::log2(magnitude.largest) + static_cast<double>(magnitude.exp2);
-}
-
-double Growth::rough_log2(std::size_t first, std::size_t end,
-                          std::span<const Part> operands) const {
-  double growth = 0;
-  for (std::size_t i = first; i < end; ++i) {
-    growth +=
-        largest_log2(operands[i].magnitude) + std::log2(2 * volume(shape_.steps[i].operand)) / 2;
-  }
-  return growth;
-}
-
 double Growth::log2(std::size_t first, std::size_t end, std::span<const Part> operands) const {
   const std::lock_guard lock(mutex_);
   if (steps_.empty()) {

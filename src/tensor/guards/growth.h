@@ -7,19 +7,13 @@
 
 namespace harrow {
 
-// Of so many elements with this magnitude.
-double norm_log2(const Magnitude& magnitude, double elements);
-double largest_log2(const Magnitude& magnitude);
-
 class Growth {
  public:
   // The shape must outlive it.
   explicit Growth(const RunShape& shape) : shape_(shape) {}
 
-  // Both are for the steps from `first` to `end`, and take all the run's operands. The first is an
-  // upper bound from their magnitudes. The second is their largest singular values, to some
-  // percent.
-  double rough_log2(std::size_t first, std::size_t end, std::span<const Part> operands) const;
+  // The product of the largest singular values of the steps from `first` to `end`, to some percent.
+  // It takes all the run's operands.
   double log2(std::size_t first, std::size_t end, std::span<const Part> operands) const;
 
   // A figure is kept while its operand lies in the same place. Call this once they have changed.

@@ -8,9 +8,6 @@ namespace harrow {
 namespace {
 
 constexpr std::uint64_t kMostFastLanes = 128;
-// A floor beyond these powers of two is of no use, and its arithmetic would leave the floats'
-// range.
-constexpr std::int64_t kLeastFloorLog2 = -90, kMostFloorLog2 = 32;
 
 TileWeights::Side weights_of(ElementType element, const TileModes::Side& modes) {
   const std::vector<double> rows = weights_of(modes.rows);
@@ -64,11 +61,7 @@ ChunkWatcher::ChunkWatcher(const PassWatch& watch, ElementType element, RowForm 
       sweeps_(sweeps(element)),
       element_(element),
       form_(form),
-      slow_weight_(weight_of(watch.weights->slow_lanes, 0)) {
-  if (!watch.floor_log2) return;
-  floor_ = power_of_two(
-      std::clamp(*watch.floor_log2 - watch.output.exp2, kLeastFloorLog2, kMostFloorLog2));
-}
+      slow_weight_(weight_of(watch.weights->slow_lanes, 0)) {}
 
 WatchedChunk ChunkWatcher::chunk_of(const PassWatch::Side& side, const TileWeights::Side& weights,
                                     const Row* rows, std::size_t chunk) const {
@@ -87,15 +80,10 @@ void ChunkWatcher::read(const Row* rows, std::size_t chunk) {
   without_flagging([&] { sweeps_.watch(watched, tile_[0]); });
 }
 
-void ChunkWatcher::write(Row* rows, std::size_t chunk, const Dither& dither) {
+void ChunkWatcher::write(const Row* rows, std::size_t chunk) {
   if (!watch_.output.signs) return;
   const WatchedChunk watched = chunk_of(watch_.output, watch_.weights->output, rows, chunk);
-  without_flagging([&] {
-    sweeps_.watch(watched, tile_[1]);
-    if (floor_ == 0) return;
-    sweeps_.roughen(std::as_writable_bytes(std::span(rows, watched.count * form_.lines)), floor_,
-                    dither);
-  });
+  without_flagging([&] { sweeps_.watch(watched, tile_[1]); });
 }
 
 void ChunkWatcher::end_tile(std::uint64_t first_spectator, std::size_t lanes,

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <array>
-#include <optional>
 
 #include "tensor/guards/fold.h"
 #include "tensor/run.h"
@@ -50,8 +49,6 @@ struct PassWatch {
   const TileWeights* weights = nullptr;  // With none, the pass does nothing for the guards.
   Side input, output;
   const std::byte* shadow = nullptr;  // Doubles for each row of each chunk of the input.
-  // The width of the noise that a probe adds to the true values of the output, after signing them.
-  std::optional<std::int64_t> floor_log2;
   Magnitude magnitude_of_input;
 };
 
@@ -63,7 +60,7 @@ class ChunkWatcher {
   // A tile may be begun again before it is ended.
   void begin_tile() { tile_ = {}; }
   void read(const Row* rows, std::size_t chunk);
-  void write(Row* rows, std::size_t chunk, const Dither& dither);
+  void write(const Row* rows, std::size_t chunk);
   void end_tile(std::uint64_t first_spectator, std::size_t lanes, std::array<Sighting, 2>& seen);
 
  private:
@@ -74,7 +71,6 @@ class ChunkWatcher {
   const Sweeps& sweeps_;
   ElementType element_;
   RowForm form_;
-  float floor_ = 0;
   std::array<LaneSums, 2> tile_;  // Of the input, and of the output.
   std::uint64_t slow_digits_ = 0;
   double slow_weight_;

@@ -141,7 +141,7 @@ class PanelPass::Panel {
                              .careful = care_.has_lopsided_columns(),
                              .dither = dither,
                              .ahead = ahead};
-    if (simd_.may_sample_care(product) || care_.covers(product)) {
+    if (care_.covers(product)) {
       simd_.multiply(product);
     } else {
       simd_.multiply_plainly(product);

@@ -192,7 +192,7 @@ void TileWorker::apply_stage(std::size_t index, std::size_t chunk, const Tile& t
     rows = product.output;
   }
   if (!last) return;
-  if (watcher_) watcher_->write(steps_.back().product.output, chunk, dither.at(end));
+  if (watcher_) watcher_->write(steps_.back().product.output, chunk);
   const ChunkPlaces places = places_of(tile.output, tables_.output_chunks, chunk, targets_);
   written_.include(copies_.write(steps_.back().product.output, places, data_.output, streams_));
 }
@@ -219,13 +219,7 @@ void TileWorker::multiply(Step& step, const PackedOperand& operand) const {
   const RowProduct& product = step.product;
   if (!step.generated) return operand.multiply(product);
   if (!step.may_need_care) return step.generated->multiply(product);
-  const SimdKernels& kernels = simd(operand.type);
-  if (kernels.may_sample_care(product)) {
-    step.generated->multiply(product);
-    kernels.correct_some_groups(product);
-    return;
-  }
-  if (operand.care.covers(product)) return kernels.multiply_carefully(product);
+  if (operand.care.covers(product)) return simd(operand.type).multiply_carefully(product);
   step.generated->multiply(product);
   operand.care.correct(product);
 }

@@ -150,10 +150,7 @@ void multiply_plainly(const RowProduct& product) {
 
 template <class T>
 void multiply(const RowProduct& product) {
-  if (may_sample_care<T>(product)) {
-    multiply_plainly<T>(product);
-    correct_some_groups<T>(product);
-  } else if (product.careful || has_lopsided_rows<T>(product)) {
+  if (product.careful || has_lopsided_rows<T>(product)) {
     multiply_carefully<T>(product);
   } else {
     multiply_plainly<T>(product);

@@ -126,9 +126,6 @@ struct SimdKernels {
   void (*multiply_plainly)(const RowProduct& product);
   void (*multiply_carefully)(const RowProduct& product);
   bool (*has_lopsided_rows)(const RowProduct& product);  // If so, multiply() takes care.
-  // Whether plain sums will do, whatever the numbers, if some groups are corrected afterwards.
-  bool (*may_sample_care)(const RowProduct& product);
-  void (*correct_some_groups)(const RowProduct& product);
   // sums = sum_scale * sums + term_scale * terms, rounded at random and without bias.
   void (*add)(std::span<std::byte> sums, Scale<> sum_scale, const std::byte* terms,
               Scale<> term_scale, const Dither& dither);

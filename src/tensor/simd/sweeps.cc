@@ -231,36 +231,8 @@ Complex sum_lanes(const Row* row, RowForm form, const double* weights) {
   return sum;
 }
 
-// Each place of a few vectors has a multiplicative generator of its own.
-void roughen(std::span<std::byte> numbers, float width, const Dither& dither) {
-  using V = Vector<float>;
-  using Words = Vector<std::uint32_t>;
-  constexpr std::size_t kAtOnce = 4;
-  constexpr std::uint32_t kMultiplier = 0x93d765dd;
-  Words states[kAtOnce];
-#pragma GCC unroll 4
-  for (std::size_t i = 0; i < kAtOnce; ++i)
-    states[i] = Words(summation::draw<V>(dither, i * kNumbersIn<V>)) * 0x3c6ef362 + 1;
-  const V unit = broadcast(width * 0x1p-32f);
-  const auto rough = [&](V smooth, Words& state) HARROW_INLINE_LAMBDA {
-    const V noise = __builtin_convertvector(Vector<std::int32_t>(state *= kMultiplier), V);
-    return smooth == 0 ? V() : multiply_add(noise, unit, smooth);
-  };
-  std::size_t done = 0;
-  while (done + kAtOnce * sizeof(V) <= numbers.size()) {
-#pragma GCC unroll 4
-    for (std::size_t i = 0; i < kAtOnce; ++i, done += sizeof(V))
-      store(rough(load<V>(&numbers[done]), states[i]), &numbers[done]);
-  }
-  for (; done < numbers.size(); done += sizeof(V)) {
-    const std::size_t rest = std::min(sizeof(V), numbers.size() - done);
-    const V last = rough(summation::read<V>(&numbers[done], rest / sizeof(float)), states[0]);
-    std::memcpy(&numbers[done], &last, rest);
-  }
-}
-
 template <class T>
-const Sweeps kSweeps{watch<T>, sum_lanes<T>, fold<T>, inner_product<T>, sum_words, roughen};
+const Sweeps kSweeps{watch<T>, sum_lanes<T>, fold<T>, inner_product<T>, sum_words};
 
 }  // namespace
 

@@ -4,7 +4,6 @@
 #include <span>
 
 #include "base/element.h"
-#include "tensor/dither.h"
 #include "tensor/guards/seal.h"
 #include "tensor/simd/simd.h"
 
@@ -49,8 +48,6 @@ struct Sweeps {
   Complex (*inner_product)(std::span<const std::byte> first, const std::byte* second);
   // Of fewer than 2^32 doubles. It requests as many bytes from `next` on.
   WordSum (*sum_words)(std::span<const std::byte> numbers, const std::byte* next);
-  // Adds up to half of `width`, with either sign, to each float that is not zero.
-  void (*roughen)(std::span<std::byte> numbers, float width, const Dither& dither);
 };
 
 const Sweeps& sweeps(ElementType type);

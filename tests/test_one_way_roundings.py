@@ -1,7 +1,7 @@
-"""Checks that sample their care, and probes in single precision, on networks made against them."""
+"""Checks and audits, on networks whose roundings go one way and on sound ones."""
 
+import math
 import re
-from dataclasses import replace
 from fractions import Fraction
 from pathlib import Path
 
@@ -15,7 +15,6 @@ from bench.workloads.chain import Chain
 from bench.workloads.circuit import Grid
 from bench.workloads.lattice import Lattice
 from bench.workloads.lossy import Field
-from bench.workloads.problem import Problem
 from bench.workloads.standard import Recipe
 
 from .test_shared_errors import outcome
@@ -28,36 +27,14 @@ RECIPES = [
 ]
 
 
-def with_random_phases(problem: Problem, cache: Path) -> Problem:
-    """In some plans a whole block of a Clifford circuit cancels, which a probe must doubt."""
-    rng = np.random.default_rng(0)
-    arrays = [a * np.exp(0.3j * rng.uniform(size=a.shape) * (a.ndim <= 2)) for a in problem.arrays]
-    problem = replace(problem, arrays=arrays)
-    path = harrow.plan(problem.inputs, problem.output, problem.size_dict, threads=1).ssa_path
-    return replace(problem, reference=in_long_double(problem, path, cache))
-
-
 @pytest.mark.parametrize("recipe", RECIPES, ids=lambda recipe: recipe.name)
 @pytest.mark.parametrize("probe", [False, True])
-def test_a_sound_job_passes_its_first_check_and_all_its_audits(client, recipe, probe, tmp_path):
+def test_a_sound_job_passes_its_first_check_and_all_its_audits(client, recipe, probe):
     problem = recipe.make(0)
-    if probe and isinstance(recipe.shape, Grid):
-        problem = with_random_phases(problem, tmp_path)
     options = {"optimize": problem.ssa_path, "probe": probe, "gang_size": 3, "min_slices": 2}
-    if probe and recipe.real:
-        options["tolerance"] = 16e-10  # Its margin has a further factor of 16.
     result = client.submit(problem.arrays, problem.inputs, problem.output, **options).result()
     assert problem.reference.error_of(result.mantissa, result.exp2) < result.error_estimate
     assert (result.assurance, result.stats.runs, result.stats.recoveries) == ("measured", 2, 0)
-
-
-def test_a_probed_clifford_circuit_takes_at_most_one_more_run(client):
-    problem = RECIPES[2].make(0)
-    options = {"probe": True, "gang_size": 3, "min_slices": 2}
-    result = client.submit(problem.arrays, problem.inputs, problem.output, **options).result()
-    assert problem.reference.error_of(result.mantissa, result.exp2) < result.error_estimate
-    assert (result.assurance, result.stats.recoveries) == ("measured", 0)
-    assert result.stats.runs <= 3
 
 
 @pytest.mark.parametrize("family", ["short sums", "sums of 16", "equal entries"])
@@ -76,7 +53,7 @@ def test_roundings_that_go_one_way_are_covered(family, probe, tmp_path):
 
 @pytest.mark.parametrize("field", ["real", "complex"])
 @pytest.mark.parametrize("family", [name for name in biases.FAMILIES if "shrunk" in name])
-def test_no_error_hides_in_a_sector_that_the_probe_loses(family, field, tmp_path):
+def test_no_error_hides_in_a_sector_that_noise_shrinks_away(family, field, tmp_path):
     for seed in range(6):
         problem = biases.FAMILIES[family](Field(field, np.random.default_rng(seed)), 6)
         path = sweep_path(len(problem.arrays))
@@ -86,7 +63,7 @@ def test_no_error_hides_in_a_sector_that_the_probe_loses(family, field, tmp_path
 
 
 @pytest.mark.parametrize("field", ["real", "complex"])
-def test_after_a_probes_doubt_the_answer_is_that_of_the_users_own_entries(field):
+def test_after_a_doubt_the_answer_is_that_of_the_users_own_entries(field):
     problem = biases.short_sums(Field(field, np.random.default_rng(3)), 5)
     network, path = (problem.arrays, problem.inputs), sweep_path(len(problem.arrays))
     probed, plain = (outcome(*network, optimize=path, probe=probe)[0] for probe in (True, False))
@@ -95,29 +72,48 @@ def test_after_a_probes_doubt_the_answer_is_that_of_the_users_own_entries(field)
 
 def test_the_log_says_why_a_job_takes_further_runs(cluster, client):
     problem = RECIPES[3].make(0)
-    options = {"optimize": problem.ssa_path, "probe": True, "tolerance": 1e-17}
+    options = {"optimize": problem.ssa_path, "probe": True, "tolerance": 5e-14}
     job = client.submit(problem.arrays, problem.inputs, problem.output, **options)
-    with pytest.raises(harrow.Inexact):
-        job.result()
+    assert job.result().stats.runs > 2
     logs = "".join(Path(node["log"]).read_text() for node in cluster.layout["nodes"])
-    said = re.search(rf"job {job.id}: needs a further run: the probe is (\S+) off", logs)
-    assert said and 1e-10 < float(said[1]) < 1e-3
+    said = re.search(rf"job {job.id}: needs a further run: a check is (\S+) off", logs)
+    assert said and 1e-17 < float(said[1]) < 5e-14
 
 
-@pytest.mark.parametrize(("sizes", "probed"), [((8, 10, 12), True), ((4, 5, 6), False)])
-def test_only_a_large_job_is_probed_by_default(sizes, probed):
+@pytest.mark.parametrize("sizes", [(8, 10, 12), (4, 5, 6)])
+def test_the_way_of_checking_changes_no_bit_of_the_answer(sizes):
     problem = Recipe("products", Chain(sizes, 2)).make(0)
-    network, found = (problem.arrays, problem.inputs, problem.output), {}
+    network = problem.arrays, problem.inputs, problem.output
+    unchecked = harrow.contract(*network, optimize=problem.ssa_path, threads=1, verify=False)
     for probe in (None, True, False):
         result, cause = outcome(*network, optimize=problem.ssa_path, threads=1, probe=probe)
         assert (result.stats.runs, cause) == (2, None)
-        found[probe] = result.mantissa
-    assert (found[None] == found[probed]).all()
-    assert (found[None] != found[not probed]).any()
+        assert np.array_equal(result.value, unchecked.value)
+
+
+def gates_near_the_identity(seed: int, size: int) -> tuple[list, list, complex]:
+    """Plain sums drop all but the gates' diagonals, and only a few rows of the state count."""
+    depth, small, rng = 20 + seed, 0.7 * 2.0**-53, np.random.default_rng(seed)
+    shape = 2**18 // size, size
+    state = rng.uniform(1, 1.3, shape) + 1j * rng.uniform(1, 1.3, shape)
+    gate = np.where(np.eye(size) > 0, 1, small)
+    arrays = [state, *[gate] * depth, np.ones(size), 1.0 * (np.arange(len(state)) < 4)]
+    inputs = [["row", 0], *([step, step + 1] for step in range(depth)), [depth], ["row"]]
+    total = complex(math.fsum(state[:4].real.flat), math.fsum(state[:4].imag.flat))
+    return arrays, inputs, total * (1 + depth * (size - 1) * small)
+
+
+@pytest.mark.parametrize(("size", "probe"), [(8, False), (8, True), (16, True)])
+def test_the_first_check_sees_all_that_the_answer_drops_in_a_few_rows(size, probe):
+    for seed in range(8):
+        arrays, inputs, exact = gates_near_the_identity(seed, size)
+        result = harrow.contract(arrays, inputs, [], optimize=sweep_path(len(arrays)), probe=probe)
+        assert result.stats.runs == 2
+        assert result.error_estimate / 1024 == pytest.approx(abs(result.value / exact - 1), 0.3, 0)
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_terms_of_a_few_last_places_do_not_round_one_way_in_a_probed_answer(seed):
+def test_terms_of_a_few_last_places_do_not_round_one_way_unseen(seed):
     """Each of 2^24 sums has 128 terms near 1, whose signs cancel later, and then 64 tiny ones."""
     rng, large, depth = np.random.default_rng(seed), 128, 192
     parities = np.array([(-1.0) ** i.bit_count() for i in range(64)])
@@ -139,7 +135,7 @@ def test_terms_of_a_few_last_places_do_not_round_one_way_in_a_probed_answer(seed
         array *= weights[:, :, None]
         exact *= Fraction(weights.sum())
     result = harrow.contract(arrays, ["abk", "cdk", "acl", "bdl"], [], tolerance=1e-7, probe=True)
-    assert abs(result.value / float(exact) - 1) < min(result.error_estimate, 1e-11)
+    assert abs(result.value / float(exact) - 1) < result.error_estimate
 
 
 def equal_terms_in_equal_slices(seed: int, slices: int) -> tuple[list, list, complex]:
@@ -158,7 +154,7 @@ def equal_terms_in_equal_slices(seed: int, slices: int) -> tuple[list, list, com
     return arrays, ["s", "abk", "cdk", "acl", "bdl"], 1j * float(exact)
 
 
-def test_so_many_equal_slices_that_they_outgrow_a_probes_noise_are_checked_in_doubles():
+def test_equal_terms_in_many_equal_slices_are_covered():
     arrays, inputs, exact = equal_terms_in_equal_slices(seed=1, slices=4096)
     options = {"optimize": [(0, 1), (5, 2), (3, 4), (6, 7)], "sliced_indices": ["s"]}
     asked, plain = (
@@ -166,11 +162,3 @@ def test_so_many_equal_slices_that_they_outgrow_a_probes_noise_are_checked_in_do
         for probe in (True, False)
     )
     assert abs(asked.value / exact - 1) < asked.error_estimate == plain.error_estimate
-
-
-@pytest.mark.parametrize(("terms", "is_probed"), [(256, True), (520, False)])
-def test_so_is_a_very_long_sum(terms, is_probed):
-    left, right = np.exp(1j * np.random.default_rng(0).uniform(size=(2, 16, 256, terms)))
-    network = [left, right, np.ones(16)], ["ajk", "bjk", "a"], "ab"
-    probed, plain = (harrow.contract(*network, probe=probe) for probe in (True, False))
-    assert np.array_equal(probed.value, plain.value) != is_probed
