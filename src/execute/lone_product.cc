@@ -33,7 +33,8 @@ constexpr double kMultiplyAddsPerMovedByte = 2;
 constexpr double kMostTermsBesideMatrices = 3, kMostTermsBesidePlan = 32;
 // A task of small products takes as long as moving this.
 constexpr double kBytesPerTask = 1 << 20;
-// Arithmetic on a result brings its largest entry near 1, which every problem must survive.
+// Arithmetic on a result brings its largest entry near 1, which every problem must survive. Nor
+// may its error underflow.
 constexpr double kFaintestProblem = 0x1p-900;
 
 Indices followed_by(Indices first, const Indices& second) {
@@ -240,8 +241,7 @@ ProblemBounds multiply_one(const ProductShape& shape, const double* left, const 
                                                 std::max(typical, tally.largest)
                                           : bound_product_error(shape, left, right, sum));
   found.in_doubt = !(found.relative_error <= AccuracyGoal().tolerance) ||
-                   (found.relative_error > goal.tolerance &&
-                    found.error > std::scalbln(goal.atol, goal.atol_exp2));
+                   !(found.error <= allowed_error(goal, found.largest));
   return found;
 }
 
@@ -324,11 +324,9 @@ struct Product {
 // Of the whole, whose problems have each passed. None if it is in doubt.
 std::optional<Accuracy> judge(const Network& network, const ProblemBounds& found,
                               const AccuracyGoal& goal) {
-  if (found.in_doubt || found.largest == 0) return std::nullopt;
-  const Checks checks{
-      .goal = goal,
-      .assurance = goal.verify == false ? Assurance::kUnchecked : Assurance::kBounded,
-      .rounding_bound = found.error / found.largest};
+  if (found.in_doubt || found.largest < kFaintestProblem) return std::nullopt;
+  const Checks checks = assure(goal, found.error / found.largest, found.largest);
+  if (checks.assurance == Assurance::kMeasured) return std::nullopt;
   const Evidence evidence{
       .runs = {0}, .largest = found.largest, .running = {.rounding = found.error}};
   auto accuracy = std::get<Accuracy>(weigh(checks, evidence));

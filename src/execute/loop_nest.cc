@@ -6,6 +6,7 @@
 #include <cfenv>
 
 #include "execute/accuracy/problems.h"
+#include "execute/accuracy/verdict.h"
 #include "execute/spare_threads.h"
 
 namespace harrow {
@@ -344,14 +345,14 @@ class LoopNest {
     return sizes == 0 ? 0 : kErrorPerSize * sizes + kLeastError;
   }
 
-  ProblemBounds judge(const Place& problem, double tolerance, double atol) const {
+  ProblemBounds judge(const Place& problem, const AccuracyGoal& goal) const {
     double size = 0, sizes = 0;
     for_each_place(within_, problem, [&](const Place& at) {
       if (stretches_ > 1) join_stretches(at.back());
       size = std::max(size, larger_part(result_[at.back()]));
       sizes = std::max(sizes, sizes_[at.back()]);
     });
-    const double allowed = std::min(tolerance, AccuracyGoal().tolerance) * size;
+    const double allowed = std::min(goal.tolerance, AccuracyGoal().tolerance) * size;
     if (error_after(sizes) <= allowed) return ProblemBounds::of_one(size, error_after(sizes));
 
     size = 0;
@@ -361,12 +362,11 @@ class LoopNest {
       error = std::max(error, 2 * own <= allowed ? own : make_again(at));
       size = std::max(size, larger_part(result_[at.back()]));
     });
-    if (!(error <= std::max(tolerance * size, atol))) return {.in_doubt = true};
+    if (!(error <= allowed_error(goal, size))) return {.in_doubt = true};
     return ProblemBounds::of_one(size, error);
   }
 
   ProblemBounds judge_all(const AccuracyGoal& goal) const {
-    const double atol = std::scalbln(goal.atol, goal.atol_exp2);
     const Axes axes = only(Axis::kOfProblems, axes_);
     const std::uint64_t problems = volume_of(axes);
     Workers& workers = SpareThreads::for_moving(4 * stretches_ * entries_ * sizeof(T));
@@ -378,7 +378,7 @@ class LoopNest {
       if (!narrow_to_task(own, task, tasks)) return found;
       for_each_place(own, {}, [&](const Place& problem) {
         if (in_doubt) return;
-        found.include(judge(problem, goal.tolerance, atol));
+        found.include(judge(problem, goal));
         if (found.in_doubt) in_doubt = true;
       });
       return found;

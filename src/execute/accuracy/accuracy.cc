@@ -237,28 +237,24 @@ bool is_unexplained(const Checks& checks, const Conclusion& conclusion) {
 
 Checks choose_checks(const Plan& plan, const std::optional<LeafFile>& leaf_file,
                      const AccuracyGoal& goal) {
-  Checks checks{.goal = goal};
-  if (goal.verify == false) return checks;
+  if (goal.verify == false) return assure(goal, INFINITY);
 
   // The leaves of a norm's real form were rounded, so its error is measured whatever their signs.
   const bool monotonic =
       leaf_file && plan.complex_result == ComplexResult::kNone && all_non_negative(*leaf_file);
-  const double bound = monotonic ? rounding_bound(plan) : INFINITY;
+  Checks checks = assure(goal, monotonic ? rounding_bound(plan) : INFINITY);
   // The bound assumes a sound processor. So a large job without audits needs a second run.
-  const bool needs_audits = plan.prediction.flops >= kLeastFlopsToAudit;
-  if (goal.verify != true && std::isfinite(bound) && bound <= goal.tolerance &&
-      (!needs_audits || can_audit(plan))) {
-    checks.assurance = Assurance::kBounded;
-    checks.rounding_bound = bound;
-    checks.audited = needs_audits;
-  } else {
-    checks.assurance = Assurance::kMeasured;
-    checks.first_runs = 2;
-    checks.turned = goal.verify != true && can_turn(plan);
+  if (checks.assurance == Assurance::kBounded && plan.prediction.flops >= kLeastFlopsToAudit) {
+    checks.audited = can_audit(plan);
+    if (!checks.audited) checks = assure(goal, INFINITY);
+  } else if (checks.assurance == Assurance::kMeasured) {
     checks.audited = wants_audited_answer(plan, goal) && can_audit(plan);
-    checks.runs.insert(checks.runs.end(), kMargins.size(), Rounding::kPerturbed);
   }
-  if (monotonic) checks.runs.insert(checks.runs.end(), {Rounding::kUpward, Rounding::kDownward});
+  if (checks.assurance == Assurance::kMeasured) {
+    checks.turned = goal.verify != true && can_turn(plan);
+    add_measuring_runs(checks);
+  }
+  if (monotonic) add_enclosing_runs(checks);
   return checks;
 }
 

@@ -48,7 +48,7 @@ class Judge {
     if (so_far.inexactness == Inexactness::kNone) return so_far;
 
     std::optional<NextRun> next;
-    if (least_error() + evidence_.running.unmeasured <= allowed_error()) {
+    if (least_error() + evidence_.running.unmeasured <= allowed()) {
       next = unmade(is_shifted() ? Rounding::kShifted : Rounding::kPerturbed);
     }
     if (!next && underflowed()) next = enclosing_run();
@@ -74,13 +74,8 @@ class Judge {
     return upward ? upward : unmade(Rounding::kDownward);
   }
 
-  double allowed_error() const {
-    const AccuracyGoal& goal = checks_.goal;
-    const double shift = static_cast<double>(goal.atol_exp2) - evidence_.running.exp2;
-    const double absolute = goal.atol == 0 ? 0 : std::exp2(std::log2(goal.atol) + shift);
-    // In these units either may overflow. An error that does so too need not be the smaller.
-    return std::max(evidence_.largest == 0 ? 0 : goal.tolerance * evidence_.largest,
-                    std::min(absolute, std::numeric_limits<double>::max()));
+  double allowed() const {
+    return allowed_error(checks_.goal, evidence_.largest, evidence_.running.exp2);
   }
 
   // If there were so many perturbed runs, and those not yet made agreed with the answer exactly.
@@ -113,7 +108,7 @@ class Judge {
     Accuracy accuracy{.assurance = checks_.assurance,
                       .error_estimate = error == 0 ? 0 : error / evidence_.largest,
                       .log2_error = std::log2(error) + evidence_.running.exp2};
-    if (!(error <= allowed_error())) {
+    if (!(error <= allowed())) {
       accuracy.inexactness =
           underflow > rounding ? Inexactness::kUnderflow : Inexactness::kCancellation;
     }
@@ -125,6 +120,30 @@ class Judge {
 };
 
 }  // namespace
+
+double allowed_error(const AccuracyGoal& goal, double largest, std::int64_t exp2) {
+  const double shift = static_cast<double>(goal.atol_exp2) - static_cast<double>(exp2);
+  const double absolute = goal.atol == 0 ? 0 : std::exp2(std::log2(goal.atol) + shift);
+  // In these units either may overflow. An error that does so too need not be the smaller.
+  return std::max(largest == 0 ? 0 : goal.tolerance * largest,
+                  std::min(absolute, std::numeric_limits<double>::max()));
+}
+
+Checks assure(const AccuracyGoal& goal, double bound, std::optional<double> largest) {
+  if (goal.verify == false) return {.goal = goal};
+  const double allowed = largest ? allowed_error(goal, *largest) / *largest : goal.tolerance;
+  if (goal.verify != true && std::isfinite(bound) && bound <= allowed)
+    return {.goal = goal, .assurance = Assurance::kBounded, .rounding_bound = bound};
+  return {.goal = goal, .assurance = Assurance::kMeasured, .first_runs = 2};
+}
+
+void add_measuring_runs(Checks& checks) {
+  checks.runs.insert(checks.runs.end(), kMargins.size(), Rounding::kPerturbed);
+}
+
+void add_enclosing_runs(Checks& checks) {
+  checks.runs.insert(checks.runs.end(), {Rounding::kUpward, Rounding::kDownward});
+}
 
 AccuracyVerdict weigh(const Checks& checks, const Evidence& evidence) {
   return Judge(checks, evidence).verdict();

@@ -1,4 +1,5 @@
-// Decides from the runs so far whether a result passes, fails, or needs another run.
+// The rules of accuracy, for jobs, samples and lone products alike: how a result is assured, and
+// whether it passes, fails, or needs another run.
 //
 // A perturbed run is the exact value plus fresh random roundings, so its distance from the answer
 // is the answer's own error, whatever caused that, plus noise of about the same size. One such
@@ -28,6 +29,17 @@
 #include "tensor/magnitude.h"
 
 namespace harrow {
+
+// The most error that a result may have, if its largest modulus is `largest`. Both are in units of
+// 2^exp2.
+double allowed_error(const AccuracyGoal& goal, double largest, std::int64_t exp2 = 0);
+
+// How a result is assured, without a list of its further runs. `bound` is a proved limit on its
+// relative error if nothing underflows, or infinite. An absolute tolerance counts only if the
+// result's `largest` modulus is known already.
+Checks assure(const AccuracyGoal& goal, double bound, std::optional<double> largest = {});
+void add_measuring_runs(Checks& checks);
+void add_enclosing_runs(Checks& checks);
 
 // All errors are in units of 2^running.exp2, and are the most in any element.
 struct Evidence {

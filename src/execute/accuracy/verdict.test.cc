@@ -29,6 +29,18 @@ std::pair<Accuracy, std::size_t> verdict_and_runs(const Checks& checks, Evidence
   return {std::get<Accuracy>(verdict), evidence.runs.size()};
 }
 
+TEST(Verdict, OnlyAProofWithinTheGoalMakesAResultBounded) {
+  EXPECT_EQ(assure({}, 1e-12).assurance, Assurance::kBounded);
+  EXPECT_EQ(assure({}, 1e-9).assurance, Assurance::kMeasured);
+  EXPECT_EQ(assure({}, NAN).assurance, Assurance::kMeasured);
+  EXPECT_EQ(assure({.tolerance = INFINITY}, INFINITY).assurance, Assurance::kMeasured);
+  EXPECT_EQ(assure({.verify = true}, 1e-12).assurance, Assurance::kMeasured);
+  EXPECT_EQ(assure({.verify = false}, 1e-12).assurance, Assurance::kUnchecked);
+  EXPECT_EQ(assure({.atol = 1e-8}, 1e-9).assurance, Assurance::kMeasured);
+  EXPECT_EQ(assure({.atol = 1e-8}, 1e-9, 1).assurance, Assurance::kBounded);
+  EXPECT_EQ(assure({.atol = 1e-8}, 1e-9, 100).assurance, Assurance::kMeasured);
+}
+
 TEST(Verdict, OnlyADoubtCostsFurtherRuns) {
   const auto outcome = [](double distance) {
     const auto [accuracy, runs] =

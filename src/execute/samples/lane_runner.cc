@@ -16,14 +16,9 @@ namespace harrow {
 namespace {
 
 Checks lane_checks(const AccuracyGoal& goal, double bound) {
-  Checks checks{.goal = goal};
-  checks.runs.insert(checks.runs.end(), kMargins.size(), Rounding::kPerturbed);
-  checks.runs.insert(checks.runs.end(), {Rounding::kUpward, Rounding::kDownward});
-  if (goal.verify == false) return checks;
-  const bool is_bounded = goal.verify != true && std::isfinite(bound) && bound <= goal.tolerance;
-  checks.assurance = is_bounded ? Assurance::kBounded : Assurance::kMeasured;
-  checks.first_runs = is_bounded ? 1 : 2;
-  checks.rounding_bound = is_bounded ? bound : 0;
+  Checks checks = assure(goal, bound);
+  add_measuring_runs(checks);
+  add_enclosing_runs(checks);
   return checks;
 }
 

@@ -30,7 +30,7 @@ class LaneRunner {
   struct Trial {
     std::uint64_t sample = 0;
     std::span<std::byte> record;
-    bool monotonic = true;
+    bool monotonic = false;                   // Until its leaves have been seen.
     std::vector<Evidence> evidence;           // By output.
     std::optional<std::uint32_t> wanted = 0;  // The run.
     bool is_left_over = false;
