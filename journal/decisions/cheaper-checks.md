@@ -1,6 +1,6 @@
 # Cheaper checks
 
-*The probe and the audits have since been [rebuilt, and made the default](probing-by-default.md).*
+*The probe was later [made the default](probing-by-default.md). It and the sampled care have since been [removed](../bugs/A3-probe-misses-sampled-care.md).*
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Probing by default
 
+*The probe has since been [removed](../bugs/A3-probe-misses-sampled-care.md). The audits remain.*
+
 *The guards have since [moved into the passes](guards-in-passes.md), real jobs are probed too, and the missed split [is cured](checked-splits.md#a-miss-and-wider-shifts).*
 
 ## The problem

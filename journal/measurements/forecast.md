@@ -98,7 +98,7 @@ That [was done](overlap.md#predictions-and-time-left), and the forecast's `netwo
 | A node | 256 GB, 64 cores of 40 GFlop/s, a link of 12.5 GB/s each way, and a disk of 3 GB/s. |
 | Overlap | A second of traffic costs half a second of computing, as [measured on machines of 8 cores](../measurements/overlap.md#predictions-and-time-left). With no overlap the night is 15% longer. |
 | Threads | They lose nothing where each has a block or a slice of its own. Where they [share one](../decisions/threads.md) they are 15% slower, and wait for each other after each pass. |
-| Checking | Each job runs a second time. The model takes that to be as long as the first, or 0.6 as long if it is [a probe](../../docs/accuracy.md#large-jobs-are-probed). We measured 0.6 to 0.9 for probes, and 1.5 for a circuit of plain gates. |
+| Checking | Each job runs a second time. The model takes that to be as long as the first, or 0.6 as long if it is [a probe](../decisions/probing-by-default.md). We measured 0.6 to 0.9 for probes, and 1.5 for a circuit of plain gates. |
 | Checkpoints | They move at 60% of the speed of the disk or the link, whichever is slower, and at no more than 1 GB/s for each stream. |
 | Failures | A machine falls silent at random, and is back after 30 minutes. No checkpoint is lost with it. |
 # Capacity: how much work a cluster can do
