@@ -77,7 +77,8 @@ class SiteSigns {
  public:
   using Pattern = std::uint32_t;
 
-  // None unless the image is the conjugate, but for a sign that depends only on the pattern.
+  // None unless the image is the conjugate, but for a sign that depends only on the pattern. A
+  // tensor that is its own image has no partner to share a sign with, and must be Hermitian.
   static std::optional<SiteSigns> of(const Network& network, LeafReader& leaves,
                                      const SignedMirror& guess, TensorId tensor) {
     const Mirror& mirror = guess.mirror;
@@ -115,7 +116,7 @@ class SiteSigns {
       for (std::size_t i = 0; i < bits.size(); ++i)
         pattern |= (guess.signs.odd_values[compared[i]] >> place[i] & 1) << bits[i];
       std::int8_t& sign = site.signs_[pattern];
-      if (sign == 0) sign = own == other ? 1 : -1;
+      if (sign == 0) sign = own == other || image == tensor ? 1 : -1;
       if (own != (sign > 0 ? other : -other)) return std::nullopt;
     } while (place.advance());
     return site;

@@ -9,6 +9,7 @@
 #include "base/hang_detection/tick.h"
 #include "network/leaf_file.h"
 #include "network/norms/sites.h"
+#include "network/symmetry/mirror_check.h"
 #include "network/symmetry/relations.h"
 #include "network/symmetry/signed_mirror.h"
 #include "network/symmetry/tunables.h"
@@ -308,7 +309,9 @@ void add_images(Symmetry& found, const Network& network, LeafReader& leaves) {
   }
   std::optional<SignedMirror> norm = find_plain_mirror(network, leaves, found);
   if (!norm) norm = find_signed_mirror(network, leaves, found);
-  if (!norm) return;
+  if (!norm || !mirror_holds(network, leaves, norm->mirror, norm->signs)) return;
+  const bool has_signs = !norm->signs.origins.empty();
+  if (has_signs && !lone_tensors_are_hermitian(network, leaves, norm->mirror.indices)) return;
   found.charges.images = std::move(norm->mirror.indices);
   found.conjugates = std::move(norm->mirror.tensors);
   found.signs = std::move(norm->signs);

@@ -4,6 +4,7 @@
 #include "base/deadline.h"
 #include "base/hang_detection/watched_thread.h"
 #include "base/rest.h"
+#include "base/version.h"
 #include "execute/leaf_share.h"
 #include "execute/samples/records.h"
 #include "ledger/users/quotas.h"
@@ -13,6 +14,7 @@
 #include "node/accept/profile.h"
 #include "node/tunables.h"
 #include "plan/check/check_plan.h"
+#include "plan/sectors/older_mirrors.h"
 #include "schedule/tunables.h"
 
 namespace harrow {
@@ -151,7 +153,11 @@ PlannedJob JobPlanner::prepare_in(PlanningMemory& memory, const Task& task) {
               options.snapshot_disk = census.disks.room_for_snapshots(census.known.caps.size());
             }
             memory.allow(kMostStageTime + kMostSearchesOfAJob * options.budget.value_or(Seconds()));
-            Plan plan = plan_job(network, std::move(options), submission, census, memory);
+            const auto search = [&](PlanOptions with) {
+              return plan_job(network, std::move(with), submission, census, memory);
+            };
+            Plan plan = search_for_format(active_format(), std::move(options),
+                                          submission.accuracy.verify != false, search);
             memory.allow(time_for_leaves(leaves));
             return plan;
           },

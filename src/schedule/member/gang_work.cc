@@ -16,6 +16,7 @@
 #include "plan/layout/placement.h"
 #include "plan/memory_bound.h"
 #include "plan/samples/schedule.h"
+#include "plan/sectors/older_mirrors.h"
 #include "schedule/member/assembly.h"
 #include "schedule/member/gang_link.h"
 #include "schedule/member/member_supervisor.h"
@@ -168,6 +169,7 @@ class GangWork {
                         setup_.members.size(), format_bytes(needed), format_bytes(allowed));
     }
     take_memory(needed);
+    require_sound_mirror(plan, inputs_->leaf_file);
     supervisor_.emplace(parts_, join_request_, setup_, plan, mailbox_, service_, stop_);
     const ExecutorSetup setup{plan,         inputs_->leaf_file,    link_ ? &*link_ : nullptr,
                               *supervisor_, self->profile.threads, setup_.weights};

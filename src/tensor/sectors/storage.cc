@@ -9,6 +9,19 @@
 #include "tensor/sectors/hands.h"
 
 namespace harrow::sectors {
+namespace {
+
+// Replaces each of `own` by its mean with that of `others`.
+void take_means(ElementType element, std::byte* own, const std::byte* others,
+                std::uint64_t entries) {
+  visit_element(element, [&]<class T>(T) {
+    const std::span first(reinterpret_cast<T*>(own), entries);
+    std::ranges::transform(first, std::span(reinterpret_cast<const T*>(others), entries),
+                           first.begin(), [](T a, T b) { return (a + b) * RealOf<T>{0.5}; });
+  });
+}
+
+}  // namespace
 
 struct Storage::Slot {
   const State &sender, &receiver;
@@ -145,20 +158,23 @@ void Storage::finish(std::uint64_t block, std::span<const Part> parts, ElementTy
   for (std::uint32_t piece = share.task; piece < pieces(); piece += share.tasks) {
     std::byte* const start = start_of_piece(parts, piece, element);
     const std::uint32_t elements = for_each_slot(block, piece, [&](const Slot& slot) {
-      if (!conjugator_ || slot.sender.image == slot.sender.dense) return;
+      if (!conjugator_) return;
       std::uint32_t& original = originals[slot.receiver.dense];
       if (!slot.is_image) {
         original = slot.slab.offset;
         return;
       }
       std::byte* const own = start + slot.slab.offset * size;
+      const std::uint64_t entries = totals_[slot.slab.total].states;
       const std::byte* from = start + original * size;
       if (slot.receiver.image != slot.receiver.dense) {
-        hang_detection::copy_ticking(own, totals_[slot.slab.total].states * size, scratch);
+        hang_detection::copy_ticking(own, entries * size, scratch);
         from = scratch;
       }
       conjugator_->write(element, slot.slab.total, from, own, twist,
                          own_->turns[slot.sender.dense] + others_->turns[slot.receiver.dense]);
+      if (slot.sender.image == slot.sender.dense)
+        take_means(element, start + original * size, own, entries);
     });
     std::memset(start + elements * size, 0, (room_ - elements) * size);
   }

@@ -10,6 +10,11 @@
 // Passes read and write those slabs in place, so nothing is packed or unpacked. In a norm, each of
 // i's states is followed by its image, which no block has computed. The slabs for that are the
 // images of the ones that i has computed for the states that j's cut leaves out.
+//
+// For a state that is its own image, i has computed both an entry and the entry's image, with
+// different roundings. It sends their mean, so that the whole tensor is Hermitian again. The next
+// cut would otherwise keep a part of their difference, without the terms that cancel it, and that
+// part could outgrow the tensor. See journal/decisions/shortcuts.md.
 #pragma once
 
 #include <memory>

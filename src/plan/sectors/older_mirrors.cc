@@ -1,0 +1,36 @@
+#include "plan/sectors/older_mirrors.h"
+
+#include "base/error.h"
+#include "network/symmetry/mirror_check.h"
+
+namespace harrow {
+
+Plan search_for_format(std::uint32_t format, PlanOptions options, bool is_checked,
+                       const std::function<Plan(PlanOptions)>& search) {
+  constexpr std::uint32_t kFormatOfStableMirror = 8;
+  if (format < kFormatOfStableMirror && options.symmetry && !options.symmetry->conjugates.empty()) {
+    PlanOptions whole = options;
+    whole.symmetry->charges.images = whole.symmetry->conjugates = {};
+    whole.symmetry->signs = {};
+    try {
+      return search(std::move(whole));
+    } catch (const TooLarge&) {
+      throw;
+    } catch (const Refused&) {
+      if (!is_checked) throw;
+    }
+  }
+  return search(std::move(options));
+}
+
+void require_sound_mirror(const Plan& plan, const LeafFile& leaf_file) {
+  const ChargeTable& charges = plan.program.charges;
+  if (!plan.program.is_mirrored() || charges.phases.empty()) return;
+  LeafReader leaves(leaf_file.with_identity(plan.leaf_identity));
+  if (symmetry::lone_tensors_are_hermitian(plan.network, leaves, charges.images)) return;
+  throw Refused(
+      "an earlier release planned this job as a norm, but one of its weights or operators is not "
+      "Hermitian, so the answer would be wrong; submit it again");
+}
+
+}  // namespace harrow

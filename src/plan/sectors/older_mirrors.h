@@ -1,0 +1,19 @@
+// The mirror beside nodes and plans of format 7, which had two faults: journal/bugs has A1 and A11.
+#pragma once
+
+#include <functional>
+
+#include "plan/plan.h"
+
+namespace harrow {
+
+// A member of format 7 lets the rounding errors of a mirrored plan grow. So while the cluster may
+// have one, `search` is offered no mirror, unless the job fits only with it and `is_checked`.
+Plan search_for_format(std::uint32_t format, PlanOptions options, bool is_checked,
+                       const std::function<Plan(PlanOptions)>& search);
+
+// A planner of format 7 could halve a fermionic network that is no norm, and no later run would
+// show it. Throws Refused for such a plan. It reads only the tensors between the two layers.
+void require_sound_mirror(const Plan& plan, const LeafFile& leaf_file);
+
+}  // namespace harrow

@@ -1,0 +1,51 @@
+#include "plan/sectors/older_mirrors.h"
+
+#include <gtest/gtest.h>
+
+#include "base/error.h"
+
+namespace harrow {
+namespace {
+
+bool gets_mirror(std::uint32_t format, bool is_checked, bool fits_without) {
+  PlanOptions options;
+  options.symmetry.emplace();
+  options.symmetry->conjugates = options.symmetry->charges.images = {1, 0};
+  const auto search = [&](const PlanOptions& with) {
+    Plan plan;
+    plan.program.charges = with.symmetry->charges;
+    if (!fits_without && !plan.program.is_mirrored()) throw Refused("it does not fit");
+    return plan;
+  };
+  return search_for_format(format, options, is_checked, search).program.is_mirrored();
+}
+
+TEST(OlderMirrors, BesideOlderNodesOnlyACheckedJobThatNeedsTheMirrorGetsIt) {
+  EXPECT_TRUE(gets_mirror(8, false, true));
+  EXPECT_FALSE(gets_mirror(7, true, true));
+  EXPECT_TRUE(gets_mirror(7, true, false));
+  EXPECT_THROW(gets_mirror(7, false, false), Refused);
+}
+
+TEST(OlderMirrors, AStoredPlanThatHalvesAnImaginaryFactorIsNotRun) {
+  Plan plan;
+  plan.network.inputs = {{0, 1}, {0}, {}};  // A ket with its bra's index, that bra, and the factor.
+  plan.network.sizes = {2, 2};
+  plan.program.charges.images = {1, 0};
+  plan.program.charges.phases.resize(2);
+  const auto run_with = [&](Complex factor) {
+    const TemporaryFolder folder(std::filesystem::temp_directory_path());
+    const LeafFile file(folder.path() / "leaves");
+    LeafWriter writer(file);
+    const Complex i(0, 1);
+    for (const auto& leaf : {std::vector<Complex>{1, 1, i, -i}, {1, -i}, {factor}})
+      writer.append(leaf), writer.end_tensor();
+    writer.finish();
+    require_sound_mirror(plan, file);
+  };
+  EXPECT_NO_THROW(run_with(-3));
+  EXPECT_THROW(run_with({0, 1}), Refused);
+}
+
+}  // namespace
+}  // namespace harrow
