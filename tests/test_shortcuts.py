@@ -59,7 +59,7 @@ def test_the_mirror_lets_no_rounding_error_grow_in_one_process(verify: bool | No
 
 
 @pytest.mark.parametrize("weights", [(1, 1j), (1j, 1j), (1, -1), (1, 0.6 + 0.8j), 1j, -2], ids=str)
-@pytest.mark.parametrize(("group", "width", "bond"), [("U1", 4, 4), ("Z2", 8, 2)])
+@pytest.mark.parametrize(("group", "width", "bond"), [("U1", 3, 4), ("Z2", 8, 2)])
 def test_a_fermionic_norm_may_have_complex_weights_and_factors(
     client: harrow.Client, group: str, width: int, bond: int, weights: Any
 ) -> None:
