@@ -2,18 +2,16 @@
 
 #include <algorithm>
 
+#include "ledger/durable_ledger.h"
 #include "ledger/jobs/keys.h"
 #include "node/api/token_text.h"
 #include "node/tunables.h"
 
 namespace harrow {
-namespace {
 
-HttpError revoked() {
+HttpError invalid_token() {
   return HttpError(401, "the token is not valid here");
 }
-
-}  // namespace
 
 void require_administrator(const Caller& caller, std::string_view deed) {
   if (!caller.administrator) throw HttpError(403, "only an administrator may {}", deed);
@@ -57,7 +55,7 @@ void Callers::confirm(const Caller& caller) {
   if (caller.administrator || standing_of({caller.token_id}, caller.owner, kTokenTrust).valid()) {
     return;
   }
-  throw revoked();
+  throw invalid_token();
 }
 
 std::optional<JobStatus> Callers::read_job_for(const Caller& caller, const JobId& job,
@@ -67,10 +65,9 @@ std::optional<JobStatus> Callers::read_job_for(const Caller& caller, const JobId
   const Clock::time_point began = options_.now();
   auto [status, entry] = read_job_status_and(ledger, job, token_key(id));
   const Standing standing{.token = decode_entry<TokenRecord>(entry), .read_at = began};
-  if (!standing.valid()) {
-    remember(id, standing);
-    throw revoked();
-  }
+  // One that is only missing may be about to be restored.
+  if (standing.is_final()) remember(id, standing);
+  if (!standing.valid()) throw invalid_token();
   if (!status || !may_see(caller, status->record.owner)) return std::nullopt;
   return std::move(status);
 }
@@ -82,7 +79,8 @@ Callers::Standing Callers::standing_of(const TokenId& id, const std::string& use
     const std::string trouble = options_.ledger_trouble();
     if (!trouble.empty()) throw Unavailable("{}", trouble);
     const Clock::time_point began = options_.now();
-    const auto entries = ledger_.get_all({token_key(id), quota_key(user)});
+    const auto entries = ledger_.get_all({token_key(id), quota_key(user), kRestoringKey});
+    if (entries[2]) throw Unavailable("{}", kRestoringNotice);
     const Standing standing{decode_entry<TokenRecord>(entries[0]), quota_in(entries[1]), began};
     remember(id, standing);
     return standing;

@@ -19,6 +19,8 @@ inline bool may_see(const Caller& caller, std::string_view owner) {
   return caller.administrator || caller.owner == owner;
 }
 
+HttpError invalid_token();
+
 // Throws a 403 that ends with `deed`.
 void require_administrator(const Caller& caller, std::string_view deed);
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "ledger/durable_ledger.h"
 #include "ledger/memory_ledger.h"
 #include "node/api/token_text.h"
 #include "node/tunables.h"
@@ -99,6 +100,16 @@ TEST_F(WhoIsAsking, AnOutageDeniesNobodyAndServesOnlyTolerantRoutesForAWhile) {
   EXPECT_EQ(owner(token_, metrics_), "ada.l");
   pass(kTokenTrustInOutage);
   EXPECT_THROW(owner(token_, metrics_), Unavailable);
+}
+
+TEST_F(WhoIsAsking, ALedgerThatIsBeingRestoredDeniesNobody) {
+  const Caller ada = callers_.identify(token_, {.confirms_token = true}).value();
+  ledger_.commit({.puts = {{kRestoringKey, ""}}, .deletes = {token_key(record_.id())}});
+  EXPECT_THROW(owner(token_), Unavailable);
+  EXPECT_ANY_THROW(callers_.read_job_for(ada, {"j1"}, ledger_));
+  add_token(ledger_, record_);
+  ledger_.commit({.deletes = {kRestoringKey}});
+  EXPECT_EQ(owner(token_), "ada.l");
 }
 
 TEST_F(WhoIsAsking, AnOutageRevivesNoRevokedToken) {

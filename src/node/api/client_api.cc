@@ -15,6 +15,7 @@
 #include "node/api/json_forms.h"
 #include "node/api/json_list.h"
 #include "node/api/parameters.h"
+#include "node/api/usage_api.h"
 #include "node/api/users_api.h"
 #include "node/care/drain.h"
 #include "node/tunables.h"
@@ -68,7 +69,8 @@ HttpResponse answer_drain_request(const NodeParts& parts, const HttpRequest& req
 
 bool tells_of_jobs_or_users(const Route& route) {
   const std::string_view path = route.path;
-  return path != "/v1" && path != "/v1/health" && !path.starts_with("/v1/nodes");
+  return path != "/v1" && path != "/v1/health" && path != "/v1/usage" &&
+         !path.starts_with("/v1/nodes");
 }
 
 // An empty list for a mistyped state would read as "none failed".
@@ -114,17 +116,13 @@ void ClientApi::add_routes(Bytes largest_upload) {
   const auto add = [this](Route route, auto handler) {
     route.access = Access::kUser;
     route.lane = Lane::kSlow;
-    parts_.server.route_deferred(route, [=, this](const HttpRequest& request, HttpReply reply) {
+    parts_.server.route_deferred(route, [=, this](const HttpRequest& request, HttpReply send) {
+      std::optional<Reply> reply;
       try {
-        require_ledger();
-        // A request that is repeated may find its work done, and write nothing. A submission is
-        // checked later, so that one to a cluster that is too small is told so at once.
-        if (route.method != "GET" && !route.open_upload) require_durable(parts_.ledger);
-        if (route.method == "GET" && tells_of_jobs_or_users(route))
-          ledger_service_.require_present();
-        (this->*handler)(request, reply);
+        reply.emplace(*this, admit(route, request), send);
+        (this->*handler)(request, *reply);
       } catch (const std::exception& error) {
-        reply(failure(error));
+        reply ? (*reply)(failure(error)) : send(failure(error));
       }
     });
   };
@@ -151,8 +149,40 @@ void ClientApi::add_routes(Bytes largest_upload) {
   add({"DELETE", "/v1/tokens/{id}"}, &ClientApi::archived<answer_revoke_token>);
   add({"GET", "/v1/quotas/{user}"}, &ClientApi::archived<answer_quota_request>);
   add({"PUT", "/v1/quotas/{user}"}, &ClientApi::archived<answer_quota_request>);
+  add({"GET", "/v1/usage"}, &ClientApi::at_once<answer_usage_request>);
   add({"GET", "/v1"}, &ClientApi::list_routes);
   add({"GET", "/v1/health"}, &ClientApi::health);
+}
+
+// The request has arrived in full, which may be long after its head showed its token.
+Admission ClientApi::admit(const Route& route, const HttpRequest& request) const {
+  require_ledger();
+  Admission admission{request.caller, route.method != "GET"};
+  if (tells_of_jobs_or_users(route)) admission.era = ledger_service_.era();
+  if (admission.may_change) {
+    callers_.confirm(request.caller);
+    // A request that is repeated may find its work done, and write nothing. A submission is
+    // checked later, so that one to a cluster that is too small is told so at once.
+    if (!route.open_upload) require_durable(parts_.ledger);
+  } else if (admission.era) {
+    ledger_service_.require_present();
+  }
+  return admission;
+}
+
+void ClientApi::Reply::operator()(HttpResponse response) const {
+  // Each of a crowd of waiting requests would otherwise take seconds to fail.
+  if (const std::string trouble = api_->ledger_service_.trouble(); !trouble.empty()) {
+    return send_(HttpResponse::error(503, trouble));
+  }
+  (*this)(std::move(response), api_->parts_.ledger);
+}
+
+void ClientApi::Reply::operator()(HttpResponse response, Ledger& read) const {
+  send_(api_->answer([&] {
+    check_answer(admission_, response.status, read);
+    return std::move(response);
+  }));
 }
 
 HttpResponse ClientApi::failure(const std::exception& error) const {
@@ -223,7 +253,7 @@ File ClientApi::open_upload(const HttpRequest& request) const {
   return parts_.disk.create_upload(request.content_length.value_or(0));
 }
 
-void ClientApi::submit(const HttpRequest& request, const HttpReply& reply) {
+void ClientApi::submit(const HttpRequest& request, const Reply& reply) {
   const Upload upload{
       .body = request.upload,
       .checksum = request.upload_checksum,
@@ -248,55 +278,57 @@ HttpResponse ClientApi::accept(const Upload& upload, std::stop_token stop) {
 
 // What must be archived first, or noted on the disk, takes too long for the thread that all share.
 template <ClientApi::JobHandler kHandler>
-void ClientApi::with_job(const HttpRequest& request, const HttpReply& reply) {
+void ClientApi::with_job(const HttpRequest& request, const Reply& reply) {
   const JobId id{request.parameter("id")};
-  const Caller& caller = request.caller;
   const std::string due = archive::kDue + archive::subject_of(id);
   std::vector<std::string> keys = keys_of_status(id);
-  if (!caller.administrator) keys.push_back(token_key({caller.token_id}));
+  std::ranges::move(reply.keys(), std::back_inserter(keys));
   const auto fail = [this, reply](const std::exception& error) { reply(failure(error)); };
   const auto go_on = [=, this, &request](Ledger& ledger) {
     std::optional<JobStatus> job = callers_.read_job_for(request.caller, id, ledger);
     if (!ledger.get(due) && !request.parameters.contains("fetched")) {
       if (!job) throw no_such_job(id);
-      return (this->*kHandler)(request, *job, reply);
+      return (this->*kHandler)(request, *job, ledger, reply);
     }
     securers_.post({wire::Party::kUser, request.caller.owner}, [=, this, &request] {
       try {
-        (this->*kHandler)(request, secured(id, job), reply);
+        (this->*kHandler)(request, secured(id, job), parts_.ledger, reply);
       } catch (const std::exception& error) {
         fail(error);
       }
     });
   };
-  statuses_.add(caller.owner, {std::move(keys), go_on, fail});
+  const auto answer_from = [this, go_on, reply](Ledger& read) {
+    try {
+      go_on(read);
+    } catch (const std::exception& error) {
+      reply(failure(error), read);
+    }
+  };
+  statuses_.add(request.caller.owner, {std::move(keys), answer_from, fail});
 }
 
-void ClientApi::get_job(const HttpRequest& request, const JobStatus& job, const HttpReply& reply) {
+void ClientApi::get_job(const HttpRequest& request, const JobStatus& job, Ledger& read,
+                        const Reply& reply) {
   const Seconds wait = std::min(seconds_or_zero(request, "wait"), kMaxWait);
   const JobId id = job.record.id;
   if (job.result && parameter_or_empty(request, "fetched") == "true") fetch_notes_.note(id);
-  if (job.ended_at || wait == Seconds::zero()) return reply(job_response(job));
+  if (job.ended_at || wait == Seconds::zero()) return reply(job_response(job), read);
   waiters_.wait(
       id, job.revision, wait,
-      [this, id, reply, caller = request.caller](const auto& read) {
-        reply(answer([&] {
-          const std::optional<JobStatus> now = read();
-          callers_.confirm(caller);
-          ledger_service_.require_present();
-          return job_response(secured(id, now));
-        }));
+      [this, id, reply](const auto& status) {
+        reply(answer([&] { return job_response(secured(id, status())); }));
       },
       request.recalled);
 }
 
-void ClientApi::get_result(const HttpRequest& request, const JobStatus& job,
-                           const HttpReply& reply) {
+void ClientApi::get_result(const HttpRequest& request, const JobStatus& job, Ledger& read,
+                           const Reply& reply) {
   if (!job.result) {
     throw HttpError(409, "job {} has no result: it is {}", job.record.id, name_of(job.state));
   }
   const Content& mantissa = job.result->mantissa;
-  if (!mantissa.blob) return reply({.content_type = kBinaryType, .body = mantissa.bytes});
+  if (!mantissa.blob) return reply({.content_type = kBinaryType, .body = mantissa.bytes}, read);
   const wire::Party party{wire::Party::kUser, request.caller.owner};
   fetchers_.post(party, [this, reply, caller = request.caller,
                          result = stored_blob(job.record.id, *mantissa.blob)] {
@@ -330,13 +362,13 @@ HttpResponse ClientApi::fetch_result(const Caller& caller, const StoredBlob& res
   return response;
 }
 
-void ClientApi::cancel(const HttpRequest& request, const HttpReply& reply) {
+void ClientApi::cancel(const HttpRequest& request, const Reply& reply) {
   const JobId id = visible_job(request).record.id;
   cancel_job(parts_.ledger, id);
   reply(job_response(secured(id, read_job_status(parts_.ledger, id))));
 }
 
-void ClientApi::remove(const HttpRequest& request, const HttpReply& reply) {
+void ClientApi::remove(const HttpRequest& request, const Reply& reply) {
   const JobId id = visible_job(request).record.id;
   cancel_job(parts_.ledger, id);
   delete_job(parts_.ledger, id);
@@ -345,7 +377,7 @@ void ClientApi::remove(const HttpRequest& request, const HttpReply& reply) {
   reply(json_response(nlohmann::json::object()));
 }
 
-void ClientApi::list_jobs(const HttpRequest& request, const HttpReply& reply) {
+void ClientApi::list_jobs(const HttpRequest& request, const Reply& reply) {
   check_state_filter(parameter_or_empty(request, "state"));
   const HttpRequest question{.parameters = request.parameters, .caller = request.caller};
   lists_.add(
@@ -389,7 +421,7 @@ HttpResponse ClientApi::job_list(const HttpRequest& request) const {
   return list.finish();
 }
 
-void ClientApi::list_nodes(const HttpRequest& request, const HttpReply& reply) {
+void ClientApi::list_nodes(const HttpRequest& request, const Reply& reply) {
   reply(admission_.admit(request.caller, [&] { return node_list(request); }));
 }
 
@@ -418,11 +450,11 @@ HttpResponse ClientApi::node_list(const HttpRequest& request) const {
   return list.finish();
 }
 
-void ClientApi::list_routes(const HttpRequest&, const HttpReply& reply) {
+void ClientApi::list_routes(const HttpRequest&, const Reply& reply) {
   reply(json_response({{"routes", parts_.server.client_routes()}}));
 }
 
-void ClientApi::health(const HttpRequest& request, const HttpReply& reply) {
+void ClientApi::health(const HttpRequest& request, const Reply& reply) {
   const nlohmann::json health{{"node", ledger_service_.profile().id.value},
                               {"time", wall_now().count()},
                               {"user", request.caller.owner},

@@ -10,6 +10,7 @@
 #include "node/api/admission_control.h"
 #include "node/api/callers.h"
 #include "node/api/fetch_notes.h"
+#include "node/api/guards.h"
 #include "node/api/job_waiters.h"
 #include "node/api/result_copies.h"
 #include "node/api/shared_lists.h"
@@ -26,7 +27,26 @@ class ClientApi {
   ~ClientApi();
 
  private:
+  // The only way in which a handler can answer, so that no answer misses check_answer().
+  class Reply {
+   public:
+    Reply(const ClientApi& api, Admission admission, HttpReply send)
+        : api_(&api), admission_(std::move(admission)), send_(std::move(send)) {}
+
+    // Reads the ledger.
+    void operator()(HttpResponse response) const;
+    // For an answer that comes straight from one read, which has fetched keys() too.
+    void operator()(HttpResponse response, Ledger& read) const;
+    std::vector<std::string> keys() const { return keys_of_answer(admission_); }
+
+   private:
+    const ClientApi* api_;
+    Admission admission_;
+    HttpReply send_;
+  };
+
   void add_routes(Bytes largest_upload);
+  Admission admit(const Route& route, const HttpRequest& request) const;
   HttpResponse failure(const std::exception& error) const;
   HttpResponse answer(const std::function<HttpResponse()>& work) const;
   void require_ledger() const;
@@ -36,33 +56,35 @@ class ClientApi {
   JobStatus visible_job(const HttpRequest& request) const;
 
   File open_upload(const HttpRequest& request) const;
-  void submit(const HttpRequest& request, const HttpReply& reply);
+  void submit(const HttpRequest& request, const Reply& reply);
   HttpResponse accept(const Upload& upload, std::stop_token stop);
-  using JobHandler = void (ClientApi::*)(const HttpRequest&, const JobStatus&, const HttpReply&);
+  using JobHandler = void (ClientApi::*)(const HttpRequest&, const JobStatus&, Ledger&,
+                                         const Reply&);
   // Reads the request's job, together with those of other requests, and goes on with `kHandler`.
   template <JobHandler kHandler>
-  void with_job(const HttpRequest& request, const HttpReply& reply);
-  void get_job(const HttpRequest& request, const JobStatus& job, const HttpReply& reply);
-  void get_result(const HttpRequest& request, const JobStatus& job, const HttpReply& reply);
+  void with_job(const HttpRequest& request, const Reply& reply);
+  void get_job(const HttpRequest& request, const JobStatus& job, Ledger& read, const Reply& reply);
+  void get_result(const HttpRequest& request, const JobStatus& job, Ledger& read,
+                  const Reply& reply);
   HttpResponse fetch_result(const Caller& caller, const StoredBlob& result);
-  void cancel(const HttpRequest& request, const HttpReply& reply);
-  void remove(const HttpRequest& request, const HttpReply& reply);
-  void list_jobs(const HttpRequest& request, const HttpReply& reply);
+  void cancel(const HttpRequest& request, const Reply& reply);
+  void remove(const HttpRequest& request, const Reply& reply);
+  void list_jobs(const HttpRequest& request, const Reply& reply);
   HttpResponse job_list(const HttpRequest& request) const;
-  void list_nodes(const HttpRequest& request, const HttpReply& reply);
+  void list_nodes(const HttpRequest& request, const Reply& reply);
   HttpResponse node_list(const HttpRequest& request) const;
-  void list_routes(const HttpRequest& request, const HttpReply& reply);
-  void health(const HttpRequest& request, const HttpReply& reply);
+  void list_routes(const HttpRequest& request, const Reply& reply);
+  void health(const HttpRequest& request, const Reply& reply);
 
   // For a route that needs nothing of this object, and has its answer when it returns.
   template <HttpResponse (*kAnswer)(const NodeParts&, const HttpRequest&)>
-  void at_once(const HttpRequest& request, const HttpReply& reply) {
+  void at_once(const HttpRequest& request, const Reply& reply) {
     reply(kAnswer(parts_, request));
   }
 
   // The same, for one that changes what the archive holds.
   template <HttpResponse (*kAnswer)(const NodeParts&, const archive::Writer&, const HttpRequest&)>
-  void archived(const HttpRequest& request, const HttpReply& reply) {
+  void archived(const HttpRequest& request, const Reply& reply) {
     reply(kAnswer(parts_, archive_, request));
   }
 

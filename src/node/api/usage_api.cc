@@ -53,14 +53,14 @@ void serve_usage(const NodeParts& parts) {
   serve<ReadUsage>(parts.server, Lane::kDisk, [&parts](const ReadUsage&) {
     return Usage{private_memory(), parts.disk.available()};
   });
-  const auto asking = std::make_shared<std::mutex>();
-  parts.server.route({"GET", "/v1/usage", Access::kUser, Lane::kSlow},
-                     [&parts, asking](const HttpRequest& request) {
-                       const std::set<NodeId> ids = nodes_named(request.parameter("nodes"));
-                       const std::unique_lock turn(*asking, std::try_to_lock);
-                       if (!turn) throw HttpError(429, "this node is asking for another client");
-                       return ask_nodes(parts, ids);
-                     });
+}
+
+HttpResponse answer_usage_request(const NodeParts& parts, const HttpRequest& request) {
+  static std::mutex asking;
+  const std::set<NodeId> ids = nodes_named(request.parameter("nodes"));
+  const std::unique_lock turn(asking, std::try_to_lock);
+  if (!turn) throw HttpError(429, "this node is asking for another client");
+  return ask_nodes(parts, ids);
 }
 
 }  // namespace harrow

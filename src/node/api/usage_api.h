@@ -8,7 +8,9 @@
 
 namespace harrow {
 
-// Before the server starts. `parts` must outlive it.
+// Tells other nodes of this one. Before the server starts. `parts` must outlive it.
 void serve_usage(const NodeParts& parts);
+
+HttpResponse answer_usage_request(const NodeParts& parts, const HttpRequest& request);
 
 }  // namespace harrow

@@ -1,0 +1,72 @@
+"""Each answer passes the checks of the token and of the ledger at the time when it is given."""
+
+import contextlib
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import httpx
+import pytest
+
+import harrow
+
+from . import hostile
+from .support import PATIENCE_SECONDS, eventually, request, run_command
+from .test_archive import destroy, product
+from .test_greedy_users import scratch_of, status_of, upload
+from .test_users import REVOCATION_SECONDS
+
+
+def bearer(token: str) -> dict[str, str]:
+    return {"Authorization": f"Bearer {token}"}
+
+
+@pytest.mark.parametrize("options", [{}, {"planning_seconds": 0.01}], ids=["instant", "queued"])
+def test_an_upload_that_outlasts_its_token_is_not_given_its_keys_job(
+    cluster: harrow.LocalCluster, client: harrow.Client, options: dict[str, float]
+) -> None:
+    token, body = client.issue_token("outlasted"), hostile.with_options(options)
+    headers = bearer(token.token) | {"Idempotency-Key": token.id}
+    job = request(cluster, "POST", "/v1/jobs", content=body, headers=headers).json()["id"]
+    client.job(job).wait(PATIENCE_SECONDS)
+    before = set(scratch_of(cluster, 1).iterdir())
+    with upload(cluster, 1, token.token, body[:100], len(body), key=token.id) as connection:
+        eventually(lambda: set(scratch_of(cluster, 1).iterdir()) - before)
+        client.revoke_token(token.id)
+        time.sleep(REVOCATION_SECONDS)
+        connection.sendall(body[100:])
+        assert status_of(connection) == 401
+
+
+def test_reads_that_a_recovery_overtakes_deny_no_job_and_no_token() -> None:
+    with harrow.LocalCluster(10, memory="64MiB") as cluster:
+        client, nodes = cluster.client(), cluster.layout["nodes"]
+        token = client.issue_token("ada").token
+        jobs = [product(client, "", owner="ada") for _ in range(60)]
+        over, statuses = threading.Event(), set()
+
+        def poll(node: int, path: str, token: str) -> None:
+            while not over.wait(0.1):
+                with contextlib.suppress(httpx.TransportError):
+                    reply = request(cluster, "GET", path, node, headers=bearer(token))
+                    statuses.add(reply.status_code)
+                    assert not reply.is_success or jobs[-1].id in reply.text
+
+        with ThreadPoolExecutor(20) as pool:
+            polls = [
+                pool.submit(poll, number, path, caller)
+                for number, node in enumerate(nodes)
+                if not node["voter"]
+                for path in ("/v1/jobs?brief=true", f"/v1/jobs/{jobs[-1].id}")
+                for caller in (token, cluster.token)
+            ]
+            try:
+                eventually(lambda: 200 in statuses)
+                destroy([node for node in nodes if node["voter"]])
+                done = run_command("recover", "--dir", cluster.directory, "--accept-the-risk")
+                assert done.returncode == 0, done.stderr
+            finally:
+                over.set()
+        for each in polls:
+            each.result()
+        assert statuses <= {200, 503}
