@@ -489,6 +489,21 @@ def test_the_doctor_finds_a_low_limit_on_descriptors(configure):
     assert "256" in fault and "LimitNOFILE" in fault
 
 
+def test_the_doctor_asks_of_a_large_disk_only_the_room_that_the_nodes_do(five, tmp_path):
+    image = tmp_path / "image"
+    mount = (
+        f"truncate --size=200G {image} && mkfs.ext4 -q -m0 -O ^has_journal -T largefile4 {image}"
+        f" && mount -o loop,noinit_itable {image} {five.directory}/nodes"
+        f" && fallocate --length=190G {five.directory}/nodes/ballast || exit 77"
+    )
+    doctor = f"{find_program()} doctor --dir {five.directory} --json"
+    done = run("unshare", "--mount", "sh", "-c", f"{mount}; {doctor}")
+    image.unlink(missing_ok=True)
+    if done.returncode == 77 or os.geteuid() != 0:
+        pytest.skip("this user may not mount an image")
+    assert not faults(done) and "of 200 GiB" in done.stdout
+
+
 def test_the_doctor_finds_a_full_disk(configure, tmp_path):
     in_private = ("unshare", "--map-root-user", "--mount", "sh", "-c")
     (tmp_path / "data").mkdir()

@@ -30,10 +30,13 @@ void append(Findings& findings, const Findings& more) {
 
 Findings examine_local_cluster(const ClusterFolder& cluster) {
   std::vector<Address> founders, others;
+  Bytes memory_cap = 0;
   for (const LocalNode& node : cluster.read_nodes()) {
     (node.voter ? founders : others).push_back(Address::parse(node.address));
+    const auto flag = std::ranges::find(node.command, "--memory");
+    if (node.command.end() - flag > 1) memory_cap = std::max(memory_cap, parse_bytes(flag[1]));
   }
-  Findings findings{check_disk(cluster.nodes_folder(), std::nullopt, 0)};
+  Findings findings{check_disk(cluster.nodes_folder(), std::nullopt, memory_cap)};
   const HttpClientOptions access{.token = read_secret(cluster.secret_file()),
                                  .trust = cluster.trust()};
   append(findings, check_peers(access, founders, others, {}));

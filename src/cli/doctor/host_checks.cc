@@ -11,6 +11,8 @@
 #include "node/care/disk_watch.h"
 #include "node/folder_format.h"
 #include "node/machine.h"
+#include "node/tunables.h"
+#include "store/disk.h"
 #include "store/folders.h"
 #include "tensor/blas.h"
 #include "tensor/simd/simd.h"
@@ -49,11 +51,10 @@ Seconds time_a_sync(const Path& parent) {
 Finding check_room(const Path& folder, const Path& store, std::optional<Bytes> budget,
                    Bytes memory_cap) {
   const Path existing = nearest_existing(fs::absolute(folder));
-  const fs::space_info space = fs::space(existing);
-  const Bytes size = std::min<Bytes>(space.capacity, budget.value_or(UINT64_MAX));
+  const Bytes size = std::min<Bytes>(fs::space(existing).capacity, budget.value_or(UINT64_MAX));
   const Bytes used = budget ? std::min(size, store::size_of(store)) : 0;
-  const Bytes free = std::min<Bytes>(space.available, size - used);
-  const Bytes least = least_free_disk(memory_cap > 0 ? memory_cap : size, size);
+  const Bytes free = std::min(free_on_file_system(existing), size - used);
+  const Bytes least = least_free_disk(memory_cap > 0 ? memory_cap : kAmpleDisk, size);
   std::string found =
       fmt::format("{} has {} free, of {}", folder.string(), format_bytes(free), format_bytes(size));
   if (free < least) {
