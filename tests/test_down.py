@@ -1,5 +1,9 @@
 """`harrow down` removes no work that nobody has, unless it is told to."""
 
+import json
+
+import numpy as np
+
 import harrow
 
 from .support import (
@@ -45,6 +49,24 @@ def test_down_keeps_unfinished_jobs_and_unfetched_results_and_nothing_else(tmp_p
         assert not cluster.directory.exists()
     finally:
         cluster.close()
+
+
+def test_samples_count_as_fetched_only_once_their_values_were_given(tmp_path):
+    with harrow.LocalCluster(memory="64MiB") as cluster:
+        few, many, saved = (
+            cluster.client().submit_many([np.ones((count, 2))], ["i"], "")
+            for count in (5, 300, 301)
+        )
+
+        def result(job, *flags):
+            return run_command(
+                "result", "--dir", cluster.directory, job.id, "--json", *flags
+            ).stdout
+
+        assert len(json.loads(result(few))["mantissa"]) == 5
+        assert json.loads(result(many))["mantissa"] is None
+        result(saved, "--out-samples", tmp_path / "samples")
+        assert f"1 unfetched result ({many.id})" in down(cluster)
 
 
 def test_closing_a_local_cluster_removes_unfetched_work_too(tmp_path):

@@ -9,12 +9,14 @@
 
 namespace harrow {
 
-// `summary` is a job's "result" in the API, and `mantissa_file` holds raw elements of its "dtype".
-ExitCode report_result(nlohmann::json summary, const Path& mantissa_file,
-                       const ResultOutput& output);
+struct ReportedResult {
+  ExitCode code = ExitCode::kSuccess;
+  bool is_whole = false;  // All of it was printed or saved.
+};
 
-// Whether report_result() gives the user all of it, printed or saved.
-bool reports_whole_result(const nlohmann::json& summary, const ResultOutput& output);
+// `summary` is a job's "result" in the API, and `result_file` holds what its route gives.
+ReportedResult report_result(const nlohmann::json& summary, const Path& result_file,
+                             const ResultOutput& output);
 
 // mantissa * 2^exp2 in decimal, however large or small: "3.14159265359e+1737".
 std::string format_scaled(double mantissa, std::int64_t exp2);

@@ -89,4 +89,9 @@ inline constexpr Seconds kPlanningNoticeTime{10};
 // Further unreachable nodes are only counted.
 inline constexpr std::size_t kPeersNamed = 10;
 
+// A result is read so much at a time. The entries of a sweep may lie far apart, so it is little.
+inline constexpr Bytes kResultWindow = 4 * KiB;
+// And it is saved so much at a time, which makes the calls' cost vanish.
+inline constexpr Bytes kResultWrite = 128 * KiB;
+
 }  // namespace harrow

@@ -168,9 +168,9 @@ ExitCode await_result(ClusterClient& client, const std::string& id, const Result
       throw Corrupt("the result of job {} was damaged on its way", id);
     }
   });
-  const ExitCode code = report_result(summary, mantissa, output);
+  const auto [code, is_whole] = report_result(summary, mantissa, output);
   const bool is_printed = std::fflush(stdout) == 0 && std::ferror(stdout) == 0;
-  if (is_printed && reports_whole_result(summary, output)) note_fetched(client, id);
+  if (is_printed && is_whole) note_fetched(client, id);
   return code;
 }
 

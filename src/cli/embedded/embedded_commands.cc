@@ -82,7 +82,7 @@ ExitCode RunCommand::run() const {
   Supervisor unsupervised;
   JobStatus status = job.run(unpack, scratch, unsupervised);
   status.progress.costs.peak_node_bytes = peak_private_memory();
-  return report_result(result_json(status), mantissa_in(scratch), output);
+  return report_result(result_json(status), mantissa_in(scratch), output).code;
 }
 
 ExitCode PlanCommand::run() const {

@@ -1,0 +1,19 @@
+# D5. `down` deleted samples that were never shown
+
+Found by an independent test of the operator's commands. `harrow result --json` printed no value of a small job of samples, and noted it as fetched.
+
+## Cause
+
+One function printed, and another guessed what that had printed.
+
+## Fix
+
+`report_result` returns whether it has printed or saved everything, and `--json` lists samples as it does other entries ([A7](A7-out-of-a-sweep.md)).
+
+## Test
+
+`test_samples_count_as_fetched_only_once_their_values_were_given`.
+
+## Cost
+
+None.

@@ -1,0 +1,51 @@
+// Reads a result's file as the tensor that the user asked for, whether or not it ran as samples.
+#pragma once
+
+#include <functional>
+#include <nlohmann/json_fwd.hpp>
+#include <vector>
+
+#include "base/element.h"
+#include "base/file.h"
+#include "execute/samples/records.h"
+
+namespace harrow {
+
+// How a sample's record begins (docs/formats/samples.md).
+struct SampleHeads {
+  RecordHead record = RecordHead();
+  OutputHead value = OutputHead();
+};
+
+class ResultEntries {
+ public:
+  using Shape = std::vector<std::uint64_t>;
+  // Without samples, `heads` has only the exponent.
+  using Visit = std::function<void(Complex mantissa, const SampleHeads& heads)>;
+
+  // `summary` is a job's "result" in the API. The file must outlive this.
+  ResultEntries(const nlohmann::json& summary, const File& file);
+
+  bool is_real() const { return element_bytes_ == sizeof(double); }
+  // Whether the samples' index is missing from the output. It is then the first axis of shape().
+  bool has_sample_axis() const { return has_sample_axis_; }
+  const Shape& shape() const { return shape_; }
+  std::uint64_t count() const;
+  // So many of the first axes choose a sample. Along the others, entries share their heads.
+  std::size_t choosing_axes() const { return choosing_axes_; }
+
+  // Row-major over shape().
+  void for_each(const Visit& visit) const;
+
+ private:
+  const File& file_;
+  Bytes element_bytes_ = 0;
+  std::int64_t exp2_ = 0;
+  Shape shape_;
+  bool has_sample_axis_ = false;
+  std::size_t choosing_axes_ = 0;
+  // By axis, in bytes: from record to record, and within one. One of the two is 0.
+  Shape record_strides_, element_strides_;
+};
+
+}  // namespace harrow
