@@ -269,3 +269,20 @@ def test_an_amplitude_that_underflows_is_not_taken_for_a_forbidden_one():
         _ = harrow.amplitudes(circuit, ["000", "111"]).value
     twice = harrow.amplitudes(circuit, ["000", "000"])
     assert (twice * [1e200, 1e-200]).log10() == pytest.approx([200, -200])
+
+
+@pytest.mark.parametrize("lost", [0, 1e-10])
+def test_no_inexact_problem_passes_however_many_there_are(where, lost):
+    a, b = np.random.default_rng(0).uniform(1, 2, size=(2, 3000, 4))
+    cancel = np.arange(3000) % 100 != 0
+    b[cancel, 3] = -(a[:, :3] * b[:, :3]).sum(1)[cancel] / a[cancel, 3]
+    a[-2], b[-1, 3] = 0, b[-1, 3] * (1 + lost)
+    sums = harrow.contract([a, b], ["ti", "ti"], "t", **where)
+    np.testing.assert_allclose(sums[::100].value, (a * b).sum(1)[::100], 1e-12)
+    with pytest.raises(harrow.Inexact):
+        sums[-1]
+    if lost:
+        with pytest.raises(harrow.Inexact):
+            _ = sums.value
+    else:
+        np.testing.assert_allclose(sums.value, (a * b).sum(1), atol=1e-12)

@@ -216,13 +216,11 @@ def read_problems(summary: dict[str, Any], mantissa: NDArray[Any]) -> Problems |
     inexact = np.zeros(largest.shape, bool)
     listed = found["listed"]
     inexact.flat[listed] = True
+    if found["inexact"] > len(listed):  # Of the later ones, only the larger are known to be sound.
+        limit = math.inf if found.get("largest_unlisted") is None else found["largest_unlisted"]
+        inexact.flat[listed[-1] + 1 :] = largest.flat[listed[-1] + 1 :] <= limit
     are_faint = error("log2_error_of_inexact") - summary["exp2"] < _LOG2_FAINT
     are_zeros = not are_faint and _are_zeros(summary, largest, inexact)
-    if found["inexact"] > len(listed):
-        inexact.flat[listed[-1] :] = True
-        zeros = inexact & is_noise(largest, summary["error_estimate"] or 0)
-        are_zeros = are_zeros and np.count_nonzero(zeros) == found["inexact"]
-        inexact = zeros if are_zeros else inexact
 
     log2_errors = np.where(inexact, math.inf, of_passed.by_problem)
     return Problems(

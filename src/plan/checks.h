@@ -93,6 +93,8 @@ enum class Inexactness { kNone, kCancellation, kUnderflow };
 
 // The verdicts on the problems that share a result: see execute/accuracy/problems.h.
 struct Problems {
+  static constexpr std::size_t kFirstFields = 7;
+
   std::vector<std::uint32_t> axes;    // They are numbered row-major over these.
   std::uint64_t inexact = 0;          // How many are.
   std::vector<std::uint64_t> listed;  // The first of those.
@@ -101,6 +103,8 @@ struct Problems {
   double error_of_others = 0;
   double error_of_inexact = 0;
   double log2_error_of_inexact = -std::numeric_limits<double>::infinity();
+  // No inexact problem that is not listed has a larger element in the mantissa.
+  std::optional<double> largest_unlisted;
 };
 
 // What a job of samples says of them together. Each has its own verdict in the result's file.

@@ -152,7 +152,12 @@ AccuracyVerdict ProblemEvidence::weigh_each(const Evidence& of_whole, Accuracy w
       found.error_of_others = std::max(found.error_of_others, accuracy.error_estimate);
       continue;
     }
-    if (found.inexact++ < kMostListedProblems) found.listed.push_back(problem);
+    if (found.inexact++ < kMostListedProblems) {
+      found.listed.push_back(problem);
+    } else {  // Its logarithm was rounded down, by far less than one.
+      const double above = std::exp2(static_cast<double>(own.log2_largest) + 1);
+      found.largest_unlisted = std::max(found.largest_unlisted.value_or(0), above);
+    }
     found.cause = std::max(found.cause, accuracy.inexactness);
     found.error_of_inexact = std::max(found.error_of_inexact, accuracy.error_estimate);
     found.log2_error_of_inexact = std::max(found.log2_error_of_inexact, accuracy.log2_error);

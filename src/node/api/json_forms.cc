@@ -126,10 +126,17 @@ json seconds_left_json(const JobStatus& job) {
   return left ? json(left->count()) : json();
 }
 
-json problems_json(const Problems& problems) {
+json problems_json(const Problems& problems, const JobStatus& job) {
+  // A larger problem would meet the tolerance even with the worst error.
+  const double beyond_doubt =
+      std::exp2(problems.log2_error_of_inexact - static_cast<double>(job.result->exp2) -
+                std::log2(job.record.tolerance));
   return {{"axes", problems.axes},
           {"inexact", problems.inexact},
           {"listed", problems.listed},
+          {"largest_unlisted", problems.inexact > problems.listed.size()
+                                   ? problems.largest_unlisted.value_or(beyond_doubt)
+                                   : 0},
           {"error_of_inexact", problems.error_of_inexact},
           {"log2_error_of_inexact", problems.log2_error_of_inexact},
           {"error_of_others", problems.error_of_others}};
@@ -194,7 +201,7 @@ json result_json(const JobStatus& job) {
           {"inexact", inexact},
           {"inexact_cause", inexact ? json(name_of(accuracy.any_inexactness())) : json()},
           {"inexact_reason", inexact ? json(explain_inexact(accuracy)) : json()},
-          {"problems", accuracy.problems ? problems_json(*accuracy.problems) : json()},
+          {"problems", accuracy.problems ? problems_json(*accuracy.problems, job) : json()},
           {"samples", accuracy.samples ? samples_json(*accuracy.samples) : json()},
           {"stats", stats_json(job)}};
 }
