@@ -260,3 +260,17 @@ def test_a_type_or_an_out_that_numpy_refuses_is_refused():
 def test_integers_are_given_if_no_sum_can_pass_the_last_unit(least, options):
     a, b, c = np.random.default_rng(0).integers(least, 10**4, (3, 150, 150))
     assert np.array_equal(harrow.einsum("ab,bc,cd->ad", a, b, c, **options), a @ b @ c)
+
+
+@pytest.mark.parametrize("steps", [20, 100, 200])
+@pytest.mark.parametrize("ends", [[64, 66, 67], [0, 64, 66, 67]])
+def test_a_true_is_not_lost_beside_far_larger_counts(steps, ends):
+    graph = np.zeros((68, 68), bool)
+    graph[:64, :64] = graph[64:66, 64:66] = graph[66, 66] = True
+    walk = [part for step in range(steps) for part in (graph, [step, step + 1])]
+    try:
+        found = harrow.einsum(*walk, np.eye(68, dtype=bool)[ends], ["end", steps], ["end"])
+    except harrow.Inexact as alarm:
+        assert alarm.cause == "underflow" and 64.0**-steps == 0
+    else:
+        assert found.tolist() == [end != 67 for end in ends]

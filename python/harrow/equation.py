@@ -1,5 +1,6 @@
 """numpy's einsum, in all its forms."""
 
+import contextlib
 import numbers
 from collections import Counter
 from collections.abc import Callable, Hashable
@@ -9,17 +10,20 @@ from typing import Any, Literal
 
 import numpy as np
 
-from . import scaled
+from . import entrywise, scaled
 from .client.client import Client
 from .embedded import contract
 from .errors import Refused
 from .options import DEFAULT_TOLERANCE
+from .parts import as_parts
 from .result import Result
+from .symmetry.arrays import is_symmray
 
 Term = list[Hashable]  # Labels, and at most one Ellipsis.
 
 _FROM_ANOTHER_PACKAGE = 2  # The `isbuiltin` of a type such as bfloat16.
 _HARMLESS_TO_INTEGERS = 0.01  # An error that rounding to a whole number is sure to remove.
+_LOG2_ERROR_OF_A_FALSE = -3  # A count within a few such errors of 0 is 0.
 _OPTIONS_OF_ONE_JOB = "name", "idempotency_key"
 
 
@@ -55,7 +59,7 @@ def einsum(
 
     shapes = [np.shape(array) for array in arrays]
     inputs, output = _expand(terms, output, shapes)
-    inputs = _broadcast(inputs, shapes)
+    inputs = _broadcast(inputs, arrays)
     if out is not None and out.ndim != len(output):
         raise ValueError(f"`out` has {out.ndim} axes, but the result has {len(output)}")
     types = [np.asarray(array).dtype for array in arrays]
@@ -69,8 +73,13 @@ def einsum(
         raise TypeError(f"as in numpy, einsum gives no {asked}; convert its result with `astype`")
     if asked.kind in "biuO" and are_integers:
         options.setdefault("atol", _HARMLESS_TO_INTEGERS)
-    result = contract(arrays, inputs, output, optimize=optimize, client=client, **options)
+    is_part = client is not None and asked.kind == "b"  # Its job gives counts.
+    with as_parts(options) if is_part else contextlib.nullcontext(options) as own:
+        result = contract(arrays, inputs, output, optimize=optimize, client=client, **own)
     result = _allowing_for_chance(result, arrays, options.get("tolerance"))
+    if are_booleans and asked.kind == "b":
+        value = _truths(result, arrays, inputs, output, options | {"client": client})
+        return _delivered(value, out, asked, order, casting)
     if asked.kind in "iuO" and are_integers and not _has_last_unit(result):
         again = partial(contract, inputs=inputs, output=output, optimize=optimize, client=client)
         result = _exact_if_small(result, again, arrays, options)
@@ -85,9 +94,7 @@ def einsum(
     target = np.dtype(dtype or value.dtype) if out is None else out.dtype
     # numpy judges a cast by the operands' type, which may be narrower than the one we compute in.
     if all(np.can_cast(one, target, casting) for one in types):
-        if are_booleans and target.kind == "b" and result.assurance == "bounded":
-            value = value != 0  # Nothing cancels, so a count of any size tells.
-        elif target.kind in "biuO" and are_integers:
+        if target.kind in "biuO" and are_integers:
             value, casting = _whole_numbers(result, target), "unsafe"
         elif target.kind in "iu" and all(map(_has_whole_entries, arrays)):
             value = _whole_numbers(result, target)
@@ -98,10 +105,39 @@ def einsum(
     may_round = target.kind in "fc" and target != value.dtype
     if may_round and not all(_fits(value, part, target) for part in (np.real, np.imag)):
         raise OverflowError(f"{target} does not hold {result}")
+    return _delivered(value, out, target, order, casting)
+
+
+def _delivered(
+    value: Any, out: np.ndarray | None, target: np.dtype, order: str, casting: Any
+) -> Any:
     if out is not None:
         np.copyto(out, value, casting=casting)
         return out
     return value.astype(target, order=order, casting=casting, copy=False)
+
+
+def _truths(
+    counts: Result, arrays: Any, inputs: list[Term], output: Term, options: dict[str, Any]
+) -> Any:
+    """Which counts are not 0. Those that the error of the largest hides are counted without it."""
+    dropped = (*_OPTIONS_OF_ONE_JOB, "path", "tolerance")
+    options = {name: one for name, one in options.items() if name not in dropped}
+    options["atol"] = _HARMLESS_TO_INTEGERS
+    truths, open_ = np.zeros(counts.shape, bool), np.ones(counts.shape, bool)
+    is_recount = False
+    while True:
+        entries = counts._entries()
+        are_true = (entries.mantissa != 0) & ~entrywise.may_be_zero(entries)
+        are_known = are_true | (entries.log2_errors + entries.exp2 < _LOG2_ERROR_OF_A_FALSE)
+        if is_recount and not are_known[open_].any():
+            raise OverflowError(f"doubles do not show which of the counts {counts!r} are 0")
+        truths |= open_ & are_true
+        open_ &= ~are_known
+        if not open_.any():
+            return truths[()]
+        counts = contract([*arrays, open_], [*inputs, output], output, **options)
+        is_recount = True
 
 
 def _allowing_for_chance(result: Result, arrays: Any, tolerance: float | None) -> Result:
@@ -233,11 +269,16 @@ def _fill(term: Term, axes: int) -> Term:
     return [*term[:at], *((..., axis) for axis in range(-axes, 0)), *term[at + 1 :]]
 
 
-def _broadcast(inputs: list[Term], shapes: list[tuple[int, ...]]) -> list[Term]:
-    """An axis of size 1 whose label is longer elsewhere gets a label of its own."""
+def _broadcast(inputs: list[Term], arrays: Any) -> list[Term]:
+    """An axis of size 1 whose label is longer elsewhere gets a label of its own.
+
+    One of symmray's does not: it only lists fewer charges than its other end.
+    """
     long_by_tensor = [
-        {label for label, size in zip(term, shape, strict=False) if size != 1}
-        for term, shape in zip(inputs, shapes, strict=True)
+        set(term)
+        if is_symmray(array)
+        else {label for label, size in zip(term, np.shape(array), strict=False) if size != 1}
+        for term, array in zip(inputs, arrays, strict=True)
     ]
     long = set().union(*long_by_tensor)
     return [

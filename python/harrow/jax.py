@@ -27,7 +27,7 @@ from .network import (
     real_exponent,
 )
 from .options import DEFAULT_TOLERANCE, check_job_keywords, given_order, ssa_pairs
-from .parts import advising
+from .parts import advising, as_parts
 from .result import Result
 from .scaled import largest, shifted
 
@@ -115,7 +115,7 @@ def _contract(
     output: Labels,
     exponent: Any,
     options: dict[str, Any],
-    finish: Callable[[Result, np.dtype], Result] = lambda result, _: result,
+    finish: Callable[[Result, np.dtype], Result] | None = None,
 ) -> jax.Array:
     """Only jax's own arrays go through jax, which might round the others or flush them to 0."""
     dtype = jnp.result_type(float, *(_as_array(array) for array in arrays))
@@ -143,7 +143,10 @@ def _contract(
         given = constants | values
         network = as_network([given[number] for number in range(len(labels))], labels, open_)
         factors = factors_of_power_of_ten(real_exponent(exponent if power is None else power))
-        return finish(embedded.contract(replace(network, factors=factors), **options | more), dtype)
+        is_part = finish is not None and options.get("client") is not None
+        with (as_parts if is_part else contextlib.nullcontext)(options | more) as own:
+            result = embedded.contract(replace(network, factors=factors), **own)
+        return finish(result, dtype) if finish else result
 
     def value_of(values: dict[int, Any], power: Any) -> np.ndarray:
         return _rounded(run(values, power, inputs, output), dtype, "the value")

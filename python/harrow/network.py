@@ -17,7 +17,7 @@ from numpy.typing import ArrayLike
 
 from .errors import Refused
 from .symmetry.arrays import is_symmray
-from .symmetry.networks import plain_network
+from .symmetry.networks import in_own_shapes, plain_network
 
 Labels = Sequence[Hashable]
 
@@ -139,11 +139,17 @@ def as_network(
         output = Structure(inputs, output, {}).output
         unchanged = given if environments else 0
         tensors = plain_network(arrays, inputs, output, tags or [()] * given, unchanged)
+        if environments:
+            tensors = in_own_shapes(arrays, inputs, tensors)
         arrays, signed = map(list, zip(*tensors, strict=True))
     else:
         signed = inputs
     arrays = [as_doubles(array, f"tensor {number}") for number, array in enumerate(arrays)]
-    return Network(Structure(signed, output, _sizes(arrays, signed), inputs), arrays, factors)
+    structure = Structure(signed, output, _sizes(arrays, signed), inputs)
+    if signed is not inputs:  # An open index that only signs have spread runs over no problems.
+        spread = set(Structure(inputs, None, {}).output) - set(Structure(signed, None, {}).output)
+        structure.joint = [label for label in structure.output if label in spread]
+    return Network(structure, arrays, factors)
 
 
 def as_structure(

@@ -184,7 +184,7 @@ class Client:
             if found and found[-1]["name"] != id_or_name:
                 raise Refused(
                     f"the jobs of {id_or_name!r} give only parts of its answer: repeat the call "
-                    "of `amplitudes` or `expectations`, with its idempotency_key if it had one"
+                    "that made them, with its idempotency_key if it had one"
                 )
         if not found and _JOB_ID.fullmatch(id_or_name):
             found = [self._connection.call("GET", f"/v1/jobs/{id_or_name}")]

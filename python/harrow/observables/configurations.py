@@ -13,8 +13,8 @@ from ..network import (
     has_masked_entries,
     real_exponent,
 )
-from ..symmetry.arrays import is_symmray
-from ..symmetry.networks import plain_network
+from ..symmetry.arrays import has_charges
+from ..symmetry.states import SymmetricState
 from .states import Array, State, Tensor
 
 CONFIGURATION = "configuration"  # The label of the axis that runs over many.
@@ -23,12 +23,11 @@ CONFIGURATION = "configuration"  # The label of the axis that runs over many.
 def state_vector(state: Any) -> State:
     """Of a quimb state. Fermions get the signs of their sites' order, as further tensors."""
     plain = State.from_quimb(state)
-    if not any(map(is_symmray, state.arrays)):
+    if not any(map(has_charges, state.arrays)):
         return plain
     output = [index for index in plain.indices.values() if index in state.ind_map]
     output += sorted(set(state.outer_inds()) - set(output))
-    inputs, tags = zip(*((tensor.inds, tensor.tags) for tensor in state.tensors), strict=True)
-    tensors = plain_network(state.arrays, inputs, output, tags, unchanged=0)
+    tensors = SymmetricState(state).with_whole_sites().vector(output)
     return State([(array, tuple(labels)) for array, labels in tensors], plain.indices, plain.traced)
 
 

@@ -14,7 +14,7 @@ from typing import Any
 import numpy as np
 
 from ..client.client import Client
-from ..errors import Inexact, Refused
+from ..errors import Refused
 from ..result import Result, weakest_assurance
 from ..symmetry.arrays import in_own_basis
 from ..symmetry.states import SymmetricState
@@ -24,7 +24,7 @@ from .jobs import ROUNDING, Estimate, Jobs, Task, jobs_of_call
 from .odd_pairs import odd_pairs
 from .states import Array, Sites, State
 from .sweeps import Sweep
-from .terms import LARGEST_NORM, Pair, finite, read_matrix
+from .terms import LARGEST_NORM, Pair, finite, norm_of, read_matrix
 
 
 def correlations(
@@ -81,7 +81,7 @@ def correlations(
     result = jobs.result(found, (len(rows), len(columns)))
     if doubtful := [one for one in found if not one.error <= jobs.tolerance * norm_a * norm_b]:
         reason = f"{len(doubtful)} values are in doubt: one may be off by {doubtful[0].error:.1e}"
-        raise Inexact(result, "cancellation", reason)
+        raise jobs.alarm(result, reason)
     return result
 
 
@@ -104,7 +104,7 @@ def _read_operator(
     whole = (
         finite(in_own_basis(operator, what), what) if symmetric else next(iter(matrices.values()))
     )
-    return matrices, float(np.linalg.norm(whole, 2)) or 1
+    return matrices, norm_of(whole) or 1
 
 
 def _by_a_shift(

@@ -12,7 +12,7 @@ from ..result import Result
 from ..scaled import largest
 from ..symmetry.fermions import permutation_signs
 from ..symmetry.states import SymmetricState
-from .jobs import ROUNDING, Estimate, Jobs
+from .jobs import ROUNDING, Estimate, Jobs, ZeroNorm
 from .states import Array, Sites, State, Tensor
 from .sweeps import Neighbours, Sweep, plan_sweeps
 from .terms import Term
@@ -132,7 +132,7 @@ def read_density(
     dimension = math.isqrt(entries.size)
     trace = entries.reshape(dimension, dimension).trace()
     if trace == 0:
-        raise Refused("the state's norm is zero")
+        raise ZeroNorm
     return Density(
         anchor + group, entries / trace, error / abs(trace), environment.assurance, parities
     )

@@ -9,7 +9,6 @@ import numpy as np
 
 from ..circuits.formats import as_circuit
 from ..client.client import Client
-from ..errors import Inexact
 from ..result import Result, weakest_assurance
 from ..symmetry.arrays import has_charges
 from ..symmetry.states import SymmetricState
@@ -62,7 +61,7 @@ def expectations(state: Any, terms: Any, client: Client | None = None, **options
         if not one.error <= jobs.tolerance * term.norm
     ]
     if doubtful:
-        raise Inexact(result, "cancellation", f"{len(doubtful)} terms are in doubt: {doubtful[0]}")
+        raise jobs.alarm(result, f"{len(doubtful)} terms are in doubt: {doubtful[0]}")
     return result
 
 
@@ -83,7 +82,7 @@ def judged_number(found: Result, scale: Result | float, jobs: Jobs) -> Result:
     result = replace(found, stats=jobs.stats())
     if not is_within(result, scale, jobs.tolerance):
         reason = f"the value may be off by {result.error_estimate:.1e} of itself"
-        raise Inexact(result, "cancellation", reason)
+        raise jobs.alarm(result, reason)
     return result
 
 

@@ -16,11 +16,11 @@ from typing import Any
 import numpy as np
 
 from ..client.client import Client
-from ..errors import Inexact, Refused
+from ..errors import Refused
 from ..result import Result
 from ..symmetry.states import SymmetricState
 from .expectations import is_long, judged_number, read_state
-from .jobs import is_within, jobs_of_call
+from .jobs import ZeroNorm, is_within, jobs_of_call
 from .lattice import Lattice
 from .overlaps import OperatorNetwork, between_fermions, is_operator_network, tensors_of
 from .states import Array, Sites, State, Tensor, is_state, neighbours_in
@@ -73,11 +73,12 @@ def energy_and_gradient(
             sums += [_threaded(layer, plain.operator) for layer in layers]
             networks = map(plain.around, [[], *sums])
     signs = fermions.conjugation_signs() if fermions else None
+    entries = symmetric.own_entries() if symmetric else None
     with jobs_of_call(client, options) as jobs:
         own = {"environments": True, "tolerance": jobs.tolerance * _SHARE_OF_TOLERANCE}
         norm, *parts = jobs.run(((network, own) for network in networks), count)
         if not norm:
-            raise Refused("the state's norm is zero")
+            raise ZeroNorm
         total = functools.reduce(operator.add, parts) / norm
         # An energy that cancels says nothing of the operator's size.
         if is_operator_network(terms) and (not total or parts[0].error_estimate > own["tolerance"]):
@@ -94,8 +95,10 @@ def energy_and_gradient(
         found: Result = (functools.reduce(operator.add, of_parts) - total * of_norm) / norm
         largest = np.unravel_index(np.argmax(np.abs(of_norm.mantissa)), of_norm.shape)
         if not is_within(found, abs(of_norm[largest] / norm) * scale, jobs.tolerance):
-            raise Inexact(energy, "cancellation", f"the derivative on site {site!r} is in doubt")
-        return replace(found, mantissa=found.mantissa * signs[numbers[site]]) if signs else found
+            raise jobs.alarm(energy, f"the derivative on site {site!r} is in doubt")
+        if signs:
+            found = replace(found, mantissa=found.mantissa * signs[numbers[site]])
+        return replace(found[entries[numbers[site]]], labels=labels) if entries else found
 
     return energy, {site: derivative(site) for site in numbers}
 
@@ -123,7 +126,7 @@ def _layers(
     wanted: list[Term], state: State, neighbours: Neighbours
 ) -> tuple[list[Term], list[list[Term]]]:
     """The terms that take a job each, and the others in layers, each in the order of its thread."""
-    long, lattice = [], Lattice(tuple(neighbours))
+    long, lattice = [], Lattice(tuple(neighbours), neighbours)
     layers: dict[Any, list[tuple[list[Term], set[Hashable]]]] = {}  # By shape, with their sites.
     for term in sorted(
         _merged(wanted, state, neighbours), key=lambda term: lattice.place_of(term.sites)

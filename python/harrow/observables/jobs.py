@@ -28,6 +28,10 @@ _MOST_AT_ONCE = 64  # Unfinished jobs of one call. A user's quota is 200 by defa
 Task = tuple[Network | list[Tensor], dict[str, Any]]
 
 
+class ZeroNorm(Exception):
+    """A job gave 0 for the state's norm. `jobs_of_call` tells the user whether it is so."""
+
+
 @dataclass(frozen=True)
 class Estimate:
     value: Any
@@ -65,6 +69,7 @@ class Jobs:
         self._stats: list[Stats] = []
         self._submitted = 0
         self._unfinished: deque[Job] = deque()
+        self.underflow: Inexact | None = None  # The first, of any job.
 
     def run(self, tasks: Iterable[Task], left: int = 1) -> Iterator[Result]:
         """In order. Inexact results are given too: the caller judges the parts that it uses.
@@ -100,6 +105,10 @@ class Jobs:
             _log2_error=math.log2(error) if 0 < error < math.inf else None,
         )
 
+    def alarm(self, result: Result, reason: str) -> Inexact:
+        """For an answer that is in doubt."""
+        return Inexact(result, "underflow" if self.underflow else "cancellation", reason)
+
     def abandon(self) -> None:
         """Cancels the unfinished jobs, unless the user's key lets another call collect them."""
         if self._keyed:
@@ -121,6 +130,8 @@ class Jobs:
             result = compute(*arguments, **options)
         except Inexact as alarm:
             result = alarm.result
+            if alarm.cause == "underflow":
+                self.underflow = self.underflow or alarm
         self._stats.append(result.stats)
         self._bar.done += 1
         return result
@@ -136,3 +147,8 @@ def jobs_of_call(client: Client | None, options: dict[str, Any]) -> Iterator[Job
         except (Refused, JobFailed):
             jobs.abandon()
             raise
+        except ZeroNorm:
+            jobs.abandon()
+            raise jobs.underflow or Refused(
+                "the state's norm is zero, to within rounding"
+            ) from None

@@ -5,7 +5,7 @@ makes the sweep take those together, and so groups that share a job must not sta
 """
 
 import itertools
-from collections.abc import Hashable
+from collections.abc import Hashable, Mapping
 from typing import Any
 
 import numpy as np
@@ -14,7 +14,7 @@ from .states import Sites
 
 
 class Lattice:
-    def __init__(self, sites: Sites):
+    def __init__(self, sites: Sites, neighbours: Mapping[Hashable, set[Hashable]] | None = None):
         points: list[Any] = [site if isinstance(site, tuple) else (site,) for site in sites]
         are_whole = all(isinstance(number, int) for point in points for number in point)
         # With the coordinate along the longest side first.
@@ -23,6 +23,7 @@ class Lattice:
             axes = np.argsort(-np.ptp(points, axis=0), kind="stable")
             self._points = dict(zip(sites, np.array(points)[:, axes].tolist(), strict=True))
         self._sites = {tuple(point): site for site, point in self._points.items()}
+        self._are_only_numbered = _are_only_numbered(self._points, neighbours or {})
 
     def plaquette_around(self, sites: Sites) -> Sites | None:
         """The square of four sites that they span, if there is one."""
@@ -43,6 +44,19 @@ class Lattice:
         Sorted by this, large groups come first.
         """
         points = sorted(self._points[site] for site in sites)
+        if self._are_only_numbered:
+            return (-len(sites),), points
         offsets = tuple(a - b for point in points for a, b in zip(point, points[0], strict=True))
         first, last = points[0][0], points[-1][0]
         return (-len(sites), offsets, first % (last - first + 1)), points
+
+
+def _are_only_numbered(
+    points: Mapping[Hashable, list[int]], neighbours: Mapping[Hashable, set[Hashable]]
+) -> bool:
+    """Whether each site has one number, which is not its place along a chain or a ring."""
+    if any(len(point) != 1 for point in points.values()):
+        return False
+    around = max(points.values(), default=[0])[0] - min(points.values(), default=[0])[0]
+    steps = {abs(points[a][0] - points[b][0]) for a, others in neighbours.items() for b in others}
+    return not steps <= {0, 1, around}

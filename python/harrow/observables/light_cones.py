@@ -6,9 +6,12 @@ same Pauli matrix, or one does not act: then they are block diagonal in one basi
 they share. So a set of Pauli matrices for each qubit is all that must be known of O.
 
 Commuting is decided exactly, from equal entries. No matrix of doubles is exactly unitary, so each
-gate adds its distance from that to the error.
+gate adds its distance from that, its *defect*, to the error. But in a product state, the defect of
+a gate that nothing on the cone's qubits can reach changes the value and the norm by one factor,
+to first order. So a wide circuit is charged only for the gates near the cone.
 """
 
+import itertools
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
@@ -26,6 +29,7 @@ _X, _Y, _Z = 1, 2, 4
 _ALL = _X | _Y | _Z  # On a qubit on which it does not act.
 # Of G'G - 1, for each row. Gates that were computed in doubles stay well below it.
 _MOST_ROUNDING = 2.0**-48
+_HIGHER_ORDERS = 8  # Times the square of all defects, it bounds what pairs of them do.
 
 
 @dataclass(frozen=True)
@@ -42,8 +46,16 @@ def state_of(circuit: Circuit) -> State:
 def from_light_cones(circuit: Circuit, terms: list[Term], jobs: Jobs) -> list[Estimate]:
     share = jobs.tolerance * SHARE_OF_TOLERANCE
     # The value and the norm each move by the defects, and those get a share of the tolerance.
-    tail = _unitary_tail(circuit.gates, most_defect=min(share, 0.01) / 2)
-    drift = 2 * math.expm1(sum(traits.defect for traits in tail))
+    most_defect = min(share, 0.01) / 2
+    tail = _unitary_tail(circuit.gates)
+    totals = np.cumsum([0, *(traits.defect for traits in tail)])
+    defects = [totals[-1]] * len(terms)
+    if totals[-1] > most_defect and len(tail) == len(circuit.gates) and _starts_from_zeros(circuit):
+        beyond_first_order = _HIGHER_ORDERS * totals[-1] ** 2
+        defects = [_defect_near(tail, term) + beyond_first_order for term in terms]
+    if max(defects) > most_defect:
+        tail = tail[: np.count_nonzero(totals[1:] <= most_defect)]
+        defects = [totals[len(tail)]] * len(terms)
     cones = (_light_cone(circuit.gates, tail, term) for term in terms)
     if len(tail) == len(circuit.gates) and _starts_from_zeros(circuit):
         tasks = (_alone(cone, term, share) for cone, term in zip(cones, terms, strict=True))
@@ -55,23 +67,41 @@ def from_light_cones(circuit: Circuit, terms: list[Term], jobs: Jobs) -> list[Es
             part.gates = cone
             found += Overlaps(state_of(part), jobs).of_terms([term])
     return [
-        replace(one, error=one.error + drift * term.norm)
-        for one, term in zip(found, terms, strict=True)
+        replace(one, error=one.error + 2 * math.expm1(defect) * term.norm)
+        for one, term, defect in zip(found, terms, defects, strict=True)
     ]
 
 
 def _light_cone(gates: list[Gate], tail: list[_Traits], term: Term) -> list[Gate]:
     """`tail` has the traits of those last gates that may be left out, the last first."""
+    kept = list(itertools.compress(reversed(gates), _reached(_paulis_of(term), tail)))
+    return gates[: len(gates) - len(tail)] + kept[::-1]
+
+
+def _defect_near(tail: list[_Traits], term: Term) -> float:
+    """Of the gates that an operator on the qubits of the term's cone reaches, from the start."""
+    cone = _paulis_of(term)
+    _reached(cone, tail)
+    near = itertools.compress(tail[::-1], _reached(dict.fromkeys(cone, 0), tail[::-1]))
+    return sum(traits.defect for traits in near)
+
+
+def _paulis_of(term: Term) -> dict[Any, int]:
     paulis: dict[Any, int] = {}
     for sites, matrix in term.factors:
         paulis.update(zip(sites, _commuting_paulis(matrix), strict=True))
-    kept = []
-    for gate, traits in zip(reversed(gates), tail, strict=False):
+    return paulis
+
+
+def _reached(paulis: dict[Any, int], gates: list[_Traits]) -> list[bool]:
+    """Which gates change an operator that passes them. `paulis` become those that it then has."""
+    reached = []
+    for traits in gates:
         pairs = [(paulis.get(qubit, _ALL), own) for qubit, own in traits.paulis]
-        if not all(_ALL in pair or pair[0] & pair[1] for pair in pairs):
-            kept.append(gate)
+        reached.append(not all(_ALL in pair or pair[0] & pair[1] for pair in pairs))
+        if reached[-1]:
             paulis |= {qubit: paulis.get(qubit, _ALL) & own for qubit, own in traits.paulis}
-    return gates[: len(gates) - len(tail)] + kept[::-1]
+    return reached
 
 
 def _alone(gates: list[Gate], term: Term, tolerance: float) -> Task:
@@ -99,9 +129,9 @@ def _starts_from_zeros(circuit: Circuit) -> bool:
     return are_zeros and len(initial.tensors) == circuit.qubits
 
 
-def _unitary_tail(gates: list[Gate], most_defect: float) -> list[_Traits]:
+def _unitary_tail(gates: list[Gate]) -> list[_Traits]:
     """Of the last gates, as far back as each is unitary to within rounding, the last first."""
-    tail, total = [], 0.0
+    tail = []
     known: dict[Any, tuple[list[int], float]] = {}
     for gate in reversed(gates):
         matrix = np.asarray(gate.matrix, complex)
@@ -112,8 +142,7 @@ def _unitary_tail(gates: list[Gate], most_defect: float) -> list[_Traits]:
             known[key] = list(_commuting_paulis(matrix)), _defect(matrix)
         paulis, defect = known[key]
         doubt = 0 if gate.doubt is None else float(np.linalg.norm(gate.doubt))
-        total += defect + 2 * doubt
-        if defect > _MOST_ROUNDING * rows or total > most_defect:
+        if defect > _MOST_ROUNDING * rows:
             break
         diagonal = [(qubit, _Z) for qubit in (*gate.controls, *gate.selectors)]
         tail.append(

@@ -19,13 +19,12 @@ from typing import Any
 
 import numpy as np
 
-from ..errors import Refused
 from ..result import Result
 from ..scaled import largest
 from ..symmetry.states import SymmetricState
-from .jobs import ROUNDING, Estimate, Jobs, Task
+from .jobs import ROUNDING, Estimate, Jobs, Task, ZeroNorm
 from .states import Array
-from .terms import Pair
+from .terms import Pair, norm_of
 
 _EMPTY, _FULL = 0, 1
 
@@ -40,7 +39,7 @@ def odd_pairs(
     parities = zip(thread, state.parities(thread) or (), strict=True)
     signs = {site: np.diag(np.where(odd, -1.0, 1.0)) for site, odd in parities}
     # An environment's entries share one error, so those with a get about the size of the others.
-    scales = {row: 2.0 ** math.frexp(np.linalg.norm(pairs[row].a, 2) / 2)[1] for row in rows}
+    scales = {row: 2.0 ** math.frexp(norm_of(pairs[row].a) / 2)[1] for row in rows}
     growth = 8 * max(len(one.b) ** 1.5 + len(one.b) for one in pairs.values())
 
     def task(row: Hashable) -> Task:
@@ -76,7 +75,7 @@ def _over_the_norm(environment: Result, weights: Array) -> Estimate:
     entries = environment.mantissa
     norm = entries[_EMPTY, :, :, _EMPTY].trace()
     if norm == 0:
-        raise Refused("the state's norm is zero")
+        raise ZeroNorm
     value = np.sum(weights * (entries / norm))
     error = environment.error_estimate * largest(entries) / abs(norm) + ROUNDING
     growth = np.abs(weights).sum() + abs(value) * entries.shape[1]

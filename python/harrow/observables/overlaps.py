@@ -10,9 +10,9 @@ from ..errors import Refused
 from ..network import Network, as_network, factors_of_power_of_ten, real_exponent
 from ..result import Result
 from ..symmetry.states import SymmetricState
-from .jobs import Estimate, Jobs
+from .jobs import Estimate, Jobs, ZeroNorm
 from .states import State, Tensor
-from .terms import Dimensions, Term, finite
+from .terms import Dimensions, Term, alike_everywhere, finite
 
 # The errors of the value and of the norm add up, and a light cone's may come on top.
 SHARE_OF_TOLERANCE = 0.25
@@ -26,7 +26,7 @@ class Overlaps:
         self._tolerance = jobs.tolerance * SHARE_OF_TOLERANCE
         [self._norm] = jobs.run([(self._around(Term([])), {"tolerance": self._tolerance})])
         if not self._norm:
-            raise Refused("the state's norm is zero")
+            raise ZeroNorm
 
     def of_terms(self, terms: list[Term]) -> list[Estimate]:
         found = self._run([(term, term.norm) for term in terms])
@@ -58,7 +58,11 @@ class Overlaps:
 
 def accuracy(tolerance: float, scale: Result | float) -> dict[str, Any]:
     """The options for a value that may be zero, and is wanted relative to `scale`."""
-    return {"tolerance": tolerance, "atol": min(tolerance, 1) * scale}
+    atol = min(tolerance, 1) * scale
+    if isinstance(atol, Result):
+        size, bits = math.frexp(alike_everywhere(float(abs(atol.mantissa))))
+        return {"tolerance": tolerance, "atol": size, "atol_exp2": atol.exp2 + bits}
+    return {"tolerance": tolerance, "atol": atol}
 
 
 def tensors_of(term: Term, state: State) -> list[Tensor]:

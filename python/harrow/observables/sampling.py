@@ -16,16 +16,16 @@ from typing import Any
 
 import numpy as np
 
-from ..circuits.formats import as_circuit
 from ..client.client import Client
-from ..errors import Inexact, Refused
+from ..errors import Refused
 from ..network import Network, as_network
 from ..result import Result
-from .configurations import CONFIGURATION, state_vector, with_fixed_indices
-from .jobs import jobs_of_call
+from ..symmetry.states import SymmetricState
+from .configurations import CONFIGURATION, with_fixed_indices
+from .expectations import read_state
+from .jobs import Jobs, ZeroNorm, jobs_of_call
 from .lattice import Lattice
-from .light_cones import state_of
-from .states import Array, Sites, State, is_state
+from .states import Array, Sites, State, Tensor, is_state
 
 # The most entries of one job's result. A deep circuit costs as much for one entry as for all.
 _MOST_ENTRIES_OF_STATE, _MOST_ENTRIES_OF_CIRCUIT = 2**18, 2**26
@@ -45,14 +45,14 @@ def sample(
             probability.
 
     Returns integers, shaped (n, sites), in the order of `state.sites` or of the qubits. The states
-    of a symmray index are numbered as its `to_dense()` does. Raises Inexact if a probability is in
-    doubt.
+    of a symmray index are numbered by charge, counting any that it dropped (docs/symmetry.md).
+    Raises Inexact if a probability is in doubt.
     """
     if operator.index(n) < 0:
         raise Refused(f"cannot draw {n} samples")
-    plain = state_vector(state) if is_state(state) else state_of(as_circuit(state))
+    plain, fermions = _read_with_whole_sites(state)
     most = _MOST_ENTRIES_OF_STATE if is_state(state) else _MOST_ENTRIES_OF_CIRCUIT
-    chain = _Chain(plain, np.random.default_rng(seed).random((n, len(plain.dimensions))))
+    chain = _Chain(plain, fermions, np.random.default_rng(seed).random((n, len(plain.dimensions))))
     length = _BlockLength()
     with jobs_of_call(client, options) as jobs:
         checks: dict[str, Any] = {"tolerance": jobs.tolerance / 4}
@@ -60,9 +60,18 @@ def sample(
             block = chain.next_block(length.sites, most)
             task = chain.network(block), checks
             [result] = jobs.run([task], left=len(chain.rest) // len(block))
-            chain.draw(block, result, jobs.tolerance)
+            chain.draw(block, result, jobs)
             length.learn(len(block), result.stats.flops + _FLOPS_PER_TENSOR * len(plain.tensors))
     return chain.samples
+
+
+def _read_with_whole_sites(state: Any) -> tuple[State, SymmetricState | None]:
+    """And again if it is of fermions, whose signs the first lacks."""
+    plain, symmetric, _ = read_state(state)
+    if not symmetric:
+        return plain, None
+    whole = symmetric.with_whole_sites()
+    return State.from_quimb(whole.with_dense_arrays()), whole if whole.fermionic else None
 
 
 class _BlockLength:
@@ -82,8 +91,8 @@ class _BlockLength:
 
 
 class _Chain:
-    def __init__(self, state: State, chances: Array):
-        self._state, self._chances = state, chances
+    def __init__(self, state: State, fermions: SymmetricState | None, chances: Array):
+        self._state, self._fermions, self._chances = state, fermions, chances
         self._columns = {site: column for column, site in enumerate(state.dimensions)}
         lattice = Lattice(tuple(self._columns))
         self.rest: Sites = tuple(sorted(self._columns, key=lambda site: lattice.place_of((site,))))
@@ -110,17 +119,17 @@ class _Chain:
         state = self._state
         rows = self.samples[self._examples]
         values = {state.indices[site]: rows[:, self._columns[site]] for site in self._drawn}
-        tensors = with_fixed_indices(state.tensors, values)
-        indices = [state.indices[site] for site in block]
         # All beginnings share one exponent and one error, so they get about the same weight.
         shifts = self._log2_weights.min() - self._log2_weights
-        output: list[Hashable] = [CONFIGURATION, *indices]
-        if self._is_amplitude(block):
+        output: list[Hashable] = [CONFIGURATION, *(state.indices[site] for site in block)]
+        if self._fermions:
+            tensors = self._norm_with_projectors(self._fermions, block, values)
+        elif self._is_amplitude(block):
+            tensors = with_fixed_indices(state.tensors, values)
             shifts /= 2
         else:
-            tensors = replace(state, tensors=tensors, traced=state.traced | {CONFIGURATION}).around(
-                []
-            )
+            kets = with_fixed_indices(state.tensors, values)
+            tensors = replace(state, tensors=kets, traced=state.traced | {CONFIGURATION}).around([])
             output = [("ket", label) for label in output]
         tensors.append((np.exp2(np.rint(shifts)), (output[0],)))
         arrays, inputs = zip(*tensors, strict=True)
@@ -128,7 +137,7 @@ class _Chain:
         network.structure.joint = output
         return network
 
-    def draw(self, block: Sites, result: Result, tolerance: float) -> None:
+    def draw(self, block: Sites, result: Result, jobs: Jobs) -> None:
         """From the value of the block's network."""
         is_amplitude = self._is_amplitude(block)
         # A state vector is read once. Its last sites get weights only where a sample has come.
@@ -136,7 +145,7 @@ class _Chain:
         tail = block[len(head) :]
         entries = result.mantissa.reshape(-1, math.prod(self._state.shape(tail)))
         weights = _sums_of_squares(entries) if is_amplitude else np.maximum(entries.real, 0)
-        self._require_digits(block, result, weights.reshape(len(self._examples), -1), tolerance)
+        self._require_digits(block, result, weights.reshape(len(self._examples), -1), jobs)
         log2_weights = self._log2_weights[self._beginnings]
         rows = self._descend(head, weights, self._beginnings, log2_weights)
         if tail:
@@ -146,6 +155,21 @@ class _Chain:
         self._log2_weights = log2_weights[self._examples]
         self._drawn += block
         self.rest = self.rest[len(block) :]
+
+    def _norm_with_projectors(
+        self, fermions: SymmetricState, block: Sites, values: dict[Hashable, Array]
+    ) -> list[Tensor]:
+        """With open legs, the signs of fermions would join nearly every pair of sites."""
+        sites = [*self._drawn, *block]
+        tensors: list[Any] = fermions.norm_with_identities([(site,) for site in sites])
+        for place, site in enumerate(sites):
+            (identity, labels), index = tensors[place], self._state.indices[site]
+            projectors = np.einsum("sb,sk->sbk", *[np.eye(len(identity))] * 2)
+            if index in values:
+                tensors[place] = projectors[values[index]], (CONFIGURATION, *labels)
+            else:
+                tensors[place] = projectors, (index, *labels)
+        return tensors
 
     def _all_but_the_last_block(self, most_entries: int) -> Sites:
         """Those sites if they are few, or else none. Each job pays for a deep circuit anew."""
@@ -183,21 +207,20 @@ class _Chain:
         return rows
 
     def _is_amplitude(self, block: Sites) -> bool:
-        return block == self.rest and self._state.traced <= set(self._state.indices.values())
+        is_pure = self._state.traced <= set(self._state.indices.values())
+        return block == self.rest and is_pure and not self._fermions
 
-    def _require_digits(
-        self, block: Sites, result: Result, weights: Array, tolerance: float
-    ) -> None:
+    def _require_digits(self, block: Sites, result: Result, weights: Array, jobs: Jobs) -> None:
         """`weights` has a row for each beginning, and may have summed over the last sites."""
         power = 0.5 if self._is_amplitude(block) else 1
         largest, least_total = weights.max() ** power, weights.sum(axis=1).min() ** power
         if not largest and not result.error_estimate:
-            raise Refused("the state's norm is zero")
-        if result.error_estimate * largest > tolerance * least_total:
+            raise ZeroNorm
+        if result.error_estimate * largest > jobs.tolerance * least_total:
             largest = min(largest, np.abs(result.mantissa).max())
-        if not least_total or not result.error_estimate * largest <= tolerance * least_total:
+        if not least_total or not result.error_estimate * largest <= jobs.tolerance * least_total:
             reason = f"the probabilities of the site {block[0]!r} are in doubt"
-            raise Inexact(result, "cancellation", reason)
+            raise jobs.alarm(result, reason)
 
 
 def _sums_of_squares(rows: Array) -> Array:

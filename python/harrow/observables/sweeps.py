@@ -41,7 +41,7 @@ def plan_sweeps(
 
     With `plaquettes`, a group that spans one may grow to all of it.
     """
-    lattice = Lattice(tuple(neighbours))
+    lattice = Lattice(tuple(neighbours), neighbours)
     ordered = _in_order(wanted, lattice)
     narrow, packed = (_pack(ordered, neighbours, reach, anchors) for reach in (1, SHORT_RANGE))
     if plaquettes:

@@ -26,6 +26,16 @@ PAULIS: dict[str, Array] = {
 }
 
 
+def alike_everywhere(size: float) -> float:
+    """Without its last bits, in which processors differ. A key must find the same jobs."""
+    mantissa, exponent = math.frexp(size)
+    return math.ldexp(float(np.float32(mantissa)), exponent)
+
+
+def norm_of(matrix: Array) -> float:
+    return alike_everywhere(float(np.linalg.norm(matrix, 2)))
+
+
 @dataclass(frozen=True)
 class Term:
     """A product of matrices, each on sites of its own."""
@@ -43,7 +53,7 @@ class Term:
 
     @functools.cached_property
     def norm(self) -> float:
-        return math.prod(float(np.linalg.norm(matrix, 2)) for _, matrix in self.factors)
+        return math.prod(norm_of(matrix) for _, matrix in self.factors)
 
 
 class Pair(NamedTuple):

@@ -116,6 +116,14 @@ def sector_sizes(array: Any) -> list[Mapping[Any, int]]:
     return [{charge: len(block) for charge, block in array.blocks.items()}]
 
 
+def own_states(array: Any, bases: Sequence[Basis]) -> list[Array]:
+    """By axis: where in that basis the states of its `to_dense()` are."""
+    return [
+        np.flatnonzero([charge in sizes for charge in basis.charges()])
+        for sizes, basis in zip(sector_sizes(array), bases, strict=True)
+    ]
+
+
 def dense(
     array: Any, bases: Sequence[Basis], what: str, known: dict[Hashable, Places] | None = None
 ) -> Array:

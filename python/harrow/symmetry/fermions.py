@@ -42,6 +42,13 @@ class _Dummy:
 
 def legs_of(array: Any, labels: Labels, what: str) -> list[Leg]:
     """Of a fermionic array, in the order that defines its signs."""
+    if getattr(array.symmetry, "N", 2) % 2:  # Only an odd order does not conserve the parity.
+        for sector in array.blocks:
+            if (sum(map(array.symmetry.parity, sector)) + array.parity) % 2:
+                raise Refused(
+                    f"{what} has the block {sector}, whose parity is not the array's, so the "
+                    "network's sign is undefined; fermions need a group of even order"
+                )
     modes = [mode for mode in array.dummy_modes if mode.parity % 2]
     if (len(modes) + array.parity) % 2:
         raise Refused(

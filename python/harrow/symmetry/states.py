@@ -4,6 +4,7 @@ Operators and density matrices are plain matrices in the basis |a>|b>... of thei
 order in which those are listed. For fermions another order has other signs.
 """
 
+import copy
 import math
 from collections.abc import Hashable, Mapping, Sequence
 from typing import Any
@@ -21,10 +22,12 @@ from .arrays import (
     in_blocks,
     is_symmray,
     kind_of,
+    own_states,
 )
 from .drawing import draw
 from .fermions import legs_of, open_legs, permutation_signs
 from .networks import plain_network
+from .sites import whole_bases
 
 Sites = tuple[Hashable, ...]
 
@@ -49,6 +52,23 @@ class SymmetricState:
             open_legs(self._state.arrays, ())
             for number, tensor in charged.items():
                 legs_of(tensor.data, tensor.inds, f"tensor {number}")
+
+    def with_whole_sites(self) -> "SymmetricState":
+        """The same, but each site has the charges that symmray has dropped, too."""
+        whole, state = copy.copy(self), self._state
+        sites = tuple(site for site in state.sites if state.site_ind(site) in self._bases)
+        listed = {site: one.sizes for site, one in zip(sites, self._bases_of(sites), strict=True)}
+        whole._bases = self._bases | {
+            state.site_ind(site): Basis(sizes, self._example.symmetry)
+            for site, sizes in whole_bases(listed).items()
+        }
+        return whole
+
+    def vector(self, output: Labels) -> list[tuple[Array, Labels]]:
+        """Fermions get the signs of that order of the open indices, as further tensors."""
+        inputs, tags = zip(*((one.inds, one.tags) for one in self._state.tensors), strict=True)
+        sizes = {label: self._bases[label].sizes for label in output if label in self._bases}
+        return plain_network(self._state.arrays, inputs, output, tags, 0, sizes)
 
     def parities(self, sites: Sites) -> list[Array] | None:
         """Of each site's states. None unless they are fermions."""
@@ -205,6 +225,13 @@ class SymmetricState:
             bases = [self._bases[label] for label in ket.inds]
             signs.append(dense(ket.data, bases, "a ket") * dense(bra.data, bases, "a bra"))
         return signs
+
+    def own_entries(self) -> list[tuple[Array, ...]]:
+        """By tensor: the index that takes those of its `to_dense()` from its dense array."""
+        return [
+            np.ix_(*own_states(tensor.data, [self._bases[label] for label in tensor.inds]))
+            for tensor in self._state.tensors
+        ]
 
     def density(self, group: Sites, environment: Array) -> Array:
         """With the kets' axes and then the bras'."""

@@ -1,0 +1,19 @@
+# B5. Sites that were numbered took a job for each bond
+
+Found by an independent test of the heavy-hex lattice: 64 jobs, where names took 4.
+
+## Cause
+
+Numbers were taken for places on a chain, and only parallel bonds share a job.
+
+## Fix
+
+They count as places only if every bond joins successive numbers, or closes the ring.
+
+## Test
+
+`test_sites_that_are_merely_numbered_take_few_jobs`.
+
+## Cost
+
+None.

@@ -1,0 +1,19 @@
+# B6. An underflow was called a zero norm
+
+Found by an independent test of a GHZ state in an extreme gauge.
+
+## Cause
+
+`Jobs` passes inexact results on, for the caller to judge, and dropped their cause. Five callers then called a 0 the norm, and every other doubt cancellation.
+
+## Fix
+
+`Jobs` keeps the first underflow, and alone words both failures.
+
+## Test
+
+`test_a_norm_that_underflows_is_not_called_zero`.
+
+## Cost
+
+None.

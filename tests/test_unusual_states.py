@@ -1,0 +1,83 @@
+"""Observables of states and circuits that are valid, but far from the usual ones."""
+
+import numpy as np
+import pytest
+import quimb.tensor as qtn
+import symmray as sr
+
+import harrow
+from harrow.observables.sweeps import plan_sweeps
+
+CALLS = {
+    "short": lambda state: harrow.expectations(state, {(0, 3): "ZZ"}),
+    "long": lambda state: harrow.expectations(state, {(0, 1, 2, 3, 4): "XXXXX"}),
+    "gradient": lambda state: harrow.energy_and_gradient(state, {0: "Z"}),
+    "correlations": lambda state: harrow.correlations(state, "Z", "Z"),
+}
+
+
+@pytest.mark.parametrize("call", CALLS)
+def test_a_norm_that_underflows_is_not_called_zero(call):
+    state = qtn.MPS_ghz_state(5)
+    for site in range(4):
+        gauge = 2.0 ** (np.array([300, -300]) * (-1) ** site)
+        state[site].multiply_index_diagonal_(state.bond(site, site + 1), gauge)
+        state[site + 1].multiply_index_diagonal_(state.bond(site, site + 1), 1 / gauge)
+    with pytest.raises(harrow.Inexact) as alarm:
+        CALLS[call](state)
+    assert alarm.value.cause == "underflow"
+
+
+def kicked_ising(side, **options):
+    step = ["rx(0.7) q;"]
+    for a, b in qtn.edges_2d_square(side, side):
+        step.append(f"rzz(1.0) q[{a[0] * side + a[1]}],q[{b[0] * side + b[1]}];")
+    text = "\n".join([f'OPENQASM 2.0; include "qelib1.inc"; qreg q[{side**2}];', *step * 3])
+    middle = (side + 1) * (side // 2)
+    return harrow.expectations(text, {middle: "Z"}, memory="1GiB", planning_seconds=1, **options)
+
+
+def test_a_wide_circuit_costs_only_its_light_cone_at_a_tight_tolerance():
+    narrow, wide = kicked_ising(9), kicked_ising(30, tolerance=1e-12)
+    assert abs(wide.value - narrow.value) < 1e-12
+
+
+@pytest.mark.parametrize("edges", [qtn.edges_2d_square(9, 9), qtn.edges_2d_hexagonal(6, 6)])
+def test_sites_that_are_merely_numbered_take_few_jobs(edges):
+    names = sorted({site for edge in edges for site in edge})
+    numbers = dict(
+        zip(names, np.random.default_rng(0).permutation(len(names)).tolist(), strict=True)
+    )
+    bonds = [(numbers[a], numbers[b]) for a, b in edges]
+    neighbours = {n: {a + b - n for a, b in bonds if n in (a, b)} for n in numbers.values()}
+    few, _ = plan_sweeps(bonds, neighbours, anchors=True)
+    assert len(few) <= 7 and sorted(one for sweep in few for one in sweep.groups) == sorted(bonds)
+
+
+def test_a_key_finds_its_jobs_from_a_processor_that_rounds_otherwise(client, monkeypatch):
+    a, b = np.random.default_rng(0).normal(size=(2, 2, 2))
+    circuit, state = (
+        qtn.Circuit.from_gates([("H", 0), ("CX", 0, 1)]),
+        qtn.MPS_rand_state(5, 2, seed=0),
+    )
+
+    def call():
+        return [
+            harrow.expectations(circuit, {0: a}, client, idempotency_key="cone").value,
+            harrow.expectations(
+                state, {(0, 1, 2, 3, 4): [a] * 5}, client, idempotency_key="long"
+            ).value,
+            harrow.correlations(state, a, b, client, sites=[0], idempotency_key="row").value[0],
+        ]
+
+    evening, norm = call(), np.linalg.norm
+    monkeypatch.setattr(np.linalg, "norm", lambda *args, **kw: norm(*args, **kw) * (1 + 2.0**-50))
+    assert np.array_equal(np.concatenate(call()), np.concatenate(evening))
+
+
+def test_fermions_are_sampled_at_the_cost_of_their_norm():
+    state = sr.PEPS_fermionic_rand("Z2", 20, 3, bond_dim=2, phys_dim=2, seed=1)
+    samples = harrow.sample(state, 200, memory="256MiB", planning_seconds=0.3)
+    number = sr.fermi_number_operator_spinless_local_array("Z2")
+    filling = harrow.expectations(state, {(site,): number for site in state.sites}).value
+    assert not np.any(samples.sum(1) % 2) and np.abs(samples.mean(0) - filling).max() < 0.15

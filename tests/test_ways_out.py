@@ -1,0 +1,98 @@
+"""A call, its job's name, the command's text, `--json` and `--out` all give the same numbers."""
+
+import itertools
+import json
+
+import jax.numpy as jnp
+import numpy as np
+import pytest
+
+import harrow
+import harrow.jax
+
+from .support import run_command
+
+SIZES = {"s": 2, "t": 3, "a": 4, "b": 5, "i": 2}
+
+
+def value_of(mantissa, exp2):
+    exp2 = np.asarray(exp2)
+    return mantissa * 2.0 ** exp2.reshape(exp2.shape + (1,) * (np.ndim(mantissa) - exp2.ndim))
+
+
+def write_network(path, arrays, inputs, output):
+    sizes = {
+        k: n
+        for own, one in zip(inputs, arrays, strict=True)
+        for k, n in zip(own, one.shape, strict=True)
+    }
+    network = {"inputs": list(map(list, inputs)), "output": list(output), "size_dict": sizes}
+    tensors = {f"t{number}": array for number, array in enumerate(arrays)}
+    np.savez(path, network=json.dumps(network | {"sample_index": "s"}), **tensors)
+
+
+def check_commands(command, right, file):
+    def run(*flags):
+        done = run_command(*command, *flags)
+        assert done.returncode == 0, done.stderr
+        return done.stdout
+
+    lines = [line for line in run().splitlines() if not line[0].isalpha()]
+    printed = [complex(line.replace(" ", "").replace("i", "j")) for line in lines]
+    np.testing.assert_allclose(printed, right.ravel(), 1e-10)
+    for flags in [], ["--out-mantissa", file], ["--out", file]:
+        summary = json.loads(run("--json", *flags))
+        listed = value_of(np.array(summary["mantissa"]) @ [1, 1j], summary["exp2"])
+        np.testing.assert_allclose(listed.reshape(summary["shape"]), right, 1e-12)
+        if flags:
+            saved = np.load(file)
+            parts = (
+                (saved["mantissa"], saved["exp2"])
+                if saved.dtype.names
+                else (saved, summary["exp2"])
+            )
+            np.testing.assert_allclose(value_of(*parts), right, 1e-12)
+    return saved
+
+
+OUTPUTS = ["".join(one) for one in itertools.permutations("sta")] + ["atb", "tab", "ab", "absT"]
+
+
+@pytest.mark.parametrize("output", [one.lower() for one in OUTPUTS])
+def test_samples_come_out_in_the_order_of_the_output(output, tmp_path):
+    rng, inputs = np.random.default_rng(1), ["stai", "tsib"]
+    arrays = [rng.uniform(1, 2, [SIZES[label] for label in labels]) for labels in inputs]
+    arrays[0] = arrays[0] * 1e9 ** np.arange(6).reshape(2, 3, 1, 1) * 1j ** len(output)
+    write_network(tmp_path / "in.npz", arrays, inputs, output)
+    right = np.einsum("stai,tsib->" + ("" if "s" in output else "s") + output, *arrays)
+    saved = check_commands(["run", tmp_path / "in.npz"], right, tmp_path / "out.npy")
+    assert bool(saved.dtype.names) == ("s" not in output)
+
+
+def test_a_sweep_that_the_client_made_into_samples_is_saved_as_its_value(cluster, client, tmp_path):
+    arrays = list(np.random.default_rng(0).random((8, 3, 3, 3)))
+    job = client.submit(arrays, [("T", i, i + 1) for i in range(8)], (0, "T"))
+    right = np.array([np.linalg.multi_dot([one[t] for one in arrays]).sum(1) for t in range(3)]).T
+    np.testing.assert_allclose(job.result().value, right, 1e-12)
+    command = ["result", "--dir", cluster.directory, job.id]
+    assert check_commands(command, right, tmp_path / "out.npy").dtype == float
+
+
+@pytest.mark.parametrize("flag", ["--out", "--out-mantissa"])
+def test_problems_that_cannot_share_an_exponent_each_keep_their_own(flag, tmp_path):
+    write_network(tmp_path / "in.npz", [2.0 ** np.array([900, 0, -900])] * 2, ["s", "s"], "s")
+    done = run_command("run", tmp_path / "in.npz", "--json", flag, tmp_path / "out.npy")
+    summary, saved = json.loads(done.stdout), np.load(tmp_path / "out.npy")
+    assert list(np.log2(saved["mantissa"]) + saved["exp2"]) == [1800, 0, -1800]
+    assert list(np.log2(np.array(summary["mantissa"])[:, 0]) + summary["exp2"]) == [1800, 0, -1800]
+
+
+def test_a_name_never_gives_what_the_call_had_yet_to_finish(client):
+    ones = np.ones((3, 3))
+    found = harrow.jax.log_contract([jnp.asarray(ones)], ["ii"], client=client, name="log of 3")
+    assert float(found) == pytest.approx(np.log(3), 1e-6)
+    assert harrow.einsum("ii", ones > 0, client=client, name="any of 3") is np.True_
+    for name in "log of 3", "any of 3":
+        with pytest.raises((harrow.NotFound, harrow.Refused)):
+            client.job(name)
+        assert float(client.job(f"{name} (part)").result()) == 3
