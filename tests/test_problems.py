@@ -13,6 +13,7 @@ from qiskit.quantum_info import Statevector
 import harrow
 from harrow import command
 from harrow.network import as_network
+from harrow.samples import problems_as_samples
 
 BETAS = np.array([1.0, 0.37, 0.9, 0.1])
 
@@ -286,3 +287,9 @@ def test_no_inexact_problem_passes_however_many_there_are(where, lost):
             _ = sums.value
     else:
         np.testing.assert_allclose(sums.value, (a * b).sum(1), atol=1e-12)
+
+
+@pytest.mark.parametrize("output", ["Th", "hT"])
+def test_a_sweep_over_two_parameters_makes_the_same_job_in_every_process(output):
+    network = as_network([np.ones((2, 2))] * 2, ["Th", "Th"], output)
+    assert list(problems_as_samples(network).structure.sample_index) == [output[0]]

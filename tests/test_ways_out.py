@@ -78,6 +78,14 @@ def test_a_sweep_that_the_client_made_into_samples_is_saved_as_its_value(cluster
     assert check_commands(command, right, tmp_path / "out.npy").dtype == float
 
 
+def test_the_field_number_goes_with_the_exponent_beside_it(cluster, client, tmp_path):
+    job = client.submit([np.full(3, 1e10)] * 2, ["i", "i"], "")
+    for flags in [], ["--out", tmp_path / "out.npy"]:
+        done = run_command("result", "--dir", cluster.directory, job.id, "--json", *flags)
+        summary = json.loads(done.stdout)
+        assert value_of(summary["number"][0], summary["exp2"]) == pytest.approx(3e20)
+
+
 @pytest.mark.parametrize("flag", ["--out", "--out-mantissa"])
 def test_problems_that_cannot_share_an_exponent_each_keep_their_own(flag, tmp_path):
     write_network(tmp_path / "in.npz", [2.0 ** np.array([900, 0, -900])] * 2, ["s", "s"], "s")

@@ -113,8 +113,12 @@ def _is_plain(array: NDArray[Any], own_axes: list[int], may_be_norm: bool) -> bo
 
 
 def _problem_indices(structure: Structure) -> dict[Hashable, int]:
-    """Each with the number of its tensors."""
+    """In the order of the output, each with the number of its tensors."""
     if not (wanted := set(structure.output) - set(structure.joint)):
         return {}
     holders = Counter(one for labels in structure.inputs for one in wanted.intersection(labels))
-    return {one: count for one, count in holders.items() if count > 1 and structure.sizes[one] > 1}
+    return {
+        one: holders[one]
+        for one in structure.output
+        if holders[one] > 1 and structure.sizes[one] > 1
+    }

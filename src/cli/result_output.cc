@@ -88,6 +88,7 @@ bool print_json(json summary, const ResultEntries& entries, std::optional<std::i
   }
   summary["shape"] = entries.shape();
   summary["mantissa"] = mantissas;
+  if (!summary.value("number", json()).is_null()) summary["number"] = mantissas.at(0);
   summary["exp2"] = exp2 ? json(*exp2) : exponents;
   fmt::print("{}\n", summary.dump());
   return !mantissas.is_null();
