@@ -81,3 +81,34 @@ def test_fermions_are_sampled_at_the_cost_of_their_norm():
     number = sr.fermi_number_operator_spinless_local_array("Z2")
     filling = harrow.expectations(state, {(site,): number for site in state.sites}).value
     assert not np.any(samples.sum(1) % 2) and np.abs(samples.mean(0) - filling).max() < 0.15
+
+
+def test_a_product_below_the_range_of_doubles_is_no_exact_zero():
+    state = qtn.MPS_product_state([np.array([1e-30, 1])] * 6)
+    found = harrow.expectations(state, {tuple(range(6)): [np.diag([1.0, 0])] * 6})
+    assert found.value == 0 and found.error_estimate == np.inf
+
+
+def test_samples_may_differ_in_probability_by_more_than_doubles_span():
+    ordered, uniform = (
+        qtn.MPS_product_state([one] * 140) for one in (np.eye(256)[0], np.ones(256) / 16)
+    )
+    means = harrow.sample(ordered + uniform, 8).mean(1)
+    assert set(np.round(means / 127.5)) == {0, 1} and not means[means < 100].any()
+
+
+@pytest.mark.filterwarnings("ignore:This fermionic array has odd parity")
+def test_an_operator_whose_sign_follows_its_labels_is_refused():
+    state = sr.MPS_abelian_rand("Z2", 4, 2, fermionic=True, seed=1)
+    kind = {"symmetry": "Z2", "index_maps": [[0, 1]] * 2, "duals": [False, True], "fermionic": True}
+
+    def number(*labels):
+        up, down = (
+            sr.utils.from_dense(np.eye(2, k=k), charge=1, label=label, **kind)
+            for k, label in zip((-1, 1), labels, strict=True)
+        )
+        return up @ down
+
+    assert 0 < harrow.expectations(state, {0: number(None, None)}).value < 1
+    with pytest.raises(harrow.Refused, match="how those are spelt"):
+        harrow.expectations(state, {0: number("a", "b")})

@@ -18,7 +18,7 @@ from ..options import DEFAULT_TOLERANCE, plain_scalar
 from ..parts import as_parts, key_of_part
 from ..progress import CallBar, one_bar
 from ..result import Result, Stats, weakest_assurance
-from ..scaled import largest
+from ..scaled import largest, shifted
 from .states import Tensor
 
 ROUNDING = 2.0**-50  # Of the small sums that are taken outside the engine.
@@ -40,10 +40,11 @@ class Estimate:
 
     @classmethod
     def of(cls, result: Result) -> "Estimate":
-        """For a result of about the size of an operator, beside which underflow loses nothing."""
+        """For a result that is no larger than an operator. What underflows joins the error."""
         own = result._scaled()
-        scale = math.ldexp(1, own.exp2)
-        return cls(own.mantissa[()] * scale, own.error * scale, result.assurance)
+        lost = 2 * math.ulp(0) if own.error or own.mantissa.any() else 0
+        error = float(shifted(own.error, own.exp2)) + lost
+        return cls(shifted(own.mantissa, own.exp2)[()], error, result.assurance)
 
 
 def is_within(result: Result, scale: Result | float, tolerance: float) -> bool:

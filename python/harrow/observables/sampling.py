@@ -8,6 +8,7 @@ Each sample has its own random number for each site. So the samples depend neith
 nor on how many are drawn.
 """
 
+import copy
 import math
 import operator
 from collections.abc import Hashable
@@ -30,6 +31,7 @@ from .states import Array, Sites, State, Tensor, is_state
 # The most entries of one job's result. A deep circuit costs as much for one entry as for all.
 _MOST_ENTRIES_OF_STATE, _MOST_ENTRIES_OF_CIRCUIT = 2**18, 2**26
 _MOST_FIRST_ENTRIES_PER_SAMPLE = 32  # About as many as any later block has.
+_WIDEST_LOG2_SPAN = 600  # Of weights in one job. It leaves a third of the range to their entries.
 _FLOPS_PER_TENSOR = 2e7  # What a job costs besides its arithmetic.
 
 
@@ -52,17 +54,22 @@ def sample(
         raise Refused(f"cannot draw {n} samples")
     plain, fermions = _read_with_whole_sites(state)
     most = _MOST_ENTRIES_OF_STATE if is_state(state) else _MOST_ENTRIES_OF_CIRCUIT
-    chain = _Chain(plain, fermions, np.random.default_rng(seed).random((n, len(plain.dimensions))))
-    length = _BlockLength()
+    chances = np.random.default_rng(seed).random((n, len(plain.dimensions)))
+    samples = np.zeros(chances.shape, np.int64)
+    chains, length = [_Chain(plain, fermions, chances)] if chances.size else [], _BlockLength()
     with jobs_of_call(client, options) as jobs:
-        checks: dict[str, Any] = {"tolerance": jobs.tolerance / 4}
-        while n and chain.rest:
+        while chains:
+            chain = chains.pop()
             block = chain.next_block(length.sites, most)
-            task = chain.network(block), checks
+            task = chain.network(block), {"tolerance": jobs.tolerance / 4}
             [result] = jobs.run([task], left=len(chain.rest) // len(block))
             chain.draw(block, result, jobs)
             length.learn(len(block), result.stats.flops + _FLOPS_PER_TENSOR * len(plain.tensors))
-    return chain.samples
+            if chain.rest:
+                chains += chain.by_weight()
+            else:
+                samples[chain.numbers] = chain.samples
+    return samples
 
 
 def _read_with_whole_sites(state: Any) -> tuple[State, SymmetricState | None]:
@@ -97,10 +104,26 @@ class _Chain:
         lattice = Lattice(tuple(self._columns))
         self.rest: Sites = tuple(sorted(self._columns, key=lambda site: lattice.place_of((site,))))
         self.samples: Array = np.zeros(chances.shape, np.int64)
+        self.numbers: Array = np.arange(len(chances))  # Of its samples, among the call's.
         self._drawn: list[Hashable] = []
         self._beginnings: Array = np.zeros(len(chances), np.int64)  # The number of each sample's.
         self._examples: Array = np.zeros(1, np.int64)  # A sample with each beginning.
         self._log2_weights: Array = np.zeros(1)  # Of each beginning, roughly.
+
+    def by_weight(self) -> list["_Chain"]:
+        """Its samples, in groups whose weights are near enough to share a job's exponent."""
+        spans = self._log2_weights.max() - self._log2_weights
+        if not (groups := spans // _WIDEST_LOG2_SPAN).any():
+            return [self]
+        return [self._part(groups[self._beginnings] == group) for group in np.unique(groups)]
+
+    def _part(self, chosen: Array) -> "_Chain":
+        part = copy.copy(self)
+        part.samples, part.numbers = self.samples[chosen], self.numbers[chosen]
+        part._chances, part._drawn = self._chances[chosen], list(self._drawn)
+        own, part._examples, part._beginnings = np.unique(self._beginnings[chosen], True, True)
+        part._log2_weights = self._log2_weights[own]
+        return part
 
     def next_block(self, length: int, most_entries: int) -> Sites:
         def fits(sites: Sites) -> bool:

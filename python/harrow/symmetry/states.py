@@ -88,6 +88,11 @@ class SymmetricState:
         operator, duals = in_blocks(operator), self._duals(sites, what)
         if list(operator.duals) != (wanted := duals + [not dual for dual in duals]):
             raise Refused(f"{what} has the duals {list(operator.duals)}, but needs {wanted}")
+        if self.fermionic and sum(mode.parity for mode in operator.dummy_modes) > 1:
+            raise Refused(
+                f"{what} is a product of odd arrays with labels, so its sign depends on how those "
+                "are spelt; make its factors without labels, or make it as one array"
+            )
         for index, site in zip(operator.indices, sites * 2, strict=True):
             self._require_fit(index, site, what)
         bases = self._bases_of(sites) * 2
