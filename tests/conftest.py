@@ -1,4 +1,6 @@
 import os
+from collections.abc import Iterator
+from typing import Any
 
 import pytest
 
@@ -10,17 +12,17 @@ pytest.register_assert_rewrite("tests.support")
 
 from .support import SANITIZED, assert_within_caps  # noqa: E402
 
-# Most tests let tiny networks stand for large ones, which are queued, stored and run by gangs.
-# Those of instant jobs give their clusters `instant_flops`.
-os.environ.setdefault("HARROW_INSTANT_FLOPS", "0")
 # On no processor may a job end before its test has struck it (journal/decisions/speed-limit.md).
 os.environ.setdefault("HARROW_MAX_FLOPS", "35e9")
+# That limit alone would turn instant jobs off, and tests are to take the path that users' jobs do.
+# A test whose tiny network stands for a large one turns them off for itself: by `instant_flops=0`,
+# or on the shared cluster by the mark `queued`.
+os.environ.setdefault("HARROW_INSTANT_FLOPS", "1e9")
 
 
-@pytest.fixture(scope="session")
-def cluster():
-    """For tests that harm no node. None may die, lose its lease or exceed its cap."""
-    with harrow.LocalCluster(nodes=13, memory="64MiB", checkpoint_seconds=1) as cluster:
+def shared_cluster(**options: Any) -> Iterator[harrow.LocalCluster]:
+    """None of its nodes may die, lose its lease or exceed its cap."""
+    with harrow.LocalCluster(13, "64MiB", checkpoint_seconds=1, **options) as cluster:
         client = cluster.client()
         before = client.nodes()
         with MemoryWatch(before) as watch:
@@ -29,6 +31,32 @@ def cluster():
         assert_within_caps(watch)
         assert SANITIZED or not lost_leases(cluster)
         assert {node.pid for node in client.nodes() if node.alive} == {node.pid for node in before}
+
+
+@pytest.fixture(scope="session")
+def instant_cluster() -> Iterator[harrow.LocalCluster]:
+    yield from shared_cluster()
+
+
+@pytest.fixture(scope="session")
+def queued_cluster() -> Iterator[harrow.LocalCluster]:
+    yield from shared_cluster(instant_flops=0)
+
+
+@pytest.fixture(scope="module")
+def cluster(request: pytest.FixtureRequest) -> harrow.LocalCluster:
+    """For tests that harm no node."""
+    of_module = "queued" if request.node.get_closest_marker("queued") else "instant"
+    path = getattr(request, "param", of_module)
+    cluster: harrow.LocalCluster = request.getfixturevalue(f"{path}_cluster")
+    return cluster
+
+
+def pytest_generate_tests(metafunc: pytest.Metafunc) -> None:
+    for mark, paths in ("queued", ["queued"]), ("instant_and_queued", ["instant", "queued"]):
+        if "cluster" in metafunc.fixturenames and metafunc.definition.get_closest_marker(mark):
+            metafunc.parametrize("cluster", paths, indirect=True)
+            return
 
 
 @pytest.fixture

@@ -175,6 +175,7 @@ def test_standard_networks_pass_after_one_check(shape):
     assert result.stats.runs == 2
 
 
+@pytest.mark.instant_and_queued
 def test_an_unchecked_result_says_so_wherever_it_is_shown(cluster, client):
     job = submit(client, strip(3, 5), verify=False)
     result = job.result(PATIENCE_SECONDS)
@@ -185,6 +186,7 @@ def test_an_unchecked_result_says_so_wherever_it_is_shown(cluster, client):
         assert "unchecked" in run_command(*command, "--dir", cluster.directory).stdout
 
 
+@pytest.mark.instant_and_queued
 def test_a_zero_by_symmetry_passes_with_atol_and_is_otherwise_marked_inexact(cluster, client):
     z, one = np.diag([1.0, -1]), np.eye(2)
     job = client.submit([z, one], ["ab", "ba"], "", name="trace of Z")

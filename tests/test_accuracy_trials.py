@@ -14,6 +14,8 @@ from bench.workloads.peps import peps_norm
 
 from .support import CORES, for_each_seed
 
+pytestmark = pytest.mark.queued
+
 SOUND = Outcome("f", 0, "plain", 0, 1e-14, 1e-14, estimate=1e-13, alarm=False, bytes_sent=0)
 # quimb's circuits take long to load, and the widest families long to judge.
 LEFT_OUT = ("amplitude", "blind spot", "contrived", "split", "wide")

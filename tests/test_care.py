@@ -27,7 +27,9 @@ DISK = 4 << 30
 
 @pytest.fixture
 def cluster():
-    with harrow.LocalCluster(nodes=7, memory="64MiB", disk=DISK, checkpoint_seconds=0.5) as cluster:
+    with harrow.LocalCluster(
+        nodes=7, memory="64MiB", disk=DISK, checkpoint_seconds=0.5, instant_flops=0
+    ) as cluster:
         yield cluster
 
 

@@ -52,6 +52,7 @@ def test_the_known_value_of_a_network_is_its_contraction():
 
 
 @pytest.mark.parametrize(("seed", "kind"), [(32, "junctions"), (21, "2 sites open")])
+@pytest.mark.queued
 def test_the_plan_of_an_irregular_network_gives_the_right_answer_on_a_cluster(client, seed, kind):
     assert kind in draw(seed).name
     assert error_on_cluster(client, seed) < 1e-10

@@ -17,7 +17,7 @@ from .support import CORES, PATIENCE_SECONDS, assert_within_caps, solve, strip, 
 
 def test_a_burst_of_submissions_loses_nothing_while_nodes_are_killed():
     jobs = max(200, min(1000, 50 * CORES))
-    with harrow.LocalCluster(nodes=9, memory="64MiB") as cluster:
+    with harrow.LocalCluster(nodes=9, memory="64MiB", instant_flops=0) as cluster:
         with MemoryWatch(cluster.client().nodes()) as watch:
             figures = run_burst(cluster, jobs, clients=32, kills=2)
         assert figures["ok"] and figures["correct"] == jobs, figures
@@ -25,7 +25,7 @@ def test_a_burst_of_submissions_loses_nothing_while_nodes_are_killed():
 
 
 def test_at_a_full_queue_a_submission_waits_until_a_job_ends_but_a_new_user_gets_in():
-    with harrow.LocalCluster(nodes=5, memory="64MiB", queue_limit=1) as cluster:
+    with harrow.LocalCluster(nodes=5, memory="64MiB", queue_limit=1, instant_flops=0) as cluster:
         client = cluster.client()
         job = submit_endless_job(client, idempotency_key="first")
         with ThreadPoolExecutor(1) as pool:

@@ -68,8 +68,13 @@ int rename(const char* from, const char* to) {
 pytestmark = pytest.mark.skipif(SANITIZED or not shutil.which("cc"), reason="needs LD_PRELOAD")
 
 
+@pytest.fixture(scope="module", params=["instant", "queued"])
+def instant_flops(request):
+    return None if request.param == "instant" else 0
+
+
 @pytest.fixture(scope="module")
-def submit_with_fault(tmp_path_factory):
+def submit_with_fault(tmp_path_factory, instant_flops):
     folder = tmp_path_factory.mktemp("faults")
     library, fault = folder / "faults.so", folder / "fault"
     compiler = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library, "-ldl"]
@@ -77,7 +82,7 @@ def submit_with_fault(tmp_path_factory):
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("LD_PRELOAD", str(library))
         patch.setenv("FAULT", str(fault))
-        cluster = harrow.LocalCluster(5, memory="128MiB")
+        cluster = harrow.LocalCluster(5, memory="128MiB", instant_flops=instant_flops)
 
     def submit(body: bytes, call: str, successes: int):
         fault.write_text(f"{call} {successes}")
@@ -90,6 +95,7 @@ def submit_with_fault(tmp_path_factory):
         yield submit
 
 
+@pytest.mark.parametrize("instant_flops", ["queued"], indirect=True)
 def test_a_failed_read_write_or_rename_is_never_blamed_on_the_job(submit_with_fault):
     circuit = Recipe("wide", Grid(7, 7, 10)).make(seed=0)  # Its gates are split, into a new file.
     as_network(circuit.arrays, circuit.inputs, circuit.output, None).write(npz := io.BytesIO())
@@ -97,6 +103,14 @@ def test_a_failed_read_write_or_rename_is_never_blamed_on_the_job(submit_with_fa
     for fault in faults:
         reply = submit_with_fault(npz.getvalue(), *fault)
         assert reply.status_code == 503, (fault, reply.text)
+
+
+@pytest.mark.parametrize("instant_flops", ["instant"], indirect=True)
+def test_nor_on_an_instant_job_which_may_go_the_usual_way_instead(submit_with_fault):
+    body = hostile.with_options({"name": "tiny"})
+    for fault in [*(("read", n) for n in range(10)), ("write", 0)]:
+        reply = submit_with_fault(body, *fault)
+        assert reply.status_code in (200, 503), (fault, reply.text)
 
 
 def test_one_misread_bit_neither_refuses_a_job_nor_changes_its_options(submit_with_fault):

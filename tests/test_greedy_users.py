@@ -27,7 +27,7 @@ MIB = 1 << 20
 
 @pytest.fixture(scope="module")
 def cluster():
-    with harrow.LocalCluster(NODES, memory="64MiB", disk=DISK_BYTES) as cluster:
+    with harrow.LocalCluster(NODES, memory="64MiB", disk=DISK_BYTES, instant_flops=0) as cluster:
         yield cluster
 
 

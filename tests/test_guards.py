@@ -11,7 +11,7 @@ import pytest
 import harrow
 
 from . import hostile
-from .support import PATIENCE_SECONDS, eventually, request, run_command
+from .support import PATIENCE_SECONDS, eventually, https_client, request, run_command
 from .test_archive import destroy, product
 from .test_greedy_users import scratch_of, status_of, upload
 from .test_users import REVOCATION_SECONDS
@@ -43,14 +43,16 @@ def test_reads_that_a_recovery_overtakes_deny_no_job_and_no_token() -> None:
         client, nodes = cluster.client(), cluster.layout["nodes"]
         token = client.issue_token("ada").token
         jobs = [product(client, "", owner="ada") for _ in range(60)]
-        over, statuses = threading.Event(), set()
+        over, statuses, polling = threading.Event(), set(), set()
 
         def poll(node: int, path: str, token: str) -> None:
-            while not over.wait(0.1):
-                with contextlib.suppress(httpx.TransportError):
-                    reply = request(cluster, "GET", path, node, headers=bearer(token))
-                    statuses.add(reply.status_code)
-                    assert not reply.is_success or jobs[-1].id in reply.text
+            with https_client(cluster, node) as connection:
+                while not over.wait(0.1):
+                    with contextlib.suppress(httpx.TransportError):
+                        reply = connection.get(path, headers=bearer(token))
+                        statuses.add(reply.status_code)
+                        assert not reply.is_success or jobs[-1].id in reply.text
+                        polling.add((node, path, token))
 
         with ThreadPoolExecutor(20) as pool:
             polls = [
@@ -61,7 +63,7 @@ def test_reads_that_a_recovery_overtakes_deny_no_job_and_no_token() -> None:
                 for caller in (token, cluster.token)
             ]
             try:
-                eventually(lambda: 200 in statuses)
+                eventually(lambda: len(polling) == len(polls))
                 destroy([node for node in nodes if node["voter"]])
                 done = run_command("recover", "--dir", cluster.directory, "--accept-the-risk")
                 assert done.returncode == 0, done.stderr

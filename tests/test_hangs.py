@@ -41,7 +41,9 @@ def cluster(request):
     # These tests need their job to have one gang. Where the links are measured as slow, as on a
     # busy machine, its plan needs only two nodes, and its check runs beside it.
     options = {"checkpoint_seconds": 0.5, "network_rate": 2e9} | getattr(request, "param", {})
-    with harrow.LocalCluster(7, "64MiB", max_flops=STEADY_FLOPS, **options) as cluster:
+    with harrow.LocalCluster(
+        7, "64MiB", max_flops=STEADY_FLOPS, instant_flops=0, **options
+    ) as cluster:
         yield cluster
 
 

@@ -21,7 +21,7 @@ from .test_archive import VECTOR, destroy, product
 
 
 def new_cluster(nodes: int) -> harrow.LocalCluster:
-    return harrow.LocalCluster(nodes, memory="64MiB", instant_flops=1e9, queue_limit=1)
+    return harrow.LocalCluster(nodes, memory="64MiB", queue_limit=1)
 
 
 @pytest.fixture(scope="module")

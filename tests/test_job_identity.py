@@ -24,6 +24,8 @@ from harrow.network import as_network
 from .support import eventually, request, run_command
 from .test_care import kill
 
+pytestmark = pytest.mark.instant_and_queued
+
 CLOCK_AHEAD = """
 #include <sys/syscall.h>
 #include <time.h>

@@ -93,6 +93,7 @@ def test_progress_never_goes_back_whichever_node_is_asked(cluster, client):
     assert_right(problem, job.result())
 
 
+@pytest.mark.instant_and_queued
 def test_one_idempotency_key_makes_one_job_whichever_nodes_it_reaches(cluster, client):
     problem = random_network(1)
 
@@ -120,6 +121,7 @@ def test_a_cancelled_job_gives_its_nodes_back(client):
     solve(client, strip(6, 10), gang_size=13)
 
 
+@pytest.mark.instant_and_queued
 def test_a_finished_job_outlives_cancelling_but_not_deleting(client):
     job = submit(client, random_network(2))
     job.result(PATIENCE_SECONDS)
@@ -129,6 +131,7 @@ def test_a_finished_job_outlives_cancelling_but_not_deleting(client):
         client.job(job.id)
 
 
+@pytest.mark.instant_and_queued
 def test_a_result_beyond_its_tolerance_raises_inexact_and_is_still_there(client):
     problem = strip(5, 10)
     with pytest.raises(harrow.Inexact) as alarm:

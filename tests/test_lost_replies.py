@@ -86,6 +86,7 @@ def through(address: str, cluster, *words) -> subprocess.CompletedProcess:
 
 
 @pytest.mark.parametrize("by", ["name", "id"])
+@pytest.mark.instant_and_queued
 def test_a_deletion_whose_reply_was_lost_succeeds(cluster, client, by):
     older, newer = (client.submit(NETWORK, name=f"by {by}") for _ in range(2))
     with tunnel(cluster.addresses[0], b"DELETE", cut) as address:
@@ -93,6 +94,17 @@ def test_a_deletion_whose_reply_was_lost_succeeds(cluster, client, by):
     assert done.returncode == 0, done.stderr
     assert [job.id for job in client.jobs(name=older.name)] == [older.id]
     assert through(cluster.addresses[0], cluster, "delete", newer.id).returncode == 1
+
+
+@pytest.mark.instant_and_queued
+def test_a_submission_whose_reply_was_lost_makes_one_job(cluster, client):
+    with (
+        tunnel(cluster.addresses[0], b"POST", cut) as address,
+        harrow.connect(address, cluster.token, pinned=True) as behind,
+    ):
+        job = behind.submit(NETWORK, name="sent twice")
+        assert job.result(PATIENCE_SECONDS).value == 3
+    assert [listed.id for listed in client.jobs(name="sent twice")] == [job.id]
 
 
 def test_the_command_leaves_a_silent_connection_to_a_live_node(cluster, client):
@@ -287,6 +299,7 @@ def test_a_large_download_is_awaited_only_while_its_node_shows_life(cluster, cli
     assert not any(gave_up)
 
 
+@pytest.mark.instant_and_queued
 def test_a_results_timeout_ends_the_search_for_a_node_that_sends_it(cluster, client):
     submitted = client.submit(NETWORK)
     submitted.wait()

@@ -21,7 +21,7 @@ PROMTOOL = shutil.which("promtool")
 
 @pytest.fixture
 def six():
-    with harrow.LocalCluster(nodes=6, memory="64MiB", tls=True) as cluster:
+    with harrow.LocalCluster(nodes=6, memory="64MiB", tls=True, instant_flops=0) as cluster:
         yield cluster
 
 

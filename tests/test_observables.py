@@ -400,6 +400,7 @@ def test_an_mpo_that_is_not_finite_is_refused_before_the_norm_is_computed():
         harrow.expectations(qtn.MPS_rand_state(3, 2), operator)
 
 
+@pytest.mark.instant_and_queued
 def test_a_key_reused_for_other_terms_cancels_no_job_of_the_first_call(client):
     state, key = qtn.MPS_rand_state(12, 2, seed=0), "for other terms"
     shared = {(site, site + 2): "ZZ" for site in (0, 3, 6, 9)}  # They make the first job.

@@ -19,6 +19,8 @@ from bench.workloads.standard import Recipe
 
 from .test_shared_errors import outcome
 
+pytestmark = pytest.mark.queued
+
 RECIPES = [
     Recipe("lattice", Lattice("square", 5, 9, (2, 3)), opened=1),
     Recipe("real", Lattice("square", 6, 9), plain=True, real=True),

@@ -15,6 +15,8 @@ from harrow import command
 from harrow.network import as_network
 from harrow.samples import problems_as_samples
 
+pytestmark = pytest.mark.queued
+
 BETAS = np.array([1.0, 0.37, 0.9, 0.1])
 
 

@@ -8,6 +8,8 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+import pytest
+
 import harrow
 from harrow.command import find_program
 
@@ -28,6 +30,7 @@ RATES = {
 }
 
 
+@pytest.mark.queued
 def test_a_job_is_predicted_from_rates_that_every_node_publishes(client):
     eventually(lambda: all(node.rates.keys() == RATES for node in client.nodes()))
     problem = strip(5, 10)

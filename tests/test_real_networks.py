@@ -21,6 +21,8 @@ from .support import (
     submit,
 )
 
+pytestmark = pytest.mark.queued
+
 CHAIN = ["ab", "bc", "cd"]
 
 

@@ -19,6 +19,8 @@ from harrow.network import as_network
 from . import support
 from .support import assert_right, solve, strip
 
+pytestmark = pytest.mark.queued
+
 WIDE = Lattice("square", 8, 24)
 # On many threads, jobs as small as these would be over before their real leaves were written.
 contract = partial(support.contract, threads=1)

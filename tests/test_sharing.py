@@ -11,7 +11,7 @@ NODES = 5
 
 @pytest.fixture(scope="module")
 def cluster():
-    with harrow.LocalCluster(nodes=NODES, memory="64MiB") as cluster:
+    with harrow.LocalCluster(nodes=NODES, memory="64MiB", instant_flops=0) as cluster:
         yield cluster
 
 

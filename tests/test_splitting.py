@@ -18,6 +18,8 @@ from harrow.network import as_network
 
 from .support import CORES, PATIENCE_SECONDS, assert_right, contract, for_each_seed, solve, submit
 
+pytestmark = pytest.mark.queued
+
 WIDE = Recipe("wide", Grid(7, 7, 10)).make(seed=0)
 # In the basis of X it is diagonal on no pair of axes, and so is split rather than joined.
 HADAMARDS = np.kron([[1, 1], [1, -1]], [[1, 1], [1, -1]]) / 2

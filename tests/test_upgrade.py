@@ -120,7 +120,9 @@ def restart(cluster, node, program):
 @needs_next_format
 def test_the_next_release_rolls_under_running_jobs_and_then_turns_this_one_away(tmp_path):
     problem = strip(6, 30)
-    with harrow.LocalCluster(nodes=6, memory="64MiB", checkpoint_seconds=1, tls=True) as cluster:
+    with harrow.LocalCluster(
+        nodes=6, memory="64MiB", checkpoint_seconds=1, tls=True, instant_flops=0
+    ) as cluster:
         client, nodes = cluster.client(), cluster.layout["nodes"]
         endless = submit_endless_job(client)
         jobs = []

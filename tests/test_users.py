@@ -63,6 +63,7 @@ def packed_vector(size):
     return file.getvalue()
 
 
+@pytest.mark.instant_and_queued
 def test_anothers_job_is_like_one_that_never_was(cluster, client, new_user):
     (ada, adas), (bob, bobs) = new_user(), new_user()
     done = submit_trace(adas, name="scan", idempotency_key="key")
@@ -85,6 +86,7 @@ def test_anothers_job_is_like_one_that_never_was(cluster, client, new_user):
     assert not client.job(running.id).status().ended
 
 
+@pytest.mark.queued
 def test_a_plan_is_reused_only_for_its_owner(cluster, new_user):
     def plans():
         return {file.name for file in cluster.directory.glob("**/plans/*")}
@@ -95,6 +97,7 @@ def test_a_plan_is_reused_only_for_its_owner(cluster, new_user):
     assert len(plans() - before) >= 2
 
 
+@pytest.mark.instant_and_queued
 def test_some_deeds_are_the_administrators(cluster, client, new_user):
     token, user = new_user()
     for options in ({"owner": "other"}, {"priority": 1}):
@@ -117,6 +120,7 @@ def test_some_deeds_are_the_administrators(cluster, client, new_user):
             client.issue_token(name)
 
 
+@pytest.mark.instant_and_queued
 def test_a_revoked_token_stops_on_every_node_even_in_a_wait(cluster, client, new_user):
     token, user = new_user()
     other = client.issue_token(token.user)
@@ -161,6 +165,7 @@ def test_the_job_quota_holds_when_every_node_is_asked_at_once(cluster, client, n
     submit_trace(user)
 
 
+@pytest.mark.instant_and_queued
 def test_the_upload_quota_holds_however_the_bytes_come(cluster, client):
     token = client.issue_token(f"user-{uuid.uuid4().hex[:8]}")
     client.set_quota(token.user, upload_bytes=10_000)
