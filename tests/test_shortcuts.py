@@ -4,6 +4,7 @@ journal/decisions/shortcuts.md lists them. `Inexact` is a failure here.
 """
 
 import functools
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -78,3 +79,27 @@ def test_a_fermionic_norm_may_have_complex_weights_and_factors(
         plan = harrow.plan(network, output=(), nodes=2, gang_size=2, symmetry=True)
         assert ("mirror" in str(plan)) == np.all(np.isreal(weights))
     assert_agrees(harrow.contract(network, output=(), **way), right)
+
+
+def faint_sector(width: int, length: int, noise: float = 0) -> LongState:
+    """The kets conserve a parity by themselves. It is odd, though the even sector grows faster."""
+    return LongState(
+        width, length, (0, 1), 2, (0, 0), uniform=True, corner_charge=1, fugacity=0.3, noise=noise
+    )
+
+
+@pytest.mark.parametrize("noise", [0, 1e-16, 1e-8, 1e-4])
+def test_no_real_form_seeds_a_sector_that_outgrows_the_right_one(noise: float) -> None:
+    network = faint_sector(7, 100, noise).norm()
+    right = without_shortcuts(*network)
+    for verify in None, False:
+        assert_agrees(harrow.contract(*network, threads=1, verify=verify), right)
+
+
+def test_a_job_that_fits_only_in_a_leaky_real_form_gets_it_with_a_check() -> None:
+    network = replace(faint_sector(9, 60, 1e-8), corner_charge=0).norm()
+    options: dict[str, Any] = {"memory": "30MiB", "threads": 1, "planning_seconds": 0.01}
+    with pytest.raises(harrow.Refused):
+        harrow.plan(*network, whole_tensors=True, **options)
+    assert harrow.plan(*network, **options).form == "real"
+    assert harrow.contract(*network, verify=False, **options).assurance == "measured"

@@ -59,6 +59,13 @@ inline constexpr std::size_t kMostNeighbourHolders = 4;
 inline constexpr std::ptrdiff_t kMostComplexSites = 16;
 // Matrices on one ket. Each lengthens the numbers of exact arithmetic.
 inline constexpr std::size_t kMostAbsorbed = 16;
+// Two entries that the real basis mixes are unlike beyond this ratio. A ratio of 1e6 was seen to
+// cost a digit or two. A site is uneven if so many of the entries that are drawn have such a
+// partner. Three such sites keep no sectors apart, since every cut that is worth a real form has
+// more. See journal/bugs/N1200-real-form-leaks-between-sectors.md.
+inline constexpr double kMostMixedRatio = 1e4;
+inline constexpr std::size_t kMixedPairsOfSite = 64, kUnlikePairsOfUnevenSite = 6;
+inline constexpr std::size_t kMostUnevenSites = 3;
 // In real multiply-adds: reading or writing an element in a step, and making and loading an entry
 // of a merged site. They only choose which sites are parted.
 inline constexpr double kMovedElementCost = 4;

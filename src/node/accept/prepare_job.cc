@@ -83,13 +83,24 @@ Plan plan_as_given(const Network& network, const std::optional<LeafFile>& leaf_f
                 checks_for, submission, planning);
 }
 
+// A leaky real form is the last resort of a job that does not fit as given, and is always checked.
 Plan plan_real_or_as_given(Network network, LeafFile& leaf_file, const Submission& submission,
                            const Planning& planning) {
   Submission as_given = submission;
   as_given.plan = with_symmetry(std::move(as_given.plan), network, leaf_file);
-  std::optional<RealNetwork> real = make_real_if_cheaper(network, leaf_file, as_given, planning);
+  std::optional<RealNetwork> real =
+      make_real_if_cheaper(network, leaf_file, as_given, planning, RealKind::kStable);
   if (!as_given.plan.found_symmetry) as_given.plan.symmetry = false;  // Or it is sought again.
-  if (!real) return plan_as_given(network, leaf_file, as_given, planning);
+  AccuracyGoal goal = submission.accuracy;
+  try {
+    if (!real) return plan_as_given(network, leaf_file, as_given, planning);
+  } catch (const TooLarge&) {
+    throw;
+  } catch (const Refused&) {
+    real = make_real_if_cheaper(network, leaf_file, as_given, planning, RealKind::kLeaky);
+    if (!real) throw;
+    if (goal.verify == false) goal.verify.reset();
+  }
   as_given = {};
 
   network.labels.clear();
@@ -103,9 +114,7 @@ Plan plan_real_or_as_given(Network network, LeafFile& leaf_file, const Submissio
   Plan plan = find_plan(real->network, request, planning);
   plan.complex_result = real->complex_result;
   plan.given_network = given;
-  const auto checks_for = [&](const Plan& plan) {
-    return choose_checks(plan, leaf_file, submission.accuracy);
-  };
+  const auto checks_for = [&](const Plan& plan) { return choose_checks(plan, leaf_file, goal); };
   return finish(std::move(plan), checks_for, submission, planning);
 }
 

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <limits>
 
+#include "network/norms/mixing.h"
 #include "network/norms/parted_form.h"
 #include "network/norms/real_leaves.h"
 #include "node/accept/planning_memory.h"
@@ -27,8 +28,10 @@ struct Choice {
 
 class Chooser {
  public:
-  Chooser(const Network& given, const Submission& submission, const Planning& planning)
+  Chooser(const Network& given, const Submission& submission, const Planning& planning,
+          RealKind kind)
       : given_(given),
+        kind_(kind),
         planning_(planning),
         profile_(planning.profile_for(1)),
         options_(plan_options(submission.plan, given)) {
@@ -43,7 +46,9 @@ class Chooser {
       offer_parted(merged, plan.path);
     offer(std::move(merged), std::move(plan));
     if (choices_.empty()) return std::nullopt;
-    choices_.insert(choices_.begin(), {.plan = estimate(given_, std::nullopt)});
+    if (kind_ == RealKind::kStable)
+      choices_.insert(choices_.begin(), {.plan = estimate(given_, std::nullopt)});
+    if (kind_ == RealKind::kLeaky && best().plan.excess > 0) return std::nullopt;
     lay_out_close_rivals();
     return std::move(best().form);
   }
@@ -112,6 +117,7 @@ class Chooser {
   }
 
   const Network& given_;
+  const RealKind kind_;
   const Planning& planning_;
   const ClusterProfile profile_;
   PlanOptions options_;
@@ -122,7 +128,7 @@ class Chooser {
 
 std::optional<RealNetwork> make_real_if_cheaper(const Network& network, LeafFile& leaf_file,
                                                 const Submission& submission,
-                                                const Planning& planning) {
+                                                const Planning& planning, RealKind kind) {
   const PlanRequest& request = submission.plan;
   const bool names_its_parts = request.path || !request.sliced_indices.empty();
   if (is_real(network.element) || submission.whole_tensors || names_its_parts) return std::nullopt;
@@ -135,8 +141,9 @@ std::optional<RealNetwork> make_real_if_cheaper(const Network& network, LeafFile
   std::optional<RealForm> form =
       norms::merged_form(network, leaves, purpose, memory / 2,
                          request.found_symmetry ? &*request.found_symmetry : nullptr);
-  if (!form) return std::nullopt;
-  Chooser chooser(network, submission, planning);
+  if (!form || norms::mixes_unlike_entries(network, leaves, *form) != (kind == RealKind::kLeaky))
+    return std::nullopt;
+  Chooser chooser(network, submission, planning, kind);
   if (!chooser.fits_planning(*form)) return std::nullopt;
   form = chooser.choose(std::move(*form));
 

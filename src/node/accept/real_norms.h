@@ -12,9 +12,13 @@ struct RealNetwork {
   ComplexResult complex_result = ComplexResult::kNone;
 };
 
-// Replaces `leaf_file`, unless it returns nothing.
+// A leaky form may lose digits that the given network keeps: see network/norms/mixing.h. It is
+// for a job that has been refused as given, and is made only if it seems to fit.
+enum class RealKind { kStable, kLeaky };
+
+// Replaces `leaf_file`, unless it returns nothing. It does so too if the form is of another kind.
 std::optional<RealNetwork> make_real_if_cheaper(const Network& network, LeafFile& leaf_file,
                                                 const Submission& submission,
-                                                const Planning& planning);
+                                                const Planning& planning, RealKind kind);
 
 }  // namespace harrow

@@ -1,0 +1,17 @@
+// Tests the premise on which a real form is as stable as the network that it stands for.
+//
+// The real basis adds a site's entry to those in which some bonds have exchanged their ket's and
+// their bra's values (site_entries.h). Each so gets the rounding error of the largest. That does no
+// harm if they are of like size. But if the kets conserve a charge, even nearly, one of the two is
+// often a zero that keeps two sectors apart. The error then seeds a sector that should be empty,
+// and along a network that sector may outgrow the right one.
+#pragma once
+
+#include "network/norms/real_form.h"
+
+namespace harrow::norms {
+
+// By a seeded sample of each site's entries. `merged` is as merged_form() made it.
+bool mixes_unlike_entries(const Network& given, LeafReader& leaves, const RealForm& merged);
+
+}  // namespace harrow::norms
