@@ -112,12 +112,12 @@ def test_random_slices_agree_with_numpy(client):
         labels = sorted({label for own in network[1] for label in own})
         asked = [
             {"min_slices": 7},
-            {"max_width": 4},
+            {"max_width": 3},
             {"sliced_indices": labels[seed % 5 :: 9] + network[2][:1]},
         ]
         options = {"symmetry": True, "gang_size": seed // 8 % 3 + 1, **asked[seed % 3]}
         plan = harrow.plan(*network, nodes=options["gang_size"], **options)
-        if not plan.symmetry or plan.slices > 25:
+        if not plan.symmetry or plan.slices > 50:
             return False
         assert plan.slices >= options.get("min_slices", 1)
         assert plan.width <= options.get("max_width", np.inf)
