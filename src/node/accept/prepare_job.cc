@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <limits>
+#include <map>
 #include <utility>
 
 #include "base/codec.h"
@@ -10,6 +11,7 @@
 #include "network/leaf_file.h"
 #include "network/outer_products.h"
 #include "node/accept/narrowing.h"
+#include "node/accept/plan_cache.h"
 #include "node/accept/prepare_samples.h"
 #include "node/accept/real_norms.h"
 #include "node/accept/splitting.h"
@@ -261,6 +263,26 @@ PreparedJob prepare_cheapest_form(Network network, LeafFile& leaf_file,
   return {plan_real_or_as_given(std::move(network), leaf_file, submission, planning)};
 }
 
+// Several forms of a job may turn out to be the network as it was given.
+Planning remembering_refusals(Planning planning) {
+  planning.search = [search = planning.search,
+                     refusals = std::make_shared<std::map<Digest, std::exception_ptr>>()](
+                        const Network& network, const PlanRequest& request) {
+    const auto key = [&] { return plan_key(network, {}, plan_options(request, network)); };
+    if (!refusals->empty()) {
+      if (const auto found = refusals->find(key()); found != refusals->end())
+        std::rethrow_exception(found->second);
+    }
+    try {
+      return search(network, request);
+    } catch (const Refused&) {
+      refusals->emplace(key(), std::current_exception());
+      throw;
+    }
+  };
+  return planning;
+}
+
 PreparedJob prepare_with_values(Network network, LeafFile& leaf_file, const Submission& submission,
                                 const Planning& planning) {
   network = with_diagonals_joined(std::move(network), leaf_file, submission);
@@ -295,7 +317,8 @@ PreparedJob prepare_job(Network network, std::optional<LeafFile> leaf_file,
   if (!leaf_file) return {plan_as_given(network, leaf_file, submission, planning)};
 
   const std::vector<std::uint32_t> problem_axes = find_problem_axes(network);
-  PreparedJob job = prepare_with_values(std::move(network), *leaf_file, submission, planning);
+  PreparedJob job = prepare_with_values(std::move(network), *leaf_file, submission,
+                                        remembering_refusals(planning));
   job.plan.leaf_identity = leaf_file->identity;
   job.plan.checks.problem_axes = problem_axes;
   if (job.fallback) job.fallback->checks.problem_axes = problem_axes;

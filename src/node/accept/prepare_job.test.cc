@@ -32,6 +32,27 @@ TEST(PrepareJob, AJobIsLaidOutForTheGangThatItsDisksAskFor) {
   }
 }
 
+TEST(PrepareJob, ASymmetricNetworkThatIsRefusedIsSearchedOnce) {
+  const TemporaryFolder folder;
+  const LeafFile leaves = LeafFile::fresh(folder.path() / "leaves");
+  LeafWriter writer(leaves);
+  for (const double entry : {2, 3}) {
+    writer.append(std::vector<Complex>{0, 1, 1, 0, entry, 0, 0, 0});  // It has one particle.
+    writer.end_tensor();
+  }
+  writer.finish();
+  const Network network = parse_network(
+      R"({"inputs": [[0, 1, 2], [0, 1, 2]], "output": [], "size_dict": {"0": 2, "1": 2, "2": 2}})");
+  int searches = 0;
+  const auto refuse = [&](const Network&, const PlanRequest& request) -> Plan {
+    EXPECT_TRUE(request.found_symmetry);
+    ++searches;
+    throw Refused("it does not fit");
+  };
+  EXPECT_THROW(prepare_job(network, leaves, {}, {.search = refuse}), Refused);
+  EXPECT_EQ(searches, 1);
+}
+
 // A ring of matrices, whose file the disk comes to read as that of another ring.
 class SwappedLeaves : public testing::Test {
  protected:

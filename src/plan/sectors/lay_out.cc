@@ -84,22 +84,23 @@ std::pair<double, double> count_exchanged(const Program& program) {
 
 class Search {
  public:
-  Search(const layout::Problem& problem, const Schedule& schedule)
-      : problem_(problem), schedule_(schedule) {}
+  Search(const layout::Problem& problem, const Schedule& schedule, const Deadline& deadline)
+      : problem_(problem), schedule_(schedule), deadline_(deadline) {}
 
   // Few blocks pad less, and many fit and balance. Goes up until it has got worse three times, or
-  // clearly worse with a block for each thread.
+  // clearly worse with a block for each thread. After the deadline it takes the first that fits.
   std::optional<Plan> run() {
     const double widest = schedule_.widest();
     std::vector<std::pair<double, std::uint32_t>> scores;
     const double fewest =
         std::max<double>(3 * kept_share(schedule_.stem.charges) * widest / problem_.pool,
                          problem_.fixed_gang.value_or(1));
-    if (fewest > kMostBlocks) return std::nullopt;
+    if (fewest > kMostBlocks || !might_fit()) return std::nullopt;
     for (auto blocks = std::bit_ceil(static_cast<std::uint32_t>(fewest)); blocks <= kMostBlocks;
          blocks *= 2) {
       if (const std::optional<double> own = score(blocks)) scores.emplace_back(*own, blocks);
       if (widest / blocks < 2 * kSmallBlockElements) break;
+      if (deadline_.passed() && (!scores.empty() || blocks >= kLateGrowthOfBlocks * fewest)) break;
       if (scores.end() - std::ranges::min_element(scores) > 3) break;
       if (!scores.empty() &&
           blocks > concurrent_nodes(problem_.profile) * problem_.profile.threads &&
@@ -113,11 +114,18 @@ class Search {
     }
     for (const auto& [own, blocks] : scores) {
       if (std::optional<Plan> plan = finish(blocks)) return plan;
+      if (deadline_.passed()) break;
     }
     return std::nullopt;
   }
 
  private:
+  // The gang must at least hold the widest tensor, and a backward sweep its adjoint too.
+  bool might_fit() const {
+    const double tensors = wants_environments() ? 2 : kept_share(schedule_.stem.charges);
+    return tensors * schedule_.widest() <= 1.0 * problem_.pool * problem_.most_nodes;
+  }
+
   // None unless it is better so.
   std::optional<Plan> with_spared_legs(std::uint32_t blocks) const {
     if (blocks == 1 || schedule_.order.by_sites) return std::nullopt;
@@ -126,16 +134,17 @@ class Search {
     // Fewer states give longer phases, but more padding.
     for (const Sparing way :
          {Sparing{1.0 * blocks}, Sparing{2.0 * blocks}, Sparing{1.0 * blocks, true}}) {
+      if (deadline_.passed()) break;
       auto passes = plan_passes(problem_.network, schedule_.stem, way);
       if (!passes) continue;
       Schedule sparing{schedule_.order, schedule_.slicing, schedule_.stem, std::move(*passes)};
       const double own =
-          Search(problem_, sparing).score(blocks, kTrafficExponent).value_or(INFINITY);
+          Search(problem_, sparing, deadline_).score(blocks, kTrafficExponent).value_or(INFINITY);
       if (own >= least) continue;
       least = own;
       best = std::move(sparing);
     }
-    return best ? Search(problem_, *best).finish(blocks) : std::nullopt;
+    return best ? Search(problem_, *best, deadline_).finish(blocks) : std::nullopt;
   }
 
   // That a program with so many blocks is shaped for.
@@ -242,6 +251,7 @@ class Search {
 
   const layout::Problem& problem_;
   const Schedule& schedule_;
+  const Deadline& deadline_;
 };
 
 }  // namespace
@@ -265,7 +275,8 @@ std::optional<SectorPlan> lay_out_in_sectors(const Network& network, const SsaPa
   for (; best && best->work() <= kMostSlicingOverhead * work_as_asked;
        best = sliced_further(network, *best, SlicingAim::kWidth, options)) {
     std::optional<Plan> plan =
-        Search({network, best->order.path, best->slicing, profile, options}, *best).run();
+        Search({network, best->order.path, best->slicing, profile, options}, *best, deadline).run();
+    if (!plan && deadline.passed()) break;
     if (!plan) continue;
     plan->prediction.unsliced_flops = plan->prediction.flops * (unsliced_work / best->work());
     const bool even = is_even(*best);

@@ -9,6 +9,7 @@ Plan search_for_format(std::uint32_t format, PlanOptions options, bool is_checke
                        const std::function<Plan(PlanOptions)>& search) {
   constexpr std::uint32_t kFormatOfStableMirror = 8;
   if (format < kFormatOfStableMirror && options.symmetry && !options.symmetry->conjugates.empty()) {
+    options.ceiling /= 2;  // It may be planned twice.
     PlanOptions whole = options;
     whole.symmetry->charges.images = whole.symmetry->conjugates = {};
     whole.symmetry->signs = {};

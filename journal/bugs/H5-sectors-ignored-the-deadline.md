@@ -1,0 +1,22 @@
+# H5. Planning a symmetric network ignored its budget
+
+Found by an independent test of the service. The environments of a U(1) norm of 8 × 250 sites, with a budget of 0.1 s, were refused after 95 s. Without the symmetry that took 19 s, and a short budget may overrun to 60 s.
+
+## Cause
+
+- The network was planned first for its symmetry, and then again as the last of its cheaper forms, with the same request.
+- `lay_out_in_sectors` gave its deadline only to the sweeps. It built a whole program, with its backward sweep, for each number of blocks and each slicing, even if the cluster could not hold one tensor.
+- The advice on how many nodes would fit did that twice more.
+
+## Fix
+
+A job remembers the searches that were refused. A slicing whose widest tensor the gang cannot hold builds nothing.
+After its deadline, the layout takes the first program that fits, gives up after four, and slices no further. The advice has 4 s in all, and is left out if planning is already late.
+
+## Tests
+
+`PrepareJob.ASymmetricNetworkThatIsRefusedIsSearchedOnce` and `LayOutInSectors.AfterTheDeadlineItSlicesNoFurtherButStillPlansWhatFits`.
+
+## Cost
+
+A job whose layout in sectors takes over 45 s may get a slower plan, or be refused. A larger `planning_seconds` moves that deadline.

@@ -1,0 +1,38 @@
+#include "plan/sectors/lay_out.h"
+
+#include <gtest/gtest.h>
+
+#include "plan/testing/examples.h"
+
+namespace harrow {
+namespace {
+
+// Of a lattice that conserves parity.
+std::optional<SectorPlan> lay_out_in(Bytes memory, const Deadline& deadline) {
+  const layout::Example lattice = layout::strip_example(10, 10, 4);
+  PlanOptions options;
+  options.path = rough_plan(lattice.network, {}, {}).path;
+  Symmetry& parity = options.symmetry.emplace();
+  parity.charges.group.orders = {2};
+  parity.charges.bases = {{0, 0, 1, 1}};
+  for (const Indices& axes : lattice.network.inputs) {
+    TensorCharges& tensor = parity.tensors.emplace_back();
+    for (const IndexId index : axes) tensor.axes.emplace_back(index, 0);
+  }
+  return lay_out_in_sectors(lattice.network, lattice.path, {.memory = memory}, options, deadline);
+}
+
+TEST(LayOutInSectors, AfterTheDeadlineItSlicesNoFurtherButStillPlansWhatFits) {
+  const Deadline passed(Seconds(0), {});
+  int sliced = 0;
+  for (Bytes memory = 20 * MiB; memory < 80 * MiB; memory += 2 * MiB) {
+    const auto in_time = lay_out_in(memory, {}), late = lay_out_in(memory, passed);
+    sliced += in_time && in_time->plan.slices > 1;
+    EXPECT_EQ(late.has_value(), in_time && in_time->plan.slices == 1) << format_bytes(memory);
+  }
+  EXPECT_GT(sliced, 0);
+  EXPECT_TRUE(lay_out_in(256 * MiB, passed));
+}
+
+}  // namespace
+}  // namespace harrow
