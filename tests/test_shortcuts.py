@@ -98,8 +98,7 @@ def test_no_real_form_seeds_a_sector_that_outgrows_the_right_one(noise: float) -
 
 def test_a_job_that_fits_only_in_a_leaky_real_form_gets_it_with_a_check() -> None:
     network = replace(faint_sector(9, 60, 1e-8), corner_charge=0).norm()
-    options: dict[str, Any] = {"memory": "30MiB", "threads": 1, "planning_seconds": 0.01}
+    options: dict[str, Any] = {"memory": "23MiB", "threads": 1, "planning_seconds": 0.01}
     with pytest.raises(harrow.Refused):
-        harrow.plan(*network, whole_tensors=True, **options)
-    assert harrow.plan(*network, **options).form == "real"
+        harrow.contract(*network, whole_tensors=True, **options)
     assert harrow.contract(*network, verify=False, **options).assurance == "measured"

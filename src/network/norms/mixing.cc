@@ -15,7 +15,7 @@ class KetRows {
   KetRows(const Network& given, LeafReader& leaves, const Site& site, std::span<const Leg> legs) {
     const Indices& axes = given.inputs[site.ket.core];
     Indices indices = distinct(axes);
-    const auto summed = std::ranges::stable_partition(indices, [&](IndexId index) {
+    const auto summed = std::ranges::partition(indices, [&](IndexId index) {
       return std::ranges::count(given.inputs[site.bra->core], index) == 0 ||
              std::ranges::any_of(
                  legs, [&](const Leg& leg) { return leg.index == index || leg.image == index; });
