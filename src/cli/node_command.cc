@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstring>
 #include <fstream>
 #include <future>
@@ -241,9 +242,13 @@ void stop_at_once() {
 }
 
 // A second SIGTERM changes nothing, since a batch system and a script may each send one.
-void hand_over_within(Seconds grace, Node& node) {
+// `failed` is final once the node has ended.
+void hand_over_within(Seconds grace, Node& node, std::atomic<bool>& failed) {
   spdlog::info("handing over, for up to {} s", grace.count());
-  node.hand_over(stop_at_once);
+  node.hand_over([&failed](bool succeeded) {
+    failed = !succeeded;
+    stop_at_once();
+  });
   sigset_t interrupt;
   sigemptyset(&interrupt);
   sigaddset(&interrupt, SIGINT);
@@ -285,17 +290,19 @@ ExitCode NodeCommand::run() const {
     refusal.set_value(std::move(reason));
     stop_at_once();
   };
-  Node node(config);
+  std::atomic<bool> hand_over_failed = false;
+  std::optional<Node> node(config);
   spdlog::info("started at {} with {} and {} compute threads, as Harrow {}", config.address.text(),
                format_bytes(config.memory_cap), config.threads, own_version().text());
   if (tend_log_until(stop_signals, log) == SIGTERM && grace_seconds > 0) {
-    hand_over_within(Seconds(grace_seconds), node);
+    hand_over_within(Seconds(grace_seconds), *node, hand_over_failed);
   }
   if (refused.wait_for(Seconds::zero()) == std::future_status::ready) {
     throw Incompatible("{}", refused.get());
   }
   spdlog::info("stopping");
-  return ExitCode::kSuccess;
+  node.reset();
+  return hand_over_failed ? ExitCode::kUnavailable : ExitCode::kSuccess;
 }
 
 }  // namespace harrow

@@ -216,10 +216,13 @@ Era LedgerService::era() const {
   return roster ? roster->era : 0;
 }
 
+Roster LedgerService::roster() const {
+  return parts_->rosters.get().value_or(Roster{});
+}
+
 std::vector<Address> LedgerService::voters() const {
-  const Roster roster = parts_->rosters.get().value_or(Roster{});
   std::vector<Address> nodes;
-  for (const auto& member : roster.members) nodes.push_back(member.node);
+  for (const auto& member : roster().members) nodes.push_back(member.node);
   return nodes;
 }
 

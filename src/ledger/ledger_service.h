@@ -17,6 +17,7 @@ namespace harrow {
 
 class ClusterStamp;
 class HttpServer;
+struct Roster;
 
 struct LedgerConfig {
   NodeProfile self = NodeProfile();    // `disk` and `pid` are filled in here.
@@ -80,6 +81,8 @@ class LedgerService {
   // Whether this node's etcd member has caught up and votes.
   bool is_voter() const;
 
+  // The newest that this node has heard of. Empty if none.
+  Roster roster() const;
   // Of the nodes that vote or are about to, in the newest roster that this node has heard of.
   std::vector<Address> voters() const;
   // Whether the newest roster that this node has heard of names it as the leader's.

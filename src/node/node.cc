@@ -238,6 +238,8 @@ struct Node::Parts {
   std::jthread chores{[this](std::stop_token stop) {
     do_chores(shared, config, ledger_service, archive, callers.adopted(), stop);
   }};
+  HandOver hand_over{shared, self, ledger_service.unguarded_ledger(),
+                     [this] { return ledger_service.roster(); }};
   std::jthread handing_over;
 };
 
@@ -254,12 +256,13 @@ Node::Node(NodeConfig config) : parts_(new Parts{.config = std::move(config)}) {
   parts_->server.start();
 }
 
-void Node::hand_over(std::function<void()> done) {
+void Node::hand_over(std::function<void(bool)> done) {
   parts_->scheduler.note_leaving();
-  parts_->handing_over =
-      std::jthread([&shared = parts_->shared, done = std::move(done)](const std::stop_token& stop) {
-        attempt("handing over", [&] { harrow::hand_over(shared, stop); });
-        done();
+  parts_->handing_over = std::jthread(
+      [&hand_over = parts_->hand_over, done = std::move(done)](const std::stop_token& stop) {
+        bool succeeded = false;
+        attempt("handing over", [&] { succeeded = hand_over.run(stop); });
+        done(succeeded);
       });
 }
 

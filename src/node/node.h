@@ -17,8 +17,8 @@ class Node {
   ~Node();
 
   // Begins to hand its work and its files to other nodes (care/hand_over.h), and goes on serving.
-  // `done` is called from another thread, at the latest when the node ends.
-  void hand_over(std::function<void()> done);
+  // `done` is called from another thread, at the latest when the node ends, with whether it could.
+  void hand_over(std::function<void(bool)> done);
 
  private:
   struct Parts;

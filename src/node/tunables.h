@@ -221,10 +221,8 @@ inline constexpr double kWorkToTrustPace = 0.1;
 inline constexpr Seconds kRepairPeriod{1};
 inline constexpr Seconds kScrubPeriod{10};
 inline constexpr double kCareTimeShare = 0.1;
-// A node that is leaving asks this often what it still holds, and gives up on a ledger that has not
-// answered for the longer time, which outlasts an election.
+// A node that is leaving asks this often what it still holds.
 inline constexpr Seconds kHandOverPollPeriod{0.2};
-inline constexpr Seconds kHandOverPatience{3};
 // The repairer sends a large echo to so many nodes this often, but to none that answers more than
 // once in a scrub's period. One that misses so many in a row counts as gone.
 inline constexpr std::size_t kHolderEchoes = 24;

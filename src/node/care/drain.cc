@@ -34,7 +34,7 @@ void add_vote_and_offices(Ledger& ledger, const NodeProfile& node, Duties& dutie
   const Roster roster = decode_entry<Roster>(ledger.get(kRosterKey)).value_or(Roster{});
   const Address address = Address::parse(node.address);
   if (find_member(roster.members, address) && !has_lost_its_address(ledger, node)) {
-    duties.push_back("it votes");
+    duties.push_back(kDutyToVote);
   } else if (roster.members != voters_among(roster.members)) {
     duties.push_back("a new voter is catching up");
   } else if (std::ranges::count(roster.contacts, address) > 0 && find_live_node(ledger, node.id)) {

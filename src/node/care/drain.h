@@ -10,6 +10,8 @@
 
 namespace harrow {
 
+inline constexpr char kDutyToVote[] = "it votes";
+
 struct Drain {
   bool draining = false;
   std::vector<std::string> duties;  // What the node still has or does, in words.

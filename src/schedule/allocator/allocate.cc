@@ -120,9 +120,11 @@ void prune(Applicant& job, const Nodes& nodes) {
   std::erase_if(loan.recalled, [&](const NodeRef& node) { return gone(node) || given_back(node); });
 }
 
-Loans allocate(const Queue& queue, const Loans& before, const Nodes& live, const FullDisks& full,
+Loans allocate(const Queue& queue, const Loans& before, const Nodes& listed, const FullDisks& full,
                const NodeId& allocator, WallTime now, const std::set<JobId>& silent,
                const Verdicts& verdicts, const DiskUse& disk_used) {
+  const std::optional<Nodes> all_draining = if_ledger_is_leaving(listed);
+  const Nodes& live = all_draining ? *all_draining : listed;
   const Loan none;
   const auto loan_before = [&](const JobId& job) -> const Loan& {
     return before.contains(job) ? before.at(job) : none;

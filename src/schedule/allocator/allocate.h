@@ -37,7 +37,7 @@ void prune(Applicant& job, const Nodes& nodes);
 // Returns a loan for each job in the queue. One that differs from before has the next number.
 // The `allocator` keeps work off its own node where it can: losing both roles at once takes a whole
 // lease to repair. The coordinators of the `silent` jobs are replaced: see commit_watch.h.
-Loans allocate(const Queue& queue, const Loans& before, const Nodes& live, const FullDisks& full,
+Loans allocate(const Queue& queue, const Loans& before, const Nodes& listed, const FullDisks& full,
                const NodeId& allocator, WallTime now, const std::set<JobId>& silent = {},
                const Verdicts& verdicts = {}, const DiskUse& disk_used = {});
 

@@ -1041,5 +1041,20 @@ TEST_F(Allocate, CoordinatorsAreSpreadAndKeptOffTheAllocatorsNode) {
   EXPECT_FALSE(coordinators.contains(NodeId{"n0000"}));
 }
 
+TEST_F(Allocate, EveryGangIsRecalledOnceTooFewNodesStayForTheLedger) {
+  add_nodes(5);
+  submit("small", "ann", 1, 1);
+  settle();
+  std::size_t leaving = 0;
+  for (auto& [id, node] : nodes_) {
+    if (loan("small").nodes_out().contains(id) || loan("small").coordinator->id == id) continue;
+    EXPECT_EQ(loan("small").nodes.size(), 1);
+    node.profile.draining = node.profile.leaving = true;
+    settle();
+    if (++leaving == 3) break;
+  }
+  EXPECT_TRUE(loan("small").nodes.empty());
+}
+
 }  // namespace
 }  // namespace harrow::schedule

@@ -1,9 +1,24 @@
 #include "schedule/allocator/draining.h"
 
+#include "ledger/etcd/member.h"
+#include "ledger/tunables.h"
+
 namespace harrow::schedule {
 
 bool is_moving(const Applicant& job, const Nodes& nodes) {
   return job.loan.coordinator && nodes.at(job.loan.coordinator->id).profile.draining;
+}
+
+std::optional<Nodes> if_ledger_is_leaving(const Nodes& nodes) {
+  std::size_t staying = 0, leaving = 0;
+  for (const auto& [id, node] : nodes) {
+    staying += !node.profile.draining;
+    leaving += node.profile.leaving;
+  }
+  if (leaving == 0 || staying >= quorum_of(kFullSet)) return std::nullopt;
+  Nodes all = nodes;
+  for (auto& [id, node] : all) node.profile.draining = true;
+  return all;
 }
 
 std::optional<Nodes> without_draining(const Nodes& nodes) {

@@ -7,6 +7,11 @@
 
 namespace harrow::schedule {
 
+// Once nodes have given notice and too few stay for a quorum, the ledger is about to stop, and
+// every gang must save while it can. All nodes then count as being drained. Nothing at any other
+// time.
+std::optional<Nodes> if_ledger_is_leaving(const Nodes& nodes);
+
 // Nothing if no node drains, which spares the copy.
 std::optional<Nodes> without_draining(const Nodes& nodes);
 

@@ -358,7 +358,9 @@ Content JobFiles::keep(const ScratchFile& file, const WritersCheck& check, BlobK
     return content;
   }
   // Its operator may have been told already that a drained node is safe to stop.
-  const std::vector<Peer> live = with_retries(stop_, [&] { return sample_staying_peers(); });
+  const std::vector<Peer> live = with_retries(stop_, [&] {
+    return kind == BlobKind::kResult ? sample_staying_peers() : sample_shard_holders();
+  });
   return {.blob = record_of(leave_drained(put(file.path(), live, check, kind)))};
 }
 

@@ -360,5 +360,15 @@ TEST_F(Restoring, ItFollowsARepairThatMovesTheShardsMeanwhile) {
   EXPECT_TRUE(bytes == kContent);
 }
 
+TEST_F(Restoring, ASumGoesToTheVotersWhileAllNodesAreLeaving) {
+  for (const Peer& peer : holders_) {
+    ledger_.commit({.puts = {{kVoterPrefix + peer.id.value, encode(std::uint32_t{1})}}});
+    mark_as_leaving(ledger_, peer.id);
+  }
+  const ScratchFile file(reader_.disk, kContent.size());
+  File::create(file.path()).write(0, bytes_of(kContent));
+  EXPECT_EQ(files_.keep(file, {}).blob.value().holders.size(), kBlobCopies);
+}
+
 }  // namespace
 }  // namespace harrow::schedule
