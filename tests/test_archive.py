@@ -1,5 +1,6 @@
 """Whatever was confirmed to a client outlasts all five voters."""
 
+import contextlib
 import shutil
 from pathlib import Path
 
@@ -20,7 +21,7 @@ from .support import (
     submit,
     submit_endless_job,
 )
-from .test_care import kill, logging, restart
+from .test_care import DISK, fill, kill, logging, restart
 
 VECTOR = np.arange(1.0, 41.0)
 
@@ -122,3 +123,31 @@ def test_voters_that_are_all_restored_from_backups_get_the_rest_from_the_others(
     eventually(lambda: status_for(cluster, cluster.token, f"/v1/jobs/{deleted.id}") == 404)
     eventually(lambda: status_for(cluster, revoked.token) == 401)
     assert later.result(PATIENCE_SECONDS).value == VECTOR.sum() ** 2
+
+
+def archive_sizes(node: dict) -> list[int]:
+    sizes = []
+    for file in Path(node["data"], "store", "archive").glob("*"):
+        with contextlib.suppress(FileNotFoundError):
+            sizes.append(file.stat().st_size)
+    return sizes
+
+
+def test_the_archive_keeps_to_full_disks_off_the_voters_and_recover_fails_if_it_is_gone():
+    with harrow.LocalCluster(nodes=8, memory="64MiB", disk=DISK, instant_flops=1e9) as cluster:
+        voters = [node for node in cluster.layout["nodes"] if node["voter"]]
+        others = [node for node in cluster.layout["nodes"] if not node["voter"]]
+        for node in others:
+            fill(node)
+        client, vector = cluster.client(), VECTOR[:15]
+        for shift in range(12):  # Each result is small enough for the archive itself.
+            client.submit([vector + shift, vector], ["a", "b"], "ab").result(PATIENCE_SECONDS)
+        for node in others:
+            eventually(lambda node=node: max(archive_sizes(node), default=0) > 16 << 10)
+            eventually(Path(node["data"], "store", "counts").exists)
+
+        destroy(voters)
+        for node in others:
+            shutil.rmtree(Path(node["data"], "store", "archive"))
+        done = run_command("recover", "--dir", cluster.directory, "--accept-the-risk")
+        assert done.returncode == 1 and "could not be restored" in done.stderr

@@ -1,11 +1,41 @@
 #include "cli/recover_command.h"
 
+#include <fmt/ranges.h>
+
 #include "base/error.h"
 #include "cli/local/cluster_folder.h"
 #include "ledger/voters/recovery.h"
+#include "node/archive/holdings.h"
 #include "node/config.h"
 
 namespace harrow {
+namespace {
+
+// Why the recovered ledger is not known to be whole. Empty if it is.
+std::string doubt_after(const RecoveryPlan& plan, const HttpClientOptions& access) {
+  HttpClient client(keeping_to(plan.cluster, access));
+  std::optional<std::string> missing;
+  std::string failure;
+  for (auto node = plan.nodes.begin(); !missing && node != plan.nodes.end(); ++node) {
+    try {
+      missing = call(client, Address::parse(*node), archive::AskWhatIsMissing{});
+    } catch (const Error& error) {
+      // Nodes of an earlier release have kept no counts.
+      if (!is_unknown_call(error.what())) failure = error.what();
+    }
+  }
+  if (missing && !missing->empty()) {
+    return fmt::format("at least {} could not be restored", *missing);
+  }
+  if (!missing && !failure.empty()) {
+    return fmt::format("no node says whether all was restored ({})", failure);
+  }
+  if (plan.silent_holders.empty()) return "";
+  return fmt::format("the latest changes may be only on {}, which do not answer",
+                     fmt::join(plan.silent_holders, ", "));
+}
+
+}  // namespace
 
 ExitCode RecoverCommand::run() const {
   std::vector<std::string> nodes;
@@ -37,7 +67,10 @@ ExitCode RecoverCommand::run() const {
   fmt::print("The ledger {} {}. It takes changes once four nodes vote.\n",
              plan.anew ? "has been rebuilt from the nodes' disks, at" : "continues from the log of",
              force_recovery(plan, access));
-  return ExitCode::kSuccess;
+  const std::string doubt = doubt_after(plan, access);
+  if (doubt.empty()) return ExitCode::kSuccess;
+  print_failure(doubt + "; start the nodes that are off, and they put back what they hold");
+  return ExitCode::kFailure;
 }
 
 }  // namespace harrow

@@ -136,7 +136,7 @@ struct Archive {
   Archive(const NodeParts& parts, LedgerService& ledger)
       : writer(parts, [&ledger] { return ledger.voters(); }),
         archivist(parts, ledger.unguarded_ledger(), writer),
-        holdings(parts, ledger.unguarded_ledger()) {}
+        holdings(parts, ledger.unguarded_ledger(), [&ledger] { return ledger.voters(); }) {}
 
   archive::Writer writer;
   archive::Archivist archivist;

@@ -23,7 +23,9 @@ namespace {
 constexpr char kJobHeader[] = "harrow-job";
 // "result", or "other".
 constexpr char kKindHeader[] = "harrow-kind";
-// Enough for the archive file of any one job.
+// With any value, on a file of the archive that has found no room within the budgets.
+constexpr char kBeyondBudgetHeader[] = "harrow-beyond-budget";
+// A smaller file of the archive needs no such header. That of most jobs is.
 constexpr Bytes kUnbudgetedBytes = 16 * KiB;
 
 struct LookForCopies {
@@ -96,6 +98,7 @@ std::vector<NodeId> BlobStore::make_copies(const Blob& blob,
   };
   store::SpreadTask task{kBlobCopies, marked(store::in_random_order(live, confirmed)), request,
                          store::kBlobPatience + usually, store::kGiveUpAfter + at_most};
+  task.is_in_archive = is_in_archive(blob.job);
   if (all_live) task.all_candidates = [&] { return marked(all_live()); };
   store::SpreadResult result = store::spread(client_, task, std::move(stop));
   if (result.holders.empty()) {
@@ -130,10 +133,9 @@ void BlobStore::add_routes(HttpServer& server) {
   Route upload = store::upload_route(store::kBlobRoute, self_.id, disk_, Disk::Need::kEssential);
   // Deleting a job is how a full disk gets room, and is confirmed only once it is archived.
   upload.open_upload = [this, within_budget = upload.open_upload](const HttpRequest& request) {
-    if (!request.parameter("job").starts_with(kArchiveName) ||
-        request.content_length.value_or(UINT64_MAX) > kUnbudgetedBytes) {
-      return within_budget(request);
-    }
+    const bool may_go_beyond = request.headers.contains(kBeyondBudgetHeader) ||
+                               request.content_length.value_or(UINT64_MAX) <= kUnbudgetedBytes;
+    if (!may_go_beyond || !is_in_archive({request.parameter("job")})) return within_budget(request);
     store::check_addressee({request.parameter("node")}, self_.id);
     return File::create(disk_.scratch_path());
   };
@@ -230,14 +232,30 @@ StoredBlob BlobStore::put_bytes(const JobId& job, const std::string& bytes,
                                 const std::function<std::vector<Peer>()>& all_live,
                                 std::stop_token stop) {
   const Blob blob{job, digest(bytes_of(bytes)), bytes.size()};
+  bool beyond_budget = false;
   const auto upload = [&](const Peer& peer) {
-    return HttpCall{.to = peer.address,
-                    .method = "PUT",
-                    .target = store::blob_target(peer.id, blob),
-                    .headers = {{kJobHeader, job.value}},
-                    .body = bytes};
+    HttpCall call{.to = peer.address,
+                  .method = "PUT",
+                  .target = store::blob_target(peer.id, blob),
+                  .headers = {{kJobHeader, job.value}},
+                  .body = bytes};
+    if (beyond_budget) call.headers.emplace(kBeyondBudgetHeader, "yes");
+    return call;
   };
-  return {blob, make_copies(blob, upload, {}, {}, {}, live, std::move(stop), all_live)};
+  const auto send = [&] { return make_copies(blob, upload, {}, {}, {}, live, stop, all_live); };
+  if (is_in_archive(job) && blob.size > kUnbudgetedBytes) {
+    try {
+      std::vector<NodeId> holders = send();
+      const std::size_t well_placed =
+          std::ranges::count_if(holders, [&](const NodeId& id) { return has_node(live, id); });
+      if (well_placed >= std::min(live.size(), kBlobCopies)) return {blob, std::move(holders)};
+    } catch (const Unavailable& error) {
+      spdlog::debug("{} is sent again: {}", job, error.what());
+    }
+    beyond_budget = true;
+  }
+  std::vector<NodeId> holders = send();
+  return {blob, std::move(holders)};
 }
 
 std::optional<Path> BlobStore::find(const Blob& blob) {
@@ -542,7 +560,7 @@ Path BlobStore::folder_of(const JobId& job) const {
 }
 
 Path BlobStore::path_of(const Blob& blob) const {
-  if (blob.job.value.starts_with(kArchiveName)) return archive_path_in(disk_.folder(), blob);
+  if (is_in_archive(blob.job)) return archive_path_in(disk_.folder(), blob);
   return folder_of(blob.job) / blob.digest.hex();
 }
 

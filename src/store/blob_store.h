@@ -53,6 +53,10 @@ struct LocalBlob {
 // Blobs whose job's name begins so are the archive's files (docs/archive.md), and belong to no job.
 inline constexpr char kArchiveName[] = "archive-";
 
+inline bool is_in_archive(const JobId& job) {
+  return job.value.starts_with(kArchiveName);
+}
+
 // Those in a store's folder, and where each lies. Throws Unavailable if that cannot be read.
 std::vector<LocalBlob> list_archive_in(const Path& store);
 Path archive_path_in(const Path& store, const Blob& blob);
@@ -103,7 +107,8 @@ class BlobStore {
                  BlobKind kind = BlobKind::kOther,
                  const std::function<std::vector<Peer>()>& all_live = {});
 
-  // The same for a few bytes in memory. It needs nothing of this node's disk.
+  // The same for a few bytes in memory. It needs nothing of this node's disk. A file of the
+  // archive goes beyond the budgets of `live` sooner than to other nodes, or nowhere.
   StoredBlob put_bytes(const JobId& job, const std::string& bytes, const std::vector<Peer>& live,
                        const std::function<std::vector<Peer>()>& all_live, std::stop_token stop);
 

@@ -14,6 +14,12 @@ Crowding crowding_of(const Peer& place, std::span<const Peer* const> others, std
   return crowding;
 }
 
+Crowding crowding_in_archive(const Peer& place, std::span<const Peer* const> others) {
+  Crowding crowding = crowding_of(place, others, 0);
+  crowding.only_voters = place.voter;
+  return crowding;
+}
+
 PlacementLimit::PlacementLimit(std::span<const Peer> nodes) {
   const auto first = std::ranges::find(nodes, false, &Peer::draining);
   for (const Peer& node : nodes) {

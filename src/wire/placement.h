@@ -14,7 +14,8 @@ inline constexpr std::size_t kSpareParts = 2;
 
 // How bad a place is. Earlier fields weigh more.
 struct Crowding {
-  // Every copy would be on a voter, so the file would be lost together with the ledger.
+  // Every copy would be on a voter, so the file would be lost together with the ledger. For a file
+  // of the archive, which is the ledger's second home, this copy would be.
   bool only_voters = false;
   std::size_t in_rack = 0;  // Other parts.
   std::size_t on_host = 0;
@@ -25,6 +26,9 @@ struct Crowding {
 // Of `place`, for one of `parts` parts, of which `others` are placed already. Each part goes to the
 // least crowded place that takes it.
 Crowding crowding_of(const Peer& place, std::span<const Peer* const> others, std::size_t parts);
+
+// The same for a copy of a file of the archive.
+Crowding crowding_in_archive(const Peer& place, std::span<const Peer* const> others);
 
 // The limit of two parts to a rack and to a host, as far as there is more than one of each.
 class PlacementLimit {

@@ -5,6 +5,7 @@
 #include "base/rest.h"
 #include "ledger/tunables.h"
 #include "ledger/voters/restart.h"
+#include "wire/placement.h"
 
 namespace harrow {
 namespace {
@@ -138,6 +139,23 @@ std::optional<std::string> recover_at(HttpClient& client, const Address& survivo
   }
 }
 
+// Voters hold copies of the archive only where there are too few other nodes.
+std::vector<std::string> silent_holders(const VoterReports& reports) {
+  const Roster roster = newest_roster(reports).value_or(Roster{});
+  std::vector<Address> holders = roster.contacts;
+  std::erase_if(holders, [&](const Address& node) { return find_member(roster.members, node); });
+  const auto answers = [&](const Address& node) { return reports.contains(node); };
+  if (holders.size() <= kSpareParts && std::ranges::none_of(holders, answers)) {
+    holders = roster.contacts;
+  }
+  std::vector<std::string> silent;
+  for (const Address& node : holders) {
+    if (!answers(node)) silent.push_back(node.text());
+  }
+  if (silent.size() <= kSpareParts) silent.clear();
+  return silent;
+}
+
 // Throws Refused if there are several. Zero if there is none.
 ClusterId only_cluster(const std::map<Address, ClusterId>& named) {
   if (named.empty()) return {};
@@ -221,6 +239,7 @@ RecoveryPlan plan_recovery(const std::vector<std::string>& addresses,
     plan.findings += fmt::format("{} {}\n", node.text(), describe(node, reports));
   }
   if (plan.anew) {
+    plan.silent_holders = silent_holders(reports);
     plan.risk = fmt::format("No log is left, so an empty ledger will begin at {}.", plan.survivor);
   } else {
     plan.era = reports.at(choices[0]).era;

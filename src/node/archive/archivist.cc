@@ -4,10 +4,12 @@
 
 #include <algorithm>
 
+#include "ledger/archive/counts.h"
 #include "ledger/durable_ledger.h"
 #include "ledger/entries.h"
 #include "ledger/jobs/blobs.h"
 #include "node/archive/holdings.h"
+#include "node/care/policy.h"
 
 namespace harrow::archive {
 
@@ -21,6 +23,7 @@ void Archivist::tend(const std::stop_token& stop) {
   // The ledger is new, rebuilt, or older than the archive. All that it holds is in this range.
   if (!reads[2]) writer_.write_volume(kLastSubject, stop);
   secure_overdue(began, stop);
+  publish_counts();
   if (began - packed_at_ < kPackingPeriod || !pack(kStale, Clock::now(), stop)) return;
   packed_at_ = began;
   check_next_volume(stop);
@@ -38,8 +41,11 @@ void Archivist::announce_restored(Revision restored, const std::stop_token& stop
 void Archivist::end_restoration(const Entry& restoring) {
   if (std::exchange(restoration_, restoring.modified) != restoring.modified) joined_.clear();
   std::set<LeaseId> heard;
+  std::set<std::string> counts;
   parts_.ledger.scan(kHeard, [&](const Entry& entry) {
-    if (entry.modified > restoring.modified) heard.insert(entry.lease);
+    if (entry.modified <= restoring.modified) return;
+    heard.insert(entry.lease);
+    if (!entry.value.empty()) counts.insert(entry.value);
   });
   bool all_heard = true;
   for (const LiveNode& node : read_live_nodes(parts_.ledger)) {
@@ -48,10 +54,31 @@ void Archivist::end_restoration(const Entry& restoring) {
     if (node.incarnation.value > restoring.modified) all_heard &= heard.contains(node.lease);
   }
   if (!all_heard || heard.empty() || Clock::now() - joined_at_ < quiet_) return;
+  std::vector<Counts> earlier;
+  for (const std::string& each : counts) earlier.push_back(decode<Counts>(each));
+  const std::string missing = describe_missing(parts_.ledger, earlier);
   unguarded_.commit_or_throw({.conditions = {unchanged(kRestoringKey, restoring)},
+                              .puts = {{kMissingKey, missing}},
                               .deletes = {kRestoringKey},
                               .prefix_deletes = {kHeard}});
   spdlog::info("the ledger is restored from the disks of {} nodes", heard.size());
+  if (!missing.empty()) spdlog::error("the recovery has not found at least {}", missing);
+}
+
+// Every change leaves a stale mark until it is packed. Counting takes long in a large ledger.
+void Archivist::publish_counts() {
+  const auto began = Clock::now();
+  Ledger& ledger = parts_.ledger;
+  if (began < count_after_) return;
+  if (!must_count_ && ledger.read_page({.prefix = kStale, .limit = 1}).entries.empty()) return;
+  const std::optional<Entry> before = ledger.get(kCountsKey);
+  const Counts counts = count_archived(ledger);
+  if (counts.at_least != decode_entry<Counts>(before).value_or(Counts{}).at_least) {
+    ledger.commit_or_throw(
+        {.conditions = {unchanged(kCountsKey, before)}, .puts = {{kCountsKey, encode(counts)}}});
+  }
+  must_count_ = false;
+  count_after_ = after_rest(Clock::now() - began);
 }
 
 // A change that is newer than the last turn is probably being secured for a client.
@@ -80,6 +107,7 @@ bool Archivist::pack(const std::string& marks, Clock::time_point began,
     const Entry& mark = page.entries.front();
     const Subject subject = mark.key.substr(marks.size());
     if (mark.modified <= *start || subject == kLastSubject) {
+      must_count_ = true;
       writer_.write_volume(subject, stop);
     } else {
       from = mark.key + '\0';
@@ -88,7 +116,8 @@ bool Archivist::pack(const std::string& marks, Clock::time_point began,
   return false;
 }
 
-// Repair needs one good copy. Without one, the ledger is the source.
+// Repair needs one good copy. Without one, the ledger is the source. Repair also keeps to the
+// disks' budgets, so a volume that it has had to leave on a voter is written again too.
 void Archivist::check_next_volume(const std::stop_token& stop) {
   const Page page = parts_.ledger.read_page({kVolumes, std::exchange(next_volume_, ""), 1});
   if (page.entries.empty()) return;
@@ -100,7 +129,10 @@ void Archivist::check_next_volume(const std::stop_token& stop) {
   const std::vector<NodeId>& holders = volume->blob.holders;
   const auto live = peers_of(find_live_nodes(parts_.ledger, {holders.begin(), holders.end()}));
   const StoredBlob stored = stored_blob(volume->job, volume->blob);
-  if (!parts_.blobs.ask_holders(stored, live, stop).confirmed.empty()) return;
+  if (!parts_.blobs.ask_holders(stored, live, stop).confirmed.empty()) {
+    if (writer_.is_misplaced(live)) writer_.write_volume(last, stop);
+    return;
+  }
   spdlog::warn("the archive's volume up to {} has no good copy, and is written again", last);
   writer_.write_volume(last, stop);
   packed_at_ = {};  // Others may have been lost with it.

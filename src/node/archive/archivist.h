@@ -24,6 +24,7 @@ class Archivist {
   void announce_restored(Revision restored, const std::stop_token& stop);
   void end_restoration(const Entry& restoring);
   void secure_overdue(Clock::time_point began, const std::stop_token& stop);
+  void publish_counts();
   bool pack(const std::string& marks, Clock::time_point began, const std::stop_token& stop);
   void check_next_volume(const std::stop_token& stop);
 
@@ -35,6 +36,8 @@ class Archivist {
   Revision last_turn_ = 0;
   Clock::time_point packed_at_;
   std::string next_volume_;
+  bool must_count_ = true;
+  Clock::time_point count_after_;
   // Of the restoration that began at this revision: the nodes seen so far, and when the last came.
   Revision restoration_ = 0;
   std::set<NodeId> joined_;

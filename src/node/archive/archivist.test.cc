@@ -1,5 +1,6 @@
 #include "node/archive/archivist.h"
 
+#include "ledger/archive/counts.h"
 #include "ledger/durable_ledger.h"
 #include "ledger/jobs/lifecycle.h"
 #include "ledger/jobs/status.h"
@@ -43,21 +44,25 @@ class Archive : public Care {
                           .blobs = nodes_[node].blobs,
                           .captures = nodes_[node].captures,
                           .self = [&] { return live_[node]; }};
-    Holdings(parts, ledger_).review({});
+    Holdings(parts, ledger_, voters_).review({});
   }
 
   void review_beyond_voters() {
     for (std::size_t node = kVoters; node < kNodes; ++node) review_on(node);
   }
 
+  BlobEntry last_volume() {
+    return read_blob(ledger_, blob_key(Writer::volume_name(kLastSubject))).value();
+  }
+
   void lose_ledger() { ledger_.commit({.prefix_deletes = {"jobs/", "users/", "archive/"}}); }
 
-  const Writer writer_{parts_, [this] {
-                         std::vector<Address> voters;
-                         for (std::size_t i = 0; i < kVoters; ++i)
-                           voters.push_back(nodes_[i].peer.address);
-                         return voters;
-                       }};
+  const std::function<std::vector<Address>()> voters_{[this] {
+    std::vector<Address> voters;
+    for (std::size_t i = 0; i < kVoters; ++i) voters.push_back(nodes_[i].peer.address);
+    return voters;
+  }};
+  const Writer writer_{parts_, voters_};
   Archivist archivist_{parts_, ledger_, writer_, Seconds{0}};
 };
 
@@ -143,6 +148,57 @@ TEST_F(Archive, ARestorationWaitsForEveryLiveNode) {
   EXPECT_FALSE(ends());
   review_on(0);
   EXPECT_TRUE(ends());
+}
+
+TEST_F(Archive, AFormerVolumeStaysWhileItsSuccessorIsOnTheVoters) {
+  const JobId early = finish_job();
+  settle();
+  for (std::size_t node = kVoters; node < kNodes; ++node) evict(ledger_, live_[node]);
+  finish_job();
+  settle();
+  review_beyond_voters();
+  lose_ledger();
+  review_on(kVoters);
+  EXPECT_TRUE(read_job_status(ledger_, early));
+}
+
+TEST_F(Archive, ASingleFileStaysWhileItsVolumeLacksACopy) {
+  const JobId job = finish_job();
+  writer_.secure(subject_of(job));
+  settle();
+  const BlobEntry volume = last_volume();
+  nodes_[kVoters].blobs.remove(stored_blob(volume.job, volume.blob).blob);
+  review_beyond_voters();
+  lose_ledger();
+  review_on(kVoters);
+  EXPECT_TRUE(read_job_status(ledger_, job));
+}
+
+TEST_F(Archive, VotersStandInForTwoOtherNodesButNotForThree) {
+  nodes_[kVoters].kill();
+  nodes_[kVoters + 1].kill();
+  writer_.secure(subject_of(finish_job()));
+  nodes_[kVoters + 2].kill();
+  EXPECT_THROW(writer_.secure(subject_of(finish_job())), Unavailable);
+  EXPECT_THROW(writer_.secure_quickly(ledger_, subject_of(finish_job()), {}), Unavailable);
+}
+
+TEST_F(Archive, TheCountsShowWhatIsLostEvenIfNewerJobsAreFound) {
+  const JobId lost = finish_job();
+  for (int i = 0; i < 2; ++i) delete_job(ledger_, finish_job());
+  settle();
+  const JobId unconfirmed = finish_job();
+  const Counts counts = count_archived(ledger_);
+  const auto forget = [&](const JobId& job) {
+    ledger_.commit({.deletes = {job_keys::record(job), job_keys::end(job)}});
+  };
+  forget(unconfirmed);
+  EXPECT_EQ(describe_missing(ledger_, {counts}), "");
+  forget(lost);
+  finish_job();
+  EXPECT_EQ(describe_missing(ledger_, {counts}), "1 job, 1 job outcome");
+  lose_ledger();
+  EXPECT_EQ(describe_missing(ledger_, {{}, counts}), "3 jobs, 3 job outcomes, 1 deletion");
 }
 
 }  // namespace

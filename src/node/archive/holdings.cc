@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "ledger/archive/counts.h"
 #include "ledger/durable_ledger.h"
 #include "ledger/jobs/keys.h"
 #include "ledger/read_ahead.h"
@@ -44,8 +45,20 @@ void in_batches(const std::vector<Item>& items, Visit visit) {
 
 }  // namespace
 
-Holdings::Holdings(const NodeParts& parts, Ledger& unguarded)
-    : parts_(parts), unguarded_(unguarded) {
+Holdings::Holdings(const NodeParts& parts, Ledger& unguarded,
+                   std::function<std::vector<Address>()> voters)
+    : parts_(parts),
+      unguarded_(unguarded),
+      voters_(std::move(voters)),
+      counts_file_(parts.disk.folder() / "counts") {
+  try {
+    counts_ = encode(decode<Counts>(read_file(counts_file_)));
+  } catch (const Error& error) {
+    spdlog::debug("this disk has no counts of the archive: {}", error.what());
+  }
+  serve<AskWhatIsMissing>(parts.server, Lane::kSlow, [this](const AskWhatIsMissing&) {
+    return parts_.ledger.get(kMissingKey).value_or(Entry{}).value;
+  });
   serve<JobsWereRestored>(parts.server, Lane::kQuick, [this](const JobsWereRestored&) {
     must_claim_ = true;
     return Done{};
@@ -58,13 +71,15 @@ void Holdings::review(const std::stop_token& stop) {
   const auto began = Clock::now();
   const Seconds gap = std::max(kFirstCollectionAge, parts_.cluster_size() * kCollectionGapPerNode);
   if (self->lease != reviewed_under_) {
-    review_all(*self);
+    review_all(*self, stop);
     reviewed_under_ = self->lease;
     reviewed_at_ = began;
   } else if (began - reviewed_at_ >= gap) {
-    review_files(self->profile.id,
-                 [&](Seconds age) { return collection_is_due(age, Clock::now() - reviewed_at_); });
+    review_files(
+        *self, [&](Seconds age) { return collection_is_due(age, Clock::now() - reviewed_at_); },
+        stop);
     reviewed_at_ = began;
+    keep_counts();
   }
   if (!must_claim_.exchange(false)) return;
   try {
@@ -75,17 +90,32 @@ void Holdings::review(const std::stop_token& stop) {
   }
 }
 
-void Holdings::review_all(const LiveNode& self) {
+void Holdings::review_all(const LiveNode& self, const std::stop_token& stop) {
   const Reads before = parts_.ledger.get_all({kRestoringKey, kRestoredKey});
-  review_files(self.profile.id, [](Seconds) { return true; });
+  review_files(
+      self, [](Seconds) { return true; }, stop);
   if (before[0]) {
     unguarded_.commit_or_throw({.conditions = {unchanged(kRestoringKey, before[0])},
-                                .puts = {{kHeard + self.profile.id.value, "", self.lease}}});
+                                .puts = {{kHeard + self.profile.id.value, counts_, self.lease}}});
   }
   if (before[1]) must_claim_ = true;
 }
 
-void Holdings::review_files(const NodeId& self, const std::function<bool(Seconds age)>& is_due) {
+// A restoration needs those from before the recovery.
+void Holdings::keep_counts() {
+  const Reads reads = parts_.ledger.glance({kCountsKey, kRestoringKey});
+  if (!reads[0] || reads[1] || reads[0]->value == counts_) return;
+  counts_ = reads[0]->value;
+  try {
+    write_file_durably(counts_file_, counts_);
+  } catch (const Unavailable& error) {
+    spdlog::debug("the counts of the archive are not on this disk: {}", error.what());
+  }
+}
+
+void Holdings::review_files(const LiveNode& self, const std::function<bool(Seconds age)>& is_due,
+                            const std::stop_token& stop) {
+  Successors successors(parts_, peer_of(self.profile), voters_(), stop);
   std::vector<LocalBlob> files = readable_files(parts_.blobs);
   std::erase_if(files, [&](const LocalBlob& file) { return !is_due(file.age); });
   in_batches(files, [&](std::span<const LocalBlob> batch) {
@@ -97,42 +127,55 @@ void Holdings::review_files(const NodeId& self, const std::function<bool(Seconds
       const auto named = decode_entry<BlobRecord>(entries[i]);
       if (!named || named->digest != batch[i].blob.digest) {
         unnamed.push_back(batch[i].blob);
-      } else if (std::ranges::count(named->holders, self) == 0) {
+      } else if (std::ranges::count(named->holders, self.profile.id) == 0 &&
+                 batch[i].age > kSurplusCopyAge &&
+                 successors.is_safe({batch[i].blob, named->holders})) {
         parts_.blobs.remove_if_older(batch[i].blob, kSurplusCopyAge);
       }
     }
-    review_unnamed(unnamed);
+    const std::vector<Superseded> superseded = review_unnamed(unnamed);
+    successors.forget_volumes();
+    for (const auto& [blob, first, last] : superseded) {
+      if (successors.are_safe(first, last)) parts_.blobs.remove(blob);
+    }
   });
 }
 
 // The single files among them share one read. Each volume is read by itself, for its size.
-void Holdings::review_unnamed(const std::vector<Blob>& blobs) {
+std::vector<Holdings::Superseded> Holdings::review_unnamed(const std::vector<Blob>& blobs) {
+  std::vector<Superseded> superseded;
+  const auto review = [&](Ledger& ledger, const Blob& blob, const ArchiveFile& file) {
+    if (file.snapshots.empty() || !review_unnamed(ledger, blob, file)) return;
+    superseded.push_back({blob, file.snapshots.front().subject, file.snapshots.back().subject});
+  };
   std::vector<std::pair<Blob, ArchiveFile>> singles;
   std::vector<std::string> keys{kGrowingKey};
   for (const Blob& blob : blobs) {
     std::optional<ArchiveFile> file = read_archive_file(parts_.blobs, blob);
     if (!file) continue;
     if (file->snapshots.size() != 1) {
-      review_unnamed(parts_.ledger, blob, *file);
+      review(parts_.ledger, blob, *file);
       continue;
     }
     std::ranges::move(keys_of_standing(file->snapshots[0].subject), std::back_inserter(keys));
     keys.insert(keys.end(), {file->guard, blob_key(blob.job)});
     singles.emplace_back(blob, std::move(*file));
   }
-  if (singles.empty()) return;
+  if (singles.empty()) return superseded;
   ReadAhead ledger(parts_.ledger);
   ledger.fetch(keys);
   for (const auto& [blob, file] : singles) {
     try {
-      review_unnamed(ledger, blob, file);
+      review(ledger, blob, file);
     } catch (const Corrupt&) {  // Its job may have ended since those keys were read.
-      review_unnamed(parts_.ledger, blob, file);
+      review(parts_.ledger, blob, file);
     }
   }
+  return superseded;
 }
 
-void Holdings::review_unnamed(Ledger& ledger, const Blob& blob, const ArchiveFile& file) {
+// Puts back what is ahead of the ledger. True if the file is superseded.
+bool Holdings::review_unnamed(Ledger& ledger, const Blob& blob, const ArchiveFile& file) {
   bool superseded = true;
   std::size_t restored = 0;
   in_batches(file.snapshots, [&](std::span<const Snapshot> batch) {
@@ -149,12 +192,11 @@ void Holdings::review_unnamed(Ledger& ledger, const Blob& blob, const ArchiveFil
     spdlog::warn("the ledger has gone back: {} jobs, tokens or quotas were restored from {}",
                  restored, blob.job);
   }
-  if (!superseded) return;
+  if (!superseded) return false;
   const Reads now = ledger.get_all({file.guard, blob_key(blob.job), kGrowingKey});
   const auto named = decode_entry<BlobRecord>(now[1]);
   const bool may_be_named = revision_of(now[0]) == file.guard_revision;
-  if (may_be_named || (named && named->digest == blob.digest) || now[2]) return;
-  parts_.blobs.remove(blob);
+  return !may_be_named && (!named || named->digest != blob.digest) && !now[2];
 }
 
 void Holdings::claim_copies(const NodeId& self, const std::stop_token& stop) {

@@ -1,12 +1,14 @@
 // The archive files on this node's disk (docs/archive.md). A file that the ledger names holds
 // nothing that the ledger lacks. Any other is compared with the ledger: what is ahead is put back,
-// and the file is removed only once all its subjects are in volumes that the ledger names.
+// and the file is removed only once all its subjects are in volumes that the ledger names, and that
+// are at least as safe (successors.h).
 #pragma once
 
 #include <atomic>
 
 #include "ledger/archive/snapshot.h"
 #include "ledger/jobs/blobs.h"
+#include "node/archive/successors.h"
 #include "schedule/node_parts.h"
 #include "wire/call.h"
 
@@ -19,26 +21,44 @@ struct JobsWereRestored {
   using Reply = Done;
 };
 
+// From `harrow recover`, once the ledger is restored.
+struct AskWhatIsMissing {
+  static constexpr char kName[] = "ask-what-is-missing";
+  using Reply = std::string;  // As at kMissingKey.
+};
+
 class Holdings {
  public:
-  // Adds its route, so before server.start(). `unguarded` takes writes while the ledger is growing,
-  // too, which is safe because the files stay until it has grown.
-  Holdings(const NodeParts& parts, Ledger& unguarded);
+  // Adds its routes, so before server.start(). `unguarded` takes writes while the ledger is
+  // growing, too, which is safe because the files stay until it has grown.
+  Holdings(const NodeParts& parts, Ledger& unguarded, std::function<std::vector<Address>()> voters);
 
   // Looks at all files if this node has registered anew, and otherwise at those whose turn it is.
   // Call it every second or so, from one thread. Throws Unavailable.
   void review(const std::stop_token& stop);
 
  private:
-  void review_all(const LiveNode& self);
-  void review_files(const NodeId& self, const std::function<bool(Seconds age)>& is_due);
-  void review_unnamed(const std::vector<Blob>& blobs);
-  void review_unnamed(Ledger& ledger, const Blob& blob, const ArchiveFile& file);
+  // A file whose subjects, from `first` to `last`, the ledger says are in other files.
+  struct Superseded {
+    Blob blob;
+    Subject first;
+    Subject last;
+  };
+
+  void review_all(const LiveNode& self, const std::stop_token& stop);
+  void review_files(const LiveNode& self, const std::function<bool(Seconds age)>& is_due,
+                    const std::stop_token& stop);
+  std::vector<Superseded> review_unnamed(const std::vector<Blob>& blobs);
+  bool review_unnamed(Ledger& ledger, const Blob& blob, const ArchiveFile& file);
+  void keep_counts();
   void claim_copies(const NodeId& self, const std::stop_token& stop);
   void claim_copy(const NodeId& self, const BlobEntry& entry, const std::stop_token& stop);
 
   const NodeParts& parts_;
   Ledger& unguarded_;
+  const std::function<std::vector<Address>()> voters_;
+  const Path counts_file_;
+  std::string counts_;  // What that holds (ledger/archive/counts.h). Empty if nothing.
   LeaseId reviewed_under_;
   Clock::time_point reviewed_at_;
   std::atomic<bool> must_claim_ = false;

@@ -5,6 +5,7 @@
 #include "ledger/jobs/keys.h"
 #include "ledger/nodes/keys.h"
 #include "node/archive/tunables.h"
+#include "wire/placement.h"
 
 namespace harrow::archive {
 namespace {
@@ -44,6 +45,14 @@ std::vector<Standing> read_volume(Ledger& ledger, std::span<const Subject> subje
 std::vector<Peer> staying(std::vector<Peer> peers) {
   std::erase_if(peers, std::mem_fn(&Peer::draining));
   return peers;
+}
+
+// A voter may stand in for a node that the cluster lacks, or for one of two that have failed.
+// `others` are the nodes that do not vote.
+bool is_off_the_voters(const StoredBlob& stored, const std::vector<Peer>& others) {
+  const std::size_t copies = std::ranges::count_if(
+      others, [&](const Peer& peer) { return std::ranges::count(stored.holders, peer.id) > 0; });
+  return copies >= kBlobCopies || copies + kSpareParts >= others.size();
 }
 
 }  // namespace
@@ -90,6 +99,7 @@ void Writer::secure_quickly(Ledger& ledger, const Subject& subject,
   } catch (const Unavailable&) {
     return secure(subject, stop);
   }
+  if (!is_off_the_voters(stored, without_voters(holders->others))) return secure(subject, stop);
   Transaction naming = securing(subject);
   naming.conditions = {modified_at(file.guard, file.guard_revision), holders->stay};
   naming.puts.push_back({blob_key(name), encode(record_of(stored))});
@@ -128,6 +138,19 @@ void Writer::write_volume(const Subject& subject, const std::stop_token& stop) c
   clear_marks(packed);
 }
 
+bool Writer::is_misplaced(const std::vector<Peer>& holders) const {
+  const std::size_t copies = without_voters(holders).size();
+  return copies < holders.size() &&
+         copies < without_voters(staying(sample_peers(parts_.ledger))).size();
+}
+
+std::vector<Peer> Writer::without_voters(std::vector<Peer> peers) const {
+  const std::vector<Address> voters = voters_();
+  std::erase_if(peers,
+                [&](const Peer& peer) { return std::ranges::count(voters, peer.address) > 0; });
+  return peers;
+}
+
 // False if the file's guard has changed, or one of its holders is being drained.
 bool Writer::publish(const JobId& name, const ArchiveFile& file, Transaction with,
                      const std::stop_token& stop) const {
@@ -137,12 +160,15 @@ bool Writer::publish(const JobId& name, const ArchiveFile& file, Transaction wit
     with.deletes.push_back(blob_key(name));
     return ledger.commit_or_throw(with).committed();
   }
-  std::vector<Peer> first_choice = staying(sample_peers(ledger));
-  const std::vector<Address> voters = voters_();
-  std::erase_if(first_choice,
-                [&](const Peer& peer) { return std::ranges::count(voters, peer.address) > 0; });
+  const std::vector<Peer> first_choice = without_voters(staying(sample_peers(ledger)));
   const auto anybody = [&] { return staying(peers_of(read_live_nodes(ledger))); };
   const StoredBlob stored = parts_.blobs.put_bytes(name, encode(file), first_choice, anybody, stop);
+  if (!is_off_the_voters(stored, first_choice)) {
+    throw Unavailable(
+        "the archive needs disks outside the ledger, but over {} of the {} nodes that do not vote "
+        "took no copy",
+        kSpareParts, first_choice.size());
+  }
   const auto holders_stay =
       while_none_is_drained(ledger, {stored.holders.begin(), stored.holders.end()});
   if (!holders_stay) return false;

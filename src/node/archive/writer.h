@@ -33,6 +33,9 @@ class Writer {
   // its first part, and leaves the rest stale.
   void write_volume(const Subject& subject, const std::stop_token& stop = {}) const;
 
+  // Whether one of these votes, while a node that does not vote has no copy.
+  bool is_misplaced(const std::vector<Peer>& holders) const;
+
   // Of the volume that ends with `last`.
   static JobId volume_name(const Subject& last);
 
@@ -45,6 +48,7 @@ class Writer {
     Clock::time_point chosen_at = Clock::now();
   };
 
+  std::vector<Peer> without_voters(std::vector<Peer> peers) const;
   bool publish(const JobId& name, const ArchiveFile& file, Transaction with,
                const std::stop_token& stop) const;
   void clear_marks(std::span<const Standing> packed) const;

@@ -88,7 +88,8 @@ class Spreader {
     const auto crowd = [&](Candidate candidate) {
       const Peer& place = peer(candidate);
       const Crowding silences = crowding_of(place, silent, 0);
-      Crowding crowding = crowding_of(place, others, parts_.size());
+      Crowding crowding = task_.is_in_archive ? crowding_in_archive(place, others)
+                                              : crowding_of(place, others, parts_.size());
       // Of many parts a rack takes two as readily as one, or a small rack would get one of each
       // whole.
       if (parts_.size() > 1 + kSpareParts) crowding.in_rack /= kSpareParts;

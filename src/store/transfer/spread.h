@@ -23,6 +23,7 @@ struct SpreadTask {
   // If `candidates` are only a sample: all the nodes. Called at most once, when none is left to
   // try.
   std::function<std::vector<Peer>()> all_candidates = {};
+  bool is_in_archive = false;
 };
 
 struct SpreadResult {

@@ -28,7 +28,10 @@ struct Planner::Want {
   std::vector<const Peer*> kept;  // The holders whose good copies stay.
   const Peer* leaving = nullptr;  // One whose good copy moves.
 
-  Crowding crowding(const Peer& place) const { return crowding_of(place, kept, kBlobCopies); }
+  Crowding crowding(const Peer& place) const {
+    return is_in_archive(file->entry.job) ? crowding_in_archive(place, kept)
+                                          : crowding_of(place, kept, kBlobCopies);
+  }
 
   bool is_met_by(const Peer& place) const {
     const auto is_there = [&](const Peer* holder) { return holder && holder->id == place.id; };

@@ -116,5 +116,18 @@ TEST(Scrub, ItsIntervalIsBoundedHoweverLargeTheStore) {
   EXPECT_LE(store::scrub_interval(100'000 * GiB), std::chrono::hours(24));
 }
 
+TEST(Moves, TheArchiveKeepsOffTheVotersEvenWhereTheyHaveTheBetterHosts) {
+  const Health health = fit({"a1x", "a1y", "a1z", "b1V", "c1V"});
+  const auto in_archive = [](const std::vector<std::string>& holders) {
+    FileState file = file_on(holders);
+    file.entry.job = {kArchiveName};
+    return file;
+  };
+  const auto off_the_voters = ElementsAre("a1x", "a1y", "a1z");
+  EXPECT_THAT(next_holders(health, in_archive({"a1x", "a1y", "gone"})), off_the_voters);
+  EXPECT_THAT(next_holders(health, in_archive({"a1x", "a1y", "b1V"})), off_the_voters);
+  EXPECT_THAT(next_holders(health, in_archive({"a1x", "a1y", "a1z"})), ElementsAre());
+}
+
 }  // namespace
 }  // namespace harrow::repair
