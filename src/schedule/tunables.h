@@ -214,6 +214,9 @@ inline constexpr double kMostShareOfRest = 0.125;
 inline constexpr Seconds kMostTimeWithARest{7};
 // Except that two slow saves in a row are followed by this share of the quicker one's time.
 inline constexpr double kLeastRestPerSave = 0.25;
+// A holder's word that it has synced a shard is evidence for this long, in which no failure is
+// repaired. After a slower save the holders are asked again.
+inline constexpr Seconds kShardEvidenceLife{1};
 // A checkpoint that takes this long is logged.
 inline constexpr Seconds kLoggedCheckpointTime{2};
 // The pause after a checkpoint that failed, so that a full disk is not tried at every phase.

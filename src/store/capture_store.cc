@@ -85,6 +85,29 @@ FilesByHolder list_shards(HttpClient& client, const CheckpointId& checkpoint,
   return files;
 }
 
+// Puts, in place of each holder that lacks its shard, another node that has it. False if too few
+// shards are found.
+bool find_holders(const CheckpointId& checkpoint, Rank rank, const FilesByHolder& files,
+                  std::vector<NodeId>& holders) {
+  std::set<NodeId> found;
+  for (std::size_t shard = 0; shard < holders.size(); ++shard) {
+    const std::string name = store::shard_file_name({checkpoint, rank, shard, holders.size()});
+    const auto has_it = [&](const NodeId& node) {
+      return !found.contains(node) && files.contains(node) && files.at(node) &&
+             std::ranges::count(*files.at(node), name) > 0;
+    };
+    if (!has_it(holders[shard])) {
+      const auto other = std::ranges::find_if(files, has_it, &FilesByHolder::value_type::first);
+      if (other == files.end()) continue;
+      // No node may be named twice.
+      std::ranges::replace(holders, other->first, NodeId(holders[shard]));
+      holders[shard] = other->first;
+    }
+    found.insert(holders[shard]);
+  }
+  return found.size() + kParityShards >= holders.size();
+}
+
 void tell(HttpClient& client, const std::vector<Peer>& nodes, const auto& request) {
   std::set<Address> addresses;
   for (const Peer& node : nodes) addresses.insert(node.address);
@@ -367,6 +390,25 @@ std::vector<ShardStates> CaptureStore::look_for_shards(
     }
   }
   return states;
+}
+
+std::map<Rank, CapturePlacement> CaptureStore::search_for_shards(
+    const CheckpointId& checkpoint, const std::vector<CapturePlacement>& placements,
+    const std::vector<Rank>& ranks, const std::vector<Peer>& live, std::stop_token stop) {
+  CapturePlacement anywhere;
+  for (const Peer& peer : live) anywhere.holders.push_back(peer.id);
+  const FilesByHolder files = list_shards(client_, checkpoint, {anywhere}, live, std::move(stop));
+  std::map<Rank, CapturePlacement> found;
+  for (const Rank rank : ranks) {
+    // A repair may have narrowed the code.
+    for (auto shards = placements[rank].holders.size();
+         shards > kParityShards && !found.contains(rank); --shards) {
+      CapturePlacement placement = placements[rank];
+      placement.holders.resize(shards);
+      if (find_holders(checkpoint, rank, files, placement.holders)) found[rank] = placement;
+    }
+  }
+  return found;
 }
 
 std::optional<std::vector<CheckpointId>> CaptureStore::look_for_checkpoints(const Peer& node) {

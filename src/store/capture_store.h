@@ -85,6 +85,11 @@ class CaptureStore {
                                            const std::vector<CapturePlacement>& placements,
                                            const std::vector<Peer>& live,
                                            std::stop_token stop = {});
+  // A repair may have made shards that it never got recorded. This asks all of `live` for those of
+  // the captures at `ranks`, and gives a placement for each that can be read with them.
+  std::map<Rank, CapturePlacement> search_for_shards(
+      const CheckpointId& checkpoint, const std::vector<CapturePlacement>& placements,
+      const std::vector<Rank>& ranks, const std::vector<Peer>& live, std::stop_token stop = {});
   // The checkpoints of which that node has shards, named by a manifest or not. Nothing if it does
   // not say.
   std::optional<std::vector<CheckpointId>> look_for_checkpoints(const Peer& node);

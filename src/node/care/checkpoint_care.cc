@@ -115,6 +115,7 @@ void CheckpointCare::survey(const Manifest& manifest, Record& record, std::vecto
   const Placement placement(*live);
   const std::vector<ShardStates> states =
       parts_.captures.look_for_shards(manifest.id, manifest.captures, answering(*live), stop);
+  if (adopt_strays(manifest, states, record, stop)) return;
   Bytes size = 0;
   for (const CapturePlacement& capture : manifest.captures) size += capture.size;
   const bool may_move = !is_being_superseded(parts_.ledger, manifest, *live);
@@ -127,7 +128,10 @@ void CheckpointCare::survey(const Manifest& manifest, Record& record, std::vecto
         health_of(states[rank]) == CaptureHealth::kWhole && !watch.suspect && !watch.failed_with;
     const bool misplaced = may_move && placement.should_move_shards(capture.holders);
     const bool worn = missing > 0 || watch.suspect || misplaced;
-    const bool urgent = (worn || manifest.lost_capture == rank) && watch.failed_with != missing;
+    // A repair that has failed must not wait behind an endless stream of moves.
+    const bool tries_again = missing > 0 && is_readable(states[rank]) && watch.due <= Clock::now();
+    const bool urgent =
+        (worn || manifest.lost_capture == rank) && (watch.failed_with != missing || tries_again);
     if (urgent && worn && size >= kLeastCheckpointToHandOut &&
         watch.failed_rebuilds < schedule::kAttempts &&
         hand_out({0, manifest.id, rank, capture, misplaced}, states[rank], missing, *live)) {
@@ -142,6 +146,36 @@ void CheckpointCare::survey(const Manifest& manifest, Record& record, std::vecto
     spdlog::info("job {}: its checkpoint at step {} is protected again", manifest.id.job,
                  manifest.step);
   }
+}
+
+// A rebuilder or a repairer may have ended between making shards and getting them recorded. True if
+// the manifest now names such shards.
+bool CheckpointCare::adopt_strays(const Manifest& manifest, const std::vector<ShardStates>& states,
+                                  Record& record, std::stop_token stop) {
+  std::vector<Rank> unreadable;
+  for (Rank rank = 0; rank < states.size(); ++rank) {
+    if (health_of(states[rank]) >= CaptureHealth::kOutOfReach) unreadable.push_back(rank);
+  }
+  if (unreadable.empty() || Clock::now() < record.search_after) return false;
+  const auto found = parts_.captures.search_for_shards(
+      manifest.id, manifest.captures, unreadable, answering(*live_.snapshot()), std::move(stop));
+  if (found.empty()) {
+    record.search_after =
+        after_rest({}, kIntervalScaling.stretch(kScrubPeriod, parts_.cluster_size()));
+    return false;
+  }
+  const std::optional<Entry> entry = parts_.ledger.get(record.key);
+  std::optional<Manifest> now = decode_entry<Manifest>(entry);
+  if (!now || now->id != manifest.id || now->captures != manifest.captures) return false;
+  for (const auto& [rank, placement] : found) {
+    now->captures[rank] = placement;
+    record.watches[rank] = {};
+  }
+  if (!parts_.ledger.commit_or_throw(rewriting(*entry, *now)).committed()) return false;
+  spdlog::info("job {}: further shards of its checkpoint at step {} have been found",
+               manifest.id.job, manifest.step);
+  record.mended = true;
+  return true;
 }
 
 // A holder that is silent in one round may only be busy. It is not asked again in that round.
@@ -160,7 +194,7 @@ std::size_t CheckpointCare::count_missing(const CapturePlacement& placement,
 // Whether one of its holders is to rebuild it.
 bool CheckpointCare::hand_out(const store::WornCapture& worn, const ShardStates& states,
                               std::size_t missing, const LiveNodes::Snapshot& live) {
-  if (!is_readable(states)) return false;
+  if (!is_readable(states)) return rebuilds_.keep(worn);
   const auto self = parts_.self();
   std::vector<Peer> rebuilders;
   for (std::size_t shard = 0; shard < states.size(); ++shard) {
@@ -192,6 +226,10 @@ void CheckpointCare::collect_rebuilds(std::stop_token stop) {
 }
 
 void CheckpointCare::give_up(const Rebuilds::Outcome& outcome, Record& record) {
+  if (std::ranges::none_of(record.watches, &Watch::failed_rebuilds)) {
+    spdlog::info("job {}: a holder has not rebuilt capture {} of a checkpoint",
+                 outcome.worn.checkpoint.job, outcome.worn.rank);
+  }
   ++record.watches[outcome.worn.rank].failed_rebuilds;
   rebuilds_.settle(outcome.worn);
 }

@@ -49,8 +49,9 @@ class CheckpointCare {
 
   struct Record {
     std::string key;
-    std::vector<Watch> watches;  // By rank.
-    bool mended = false;         // Since it was last seen whole.
+    std::vector<Watch> watches;      // By rank.
+    Clock::time_point search_after;  // For shards that its manifest does not name.
+    bool mended = false;             // Since it was last seen whole.
   };
 
   struct Task {
@@ -66,6 +67,8 @@ class CheckpointCare {
   std::vector<Task> survey_all(std::stop_token stop);
   void survey(const schedule::Manifest& manifest, Record& record, std::vector<Task>& tasks,
               std::stop_token stop);
+  bool adopt_strays(const schedule::Manifest& manifest, const std::vector<ShardStates>& states,
+                    Record& record, std::stop_token stop);
   std::size_t count_missing(const CapturePlacement& placement, const ShardStates& states);
   bool hand_out(const store::WornCapture& worn, const ShardStates& states, std::size_t missing,
                 const LiveNodes::Snapshot& live);

@@ -363,5 +363,19 @@ TEST_F(CareOfLargeCheckpoints, ShardsAreMovedAwayFromTheRepairerForADrain) {
               testing::Not(testing::Contains(live_[3].profile.id)));
 }
 
+TEST_F(CareOfCheckpoints, ShardsOfARepairThatWasNeverRecordedAreFoundOnceTheyAreNeeded) {
+  const Manifest manifest = save({1});
+  commit(manifest);
+  kill(1);
+  kill(2);
+  CaptureStore& store = nodes_[0].captures;
+  const std::vector<Peer> live = peers_of(read_live_nodes(ledger_));
+  const CapturePlacement& placed = manifest.captures[0];
+  store.mend(manifest.id, 0, placed, store.check_shards(manifest.id, 0, placed, live), live);
+  kill(3);
+  const CheckpointCare care(parts_, live_nodes_);
+  EXPECT_TRUE(eventually([&] { return is_whole(0); }));
+}
+
 }  // namespace
 }  // namespace harrow

@@ -33,6 +33,13 @@ void Rebuilds::want(const store::WornCapture& worn, std::size_t missing,
   rebuild.wanted = true;
 }
 
+bool Rebuilds::keep(const store::WornCapture& worn) {
+  const auto found = rebuilds_.find({worn.checkpoint, worn.rank});
+  if (found == rebuilds_.end() || found->second.worn.placement != worn.placement) return false;
+  found->second.wanted = true;
+  return true;
+}
+
 std::map<NodeId, store::RebuildCaptures> Rebuilds::requests() {
   std::erase_if(rebuilds_, [](const auto& one) { return !one.second.wanted; });
   std::vector<Rebuild*> in_order;

@@ -18,6 +18,9 @@ class Rebuilds {
   void want(const store::WornCapture& worn, std::size_t missing,
             const std::vector<Peer>& rebuilders);
 
+  // Wants it again if it has a rebuilder, who may have read all that it needs. False if not.
+  bool keep(const store::WornCapture& worn);
+
   // Ends a round, and drops what was not wanted in it. An outcome comes again until it is settled.
   std::vector<Outcome> ask(HttpClient& client, const std::vector<Peer>& live, std::stop_token stop);
   void settle(const store::WornCapture& worn) { rebuilds_.erase({worn.checkpoint, worn.rank}); }

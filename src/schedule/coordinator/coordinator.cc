@@ -93,7 +93,7 @@ void Coordinator::on_written(const Outcome& outcome, Seconds now) {
       return write_within({});
     case JobBook::Fate::kApplied:
       if (has_concluded() || book_.waiting_sums() >= kSumsPerCommit) write_within({});
-      if (book_.has_waiting_checkpoints()) write_within({});
+      if (book_.has_waiting_checkpoints() || !unasked_.empty()) write_within({});
       staff();
       write_if_due();
   }
@@ -149,8 +149,13 @@ void Coordinator::write_within(Seconds delay) {
 }
 
 void Coordinator::write_if_due() {
-  if (over_ || writing_ || job_.now < write_due_ || job_.now < write_not_before_) return;
+  if (over_ || writing_ || asking_ || job_.now < write_due_ || job_.now < write_not_before_) return;
   const bool repeat = book_.has_write_in_flight();
+  if (!repeat && !std::exchange(has_asked_, false) && !unasked_.empty()) {
+    actions_.to_ask_for = std::exchange(unasked_, {});
+    asking_ = true;
+    return;
+  }
   actions_.write = book_.write(snapshot());
   writing_ = actions_.write.has_value();
   if (writing_) wrote_at_ = job_.now;

@@ -31,7 +31,12 @@ struct Actions {
   std::vector<Message> messages;     // Tell of those that fail: on_unreachable.
   std::optional<Transaction> write;  // Tell its outcome: on_written. No other comes until then.
   std::vector<Discard> discards;
+  // Ask their holders for their shards: on_asked. No write comes until then.
+  std::vector<Manifest> to_ask_for;
 };
+
+// Of each checkpoint, that of its worst capture.
+using Healths = std::map<CheckpointId, CaptureHealth>;
 
 class Coordinator {
  public:
@@ -42,6 +47,7 @@ class Coordinator {
   Order on_report(const Report& report, Seconds now);
   void on_unreachable(const Message& message, SendFailure failure, Seconds now);
   void on_written(const Outcome& outcome, Seconds now);
+  void on_asked(Healths healths, Seconds now);
   bool on_save_request(const SaveRequest& request, Seconds now);
   void on_failure_rate(double of_a_node) { saved_.policy().note_failure_rate(of_a_node); }
   void on_tick(Seconds now);  // Every kTickInterval.
@@ -56,6 +62,9 @@ class Coordinator {
   void on_checkpoint_back(const CheckpointId& checkpoint, Seconds now);
   void on_sum_back(std::uint64_t task, Seconds now);
   void on_sum_gone(std::uint64_t task, Seconds now);  // On the word of all its holders.
+  // Likewise these, whose predecessors stay until they are found whole.
+  std::vector<Manifest> unproven() const;
+  void on_health(const Healths& healths, Seconds now);
 
   // It was relieved or deposed, or the job has ended or fallen back. Only its last actions remain.
   bool over() const { return over_; }
@@ -74,6 +83,8 @@ class Coordinator {
   void note_leaving(Gang& gang, Rank rank);
   void note_step(Gang& gang, std::uint64_t step);
   void note_capture(Gang& gang, Rank rank, const Capture& capture);
+  void note_health(const Healths& healths);
+  void retire_if_due(Epoch epoch);
   void note_finished(Gang& gang, const Finished& finished);
   void add_run(std::uint32_t run);
   void add_tasks(std::uint32_t run, const TaskSet& done);
@@ -138,6 +149,10 @@ class Coordinator {
   Seconds write_not_before_{};
   Seconds wrote_at_;
   bool writing_ = false;
+  std::vector<Manifest> unasked_;  // Saved slowly, and not yet written.
+  bool asking_ = false;
+  bool has_asked_ = false;            // Since the last write, which further saves must not put off.
+  std::set<CheckpointId> retire_at_;  // Their gangs, once their holders have been asked.
 
   // Gangs.
   Revision loan_revision_ = 0;

@@ -24,7 +24,10 @@ TEST(Coordinator, AGangIsNotRetiredOntoACheckpointThatWasLongDelayed) {
     report.capture =
         Capture{.number = number, .step = step, .sections = {{1, {{"holder"}}}}, .cost = cost};
     report.capture->position.operation = step;
-    return coordinator.on_report(report, Seconds{report.step / 100.0}).dismissed;
+    const Seconds now{report.step / 100.0};
+    coordinator.on_report(report, now);
+    coordinator.on_asked({{{{}, report.gang, number}, CaptureHealth::kWhole}}, now);
+    return coordinator.on_report(report, now).dismissed;
   };
   EXPECT_FALSE(dismissed_by(1, 100, Seconds{7}));
   EXPECT_TRUE(dismissed_by(2, 900, Seconds{7})) << "that is what checkpoints cost here";

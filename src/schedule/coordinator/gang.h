@@ -91,6 +91,7 @@ struct Gang {
   std::vector<Rank> without_disk;  // See Order.
   std::vector<Rank> leaving;       // The members whose nodes are about to stop.
   Seconds captured_at{};           // When the last of those checkpoints began, saved or not.
+  Seconds saving_since{};          // When the first member that has reported its capture began it.
   bool retiring = false;           // It ends at its next checkpoint, to be formed anew.
   Seconds retiring_since{};
   std::optional<Seconds> broken_at;

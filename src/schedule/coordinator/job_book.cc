@@ -84,11 +84,34 @@ void JobBook::set_checkpoint(std::uint64_t slot, Manifest manifest) {
   }
   const std::vector<const Manifest*> ahead = checkpoints(slot);
   if (ahead.size() == kPlacesOfASlot) drop_checkpoint(ahead.back()->slot);
+  add_checkpoint(slot, std::move(manifest));
+}
+
+// In a full slot, only the earliest can have been found whole.
+void JobBook::add_checkpoint(std::uint64_t slot, Manifest manifest) {
+  const std::vector<const Manifest*> kept = checkpoints(slot);
+  if (kept.size() == kPlacesOfASlot) drop_checkpoint(kept[kept.size() - 2]->slot);
   std::uint64_t place = slot;
   while (manifests_.contains(place)) place += kPlaceStride;
   manifest.slot = place;
   manifests_[place] = std::move(manifest);
   changed_slots_.insert(place);
+}
+
+void JobBook::drop_predecessors(const CheckpointId& id) {
+  const Manifest* successor = find_checkpoint(id);
+  if (!successor) return;
+  for (const Manifest* other : checkpoints(slot_at(successor->slot))) {
+    if (other->id != id && !(successor->position < other->position)) drop_checkpoint(other->slot);
+  }
+}
+
+std::vector<Manifest> JobBook::with_predecessors() const {
+  std::vector<Manifest> successors;
+  for (const auto& [place, manifest] : manifests_) {
+    if (checkpoints(slot_at(place)).back() != &manifest) successors.push_back(manifest);
+  }
+  return successors;
 }
 
 void JobBook::drop_checkpoints(std::uint64_t slot) {

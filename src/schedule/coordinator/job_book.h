@@ -50,6 +50,10 @@ class JobBook {
   const Manifest* find_checkpoint(const CheckpointId& id) const;
   // It supersedes those of the slot that are no further on.
   void set_checkpoint(std::uint64_t slot, Manifest manifest);
+  // This one leaves them, until drop_predecessors is called.
+  void add_checkpoint(std::uint64_t slot, Manifest manifest);
+  void drop_predecessors(const CheckpointId& id);
+  std::vector<Manifest> with_predecessors() const;
   void drop_checkpoint(std::uint64_t place);
   // Changes that no transaction holds yet. One has room for only so many.
   bool checkpoints_are_committed() const { return !has_waiting_checkpoints() && !slots_in_flight_; }

@@ -94,6 +94,7 @@ void Coordinator::note_step(Gang& gang, std::uint64_t step) {
 
 void Coordinator::note_capture(Gang& gang, Rank rank, const Capture& capture) {
   const bool lacked_room = std::ranges::any_of(gang.members, &GangMember::cannot_save);
+  if (!gang.is_saving()) gang.saving_since = job_.now - capture.cost;
   const std::vector<Capture> captures = gang.add_capture(rank, capture);
   if (captures.empty()) return;
   const Seconds cost = std::ranges::max(captures, {}, &Capture::cost).cost;
@@ -118,7 +119,15 @@ void Coordinator::note_capture(Gang& gang, Rank rank, const Capture& capture) {
                       (!older || older->position < manifest.position);
   if (!useful) return actions_.discards.push_back(discard_of(manifest.id, manifest.captures));
 
-  book_.set_checkpoint(slot, std::move(manifest));
+  // Nobody repairs the shards of a save that is under way.
+  const CheckpointId id = manifest.id;
+  const bool is_proven = std::max(cost, job_.now - gang.saving_since) <= kShardEvidenceLife;
+  if (is_proven) {
+    book_.set_checkpoint(slot, std::move(manifest));
+  } else {
+    book_.add_checkpoint(slot, std::move(manifest));
+    unasked_.push_back(*book_.find_checkpoint(id));
+  }
   // The gang has computed for this long since. If a silent holder made that far longer than usual,
   // a gang that is to retire waits for the next checkpoint instead of throwing the work away.
   const bool fresh =
@@ -134,10 +143,61 @@ void Coordinator::note_capture(Gang& gang, Rank rank, const Capture& capture) {
   }
   note_work_saved(gang);
   write_within({});
-  if (gang.retiring && fresh && !gang.broken_at) {
-    disband(gang.epoch);
-    staff();
+  if (!gang.retiring || !fresh) return;
+  if (is_proven) return retire_if_due(gang.epoch);
+  retire_at_.insert(id);
+}
+
+void Coordinator::retire_if_due(Epoch epoch) {
+  const auto found = job_.gangs.find(epoch);
+  if (found == job_.gangs.end() || !found->second.retiring || found->second.broken_at) return;
+  disband(epoch);
+  staff();
+}
+
+// One that cannot be read is never called saved. Its gang goes on, and saves again.
+void Coordinator::on_asked(Healths healths, Seconds now) {
+  if (over_) return;
+  job_.now = now;
+  asking_ = false;
+  has_asked_ = true;
+  for (auto& [id, health] : healths) {
+    if (health == CaptureHealth::kOutOfReach) health = CaptureHealth::kLost;
   }
+  note_health(healths);
+  for (const auto& [id, health] : healths) {
+    if (retire_at_.erase(id) > 0 && book_.find_checkpoint(id)) retire_if_due(id.epoch);
+  }
+  write_if_due();
+}
+
+std::vector<Manifest> Coordinator::unproven() const {
+  std::vector<Manifest> manifests = book_.with_predecessors();
+  std::erase_if(manifests, [&](const Manifest& one) { return saved_.absent().contains(one.id); });
+  return manifests;
+}
+
+void Coordinator::on_health(const Healths& healths, Seconds now) {
+  if (over_) return;
+  job_.now = now;
+  note_health(healths);
+  write_if_due();
+}
+
+void Coordinator::note_health(const Healths& healths) {
+  for (const auto& [id, health] : healths) {
+    const Manifest* manifest = book_.find_checkpoint(id);
+    if (!manifest) continue;
+    if (health == CaptureHealth::kWhole) {
+      book_.drop_predecessors(id);
+    } else if (health == CaptureHealth::kLost) {
+      job_.progress.unsaved =
+          fmt::format("its checkpoint at step {} has lost too many shards", manifest->step);
+      spdlog::warn("job {}: {}", job_.id, job_.progress.unsaved);
+      saved_.give_up_checkpoint(Manifest(*manifest));
+    }
+  }
+  if (book_.has_waiting_checkpoints()) write_within({});
 }
 
 void Coordinator::note_finished(Gang& gang, const Finished& finished) {

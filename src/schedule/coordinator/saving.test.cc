@@ -51,6 +51,10 @@ class SavingForABackup : public testing::Test {
     for (Actions actions = coordinator_.take_actions();; actions = coordinator_.take_actions()) {
       for (const Message& message : actions.messages) gang_ = message.join_request.gang;
       for (const Discard& one : actions.discards) discarded_.push_back(one.checkpoint.number);
+      if (!actions.to_ask_for.empty()) {
+        coordinator_.on_asked({{actions.to_ask_for.front().id, CaptureHealth::kWhole}}, now_);
+        continue;
+      }
       if (!actions.write) return;
       const auto& puts = actions.write->puts;
       const auto progress = std::ranges::find(puts, actions.write->reads.front(), &Put::key);

@@ -460,6 +460,30 @@ bool JobFiles::holders_answer(const Manifest& first_placed) {
          parts_.captures.within_reach(manifest.id, manifest.captures, live, stop_);
 }
 
+CaptureHealth JobFiles::ask_for_shards(const Manifest& first_placed, std::set<NodeId>& silent) {
+  const Manifest manifest = as_repaired(parts_.ledger, first_placed);
+  std::set<NodeId> unlisted = holders_of(manifest);
+  std::vector<Peer> asked = peers_of(glance_at_live_nodes(parts_.ledger, unlisted));
+  for (const Peer& peer : asked) unlisted.erase(peer.id);
+  if (!unlisted.empty()) {
+    for (const NodeProfile& node : find_known_nodes(parts_.ledger, unlisted))
+      asked.push_back(peer_of(node));
+  }
+  std::erase_if(asked, [&](const Peer& peer) { return silent.contains(peer.id); });
+  auto states = parts_.captures.look_for_shards(manifest.id, manifest.captures, asked, stop_);
+  CaptureHealth worst = CaptureHealth::kWhole;
+  for (std::size_t rank = 0; rank < states.size(); ++rank) {
+    for (std::size_t shard = 0; shard < states[rank].size(); ++shard) {
+      if (states[rank][shard] < ShardState::kSilent) continue;
+      const NodeId& holder = manifest.captures[rank].holders[shard];
+      silent.insert(holder);
+      states[rank][shard] = unlisted.contains(holder) ? ShardState::kNotLive : ShardState::kSilent;
+    }
+    worst = std::max(worst, health_of(states[rank]));
+  }
+  return worst;
+}
+
 std::map<std::uint64_t, bool> JobFiles::ask_for_sums(const std::vector<std::uint64_t>& tasks) {
   if (tasks.empty()) return {};
   std::vector<std::string> keys;

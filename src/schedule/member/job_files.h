@@ -110,6 +110,9 @@ class JobFiles {
 
   // Whether enough of them are live, and list their shards, for a restore to be worth trying.
   bool holders_answer(const Manifest& manifest);
+  // That of its worst capture. Those in `silent` are not asked, and those that do not answer join
+  // them.
+  CaptureHealth ask_for_shards(const Manifest& first_placed, std::set<NodeId>& silent);
   // Whether a holder has checked its copy of the input with this key.
   bool is_held(const std::string& key);
   // By task: true if a holder has checked its copy of the sum, and false if all answer that they

@@ -37,6 +37,10 @@ void CoordinatorShell::handle(const CoordinatorEvent& event) {
   if (coordinator_->over()) coordinator_.reset();
   io_.send(actions.messages);
   for (const Discard& discard : actions.discards) io_.discard(discard);
+  // The simulators lose shards only of checkpoints that are committed.
+  Healths healths;
+  for (const Manifest& saved : actions.to_ask_for) healths[saved.id] = CaptureHealth::kWhole;
+  if (!healths.empty()) handle([&](Coordinator& it, Seconds now) { it.on_asked(healths, now); });
   if (!actions.write) return;
   io_.commit(std::move(*actions.write),
              [this, writer = std::weak_ptr(coordinator_)](const Outcome& outcome) {

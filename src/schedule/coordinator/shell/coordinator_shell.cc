@@ -114,6 +114,7 @@ bool CoordinatorShell::take_office(std::stop_token stop) {
   lock.lock();
   coordinator_.emplace(*claim, settings, steady_now());
   write_.reset();
+  to_ask_for_.clear();
   lock.unlock();
   handle([&](Coordinator& it, Seconds now) { it.on_loan(duty_.record, duty_.modified, now); });
   return true;
@@ -124,15 +125,40 @@ void CoordinatorShell::write_until_over(std::stop_token stop) {
     std::unique_lock lock(mutex_);
     {
       const hang_detection::Waiting for_a_write;
-      changed_.wait(lock, stop, [&] { return write_ || !coordinator_; });
+      changed_.wait(lock, stop, [&] { return write_ || !to_ask_for_.empty() || !coordinator_; });
     }
     if (stop.stop_requested() || !coordinator_) return;
+    if (!write_) {
+      const std::vector<Manifest> manifests = std::exchange(to_ask_for_, {});
+      lock.unlock();
+      const Healths healths = ask_for_shards(manifests, stop);
+      handle([&](Coordinator& it, Seconds now) { it.on_asked(healths, now); });
+      continue;
+    }
     Transaction transaction = *std::exchange(write_, std::nullopt);
     lock.unlock();
     hang_detection::beat();
     const Outcome outcome = commit_unless_drained(parts_.ledger, job_, std::move(transaction));
     handle([&](Coordinator& it, Seconds now) { it.on_written(outcome, now); });
   }
+}
+
+// A holder that is silent is waited for only once. What cannot be asked counts as worn.
+Healths CoordinatorShell::ask_for_shards(const std::vector<Manifest>& manifests,
+                                         std::stop_token stop) const {
+  JobFiles files(parts_, job_, {}, std::move(stop));
+  std::set<NodeId> silent;
+  Healths healths;
+  for (const Manifest& manifest : manifests) healths[manifest.id] = CaptureHealth::kWorn;
+  try {
+    for (const Manifest& manifest : manifests) {
+      hang_detection::beat();
+      healths[manifest.id] = files.ask_for_shards(manifest, silent);
+    }
+  } catch (const Unavailable& error) {
+    spdlog::debug("job {}: asking for shards: {}", job_, error.what());
+  }
+  return healths;
 }
 
 void CoordinatorShell::keep_time(std::stop_token stop) {
@@ -149,7 +175,11 @@ void CoordinatorShell::look_for_holders(std::stop_token stop) {
   for (Seconds took{}; rest(std::max(kMemberReportInterval, took / kLookForHoldersShare), stop);) {
     const Seconds began = steady_now();
     Missing missing;
-    handle([&](Coordinator& it, Seconds now) { missing = it.missing(now); });
+    std::vector<Manifest> unproven;
+    handle([&](Coordinator& it, Seconds now) {
+      missing = it.missing(now);
+      unproven = it.unproven();
+    });
     try {
       if (missing.input && files.is_held(*missing.input)) {
         handle([](Coordinator& it, Seconds now) { it.on_input_back(now); });
@@ -162,6 +192,9 @@ void CoordinatorShell::look_for_holders(std::stop_token stop) {
         handle([&](Coordinator& it, Seconds now) {
           held ? it.on_sum_back(task, now) : it.on_sum_gone(task, now);
         });
+      }
+      if (const Healths healths = ask_for_shards(unproven, stop); !healths.empty()) {
+        handle([&](Coordinator& it, Seconds now) { it.on_health(healths, now); });
       }
       if (!parts_.checkpoint_interval && began >= rate_due) {
         rate_due = began + kSignOfLifeInterval;
@@ -184,13 +217,14 @@ void CoordinatorShell::handle(const std::function<void(Coordinator&, Seconds now
     sender_.send(std::move(actions.messages));
     sender_.discard(std::move(actions.discards));
     if (actions.write) write_ = std::move(actions.write);
+    std::ranges::move(actions.to_ask_for, std::back_inserter(to_ask_for_));
     if (coordinator_->over()) coordinator_.reset();
   } catch (const Error& error) {
     // Its state can no longer be trusted, but the ledger's can.
     spdlog::error("job {}: its coordinator starts afresh: {}", job_, error.what());
     coordinator_.reset();
   }
-  if (write_ || !coordinator_) changed_.notify_one();
+  if (write_ || !to_ask_for_.empty() || !coordinator_) changed_.notify_one();
 }
 
 }  // namespace harrow::schedule

@@ -42,6 +42,7 @@ class CoordinatorShell {
   void work(std::stop_token stop);
   bool take_office(std::stop_token stop);
   void write_until_over(std::stop_token stop);
+  Healths ask_for_shards(const std::vector<Manifest>& manifests, std::stop_token stop) const;
   void keep_time(std::stop_token stop);
   void look_for_holders(std::stop_token stop);
 
@@ -59,6 +60,7 @@ class CoordinatorShell {
   Versioned<Loan> duty_;
   std::optional<Coordinator> coordinator_;
   std::optional<Transaction> write_;
+  std::vector<Manifest> to_ask_for_;
   std::atomic<bool> stopped_ = false;
   std::jthread writer_;
 };

@@ -1,0 +1,88 @@
+#include <gmock/gmock.h>
+
+#include "schedule/coordinator/coordinator.h"
+#include "schedule/tunables.h"
+
+namespace harrow::schedule {
+namespace {
+
+using testing::ElementsAre;
+
+// A gang has a good checkpoint, number 1, and then takes a minute to save number 2.
+class ASlowSave : public testing::Test {
+ protected:
+  ASlowSave() {
+    coordinator_.on_loan({.nodes = {{node_}}}, 1, now_);
+    act();
+    save(1, {});
+  }
+
+  void act() {
+    for (Actions actions = coordinator_.take_actions();; actions = coordinator_.take_actions()) {
+      for (const Message& message : actions.messages) gang_ = message.join_request.gang;
+      for (const Discard& one : actions.discards) discarded_.push_back(one.checkpoint.number);
+      if (!actions.write) return;
+      const auto& puts = actions.write->puts;
+      const auto progress = std::ranges::find(puts, actions.write->reads.front(), &Put::key);
+      const Reads reads{Entry{progress->key, progress->value}};
+      coordinator_.on_written({.verdict = Verdict::kCommitted, .reads = reads}, now_);
+    }
+  }
+
+  void save(std::uint32_t number, Seconds cost = Seconds{60}) {
+    Report report{.gang = gang_, .serial = 1};
+    report.capture = {.number = number, .step = number, .cost = cost, .held_up = cost};
+    report.capture->position.operation = number;
+    report.capture->sections = {{1, {{"holder"}}}};
+    coordinator_.on_report(report, now_ += cost);
+    act();
+  }
+
+  Healths second_is(CaptureHealth health) const { return {{{{}, gang_, 2}, health}}; }
+
+  void holders_say(CaptureHealth health) {
+    coordinator_.on_asked(second_is(health), now_);
+    act();
+  }
+
+  bool is_dismissed() {
+    return coordinator_.on_report({.gang = gang_, .serial = 1}, now_).dismissed;
+  }
+
+  const NodeRef node_{{"n0"}};
+  Seconds now_{};
+  Coordinator coordinator_{{.epoch = {1}, .entry = {.shape = {.slice_steps = 1000}}}, {node_}, {}};
+  Epoch gang_;
+  std::vector<std::uint64_t> discarded_;
+};
+
+TEST_F(ASlowSave, SupersedesTheCheckpointBeforeOnlyOnTheWordOfAllItsHolders) {
+  save(2);
+  holders_say(CaptureHealth::kWorn);
+  EXPECT_THAT(discarded_, ElementsAre());
+  EXPECT_EQ(coordinator_.unproven().size(), 1);
+  coordinator_.on_health(second_is(CaptureHealth::kWhole), now_);
+  act();
+  EXPECT_THAT(discarded_, ElementsAre(1));
+  EXPECT_TRUE(coordinator_.unproven().empty());
+}
+
+TEST_F(ASlowSave, IsGivenUpIfItHasLostItsShardsAndARecalledGangSavesAgain) {
+  coordinator_.on_loan({.recalled = {node_}}, 2, now_);
+  save(2);
+  holders_say(CaptureHealth::kLost);
+  EXPECT_THAT(discarded_, ElementsAre(2));
+  EXPECT_FALSE(is_dismissed());
+}
+
+TEST_F(ASlowSave, EndsARecalledGangOnceItsHoldersHaveAnswered) {
+  coordinator_.on_loan({.recalled = {node_}}, 2, now_);
+  save(2);
+  EXPECT_FALSE(is_dismissed());
+  holders_say(CaptureHealth::kWhole);
+  EXPECT_THAT(discarded_, ElementsAre(1));
+  EXPECT_TRUE(is_dismissed());
+}
+
+}  // namespace
+}  // namespace harrow::schedule
