@@ -53,8 +53,7 @@ The timing is too noisy to give more than its order, a few tens of milliseconds,
 
 ## What is left
 
-- If a ledger goes back with no `recover`, a job may end a second time before its first end is put back. The ledger's end then stays, also against a cancellation.
-- The keys of `Harrow-Call` are not archived. An attempt that was on its way during the loss of all voters could submit a deleted job anew.
+- If a ledger goes back with no `recover`, a job may end a second time before its first end is put back. Clients may see both: [D11](../bugs/D11-calls-and-second-ends.md) says which stays.
 - Checkpoints' manifests and drains are not archived.
 - Putting back takes a transaction for each subject.
 

@@ -8,6 +8,7 @@
 
 #include <string>
 
+#include "ledger/archive/keys.h"
 #include "ledger/ledger.h"
 
 namespace harrow {
@@ -16,6 +17,17 @@ bool was_served(Ledger& ledger, const std::string& call);
 
 // `change`, but only if `call` has not been served, which it then has.
 Transaction claiming(const std::string& call, Transaction change);
+
+// The keys that calls have claimed, with their values. The first call's comes first.
+using Claims = std::vector<std::pair<std::string, std::string>>;
+
+// So many are archived with a subject: the first, and the latest.
+inline constexpr std::size_t kArchivedClaims = 16;
+
+// Has `change` list the claim that is its last put among those of `subject`, so that a recovery or
+// a restore brings it back too. `listed` is that list's entry, as just read.
+void archive_claim(const archive::Subject& subject, const std::optional<Entry>& listed,
+                   Transaction& change);
 
 // A refusal is final too, or a late copy would be judged afresh. This claims `call` for one and
 // throws Refused, unless it has been served.

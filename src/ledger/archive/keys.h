@@ -27,6 +27,9 @@ inline constexpr char kStale[] = "archive/stale/";
 // Then the last subject of a volume. The value is the last subject of the volume before.
 inline constexpr char kVolumes[] = "archive/volume/";
 
+// Then a subject: the Claims of the latest calls that made or changed it (ledger/calls.h).
+inline constexpr char kCalls[] = "archive/calls/";
+
 // Written with everything that is put back from the archive.
 inline constexpr char kRestoredKey[] = "archive/restored";
 // Then a node, which has put back all that it holds since the last recovery.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "ledger/calls.h"
 #include "ledger/jobs/keys.h"
 #include "ledger/users/quotas.h"
 #include "ledger/users/storage.h"
@@ -16,15 +17,17 @@ std::optional<std::string> name_in(const Subject& subject, std::string_view kind
 
 std::vector<std::string> keys_of(const Subject& subject) {
   if (const auto user = name_in(subject, kQuotaKind)) {
-    return {quota_key(*user), quota_version_key(*user)};
+    return {quota_key(*user), quota_version_key(*user), kCalls + subject};
   }
   if (const auto token = name_in(subject, kTokenKind)) return {token_key({*token})};
   const auto name = name_in(subject, kJobKind);
   if (!name) return {};
   const JobId job{*name};
-  return {job_keys::record(job),      job_keys::idempotency_of(job), job_keys::storage(job),
-          job_keys::plan_hash(job),   job_keys::fallback(job),       job_keys::end(job),
-          job_keys::result_blob(job), job_keys::progress(job),       job_keys::deleted(job)};
+  return {job_keys::record(job),      job_keys::idempotency_of(job),
+          job_keys::storage(job),     job_keys::plan_hash(job),
+          job_keys::fallback(job),    job_keys::end(job),
+          job_keys::result_blob(job), job_keys::progress(job),
+          job_keys::deleted(job),     kCalls + subject};
 }
 
 Stage stage_of(const Snapshot& snapshot) {
@@ -38,6 +41,10 @@ Stage stage_of(const Snapshot& snapshot) {
     return has(job_keys::end({*job})) ? kEnded : kCreated;
   }
   return decode<TokenRecord>(snapshot.entries.begin()->second).revoked_at ? kEnded : kCreated;
+}
+
+Claims claims_in(const Snapshot& snapshot) {
+  return record_at<Claims>(snapshot, kCalls + snapshot.subject).value_or(Claims{});
 }
 
 // Of an unfinished job's leaves and plans. They are named by its other entries.
@@ -113,6 +120,9 @@ Transaction surroundings_of(const JobId& job, const std::optional<Entry>& key_ho
     change.puts = queueing(*record);
     wanted.entries.erase(job_keys::progress(job));
   }
+  if (present.stage == kEnded && !wanted.entries.contains(job_keys::result_blob(job))) {
+    change.deletes.push_back(job_keys::result_blob(job));
+  }
   change.puts.push_back({job_keys::jobs_of(record->owner) + job.value, ""});
   change.puts.push_back(recounting_storage(record->owner));
   const auto key = record_at<KeyOfJob>(wanted, job_keys::idempotency_of(job));
@@ -160,7 +170,10 @@ Transaction putting_back(Ledger& ledger, std::span<const Snapshot> snapshots) {
       change.conditions.push_back(unchanged(key, entry));
     }
     const std::optional<Entry> key_holder = idempotency_key_in(wanted) ? *next++ : std::nullopt;
-    if (change.conditions.empty() || stage_of(present) >= wanted.stage) continue;
+    if (change.conditions.empty()) continue;
+    present.stage = stage_of(present);
+    if (!is_ahead(wanted, present)) continue;
+    for (auto& [key, value] : claims_in(wanted)) change.puts.push_back({key, value});
     if (const auto job = name_in(wanted.subject, kJobKind)) {
       newest_job = std::max(newest_job, *job);
       // A running job writes its progress all the time, and that decides nothing here.
@@ -176,6 +189,19 @@ Transaction putting_back(Ledger& ledger, std::span<const Snapshot> snapshots) {
 }
 
 }  // namespace
+
+// A failure is told before it is archived, so it replaces nothing. Nor does one result replace
+// another: the first may never have been confirmed, and its files may be gone.
+bool is_ahead(const Snapshot& snapshot, const Snapshot& present) {
+  const auto job = name_in(snapshot.subject, kJobKind);
+  if (!job || snapshot.stage != kEnded || present.stage != kEnded) {
+    return snapshot.stage > present.stage;
+  }
+  const auto first = decode<JobEnd>(snapshot.entries.at(job_keys::end({*job})));
+  const auto second = decode<JobEnd>(present.entries.at(job_keys::end({*job})));
+  if (first.state == second.state || first.state == JobState::kFailed) return false;
+  return second.state == JobState::kFailed || first.ended_at < second.ended_at;
+}
 
 std::vector<std::string> keys_of_standing(const Subject& subject) {
   std::vector<std::string> keys = keys_of(subject);
@@ -258,6 +284,10 @@ void check_snapshot(const Snapshot& snapshot) {
         *job);
     require(snapshot.stage != kCreated || has(job_keys::plan_hash({*job})));
   }
+  const Claims claims = claims_in(snapshot);
+  require(claims.size() <= kArchivedClaims);
+  for (const auto& [key, value] : claims)
+    require(key.starts_with(job ? "jobs/call/" : "users/call/"));
   const std::vector<std::string> inputs = input_keys_of(snapshot);
   require(std::ranges::all_of(inputs, has));
   require(snapshot.entries.size() == std::ranges::count_if(keys, has) + inputs.size());

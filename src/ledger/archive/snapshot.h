@@ -34,6 +34,10 @@ std::optional<Record> record_at(const Snapshot& snapshot, const std::string& key
   return decode<Record>(entry->second);
 }
 
+// Whether `snapshot` is to take the place of the ledger's. A job that a ledger which had gone back
+// has ended a second time gets back its first result or cancellation.
+bool is_ahead(const Snapshot& snapshot, const Snapshot& present);
+
 // A subject as the ledger has it.
 struct Standing {
   Snapshot snapshot;

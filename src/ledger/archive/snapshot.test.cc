@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "base/version.h"
+#include "ledger/calls.h"
 #include "ledger/jobs/blobs.h"
 #include "ledger/jobs/keys.h"
 #include "ledger/memory_ledger.h"
@@ -87,6 +89,58 @@ TEST(Snapshots, AJobKeepsItsInputsUntilItsEndIsArchived) {
   EXPECT_TRUE(read_blob_needs(ledger, {job}).front().all);
   ledger.commit({.prefix_deletes = {kDue}});
   EXPECT_FALSE(read_blob_needs(ledger, {job}).front().all);
+}
+
+Snapshot snapshot_of(Ledger& ledger, const Subject& subject) {
+  return read_standings(ledger, {subject}).front().snapshot;
+}
+
+TEST(Snapshots, ALateCallNeitherMakesADeletedJobAgainNorUndoesAQuota) {
+  raise_active_format(own_version().format);
+  MemoryLedger ledger, restored;
+  const auto submit = [](Ledger& to, const std::string& call) {
+    return create_job(to, {.record = {.id = new_job_id(to), .owner = "ann"}, .call = call});
+  };
+  const auto set_quota = [](Ledger& in, unsigned jobs) {
+    return change_quota(
+        in, "ann", [&](Quota& quota) { quota.jobs = jobs; }, std::to_string(jobs));
+  };
+  const JobId job = submit(ledger, "first");
+  for (std::size_t i = 0; i <= kArchivedClaims; ++i)
+    note_call(ledger, "ann", std::to_string(i), job);
+  cancel_job(ledger, job);
+  delete_job(ledger, job);
+  set_quota(ledger, 3);
+  set_quota(ledger, 7);
+  for (const Subject& subject : list_subjects(ledger, "", 10)) {
+    check_snapshot(snapshot_of(ledger, subject));
+    put_back(restored, snapshot_of(ledger, subject));
+  }
+  EXPECT_EQ(submit(restored, "first"), job);
+  EXPECT_EQ(submit(restored, std::to_string(kArchivedClaims)), job);
+  EXPECT_EQ(set_quota(restored, 3).jobs, 7);
+}
+
+TEST(Snapshots, AJobThatEndsAgainInALedgerThatHasGoneBackGetsItsFirstEnd) {
+  using enum JobState;
+  const auto end = [](JobState state, double time) {
+    JobEnd end{.state = state, .ended_at = WallTime{time}};
+    if (state == kDone) end.result.emplace().mantissa.blob.emplace();
+    return end;
+  };
+  for (const auto& [first, second] :
+       {std::pair(kCancelled, kDone), {kDone, kCancelled}, {kDone, kFailed}}) {
+    MemoryLedger ledger, old;
+    const JobId job = accept(ledger);
+    put_back(old, snapshot_of(ledger, subject_of(job)));
+    ledger.commit(ending(job, end(first, 1)));
+    old.commit(ending(job, end(second, 2)));
+    const Snapshot confirmed = snapshot_of(ledger, subject_of(job));
+    const Snapshot later = snapshot_of(old, subject_of(job));
+    EXPECT_TRUE(put_back(old, confirmed));
+    EXPECT_FALSE(put_back(old, later));
+    EXPECT_EQ(snapshot_of(old, subject_of(job)).entries, confirmed.entries);
+  }
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include "base/random.h"
 #include "ledger/archive/keys.h"
+#include "ledger/calls.h"
 #include "ledger/jobs/keys.h"
 
 namespace harrow {
@@ -107,7 +108,10 @@ std::optional<JobId> try_to_create_job(Ledger& ledger, const NewJob& job, Transa
     transaction.puts.push_back({key, id.value});
     transaction.reads.push_back(key);
   };
-  if (!job.call.empty()) claim(job_keys::call(job.record.owner, job.call));
+  if (!job.call.empty()) {
+    claim(job_keys::call(job.record.owner, job.call));
+    archive_claim(archive::subject_of(id), std::nullopt, transaction);
+  }
   if (!job.idempotency_key.empty()) {
     const std::string key = job_keys::idempotency(job.record.owner, job.idempotency_key);
     claim(key);
@@ -151,7 +155,15 @@ std::optional<JobId> find_job_by_call(Ledger& ledger, const std::string& owner,
 void note_call(Ledger& ledger, const std::string& owner, const std::string& call,
                const JobId& job) {
   const std::string key = job_keys::call(owner, call);
-  ledger.commit_or_throw({.conditions = {absent(key)}, .puts = {{key, job.value}}});
+  const archive::Subject subject = archive::subject_of(job);
+  // It reaches the archive with the job's deletion. Until then the idempotency key stands for it.
+  while (true) {
+    const Reads reads = ledger.get_all({key, archive::kCalls + subject});
+    if (reads[0]) return;
+    Transaction claim{.conditions = {absent(key)}, .puts = {{key, job.value}}};
+    archive_claim(subject, reads[1], claim);
+    if (ledger.commit_or_throw(claim).committed()) return;
+  }
 }
 
 void cancel_job(Ledger& ledger, const JobId& job) {

@@ -60,8 +60,9 @@ Quota read_quota(Ledger& ledger, const std::string& user) {
 Quota change_quota(Ledger& ledger, const std::string& user,
                    const std::function<void(Quota&)>& change, const std::string& call) {
   const std::string key = quota_key(user);
+  const archive::Subject subject = archive::kQuotaKind + user;
   while (!was_served(ledger, call)) {
-    const Reads reads = ledger.get_all({key, quota_version_key(user)});
+    const Reads reads = ledger.get_all({key, quota_version_key(user), archive::kCalls + subject});
     const std::optional<Entry>& entry = reads[0];
     const auto version = std::max(decode_entry<std::uint64_t>(reads[1]).value_or(1) + 1,
                                   static_cast<std::uint64_t>(wall_now().count() * 1000));
@@ -71,8 +72,10 @@ Quota change_quota(Ledger& ledger, const std::string& user,
                              .puts = {{key, encode(quota)},
                                       {fence_key(user), ""},
                                       {quota_version_key(user), encode(version)},
-                                      archive::due_mark(archive::kQuotaKind + user)}};
-    if (ledger.commit_or_throw(claiming(call, update)).committed()) return quota;
+                                      archive::due_mark(subject)}};
+    Transaction claimed = claiming(call, update);
+    if (!call.empty()) archive_claim(subject, reads[2], claimed);
+    if (ledger.commit_or_throw(claimed).committed()) return quota;
   }
   return read_quota(ledger, user);
 }

@@ -101,10 +101,14 @@ void Holdings::review_all(const LiveNode& self, const std::stop_token& stop) {
   if (before[1]) must_claim_ = true;
 }
 
-// A restoration needs those from before the recovery.
+// A restoration needs those from before the recovery. Older counts show that the ledger has gone
+// back, even to a time when this node had the same lease, so all files are then reviewed at once.
 void Holdings::keep_counts() {
   const Reads reads = parts_.ledger.glance({kCountsKey, kRestoringKey});
   if (!reads[0] || reads[1] || reads[0]->value == counts_) return;
+  if (!counts_.empty() && decode<Counts>(reads[0]->value).below < decode<Counts>(counts_).below) {
+    reviewed_under_ = {};
+  }
   counts_ = reads[0]->value;
   try {
     write_file_durably(counts_file_, counts_);
@@ -183,9 +187,9 @@ bool Holdings::review_unnamed(Ledger& ledger, const Blob& blob, const ArchiveFil
     for (const Snapshot& snapshot : batch) subjects.push_back(snapshot.subject);
     const std::vector<Standing> standings = read_standings(ledger, subjects);
     for (std::size_t i = 0; i < batch.size(); ++i) {
-      const bool is_ahead = batch[i].stage > standings[i].snapshot.stage;
-      if (is_ahead && put_back(unguarded_, batch[i])) ++restored;
-      if (is_ahead || standings[i].due != 0 || standings[i].stale != 0) superseded = false;
+      const bool ahead = is_ahead(batch[i], standings[i].snapshot);
+      if (ahead && put_back(unguarded_, batch[i])) ++restored;
+      if (ahead || standings[i].due != 0 || standings[i].stale != 0) superseded = false;
     }
   });
   if (restored > 0) {
