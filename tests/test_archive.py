@@ -108,7 +108,10 @@ def test_voters_that_are_all_restored_from_backups_get_the_rest_from_the_others(
     later.result(PATIENCE_SECONDS)
     client.revoke_token(revoked.id)
     deleted.delete()
+    accepted = submit_endless_job(client)
     cut_power()
+    # Without these, its inputs would pass for those of a refused submission, and be collected.
+    assert len(list(cluster.directory.glob(f"nodes/**/store/accepted/{accepted.id}"))) >= 3
     for node in voters:
         shutil.rmtree(node["data"])
         shutil.move(tmp_path / node["id"], node["data"])
@@ -151,3 +154,17 @@ def test_the_archive_keeps_to_full_disks_off_the_voters_and_recover_fails_if_it_
             shutil.rmtree(Path(node["data"], "store", "archive"))
         done = run_command("recover", "--dir", cluster.directory, "--accept-the-risk")
         assert done.returncode == 1 and "could not be restored" in done.stderr
+
+
+def test_a_job_whose_end_cannot_be_archived_is_freed_by_its_deletion():
+    with harrow.LocalCluster(nodes=5, memory="64MiB") as cluster:
+        job = submit_endless_job(cluster.client())
+        for node in cluster.layout["nodes"]:
+            folder = Path(node["data"], "store", "archive")
+            while not folder.is_file():  # The node may make it again in between.
+                shutil.rmtree(folder, ignore_errors=True)
+                folder.touch()
+        assert request(cluster, "POST", f"/v1/jobs/{job.id}/cancel").status_code == 503
+        assert request(cluster, "DELETE", f"/v1/jobs/{job.id}").status_code == 503
+        files = [Path(node["data"], "store", "blobs", job.id) for node in cluster.layout["nodes"]]
+        eventually(lambda: not any(map(Path.exists, files)))

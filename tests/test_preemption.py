@@ -68,12 +68,11 @@ class Children:
     def log(self, name: str) -> str:
         return Path(self.nodes[name]["log"]).read_text()
 
-    def holders_of(self, job: harrow.Job) -> list[str]:
-        """Those that were first sent its result."""
+    def holders_of(self, job: harrow.Job, folder: str) -> list[str]:
         return [
             name
             for name, node in self.nodes.items()
-            if Path(node["data"], "store", "ending", job.id).exists()
+            if Path(node["data"], "store", folder, job.id).exists()
         ]
 
 
@@ -134,12 +133,12 @@ def test_three_nodes_of_seven_hand_a_result_and_their_votes_to_the_four_that_sta
     with harrow.LocalCluster(nodes=7, memory="64MiB") as cluster:
         nodes = Children(cluster)
         product, expected = finished_product(nodes.client)
-        leaving = nodes.holders_of(product)[:3]
+        leaving = nodes.holders_of(product, "ending")[:3]  # They were sent its result.
         nodes.give_notice(*leaving)
         assert nodes.exit_codes(*leaving) == {0}
         for name in leaving:
             shutil.rmtree(nodes.nodes[name]["data"])
-        assert len(list(cluster.directory.glob(f"nodes/**/store/blobs/{product.id}"))) >= 3
+        assert len(nodes.holders_of(product, "blobs")) >= 3
         assert np.allclose(product.result(PATIENCE_SECONDS).value, expected)
         eventually(lambda: len(nodes.voters()) == 4)
 

@@ -10,6 +10,7 @@
 #include "store/paced_files.h"
 #include "store/roll_call.h"
 #include "store/scrubber.h"
+#include "store/spare_room.h"
 #include "store/transfer/blob_download.h"
 #include "store/transfer/routes.h"
 #include "store/transfer/spread.h"
@@ -131,12 +132,15 @@ Path archive_path_in(const Path& store, const Blob& blob) {
 void BlobStore::add_routes(HttpServer& server) {
   answer_roll_calls(server, self_.id);
   Route upload = store::upload_route(store::kBlobRoute, self_.id, disk_, Disk::Need::kEssential);
+  const auto spare = std::make_shared<store::SpareRoom>(disk_.folder());
   // Deleting a job is how a full disk gets room, and is confirmed only once it is archived.
-  upload.open_upload = [this, within_budget = upload.open_upload](const HttpRequest& request) {
+  upload.open_upload = [this, spare,
+                        within_budget = upload.open_upload](const HttpRequest& request) {
     const bool may_go_beyond = request.headers.contains(kBeyondBudgetHeader) ||
                                request.content_length.value_or(UINT64_MAX) <= kUnbudgetedBytes;
     if (!may_go_beyond || !is_in_archive({request.parameter("job")})) return within_budget(request);
     store::check_addressee({request.parameter("node")}, self_.id);
+    spare->make_room_for(request.content_length.value_or(0));
     return File::create(disk_.scratch_path());
   };
   server.route(upload, [this](const HttpRequest& request) {

@@ -18,6 +18,10 @@ inline constexpr Bytes kFileSystemReserve = 1 * GiB;
 inline constexpr Bytes kAllocationStep = 4 * MiB;
 // Of the budget, closed to checkpoints so that they cannot keep a result from being stored.
 inline constexpr Bytes kEssentialReserve = 64 * MiB;
+// Held against other programs, for the archive's files of about 60 changes.
+inline constexpr Bytes kSpareRoom = 256 * KiB;
+// What a file may take beyond its size: the rest of its last block, and blocks of its folders.
+inline constexpr Bytes kFileOverhead = 16 * KiB;
 // How long a measurement of the disk is trusted.
 inline constexpr Seconds kMeasurementLife{10};
 

@@ -369,7 +369,9 @@ void ClientApi::cancel(const HttpRequest& request, const Reply& reply) {
 }
 
 void ClientApi::remove(const HttpRequest& request, const Reply& reply) {
-  const JobId id = visible_job(request).record.id;
+  // Its end need not be archived first, for which only its deletion may make the room.
+  const JobId id{request.parameter("id")};
+  if (!callers_.read_job_for(request.caller, id, parts_.ledger)) secured(id, std::nullopt);
   cancel_job(parts_.ledger, id);
   delete_job(parts_.ledger, id);
   archive_.secure(archive::subject_of(id), stop_.get_token());

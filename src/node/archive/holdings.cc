@@ -10,6 +10,7 @@
 #include "ledger/read_ahead.h"
 #include "node/archive/tunables.h"
 #include "node/archive/writer.h"
+#include "node/care/known_results.h"
 #include "node/care/policy.h"
 #include "node/tunables.h"
 
@@ -58,6 +59,10 @@ Holdings::Holdings(const NodeParts& parts, Ledger& unguarded,
   }
   serve<AskWhatIsMissing>(parts.server, Lane::kSlow, [this](const AskWhatIsMissing&) {
     return parts_.ledger.get(kMissingKey).value_or(Entry{}).value;
+  });
+  serve<JobsWereAccepted>(parts.server, Lane::kDisk, [this](const JobsWereAccepted& news) {
+    for (const JobId& job : news.jobs) note_accepted(parts_.disk.folder(), job);
+    return Done{};
   });
   serve<JobsWereRestored>(parts.server, Lane::kQuick, [this](const JobsWereRestored&) {
     must_claim_ = true;

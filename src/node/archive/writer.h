@@ -9,11 +9,20 @@
 
 #include "ledger/archive/snapshot.h"
 #include "schedule/node_parts.h"
+#include "wire/call.h"
 
 namespace harrow::archive {
 
 // Where the ledger names the holders of the archive file that the store knows as `name`.
 std::string blob_key(const JobId& name);
+
+// To the holders of their inputs, which then keep those even if the ledger loses the jobs.
+struct JobsWereAccepted {
+  static constexpr char kName[] = "jobs-were-accepted";
+  using Reply = Done;
+
+  std::set<JobId> jobs;
+};
 
 // For any number of threads, on any number of nodes. All throw Unavailable.
 class Writer {
@@ -49,6 +58,8 @@ class Writer {
   };
 
   std::vector<Peer> without_voters(std::vector<Peer> peers) const;
+  void tell_holders_of_inputs(std::span<const Standing> standings,
+                              const std::stop_token& stop) const;
   bool publish(const JobId& name, const ArchiveFile& file, Transaction with,
                const std::stop_token& stop) const;
   void clear_marks(std::span<const Standing> packed) const;

@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "base/codec.h"
+#include "store/folders.h"
 
 namespace harrow {
 namespace {
@@ -29,7 +30,19 @@ bool is_known(const BlobNeed& need) {
   return need.all || need.has_ended || need.result_was_deleted;
 }
 
+Path note_of_acceptance(const Path& store, const JobId& job) {
+  return store / "accepted" / store::checked_name(job);
+}
+
 }  // namespace
+
+void note_accepted(const Path& store, const JobId& job) {
+  const Path note = note_of_acceptance(store, job);
+  if (!file_exists(store / "blobs" / job.value)) return;
+  store::make_folder(note.parent_path());
+  File::create(note);
+  store::sync_way_to(note, store);
+}
 
 bool KnownResults::is_lost_from_ledger(const JobId& job, const std::vector<LocalBlob>& copies,
                                        const BlobNeed& need) {
@@ -59,9 +72,9 @@ bool KnownResults::is_lost_from_ledger(const JobId& job, const std::vector<Local
   return true;
 }
 
-// The note is not synced, since every member of every gang writes one.
+// This note is not synced, since every member of every gang writes one.
 bool KnownResults::was_accepted_and_is_unknown(const JobId& job, const BlobNeed& need) const {
-  const Path note = store_ / "accepted" / job.value;
+  const Path note = note_of_acceptance(store_, job);
   std::error_code ignored;
   const bool is_noted = std::filesystem::exists(note, ignored);
   if (!is_known(need)) return is_noted;

@@ -3,8 +3,8 @@
 // are then all that is left of it. So they go only when the ledger says that they were deleted.
 //
 // A copy that is too new for that was noted as it came. It stays if the ledger knows nothing at all
-// of its job. So do the files of a job that was once seen unfinished, which the archive will bring
-// back.
+// of its job. So do the files of a job that is known to have been accepted, which the archive will
+// bring back.
 #pragma once
 
 #include <set>
@@ -13,6 +13,9 @@
 #include "store/blob_store.h"
 
 namespace harrow {
+
+// Durably, if this store has files of the job. Throws Unavailable.
+void note_accepted(const Path& store, const JobId& job);
 
 // For one thread. It keeps a file for each job in store/results, or store/accepted.
 class KnownResults {
