@@ -295,3 +295,16 @@ def test_no_inexact_problem_passes_however_many_there_are(where, lost):
 def test_a_sweep_over_two_parameters_makes_the_same_job_in_every_process(output):
     network = as_network([np.ones((2, 2))] * 2, ["Th", "Th"], output)
     assert list(problems_as_samples(network).structure.sample_index) == [output[0]]
+
+
+def test_a_sweep_as_atol_allows_no_problem_more_than_its_own_entry():
+    sizes = np.array([0.7, 1e40])
+    norms = harrow.contract([sizes, np.ones(2)], ["t", "t"], "t")
+    terms, thirds = np.array([[0.1, 0.2, -0.3 + 1e-12], [1, 1, 1]]), np.full(3, 1 / 3)
+    sums = harrow.contract([sizes, terms, thirds], ["t", "ti", "i"], "t", atol=1e-25 * norms)
+    with pytest.raises(harrow.Inexact):
+        sums[0]
+    assert (
+        harrow.contract([sizes, terms, thirds], ["t", "ti", "i"], "t", atol=1e-10 * norms)[0]
+        < 1e-10
+    )

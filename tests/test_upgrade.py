@@ -31,7 +31,7 @@ from .support import (
     submit_endless_job,
 )
 
-RELEASES = [Path(__file__).parent / "releases/format-6.tar.xz"]
+RELEASES = [Path(__file__).parent / f"releases/format-{number}.tar.xz" for number in (6, 7)]
 NEXT_FORMAT = Path(find_program()).resolve().parent / "harrow_next"
 needs_next_format = pytest.mark.skipif(not NEXT_FORMAT.exists(), reason="`make test` builds it")
 

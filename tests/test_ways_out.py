@@ -3,6 +3,7 @@
 import itertools
 import json
 
+import jax
 import jax.numpy as jnp
 import numpy as np
 import pytest
@@ -104,3 +105,10 @@ def test_a_name_never_gives_what_the_call_had_yet_to_finish(client):
         with pytest.raises((harrow.NotFound, harrow.Refused)):
             client.job(name)
         assert float(client.job(f"{name} (part)").result()) == 3
+
+
+def test_every_call_gives_problems_that_doubles_hold_but_one_exponent_does_not():
+    sizes = np.array([1e150, 1e-150])
+    np.testing.assert_allclose(harrow.einsum("i,i->i", sizes, sizes), sizes**2, 1e-14)
+    with jax.enable_x64():
+        np.testing.assert_allclose(harrow.jax.contract([sizes] * 2, "ii", "i"), sizes**2, 1e-14)

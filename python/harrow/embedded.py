@@ -101,11 +101,23 @@ def contract(
     if client is None and options.get("memory") is None:
         arrays = library.readable_in_place(arrays)
     network = as_network(arrays, inputs, output, optimize, options.get("environments"))
+    return contract_network(network, network is arrays, optimize, client, progress, **options)
+
+
+def contract_network(
+    network: Network,
+    as_it_is: bool,
+    optimize: Any = None,
+    client: Client | None = None,
+    progress: bool | None = None,
+    **options: Any,
+) -> Result:
+    """Unless `as_it_is`, its problems may run as samples, each with its own exponent."""
     labels = network.structure.output
     if 0 in network.shape:
         empty = np.empty(network.shape, np.result_type(float, *(a.dtype for a in network.arrays)))
         return Result(empty, 0, 0.0, Stats(), "bounded", labels=labels)
-    if network is arrays:
+    if as_it_is:
         return _run(network, optimize, client, progress, options)
     network = sweep_as_samples(network, options)
     result: Result = _run(network, optimize, client, progress, options)

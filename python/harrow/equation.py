@@ -147,7 +147,7 @@ def _allowing_for_chance(result: Result, arrays: Any, tolerance: float | None) -
     and so may miss the tolerance. Its error is still within the tolerance of that median.
     Sums of whole numbers are often exactly zero.
     """
-    if (problems := result._problems) and problems.inexact.any() and not problems.are_zeros:
+    if (problems := result._problems) and problems.inexact.any() and not result._apart().are_usable:
         alarm = result._alarm()
         tolerance = DEFAULT_TOLERANCE if tolerance is None else tolerance
         sizes = np.abs(alarm.result.mantissa)

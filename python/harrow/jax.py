@@ -14,6 +14,7 @@ import jax.numpy as jnp
 import numpy as np
 
 from . import embedded
+from .entrywise import may_be_zero
 from .errors import Inexact, Refused
 from .network import (
     Labels,
@@ -145,7 +146,9 @@ def _contract(
         factors = factors_of_power_of_ten(real_exponent(exponent if power is None else power))
         is_part = finish is not None and options.get("client") is not None
         with (as_parts if is_part else contextlib.nullcontext)(options | more) as own:
-            result = embedded.contract(replace(network, factors=factors), **own)
+            result = embedded.contract_network(
+                replace(network, factors=factors), as_it_is=False, **own
+            )
         return finish(result, dtype) if finish else result
 
     def value_of(values: dict[int, Any], power: Any) -> np.ndarray:
@@ -226,16 +229,14 @@ def _with_one_more_tensor(structure: Structure, options: dict[str, Any]) -> dict
 
 def _rounded(result: Result, dtype: np.dtype, what: str) -> np.ndarray:
     """Raises OverflowError rather than give infinity, or 0 for more than rounding error."""
-    mantissa = (
-        result.mantissa if jnp.issubdtype(dtype, jnp.complexfloating) else result.mantissa.real
-    )
+    part = result if jnp.issubdtype(dtype, jnp.complexfloating) else result.real
+    entries = part._entries()
     with np.errstate(all="ignore"):
-        value = shifted(mantissa, result.exp2).astype(dtype)
-    matters = np.abs(mantissa) > math.ulp(1) * largest(mantissa)
+        value = shifted(entries.mantissa, entries.exp2).astype(dtype)
     if result._problems:  # Each of those counts by itself, however small beside the others.
-        log2_errors = result._problems.log2_errors_of_entries()
-        with np.errstate(divide="ignore"):
-            matters |= np.log2(np.abs(mantissa) / 4) + result.exp2 > log2_errors
+        matters = (entries.mantissa != 0) & ~may_be_zero(entries)
+    else:
+        matters = np.abs(part.mantissa) > math.ulp(1) * largest(part.mantissa)
     # jax takes what is below the smallest normal number for 0.
     if not np.isfinite(value).all() or np.any(matters & (np.abs(value) < jnp.finfo(dtype).tiny)):
         wider = "" if jnp.finfo(dtype).bits == 64 else ", or use doubles and set jax_enable_x64"

@@ -9,6 +9,8 @@ import operator
 from collections.abc import Iterable
 from typing import Any
 
+import numpy as np
+
 from .errors import Refused
 from .network import Labels, Structure, is_tree, labels_from_tree
 from .result import Result
@@ -74,6 +76,8 @@ def engine_options(
     options = {name: plain_scalar(value) for name, value in options.items() if value is not None}
     if isinstance(options.get("atol"), Result):
         atol = options["atol"]
+        if atol._problems:  # A job has one allowance, which must not exceed that of any problem.
+            atol = atol[np.unravel_index(np.argmin(atol.log10()), atol.shape)]
         options |= {"atol": float(abs(atol.mantissa).max()), "atol_exp2": atol.exp2}
     steps, sliced = given_order(structure, optimize)
     if steps is not None:
