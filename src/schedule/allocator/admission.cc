@@ -42,7 +42,10 @@ bool gives_way(const Seat& seat, const Applicant& waiting, Seconds wait) {
 // been stopped before gets the time to read its checkpoint, or it might never get on.
 Seconds safe_for(const Applicant& holder, const Applicant& waiting) {
   const bool restores = holder.loan.stopped_at != WallTime{};
-  const Seconds least = !waiting.urgent() ? holder.least_running_time()
+  // It runs for as long as it has paused, so that a stream of short jobs leaves it half the time.
+  const Seconds paused = holder.now - holder.running_for() - holder.loan.stopped_at;
+  const Seconds owed = restores ? std::min(paused, kResumePatience) : Seconds{};
+  const Seconds least = !waiting.urgent() ? std::max(holder.least_running_time(), owed)
                         : restores        ? restart_time(holder.entry->shape)
                                           : Seconds{};
   // One that a failure has met is promised a resume too, so its restore is not thrown away.
@@ -148,8 +151,9 @@ class Admission {
     // A node that is wanted for a drain or for planning may soon be back, or be replaced.
     const bool late = job.now > job.due || (wait > job.due - job.now && !job.only_displaced());
     const bool may_start = may_backfill(job) && !lacks_processors(job);
-    // No job is stopped for another try at a suspect.
-    const bool tries_again = job.takes_suspects && job.loan.on_trial;
+    // A suspect's fault may have passed. But no job is stopped to find that out at once, or often.
+    const bool tries_again =
+        job.takes_suspects && job.loan.on_trial && (!job.long_preempted() || job.fails_for_good());
     Seats yielding;
     for (const Seat& one : seats_) {
       if (late && gives_way(one, job, wait)) yielding.push_back(&one);

@@ -14,10 +14,12 @@ bool Applicant::long_preempted() const {
   return preempted() && now - loan.stopped_at >= kResumePatience;
 }
 
+bool Applicant::fails_for_good() const {
+  return loan.recovering_since && loan.stopped_at - *loan.recovering_since > kPromisedResumeTime;
+}
+
 bool Applicant::urgent() const {
-  const bool fails_for_good =
-      loan.recovering_since && loan.stopped_at - *loan.recovering_since > kPromisedResumeTime;
-  return interrupted() && !fails_for_good && !only_displaced();
+  return interrupted() && !fails_for_good() && !only_displaced();
 }
 
 bool Applicant::quick() const {

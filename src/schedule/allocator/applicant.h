@@ -60,8 +60,10 @@ struct Applicant {
   bool recovering() const { return demand().held_up_since.has_value(); }
   // It was stopped for a drain or for planning, and nothing has failed it.
   bool only_displaced() const { return loan.displaced && !recovering(); }
-  // A failure has interrupted it, and its tries have not yet failed for longer than a resume may
-  // take. Others give way to it quickly, whatever that costs them.
+  // Its tries have failed for longer than a resume may take.
+  bool fails_for_good() const;
+  // A failure has interrupted it, and not for good. Others give way to it quickly, whatever that
+  // costs them.
   bool urgent() const;
   // It has so little work that it need not wait for processors, and may borrow a spare node.
   bool quick() const;

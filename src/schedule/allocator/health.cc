@@ -18,14 +18,16 @@ std::vector<NodeRef> accused_by(const Demand& demand) {
   return {all.end() - std::min(all.size(), kFaultyNodes), all.end()};
 }
 
-bool is_at_work(const NodeRef& node, const Queue& queue, const Loans& loans) {
-  return std::ranges::any_of(loans, [&](const auto& one) {
+// The job that the node is at work for.
+std::optional<JobId> employer_of(const NodeRef& node, const Queue& queue, const Loans& loans) {
+  const auto found = std::ranges::find_if(loans, [&](const auto& one) {
     const auto& [job, loan] = one;
     if (loan.on_trial || std::ranges::count(loan.nodes, node, &Borrowed::node) == 0) return false;
     const auto entry = queue.find(job);
     return entry != queue.end() && !entry->second.demand.held_up_since &&
            std::ranges::binary_search(entry->second.demand.in_use, node.id);
   });
+  return found == loans.end() ? std::nullopt : std::optional(found->first);
 }
 
 // The first of `accused` that may be at fault themselves, if each fault has up to so many `ends`.
@@ -74,9 +76,25 @@ std::set<NodeRef> HealthJudge::hear(const Queue& queue, const Loans& loans, Seco
   return accused;
 }
 
+// Forgets what was held against the nodes with which a job has advanced or ended.
+void HealthJudge::acquit(const std::set<NodeRef>& accused, const Queue& queue, const Loans& loans) {
+  std::erase_if(records_, [&](const auto& one) {
+    const auto& [node, record] = one;
+    if (!record.employer || accused.contains(node)) return false;
+    const auto job = queue.find(*record.employer);
+    return job == queue.end() || (employer_of(node, queue, loans) == record.employer &&
+                                  job->second.demand.remaining_work < record.employers_work);
+  });
+  for (auto& [node, record] : records_) {
+    record.employer = employer_of(node, queue, loans);
+    if (record.employer) record.employers_work = queue.at(*record.employer).demand.remaining_work;
+  }
+}
+
 Verdicts HealthJudge::judge(const Queue& queue, const Loans& loans, const Nodes& nodes,
                             Seconds now) {
   const std::set<NodeRef> accused = hear(queue, loans, now);
+  acquit(accused, queue, loans);
   const bool takes_over = !std::exchange(has_judged_, true);
   std::vector<NodeRef> unreachable;
   for (const auto& [id, node] : nodes) {
@@ -92,7 +110,7 @@ Verdicts HealthJudge::judge(const Queue& queue, const Loans& loans, const Nodes&
   });
   std::erase_if(records_, [&](const auto& one) {
     const bool lapsed = now - one.second.accused_at > kFailureMemory &&
-                        (!one_waits || is_at_work(one.first, queue, loans));
+                        (!one_waits || employer_of(one.first, queue, loans));
     return !find_live(nodes, one.first) || (lapsed && !accused.contains(one.first));
   });
 
@@ -102,7 +120,7 @@ Verdicts HealthJudge::judge(const Queue& queue, const Loans& loans, const Nodes&
   };
   for (const auto& [node, record] : records_) {
     const bool counts = is_confirmed(node) || accused.contains(node) || one_waits;
-    if (counts && !is_at_work(node, queue, loans)) suspects.push_back(node);
+    if (counts && !employer_of(node, queue, loans)) suspects.push_back(node);
   }
   sort_by_key(suspects, std::greater(), is_confirmed);
 

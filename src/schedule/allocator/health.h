@@ -27,9 +27,13 @@ class HealthJudge {
     std::set<JobId> accusers;
     bool convicted = false;  // As a coordinator, or by an earlier allocator.
     Seconds accused_at{};
+    // The job that it was at work for in the last round, and that job's remaining work.
+    std::optional<JobId> employer;
+    Seconds employers_work{};
   };
 
   std::set<NodeRef> hear(const Queue& queue, const Loans& loans, Seconds now);
+  void acquit(const std::set<NodeRef>& accused, const Queue& queue, const Loans& loans);
 
   std::map<NodeRef, Record> records_;
   bool has_judged_ = false;

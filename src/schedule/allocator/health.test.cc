@@ -31,7 +31,7 @@ class NodesHealth : public testing::Test {
 
   Verdicts judge() {
     for (LiveNode& one : read_live_nodes(ledger_)) nodes_[one.profile.id] = one;
-    Verdicts verdicts = judge_.judge(queue_, {}, nodes_, now_);
+    Verdicts verdicts = judge_.judge(queue_, loans_, nodes_, now_);
     publish(verdicts, nodes_, ledger_);
     return verdicts;
   }
@@ -47,6 +47,7 @@ class NodesHealth : public testing::Test {
   MemoryLedger ledger_;
   Nodes nodes_;
   Queue queue_;
+  Loans loans_;
   HealthJudge judge_;
   Seconds now_{};
   int jobs_ = 0;
@@ -61,6 +62,24 @@ TEST_F(NodesHealth, TwoJobsQuarantineANodeAndANewAllocatorKnowsItUntilItLapses) 
   EXPECT_EQ(judge(), (Verdicts{{ref_of(node(3)), Standing::kQuarantined}}));
   now_ += kFailureMemory + Seconds{1};
   EXPECT_EQ(count(Standing::kQuarantined), 0u);
+}
+
+TEST_F(NodesHealth, ANodeStaysSoundOnceAJobHasAdvancedOrEndedWithIt) {
+  for (const std::string_view outcome : {"advances", "ends", "only leaves"}) {
+    if (nodes_.empty()) add_hosts(7, 1);
+    accuse(3);
+    accuse(3);
+    const JobId job{"third"};
+    queue_[job].demand.in_use = {node(3).profile.id};
+    queue_[job].demand.remaining_work = Seconds{10};
+    loans_[job].nodes.emplace_back().node = ref_of(node(3));
+    EXPECT_EQ(count(Standing::kQuarantined), 0u);
+    if (outcome == "advances") queue_[job].demand.remaining_work /= 2;
+    judge();
+    if (outcome == "ends") queue_.clear();
+    loans_.clear();
+    EXPECT_EQ(count(Standing::kQuarantined), outcome == "only leaves" ? 1u : 0u) << outcome;
+  }
 }
 
 TEST_F(NodesHealth, ANodeIsUnreachableOnlyWhileItMissesEchoes) {

@@ -61,6 +61,22 @@ bool keeps_its_lead(const Applicant& preemptor, const Applicant& victim) {
          !victim.long_preempted() || kWaitPerRunTime * preemptor.time_left() < victim.time_left();
 }
 
+// Whether a job would only stop a preempted one again, and can end before that is due to go on.
+bool uses_the_pause(const Applicant& job, const Applicant& victim) {
+  const Seconds pause = victim.loan.stopped_at + kResumePatience - victim.now;
+  return job.entry->accepted_at <= victim.loan.stopped_at &&
+         job.time_left() < std::min(pause, victim.time_left() / kWaitPerRunTime);
+}
+
+void let_short_jobs_use_pauses(std::vector<Place>& places) {
+  for (auto next = places.begin(); next != places.end(); ++next) {
+    const Applicant& victim = *next->job;
+    if (!victim.preempted() || victim.running()) continue;
+    std::stable_partition(next, places.end(),
+                          [&](const Place& one) { return uses_the_pause(*one.job, victim); });
+  }
+}
+
 }  // namespace
 
 void sort_by_priority(std::vector<Applicant>& jobs, const Capacity& capacity) {
@@ -84,6 +100,7 @@ void sort_by_priority(std::vector<Applicant>& jobs, const Capacity& capacity) {
   std::ranges::sort(places, {}, [&](const Place& one) {
     return std::tuple(!one.resuming, one.turn, by_age(one));
   });
+  let_short_jobs_use_pauses(places);
 
   std::vector<Applicant> sorted;
   sorted.reserve(jobs.size());

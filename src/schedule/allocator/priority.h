@@ -8,8 +8,9 @@
 //      No job is due before an older one that has ever been stopped.
 //
 // A job that has preempted another stands just before it while that one waits; a newer one only for
-// kResumePatience, and then while it has a tenth as long left. Otherwise the order depends neither
-// on the time nor on who runs, so jobs do not take turns.
+// kResumePatience, and then while it has a tenth as long left. So do all jobs that were there when
+// it stopped, have a tenth as long left, and can end within that patience. Otherwise the order
+// depends neither on the time nor on who runs, so jobs do not take turns.
 #pragma once
 
 #include "schedule/allocator/capacity.h"

@@ -217,8 +217,8 @@ void Coordinator::update_demand() {
                                                 : 0;
   if (!job_.loan.recalled.empty()) next.loan_number = job_.loan.number;
 
-  const double done = tally_.done().steps / std::max<std::uint64_t>(job_.shape.steps(), 1);
-  const Seconds remaining = job_.shape.work * (1 - done);
+  const double done = tally_.done().work / job_.shape.work_of_runs();
+  const Seconds remaining = job_.shape.work * std::fdim(1, done);
   if (remaining < kRemainingWorkStep * next.remaining_work) next.remaining_work = remaining;
 
   const bool allocator_waits = next.excluded != demand_.excluded ||

@@ -244,7 +244,6 @@ void Members::compute(Gang& gang, Enlistment& leader) {
     return;
   }
   if (leader.assignment->resume_from && restore(gang, nature, task)) return;
-  leader.report.headway.reset();  // Its step says as much.
   const bool crawls =
       std::ranges::any_of(gang.members, [&](MachineNumber one) { return world_.disk_crawls(one); });
   const double slowness = (crawls ? 100 : 1) * (worst_link(gang) == Link::kTrickles ? 500 : 1) *
@@ -254,8 +253,14 @@ void Members::compute(Gang& gang, Enlistment& leader) {
   gang.step += steps / shape.work_of_run(task / shape.ranges());
   leader.report.costs.work += steps * shape.runs / shape.steps();
   leader.report.step = std::min<double>(gang.step, last_step_of(shape, task) - 1);
-  for (Rank rank = 1; rank < gang.members.size(); ++rank) {
-    member(gang, rank)->report.headway = Headway{task, static_cast<double>(leader.report.step)};
+  const auto done = static_cast<double>(leader.report.step);
+  const double in_slices = std::fdim(done, shape.invariant_steps);
+  const double work =
+      shape.invariant_work * (done - in_slices) / std::max<double>(shape.invariant_steps, 1) +
+      (1 - shape.invariant_work) * in_slices /
+          std::max<double>(shape.slice_steps * shape.slices, 1);
+  for (Rank rank = 0; rank < gang.members.size(); ++rank) {
+    member(gang, rank)->report.headway = Headway{task, done, work};
   }
   if (gang.step < last_step_of(shape, task)) {
     if (nature.saves && world_.now() - gang.saved_at >= leader.order.checkpoint_interval)

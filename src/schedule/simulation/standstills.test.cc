@@ -4,6 +4,8 @@
 #include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
+#include "base/codec.h"
+#include "ledger/jobs/keys.h"
 #include "ledger/jobs/status.h"
 #include "ledger/tunables.h"
 #include "plan/tunables.h"
@@ -516,6 +518,56 @@ TEST_F(Standstill, AJobThatCanSaveNothingMakesWayAndStillEnds) {
     cluster_->run_until(is_done, kForEver);
   }
   EXPECT_EQ(status(unsaved).state, JobState::kDone);
+}
+
+TEST_F(Standstill, AJobOnTrialGetsItsNodesBackAfterAnotherPassingFault) {
+  for (std::uint64_t seed = 0; seed < 8; ++seed) {
+    start(5, seed);
+    const JobId wide = run(long_job(5, 5), {.steps_per_node_second = kPace, .saves = false});
+    run(long_job(1, 1));
+    const Rank rank = status(wide).coordinator == status(wide).gangs[0].members[3] ? 2 : 3;
+    const MachineNumber victim = member(wide, rank);
+    const auto gets_a_new_gang = [&] {
+      const Epoch before = status(wide).gangs.at(0).epoch;
+      const auto is_new = [&](const GangStatus& gang) {
+        return gang.epoch != before && gang.current_step > 0;
+      };
+      return cluster_->run_until([&] { return std::ranges::any_of(status(wide).gangs, is_new); },
+                                 Seconds{60});
+    };
+    strike(*cluster_, Fault::kPause, victim, 0, Seconds{6.5});
+    ASSERT_TRUE(gets_a_new_gang());
+    cluster_->submit("ann", {.slice_steps = 5, .work = Seconds{0.5}}, {kPace});
+    ASSERT_TRUE(gets_a_new_gang());
+    strike(*cluster_, Fault::kPause, victim, 0, Seconds{6.5});
+    EXPECT_TRUE(gets_a_new_gang()) << seed;
+  }
+}
+
+TEST_F(Standstill, ShortJobsThatWaitTogetherStopALongOneOnce) {
+  start(7);
+  run(long_job(7, 7));
+  std::vector<JobId> jobs;
+  for (const char* owner : {"b", "c", "d", "e", "f", "g", "h", "i"}) {
+    const JobShape shape{.slice_steps = 70, .min_nodes = 7, .gang_size = 7, .work = Seconds{7}};
+    jobs.push_back(cluster_->submit(owner, shape, {kPace}));
+  }
+  pass(Seconds{25});
+  for (const JobId& job : jobs) EXPECT_EQ(status(job).state, JobState::kDone);
+}
+
+TEST_F(Standstill, AJobThatHasDoneMostOfItsStepsButLittleOfItsWorkMakesWay) {
+  start(5);
+  JobShape uneven = long_job(5, 5);
+  uneven.invariant_steps = 1000 * uneven.slice_steps;
+  uneven.invariant_work = 1e-6;
+  uneven.work = Seconds{5000};
+  const JobId job = cluster_->submit("ann", uneven, {1e6});
+  ASSERT_TRUE(cluster_->run_until(
+      [&] { return status(job).progress.steps_done > 0.9 * uneven.invariant_steps; }, kForEver));
+  pass(Seconds{2});
+  const auto entry = decode<QueueEntry>(cluster_->ledger().get(job_keys::queue(job))->value);
+  EXPECT_GT(entry.demand.remaining_work / uneven.work, 0.9);
 }
 
 TEST_F(Standstill, NoWorkIsThrownAwayMerelySoThatAnotherJobCanGrow) {

@@ -295,7 +295,9 @@ TEST_F(Uneven, ARunInDoublesIsNotTakenToLagBesideOneInSinglePrecision) {
   start({.nodes = 7},
         {.slices = 40, .slices_per_range = 40, .slice_steps = 50, .runs = 2, .check_work = 0.25});
   watch(Seconds{100});
-  EXPECT_NEAR(status().progress.fraction_done, 0.25 / 1.25, 1e-9);  // Only the check has finished.
+  ASSERT_EQ(status().progress.slices_done, 20u);  // Only one of the two runs has finished.
+  const double of_answer = static_cast<double>(status().progress.steps_done) / 2000 - 1;
+  EXPECT_NEAR(status().progress.fraction_done, (0.25 + of_answer) / 1.25, 1e-9);
   watch(kForEver);
   EXPECT_FALSE(duplicated_);
 }
