@@ -91,7 +91,9 @@ def sites(*charges):
         (sites([0], [1]), sites([0, 1], [0, 1])),
         (sites([1], [-1, 1]), sites([-1, 1], [-1, 1])),
         (sites([DOWN], [EMPTY, UP, DOWN]), sites(*[[EMPTY, UP, DOWN]] * 2)),
+        (sites([0, 1], [0, 1, 2]), sites(*[[0, 1, 2]] * 2)),
         (sites([-1, 1], [-2, 0, 2]), None),
+        (sites([-1, 1], [-3, -1, 1, 3]), None),
         (sites([UP, DOWN], [UP, DOWN]), None),
         ({0: {0: 1, 1: 1}, 1: {0: 1, 1: 2, 2: 1}}, None),
     ],
@@ -102,7 +104,14 @@ def test_a_sites_basis_is_that_of_its_kind(listed, whole):
 
 @pytest.mark.parametrize(
     "listed",
-    [sites([1], [1]), sites([UP], [DOWN]), sites([0, 1], [1, 2]), sites([UP], [UP, DOWN, BOTH])],
+    [
+        sites([1], [1]),
+        sites([UP, DOWN], [EMPTY, UP, DOWN, BOTH]),
+        sites([-1, 1], [-1, 0, 1]),
+        sites([UP], [DOWN]),
+        sites([0, 1], [1, 2]),
+        sites([UP], [UP, DOWN, BOTH]),
+    ],
 )
 def test_a_basis_that_no_site_shows_is_not_guessed(listed):
     with pytest.raises(harrow.Refused, match="symmray drops unused"):

@@ -504,6 +504,15 @@ def test_the_doctor_asks_of_a_large_disk_only_the_room_that_the_nodes_do(five, t
     assert not faults(done) and "of 200 GiB" in done.stdout
 
 
+def test_the_doctor_judges_each_node_of_a_local_cluster_by_its_own_budget():
+    with harrow.LocalCluster(nodes=5, memory="64MiB", disk="16MiB") as cluster:
+        data = cluster.layout["nodes"][3]["data"]
+        with open(f"{data}/store/ballast", "wb") as ballast:
+            ballast.write(bytes(15 << 20))
+        [fault] = faults(run_command("doctor", "--dir", cluster.directory, "--json"))
+        assert data in fault and "counts as full" in fault
+
+
 def test_the_doctor_finds_a_full_disk(configure, tmp_path):
     in_private = ("unshare", "--map-root-user", "--mount", "sh", "-c")
     (tmp_path / "data").mkdir()

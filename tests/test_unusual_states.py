@@ -110,5 +110,33 @@ def test_an_operator_whose_sign_follows_its_labels_is_refused():
         return up @ down
 
     assert 0 < harrow.expectations(state, {0: number(None, None)}).value < 1
-    with pytest.raises(harrow.Refused, match="how those are spelt"):
-        harrow.expectations(state, {0: number("a", "b")})
+    for first in "a", None:
+        with pytest.raises(harrow.Refused, match="how those are spelt"):
+            harrow.expectations(state, {0: number(first, "b")})
+
+
+@pytest.mark.parametrize("duals", [[True, True, True], [False, True, False], [True, False, True]])
+def test_fermions_on_dual_sites_are_sampled_as_their_dense_vector_is(duals):
+    two = {0: 1, 1: 1}
+    tensors = [
+        qtn.Tensor(
+            sr.utils.get_rand("Z2", [two] * 3, [True, False, dual], seed=site, fermionic=True),
+            [f"b{site}", f"b{(site + 1) % 3}", f"k{site}"],
+            f"I{site}",
+        )
+        for site, dual in enumerate(duals)
+    ]
+    names = {"sites": range(3), "site_tag_id": "I{}", "site_ind_id": "k{}"}
+    state = qtn.TensorNetwork(tensors).view_as(qtn.TensorNetworkGenVector, **names)
+    dense = state.contract(output_inds=state.site_inds).data.to_dense()
+    right = harrow.sample(qtn.MatrixProductState.from_dense(dense), 100)
+    assert np.array_equal(harrow.sample(state, 100), right)
+
+
+def test_a_gradient_on_sites_in_no_order_stays_as_narrow_as_the_lattice():
+    numbers = np.random.default_rng(0).permutation(120).reshape(40, 3)
+    bonds = [(int(numbers[a]), int(numbers[b])) for a, b in qtn.edges_2d_square(40, 3)]
+    state = qtn.TN_from_edges_rand(bonds, D=2, phys_dim=2, seed=1)
+    terms = dict.fromkeys(bonds, np.diag([1.0, -1, -1, 1]))
+    energy, _ = harrow.energy_and_gradient(state, terms, memory="1GiB", planning_seconds=0.3)
+    assert energy.stats.flops < 1e10

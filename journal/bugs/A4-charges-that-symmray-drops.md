@@ -10,11 +10,13 @@ The two ends of a bond may list different charges. We made each tensor dense in 
 
 - `einsum` never broadcasts an axis of symmray's.
 - With environments, each tensor keeps its own shape, and a matrix of ones and zeros joins it to its bond. Cutting the result in the client would have missed jobs that are picked up by name. A gradient is cut in the client, since its jobs are only parts.
-- `symmetry/sites.py` alone says what a site's basis is: that of the sites that list more. Where that is in doubt, it refuses.
+- `symmetry/sites.py` alone says what a site's basis is. Where that is in doubt, it refuses.
 
 We first meant to take the union of all sites. That numbers a Hubbard Néel state 0 and 1, where it was 1 and 2, so a union must now count from zero without a gap.
 
-Two things no array can show. A charge that all sites have dropped, while they keep the same two or more, looks like a smaller model. And a site that truly has only some of another's charges, such as a Kondo spin, is numbered like that one. The guide says both.
+Our second try numbered every site like one that lists more. An independent test showed that this renumbers a spin 1/2 beside a spin 3/2, which had been right. So only a site with one charge is renumbered, and other doubts are refused.
+
+Two losses no array can show: a charge that all sites have dropped, and both outermost charges of a spin. Each looks like a smaller model, and keeps the numbers of `to_dense()`.
 
 ## Test
 
@@ -22,4 +24,4 @@ Two things no array can show. A charge that all sites have dropped, while they k
 
 ## Cost
 
-One small tensor for each end that lacks a charge, in jobs with environments.
+One small tensor for each end that lacks a charge, in jobs with environments. `sample` and `amplitudes` refuse Kondo lattices and staggered charges, which look like pruned states, until every site lists the same charges.

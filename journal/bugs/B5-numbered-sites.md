@@ -8,7 +8,9 @@ Numbers were taken for places on a chain, and only parallel bonds share a job.
 
 ## Fix
 
-They count as places only if every bond joins successive numbers, or closes the ring.
+They count as places only if every bond joins successive numbers, or closes the ring. Otherwise the sites are numbered anew, along a sweep of their graph.
+
+Our first fix kept the given numbers for the gradient's thread. An independent test showed that this made a shuffled strip cost 2e23 flops.
 
 ## Test
 

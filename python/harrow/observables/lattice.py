@@ -10,6 +10,7 @@ from typing import Any
 
 import numpy as np
 
+from ..symmetry.drawing import by_layers
 from .states import Sites
 
 
@@ -22,8 +23,13 @@ class Lattice:
         if are_whole and len(set(map(len, points))) == 1:
             axes = np.argsort(-np.ptp(points, axis=0), kind="stable")
             self._points = dict(zip(sites, np.array(points)[:, axes].tolist(), strict=True))
-        self._sites = {tuple(point): site for site, point in self._points.items()}
         self._are_only_numbered = _are_only_numbered(self._points, neighbours or {})
+        if neighbours and self._are_only_numbered:  # Number them along a sweep instead.
+            old = {site: tuple(point) for site, point in self._points.items()}
+            graph = {old[site]: {old[one] for one in near} for site, near in neighbours.items()}
+            turns = {point: turn for turn, point in enumerate(by_layers(graph))}
+            self._points = {site: [turns[point]] for site, point in old.items()}
+        self._sites = {tuple(point): site for site, point in self._points.items()}
 
     def plaquette_around(self, sites: Sites) -> Sites | None:
         """The square of four sites that they span, if there is one."""

@@ -186,8 +186,8 @@ class _Chain:
         sites = [*self._drawn, *block]
         tensors: list[Any] = fermions.norm_with_identities([(site,) for site in sites])
         for place, site in enumerate(sites):
-            (identity, labels), index = tensors[place], self._state.indices[site]
-            projectors = np.einsum("sb,sk->sbk", *[np.eye(len(identity))] * 2)
+            (_, labels), index = tensors[place], self._state.indices[site]
+            projectors = fermions.projectors(site)
             if index in values:
                 tensors[place] = projectors[values[index]], (CONFIGURATION, *labels)
             else:

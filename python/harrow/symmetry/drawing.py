@@ -54,7 +54,7 @@ def draw(
     dimensions = set(map(len, graph))
     is_lattice = len(dimensions) == 1 and dimensions != {1}
     places: dict[int, Place] = {}
-    for site, across in (_by_coordinates(graph) if is_lattice else _by_layers(graph)).items():
+    for site, across in (_by_coordinates(graph) if is_lattice else by_layers(graph)).items():
         # An operator that has no tag goes between its site's ket and bra.
         own = sorted(members[site], key=lambda number: not tagged[number])
         own[1:] = sorted(own[1:], key=lambda number: bool(tagged[number]))
@@ -78,7 +78,7 @@ def _by_coordinates(sites: Collection[Site]) -> dict[Site, float]:
     return {site: ranks[columns[site]] for site in sorted(sites, key=lambda s: (s[along], s))}
 
 
-def _by_layers(graph: dict[Site, set[Site]]) -> dict[Site, float]:
+def by_layers(graph: dict[Site, set[Site]]) -> dict[Site, float]:
     """In the order of a breadth-first sweep from a far end of each component."""
     places: dict[Site, float] = {}
     for site in graph:

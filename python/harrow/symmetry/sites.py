@@ -13,41 +13,42 @@ _Sectors = frozenset[tuple[Any, int]]  # Charges with their sizes.
 
 
 def whole_bases(listed: Mapping[Hashable, Sizes]) -> dict[Hashable, Sizes]:
-    """By site. One that lists only some of another's sectors has lost the rest.
+    """By site. One with a single charge has lost the rest, which the other sites may show.
 
-    Raises Refused where the sites do not show what that one had.
+    Any other keeps its numbers. Raises Refused where those depend on whether it has lost some.
     """
     own = {site: frozenset(sizes.items()) for site, sizes in listed.items()}
     distinct = set(own.values())
-    if all(len(one) <= 1 for one in distinct):  # Each site's charge is fixed.
+    if not (kinds := [one for one in distinct if len(one) > 1]):
         together = frozenset().union(*distinct)
         kinds = [together] if _fit(together) and _count_from_zero(together) else []
-    else:
-        kinds = [one for one in distinct if not any(one < other for other in distinct)]
-    found = {sectors: _kind_of(sectors, kinds) for sectors in distinct}
+    found = {sectors: _basis_of(sectors, kinds) for sectors in distinct}
     for site, sectors in own.items():
         if sectors and not found[sectors]:
             raise Refused(
-                f"the states of site {site!r} cannot be numbered: its index lists only the charges "
-                f"{sorted(listed[site])}, since symmray drops unused ones, and the other sites do "
-                "not show which it had; list all of them on each site's index (docs/symmetry.md)"
+                f"the states of site {site!r} cannot be numbered: its index lists the charges "
+                f"{sorted(listed[site])}, but symmray drops unused ones, and it may have had "
+                "others; list the same charges on every site's index (docs/symmetry.md)"
             )
     return {site: dict(found[sectors]) for site, sectors in own.items()}
 
 
-def _kind_of(sectors: _Sectors, kinds: list[_Sectors]) -> _Sectors:
+def _basis_of(sectors: _Sectors, kinds: list[_Sectors]) -> _Sectors:
     """Empty if it is in doubt."""
-    around = [kind for kind in kinds if sectors <= kind]
-    if not around:
-        return frozenset()
-    kind = min(around, key=lambda one: (len(one), sorted(one)))
-    is_reduced = sectors != kind or len(kind) == 1
-    if is_reduced and not (_count_from_zero(kind) or _are_balanced(kind)):
-        return frozenset()
-    # Two kinds that overlap may both be what is left of a third.
-    rivals = (kind | other for other in kinds if kind & other and _fit(kind | other))
-    is_clear = all(_numbers(sectors, rival) == _numbers(sectors, kind) for rival in rivals)
-    return kind if is_clear else frozenset()
+    rivals = [sectors | kind for kind in kinds if sectors & kind and _fit(sectors | kind)]
+    if len(sectors) > 1:
+        rivals = [sectors, *(one for one in rivals if not _is_smaller_spin(sectors, one))]
+        basis = max(rivals, key=sorted)
+    else:
+        whole = [one for one in rivals if _count_from_zero(one) or _are_balanced(one)]
+        basis = max(whole, key=sorted, default=frozenset())
+    is_clear = all(_numbers(sectors, rival) == _numbers(sectors, basis) for rival in rivals)
+    return basis if is_clear else frozenset()
+
+
+def _is_smaller_spin(sectors: _Sectors, larger: _Sectors) -> bool:
+    between = {one for one in larger if min(sectors) <= one <= max(sectors)}
+    return between == sectors and _are_balanced(sectors)
 
 
 def _fit(sectors: _Sectors) -> bool:

@@ -88,7 +88,7 @@ class SymmetricState:
         operator, duals = in_blocks(operator), self._duals(sites, what)
         if list(operator.duals) != (wanted := duals + [not dual for dual in duals]):
             raise Refused(f"{what} has the duals {list(operator.duals)}, but needs {wanted}")
-        if self.fermionic and sum(mode.parity for mode in operator.dummy_modes) > 1:
+        if self.fermionic and sum(mode.parity for mode in operator.dummy_modes) > operator.parity:
             raise Refused(
                 f"{what} is a product of odd arrays with labels, so its sign depends on how those "
                 "are spelt; make its factors without labels, or make it as one array"
@@ -215,6 +215,12 @@ class SymmetricState:
         array: Array = matrix.reshape(shape * 2) * self._reversal(group)
         return array
 
+    def projectors(self, site: Hashable) -> Array:
+        """By state: the array that projects onto it, in place of the site's identity."""
+        [basis], [index] = self._bases_of((site,)), self._indices_of((site,))
+        signs = np.where(basis.parities() & index.dual, -1.0, 1.0)
+        return np.asarray(np.einsum("sb,sk->sbk", np.diag(signs), np.eye(len(basis))))
+
     def conjugation_signs(self) -> list[Array]:
         """By tensor: a bra's entries over the conjugates of its ket's, or 0 if forbidden."""
         ones = self._state.copy(deep=True)
@@ -266,10 +272,11 @@ class SymmetricState:
     def _identity(self, sites: Sites) -> Any:
         bases = self._bases_of(sites)
         shape = [len(basis) for basis in bases]
+        duals = [index.dual for index in self._indices_of(sites)]
         return self._from_dense(
             np.eye(math.prod(shape)).reshape(shape * 2) * self._reversal(sites) / math.prod(shape),
             [basis.charges() for basis in bases] * 2,
-            [False] * len(sites) + [True] * len(sites),
+            duals + [not dual for dual in duals],
         )
 
     def _from_dense(self, entries: Array, charges: list[list[Any]], duals: list[bool]) -> Any:

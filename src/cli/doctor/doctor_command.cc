@@ -28,15 +28,21 @@ void append(Findings& findings, const Findings& more) {
   findings.insert(findings.end(), more.begin(), more.end());
 }
 
+std::optional<Bytes> size_given_to(const LocalNode& node, std::string_view name) {
+  const auto flag = std::ranges::find(node.command, name);
+  return node.command.end() - flag > 1 ? std::optional(parse_bytes(flag[1])) : std::nullopt;
+}
+
 Findings examine_local_cluster(const ClusterFolder& cluster) {
   std::vector<Address> founders, others;
-  Bytes memory_cap = 0;
+  Findings disks;
   for (const LocalNode& node : cluster.read_nodes()) {
     (node.voter ? founders : others).push_back(Address::parse(node.address));
-    const auto flag = std::ranges::find(node.command, "--memory");
-    if (node.command.end() - flag > 1) memory_cap = std::max(memory_cap, parse_bytes(flag[1]));
+    disks.push_back(check_disk(node.data, size_given_to(node, "--disk"),
+                               size_given_to(node, "--memory").value_or(0)));
   }
-  Findings findings{check_disk(cluster.nodes_folder(), std::nullopt, memory_cap)};
+  Findings findings;
+  if (!disks.empty()) findings.push_back(std::ranges::max(disks, {}, &Finding::health));
   const HttpClientOptions access{.token = read_secret(cluster.secret_file()),
                                  .trust = cluster.trust()};
   append(findings, check_peers(access, founders, others, {}));
