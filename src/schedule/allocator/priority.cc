@@ -72,8 +72,9 @@ void let_short_jobs_use_pauses(std::vector<Place>& places) {
   for (auto next = places.begin(); next != places.end(); ++next) {
     const Applicant& victim = *next->job;
     if (!victim.preempted() || victim.running()) continue;
-    std::stable_partition(next, places.end(),
-                          [&](const Place& one) { return uses_the_pause(*one.job, victim); });
+    for (auto later = next + 1; later != places.end(); ++later) {
+      if (uses_the_pause(*later->job, victim)) next = std::rotate(next, later, later + 1);
+    }
   }
 }
 
