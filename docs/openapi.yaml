@@ -196,6 +196,7 @@ paths:
       summary: Writes a backup (backup.md), and answers when it is whole. For administrators.
       parameters:
         - {name: save_seconds, in: query, schema: {type: number, default: 120}, description: The most time for running jobs to save.}
+        - {name: close, in: query, schema: {type: boolean, default: false}, description: "Closes the cluster, so that every change which the backup would lack gets 503."}
         - &folder {name: folder, in: query, required: true, schema: {type: string}, description: "An absolute path, the same on every host."}
       responses: &backup
         "200":
@@ -213,7 +214,7 @@ paths:
                   tokens: {type: integer}
                   quotas: {type: integer}
                   bytes: {type: integer}
-                  lost_files: {type: integer, description: Inputs and results that no node could give to the backup.}
+                  lost_files: {type: integer, description: Inputs and results that no node could give to the backup. With `close` also the jobs whose saved work is left out.}
                   warnings: {type: array, items: {type: string}}
         "400": {$ref: "#/components/responses/Refused"}
         "401": {$ref: "#/components/responses/Unknown"}
@@ -227,6 +228,20 @@ paths:
       summary: Adds a backup to the cluster. For administrators.
       parameters: [*folder]
       responses: *backup
+
+  /v1/reopen:
+    post:
+      operationId: reopen
+      summary: Lets a cluster that a backup has closed take changes again. For administrators.
+      responses:
+        "200":
+          description: The cluster is open.
+          content:
+            application/json:
+              schema: {type: object, properties: {}}
+        "401": {$ref: "#/components/responses/Unknown"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/Unavailable"}
 
   /v1/usage:
     get:

@@ -156,4 +156,5 @@ def test_every_operation_answers_as_described(api, client, tmp_path):
     use_tokens(api)
     for route in ("POST /v1/backup", "POST /v1/restore"):
         api(route, params={"folder": str(tmp_path)})
+    api("POST /v1/reopen")
     assert api.succeeded == set(OPERATIONS)

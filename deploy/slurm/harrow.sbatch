@@ -3,13 +3,16 @@
 #
 #     sbatch --nodes 16 --exclusive --mem 240G --time 12:00:00 harrow.sbatch python night.py
 #
-# The command finds the cluster through its environment, and must save its results. Without a
-# command, the cluster serves until the job is cancelled, and others reach it after
-# `source harrow-JOB/env`. It needs five tasks, so on fewer hosts raise --ntasks-per-node.
+# The command finds the cluster through its environment. Without a command, the cluster serves
+# until the job is cancelled, and others reach it after `source harrow-JOB/env`. It needs five
+# tasks, so on fewer hosts raise --ntasks-per-node.
 #
-# Ten minutes before the time limit, it backs the cluster up and requeues itself. The next
-# allocation restores that and runs the command again, whose submissions find their jobs by their
-# idempotency keys. For a large backup, ask for more time: sbatch --signal B:USR1@1800.
+# However the allocation ends, the cluster is closed and backed up. The nodes' data is deleted only
+# if that succeeds; harrow-JOB/kept-data lists what is not.
+#
+# Ten minutes before the time limit, it does so and requeues itself. The next allocation restores
+# the backup and runs the command again, whose submissions find their jobs by their idempotency
+# keys. For a large backup, ask for more time: sbatch --signal B:USR1@1800.
 #
 #     HARROW_PROGRAM    default: `harrow`, on the PATH of every host
 #     HARROW_SCRATCH    a local disk; default: $TMPDIR, or /tmp
@@ -25,12 +28,156 @@
 #SBATCH --signal B:USR1@600
 #SBATCH --requeue
 #SBATCH --open-mode append
-set -euo pipefail
+
+# Not -e: Slurm's SIGTERM ends whichever program is running, and the script has to go on.
+set -uo pipefail
 
 export HARROW_PROGRAM=${HARROW_PROGRAM:-harrow}
 export first_port=${HARROW_PORT:-$((20000 + SLURM_JOB_ID % 10 * 100))}
-export folder=$PWD/harrow-$SLURM_JOB_ID  # Every host must see it.
-backup=${HARROW_BACKUP:-$folder/backup}
+
+# Every host must see this folder, and a job that is requeued keeps it. It has:
+#
+#     tasks     for each task: its number on its host, the host, its address, its node's folder
+#     voters    the addresses that founded the cluster
+#     unsaved   a copy of `tasks`, while those folders may have changes that no backup has
+#     ended     the command's exit code, from its end until the job's
+#     notes.*   what an allocation's script and tasks tell each other: see `declare_that`
+export folder=$PWD/harrow-$SLURM_JOB_ID
+export backup=${HARROW_BACKUP:-$folder/backup}
+export job=$SLURM_JOB_ID
+if [[ ${SLURM_ARRAY_TASK_ID:-} ]]; then
+  job=${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID  # One task's plain id names the whole array.
+  [[ -z ${HARROW_BACKUP:-} ]] || backup=${HARROW_BACKUP%/}-$SLURM_ARRAY_TASK_ID
+fi
+
+### For the script and its tasks alike
+
+# Notes need neither Slurm's controller nor any one host. Each is a file that is there from the
+# start, since NFS remembers for a while that a name is absent.
+#
+#     signalled    Slurm has sent SIGTERM, so it is ending the allocation
+#     disposable   the nodes' data may be deleted
+#     over         the nodes are to stop
+declare_that() { echo yes > "$notes/$1"; }
+is() { read -r _ 2> /dev/null < "$notes/$1"; }
+
+runs() { kill -0 "$1" 2> /dev/null; }
+
+# ends_within SECONDS PID
+ends_within() {
+  local deadline=$((SECONDS + $1))
+  while runs "$2" && (( SECONDS < deadline )); do sleep 0.1; done
+  ! runs "$2"
+}
+
+# end_process SIGNAL PID
+end_process() {
+  kill -s "$1" "$2" 2> /dev/null
+  ends_within 5 "$2" || kill -KILL "$2" 2> /dev/null
+}
+
+# Sets `left`, in seconds. If Slurm does not say, its last answer stands. No limit counts as a day.
+read_time_left() {
+  local answer
+  answer=$(SLURM_TIME_FORMAT=%s timeout -s KILL 5 squeue --jobs "$job" --noheader --format %e)
+  [[ ! $answer =~ ^[0-9]+$ ]] || time_limit=$answer
+  left=86400
+  [[ -z ${time_limit:-} ]] || left=$((time_limit - $(printf '%(%s)T')))
+}
+
+# Shows the tasks that this shell is there to take the cluster down.
+start_pulse() {
+  (
+    trap '' TERM
+    while runs $$ && ! is over; do
+      echo "$$ $SECONDS" > "$notes/pulse"
+      sleep 1
+    done
+  ) &> /dev/null &
+}
+
+# As `kept-data` lists them.
+node_folders() {
+  local number host data
+  while read -r number host _ data; do echo "$host-$number $host:$data"; done < "$folder/tasks"
+}
+
+release_data() {
+  declare_that disposable
+  local others
+  others=$(grep -vxFf <(node_folders) "$folder/kept-data" 2> /dev/null)
+  case $? in
+    0) echo "$others" > "$folder/kept-data" ;;
+    1) rm -f "$folder/kept-data" ;;
+  esac
+}
+
+# One try, for so many seconds. A job that is slow to save must leave time for copying the others.
+try_backup() {
+  local report status to_save=$(($1 > 30 ? $1 / 3 : 7))
+  ! is signalled || to_save=0  # The gangs have only just resumed.
+  report=$(timeout -s KILL "$1" "$HARROW_PROGRAM" backup "$backup" --close --save-seconds $to_save)
+  status=$?
+  # One that lacks a file fails, and so the data stays. But it has every change.
+  [[ -z $report ]] || rm -f "$folder/unsaved"
+  (( status != 0 )) || release_data
+  [[ -z $report ]] || echo "$report"
+  return $status
+}
+
+# Returns the last try's exit code. It leaves 25 s for stopping the nodes and requeueing. After
+# SIGTERM, nobody says when SIGKILL will follow, so it tries for five minutes.
+back_up() {
+  local tries status left began=$SECONDS
+  for ((tries = 1; ; ++tries)); do
+    read_time_left
+    local deadline=$((SECONDS + left - 25))
+    ! is signalled || (( deadline > began + 300 )) || deadline=$((began + 300))
+    try_backup $((deadline - SECONDS > 12 ? deadline - SECONDS : 12))
+    status=$?
+    ! is disposable || return 0
+    echo "The backup has failed. If none succeeds, the nodes' data stays: see $folder/kept-data" >&2
+    note_command_end
+    if (( SECONDS + 10 >= deadline )) || nodes_are_gone || [[ $tries -ge 3 && -e $folder/ended ]]
+    then
+      return $status
+    fi
+    if is signalled || [[ -e $folder/ended ]]; then sleep 1; else sleep 10; fi
+  done
+}
+
+# A task adds a line to the note `died` if its node does, and to `finished` when it has cleaned up.
+all_have() {
+  local lines tasks
+  mapfile lines < "$notes/$1"
+  mapfile tasks < "$folder/tasks"
+  (( ${#lines[@]} >= ${#tasks[@]} ))
+}
+
+nodes_are_gone() { is over || all_have died; }
+
+# A command that Slurm has ended has not done its work. Nor has one that failed while its cluster
+# was being taken away.
+note_command_end() {
+  [[ ${command_pid:-} ]] && ! runs "$command_pid" || return 0
+  wait "$command_pid"
+  local status=$?
+  command_pid=
+  sleep 0.5  # Slurm signals one process after another.
+  [[ -z $cancelled ]] || return 0
+  if (( status == 0 )) || { [[ -z $closing ]] && ! is signalled && ! is over; }; then
+    kill "$alarm" 2> /dev/null
+    exit_code=$status
+    echo $status > "$folder/ended"
+  fi
+}
+
+requeue() {
+  (( ${SLURM_RESTART_COUNT:-0} < ${HARROW_REQUEUES:-10} )) &&
+    timeout -s KILL 60 scontrol requeue "$job"
+}
+
+### In each task
 
 # Debian gives a machine's own name a loopback address, which others cannot use.
 own_ip() {
@@ -41,156 +188,268 @@ own_ip() {
   fi
 }
 
-# Sorted, these lines begin with one task of each host.
+# Prints its line of `tasks`. Sorted, these begin with one task of each host.
 introduce() {
-  echo "$SLURM_LOCALID $SLURMD_NODENAME $(own_ip):$((first_port + SLURM_LOCALID))"
+  local task data scratch=${HARROW_SCRATCH:-${TMPDIR:-/tmp}}
+  task="$SLURM_LOCALID $SLURMD_NODENAME $(own_ip):$((first_port + SLURM_LOCALID))"
+  data=$(grep -s "^$task " "$folder/unsaved" | cut -d' ' -f4-)
+  if [[ ! -O $data || ! -e $data/cluster ]]; then
+    mkdir -p "$scratch"
+    # Another user could make the folder first, if its name could be guessed.
+    data=$(mktemp -u "$scratch/harrow-$SLURM_JOB_ID-$SLURMD_NODENAME-$SLURM_LOCALID.XXXXXXXX")
+  fi
+  echo "$task $data"
+}
+
+# A sixth of the memory is left for etcd and the system. It has no grace, since Slurm's SIGTERM
+# ends every etcd too, and so nothing could be saved.
+start_node() {
+  local tasks mib
+  tasks=$(grep -c "^[0-9]* $SLURMD_NODENAME " "$folder/tasks")
+  mib=${SLURM_MEM_PER_NODE:-$((${SLURM_MEM_PER_CPU:-0} * SLURM_CPUS_ON_NODE))}
+  (( mib > 0 )) || mib=$(awk '/^MemAvailable/ { print int($2 / 1024) }' /proc/meminfo)
+  exec "$HARROW_PROGRAM" node ${HARROW_CONFIG:+--config "$HARROW_CONFIG"} "$@" \
+    --id "$id" --host "$SLURMD_NODENAME" --address "$address" --data "$data" \
+    --voters "$(< "$folder/voters")" ${contacts:+--contacts "$contacts"} \
+    --certificates "$folder/certificates" \
+    --memory "$((mib * 5 / 6 / tasks))MiB" --cores "$SLURM_CPUS_ON_NODE" \
+    --threads "$((SLURM_CPUS_ON_NODE > tasks ? SLURM_CPUS_ON_NODE / tasks : 1))" \
+    --grace-seconds 0 --log "$folder/logs/$id.log"
+}
+
+# For a script whose host has failed. After SIGTERM, Slurm has decided what becomes of the job.
+take_over() {
+  echo "The script has fallen silent, so $id takes the cluster down"
+  start_pulse
+  back_up
+  rm -f "$folder/env"
+  declare_that over
+  stop_node
+  sleep 2
+  is signalled || { [[ ! -e $folder/ended ]] && requeue; } || is signalled ||
+    timeout -s KILL 60 scancel "$job"
+}
+
+stop_node() {
+  [[ -z $node ]] || end_process INT "$node"
+  ! is disposable || (trap '' TERM; rm -rf "$data")
+  echo "$id" >> "$notes/finished"
 }
 
 run_node() {
-  local id=$SLURMD_NODENAME-$SLURM_LOCALID
-  local scratch=${HARROW_SCRATCH:-${TMPDIR:-/tmp}} data tasks mib
-  mkdir -p "$scratch"
-  # Another user could make a folder first, if its name could be guessed.
-  data=$(mktemp -d "$scratch/harrow-$SLURM_JOB_ID-$id.XXXXXXXX") || return
-  tasks=$(grep -c " $SLURMD_NODENAME " "$folder/tasks")
-  mib=${SLURM_MEM_PER_NODE:-$((${SLURM_MEM_PER_CPU:-0} * SLURM_CPUS_ON_NODE))}
-  (( mib > 0 )) || mib=$(awk '/^MemAvailable/ { print int($2 / 1024) }' /proc/meminfo)
+  local id=$SLURMD_NODENAME-$SLURM_LOCALID place address data node pulse heard silence=0 stopped
+  trap 'declare_that signalled' TERM
+  trap 'stopped=1' INT
+  read -r place _ address data < <(grep -n "^$SLURM_LOCALID $SLURMD_NODENAME " "$folder/tasks")
+  [[ -O $data ]] || mkdir -m 700 "$data" || return
+  start_node ${contacts:+--rejoin} &
+  node=$!
+  until is over || [[ $stopped ]]; do
+    sleep 1
+    if [[ $node ]] && ! runs "$node"; then
+      node=
+      sleep 0.2  # Slurm signals one process after another.
+      is signalled || echo "$id" >> "$notes/died"
+    fi
+    if [[ -z $node ]] && is signalled && ! is over; then  # The backup needs it.
+      start_node --rejoin &
+      node=$!
+    fi
 
-  # The node gets Slurm's SIGTERM too. This shell outlives it, to remove its data. A sixth of the
-  # memory is left for etcd and the system.
-  trap : TERM INT
-  "$HARROW_PROGRAM" node ${HARROW_CONFIG:+--config "$HARROW_CONFIG"} \
-    --id "$id" --host "$SLURMD_NODENAME" --address "$(introduce | cut -d' ' -f3)" \
-    --voters "$HARROW_ADDRESS" --certificates "$folder/certificates" --data "$data" \
-    --memory "$((mib * 5 / 6 / tasks))MiB" --cores "$SLURM_CPUS_ON_NODE" \
-    --threads "$((SLURM_CPUS_ON_NODE > tasks ? SLURM_CPUS_ON_NODE / tasks : 1))" \
-    --grace-seconds 0 --log "$folder/logs/$id.log" || true
-  if [[ -e $folder/not-backed-up ]]; then
-    echo "$id $SLURMD_NODENAME:$data" >> "$folder/kept-data"
-  else
-    rm -rf "$data"
-  fi
+    # The tasks lose patience one after another, and the first to do so starts a pulse of its own.
+    read -r pulse < "$notes/pulse"
+    if [[ $pulse == "$heard" ]]; then (( ++silence )); else heard=$pulse silence=0; fi
+    if (( silence > 30 + 5 * ${place%:*} )) || { (( silence > 3 + ${place%:*} )) && is signalled; }
+    then
+      take_over &>> "$folder/logs/take-over"
+      return
+    fi
+  done
+  stop_node
 }
-export -f own_ip introduce run_node
+export -f $(compgen -A function)
+
+### In the script
 
 in_each_task() {
   srun --job-name "$1" --export ALL --overlap --no-kill --kill-on-bad-exit=0 --wait 0 \
     --cpu-bind none bash -c "$1"
 }
 
-live_nodes() {
-  "$HARROW_PROGRAM" nodes --json --patience 1 2>/dev/null | grep -o '"alive":true' | wc -l
+list_tasks() {
+  in_each_task introduce | sort -n > "$folder/tasks"
+  task_count=$(wc -l < "$folder/tasks")  # Some releases of Slurm leave SLURM_NTASKS unset.
+  (( task_count < 5 )) || return 0
+  echo "Harrow needs five tasks, not $task_count; raise --nodes or --ntasks-per-node" >&2
+  exit 2
 }
 
+addresses() { cut -d' ' -f3 | paste -sd,; }
+count_hosts() { cut -d' ' -f2 | sort -u | wc -l; }
+missing_tasks() { grep -vxFf "$folder/tasks" "$folder/unsaved"; }
+
+# Whether the last allocation's folders are here, but for as many as a cluster may lose.
+can_resume() {
+  (( $(missing_tasks | wc -l) <= 2 )) ||
+    (( $(missing_tasks | count_hosts) == 1 && $(count_hosts < "$folder/unsaved") >= 3 ))
+}
+
+# A command submits its jobs again. Nobody would repeat what other clients have been confirmed.
+do_without_unsaved_data() {
+  echo "The last allocation ended without a backup, and this one cannot reach its nodes' data," \
+    "which stays where $folder/kept-data says" >&2
+  if (( $# == 0 )); then
+    echo "Requeue the job on those hosts, or remove $folder/unsaved to give that data up" >&2
+    exit 1
+  fi
+  echo "The command repeats whatever is not in $backup" >&2
+  rm "$folder/unsaved" || exit
+  list_tasks
+}
+
+live_nodes() {
+  "$HARROW_PROGRAM" nodes --json --patience 1 2> /dev/null | grep -o '"alive":true' | wc -l
+}
+
+# wait_for_nodes COUNT SECONDS
 wait_for_nodes() {
-  local tasks deadline=$((SECONDS + 120))
-  tasks=$(wc -l < "$folder/tasks")
-  until (( $(live_nodes) == tasks )); do
-    if (( SECONDS > deadline )) || ! kill -0 "$nodes" 2>/dev/null; then
-      echo "$(live_nodes) of $tasks nodes have started; see $folder/logs" >&2
-      (( $(live_nodes) >= 5 )) && return
-      exit 1
-    fi
+  local deadline=$((SECONDS + $2))
+  until (( $(live_nodes) >= $1 )); do
+    (( SECONDS < deadline )) && runs "$step" && ! nodes_are_gone || return
     sleep 0.5
   done
 }
 
-# Nothing if Slurm does not say.
-seconds_left() {
-  local end
-  end=$(SLURM_TIME_FORMAT=%s squeue --jobs "$SLURM_JOB_ID" --noheader --format %e) || true
-  [[ ! $end =~ ^[0-9]+$ ]] || echo $((end - $(date +%s)))
-}
-
-# A short allocation gets its signal as soon as it begins. It computes for two thirds of its time.
-use_a_short_allocation() {
-  local left until
-  left=$(seconds_left)
-  [[ $left ]] && (( left <= 660 )) || return 0
-  until=$(((SECONDS + left) * 2 / 3))
-  while (( SECONDS < until )) && kill -0 "$awaited" 2>/dev/null; do sleep 1; done
-}
-
-# Until it succeeds, or the command ends. Meanwhile nothing may be deleted.
-back_up() {
-  local left
-  while kill -0 "$awaited" 2>/dev/null; do
-    touch "$folder/not-backed-up"
-    left=$(seconds_left)
-    # A job that is slow to save must leave time for copying the others.
-    "$HARROW_PROGRAM" backup "$backup" ${left:+--save-seconds $((left > 30 ? left / 3 : 10))} &
-    if wait $!; then
-      rm "$folder/not-backed-up"
-      return
-    fi
-    echo "The backup has failed. If none succeeds, the nodes' data stays: see $folder/kept-data" >&2
-    sleep 10 &
-    wait $! || true
-  done
-  return 1
-}
-
-requeue() {
-  if (( ${SLURM_RESTART_COUNT:-0} < ${HARROW_REQUEUES:-10} )) && scontrol requeue "$SLURM_JOB_ID"
-  then
-    echo "Job $SLURM_JOB_ID is requeued, and will go on from $backup"
+start_cluster() {
+  export contacts=
+  if [[ -e $folder/unsaved ]]; then
+    echo "Going on from the nodes' data of the last allocation"
+    contacts=$(grep -xFf "$folder/tasks" "$folder/unsaved" | sed 16q | addresses)
   else
-    echo "To go on from $backup, submit again with HARROW_BACKUP set to it"
+    echo "$HARROW_ADDRESS" > "$folder/voters" || exit
+  fi
+  node_folders >> "$folder/kept-data" && sort -u -o "$folder/kept-data" "$folder/kept-data" || exit
+  start_pulse
+  in_each_task run_node &
+  step=$!
+  # A ledger restarts only with all its voters. Each change was on three disks, so one is here.
+  if [[ $contacts && $(missing_tasks) ]] && ! wait_for_nodes 1 30; then
+    "$HARROW_PROGRAM" recover --address "$contacts" --certificates "$folder/certificates" \
+      --accept-the-risk || exit
+  fi
+  if ! wait_for_nodes "$task_count" 120; then
+    echo "$(live_nodes) of $task_count nodes have started; see $folder/logs" >&2
+    (( $(live_nodes) >= 5 )) || exit 1
   fi
 }
 
-stop_nodes() {
-  local step
-  step=$(squeue --steps --jobs "$SLURM_JOB_ID" --noheader --format '%i %j' |
-         awk '$2 == "run_node" { print $1 }') || true
-  [[ -z $step ]] || scancel --signal INT "$step" || true
-  [[ -z ${nodes:-} ]] || wait "$nodes" || true
+fill_cluster() {
+  local source
+  [[ -z $contacts ]] || "$HARROW_PROGRAM" reopen > /dev/null || exit
+  for source in "$backup" "${HARROW_BACKUP:-$backup}"; do
+    [[ -e $source/harrow-backup ]] || continue
+    "$HARROW_PROGRAM" restore "$source" || exit
+    break
+  done
+}
+
+# Requeues the job just before its limit, should the script itself hang, as on a shared folder.
+start_alarm() {
+  (
+    until read_time_left; (( left <= 3 )); do
+      for ((due = SECONDS + left - 3; SECONDS < due; )); do sleep 1 && runs $$ || exit; done
+    done
+    requeue
+  ) &> /dev/null &
+  alarm=$!
 }
 
 # Data that is kept is of use only with its certificates.
 take_down() {
-  trap '' TERM USR1
+  trap 'cancelled=1' TERM
+  trap - EXIT
+  [[ -z $command_pid ]] || end_process TERM "$command_pid"
   rm -f "$folder/env"
-  [[ -e $folder/not-backed-up || -e $folder/kept-data || ${goes_on:-} ]] ||
-    rm -rf "$folder/certificates"
-  stop_nodes
+  [[ -z $step || $served || $contacts ]] || release_data  # It has nothing but what was restored.
+  declare_that over
+  local deadline=$((SECONDS + 12))
+  while [[ $step ]] && { runs "$step" || is signalled; } && ! all_have finished; do
+    (( SECONDS < deadline )) || break
+    sleep 0.1
+  done
+  [[ -e $folder/kept-data || $goes_on && -z $cancelled ]] || rm -rf "$folder/certificates"
+  is signalled || rm -f "$folder/ended"  # Or else Slurm may requeue the job.
+  kill "$alarm" 2> /dev/null
 }
 
-mkdir -p "$folder/logs"
+if [[ -e $folder/ended ]]; then
+  exit_code=$(< "$folder/ended")
+  rm "$folder/ended"
+  if (( ${SLURM_RESTART_COUNT:-0} > 0 )); then
+    echo "The command has ended in the last allocation"
+    exit "$exit_code"
+  fi
+fi
+
+step= command_pid= served= warned= closing= cancelled= goes_on= exit_code=
+start_alarm
+mkdir -p "$folder/logs" && notes=$(mktemp -d "$folder/notes.XXXXXX") || exit
+touch "$notes"/{signalled,disposable,over,pulse,died,finished} || exit
+export notes
 trap take_down EXIT
 trap 'exit 143' TERM
-trap 'limit_is_near=1' USR1
-rm -f "$folder/not-backed-up"  # A job that was requeued has the same folder, and certificates.
-"$HARROW_PROGRAM" certificates "$folder/certificates" > /dev/null
-in_each_task introduce | sort -n > "$folder/tasks"
-task_count=$(wc -l < "$folder/tasks")  # Some releases of Slurm leave SLURM_NTASKS unset.
-if (( task_count < 5 )); then
-  echo "Harrow needs five tasks, not $task_count; raise --nodes or --ntasks-per-node" >&2
-  exit 2
-fi
+trap 'warned=1' USR1
+rm -f "$folder/env"
+read_time_left
+"$HARROW_PROGRAM" certificates "$folder/certificates" > /dev/null || exit
+
+list_tasks
+[[ ! -e $folder/unsaved ]] || can_resume || do_without_unsaved_data "$@"
+HARROW_ADDRESS=$(head -5 "$folder/tasks" | addresses)
+export HARROW_ADDRESS
+export HARROW_TOKEN_FILE=$folder/certificates/admin.token HARROW_CA_FILE=$folder/certificates/ca.pem
+start_cluster
+fill_cluster
+
+trap 'cancelled=1; declare_that signalled' TERM
+cp "$folder/tasks" "$notes/tasks" && mv "$notes/tasks" "$folder/unsaved" || exit
+served=1
 cat > "$folder/env" <<END
-export HARROW_ADDRESS=$(head -5 "$folder/tasks" | cut -d' ' -f3 | paste -sd,)
-export HARROW_TOKEN_FILE="$folder/certificates/admin.token"
-export HARROW_CA_FILE="$folder/certificates/ca.pem"
+export HARROW_ADDRESS=$HARROW_ADDRESS
+export HARROW_TOKEN_FILE="$HARROW_TOKEN_FILE"
+export HARROW_CA_FILE="$HARROW_CA_FILE"
 END
-source "$folder/env"
-
-in_each_task run_node &
-nodes=$!
-wait_for_nodes
-if [[ -e $backup/harrow-backup ]]; then "$HARROW_PROGRAM" restore "$backup"; fi
 echo "Harrow is ready: source $folder/env"
-
-# In the background, so that a signal is handled at once.
-if (( $# )); then "$@" & fi
-awaited=$!
-until [[ ${limit_is_near:-} ]] || ! kill -0 "$awaited" 2>/dev/null; do wait "$awaited" || true; done
-if [[ ${limit_is_near:-} ]] && use_a_short_allocation && back_up; then
-  goes_on=1
-  (( $# == 0 )) || kill "$awaited" 2>/dev/null || true
-  stop_nodes
-  requeue
-  exit 75  # EX_TEMPFAIL: the work is not done.
+if (( $# )); then
+  "$@" &
+  command_pid=$!
 fi
-wait "$awaited"
-(( $# == 0 )) || rm -f "$folder/not-backed-up"  # The command has saved its results.
+
+close_at=
+until is signalled || is over || [[ $cancelled || $close_at && $SECONDS -ge $close_at ]]; do
+  if (( $# )); then runs "$command_pid"; else runs "$step" && ! nodes_are_gone; fi || break
+  if [[ $warned && -z $close_at ]]; then
+    # A short allocation is warned as soon as it begins. It computes for two thirds of its time.
+    read_time_left
+    close_at=$((left <= 660 ? (SECONDS + left) * 2 / 3 : 0))
+  else
+    sleep 0.2
+  fi
+done
+note_command_end
+closing=1
+back_up
+# A folder that is refused now would be refused in every further allocation.
+(( $? == 2 )) || goes_on=1
+note_command_end
+[[ -z $exit_code ]] || goes_on=
+take_down
+
+[[ -z $exit_code ]] || exit "$exit_code"
+[[ -z $cancelled ]] || exit 143
+if [[ $goes_on ]] && { requeue || [[ $cancelled ]]; }; then
+  echo "Job $job is requeued"
+elif [[ ! -e $folder/unsaved ]]; then
+  echo "To go on from $backup, submit again with HARROW_BACKUP set to it"
+fi
+exit 75  # EX_TEMPFAIL: the work is not done.

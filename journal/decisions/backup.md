@@ -41,4 +41,4 @@ In the soak, with a node killed and the cores shared with two other clusters, tw
 
 ## Not tried
 
-NFS, Lustre and a stall of either; real hosts; checkpoints beyond a few hundred MiB. Slurm's own preemption sends SIGTERM to etcd too, so no backup can follow it: such a job goes on from its last one.
+NFS, Lustre and a stall of either; real hosts; checkpoints beyond a few hundred MiB.

@@ -1,5 +1,8 @@
 #include "ledger/durable_ledger.h"
 
+#include <algorithm>
+
+#include "ledger/archive/keys.h"
 #include "ledger/entries.h"
 #include "ledger/roster.h"
 
@@ -12,6 +15,15 @@ std::string refusal(const Entry& growing) {
       "a change must survive two failures, but the ledger has only {} of its {} voters yet; if "
       "this lasts, start more nodes",
       decode<std::uint32_t>(growing.value), kFullSet);
+}
+
+constexpr char kClosedNotice[] =
+    "the cluster is closed for its last backup, and takes no change; try again when that has been "
+    "restored, or the cluster reopened";
+
+bool changes_a_subject(const Transaction& transaction) {
+  return std::ranges::any_of(transaction.puts,
+                             [](const Put& put) { return put.key.starts_with(archive::kDue); });
 }
 
 }  // namespace
@@ -31,14 +43,19 @@ Outcome DurableLedger::commit(const Transaction& transaction) {
     key_is_kept_ = true;
   }
   Transaction guarded = transaction;
-  guarded.conditions.push_back(absent(kGrowingKey));
-  guarded.reads.push_back(kGrowingKey);
+  const auto bar_with = [&](const char* key) {
+    guarded.conditions.push_back(absent(key));
+    guarded.reads.emplace_back(key);
+  };
+  bar_with(kGrowingKey);
+  if (changes_a_subject(transaction)) bar_with(kClosedKey);
   Outcome outcome = ledger_.commit(guarded);
-  if (outcome.reads.empty()) return outcome;
-  if (const auto& growing = outcome.reads.back()) {
-    return {.verdict = Verdict::kNotSent, .reason = refusal(*growing)};
+  for (; outcome.reads.size() > transaction.reads.size(); outcome.reads.pop_back()) {
+    if (const auto& bar = outcome.reads.back()) {
+      return {.verdict = Verdict::kNotSent,
+              .reason = bar->key == kClosedKey ? kClosedNotice : refusal(*bar)};
+    }
   }
-  outcome.reads.pop_back();
   return outcome;
 }
 

@@ -4,6 +4,9 @@
 // to grow first, and holds kGrowingKey until it has. Every write made here is conditional on that
 // key's absence, so it does not matter what the writing node believes about the voters. Reads are
 // always served. What the voters need in order to grow, such as registrations, bypasses this.
+//
+// In the same way, every change of a job, a token or a quota is conditional on the cluster being
+// open. Such a transaction is known by its due mark (archive/keys.h).
 #pragma once
 
 #include <atomic>
@@ -26,6 +29,9 @@ inline constexpr char kRestoringKey[] = "ledger/restoring";
 inline constexpr char kRestoringNotice[] =
     "the ledger has been recovered, and its jobs are being restored from the nodes' disks";
 
+// While the cluster is closed: from before its last backup reads anything (docs/backup.md).
+inline constexpr char kClosedKey[] = "backup/closed";
+
 // Throws Unavailable while the ledger is growing. For whoever confirms a change, or deletes a file,
 // on the strength of a read alone: a write from before a recovery may be on one disk.
 void require_durable(Ledger& ledger);
@@ -35,7 +41,7 @@ class DurableLedger : public Ledger {
   DurableLedger(Ledger& ledger, std::size_t founders)
       : ledger_(ledger), key_is_kept_(founders >= kDurableVoters) {}
 
-  // While the ledger is growing, a write is "not sent".
+  // While the ledger is growing, a write is "not sent". So is a change while the cluster is closed.
   Outcome commit(const Transaction& transaction) override;
   Page read_page(const PageRequest& request) override { return ledger_.read_page(request); }
   Reads glance(const std::vector<std::string>& keys) override { return ledger_.glance(keys); }

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/codec.h"
+#include "ledger/archive/keys.h"
 #include "ledger/lineage.h"
 #include "ledger/memory_ledger.h"
 
@@ -32,6 +33,24 @@ TEST(DurableLedger, WhileTheLedgerGrowsItIsReadButNotChanged) {
     EXPECT_EQ(outcome.verdict, verdict);
     EXPECT_EQ(outcome.reads, Reads{members.get("key")});
   }
+}
+
+TEST(DurableLedger, AClosedClusterKeepsItsBooksButChangesNoJob) {
+  MemoryLedger members;
+  DurableLedger ledger(members, kFullSet);
+  Transaction change = kWrite;
+  change.puts.push_back(archive::due_mark(archive::subject_of({"j1"})));
+  members.commit({.puts = {{kClosedKey, ""}}});
+  const Outcome outcome = ledger.commit(change);
+  EXPECT_EQ(outcome.verdict, Verdict::kNotSent);
+  EXPECT_THAT(outcome.reason, testing::HasSubstr("closed"));
+  EXPECT_FALSE(ledger.get("key"));
+  EXPECT_TRUE(ledger.commit({.puts = {{"progress", "v"}}}).committed());
+
+  members.commit({.deletes = {kClosedKey}});
+  const Outcome later = ledger.commit(change);
+  EXPECT_TRUE(later.committed());
+  EXPECT_EQ(later.reads, Reads{members.get("key")});
 }
 
 TEST(DurableLedger, TooFewFoundersTakeNoWriteBeforeTheirFirstRoster) {

@@ -93,6 +93,7 @@ def test_near_its_time_limit_a_job_is_backed_up_and_requeued_and_goes_on(tmp_pat
           sleep 0.2
         done
         : > slow.toml
+        sleep 2  # Slurm refuses to start a job in the second in which it ended.
         scontrol update JobId=1 StartTime=now""",
     )
     (job, _), (same_job, step) = re.findall(r"found job (\w+) at step (\d+)", output)
@@ -113,3 +114,62 @@ def test_nothing_is_deleted_if_the_backup_fails(tmp_path):
         rm -r scratch/* harrow-1/certificates && echo 'and the certificates'""",
     )
     assert "kept 6 of 6\nand the certificates" in output
+
+
+SERVE = f"-N 3 --ntasks-per-node 2 --mem 300M --time 60 {SCRIPT}"
+HELPERS = f"""
+ready() {{ until (( $(cat slurm-*.out | grep -c 'is ready') == $1 )); do sleep 0.2; done 2>&-; }}
+state() {{ squeue --noheader --jobs $1 --format %T; }}
+start_again() {{
+  until [[ $(state $1) == PENDING ]]; do sleep 0.2; done
+  sleep 2  # Slurm refuses to start a job in the second in which it ended.
+  scontrol update JobId=$1 StartTime=now
+}}
+solve() {{ (source harrow-1/env; {sys.executable} -m tests.slurm.night --gently); }}
+count_jobs() {{ (source harrow-1/env; echo "done: $($HARROW_PROGRAM jobs | grep -c done)"); }}
+"""
+
+
+@pytest.mark.parametrize(
+    "event",
+    ["sbatch -p urgent -N 3 --exclusive --mem 900M -o /dev/null --wrap true", "scontrol requeue 1"],
+    ids=["preempted", "requeued"],
+)
+def test_a_job_that_slurm_takes_away_is_backed_up_and_goes_on(tmp_path, event):
+    output = try_out(
+        tmp_path,
+        f"""{HELPERS}
+        sbatch {SERVE}; ready 1; solve
+        {event}
+        start_again 1; ready 2; count_jobs; scancel 1""",
+    )
+    assert "done: 1" in output and "Added from" in output
+
+
+def test_the_last_task_of_an_array_leaves_its_sibling_alone(tmp_path):
+    output = try_out(
+        tmp_path,
+        f"""{HELPERS}
+        sbatch --array 0-1 -o slurm-%j.out {SERVE}; ready 2; solve
+        scancel --batch --signal USR1 1_1
+        start_again 1_1; ready 3; count_jobs
+        echo "sibling: $(state 1_0) $(grep -c 'is ready' slurm-2.out)"
+        scancel 1""",
+    )
+    assert "done: 1" in output and "sibling: RUNNING 1" in output
+
+
+def test_the_other_hosts_back_up_and_requeue_when_the_first_fails(tmp_path):
+    output = try_out(
+        tmp_path,
+        f"""{HELPERS}
+        sbatch {SERVE}; ready 1; solve
+        tasks=$(grep -lzs '^SLURMD_NODENAME=host1$' /proc/[0-9]*/environ | cut -d/ -f3)
+        parents=$(ps -o ppid= -p "$(echo $tasks)" | awk '$1 > 1')
+        kill -KILL $(< /run/slurm/host1.pid) $parents $tasks
+        rm -r scratch/*host1*
+        until grep -q Requeuing slurmctld.log; do sleep 0.2; done
+        slurmd -N host1; scontrol update NodeName=host1 State=RESUME
+        start_again 1; ready 2; count_jobs; scancel 1""",
+    )
+    assert "done: 1" in output and "Added from" in output

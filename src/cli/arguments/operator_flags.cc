@@ -166,6 +166,8 @@ void add_backup_commands(CLI::App& app, ExitCode& exit_code) {
           .add_option("--save-seconds", backup.save_seconds,
                       "The most time for running jobs to save; by default 120")
           ->check(CLI::NonNegativeNumber);
+      flags.add_flag("--close", backup.close,
+                     "Make it the last: the cluster confirms no change that the backup lacks");
     }
     add_access(flags, backup.access);
     add_format(flags, backup.format);
@@ -174,6 +176,10 @@ void add_backup_commands(CLI::App& app, ExitCode& exit_code) {
       &BackupCommand::back_up);
   add("restore", "Add a backup's jobs, results, tokens and quotas to a running cluster",
       &BackupCommand::restore);
+  auto [flags, reopen] = add_command<BackupCommand>(
+      app, "reopen", "Let a cluster take changes again after `backup --close`", exit_code,
+      &BackupCommand::reopen);
+  add_access(flags, reopen.access);
 }
 
 void add_recover(CLI::App& app, ExitCode& exit_code) {

@@ -21,6 +21,7 @@ ExitCode request(const BackupCommand& command, std::string_view route, std::stri
   client.discover_nodes();
   std::string target = fmt::format("/v1/{}?folder={}", route, url_escape(folder));
   if (command.save_seconds) target += fmt::format("&save_seconds={:.3f}", *command.save_seconds);
+  if (command.close) target += "&close=true";
   const nlohmann::json reply = client.request("POST", target, kLongestWork);
   if (command.format == Format::kJson) {
     fmt::print("{}\n", reply.dump());
@@ -44,6 +45,12 @@ ExitCode BackupCommand::back_up() const {
 
 ExitCode BackupCommand::restore() const {
   return request(*this, "restore", "Added from");
+}
+
+ExitCode BackupCommand::reopen() const {
+  ClusterClient(access).request("POST", "/v1/reopen", kLongestWork);
+  fmt::print("The cluster is open\n");
+  return ExitCode::kSuccess;
 }
 
 }  // namespace harrow

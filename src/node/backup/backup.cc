@@ -2,7 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "ledger/calls.h"
+#include "ledger/durable_ledger.h"
 #include "node/archive/tunables.h"
+#include "node/backup/turn.h"
 
 namespace harrow::backup {
 
@@ -18,6 +21,12 @@ void Summary::warn(std::string warning) {
   constexpr std::size_t kMostWarnings = 20;
   spdlog::warn("{}", warning);
   if (warnings.size() < kMostWarnings) warnings.push_back(std::move(warning));
+}
+
+// It takes the turn, so that it cannot open a cluster under a backup that is being written.
+void reopen(Ledger& ledger, const std::string& call, const std::stop_token& stop) {
+  const Turn turn(ledger, stop);
+  if (!was_served(ledger, call)) turn.commit(claiming(call, {.deletes = {kClosedKey}}));
 }
 
 std::vector<archive::Snapshot> read_snapshots(Ledger& ledger,

@@ -19,18 +19,30 @@ struct Summary {
   std::uint64_t tokens = 0;
   std::uint64_t quotas = 0;
   Bytes bytes = 0;
-  std::uint64_t lost_files = 0;       // Inputs and results that no node could give to the backup.
+  // Inputs and results that no node could give to the backup. One that closes the cluster also
+  // counts each job whose saved work it lacks, since the nodes' disks then have more than it.
+  std::uint64_t lost_files = 0;
   std::vector<std::string> warnings;  // The first few.
 
   void count(const archive::Snapshot& snapshot);
   void warn(std::string warning);
 };
 
+struct Options {
+  // A job that has not saved by then is taken at its last checkpoint.
+  Seconds time_to_save{};
+  // The cluster confirms nothing that the backup lacks: it is closed while it is read, and stays so
+  // if the backup is written. If that fails, or its node does, the cluster is open again.
+  bool closes = false;
+};
+
 // It has all that was confirmed before this call. It replaces an earlier backup in the folder only
-// if the cluster has all that was in that. A job that has not saved in time is taken at its last
-// checkpoint.
-Summary write_backup(const NodeParts& parts, const Folder& folder, Seconds time_to_save,
+// if the cluster has all that was in that.
+Summary write_backup(const NodeParts& parts, const Folder& folder, const Options& options,
                      const std::stop_token& stop);
+
+// Opens a cluster that a backup has closed. For `call`, see ledger/calls.h.
+void reopen(Ledger& ledger, const std::string& call, const std::stop_token& stop);
 
 // Reads the whole backup through, and compares it with the cluster, before it changes anything.
 Summary restore_backup(const NodeParts& parts, const archive::Writer& archive, const Folder& folder,

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "ledger/durable_ledger.h"
 #include "ledger/entries.h"
 #include "ledger/jobs/blobs.h"
 #include "ledger/jobs/keys.h"
@@ -33,6 +34,11 @@ class Restorer {
       : parts_(parts), archive_(archive), folder_(folder), stop_(stop), turn_(parts.ledger, stop) {}
 
   Summary restore() {
+    if (ledger_.get(kClosedKey)) {
+      throw Refused(
+          "this cluster was closed by its last backup; restore into another, or run "
+          "`harrow reopen` first");
+    }
     const Head head = folder_.read_head();
     for (const Piece& volume : head.volumes) examine(volume);
     dispatcher_.run(std::exchange(checks_, {}));

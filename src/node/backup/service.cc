@@ -11,15 +11,54 @@
 #include "node/backup/tunables.h"
 
 namespace harrow::backup {
+namespace {
+
+HttpResponse report(std::string_view name, const Folder& folder, const Summary& summary) {
+  spdlog::info("{} of {} jobs and {} in {} is done", name, summary.jobs,
+               format_bytes(summary.bytes), folder.path().string());
+  return json_response({{"folder", folder.path().string()},
+                        {"jobs", summary.jobs},
+                        {"unfinished_jobs", summary.unfinished_jobs},
+                        {"checkpoints", summary.checkpoints},
+                        {"tokens", summary.tokens},
+                        {"quotas", summary.quotas},
+                        {"bytes", summary.bytes},
+                        {"lost_files", summary.lost_files},
+                        {"warnings", summary.warnings}});
+}
+
+Options options_in(const HttpRequest& request) {
+  const std::string close = parameter_or_empty(request, "close");
+  if (request.parameters.contains("close") && close != "true" && close != "false") {
+    throw Refused("close must be true or false");
+  }
+  const bool is_limited = request.parameters.contains("save_seconds");
+  return {is_limited ? seconds_or_zero(request, "save_seconds") : kDefaultTimeToSave,
+          close == "true"};
+}
+
+}  // namespace
 
 Service::Service(const NodeParts& parts, const archive::Writer& archive) : parts_(parts) {
-  add_route("backup", [&](const Request& request, const std::stop_token& stop) {
-    return write_backup(parts, request.folder, request.time_to_save, stop);
+  add_route("backup", [&](const HttpRequest& request) -> Operation {
+    const Folder folder(request.parameter("folder"));
+    return [&parts, folder, options = options_in(request)](const std::stop_token& stop) {
+      return report("backup", folder, write_backup(parts, folder, options, stop));
+    };
   });
-  add_route("restore", [&](const Request& request, const std::stop_token& stop) {
-    Summary summary = restore_backup(parts, archive, request.folder, stop);
-    announce_adopted_tokens(parts.ledger, parts.client, stop);
-    return summary;
+  add_route("restore", [&](const HttpRequest& request) -> Operation {
+    const Folder folder(request.parameter("folder"));
+    return [&parts, &archive, folder](const std::stop_token& stop) {
+      const Summary summary = restore_backup(parts, archive, folder, stop);
+      announce_adopted_tokens(parts.ledger, parts.client, stop);
+      return report("restore", folder, summary);
+    };
+  });
+  add_route("reopen", [&](const HttpRequest& request) -> Operation {
+    return [&parts, call = header_or_empty(request, "harrow-call")](const std::stop_token& stop) {
+      reopen(parts.ledger, call, stop);
+      return json_response(nlohmann::json::object());
+    };
   });
   const auto take = [this](const Errand& errand, const Responder<Errand::Reply>& respond) {
     errands_.post({}, [this, errand, respond] {
@@ -33,7 +72,8 @@ Service::Service(const NodeParts& parts, const archive::Writer& archive) : parts
   serve_deferred<Errand>(parts.server, Lane::kQuick, take);
 }
 
-void Service::add_route(const std::string& name, const Operation& operation) {
+void Service::add_route(const std::string& name,
+                        const std::function<Operation(const HttpRequest&)>& read) {
   const Route route{.method = "POST",
                     .path = "/v1/" + name,
                     .access = Access::kUser,
@@ -42,13 +82,9 @@ void Service::add_route(const std::string& name, const Operation& operation) {
   parts_.server.route_deferred(
       route, [=, this](const HttpRequest& request, const HttpReply& reply) {
         try {
-          require_administrator(request.caller, "back up or restore a cluster");
-          const bool is_limited = request.parameters.contains("save_seconds");
-          const Request wanted{
-              Folder(request.parameter("folder")),
-              is_limited ? seconds_or_zero(request, "save_seconds") : kDefaultTimeToSave};
-          operations_.post({}, [=, this, abandoned = request.abandoned] {
-            reply(answer(name, operation, wanted, abandoned));
+          require_administrator(request.caller, "back up, restore or reopen a cluster");
+          operations_.post({}, [=, this, operation = read(request), abandoned = request.abandoned] {
+            reply(answer(name, operation, abandoned));
           });
         } catch (const Error& error) {
           reply(HttpResponse::error(error));
@@ -57,25 +93,13 @@ void Service::add_route(const std::string& name, const Operation& operation) {
 }
 
 HttpResponse Service::answer(const std::string& name, const Operation& operation,
-                             const Request& request, const std::stop_token& abandoned) try {
+                             const std::stop_token& abandoned) try {
   std::stop_source stop;
   const auto end = [&] { stop.request_stop(); };
   const std::stop_callback with_the_node(stop_.get_token(), end), with_the_client(abandoned, end);
   if (!parts_.self()) throw Unavailable("this node has not yet joined the cluster; try another");
   require_durable(parts_.ledger);  // One that is being recovered may lack jobs.
-  const Folder& folder = request.folder;
-  const Summary summary = operation(request, stop.get_token());
-  spdlog::info("{} of {} jobs and {} in {} is done", name, summary.jobs,
-               format_bytes(summary.bytes), folder.path().string());
-  return json_response({{"folder", folder.path().string()},
-                        {"jobs", summary.jobs},
-                        {"unfinished_jobs", summary.unfinished_jobs},
-                        {"checkpoints", summary.checkpoints},
-                        {"tokens", summary.tokens},
-                        {"quotas", summary.quotas},
-                        {"bytes", summary.bytes},
-                        {"lost_files", summary.lost_files},
-                        {"warnings", summary.warnings}});
+  return operation(stop.get_token());
 } catch (const std::filesystem::filesystem_error& error) {
   return HttpResponse::error(
       Refused("the nodes cannot use {}: {}", error.path1().string(), error.code().message()));

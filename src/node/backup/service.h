@@ -1,4 +1,5 @@
-// A node's part in backups: POST /v1/backup and /v1/restore, and the errands of other nodes.
+// A node's part in backups: POST /v1/backup, /v1/restore and /v1/reopen, and the errands of other
+// nodes.
 #pragma once
 
 #include <stop_token>
@@ -17,14 +18,11 @@ class Service {
   ~Service() { stop_.request_stop(); }
 
  private:
-  struct Request {
-    Folder folder;
-    Seconds time_to_save;
-  };
-  using Operation = std::function<Summary(const Request&, const std::stop_token&)>;
+  using Operation = std::function<HttpResponse(const std::stop_token&)>;
 
-  void add_route(const std::string& name, const Operation& operation);
-  HttpResponse answer(const std::string& name, const Operation& operation, const Request& request,
+  // `read` checks the request at once. Its operation waits for those before it.
+  void add_route(const std::string& name, const std::function<Operation(const HttpRequest&)>& read);
+  HttpResponse answer(const std::string& name, const Operation& operation,
                       const std::stop_token& abandoned);
 
   const NodeParts& parts_;

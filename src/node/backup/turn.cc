@@ -12,8 +12,9 @@ namespace {
 
 constexpr char kTurnKey[] = "backup/turn";
 
-void keep_renewing(Ledger& ledger, LeaseId lease, const std::stop_token& stop) {
-  while (rest(kRenewalInterval, stop)) {
+void keep_renewing(Ledger& ledger, LeaseId lease, const std::stop_token& done,
+                   const std::stop_token& stop) {
+  while (rest(kRenewalInterval, done) && !stop.stop_requested()) {
     try {
       ledger.renew_lease(lease);
     } catch (const Error& error) {
@@ -27,8 +28,9 @@ void keep_renewing(Ledger& ledger, LeaseId lease, const std::stop_token& stop) {
 Turn::Turn(Ledger& ledger, const std::stop_token& stop)
     : ledger_(ledger),
       lease_(ledger.grant_lease(kLeaseLifetime)),
-      renewer_(start_thread(
-          [this](const std::stop_token& done) { keep_renewing(ledger_, lease_, done); })) {
+      renewer_(start_thread([this, stop](const std::stop_token& done) {
+        keep_renewing(ledger_, lease_, done, stop);
+      })) {
   const Transaction claim{.conditions = {absent(kTurnKey)}, .puts = {{kTurnKey, "", lease_}}};
   do {
     if (const Outcome outcome = ledger.commit_or_throw(claim); outcome.committed()) {

@@ -1,5 +1,6 @@
 // A cluster does one backup or restore at a time. The turn is a key under a lease of its own, so it
-// ends with the work or with its node, and so does whatever else is put under that lease.
+// ends with the work or with its node, and so does whatever else is put under that lease. It also
+// lapses once the work is told to stop, since that may hang in a file system.
 #pragma once
 
 #include <thread>

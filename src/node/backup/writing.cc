@@ -4,7 +4,9 @@
 #include "base/random.h"
 #include "base/rest.h"
 #include "base/version.h"
+#include "ledger/durable_ledger.h"
 #include "ledger/entries.h"
+#include "ledger/format_key.h"
 #include "ledger/jobs/keys.h"
 #include "node/archive/tunables.h"
 #include "node/backup/backup.h"
@@ -22,6 +24,7 @@ using archive::Snapshot;
 using schedule::Manifest;
 using schedule::SaveRequest;
 
+constexpr std::uint32_t kFirstFormatThatCloses = 8;
 constexpr std::size_t kSubjectsPerPage = 2 * archive::kSubjectsPerRead;
 
 std::string plan_of(const Item& item) {
@@ -32,16 +35,24 @@ std::string plan_of(const Item& item) {
 
 class Writer {
  public:
-  Writer(const NodeParts& parts, const Folder& folder, const std::stop_token& stop)
-      : parts_(parts), folder_(folder), stop_(stop), turn_(parts.ledger, stop) {}
+  Writer(const NodeParts& parts, const Folder& folder, const Options& options,
+         const std::stop_token& stop)
+      : parts_(parts), folder_(folder), options_(options), stop_(stop), turn_(parts.ledger, stop) {}
 
-  Summary write(Seconds time_to_save) {
+  Summary write() {
+    if (options_.closes && head_.format < kFirstFormatThatCloses) {
+      throw Refused("some nodes are too old to heed --close; finish the upgrade first");
+    }
     if (folder_.has_head()) {
       std::ranges::copy(folder_.read_head().volumes, std::back_inserter(earlier_volumes_));
     }
     require_no_loss();
     folder_.prepare();
-    await_saves(time_to_save);
+    await_saves(options_.time_to_save);
+    // Under the turn's lease, it ends with a backup that fails. An earlier backup's closure stays.
+    if (options_.closes && !parts_.ledger.get(kClosedKey)) {
+      turn_.commit({.puts = {{kClosedKey, "", turn_.lease()}}});
+    }
     for (archive::Subject after;;) {
       const auto subjects = archive::list_subjects(parts_.ledger, after, kSubjectsPerPage);
       add_page(subjects);
@@ -50,6 +61,8 @@ class Writer {
     }
     end_volume();
     commit();
+    // The turn still stands, so the cluster has been closed throughout.
+    if (options_.closes) turn_.commit({.puts = {{kClosedKey, ""}}});
     return summary_;
   }
 
@@ -140,6 +153,7 @@ class Writer {
           now.snapshot.stage == item.snapshot.stage && plan_of(now) == plan_of(item);
       if (is_same && ((has_work && item.lost.empty()) || ++failures > schedule::kAttempts)) {
         if (!has_work) {
+          summary_.lost_files += options_.closes;
           summary_.warn(
               fmt::format("job {}: some saved work is out of reach, and is left out", job));
         }
@@ -322,11 +336,13 @@ class Writer {
 
   const NodeParts& parts_;
   const Folder& folder_;
+  const Options options_;
   const std::stop_token stop_;
   const Turn turn_;
   const std::uint64_t number_ = random_word();
   Dispatcher dispatcher_{parts_, folder_, stop_};
-  Head head_{own_version().format, wall_now()};
+  // The cluster's format, since this node's release may be taken back.
+  Head head_{advance_format(parts_.ledger, own_version()), wall_now()};
   // Of the backup that this replaces, as far as they have not been passed.
   std::deque<Piece> earlier_volumes_;
   std::deque<Item> earlier_items_;
@@ -338,9 +354,9 @@ class Writer {
 
 }  // namespace
 
-Summary write_backup(const NodeParts& parts, const Folder& folder, Seconds time_to_save,
+Summary write_backup(const NodeParts& parts, const Folder& folder, const Options& options,
                      const std::stop_token& stop) {
-  return Writer(parts, folder, stop).write(time_to_save);
+  return Writer(parts, folder, options, stop).write();
 }
 
 }  // namespace harrow::backup

@@ -1,0 +1,110 @@
+"""How deploy/slurm/harrow.sbatch ends an allocation, and goes on in the next."""
+
+import contextlib
+import signal
+
+import numpy as np
+import pytest
+
+import harrow
+
+from ..support import eventually
+from .mock import BatchJob, signal_groups
+
+
+def submit_one(client: harrow.Client) -> str:
+    return client.submit([np.ones(2), np.ones(2)], ["i", "i"]).id
+
+
+def ids_of_jobs(client: harrow.Client) -> set[str]:
+    return {status.id for status in client.jobs()}
+
+
+def before_each_backup(batch: BatchJob, commands: str) -> None:
+    program = batch.top / "bin/wrapped"
+    real = batch.environment["HARROW_PROGRAM"]
+    program.write_text(f'#!/bin/bash\nif [[ $1 == backup ]]; then {commands}; fi\nexec {real} "$@"')
+    program.chmod(0o755)
+    batch.environment["HARROW_PROGRAM"] = str(program)
+
+
+def test_an_array_task_requeues_itself_alone_with_all_that_it_has_confirmed(batch):
+    batch.environment |= {"SLURM_ARRAY_JOB_ID": "7", "SLURM_ARRAY_TASK_ID": "3"}
+    accepted = {submit_one(batch.serve())}
+    client = batch.client(patience=2)
+    batch.warn()
+    while batch.script.poll() is None:
+        with contextlib.suppress(harrow.Unavailable):
+            accepted.add(submit_one(client))
+    assert batch.exit_code() == 75 and not batch.node_folders()
+    assert batch.calls("scontrol") == ["requeue 7_3"]
+    assert all("--jobs 7_3 " in call for call in batch.calls("squeue"))
+    assert ids_of_jobs(batch.serve()) >= accepted
+
+
+def test_it_requeues_though_a_host_hangs(batch):
+    batch.serve()
+    signal_groups(batch.tasks()[-1:], signal.SIGSTOP)
+    batch.warn()
+    assert batch.exit_code() == 75 and batch.calls("scontrol") == ["requeue 7"]
+
+
+def test_it_requeues_though_the_backup_hangs_and_goes_on_from_the_nodes_data(batch):
+    # The backup closes the cluster, but is then lost, and never says that it is done.
+    real = batch.environment["HARROW_PROGRAM"]
+    before_each_backup(batch, f'{real} "$@" > /dev/null; rm -r "$2"; exec sleep 1000')
+    job = submit_one(batch.serve())
+    batch.set_time_left(1)
+    batch.warn()
+    assert batch.exit_code() == 75 and batch.calls("scontrol") == ["requeue 7"]
+    kept = batch.node_folders()
+    assert len(kept) == 6
+
+    batch.allocate(hosts=range(11, 17))
+    assert batch.exit_code() == 1 and "cannot reach its nodes' data" in batch.output()
+
+    client = batch.serve()
+    assert ids_of_jobs(client) == {job} and batch.node_folders() == kept
+    submit_one(client)
+
+
+@pytest.mark.parametrize("with_grace", [True, False], ids=["preempted", "cancelled"])
+def test_after_sigterm_the_data_goes_only_once_a_backup_has_it(batch, with_grace):
+    job = submit_one(batch.serve("sleep", "1000"))
+    if with_grace:
+        signal_groups(batch.tasks(), signal.SIGTERM)
+    else:
+        batch.signal_all(signal.SIGTERM)
+    assert batch.exit_code() == (75 if with_grace else 143)
+    assert batch.calls("scontrol") == ["requeue 7"] * with_grace
+    assert not batch.node_folders() and not (batch.folder / "kept-data").exists()
+    assert ids_of_jobs(batch.serve("sleep", "1000", hosts=range(11, 16))) == {job}
+
+
+def test_a_task_makes_the_backup_if_the_script_has_died(batch):
+    job = submit_one(batch.serve())
+    batch.script.kill()
+    batch.script.wait()
+    batch.signal_all(signal.SIGTERM)
+    eventually(lambda: not batch.node_folders())
+    batch.kill()
+    assert ids_of_jobs(batch.serve(hosts=range(11, 16))) == {job}
+
+
+def test_a_command_that_ends_during_the_backup_is_not_run_again(batch):
+    before_each_backup(batch, "touch begun; while kill -0 $(< pid); do sleep 0.1; done")
+    batch.serve("bash", "-c", "echo $$ > pid; until [[ -e begun ]]; do sleep 0.1; done")
+    eventually((batch.top / "pid").exists)
+    batch.warn()
+    assert batch.exit_code() == 0
+    assert not batch.calls("scontrol") and not batch.node_folders()
+
+
+def test_the_data_of_a_failed_command_stays_if_it_cannot_be_backed_up(batch):
+    batch.environment["HARROW_BACKUP"] = str(batch.top / "limit/under-a-file")
+    batch.allocate("sh", "-c", "exit 9")
+    assert batch.exit_code() == 9 and not batch.calls("scontrol")
+    listed = (batch.folder / "kept-data").read_text()
+    assert len(batch.node_folders()) == 6
+    assert all(str(folder) in listed for folder in batch.node_folders())
+    assert (batch.folder / "certificates").exists()

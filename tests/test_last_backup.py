@@ -1,0 +1,67 @@
+"""`harrow backup --close` and `harrow reopen`: docs/backup.md."""
+
+import os
+import signal
+import subprocess
+from collections.abc import Iterator
+
+import pytest
+
+import harrow
+from harrow.command import find_program
+
+from .support import environment_for, eventually, request, run_command
+from .test_backup import has_product, multiply, refusal, succeed
+
+
+@pytest.fixture(scope="module")
+def cluster() -> Iterator[harrow.LocalCluster]:
+    with harrow.LocalCluster(nodes=6, memory="64MiB", instant_flops=1e9) as cluster:
+        yield cluster
+
+
+def is_closed(cluster: harrow.LocalCluster) -> bool:
+    reply = request(cluster, "PUT", "/v1/quotas/alice?jobs=3")
+    return reply.status_code == 503 and "closed" in reply.text
+
+
+def test_a_closed_cluster_serves_reads_and_confirms_no_change_until_it_is_reopened(
+    cluster, tmp_path
+):
+    client = cluster.client()
+    job, token = multiply(client), client.issue_token("alice")
+    assert run_command("backup", tmp_path, "--close", "--dir", cluster.directory).returncode == 0
+
+    assert is_closed(cluster) and has_product(client, job.id)
+    for method, path in [
+        ("DELETE", f"/v1/jobs/{job.id}"),
+        ("DELETE", f"/v1/tokens/{token.id}"),
+        ("POST", "/v1/tokens?user=bob"),
+    ]:
+        assert request(cluster, method, path).status_code == 503
+    with pytest.raises(harrow.Unavailable):
+        multiply(harrow.connect(cluster.addresses, cluster.token, patience=1))
+    assert "reopen" in refusal("restore", tmp_path, cluster)
+    assert [status.id for status in client.jobs()] == [job.id]
+
+    assert run_command("reopen", "--dir", cluster.directory).returncode == 0
+    multiply(client)
+
+
+def test_a_cluster_opens_again_if_the_node_that_makes_its_last_backup_dies(cluster, tmp_path):
+    job = multiply(cluster.client())
+    succeed("backup", tmp_path, cluster)
+    # The next backup reads this file through, and so never gets any further.
+    (result,) = tmp_path.glob(f"harrow-files/{job.id}-*")
+    os.truncate(result, 2**40)
+    maker = next(node for node in cluster.client().nodes() if not node.voter)
+    command = [find_program(), "backup", tmp_path, "--close", "--address", maker.address]
+    with subprocess.Popen(command, env=environment_for(cluster)) as backup:
+        try:
+            eventually(lambda: is_closed(cluster))
+        finally:
+            os.kill(maker.pid, signal.SIGSTOP)
+            backup.kill()
+    os.kill(maker.pid, signal.SIGKILL)
+    eventually(lambda: not is_closed(cluster))
+    multiply(cluster.client())
