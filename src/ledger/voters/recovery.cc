@@ -139,14 +139,16 @@ std::optional<std::string> recover_at(HttpClient& client, const Address& survivo
   }
 }
 
-// Voters hold copies of the archive only where there are too few other nodes.
+// Voters hold copies of the archive only where there are too few other nodes. A node that has just
+// joined is in no roster yet.
 std::vector<std::string> silent_holders(const VoterReports& reports) {
   const Roster roster = newest_roster(reports).value_or(Roster{});
-  std::vector<Address> holders = roster.contacts;
+  std::set<Address> holders(roster.contacts.begin(), roster.contacts.end());
+  for (const auto& [node, report] : reports) holders.insert(node);
   std::erase_if(holders, [&](const Address& node) { return find_member(roster.members, node); });
   const auto answers = [&](const Address& node) { return reports.contains(node); };
   if (holders.size() <= kSpareParts && std::ranges::none_of(holders, answers)) {
-    holders = roster.contacts;
+    holders.insert(roster.contacts.begin(), roster.contacts.end());
   }
   std::vector<std::string> silent;
   for (const Address& node : holders) {
