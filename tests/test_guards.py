@@ -1,9 +1,12 @@
 """Each answer passes the checks of the token and of the ledger at the time when it is given."""
 
 import contextlib
+import os
+import signal
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
 
 import httpx
 import pytest
@@ -72,3 +75,30 @@ def test_reads_that_a_recovery_overtakes_deny_no_job_and_no_token() -> None:
         for each in polls:
             each.result()
         assert statuses <= {200, 503}
+
+
+def test_a_node_that_was_paused_during_a_restore_denies_none_of_its_tokens(tmp_path: Path) -> None:
+    def succeed(verb: str, cluster: harrow.LocalCluster) -> None:
+        where = ["--address", cluster.addresses[0], "--token-file", cluster.layout["token_file"]]
+        done = run_command(verb, tmp_path / "backup", *where)
+        assert done.returncode == 0, done.stderr
+
+    with harrow.LocalCluster(5, memory="64MiB") as cluster:
+        token = cluster.client().issue_token("ada").token
+        succeed("backup", cluster)
+    with harrow.LocalCluster(7, memory="64MiB") as cluster:
+
+        def final_status() -> int | None:
+            status = request(cluster, "GET", "/v1/jobs", -1, headers=bearer(token)).status_code
+            return None if status == 503 else status
+
+        assert eventually(final_status) == 401
+        time.sleep(2)  # The node also reads the tokens unasked, in its first round of chores.
+        paused = cluster.client().nodes()[-1].pid
+        os.kill(paused, signal.SIGSTOP)
+        with ThreadPoolExecutor() as pool:
+            restored = pool.submit(succeed, "restore", cluster)
+            wait([restored], timeout=7)  # Longer than a call's patience, and less than a lease.
+            os.kill(paused, signal.SIGCONT)
+        restored.result()
+        assert eventually(final_status) == 200

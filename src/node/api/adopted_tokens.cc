@@ -1,6 +1,8 @@
 #include "node/api/adopted_tokens.h"
 
+#include "base/rest.h"
 #include "ledger/archive/keys.h"
+#include "ledger/durable_ledger.h"
 #include "ledger/entries.h"
 #include "ledger/nodes/membership.h"
 #include "node/api/token_text.h"
@@ -8,11 +10,16 @@
 
 namespace harrow {
 
+bool AdoptedTokens::was_read_within(Seconds time) const {
+  const std::lock_guard lock(mutex_);
+  return read_at_ && now_() - *read_at_ < time;
+}
+
+bool AdoptedTokens::may_lack_some() const {
+  return !was_read_within(kTokenTrust);
+}
+
 std::optional<std::string> AdoptedTokens::user_of(std::string_view token) const {
-  if (!has_read_) {
-    const std::string_view user = user_in_name(token.substr(0, token.rfind('.')));
-    if (!user.empty() && user.size() <= kMaxUserNameLength) return std::string(user);
-  }
   const std::lock_guard lock(mutex_);
   if (users_.empty()) return std::nullopt;
   const auto found = users_.find(digest(bytes_of(token)));
@@ -21,6 +28,7 @@ std::optional<std::string> AdoptedTokens::user_of(std::string_view token) const 
 
 std::vector<std::string> AdoptedTokens::keys_for(std::string_view name) const {
   const std::string_view named = user_in_name(name);
+  if (!named.empty()) hello_was_asked_ = true;
   const std::lock_guard lock(mutex_);
   std::vector<std::string> keys;
   for (const auto& [hashed, user] : users_) {
@@ -30,7 +38,10 @@ std::vector<std::string> AdoptedTokens::keys_for(std::string_view name) const {
 }
 
 void AdoptedTokens::read(Ledger& ledger) {
-  const Revision restored_at = revision_of(ledger.get(archive::kRestoredKey));
+  const Clock::time_point began = now_();
+  const Reads marks = ledger.get_all({kRestoringKey, archive::kRestoredKey});
+  if (marks[0]) throw Unavailable("{}", kRestoringNotice);
+  const Revision restored_at = revision_of(marks[1]);
   std::unique_lock lock(mutex_);
   if (restored_at != restored_at_) {
     lock.unlock();
@@ -42,14 +53,15 @@ void AdoptedTokens::read(Ledger& ledger) {
     users_.merge(users);
     restored_at_ = restored_at;
   }
-  has_read_ = true;
+  read_at_ = std::max(began, read_at_.value_or(began));
 }
 
 void AdoptedTokens::read_if_due(Ledger& ledger, LeaseId registration) {
-  if (registration == read_under_ && Clock::now() - read_at_ < kLongestCollectionGap) return;
+  const Seconds period = hello_was_asked_ ? kTokenTrust : kLongestCollectionGap;
+  if (registration == read_under_ && was_read_within(period)) return;
   read(ledger);
   read_under_ = registration;
-  read_at_ = Clock::now();
+  hello_was_asked_ = false;
 }
 
 void announce_adopted_tokens(Ledger& ledger, HttpClient& client, const std::stop_token& stop) {
@@ -57,7 +69,10 @@ void announce_adopted_tokens(Ledger& ledger, HttpClient& client, const std::stop
   for (const LiveNode& node : read_live_nodes(ledger)) {
     nodes.push_back(Address::parse(node.profile.address));
   }
-  call_all(client, nodes, TokensWereAdopted{}, {.stop = stop});
+  const auto answers = call_all(client, nodes, TokensWereAdopted{}, {.stop = stop});
+  if (std::ranges::any_of(answers, [](const auto& answer) { return !answer.reply; })) {
+    rest(kTokenTrust, stop);
+  }
 }
 
 }  // namespace harrow

@@ -18,6 +18,12 @@ void require_administrator(const Caller& caller, std::string_view deed) {
 }
 
 std::optional<Caller> Callers::recognise(std::string_view token) const {
+  const bool is_in_doubt = !user_in_name(token).empty() && adopted_.may_lack_some();
+  if (std::optional<Caller> claimed = claimant_of(token)) return claimed;
+  return is_in_doubt ? std::optional(Caller()) : std::nullopt;
+}
+
+std::optional<Caller> Callers::claimant_of(std::string_view token) const {
   if (secrets_match(token, options_.admin_token)) {
     return Caller{.owner = kAdministrator, .administrator = true};
   }
@@ -35,6 +41,11 @@ std::vector<std::string> Callers::tokens_named(std::string_view name) const {
 
 std::optional<Caller> Callers::identify(std::string_view token, const Route& route) {
   std::optional<Caller> claimed = recognise(token);
+  if (claimed && claimed->owner.empty()) {
+    require_ledger();
+    adopted_.read(ledger_);
+    claimed = claimant_of(token);
+  }
   if (!claimed || claimed->administrator) return claimed;
   const std::string& user = claimed->owner;
   const bool is_signed = user_of_token(token, options_.cluster_secret).has_value();
@@ -72,12 +83,16 @@ std::optional<JobStatus> Callers::read_job_for(const Caller& caller, const JobId
   return std::move(status);
 }
 
+void Callers::require_ledger() const {
+  const std::string trouble = options_.ledger_trouble();
+  if (!trouble.empty()) throw Unavailable("{}", trouble);
+}
+
 Callers::Standing Callers::standing_of(const TokenId& id, const std::string& user,
                                        Seconds age_in_outage) {
   if (const auto recent = recall(id, kTokenTrust)) return *recent;
   try {
-    const std::string trouble = options_.ledger_trouble();
-    if (!trouble.empty()) throw Unavailable("{}", trouble);
+    require_ledger();
     const Clock::time_point began = options_.now();
     const auto entries = ledger_.get_all({token_key(id), quota_key(user), kRestoringKey});
     if (entries[2]) throw Unavailable("{}", kRestoringNotice);

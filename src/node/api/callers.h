@@ -36,7 +36,8 @@ class Callers {
 
   Callers(Ledger& ledger, Options options) : ledger_(ledger), options_(std::move(options)) {}
 
-  // Whose token this could be, without asking the ledger.
+  // Whose token this could be, without asking the ledger. All those of which only the ledger can
+  // tell have one owner with no name, so that guesses take no user's share of the node.
   std::optional<Caller> recognise(std::string_view token) const;
   // What a hello may be signed with: see HttpServerOptions.
   std::vector<std::string> tokens_named(std::string_view name) const;
@@ -62,13 +63,15 @@ class Callers {
     bool is_final() const { return token && token->revoked_at; }
   };
 
+  std::optional<Caller> claimant_of(std::string_view token) const;
+  void require_ledger() const;
   Standing standing_of(const TokenId& id, const std::string& user, Seconds age_in_outage);
   std::optional<Standing> recall(const TokenId& id, Seconds age);
   void remember(const TokenId& id, const Standing& standing);
 
   Ledger& ledger_;
   const Options options_;
-  AdoptedTokens adopted_;
+  AdoptedTokens adopted_{options_.now};
   std::mutex mutex_;
   std::map<TokenId, Standing> known_;
 };

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "ledger/archive/keys.h"
 #include "ledger/durable_ledger.h"
 #include "ledger/memory_ledger.h"
 #include "node/api/token_text.h"
@@ -76,6 +77,25 @@ TEST_F(WhoIsAsking, StrangersAndTheAdministratorCostNone) {
     EXPECT_EQ(owner(guess), "nobody") << guess;
   }
   EXPECT_EQ(ledger_.calls, 0);
+}
+
+TEST_F(WhoIsAsking, ANodeThatHasMissedARestoreKnowsItsTokensAllTheSame) {
+  const std::string restored = make_token("bob", "another cluster's");
+  EXPECT_EQ(owner(restored), "nobody");
+  pass(kTokenTrust);
+  ledger_.commit({.puts = {{kRestoringKey, ""}}});
+  EXPECT_THROW(owner(restored), Unavailable);
+  add_token(ledger_, {.digest = digest(bytes_of(restored)), .user = "bob", .adopted = true});
+  ledger_.commit({.puts = {{archive::kRestoredKey, ""}}, .deletes = {kRestoringKey}});
+  EXPECT_EQ(owner(restored), "bob");
+}
+
+TEST_F(WhoIsAsking, ManyGuessesCostOneReadAndNoUsersShare) {
+  const std::string guess = make_token("ada.l", "a guess");
+  EXPECT_EQ(callers_.recognise(guess).value().owner, "");
+  ledger_.calls = 0;
+  for (int i = 0; i < 100; ++i) EXPECT_EQ(owner(guess), "nobody");
+  EXPECT_EQ(ledger_.calls, 1);
 }
 
 TEST_F(WhoIsAsking, ASignatureAloneOpensNothing) {
