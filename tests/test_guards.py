@@ -12,12 +12,23 @@ import httpx
 import pytest
 
 import harrow
+from bench.memory import MemoryWatch
 
 from . import hostile
-from .support import PATIENCE_SECONDS, eventually, https_client, request, run_command
+from .support import (
+    PATIENCE_SECONDS,
+    SANITIZED,
+    eventually,
+    for_each_seed,
+    https_client,
+    request,
+    run_command,
+)
 from .test_archive import destroy, product
 from .test_greedy_users import scratch_of, status_of, upload
 from .test_users import REVOCATION_SECONDS
+
+CLIENTS_BUDGET_BYTES = 2 << 20
 
 
 def bearer(token: str) -> dict[str, str]:
@@ -102,3 +113,29 @@ def test_a_node_that_was_paused_during_a_restore_denies_none_of_its_tokens(tmp_p
             os.kill(paused, signal.SIGCONT)
         restored.result()
         assert eventually(final_status) == 200
+
+
+@pytest.mark.skipif(SANITIZED, reason="a sanitizer's own memory is several caps")
+def test_long_job_ids_take_no_more_than_the_budget_for_requests() -> None:
+    with harrow.LocalCluster(6, memory="64MiB") as cluster:
+        client = cluster.client()
+        token = client.issue_token("ada").token
+        eventually(lambda: all(node.rates for node in client.nodes()))
+
+        def peak_with(length: int) -> int:
+            def poll(number: int) -> None:
+                with https_client(cluster, -1) as connection:
+                    for _ in range(10):
+                        with contextlib.suppress(httpx.TransportError):
+                            path = f"/v1/jobs/{number}{'j' * length}"
+                            reply = connection.get(path, headers=bearer(token))
+                            assert reply.status_code in (404, 503)
+
+            node = client.nodes()[-1]
+            with MemoryWatch([node]) as watch:
+                for_each_seed(poll, range(70), threads=70)
+            return watch.peaks[0]
+
+        usual = peak_with(18)
+        print(usual, long := peak_with(7700))
+        assert long < usual + CLIENTS_BUDGET_BYTES

@@ -25,8 +25,36 @@
 namespace harrow {
 namespace {
 
+constexpr std::size_t kLongestJobId = 64;
+
 HttpError no_such_job(const JobId& job) {
   return HttpError(404, "there is no job {:.64}", job.value);
+}
+
+// An id is copied into many keys, which its request's budget does not count.
+JobId job_id_in(const HttpRequest& request) {
+  JobId id{request.parameter("id")};
+  if (id.value.size() > kLongestJobId) throw no_such_job(id);
+  return id;
+}
+
+// Likewise a list that waits holds copies of its parameters. A filter that is cut short still
+// matches nothing.
+HttpRequest question_in(const HttpRequest& request) {
+  HttpRequest question;
+  question.caller = request.caller;
+  for (const char* name : {"after", "brief", "mine", "name", "owner", "paged", "since", "state"}) {
+    if (request.parameters.contains(name)) {
+      question.parameters[name] = request.parameter(name).substr(0, kMaxNameLength + 1);
+    }
+  }
+  return question;
+}
+
+// And a submission of its call, which must also fit a header on its way to a planner.
+std::string call_in(const HttpRequest& request) {
+  const std::string call = header_or_empty(request, "harrow-call");
+  return call.size() <= kMaxNameLength ? call : digest(bytes_of(call)).hex();
 }
 
 HttpResponse job_response(const JobStatus& job) {
@@ -236,7 +264,7 @@ JobStatus ClientApi::secured(const JobId& id, std::optional<JobStatus> job) cons
 }
 
 JobStatus ClientApi::visible_job(const HttpRequest& request) const {
-  const JobId id{request.parameter("id")};
+  const JobId id = job_id_in(request);
   return secured(id, callers_.read_job_for(request.caller, id, parts_.ledger));
 }
 
@@ -259,8 +287,8 @@ void ClientApi::submit(const HttpRequest& request, const Reply& reply) {
       .checksum = request.upload_checksum,
       .caller = request.caller,
       .idempotency_key = header_or_empty(request, "idempotency-key"),
-      .call = header_or_empty(request, "harrow-call"),
-      .sha256 = header_or_empty(request, "harrow-sha256"),
+      .call = call_in(request),
+      .sha256 = header_or_empty(request, "harrow-sha256").substr(0, kMaxNameLength),
       .arrived_at = wall_now(),
       .may_be_instant = takes_instant_jobs_ && request.upload->size() <= kMostInstantUpload};
   submissions_.add(upload, request.abandoned, reply);
@@ -279,7 +307,7 @@ HttpResponse ClientApi::accept(const Upload& upload, std::stop_token stop) {
 // What must be archived first, or noted on the disk, takes too long for the thread that all share.
 template <ClientApi::JobHandler kHandler>
 void ClientApi::with_job(const HttpRequest& request, const Reply& reply) {
-  const JobId id{request.parameter("id")};
+  const JobId id = job_id_in(request);
   const std::string due = archive::kDue + archive::subject_of(id);
   std::vector<std::string> keys = keys_of_status(id);
   std::ranges::move(reply.keys(), std::back_inserter(keys));
@@ -381,7 +409,7 @@ void ClientApi::remove(const HttpRequest& request, const Reply& reply) {
 
 void ClientApi::list_jobs(const HttpRequest& request, const Reply& reply) {
   check_state_filter(parameter_or_empty(request, "state"));
-  const HttpRequest question{.parameters = request.parameters, .caller = request.caller};
+  const HttpRequest question = question_in(request);
   lists_.add(
       question, [=, this] { return answer([&] { return job_list(question); }); }, reply);
 }
