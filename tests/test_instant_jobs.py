@@ -1,11 +1,15 @@
 """A tiny job is contracted by the node that receives it, and is a job like any other afterwards."""
 
+import contextlib
+import io
+
 import numpy as np
 import pytest
 
 import harrow
 from bench.burst import run_burst
 from bench.memory import MemoryWatch
+from harrow.network import as_network
 
 from .support import (
     PATIENCE_SECONDS,
@@ -18,6 +22,7 @@ from .support import (
     submit_endless_job,
 )
 from .test_archive import VECTOR, destroy, product
+from .test_greedy_users import is_answered, status_of, upload
 
 
 def new_cluster(nodes: int) -> harrow.LocalCluster:
@@ -92,6 +97,21 @@ def test_a_user_sees_only_their_own_and_is_held_to_their_limits(cluster, client)
     client.revoke_token(token.id)
     with pytest.raises(harrow.Unauthorized):
         product(user, "", wait_for_room=False)
+
+
+def test_one_users_crowd_of_them_does_not_go_before_anothers_submission():
+    problem, crowd = strip(6, 24), 80
+    as_network(problem.arrays, problem.inputs, problem.output).write(npz := io.BytesIO())
+    with harrow.LocalCluster(5, memory="64MiB") as cluster, contextlib.ExitStack() as held:
+        client = cluster.client("n0")
+        product(client, "", min_slices=2)  # A node's first job waits for the cluster's rates.
+        token = client.issue_token("ada").token
+        sent = [held.enter_context(upload(cluster, 0, token, npz.getvalue())) for _ in range(crowd)]
+        assert status_of(sent[0]) == 200
+        waiting = [connection for connection in sent[1:] if not is_answered(connection)]
+        product(client, "", min_slices=2)
+        print(len(waiting), sum(map(is_answered, waiting)))
+        assert sum(map(is_answered, waiting)) < crowd * 3 / 4
 
 
 def test_none_is_lost_or_doubled_by_kills_or_with_all_the_voters():

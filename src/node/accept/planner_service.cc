@@ -97,7 +97,7 @@ void PlannerService::plan(const Upload& upload, std::stop_token abandoned, const
   take_turn(upload, std::move(abandoned), reply);
 }
 
-// The instant jobs that are waiting go first, since a search may take an hour.
+// A search may take an hour, so the instant jobs that wait here are first sent to the queue.
 void PlannerService::take_turn(const Upload& upload, std::stop_token abandoned,
                                const HttpReply& reply) {
   thread_.post([this, upload, abandoned = std::move(abandoned), reply] {
@@ -117,7 +117,7 @@ void PlannerService::try_instantly(const Upload& upload, std::stop_token abandon
   }
   thread_.post({wire::Party::kUser, upload.caller.owner},
                [this, upload, abandoned = std::move(abandoned), reply] {
-                 reply(serve(upload, abandoned));
+                 reply(busy_ ? setback(Unsuited::Reason::kBusy) : serve(upload, abandoned));
                  --instants_;
                });
   thread_.await_thread();
