@@ -22,7 +22,7 @@ paths:
       parameters:
         - name: Idempotency-Key
           in: header
-          description: One owner's submissions with one key make one job, whichever nodes they reach. If the key's job has another network, name, accuracy or choice of environments, the answer is 400.
+          description: One owner's submissions with one key make one job, whichever nodes they reach. If the key's job has another network, name, accuracy or choice of `environments` or `whole_tensors`, the answer is 400.
           schema: {type: string, maxLength: 200}
         - name: Harrow-Call
           in: header

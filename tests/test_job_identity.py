@@ -72,6 +72,7 @@ FIRST = {"arrays": [MATRIX, MATRIX], "inputs": ["ab", "bc"], "output": "ac"}
         {"tolerance": 1e-14},
         {"verify": True},
         {"name": "another"},
+        {"whole_tensors": True},
     ],
     ids=lambda change: next(iter(change)),
 )
@@ -82,6 +83,14 @@ def test_a_key_is_refused_for_another_request(client, change):
         client.submit(**FIRST | change, idempotency_key=key)
     job.delete()
     assert client.submit(**FIRST | change, idempotency_key=key).id != job.id
+
+
+def test_a_key_is_refused_if_other_indices_are_to_be_judged_together(client):
+    network = as_network([MATRIX, MATRIX], ["ab", "ab"], "a")
+    job = client.submit(network, idempotency_key="joint")
+    network.structure.joint = ("a",)
+    with pytest.raises(harrow.Refused, match=f"belongs to job {job.id}"):
+        client.submit(network, idempotency_key="joint")
 
 
 def test_a_key_finds_its_job_though_labels_and_the_planners_options_differ(client):

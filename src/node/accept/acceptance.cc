@@ -207,10 +207,10 @@ JobId Acceptance::repeat(const JobId& earlier, const Upload& upload, const Submi
   const std::optional<Fingerprints> first = read_fingerprints(parts_.ledger, earlier);
   if (first && first->upload != upload.checksum) {
     const TemporaryFolder folder(parts_.disk.scratch_path().parent_path());
-    if (planner_.fingerprint(upload, submission, folder.path(), stop) != first->request) {
+    if (!planner_.fingerprint(upload, submission, folder.path(), stop).matches(first->request)) {
       throw Refused(
           "the idempotency key '{}' belongs to job {}, which has another network, name, accuracy "
-          "or choice of environments; use a new key, or delete that job",
+          "or choice of environments or whole_tensors; use a new key, or delete that job",
           upload.idempotency_key, earlier);
     }
   }

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <bit>
+#include <set>
 #include <utility>
 
 #include "base/codec.h"
+#include "base/version.h"
 #include "network/leaf_file.h"
 
 namespace harrow {
@@ -51,8 +53,12 @@ Checksum checksum_of_values(LeafReader& leaves, std::size_t tensor, std::vector<
 
 }  // namespace
 
-Checksum fingerprint_of(const Network& network, const LeafFile& leaf_file,
-                        const Submission& submission) {
+Checksum RequestFingerprint::to_store() const {
+  return active_format() >= 8 ? whole : of_format_7;
+}
+
+RequestFingerprint fingerprint_of(const Network& network, const LeafFile& leaf_file,
+                                  const Submission& submission) {
   ChecksumStream stream;
   const auto add = [&](const auto& value) { stream.add(bytes_of(encode(value))); };
   // Indices are numbered afresh, in the order in which they first appear.
@@ -80,7 +86,12 @@ Checksum fingerprint_of(const Network& network, const LeafFile& leaf_file,
   add(submission.name);
   add(submission.accuracy);
   add(submission.plan.environments);
-  return stream.finish();
+  const Checksum of_format_7 = stream.finish();
+  std::set<IndexId> joint;
+  for (const IndexId index : network.joint) joint.insert(numbers[index].value());
+  const std::string rest =
+      encode(Indices(joint.begin(), joint.end())) + encode(submission.whole_tensors);
+  return {of_format_7, checksum(bytes_of(rest), of_format_7)};
 }
 
 }  // namespace harrow

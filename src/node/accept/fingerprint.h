@@ -8,10 +8,20 @@
 
 namespace harrow {
 
+struct RequestFingerprint {
+  // Jobs of format 7 have this one, which leaves out the joint indices and `whole_tensors`.
+  Checksum of_format_7 = 0;
+  Checksum whole = 0;
+
+  // The one that every node of the cluster can compare.
+  Checksum to_store() const;
+  bool matches(Checksum stored) const { return stored == whole || stored == of_format_7; }
+};
+
 // Covers the tensors' values, how they are joined, the job's name, and the options that bear on
 // the result. It leaves out what may differ when a script is run again: the indices' labels, how
 // the file was packed, and all that only guides the planner.
-Checksum fingerprint_of(const Network& network, const LeafFile& leaf_file,
-                        const Submission& submission);
+RequestFingerprint fingerprint_of(const Network& network, const LeafFile& leaf_file,
+                                  const Submission& submission);
 
 }  // namespace harrow

@@ -9,7 +9,6 @@
 #include "execute/samples/records.h"
 #include "ledger/users/quotas.h"
 #include "network/network_file.h"
-#include "node/accept/fingerprint.h"
 #include "node/accept/prepare_job.h"
 #include "node/accept/profile.h"
 #include "node/tunables.h"
@@ -140,7 +139,8 @@ PlannedJob JobPlanner::prepare_in(PlanningMemory& memory, const Task& task) {
   Network given = unpack(upload, leaf_file, census, memory);
   const Bytes leaves = File::open(folder / kLeafFile).size();
   memory.allow(time_for_leaves(leaves));
-  const Fingerprints fingerprints{upload.checksum, fingerprint_of(given, leaf_file, submission)};
+  const Fingerprints fingerprints{upload.checksum,
+                                  fingerprint_of(given, leaf_file, submission).to_store()};
   make_room_to_plan(given, submission.plan, census, memory);
 
   const auto began = Clock::now();
@@ -200,11 +200,11 @@ PlannedJob JobPlanner::prepare_in(PlanningMemory& memory, const Task& task) {
               prepared.fallback ? prepared.fallback->leaf_identity : std::nullopt};
 }
 
-Checksum JobPlanner::fingerprint(const Upload& upload, const Submission& submission,
-                                 const Path& folder, std::stop_token stop) const {
+RequestFingerprint JobPlanner::fingerprint(const Upload& upload, const Submission& submission,
+                                           const Path& folder, std::stop_token stop) const {
   const ClusterCensus census = take_census(parts_, config_.id);
   const LeafFile leaf_file = LeafFile::fresh(folder / kLeafFile);
-  Checksum found = 0;
+  RequestFingerprint found;
   with_memory(upload, stop, [&](PlanningMemory& memory) {
     found = fingerprint_of(unpack(upload, leaf_file, census, memory), leaf_file, submission);
   });

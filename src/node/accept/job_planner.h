@@ -7,6 +7,7 @@
 #include "ledger/jobs/lifecycle.h"
 #include "network/leaf_file.h"
 #include "node/accept/cluster_census.h"
+#include "node/accept/fingerprint.h"
 #include "node/accept/plan_cache.h"
 #include "node/accept/planning_memory.h"
 #include "node/accept/upload.h"
@@ -35,9 +36,9 @@ class JobPlanner {
   PlannedJob prepare(const Upload& upload, const Submission& submission, const Path& folder,
                      std::stop_token stop);
 
-  // What `prepare` would give as the job's Fingerprints::request, without planning.
-  Checksum fingerprint(const Upload& upload, const Submission& submission, const Path& folder,
-                       std::stop_token stop) const;
+  // To compare with a job's Fingerprints::request. It plans nothing.
+  RequestFingerprint fingerprint(const Upload& upload, const Submission& submission,
+                                 const Path& folder, std::stop_token stop) const;
 
  private:
   struct Task {
