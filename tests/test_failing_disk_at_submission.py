@@ -3,6 +3,7 @@
 import io
 import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -91,6 +92,7 @@ def submit_with_fault(tmp_path_factory, instant_flops):
         fault.unlink(missing_ok=True)
         return reply
 
+    submit.log = Path(cluster.layout["nodes"][0]["log"])
     with cluster:
         yield submit
 
@@ -119,3 +121,10 @@ def test_one_misread_bit_neither_refuses_a_job_nor_changes_its_options(submit_wi
         reply = submit_with_fault(body, "misread", successes)
         assert reply.status_code in (200, 503), (successes, reply.text)
         assert reply.status_code == 503 or reply.json()["name"] == "as it was sent"
+
+
+@pytest.mark.parametrize("instant_flops", ["instant"], indirect=True)
+def test_damage_that_an_instant_job_meets_is_logged(submit_with_fault):
+    for successes in range(12):
+        submit_with_fault(hostile.ring(), "misread", successes)
+    assert "usual way instead: this node's disk has damaged" in submit_with_fault.log.read_text()

@@ -139,3 +139,12 @@ def test_long_job_ids_take_no_more_than_the_budget_for_requests() -> None:
         usual = peak_with(18)
         print(usual, long := peak_with(7700))
         assert long < usual + CLIENTS_BUDGET_BYTES
+
+
+def test_what_a_client_says_neither_forges_a_line_of_the_log_nor_controls_a_terminal(
+    cluster: harrow.LocalCluster, client: harrow.Client
+) -> None:
+    product(client, "", owner="é\nforged\x1b[2K\x9b")
+    logs = "".join(Path(node["log"]).read_text() for node in cluster.layout["nodes"])
+    assert r"é\x0aforged\x1b[2K\x9b" in logs
+    assert "\nforged" not in logs

@@ -2,7 +2,7 @@
 
 #include <fmt/chrono.h>
 #include <spdlog/cfg/env.h>
-#include <spdlog/formatter.h>
+#include <spdlog/pattern_formatter.h>
 #include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
@@ -47,13 +47,41 @@ class JsonLines : public spdlog::formatter {
   const NodeId node_;
 };
 
+// A message may quote a client, who must neither forge a line nor control a terminal.
+class EscapedMessage : public spdlog::custom_flag_formatter {
+ public:
+  void format(const spdlog::details::log_msg& entry, const std::tm&,
+              spdlog::memory_buf_t& out) override {
+    const std::string_view message(entry.payload.data(), entry.payload.size());
+    const auto byte_at = [&](std::size_t at) -> unsigned char {
+      return at < message.size() ? message[at] : 0;
+    };
+    for (std::size_t at = 0; at < message.size(); ++at) {
+      const bool is_wide_control = byte_at(at) == 0xc2 && (byte_at(at + 1) & 0xe0) == 0x80;
+      const unsigned char code = byte_at(at += is_wide_control);
+      if (is_wide_control || code < ' ' || code == 0x7f) {
+        fmt::format_to(std::back_inserter(out), "\\x{:02x}", code);
+      } else {
+        out.push_back(message[at]);
+      }
+    }
+  }
+
+  std::unique_ptr<custom_flag_formatter> clone() const override {
+    return std::make_unique<EscapedMessage>();
+  }
+};
+
 }  // namespace
 
 void start_log(const NodeId& node, LogFormat format) {
   if (format == LogFormat::kJson) {
     spdlog::set_formatter(std::make_unique<JsonLines>(node));
   } else {
-    spdlog::set_pattern(fmt::format("%Y-%m-%d %H:%M:%S.%e %l {} %v", node));
+    auto formatter = std::make_unique<spdlog::pattern_formatter>();
+    formatter->add_flag<EscapedMessage>('*');
+    formatter->set_pattern(fmt::format("%Y-%m-%d %H:%M:%S.%e %l {} %*", node));
+    spdlog::set_formatter(std::move(formatter));
   }
   spdlog::cfg::load_env_levels();
 }

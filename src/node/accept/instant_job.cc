@@ -120,7 +120,11 @@ std::optional<NewJob> contract_instantly(const NodeConfig& config, const NodePar
   finish(job, prepared.plan, alone, leaves.path);
   return job;
 } catch (const std::exception& error) {
-  spdlog::debug("a submission is no instant job: {}", error.what());
+  if (dynamic_cast<const Refused*>(&error) || dynamic_cast<const Unavailable*>(&error)) {
+    spdlog::debug("a submission is no instant job: {}", error.what());
+  } else {
+    spdlog::error("an instant job failed, and goes the usual way instead: {}", error.what());
+  }
   return std::nullopt;
 }
 

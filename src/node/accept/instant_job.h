@@ -13,8 +13,9 @@
 namespace harrow {
 
 // The finished job, without its id. Nothing if it is too large, asks for a particular way of
-// running, or fails in any way: it then goes the usual way, which explains what is wrong. The
-// upload's options must have been taken. For the planner's thread.
+// running, or fails in any way: it then goes the usual way, which explains what is wrong. A bug or
+// damage is logged as an error. The upload's options must have been taken. For the planner's
+// thread.
 std::optional<NewJob> contract_instantly(const NodeConfig& config, const NodeParts& parts,
                                          const Upload& upload, const Submission& submission,
                                          const std::stop_token& stop);
