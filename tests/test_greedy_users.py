@@ -8,6 +8,7 @@ import select
 import signal
 import socket
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import numpy as np
@@ -18,7 +19,7 @@ from harrow.client.tls import verify_without_tls
 from harrow.network import as_network
 
 from . import hostile
-from .support import PATIENCE_SECONDS, eventually, for_each_seed, request, strip
+from .support import PATIENCE_SECONDS, eventually, for_each_seed, request, run_command, strip
 
 NODES = 5
 DISK_BYTES = 64 << 20
@@ -212,6 +213,39 @@ def test_uploads_that_announce_much_and_trickle_hold_only_what_they_have_sent(cl
         job = client.submit([vector, vector], ["a", "b"], "ab")
         assert job.result(PATIENCE_SECONDS).value.sum() == vector.sum() ** 2
         job.delete()
+
+
+def test_patience_runs_out_while_every_node_is_busy_with_another_upload(cluster, client, tmp_path):
+    token, network = client.issue_token("impatient").token, as_network([np.ones(10**5)], ["a"], "")
+    (tmp_path / "token").write_text(token)
+    (tmp_path / "token").chmod(0o600)
+    with open(tmp_path / "network.npz", "wb") as file:
+        network.write(file)
+    with contextlib.ExitStack() as held:
+        for node in range(NODES):
+            wait_in_queue(held, cluster, node, token, b"PK", announced=MIB)
+        with (
+            harrow.connect(cluster.addresses[2], token, patience=1, pinned=True) as user,
+            pytest.raises(harrow.Unavailable, match=r"in 1 s.*receiving another upload"),
+        ):
+            user.submit(network)
+        where = ["--dir", cluster.directory, "--token-file", tmp_path / "token"]
+        done = run_command("submit", file.name, *where, "--patience", 1)
+        assert done.returncode == 3 and "receiving another upload" in done.stderr
+
+
+def test_but_not_while_a_submission_waits_for_a_planner(cluster, client, hour_of_planning):
+    token = client.issue_token("patient").token
+    with (
+        harrow.connect(cluster.addresses[4], token, patience=1, pinned=True) as user,
+        ThreadPoolExecutor() as pool,
+    ):
+        with contextlib.ExitStack() as held:
+            for node in range(3):
+                occupy(held, cluster, node, token, hour_of_planning)
+            submitted = pool.submit(user.submit, [np.ones(2)], ["a"], "")
+            assert wait([submitted], timeout=2).not_done
+        assert submitted.result(PATIENCE_SECONDS).result(PATIENCE_SECONDS).value == 2
 
 
 def test_an_upload_may_take_at_most_half_of_the_free_disk(cluster):
