@@ -1,7 +1,6 @@
 """A tiny job is contracted by the node that receives it, and is a job like any other afterwards."""
 
 import contextlib
-import io
 
 import numpy as np
 import pytest
@@ -9,8 +8,8 @@ import pytest
 import harrow
 from bench.burst import run_burst
 from bench.memory import MemoryWatch
-from harrow.network import as_network
 
+from . import hostile
 from .support import (
     PATIENCE_SECONDS,
     assert_right,
@@ -22,7 +21,7 @@ from .support import (
     submit_endless_job,
 )
 from .test_archive import VECTOR, destroy, product
-from .test_greedy_users import is_answered, status_of, upload
+from .test_greedy_users import status_of, upload
 
 
 def new_cluster(nodes: int) -> harrow.LocalCluster:
@@ -100,18 +99,22 @@ def test_a_user_sees_only_their_own_and_is_held_to_their_limits(cluster, client)
 
 
 def test_one_users_crowd_of_them_does_not_go_before_anothers_submission():
-    problem, crowd = strip(6, 24), 80
-    as_network(problem.arrays, problem.inputs, problem.output).write(npz := io.BytesIO())
+    body, crowd = hostile.ring(300), 60  # A user may send many such small uploads at once.
     with harrow.LocalCluster(5, memory="64MiB") as cluster, contextlib.ExitStack() as held:
         client = cluster.client("n0")
         product(client, "", min_slices=2)  # A node's first job waits for the cluster's rates.
         token = client.issue_token("ada").token
-        sent = [held.enter_context(upload(cluster, 0, token, npz.getvalue())) for _ in range(crowd)]
-        assert status_of(sent[0]) == 200
-        waiting = [connection for connection in sent[1:] if not is_answered(connection)]
-        product(client, "", min_slices=2)
-        print(len(waiting), sum(map(is_answered, waiting)))
-        assert sum(map(is_answered, waiting)) < crowd * 3 / 4
+        sent = [
+            held.enter_context(upload(cluster, 0, token, body[:-1], len(body)))
+            for _ in range(crowd)
+        ]
+        for connection in sent:
+            connection.sendall(body[-1:])
+        other = product(client, "", min_slices=2)
+        assert set(map(status_of, sent)) == {200}
+        # Ids rise, and a job that is not instant gets its own when its planning begins.
+        ahead = [job for job in client.jobs(owner="ada") if job.id < other.id]
+        assert len(ahead) < crowd * 3 / 4
 
 
 def test_none_is_lost_or_doubled_by_kills_or_with_all_the_voters():
