@@ -398,7 +398,7 @@ void ClientApi::cancel(const HttpRequest& request, const Reply& reply) {
 
 void ClientApi::remove(const HttpRequest& request, const Reply& reply) {
   // Its end need not be archived first, for which only its deletion may make the room.
-  const JobId id{request.parameter("id")};
+  const JobId id = job_id_in(request);
   if (!callers_.read_job_for(request.caller, id, parts_.ledger)) secured(id, std::nullopt);
   cancel_job(parts_.ledger, id);
   delete_job(parts_.ledger, id);
