@@ -3,16 +3,19 @@
 import contextlib
 import os
 import signal
+import socket
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
+from unittest import mock
 
 import httpx
 import pytest
 
 import harrow
 from bench.memory import MemoryWatch
+from harrow.client import tls
 
 from . import hostile
 from .support import (
@@ -88,6 +91,15 @@ def test_reads_that_a_recovery_overtakes_deny_no_job_and_no_token() -> None:
         assert statuses <= {200, 503}
 
 
+def final_status_of_hello(address: str, token: str) -> int | None:
+    host, port = address.split(":")
+    with socket.create_connection((host, int(port))) as connection:
+        with mock.patch.object(tls, "_answer_on", return_value=b""), pytest.raises(tls.Unverified):
+            tls.verify_without_tls(connection, token, PATIENCE_SECONDS)  # It only sends.
+        status = status_of(connection)
+    return None if status == 503 else status
+
+
 def test_a_node_that_was_paused_during_a_restore_denies_none_of_its_tokens(tmp_path: Path) -> None:
     def succeed(verb: str, cluster: harrow.LocalCluster) -> None:
         where = ["--address", cluster.addresses[0], "--token-file", cluster.layout["token_file"]]
@@ -97,21 +109,25 @@ def test_a_node_that_was_paused_during_a_restore_denies_none_of_its_tokens(tmp_p
     with harrow.LocalCluster(5, memory="64MiB") as cluster:
         token = cluster.client().issue_token("ada").token
         succeed("backup", cluster)
-    with harrow.LocalCluster(7, memory="64MiB") as cluster:
+    with harrow.LocalCluster(10, memory="64MiB") as cluster:
 
         def final_status() -> int | None:
             status = request(cluster, "GET", "/v1/jobs", -1, headers=bearer(token)).status_code
             return None if status == 503 else status
 
         assert eventually(final_status) == 401
+        assert eventually(lambda: final_status_of_hello(cluster.addresses[-2], token)) == 401
         time.sleep(2)  # The node also reads the tokens unasked, in its first round of chores.
-        paused = cluster.client().nodes()[-1].pid
-        os.kill(paused, signal.SIGSTOP)
+        paused = cluster.client().nodes()[-2:]
+        for node in paused:
+            os.kill(node.pid, signal.SIGSTOP)
         with ThreadPoolExecutor() as pool:
             restored = pool.submit(succeed, "restore", cluster)
             wait([restored], timeout=7)  # Longer than a call's patience, and less than a lease.
-            os.kill(paused, signal.SIGCONT)
+            for node in paused:
+                os.kill(node.pid, signal.SIGCONT)
         restored.result()
+        assert eventually(lambda: final_status_of_hello(cluster.addresses[-2], token)) == 200
         assert eventually(final_status) == 200
 
 

@@ -25,6 +25,7 @@ It is now under 0.2 s on all, and under 0.03 s on most.
 
 `tests/test_ended_planning.py` takes twelve uploads through the node's own `contract_instantly` and `JobPlanner`, from the unpacking to the written plan. At each new place of an allocation or a stopping point,
 about 6,500, a copy of the process meets a breach, and must report it as a lack of memory. The program has the sanitizer's allocator in every build, and is fully instrumented by `make sanitize`.
+With all that planning runs instrumented, and also at the second and fourth visit of each place, none of 16,791 copies failed.
 With the old `grid.cc` it reports five double frees. It replaces `EndedPlanning`, which tried `prepare_job` alone, on two networks and with no sanitizer.
 
 ## Cost

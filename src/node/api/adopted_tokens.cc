@@ -28,7 +28,6 @@ std::optional<std::string> AdoptedTokens::user_of(std::string_view token) const 
 
 std::vector<std::string> AdoptedTokens::keys_for(std::string_view name) const {
   const std::string_view named = user_in_name(name);
-  if (!named.empty()) hello_was_asked_ = true;
   const std::lock_guard lock(mutex_);
   std::vector<std::string> keys;
   for (const auto& [hashed, user] : users_) {
@@ -57,11 +56,9 @@ void AdoptedTokens::read(Ledger& ledger) {
 }
 
 void AdoptedTokens::read_if_due(Ledger& ledger, LeaseId registration) {
-  const Seconds period = hello_was_asked_ ? kTokenTrust : kLongestCollectionGap;
-  if (registration == read_under_ && was_read_within(period)) return;
+  if (registration == read_under_ && was_read_within(kLongestCollectionGap)) return;
   read(ledger);
   read_under_ = registration;
-  hello_was_asked_ = false;
 }
 
 void announce_adopted_tokens(Ledger& ledger, HttpClient& client, const std::stop_token& stop) {

@@ -31,7 +31,7 @@ class AdoptedTokens {
   // replaces a key of over 64 bytes by its SHA-256, so a token's digest signs as the token does.
   std::vector<std::string> keys_for(std::string_view name) const;
 
-  // Both throw Unavailable. The second is cheap, and is for hellos, which cannot wait for a read.
+  // Both throw Unavailable. The second is cheap, and lets a node answer hellos during an outage.
   void read(Ledger& ledger);
   void read_if_due(Ledger& ledger, LeaseId registration);
 
@@ -44,7 +44,6 @@ class AdoptedTokens {
   Revision restored_at_ = 0;
   std::optional<Clock::time_point> read_at_;
   LeaseId read_under_;
-  mutable std::atomic<bool> hello_was_asked_ = false;
 };
 
 // Has every live node read them, or else waits until it would.

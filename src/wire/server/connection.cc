@@ -5,6 +5,7 @@
 
 #include "base/checksum.h"
 #include "base/deadline.h"
+#include "wire/hello.h"
 #include "wire/server/greeting.h"
 #include "wire/server/sending.h"
 
@@ -136,7 +137,42 @@ void Connection::route_head() {
   run_in(&core_.slow, &Connection::authenticate);
 }
 
+// A server that may not know all tokens learns of them by authenticating one that it lacks. The
+// name is given a dot, so that it can be no token itself.
 void Connection::greet(const HttpRequest& hello) {
+  const HttpServerOptions& options = core_.options;
+  const std::optional<std::string> name = unknown_token_name(hello, options);
+  const auto claimant = name && options.recognise ? options.recognise(*name + '.') : std::nullopt;
+  if (!claimant) return answer_greeting(hello);
+
+  const Party party{Party::kUser, claimant->owner};
+  const auto share = std::make_shared<BudgetShare>(core_.budget, party);
+  if (!share->try_add(std::max(2 * kHeadLimit + unparsed_.size(), core_.least_charge(party)))) {
+    throw Unavailable("this node is looking up many unknown tokens; try again");
+  }
+  parser_.reset();
+  HttpRequest kept;
+  kept.headers[kHelloHeader] = hello.headers.at(kHelloHeader);
+  core_.slow.post(party, [self = shared_from_this(), token = *name + '.', kept, share] {
+    std::exception_ptr failure;
+    try {
+      self->core_.options.authenticate(token, Route());
+    } catch (const std::exception&) {
+      failure = std::current_exception();
+    }
+    self->core_.mailbox->post([self, kept, share, failure] {
+      if (!self->watcher_.watching()) return;
+      try {
+        if (failure) std::rethrow_exception(failure);
+        self->answer_greeting(kept);
+      } catch (const std::exception& error) {
+        self->in_request_ ? self->refuse(HttpResponse::error(error)) : self->close();
+      }
+    });
+  });
+}
+
+void Connection::answer_greeting(const HttpRequest& hello) {
   reply_ = {.text = answer_hello(hello, stream_.socket(), core_.options)};
   greeted_ = true;
   parser_.reset();

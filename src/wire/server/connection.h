@@ -35,6 +35,7 @@ class Connection final : public std::enable_shared_from_this<Connection>, Handsh
   void read_head();
   void route_head();
   void greet(const HttpRequest& hello);
+  void answer_greeting(const HttpRequest& hello);
   void authenticate();
   void admit();
   void open_body();

@@ -24,13 +24,23 @@ bool is_localhost(std::string_view address) {
   return address.starts_with("127.0.0.1:") || address.starts_with("[::1]:");
 }
 
+std::optional<ClientHello> hello_in(const HttpRequest& head) {
+  const auto header = head.headers.find(kHelloHeader);
+  return header == head.headers.end() ? std::nullopt : ClientHello::parse(header->second);
+}
+
 }  // namespace
+
+std::optional<std::string> unknown_token_name(const HttpRequest& head,
+                                              const HttpServerOptions& options) {
+  const std::optional<ClientHello> hello = hello_in(head);
+  if (!hello || hello->token_name.empty() || token_of(*hello, options)) return std::nullopt;
+  return hello->token_name;
+}
 
 std::string answer_hello(const HttpRequest& head, const Socket& socket,
                          const HttpServerOptions& options) {
-  const auto header = head.headers.find(kHelloHeader);
-  const auto hello =
-      header == head.headers.end() ? std::nullopt : ClientHello::parse(header->second);
+  const std::optional<ClientHello> hello = hello_in(head);
   const auto token = hello ? token_of(*hello, options) : std::nullopt;
   if (!token) throw HttpError(401, "the token is not valid here");
   if (is_own(hello->address, options)) return hello->answer(*token) + "\r\n";

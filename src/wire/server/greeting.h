@@ -11,4 +11,8 @@ namespace harrow::wire {
 std::string answer_hello(const HttpRequest& head, const Socket& socket,
                          const HttpServerOptions& options);
 
+// The name in a user's hello that is signed with no token that the server knows.
+std::optional<std::string> unknown_token_name(const HttpRequest& head,
+                                              const HttpServerOptions& options);
+
 }  // namespace harrow::wire
