@@ -110,10 +110,14 @@ void CaptureImage::refer_to(Piece& piece, Checksum checksum) {
   to_pin_.push_back(&piece.elements);
 }
 
-void CaptureImage::start(Pool& pool, unsigned spillers) {
+void CaptureImage::end_writing() {
   flush_written();
   appender_.reset();
   HARROW_CHECK(filled_ == sections_[filling_].size);
+}
+
+void CaptureImage::start(Pool& pool, unsigned spillers) {
+  end_writing();
   pins_ = pool.pin(std::exchange(to_pin_, {}));
   for (unsigned i = 0; i < spillers; ++i) spillers_.emplace_back([this] { spill_when_urged(); });
 }

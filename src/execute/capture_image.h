@@ -45,6 +45,8 @@ class CaptureImage {
   void refer_to(Piece& piece, Checksum checksum);
   // Pins those. So many threads will spill them, if that is needed.
   void start(Pool& pool, unsigned spillers);
+  // In place of start(), if every record was copied.
+  void end_writing();
 
   // --- For any thread after that.
 

@@ -164,8 +164,13 @@ void RecordFile::copy_from(const RecordFile& part) {
   for_each_chunk(part.file_, [&](Bytes offset, auto chunk) { file_.write(start + offset, chunk); });
 }
 
-void RecordFile::read_through(Checksum fingerprint, const Visit& visit) const {
-  const Bytes total = (samples_.end - samples_.begin) * record_bytes_;
+void RecordFile::put_back(std::uint64_t sample, Bytes offset, std::span<const std::byte> bytes) {
+  file_.write((sample - samples_.begin) * record_bytes_ + offset, bytes);
+}
+
+Checksum RecordFile::read(SliceRange some, const Visit& visit) const {
+  const Bytes start = (some.begin - samples_.begin) * record_bytes_;
+  const Bytes total = (some.end - some.begin) * record_bytes_;
   std::vector<std::byte> buffer;
   Bytes buffered_from = 0;
   Checksum sum = 0;
@@ -174,18 +179,25 @@ void RecordFile::read_through(Checksum fingerprint, const Visit& visit) const {
     if (done + size > buffered_from + buffer.size()) {
       buffer.resize(std::min(kPieceBytes, total - done));
       buffered_from = done;
-      file_.read(done, buffer);
+      file_.read(start + done, buffer);
     }
     const auto piece = std::span(buffer).subspan(done - buffered_from, size);
-    const std::uint64_t sample = samples_.begin + done / record_bytes_;
+    const std::uint64_t sample = some.begin + done / record_bytes_;
     sum += fingerprint_of(sample, offset, piece);
     visit(sample, offset, piece);
     done += size;
   }
-  if (sum != fingerprint || file_.size() != total) {
-    throw Corrupt("the disk has damaged the results of samples {} to {}", samples_.begin,
-                  samples_.end);
-  }
+  return sum;
+}
+
+void RecordFile::read_through(Checksum fingerprint, const Visit& visit) const {
+  const Bytes total = (samples_.end - samples_.begin) * record_bytes_;
+  if (read(samples_, visit) != fingerprint || file_.size() != total) fail_as_damaged();
+}
+
+void RecordFile::fail_as_damaged() const {
+  throw Corrupt("the disk has damaged the results of samples {} to {}", samples_.begin,
+                samples_.end);
 }
 
 void RecordFile::check(Checksum fingerprint) const {

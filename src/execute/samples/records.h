@@ -40,15 +40,23 @@ class RecordFile {
   Checksum write(std::uint64_t sample, const ResultSummary& summary, const Accuracy& accuracy,
                  std::uint32_t runs, const Path& result_file);
   void copy_from(const RecordFile& part);
+  // Bytes of saved records, which lie `offset` after the start of a sample's.
+  void put_back(std::uint64_t sample, Bytes offset, std::span<const std::byte> bytes);
 
-  // Throws Corrupt.
+  SliceRange samples() const { return samples_; }
+
+  // Shows some records piece by piece, and returns the fingerprint of what it read.
+  using Visit = std::function<void(std::uint64_t sample, Bytes offset, std::span<const std::byte>)>;
+  Checksum read(SliceRange some, const Visit& visit) const;
+
+  // These throw Corrupt.
   void check(Checksum fingerprint) const;
+  [[noreturn]] void fail_as_damaged() const;
 
   // Makes a file of all the samples into the job's result. The verdict is on the worst of them.
   Conclusion finish(Checksum fingerprint);
 
  private:
-  using Visit = std::function<void(std::uint64_t sample, Bytes offset, std::span<const std::byte>)>;
   void read_through(Checksum fingerprint, const Visit& visit) const;
 
   const Plan& plan_;

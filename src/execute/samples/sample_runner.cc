@@ -1,12 +1,12 @@
 #include "execute/samples/sample_runner.h"
 
 #include <algorithm>
-#include <atomic>
 
 #include "base/hang_detection/watched_thread.h"
 #include "execute/allowance.h"
 #include "execute/embedded.h"
 #include "execute/samples/lane_runner.h"
+#include "execute/samples/saved_samples.h"
 #include "plan/samples/tunables.h"
 
 namespace harrow {
@@ -16,45 +16,51 @@ class SampleRunner::Hand : private Supervisor {
  public:
   Hand(SampleRunner& runner, Path folder) : runner_(runner), folder_(std::move(folder)) {}
 
-  Checksum run(SliceRange samples, RecordFile& records, bool strict_audits) {
-    Checksum fingerprint = 0;
-    if (plan_.sampling->lane_bytes == 0) {
-      for (auto sample = samples.begin; sample < samples.end; ++sample) {
-        fingerprint += run_alone(sample, records, strict_audits);
+  // Does one sample, or one batch in lanes. Returns false if nothing is left for it.
+  bool advance(RecordFile& records, bool strict_audits) {
+    if (alone_.empty()) {
+      const std::optional<SliceRange> batch = runner_.take_batch();
+      if (!batch) return false;
+      if (plan_.sampling->lane_bytes > 0) {
+        run_batch(*batch, records);
+        return true;
       }
-      return fingerprint;
+      alone_.push_back(batch->begin);
     }
-    const LaneRunner::Outcome outcome = run_in_lanes(samples);
-    const Bytes size = outcome.records.size() / (samples.end - samples.begin);
-    std::uint64_t next = samples.begin;
-    const auto write_up_to = [&](std::uint64_t end) {
-      fingerprint += records.write(
-          next,
-          std::span(outcome.records).subspan((next - samples.begin) * size, (end - next) * size));
-      runner_.count(0, end - next);
-      next = end + 1;
-    };
-    for (const std::uint64_t sample : outcome.left_over) {
-      write_up_to(sample);
-      fingerprint += run_alone(sample, records, strict_audits);
-    }
-    write_up_to(samples.end);
-    return fingerprint;
+    run_alone(alone_.back(), records, strict_audits);
+    alone_.pop_back();
+    return true;
   }
 
+  // The samples that it has taken, and not yet done.
+  const std::vector<std::uint64_t>& unfinished() const { return alone_; }
+
  private:
+  void run_batch(SliceRange samples, RecordFile& records) {
+    const LaneRunner::Outcome outcome = run_in_lanes(samples);
+    const Bytes size = outcome.records.size() / (samples.end - samples.begin);
+    std::vector<SliceRange> blank;
+    for (const std::uint64_t sample : outcome.left_over) blank.push_back({sample, sample + 1});
+    for (const auto [begin, end] : other_samples(samples, blank)) {
+      const auto some =
+          std::span(outcome.records).subspan((begin - samples.begin) * size, (end - begin) * size);
+      runner_.count(0, end - begin, records.write(begin, some));
+    }
+    alone_.assign(outcome.left_over.rbegin(), outcome.left_over.rend());
+  }
+
   LaneRunner::Outcome run_in_lanes(SliceRange samples) {
     const hang_detection::Allowance allowance(
         allowance_for(kSamplesPerVector * sampling::kMostLaneMultiplyAdds, 0));
     executor_.reset();
     if (!lanes_) {
       lanes_.emplace(plan_, setup_.leaf_file, runner_.repeating_,
-                     [this](double flops) { runner_.count(flops, 0); });
+                     [this](double flops) { runner_.count(flops); });
     }
     return lanes_->run(samples);
   }
 
-  Checksum run_alone(std::uint64_t sample, RecordFile& records, bool strict_audits) {
+  void run_alone(std::uint64_t sample, RecordFile& records, bool strict_audits) {
     lanes_.reset();
     if (!scratch_) scratch_.emplace(folder_);
     if (!executor_) {
@@ -77,8 +83,8 @@ class SampleRunner::Hand : private Supervisor {
     const Path file = scratch_->path() / "result";
     const EmbeddedResult result =
         run_until_judged(plan_, make_run, setup_.leaf_file.path, file, scratch_->path());
-    runner_.count(executor_->stats().flops - flops_before, 1);
-    return records.write(sample, result.summary, result.accuracy, result.runs, file);
+    runner_.count(executor_->stats().flops - flops_before, 1,
+                  records.write(sample, result.summary, result.accuracy, result.runs, file));
   }
 
   bool repeats_answers() const {
@@ -96,6 +102,7 @@ class SampleRunner::Hand : private Supervisor {
   std::optional<TemporaryFolder> scratch_;
   std::optional<LaneRunner> lanes_;
   std::optional<Executor> executor_;
+  std::vector<std::uint64_t> alone_;  // Samples that wait for the executor, with the next one last.
 };
 
 SampleRunner::SampleRunner(const ExecutorSetup& setup, const Path& folder, Repeating repeating)
@@ -110,44 +117,88 @@ SampleRunner::SampleRunner(const ExecutorSetup& setup, const Path& folder, Repea
 
 SampleRunner::~SampleRunner() = default;
 
-Checksum SampleRunner::run(SliceRange samples, RecordFile& records, bool strict_audits) {
-  undone_ = samples;
-  counted_until_ = Clock::now();
-  std::uint64_t batch = 1;
-  if (setup_.plan.sampling->lane_bytes > 0) {
-    std::uint64_t even = divide_up(samples.end - samples.begin, 4 * hands_.size() - 3);
-    if (hands_.size() > 1) {
-      const Plan& plan = setup_.plan;
-      const double flops = plan.prediction.flops / plan.sampling->samples.count();
-      even = std::min<double>(even, sampling::kLaneBatchFlops / std::max(flops, 1.0) + 1);
-    }
-    batch = std::min(LaneRunner::batch_size(setup_.plan), round_up(even, kSamplesPerVector));
+Checksum SampleRunner::run(SliceRange samples, RecordFile& records, bool strict_audits,
+                           Checkpoint* resume_from) {
+  const DoneSamples saved =
+      resume_from ? restore_samples(setup_.plan, *resume_from, records) : DoneSamples();
+  const std::vector<SliceRange> rest = other_samples(samples, saved.ranges);
+  task_ = samples;
+  batch_size_ = batch_size();
+  waiting_.assign(rest.begin(), rest.end());
+  done_ = count_samples(saved.ranges);
+  fingerprint_ = saved.fingerprint;
+  while (true) {
+    work_until_paused(records, strict_audits);
+    if (done_ == samples.end - samples.begin) return fingerprint_;
+    save(records);
   }
-  std::atomic<std::uint64_t> next = samples.begin;
-  std::atomic<Checksum> fingerprint = 0;
+}
+
+std::uint64_t SampleRunner::batch_size() const {
+  const Plan& plan = setup_.plan;
+  if (plan.sampling->lane_bytes == 0) return 1;
+  const double flops = plan.prediction.flops / plan.sampling->samples.count();
+  const std::uint64_t even = divide_up(task_.end - task_.begin, 4 * hands_.size() - 3);
+  const std::uint64_t brief =
+      std::min<double>(even, sampling::kLaneBatchFlops / std::max(flops, 1.0) + 1);
+  return std::min(LaneRunner::batch_size(plan), round_up(brief, kSamplesPerVector));
+}
+
+void SampleRunner::work_until_paused(RecordFile& records, bool strict_audits) {
+  is_pausing_ = false;
+  counted_until_ = Clock::now();
   workers_.for_each(hands_.size(), [&](std::uint64_t hand) {
     try {
-      for (auto first = next.fetch_add(batch); first < samples.end; first = next.fetch_add(batch)) {
-        const SliceRange some{first, std::min(first + batch, samples.end)};
-        fingerprint += hands_[hand]->run(some, records, strict_audits);
-      }
+      while (!is_pausing() && hands_[hand]->advance(records, strict_audits)) continue;
     } catch (...) {
-      next = samples.end;
+      const std::lock_guard lock(mutex_);
+      is_pausing_ = true;
       throw;
     }
   });
-  return fingerprint;
 }
 
-void SampleRunner::count(double flops, std::uint64_t samples) {
+void SampleRunner::save(const RecordFile& records) {
+  std::vector<SliceRange> undone(waiting_.begin(), waiting_.end());
+  for (const auto& hand : hands_) {
+    for (const std::uint64_t sample : hand->unfinished()) undone.push_back({sample, sample + 1});
+  }
+  const DoneSamples done{other_samples(task_, std::move(undone)), fingerprint_};
+  HARROW_CHECK(count_samples(done.ranges) == done_);
+  const Clock::time_point began = Clock::now();
+  stats_.checkpoint_bytes += save_samples(setup_.plan, done, records, setup_.supervisor);
+  stats_.checkpointing += Clock::now() - began;
+}
+
+bool SampleRunner::is_pausing() {
+  const std::lock_guard lock(mutex_);
+  return is_pausing_;
+}
+
+std::optional<SliceRange> SampleRunner::take_batch() {
+  const std::lock_guard lock(mutex_);
+  if (waiting_.empty()) return std::nullopt;
+  SliceRange& first = waiting_.front();
+  const SliceRange batch{first.begin, std::min(first.begin + batch_size_, first.end)};
+  first.begin = batch.end;
+  if (first.begin == first.end) waiting_.pop_front();
+  return batch;
+}
+
+void SampleRunner::count(double flops, std::uint64_t samples, Checksum fingerprint) {
   hang_detection::beat();
-  setup_.supervisor.check_alive();
+  Supervisor& supervisor = setup_.supervisor;
+  supervisor.check_alive();
   const std::lock_guard lock(mutex_);
   const Clock::time_point now = Clock::now();
   stats_.flops += flops;
   stats_.computing += now - std::exchange(counted_until_, now);
-  undone_.begin += samples;
-  setup_.supervisor.reached({.slice = std::min(undone_.begin, undone_.end - 1)}, stats_);
+  done_ += samples;
+  fingerprint_ += fingerprint;
+  supervisor.reached({.slice = std::min(task_.begin + done_, task_.end - 1)}, stats_);
+  if (samples == 0 || is_pausing_) return;
+  is_pausing_ = supervisor.checkpoint_wish(position_after(setup_.plan, task_, done_)) ==
+                Supervisor::Wish::kDue;
 }
 
 }  // namespace harrow

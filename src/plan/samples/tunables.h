@@ -19,7 +19,7 @@ inline constexpr double kMostLaneMultiplyAdds = 1e9;
 inline constexpr Bytes kBytesPerLaneStep = 1024;
 // The samples that a thread judges together hold so much, and this for each output.
 inline constexpr Bytes kLaneBatchBytes = 256 * KiB, kEvidenceBytes = 512;
-// With several threads they take about so many flops at most, since all wait for the last batch.
+// They take about so many flops at most, since a checkpoint and the other threads wait for them.
 inline constexpr double kLaneBatchFlops = 2e8;
 
 // For one sample, in a vector of about six.

@@ -182,16 +182,16 @@ class GangWork {
 
   Checksum execute(const Assignment& assignment, SliceRange slices, const Path& sum_file) {
     const Plan& plan = inputs_->plan;
-    if (samples_) {
-      supervisor_->begin(assignment);
-      RecordFile records(plan, slices, File::create(sum_file));
-      return samples_->run(slices, records, assignment.strict_audits);
-    }
     const auto tell = [this](std::optional<Bytes> bytes) {
       mailbox_.update(Mailbox::Urgency::kRoutine, [&](Report& it) { it.bytes_restored = bytes; });
     };
     const auto checkpoint =
         assignment.resume_from ? files_.open(*assignment.resume_from, tell) : nullptr;
+    if (samples_) {
+      supervisor_->begin(assignment);
+      RecordFile records(plan, slices, File::create(sum_file));
+      return samples_->run(slices, records, assignment.strict_audits, checkpoint.get());
+    }
     // It holds its room from the start, lest checkpoints or other jobs take it.
     const Bytes size = layout::place_on_disk(plan.program, block_share()).size;
     const Path snapshot_file =

@@ -8,6 +8,7 @@
 #include "base/hang_detection/watched_thread.h"
 #include "base/rest.h"
 #include "base/seats/seat.h"
+#include "base/version.h"
 #include "plan/geometry.h"
 #include "plan/liveness.h"
 #include "plan/memory_bound.h"
@@ -150,6 +151,8 @@ void MemberSupervisor::check_alive() {
 }
 
 Supervisor::Wish MemberSupervisor::checkpoint_wish(const Position& position) {
+  // A node of format 7 cannot resume whole samples.
+  if (plan_.has_whole_samples() && active_format() < 8) return Wish::kNone;
   place_ = Place::kMarked;
   return wish_by_the_clock(position);
 }
