@@ -21,7 +21,7 @@ struct KeptExecutors::Entry : Supervisor {
   }
 
   Plan plan;
-  std::string key;  // The plan, but for its leaves' identity.
+  std::string key;  // The plan, but for its leaves' identity and its checks' seed.
   Supervisor* supervisor = nullptr;
   std::array<std::optional<Executor>, 2> executors;
 };
@@ -41,12 +41,14 @@ KeptExecutors::KeptExecutors(const Plan& plan, const LeafFile& leaf_file, Superv
     : leaf_file_(leaf_file), entry_(std::make_unique<Entry>()) {
   entry_->plan = plan;
   entry_->plan.leaf_identity.reset();
+  entry_->plan.checks.seed = 0;
   entry_->key = encode_plan(entry_->plan);
   if (const auto found = std::ranges::find(kept, entry_->key, &Entry::key); found != kept.end()) {
     entry_ = std::move(*found);
     kept.erase(found);
   }
   entry_->plan.leaf_identity = plan.leaf_identity;
+  entry_->plan.checks.seed = plan.checks.seed;
   entry_->supervisor = &supervisor;
 }
 

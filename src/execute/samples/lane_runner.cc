@@ -15,8 +15,9 @@
 namespace harrow {
 namespace {
 
-Checks lane_checks(const AccuracyGoal& goal, double bound) {
-  Checks checks = assure(goal, bound);
+Checks lane_checks(const Checks& of_job, double bound) {
+  Checks checks = assure(of_job.goal, bound);
+  checks.seed = of_job.seed;
   add_measuring_runs(checks);
   add_enclosing_runs(checks);
   return checks;
@@ -38,8 +39,8 @@ LaneRunner::LaneRunner(const Plan& plan, const LeafFile& leaf_file, Repeating re
       record_bytes_(record_bytes(plan)),
       repeating_(repeating),
       count_work_(std::move(count_work)),
-      checks_{lane_checks(plan.checks.goal, INFINITY),
-              lane_checks(plan.checks.goal, bound_after(compiled_.roundings))},
+      checks_{lane_checks(plan.checks, INFINITY),
+              lane_checks(plan.checks, bound_after(compiled_.roundings))},
       readers_{reader_of(plan, leaf_file), reader_of(plan, leaf_file)},
       machine_(program_) {
   for (std::uint32_t leaf = 0; leaf < program_.leaves.size(); ++leaf) {

@@ -6,8 +6,10 @@
 #include <utility>
 
 #include "base/codec.h"
+#include "base/version.h"
 #include "execute/accuracy/accuracy.h"
 #include "execute/accuracy/problems.h"
+#include "execute/accuracy/seed.h"
 #include "network/leaf_file.h"
 #include "network/outer_products.h"
 #include "node/accept/narrowing.h"
@@ -299,6 +301,13 @@ PreparedJob prepare_with_values(Network network, LeafFile& leaf_file, const Subm
   }
 }
 
+// A node of format 7 refuses a plan that has a seed.
+void seed_checks(Plan& plan, const LeafFile& leaf_file, const Planning& planning) {
+  if (plan.checks.assurance != Assurance::kMeasured) return;
+  if (active_format() >= 8 || planning.profile_for(1).embedded)
+    plan.checks.seed = seed_of_leaves(leaf_file);
+}
+
 }  // namespace
 
 Path fallback_leaves(const Path& leaf_file) {
@@ -312,7 +321,9 @@ PreparedJob prepare_job(Network network, std::optional<LeafFile> leaf_file,
     const auto plan_one = [](const Network& one, const Submission& request, const Planning& with) {
       return plan_as_given(one, std::nullopt, request, with);
     };
-    return {prepare_samples(std::move(network), leaf_file, submission, planning, plan_one)};
+    Plan plan = prepare_samples(std::move(network), leaf_file, submission, planning, plan_one);
+    if (leaf_file) seed_checks(plan, leaf_file->with_identity(plan.leaf_identity), planning);
+    return {std::move(plan)};
   }
   if (!leaf_file) return {plan_as_given(network, leaf_file, submission, planning)};
 
@@ -322,6 +333,8 @@ PreparedJob prepare_job(Network network, std::optional<LeafFile> leaf_file,
   job.plan.leaf_identity = leaf_file->identity;
   job.plan.checks.problem_axes = problem_axes;
   if (job.fallback) job.fallback->checks.problem_axes = problem_axes;
+  seed_checks(job.plan, *leaf_file, planning);
+  if (job.fallback) job.fallback->checks.seed = job.plan.checks.seed;
   narrow_if_faster(job, leaf_file->path, planning);
   return job;
 }
