@@ -5,13 +5,17 @@
 namespace harrow {
 namespace {
 
-// It reads only the runs that the sample asks for, in the order in which it asks. It was in doubt
-// until it had them, so none of their sums is empty.
+// It reads only the runs that the sample asks for, in the order in which it asks.
 Conclusion conclude_sample(const Plan& plan, std::uint64_t sample, const TaskSums& sums,
                            const WasMade& made, const Path& folder,
                            std::vector<std::uint32_t>& further_runs) {
   const RunSums own = [&](std::uint32_t run) -> SumFiles {
-    return [&, run](std::uint64_t range) { return sums(plan.task_of(run, sample, range)); };
+    return [&, run](std::uint64_t range) {
+      SumFile sum = sums(plan.task_of(run, sample, range));
+      if (run >= plan.checks.first_runs && sum.fingerprint == 0)
+        throw RunWasSkipped(plan, run, sample);
+      return sum;
+    };
   };
   while (true) {
     Conclusion conclusion =
@@ -23,6 +27,12 @@ Conclusion conclude_sample(const Plan& plan, std::uint64_t sample, const TaskSum
 }
 
 }  // namespace
+
+RunWasSkipped::RunWasSkipped(const Plan& plan, std::uint32_t run, std::uint64_t sample)
+    : Unavailable("sample {} now needs run {}, which was skipped for it", sample, run) {
+  for (std::uint64_t range = 0; range < plan.ranges(); ++range)
+    tasks.push_back(plan.task_of(run, sample, range));
+}
 
 bool is_in_doubt(const Plan& plan, std::uint64_t sample, const TaskSums& sums, const WasMade& made,
                  const Path& folder) {

@@ -53,7 +53,7 @@ class CommittedSums {
 }  // namespace
 
 Finished assemble(const NodeParts& parts, JobFiles& files, const JobId& job,
-                  const Digest& plan_hash, const Plan& plan, const Assignment& assignment) {
+                  const Digest& plan_hash, const Plan& plan, const Assignment& assignment) try {
   CommittedSums committed(parts, files, job);
   const RunSums sums = [&](std::uint32_t run) -> SumFiles {
     return [&, run](std::uint64_t range) { return committed.file_of(run * plan.ranges() + range); };
@@ -81,6 +81,8 @@ Finished assemble(const NodeParts& parts, JobFiles& files, const JobId& job,
           .result = JobResult{summary.shape, summary.exp2, std::get<Accuracy>(conclusion.verdict),
                               files.keep(mantissa, check, BlobKind::kResult), summary.element,
                               summary.environments.size(), number}};
+} catch (const RunWasSkipped& skipped) {
+  throw SumsOutOfReach(skipped.what(), skipped.tasks);
 }
 
 bool is_settled(const NodeParts& parts, JobFiles& files, const JobId& job, const Plan& plan,
