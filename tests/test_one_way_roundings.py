@@ -164,3 +164,22 @@ def test_equal_terms_in_many_equal_slices_are_covered():
         for probe in (True, False)
     )
     assert abs(asked.value / exact - 1) < asked.error_estimate == plain.error_estimate
+
+
+@pytest.mark.parametrize("way", ["alone", "samples", "cluster"])
+def test_jobs_that_differ_in_one_idle_entry_do_not_share_the_luck_of_their_checks(way, client):
+    matrices = np.random.default_rng(0).normal(size=(12, 4, 4))
+    inputs = [*([k, k + 1] for k in range(12)), ["idle"], ["idle"]]
+
+    def estimate(idle: float) -> float:
+        arrays = [*matrices, np.array([1.0, 0]), np.array([1, idle])]
+        if way == "cluster":
+            job = client.submit(arrays, inputs, [0, 12], optimize=sweep_path(len(arrays)))
+            return job.result().error_estimate
+        if way == "samples":
+            arrays[-1] = arrays[-1][None]
+            return harrow.contract_many(arrays, inputs, [0, 12])[0].error_estimate
+        return harrow.contract(arrays, inputs, [0, 12]).error_estimate
+
+    estimates = [estimate(k / 8) for k in range(1, 7)]
+    assert len(set(estimates)) > 2 and estimate(1 / 8) == estimates[0]

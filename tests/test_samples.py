@@ -214,6 +214,13 @@ def test_a_sample_of_another_shape_is_named():
         harrow.contract_many([[1, 2], [[1, 2], [3, 4], [5, 6, 7]]], ["a", "a"], (), None)
 
 
+def test_more_slices_in_all_samples_than_a_job_can_have_are_refused_with_the_figures(client):
+    arrays = [np.ones((2**16, 2)), *[np.array([[1, 0.5], [0.25, 1]])] * 50]
+    inputs = [[0], *([k, (k + 1) % 50] for k in range(50))]
+    with pytest.raises(harrow.Refused, match=r"65536 samples of \d+ slices each"):
+        client.submit_many(arrays, inputs, (), min_slices=2**41, planning_seconds=0.1)
+
+
 def test_a_hundred_thousand_samples_are_counted_and_can_be_picked_up(client):
     rows = np.random.default_rng(0).uniform(1, 2, (100_000, 4, 4))
     job = client.submit_many([rows, rows[0], rows], ["ab", "bc", "ca"], ())

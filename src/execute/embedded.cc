@@ -6,7 +6,7 @@
 #include "execute/kept_executors.h"
 #include "execute/samples/sample_runner.h"
 #include "execute/spare_threads.h"
-#include "plan/geometry.h"
+#include "plan/check/check_plan.h"
 
 namespace harrow {
 namespace {
@@ -75,6 +75,7 @@ EmbeddedResult run_until_judged(const Plan& plan, const MakeRun& make_run, const
 
 EmbeddedResult run_embedded(const Plan& plan, const ClusterProfile& profile, const Path& leaf_file,
                             const Path& result_file, Supervisor* supervisor) {
+  check_plan(plan);  // As a member does when it reads one.
   const TemporaryFolder scratch(std::filesystem::absolute(result_file).parent_path());
   Supervisor unsupervised;
   ExecutorSetup setup{plan, leaf_file, nullptr, supervisor ? *supervisor : unsupervised,

@@ -126,6 +126,14 @@ TEST_F(ExecutorTest, AStoredPlanWithAProbeGetsAPlainAnswerAndACheckInDoubles) {
   }
 }
 
+TEST_F(ExecutorTest, APlanThatBreaksARuleIsNotRunInProcess) {
+  Problem problem(3000);
+  Plan plan = problem.plan(1);
+  plan.checks.assurance = Assurance::kBounded;  // Without the runs that enclose an underflow.
+  EXPECT_THROW(run_embedded(plan, {}, problem.leaf_file, problem.folder.path() / "result"),
+               Corrupt);
+}
+
 // The sums of the second run, which is the same network with a factor on each leaf.
 double error_of_second_run(const Problem& problem, const Plan& plan,
                            const std::vector<RangeTask>& tasks) {

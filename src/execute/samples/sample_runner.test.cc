@@ -5,6 +5,7 @@
 #include "base/scratch_volume.h"
 #include "execute/accuracy/accuracy.h"
 #include "execute/capture.h"
+#include "execute/samples/assembly.h"
 #include "execute/testing/file_checkpoint.h"
 #include "plan/samples/schedule.h"
 
@@ -76,21 +77,26 @@ struct SavedSums : Sums {
   SavedSums(bool in_lanes, unsigned threads) : Sums(in_lanes, mixed_pairs(kAll.end)) {
     plan.sampling->at_once = threads;
     saver.asks = true;
-    flops = run(saver, threads, nullptr);
+    all_reports = run(*this, 1, nullptr);
+    run(saver, threads, nullptr);
   }
 
-  // Returns the flops. Every run must give the records of the first.
-  double run(Supervisor& supervisor, unsigned threads, Checkpoint* checkpoint) {
+  // Called after each sample, and each run in lanes.
+  void reached(const Position&, const ExecutionStats&) override { ++reports; }
+
+  // Returns the number of reports. Every run must give the records of the first.
+  int run(Supervisor& supervisor, unsigned threads, Checkpoint* checkpoint) {
+    reports = 0;
     RecordFile records(plan, kTask, File::create(folder.path() / "records"));
     SampleRunner runner({plan, leaves, nullptr, supervisor, threads}, folder.path());
     const Checksum found = runner.run(kTask, records, false, checkpoint);
     if (!fingerprint) fingerprint = found;
     EXPECT_EQ(found, fingerprint);
     records.check(found);
-    return runner.stats().flops;
+    return reports;
   }
 
-  double resume(const Position& position, const Path& capture) {
+  int resume(const Position& position, const Path& capture) {
     FileCheckpoint checkpoint;
     checkpoint.at = position;
     checkpoint.captures = {capture};
@@ -100,7 +106,7 @@ struct SavedSums : Sums {
   static constexpr SliceRange kAll{0, 100}, kTask{20, 90};
   EagerSupervisor saver;
   std::optional<Checksum> fingerprint;
-  double flops = 0;
+  int reports = 0, all_reports = 0;
 };
 
 TEST(SampleRunner, GoesOnFromAnyCheckpointToTheSameRecordsWithLessWork) {
@@ -109,7 +115,7 @@ TEST(SampleRunner, GoesOnFromAnyCheckpointToTheSameRecordsWithLessWork) {
       SavedSums sums(in_lanes, threads);
       ASSERT_GE(sums.saver.captures.size(), 2u);
       for (const auto& [position, capture] : sums.saver.captures)
-        EXPECT_LT(sums.resume(position, capture), sums.flops);
+        EXPECT_LT(sums.resume(position, capture), sums.all_reports);
     }
   }
 }
@@ -124,6 +130,32 @@ TEST(SampleRunner, NoticesAnyChangedByteOfACheckpointAndAWrongPosition) {
     bad[byte] ^= 1;
     File::create(capture).write(0, bytes_of(bad));
     EXPECT_THROW(sums.resume(position, capture), CheckpointDamaged) << byte;
+  }
+}
+
+TEST(SpreadSamples, ARunThatWasSkippedIsAskedForAgainIfItsSampleIsInDoubt) {
+  Sums sums(false);
+  Plan& plan = sums.plan;
+  plan.sampling->spread = true;
+  // The first check of this plan decides nothing, so every sample is in doubt.
+  plan.checks = {.assurance = Assurance::kMeasured,
+                 .runs = {Rounding::kPlain, Rounding::kSingle, Rounding::kPerturbed},
+                 .first_runs = 2};
+  const TaskSums by_task = [&](std::uint64_t task) -> SumFile {
+    const Path file = File::create(sums.folder.path() / "sum").path();
+    if (plan.run_of(task) == 2) return {file, 0};
+    return {file, Executor({plan, sums.leaves, nullptr, sums})
+                      .run({.slices = plan.units_of(task),
+                            .sum_file = file,
+                            .run = plan.run_of(task),
+                            .sample = plan.sample_of(task)})};
+  };
+  try {
+    conclude_samples(
+        plan, by_task, [](std::uint32_t) { return true; }, sums.folder.path() / "result");
+    FAIL();
+  } catch (const RunWasSkipped& skipped) {
+    EXPECT_EQ(skipped.tasks, std::vector{plan.task_of(2, 0, 0)});
   }
 }
 

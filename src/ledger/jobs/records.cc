@@ -8,6 +8,13 @@
 
 namespace harrow {
 
+std::uint64_t JobShape::steps() const {
+  constexpr std::uint64_t kMost = std::uint64_t{1} << 62;
+  const double of_slices = static_cast<double>(slices) * slice_steps;
+  if (runs * (invariant_steps + of_slices) >= kMost) return kMost;
+  return runs * (invariant_steps + slices * slice_steps);
+}
+
 JobShape JobShape::with_further_runs(std::uint32_t further) const {
   JobShape longer = *this;
   longer.runs += further;

@@ -79,7 +79,7 @@ struct JobShape {
   // A task is one range in one run, and has the number run * ranges() + range. Runs keep their
   // numbers in the plan, so those that were not needed leave gaps.
   std::uint64_t tasks() const { return ranges() * runs; }
-  std::uint64_t steps() const { return runs * (invariant_steps + slices * slice_steps); }
+  std::uint64_t steps() const;  // It stops at 2^62, which no job reaches.
 
   // In runs of doubles.
   double work_of_run(std::uint64_t run) const { return run == 1 ? check_work : 1; }

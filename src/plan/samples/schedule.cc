@@ -77,6 +77,12 @@ bool must_spread(const Plan& plan, const ClusterProfile& profile) {
 
 void choose_ranges_of_sample(Plan& plan, const ClusterProfile& profile) {
   const std::uint64_t count = plan.sampling->samples.count();
+  if (static_cast<double>(count) * plan.slices > layout::kMostElements) {
+    throw Refused(
+        "{} samples of {} slices each are more than the {:.3g} slices that a job can have; send "
+        "fewer samples at once, or ask for fewer slices",
+        count, plan.slices, layout::kMostElements);
+  }
   std::uint64_t ranges = 1;
   if (plan.sampling->spread) {
     if (count > kMostTasks) {
