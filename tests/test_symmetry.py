@@ -95,9 +95,9 @@ def test_random_norms_store_half_of_their_entries_and_agree_with_numpy(client):
         path = [(ket, kets + ket) for ket in range(kets)]
         path += [(3 * kets + n - 2 if n > 1 else 2 * kets, 2 * kets + n) for n in range(1, kets)]
         options = {"symmetry": True, "gang_size": seed // 8 % 3 + 2, "optimize": path}
-        right = with_numpy(*network)
-        result = client.submit(*network, **options).result(PATIENCE_SECONDS)
-        allowed = result.error_estimate if seed == CANCELLING_NORM else 1e-11
+        right, tolerance = with_numpy(*network), 1e-9 if seed == CANCELLING_NORM else 1e-10
+        result = client.submit(*network, tolerance=tolerance, **options).result(PATIENCE_SECONDS)
+        allowed = min(result.error_estimate, 1e-10) if seed == CANCELLING_NORM else 1e-11
         np.testing.assert_allclose(result.value, right, rtol=0, atol=allowed * abs(right).max())
         plan = harrow.plan(*network, nodes=options["gang_size"], **options)
         return "mirror" in str(plan) and plan.exchanges > 0
