@@ -7,6 +7,7 @@
 #include "base/hang_detection/tick.h"
 #include "base/pages.h"
 #include "base/scratch_volume.h"
+#include "execute/accuracy/auditing.h"
 #include "execute/tunables.h"
 #include "plan/geometry.h"
 #include "tensor/dither.h"
@@ -39,7 +40,9 @@ void lay_out_environments(const Plan& plan, SumLayout& layout) {
 
 }  // namespace
 
-SumLayout::SumLayout(const Plan& plan) : element(plan.program.element) {
+SumLayout::SumLayout(const Plan& plan)
+    : element(plan.program.element),
+      audited(plan.checks.audited && plan.checks.assurance == Assurance::kBounded) {
   const Program& program = plan.program;
   if (!program.environments.empty()) {
     lay_out_environments(plan, *this);
@@ -101,8 +104,33 @@ void RangeSum::add(std::uint64_t chunk, ElementType type, const Part& term) {
   hold(chunk);
   if (!changed_) unchanged_ -= held_checksum_;
   const DitherScope of_chunk(chunk);
+  if (layout_.audited) return add_twice(term);
   add_to(layout_.element, part_, term, layout_.chunk_elements);
+  note_change();
+}
+
+// In this order, the chunk has a checksum or a twin at every moment.
+void RangeSum::add_twice(const Part& term) {
+  twin_ = elements_;
+  Part twin{twin_.data(), part_.magnitude};
+  check_held();
+  add_to(layout_.element, twin, term, layout_.chunk_elements);
+  add_to(layout_.element, part_, term, layout_.chunk_elements);
+  note_change();
+  if (twin_ != elements_ || twin.magnitude != part_.magnitude) fail_repetition();
+}
+
+void RangeSum::note_change() {
   changed_ = true;
+  if (layout_.audited) held_checksum_ = record_checksum(*held_);
+}
+
+Checksum RangeSum::current_checksum() const {
+  return changed_ && !layout_.audited ? record_checksum(*held_) : held_checksum_;
+}
+
+void RangeSum::check_held() const {
+  if (layout_.audited && held_ && record_checksum(*held_) != held_checksum_) fail_memory();
 }
 
 void RangeSum::start_all() {
@@ -118,15 +146,16 @@ Magnitude RangeSum::magnitude_of(std::uint64_t first, std::uint64_t end) {
 const Part& RangeSum::read(std::uint64_t chunk) {
   hold(chunk);
   ++reads_;
-  checksums_read_ += changed_ ? record_checksum(chunk) : held_checksum_;
+  checksums_read_ += current_checksum();
   return part_;
 }
 
 Checksum RangeSum::fingerprint() const {
-  return unchanged_ + (changed_ ? record_checksum(*held_) : 0);
+  return unchanged_ + (changed_ ? current_checksum() : 0);
 }
 
 void RangeSum::confirm_reads(Checksum fingerprint) {
+  check_held();
   const std::uint64_t chunks = std::max<std::uint64_t>(end_chunk_ - first_chunk_, 1);
   const std::uint64_t reads = std::exchange(reads_, 0);
   if (reads % chunks != 0 || std::exchange(checksums_read_, 0) != reads / chunks * fingerprint) {
@@ -163,13 +192,15 @@ void RangeSum::restore(std::uint64_t chunk, const Part& sum) {
   start(chunk);
   std::copy_n(sum.data, elements_.size(), elements_.data());
   part_.magnitude = sum.magnitude;
+  note_change();
 }
 
 void RangeSum::flush() {
+  check_held();
   if (!changed_) return;
   const Bytes offset = (*held_ - first_chunk_) * layout_.record_bytes();
   const auto bytes = std::span(elements_);
-  const Trailer trailer{part_.magnitude, record_checksum(*held_)};
+  const Trailer trailer{part_.magnitude, current_checksum()};
   file_.write(offset, bytes);
   file_.write(offset + bytes.size(), std::as_bytes(std::span(&trailer, 1)));
   held_checksum_ = trailer.checksum;
@@ -183,7 +214,7 @@ void RangeSum::start(std::uint64_t chunk) {
   std::ranges::fill(elements_, std::byte());
   part_.magnitude = {};
   held_ = end_chunk_++;
-  changed_ = true;
+  note_change();
 }
 
 // The checksum also covers the range and the chunk, so that a misplaced record is detected.

@@ -36,6 +36,7 @@ struct SumLayout {
   Bytes record_bytes() const;  // Of one chunk, in a sum file.
 
   ElementType element;  // Doubles, in whatever precision the terms were computed.
+  bool audited;         // No second run would show a fault in it.
   Modes outer;
   Modes chunk;
   std::uint64_t chunk_elements = 1;
@@ -50,6 +51,9 @@ struct SumLayout {
 // A chunk is written again for each term, so a disk that loses a write gives an earlier version,
 // whose checksum is sound. The *fingerprint* shows that. It is the sum of the checksums written,
 // less those read in order to be written again, and so the sum of those that the file must hold.
+//
+// An audited sum makes each addition twice, and checks the chunk in memory against its checksum
+// before it uses it. It throws Miscalculated if either fails.
 class RangeSum {
  public:
   // `file` is empty, or is a whole sum file of this range.
@@ -87,6 +91,10 @@ class RangeSum {
  private:
   void start(std::uint64_t chunk);
   void hold(std::uint64_t chunk);
+  void add_twice(const Part& term);
+  void note_change();
+  void check_held() const;
+  Checksum current_checksum() const;
   Checksum record_checksum(std::uint64_t chunk) const;
 
   const SumLayout& layout_;
@@ -97,12 +105,13 @@ class RangeSum {
 
   std::optional<std::uint64_t> held_;
   bool changed_ = false;
-  Checksum held_checksum_ = 0;  // Unless it has changed.
+  Checksum held_checksum_ = 0;  // Unless it has changed, in a sum that is not audited.
   Checksum unchanged_ = 0;      // The fingerprint, but for a chunk that has.
   std::uint64_t reads_ = 0;
   Checksum checksums_read_ = 0;
   std::vector<std::byte> elements_;
   std::vector<std::byte> widened_;  // A term that came in single precision.
+  std::vector<std::byte> twin_;     // For the second addition.
   Part part_;
 };
 

@@ -10,6 +10,7 @@
 #include "base/file_chunks.h"
 #include "base/pages.h"
 #include "base/scratch_volume.h"
+#include "execute/accuracy/auditing.h"
 #include "execute/array_map.h"
 #include "execute/environments.h"
 #include "execute/range_sum.h"
@@ -120,8 +121,8 @@ bool write_tiles(const SumLayout& layout, RangeSum& total, const Magnitude& whol
 }
 
 // From the sum of all slices.
-ResultSummary write_result(const Plan& plan, const SumLayout& layout, const SumFile& sum,
-                           File result) {
+ResultSummary write_result_once(const Plan& plan, const SumLayout& layout, const SumFile& sum,
+                                File result) {
   const auto open_total = [&] { return RangeSum(layout, {0, plan.slices}, File::open(sum.path)); };
   RangeSum total = open_total();
   const std::uint64_t chunks = volume(layout.outer);
@@ -168,6 +169,18 @@ ResultSummary write_result(const Plan& plan, const SumLayout& layout, const SumF
   if (underflowed) note_underflow(layout.element, whole);
   summary.running = running_errors(whole, summary.largest);
   return summary;
+}
+
+ResultSummary write_result(const Plan& plan, const SumLayout& layout, const SumFile& sum,
+                           const Path& result_file) {
+  const auto write = [&] {
+    return write_result_once(plan, layout, sum, File::create(result_file));
+  };
+  if (!layout.audited) return write();
+  const ResultSummary first = write();
+  ResultSummary second = write();
+  if (first.fingerprint != second.fingerprint || first.exp2 != second.exp2) fail_repetition();
+  return second;
 }
 
 // Returns the fingerprint of that share of the elements.
@@ -315,17 +328,19 @@ std::optional<Complex> read_number(const ResultSummary& summary, const Path& res
 ResultSummary assemble_result(const Plan& plan, const SumFiles& sums, const Path& result_file) {
   const SumLayout layout(plan);
   if (plan.ranges() == 1 && !layout.has_environments() && !layout.outer.empty()) {
-    return write_result(plan, layout, sums(0), File::create(result_file));
+    return write_result(plan, layout, sums(0), result_file);
   }
   const TemporaryFolder scratch(std::filesystem::absolute(result_file).parent_path());
   const Path total_file = scratch.path() / "total";
   RangeSum total(layout, {0, plan.slices}, File::create(total_file));
   add_ranges(plan, layout, sums, total);
 
-  File result = File::create(result_file);
-  if (layout.has_environments()) return write_outputs(plan, layout, total, result);
+  if (layout.has_environments()) {
+    File result = File::create(result_file);
+    return write_outputs(plan, layout, total, result);
+  }
   total.flush();
-  return write_result(plan, layout, {total_file, total.fingerprint()}, std::move(result));
+  return write_result(plan, layout, {total_file, total.fingerprint()}, result_file);
 }
 
 double WideFactor::in_units_of(std::int64_t unit_exp2) const {

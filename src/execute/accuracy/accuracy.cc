@@ -175,8 +175,9 @@ Conclusion weigh_answer(const Plan& plan, std::uint32_t answer_run,
     evidence[i] = {.runs = runs, .largest = output.largest, .running = output.running};
   }
   if (auto downward = made(Rounding::kDownward); !downward.empty()) {
-    const std::vector<double> above = compare(made(Rounding::kUpward).front());
+    auto upward = made(Rounding::kUpward);  // None if it is the answer.
     const std::vector<double> below = compare(downward.front());
+    const std::vector<double> above = upward.empty() ? below : compare(upward.front());
     for (std::size_t i = 0; i < above.size(); ++i)
       evidence[i].enclosure = std::max(above[i], below[i]);
     if (problems) problems->count_as_enclosure();
@@ -292,6 +293,12 @@ Conclusion conclude(const Plan& plan, const std::vector<std::uint32_t>& further_
     if (plan.checks.runs.at(run) == Rounding::kPlain) answer = run;
   }
   Conclusion first = with_answer(answer);
+  // A bounded answer that failed its audit has been enclosed. The upper side takes its place.
+  if (plan.checks.assurance == Assurance::kBounded && plan.checks.audited &&
+      first.summary.running.unbalanced && std::holds_alternative<Accuracy>(first.verdict)) {
+    const std::vector<Rounding>& roundings = plan.checks.runs;
+    return with_answer(std::ranges::find(roundings, Rounding::kUpward) - roundings.begin());
+  }
   if (!audits_further_runs(plan) || !is_unexplained(plan.checks, first)) return first;
 
   // A processor may have miscalculated, in either of the first runs or in both.

@@ -11,6 +11,10 @@ void fail_repetition() {
   throw Miscalculated("the same arithmetic gave it two results, so its processor may be faulty");
 }
 
+void fail_memory() {
+  throw Miscalculated("a number changed while it was being added up, so its memory may be faulty");
+}
+
 bool is_auditable(const Program& program) {
   return program.environments.empty() && program.sector_phases.empty();
 }

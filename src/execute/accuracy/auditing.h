@@ -25,6 +25,8 @@ enum class Auditing {
 // Passes in sectors and the backward sweep have no checksums. A strict audit does them twice, and
 // calls this if the bits differ.
 [[noreturn]] void fail_repetition();
+// For numbers that have changed between two looks by the same member.
+[[noreturn]] void fail_memory();
 
 // Whether checksums can follow the whole program.
 bool is_auditable(const Program& program);

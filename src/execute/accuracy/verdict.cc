@@ -26,9 +26,9 @@ class Judge {
   bool is_spoilt() const { return checks_.audited && evidence_.running.unbalanced; }
 
   AccuracyVerdict bounded() const {
+    if (evidence_.enclosure) return enclosed();
     if (!underflowed() && !is_spoilt())
       return accuracy(checks_.rounding_bound * evidence_.largest, 0);
-    if (evidence_.enclosure) return enclosed();
     return enclosing_run().value();
   }
 

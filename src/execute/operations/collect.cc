@@ -69,6 +69,7 @@ void add_to_sum(Context& context, const SumLayout& layout, RangeSum& sum, std::u
     sum.add(chunk++, context.values.element(), {term.data + context.values.bytes(done), magnitude});
     context.supervisor.check_alive();
   }
+  if (layout.audited && magnitude_to_collect(context, term, elements) != magnitude) fail_memory();
 }
 
 void collect_environment(Context& context, const SumLayout& layout, const Collect& collect,
