@@ -1,4 +1,4 @@
-"""Seeded norms that are hundreds of rows long, and a dense sweep in numpy to compare with."""
+"""Seeded networks that are hundreds of rows long, and a dense sweep in numpy to compare with."""
 
 from collections import Counter
 from collections.abc import Sequence
@@ -27,6 +27,7 @@ class LongState:
     physical: Sequence[int] = (0, 1)  # Charges. If all are 0, the kets conserve one by themselves.
     dtype: type = complex
     skew: float = 0.35  # Of each bond's gauge, whose condition is then about 2.
+    spread: float = 1  # The gauge also scales a bond's last value by this, and its first by 1.
     uniform: bool = False  # All inner rows are equal, so a sector that grows faster always does.
     corner_charge: int = 0  # Is added to the first site's, and so chooses the sector.
     noise: float = 0  # In the entries that the charges forbid.
@@ -54,8 +55,9 @@ class LongState:
         same = (charges[:, None] - charges) % self.modulus == 0
         gauge = np.where(np.eye(len(charges), dtype=bool), 1, self.skew * same)
         ends = {1: gauge * self.fugacity**charges, -1: np.linalg.inv(gauge) * same}
+        scales = np.geomspace(1, self.spread, len(charges))[:, None]
         for axis, sign in enumerate(signs.values()):
-            ket = np.moveaxis(np.tensordot(ends[sign], ket, (1, axis)), 0, axis)
+            ket = np.moveaxis(np.tensordot(scales**sign * ends[sign], ket, (1, axis)), 0, axis)
         return ket, list(signs)
 
     def norm(self) -> Network:
@@ -66,6 +68,33 @@ class LongState:
             arrays += [ket, ket.conj()]
             inputs += [[*(layer + bond for bond in bonds), f"p{row},{column}"] for layer in "kb"]
         return arrays, inputs, []
+
+
+def long_circuit(wires: int, depth: int, hidden: bool) -> Network:
+    """Diagonal gates, each followed by matrices. Those are multiplied into it if it is `hidden`."""
+    rng = np.random.default_rng(0)
+
+    def near(plain: Array) -> Array:
+        return np.asarray(plain + rng.normal(0, 0.15, (*plain.shape, 2)) @ [1, 1j])
+
+    ends = [f"{wire}" for wire in range(wires)]
+    arrays, inputs = [near(np.ones(2)) for _ in ends], [[end] for end in ends]
+    for layer in range(depth):
+        for wire in range(layer % 2, wires - 1, 2):
+            inner, outer = ([f"{wire + n},{layer}{side}" for n in (0, 1)] for side in "io")
+            gate = np.diag(near(np.ones(4))).reshape(2, 2, 2, 2)
+            matrices = [near(np.eye(2)), near(np.eye(2))]
+            if hidden:
+                arrays.append(np.einsum("abcd,ce,df->abef", gate, *matrices))
+                inputs.append(ends[wire : wire + 2] + outer)
+            else:
+                arrays += [gate, *matrices]
+                inputs += [
+                    ends[wire : wire + 2] + inner,
+                    *map(list, zip(inner, outer, strict=True)),
+                ]
+            ends[wire : wire + 2] = outer
+    return arrays + [near(np.ones(2)) for _ in ends], inputs + [[end] for end in ends], []
 
 
 def dense_sweep(arrays: list[Array], inputs: list[list[str]], output: list[str]) -> Scaled:

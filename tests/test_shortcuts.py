@@ -15,7 +15,7 @@ import symmray as sr
 import harrow
 from bench.workloads.problem import Scaled
 
-from .long_networks import U1, LongState, Network, dense_sweep
+from .long_networks import U1, LongState, Network, dense_sweep, long_circuit
 from .support import PATIENCE_SECONDS
 
 MIRRORED = {
@@ -102,3 +102,70 @@ def test_a_job_that_fits_only_in_a_leaky_real_form_gets_it_with_a_check() -> Non
     with pytest.raises(harrow.Refused):
         harrow.contract(*network, whole_tensors=True, **options)
     assert harrow.contract(*network, verify=False, **options).assurance == "measured"
+
+
+@pytest.mark.parametrize("spread", [1, 1e4, 1e8])
+@pytest.mark.parametrize(("width", "bond"), [(7, 2), (5, 3)])
+def test_real_forms_lose_no_digits_to_a_diagonal_gauge(
+    width: int, bond: int, spread: float
+) -> None:
+    """Bonds of 2 are merged. With larger ones, kets and bras would stay apart."""
+    network = LongState(
+        width, 200 if bond == 2 else 30, range(bond), 1, skew=0.1, spread=spread
+    ).norm()
+    assert spread > 1 or harrow.plan(*network, threads=1).form == "real"
+    assert_agrees(harrow.contract(*network, threads=1), without_shortcuts(*network))
+
+
+def with_complex_weights(state: LongState) -> Network:
+    """It has a phase on one site, a matrix that is not Hermitian on another, and a factor."""
+    arrays, inputs, output = state.norm()
+    inputs[2 * state.width + 1][-1] = "bra"
+    others = [np.array([1, 1j]), np.diag([2, 0.6 - 0.8j]), np.array(0.6 + 0.8j)]
+    place = 2 * state.width + 2
+    arrays[place:place], inputs[place:place] = others, [["p1,1"], ["p1,0", "bra"], []]
+    return arrays, inputs, output
+
+
+@pytest.mark.parametrize(
+    ("state", "options", "form"),
+    [
+        (LongState(7, 100, (0, 1), 1), {}, "real"),
+        (MIRRORED["Z3"], {"symmetry": True}, "given"),
+        (MIRRORED["U(1)"], {"symmetry": True, "min_slices": 3}, "given"),
+    ],
+    ids=["real form", "sectors", "slices"],
+)
+def test_a_long_norm_may_have_complex_weights_and_factors(
+    state: LongState, options: dict[str, Any], form: str
+) -> None:
+    network = with_complex_weights(state)
+    plan = harrow.plan(*network, threads=1, **options)
+    assert (plan.form, bool(plan.symmetry)) == (form, "symmetry" in options)
+    assert_agrees(harrow.contract(*network, threads=1, **options), dense_sweep(*network))
+
+
+@pytest.mark.parametrize("in_sectors", [False, True])
+def test_the_environments_of_a_long_norm_are_its_derivatives(in_sectors: bool) -> None:
+    arrays, inputs, output = (
+        with_complex_weights(MIRRORED["U(1)"])
+        if in_sectors
+        else LongState(6, 200, (0, 1), 1, spread=100).norm()
+    )
+    options: dict[str, Any] = {"environments": True, "symmetry": in_sectors, "threads": 1}
+    plan = harrow.plan(arrays, inputs, output, **options)
+    assert plan.symmetry if in_sectors else plan.form == "real"
+    middle = len(arrays) // 2
+    environment = harrow.contract(arrays, inputs, output, **options).environments[middle]
+    arrays[middle] = arrays[middle] * np.random.default_rng(0).uniform(size=arrays[middle].shape)
+    value = np.asarray((environment.mantissa * arrays[middle]).sum())
+    assert dense_sweep(arrays, inputs, output).error_of(value, environment.exp2) < 1e-12
+
+
+@pytest.mark.parametrize("form", ["joined", "split"])
+def test_a_long_circuit_of_gates_that_are_not_unitary_keeps_its_digits(form: str) -> None:
+    network = long_circuit(100, 22, hidden=form == "split")
+    assert harrow.plan(*network, threads=1).form == form
+    right = without_shortcuts(*network)
+    for verify in None, False:
+        assert_agrees(harrow.contract(*network, threads=1, verify=verify), right)

@@ -66,6 +66,9 @@ inline constexpr std::size_t kMostAbsorbed = 16;
 inline constexpr double kMostMixedRatio = 1e4;
 inline constexpr std::size_t kMixedPairsOfSite = 64, kUnlikePairsOfUnevenSite = 6;
 inline constexpr std::size_t kMostUnevenSites = 3;
+// By how much the product of a bond's largest entries, one from each end, may exceed the largest
+// that have the same value there. At 100, a parted form's error was up to 50 times the usual.
+inline constexpr double kMostImbalance = 16;
 // In real multiply-adds: reading or writing an element in a step, and making and loading an entry
 // of a merged site. They only choose which sites are parted.
 inline constexpr double kMovedElementCost = 4;

@@ -1,6 +1,7 @@
 #include "network/norms/mixing.h"
 
 #include <algorithm>
+#include <map>
 #include <random>
 
 #include "network/norms/small_tensor.h"
@@ -73,6 +74,44 @@ class KetRows {
   std::vector<std::size_t> filled_;  // The rows that are not all zeros.
 };
 
+// By index of the layer, and by its value: the size of the largest entry that has it.
+using Profiles = std::map<IndexId, std::vector<long double>>;
+
+std::optional<Profiles> profiles_of(const Network& given, LeafReader& leaves, const Layer& layer,
+                                    Bytes memory) {
+  const Indices indices = distinct(axes_of(given, layer));
+  std::vector<Leg> legs;
+  Profiles profiles;
+  for (const IndexId index : indices) {
+    legs.push_back({index, index});
+    profiles[index].resize(given.sizes[index]);
+  }
+  Site alone;
+  alone.ket = layer;
+  alone.hermitian = false;
+  SiteEntries entries(given, leaves, alone, legs, memory);
+  Odometer place(given, indices);
+  do {
+    for (const Part part : {Part::kReal, Part::kImaginary}) {
+      const std::optional<Ball> entry = entries.part(part, place.values());
+      if (!entry) return std::nullopt;
+      const long double size = std::abs(entry->rounded_at_random(0));
+      for (std::size_t axis = 0; axis < indices.size(); ++axis) {
+        long double& largest = profiles[indices[axis]][place[axis]];
+        largest = std::max(largest, size);
+      }
+    }
+  } while (place.advance());
+  return profiles;
+}
+
+bool are_unbalanced(std::span<const long double> first, std::span<const long double> second) {
+  long double largest = 0;
+  for (std::size_t value = 0; value < first.size(); ++value)
+    largest = std::max(largest, first[value] * second[value]);
+  return std::ranges::max(first) * std::ranges::max(second) > kMostImbalance * largest;
+}
+
 }  // namespace
 
 bool mixes_unlike_entries(const Network& given, LeafReader& leaves, const RealForm& merged) {
@@ -82,6 +121,24 @@ bool mixes_unlike_entries(const Network& given, LeafReader& leaves, const RealFo
     if (!recipe.site || !recipe.site->bra) continue;
     uneven += KetRows(given, leaves, *recipe.site, recipe.legs).is_uneven(random);
     if (uneven > kMostUnevenSites) return true;
+  }
+  return false;
+}
+
+bool has_unbalanced_bond(const Network& given, LeafReader& leaves, const RealForm& merged,
+                         Bytes memory) {
+  Profiles first_ends;
+  for (const Recipe& recipe : merged.recipes) {
+    if (!recipe.site) continue;
+    std::optional<Profiles> own = profiles_of(given, leaves, recipe.site->ket, memory);
+    if (!own) return true;
+    for (const Leg& leg : recipe.legs) {
+      const auto end = own->find(own->contains(leg.index) ? leg.index : leg.image);
+      if (!leg.is_bond() || end == own->end()) continue;
+      const auto first = first_ends.extract(leg.index);
+      if (first && are_unbalanced(first.mapped(), end->second)) return true;
+      if (!first) first_ends.emplace(leg.index, end->second);
+    }
   }
   return false;
 }

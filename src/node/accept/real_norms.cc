@@ -39,12 +39,16 @@ class Chooser {
     options_.search_memory = planning.memory;
   }
 
-  std::optional<RealForm> choose(RealForm merged) {
+  std::optional<RealForm> choose(RealForm merged, LeafReader& leaves, Bytes memory) {
+    const bool leaks = norms::mixes_unlike_entries(given_, leaves, merged);
+    if (leaks && kind_ == RealKind::kStable) return std::nullopt;
     RoughPlan plan = estimate(merged.network, std::nullopt, likely_identities(merged));
     if (plan.path.empty()) return std::nullopt;
-    if (merged.purpose == norms::Purpose::kValue && !merged.is_fermionic)
+    if (merged.purpose == norms::Purpose::kValue && !merged.is_fermionic &&
+        is_wanted(leaks || norms::has_unbalanced_bond(given_, leaves, merged, memory))) {
       offer_parted(merged, plan.path);
-    offer(std::move(merged), std::move(plan));
+    }
+    if (is_wanted(leaks)) offer(std::move(merged), std::move(plan));
     if (choices_.empty()) return std::nullopt;
     if (kind_ == RealKind::kStable)
       choices_.insert(choices_.begin(), {.plan = estimate(given_, std::nullopt)});
@@ -58,6 +62,7 @@ class Chooser {
   }
 
  private:
+  bool is_wanted(bool leaks) const { return leaks == (kind_ == RealKind::kLeaky); }
   Choice& best() { return *std::ranges::min_element(choices_, {}, &Choice::rank); }
 
   // The real leaves are not yet made, so any operator may be an outer product.
@@ -141,11 +146,10 @@ std::optional<RealNetwork> make_real_if_cheaper(const Network& network, LeafFile
   std::optional<RealForm> form =
       norms::merged_form(network, leaves, purpose, memory / 2,
                          request.found_symmetry ? &*request.found_symmetry : nullptr);
-  if (!form || norms::mixes_unlike_entries(network, leaves, *form) != (kind == RealKind::kLeaky))
-    return std::nullopt;
+  if (!form) return std::nullopt;
   Chooser chooser(network, submission, planning, kind);
   if (!chooser.fits_planning(*form)) return std::nullopt;
-  form = chooser.choose(std::move(*form));
+  form = chooser.choose(std::move(*form), leaves, memory / 2);
 
   const TemporaryFolder scratch(leaf_file.path.parent_path());
   const LeafFile real_file = LeafFile::fresh(scratch.path() / "real");
