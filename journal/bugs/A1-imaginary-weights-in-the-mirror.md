@@ -27,3 +27,4 @@ Planning a symmetric norm reads its tensors twice more. A norm with a complex we
 ## What failed
 
 Listing a site's entries takes D^8 steps on a square lattice, so the check sums them with random weights. Its first version weighted an index once for each tensor that has it, and so rejected sound fermionic norms.
+The members first tested each weight by itself, and failed a right plan that had the factors i and -i. They now test the product of those that one phase absorbs.

@@ -14,10 +14,16 @@ Unless the gauge is unitary, that has a larger eigenvalue than the transfer matr
 The sender replaces those two entries by their mean (`Storage::finish`), so the whole tensor is Hermitian after each exchange. [The list of shortcuts](../decisions/shortcuts.md) says why that is as stable as the plain contraction.
 Copying one entry over the other was not built: it would leave the imaginary part on the diagonal as a case of its own, and the argument would not hold.
 
-No layout changes, so stored plans and checkpoints get the fix. A member of format 7 does not take the mean. Until the cluster's format is 8, a job is therefore planned without the mirror, unless it is checked and fits only with it (`search_for_format`).
+No layout changes, so stored plans get the fix. Their checkpoints were kept at first, and an independent test of the upgrade then got 1.8e789 for 6.4e777: the error had grown before it was saved.
+So a mirrored plan's captures have a format of their own, and older ones are computed again. Such a job also begins again whenever its gang changes during an upgrade.
+
+A member of format 7 does not take the mean. Until the cluster's format is 8, a job is therefore planned without the mirror, unless it is checked and fits only with it (`search_for_format`).
+
+**What is left:** a mirrored plan that an older node made, and whose run *ends* with an older member in its gang, is as that release would give it.
 
 ## Tests
 
+`SectorsTest.AMirroredPlanTakesNoCheckpointOfTheOlderFormat`.
 `test_the_mirror_lets_no_rounding_error_grow_in_a_gang` and `_in_one_process`, whose five complex cases failed before; `OlderMirrors.BesideOlderNodesOnlyACheckedJobThatNeedsTheMirrorGetsIt`.
 
 ## Cost

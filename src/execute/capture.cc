@@ -14,6 +14,8 @@ namespace harrow {
 namespace {
 
 constexpr std::uint64_t kCaptureFormat = 3;
+// A mirrored plan's captures of format 3 may hold an error that has outgrown the value.
+constexpr std::uint64_t kMirroredCaptureFormat = 4;
 constexpr std::uint64_t kSumRecord = UINT64_MAX;  // Stands for a value's id.
 
 // What every checksum in a capture is seeded with.
@@ -82,8 +84,9 @@ class Contents {
   Contents(const CaptureScope& scope, const Position& position)
       : program_(scope.context.program), element_(scope.context.values.element()) {
     const SliceRange range = position.invariant() ? SliceRange{} : scope.task.slices;
-    seed_ = checksum(bytes_of(encode(CaptureIdentity{
-        kCaptureFormat, position, range, scope.task.run, scope.context.plan.leaf_identity})));
+    const std::uint64_t format = program_.is_mirrored() ? kMirroredCaptureFormat : kCaptureFormat;
+    seed_ = checksum(bytes_of(encode(CaptureIdentity{format, position, range, scope.task.run,
+                                                     scope.context.plan.leaf_identity})));
     std::vector<ValueId> used_up;
     if (position.within.begun()) {
       add_unfinished_results(position);

@@ -6,6 +6,7 @@
 
 #include "execute/accuracy/accuracy.h"
 #include "execute/accuracy/auditing.h"
+#include "execute/capture.h"
 #include "execute/testing/environments.h"
 
 namespace harrow {
@@ -68,6 +69,20 @@ TEST_F(SectorsTest, EveryCheckpointResumesOnAGangOfAnotherSize) {
       expect_all_right();
     }
   }
+}
+
+TEST_F(SectorsTest, AMirroredPlanTakesNoCheckpointOfTheOlderFormat) {
+  Problem problem = six_vertex_model();
+  Plan plan = plan_in_sectors(problem);
+  for (Operation& operation : plan.program.operations)
+    operation.checkpoint_after = operation.steps > 0;
+  RangeTask task = all_ranges(problem, plan).front();
+  std::vector<FileCheckpoint> checkpoints = take_checkpoints(problem, plan, 3, task);
+  task.resume_from = &checkpoints.at(1);
+  plan.program.charges.images.resize(problem.network.sizes.size());
+  EagerSupervisor supervisor;
+  Executor executor({plan, problem.leaf_file, nullptr, supervisor, 1});
+  EXPECT_THROW(executor.run(task), CheckpointDamaged);
 }
 
 // While it lives, this thread's rounding mode changes every few microseconds.

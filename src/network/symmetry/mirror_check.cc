@@ -107,11 +107,9 @@ class ClassSums {
 
 class SiteCheck {
  public:
-  SiteCheck(const Network& network, LeafReader& leaves, const Mirror& mirror,
-            const MirrorSigns& signs, TensorId tensor)
-      : network_(network), leaves_(leaves), images_(mirror.indices), tensors_{tensor} {
-    const TensorId image = mirror.tensors[tensor];
-    if (image != tensor) tensors_.push_back(image);
+  SiteCheck(const Network& network, LeafReader& leaves, const Indices& images,
+            const MirrorSigns& signs, std::vector<TensorId> tensors)
+      : network_(network), leaves_(leaves), images_(images), tensors_(std::move(tensors)) {
     for (const TensorId own : tensors_) {
       for (const IndexId index : distinct(network.inputs[own])) {
         const auto [entry, is_new] = axes_.try_emplace(index);
@@ -123,7 +121,8 @@ class SiteCheck {
       axis.weights.resize(network.sizes[index]);
       if (signs.origins.empty() || images_[index] == index) continue;
       axis.odd_values = signs.odd_values[index];
-      if (index < images_[index]) bonds_.emplace_back(index, signs.turn(index, tensor, image));
+      if (index < images_[index])
+        bonds_.emplace_back(index, signs.turn(index, tensors_.front(), tensors_.back()));
     }
   }
 
@@ -205,7 +204,8 @@ bool mirror_holds(const Network& network, LeafReader& leaves, const Mirror& mirr
   std::vector<int> turns(network.sizes.size());
   for (TensorId tensor = 0; tensor < network.inputs.size(); ++tensor) {
     if (tensor > mirror.tensors[tensor]) continue;
-    SiteCheck site(network, leaves, mirror, signs, tensor);
+    SiteCheck site(network, leaves, mirror.indices, signs,
+                   distinct({tensor, mirror.tensors[tensor]}));
     if (!site.holds()) return false;
     for (const auto& [index, turn] : site.bonds()) turns[index] += turn;
   }
@@ -213,7 +213,8 @@ bool mirror_holds(const Network& network, LeafReader& leaves, const Mirror& mirr
   return std::ranges::count(turns, 0) == std::ssize(turns);
 }
 
-bool lone_tensors_are_hermitian(const Network& network, LeafReader& leaves, const Indices& images) {
+bool lone_tensors_are_hermitian(const Network& network, LeafReader& leaves, const Indices& images,
+                                const std::function<std::uint32_t(TensorId)>& phase_of) {
   const auto is_closed = [&](const Indices& axes) {
     return std::ranges::all_of(
         axes, [&](IndexId index) { return std::ranges::count(axes, images[index]) > 0; });
@@ -223,20 +224,20 @@ bool lone_tensors_are_hermitian(const Network& network, LeafReader& leaves, cons
     std::ranges::sort(axes);
     return distinct(axes);
   };
-  std::multimap<Indices, TensorId> lone;
+  std::map<Indices, std::map<std::uint32_t, std::vector<TensorId>>> lone;  // By site and phase.
   for (TensorId tensor = 0; tensor < network.inputs.size(); ++tensor) {
-    if (is_closed(network.inputs[tensor])) lone.emplace(site_of(network.inputs[tensor]), tensor);
+    if (is_closed(network.inputs[tensor]))
+      lone[site_of(network.inputs[tensor])][phase_of(tensor)].push_back(tensor);
   }
   for (const Indices& axes : network.inputs) {
     if (!is_closed(axes)) lone.erase(site_of(axes));
   }
-  Mirror mirror;
-  mirror.indices = images;
-  mirror.tensors.resize(network.inputs.size());
-  std::iota(mirror.tensors.begin(), mirror.tensors.end(), 0);
-  return std::ranges::all_of(lone, [&](const auto& entry) {
-    return SiteCheck(network, leaves, mirror, {}, entry.second).holds();
-  });
+  for (const auto& [site, by_phase] : lone) {
+    for (const auto& [phase, tensors] : by_phase) {
+      if (!SiteCheck(network, leaves, images, {}, tensors).holds()) return false;
+    }
+  }
+  return true;
 }
 
 }  // namespace harrow::symmetry

@@ -21,7 +21,10 @@ bool mirror_holds(const Network& network, LeafReader& leaves, const norms::Mirro
                   const norms::MirrorSigns& signs);
 
 // The part of that which a plan can repeat, knowing only the `images` of the indices. A tensor is
-// *lone* if it has the image of each of its indices, and no ket or bra has only such indices.
-bool lone_tensors_are_hermitian(const Network& network, LeafReader& leaves, const Indices& images);
+// *lone* if it has the image of each of its indices, and no ket or bra has only such indices. Of
+// those that have the same indices and are absorbed in one phase, only the product counts.
+bool lone_tensors_are_hermitian(
+    const Network& network, LeafReader& leaves, const Indices& images,
+    const std::function<std::uint32_t(norms::TensorId)>& phase_of = std::identity());
 
 }  // namespace harrow::symmetry
