@@ -1,0 +1,61 @@
+# Deleting on evidence
+
+## The problem
+
+Independent tests lost confirmed data in seven ways that had one cause: something was deleted, or called saved, on an assumption.
+A leaving node assumed that the cluster was stopping ([D3](../bugs/D3-notice-to-three-of-seven.md)). The archive and the coordinator assumed that a newer copy was as safe as the older ([D4](../bugs/D4-archive-left-its-disks.md), [D10](../bugs/D10-good-checkpoint-deleted-for-a-lost-one.md)).
+The collector assumed that an unknown job had been refused ([N1280](../bugs/N1280-inputs-erased-after-a-rollback.md)). The Slurm script assumed that a backup was made and was complete, and `down` that a value had been printed.
+
+**The rule: delete, or call something saved, only on evidence that enough other copies exist now.** A user's own request to delete is the one other ground.
+
+| option | why not, or why |
+|---|---|
+| Keep old copies for longer. | Any delay can be outlasted: the save in D10 took a minute, and the disks in D4 stayed full. It also takes the room that the next checkpoint needs. |
+| Trust the ledger's record of the holders. | It says who had a copy once, and nothing of where they stand. That was D4. |
+| Confirm nothing unless its placement is perfect. | One failed node would stop a cluster of eight. |
+| **Ask the holders, and keep the older copy until they answer well.** | Chosen. It costs a call to each holder, and a failure costs only room. |
+
+The lists below were made by searching the sources for every call that removes a file, a folder or a range of keys. A row in bold has been mended.
+
+## What a node deletes
+
+| what | where | evidence |
+|---|---|---|
+| **An archive file that is superseded** | `node/archive/holdings.cc` | It can never be named again, and holds nothing that the ledger lacks. Three holders have just checked each volume that replaces it, and lie as safely. |
+| **A surplus copy of an archive file** | the same | The named holders have just checked theirs, and lie as safely. No repair has counted on it for ten minutes. |
+| The record of a single archive file | `node/archive/writer.cc` | A volume with that snapshot has just been synced on three disks, and named. The copies stay until the first row lets them go. |
+| **A checkpoint that has a successor** | `schedule/coordinator/reports.cc` | All holders of the successor have synced their shards within the last second, or have just listed them. Its shards go after that is committed, and when no gang or backup reads it. |
+| A checkpoint whose range is done | `schedule/coordinator/job_book.cc` | The same transaction names the range's sum, which is in the ledger or synced on three disks. |
+| A checkpoint that cannot be restored | `schedule/coordinator/recovery.cc` | In three attempts, too many holders said that they lack their shards, or its content was damaged. Silence only sets it aside. |
+| Earlier checkpoints, for room | `SavedWork::make_room_for` | A later one stays, the running gang has passed both, and a save has failed for lack of room. The later one may lack shards: this is the loss of work that [full disks](../../docs/failure-model.md#when-a-job-loses-more-than-the-work-since-a-checkpoint) are allowed. |
+| Shards that no manifest names | `node/care/collector.cc` | Their gang is over, nobody reads them, and the ledger is this disk's history. |
+| Shards of a wider code | `node/care/checkpoint_care.cc` | The narrower code has been synced and committed. |
+| A holder's place in a record | `node/care/repair/mover.cc` | Another node has just checked and synced its copy. |
+| The inputs and sums of a job that has ended | `node/care/collector.cc` | Its end is archived. |
+| **The files of a job that the ledger does not know** | the same, and `known_results.cc` | Nobody is accepting it, no recovery has forgotten it, and this disk has no note that it was accepted or had a result. Both notes are synced before a client is told. |
+| A surplus or damaged copy of a result | the same | Three named holders have just checked theirs. |
+| A damaged copy, for the room of a good one | `store/blob_store.cc` | Another node has just checked its copy. |
+| A deleted job's files | `node/care/collector.cc` | Its owner's request is in the ledger. They go before that is archived, since a full disk needs their room for it. |
+| Sums and checkpoints of a first plan | `falling_back` | They gave a doubtful answer. The second plan's inputs are stored and repaired like the first's. |
+| A voter's log | `ledger/voters/local_member.cc` | A quorum confirms that this ledger had its member, and has it no longer. A recovery only sets logs aside. |
+| Scratch files, uploads, cached plans, logs | `store/disk.cc` and others | None is needed: nothing in them was confirmed. |
+
+## What a node calls saved
+
+| what | evidence |
+|---|---|
+| A write of the ledger | It is on three disks, which takes four voters. |
+| A file or a sum | Three nodes have checked and synced it. |
+| **A job, token, quota, result, cancellation or deletion** | Its archive file is synced on three nodes that are not being drained. A voter stands in only for a node that the cluster lacks, or for one of two that have failed. |
+| **A checkpoint** | Its holders have answered within the last second, or are asked again. One that they cannot supply is given up. |
+| "Safe to stop" | The ledger names the node for no work, vote, shard or copy, and a fence keeps repairs from adding one. |
+| **Exit code 0 after SIGTERM** | The same, but that a vote with no possible successor may lapse if a quorum stays. Or every node is leaving, and no job has nodes. |
+| **Exit code 0 of `recover`** | Every live node has been heard, and the ledger has as much as any of them had counted. If no log was left, fewer than three possible holders are silent. |
+
+## Commands and Python
+
+| what | evidence |
+|---|---|
+| **`harrow down` removes a cluster** | Its archive shows no unfinished job, and each result is noted as delivered. Or the user says `--discard`. |
+| `LocalCluster` removes its cluster | Its owner has closed it or ended, as documented. The folder still holds that very cluster. |
+| `harrow run` and the library remove their scratch folders | They hold nothing but intermediates. |
