@@ -4,6 +4,8 @@ import os
 import shutil
 import signal
 import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import numpy as np
@@ -16,6 +18,7 @@ from .support import (
     assert_right,
     eventually,
     processes_naming,
+    request,
     run_command,
     strip,
     submit,
@@ -61,6 +64,16 @@ class Children:
     def give_notice(self, *names: str) -> None:
         for name in names:
             self.processes[name].terminate()
+
+    @contextmanager
+    def paused(self, *names: str) -> Iterator[None]:
+        try:
+            for name in names:
+                os.killpg(self.processes[name].pid, signal.SIGSTOP)
+            yield
+        finally:
+            for name in names:
+                os.killpg(self.processes[name].pid, signal.SIGCONT)
 
     def exit_codes(self, *names: str) -> set[int]:
         return {self.processes[name].wait(PATIENCE_SECONDS) for name in names}
@@ -169,6 +182,25 @@ def test_nodes_that_take_the_quorum_with_them_say_that_they_could_not_hand_over(
         assert all("could not hand everything over" in nodes.log(name) for name in leaving)
 
 
+def test_nodes_that_are_only_paused_are_not_taken_for_stopped():
+    with harrow.LocalCluster(nodes=6, memory="64MiB") as cluster:
+        nodes = Children(cluster)
+        leaving = nodes.voters()[:3]
+        paused = nodes.nodes.keys() - leaving
+        entry = list(nodes.nodes).index(leaving[0])
+
+        def live() -> list[dict]:
+            listed = request(cluster, "GET", "/v1/nodes", node=entry).json().get("nodes", [])
+            return [node for node in listed if node["alive"]]
+
+        with nodes.paused(*paused):
+            eventually(lambda: {node["id"] for node in live()} == set(leaving))
+            nodes.give_notice(*leaving)
+            eventually(lambda: "is silent, and has given no notice" in nodes.log(leaving[0]))
+        assert nodes.exit_codes(*leaving) == {0}
+        assert all("handed over in" in nodes.log(name) for name in leaving)
+
+
 def test_a_node_that_is_told_while_it_has_no_lease_waits_for_the_ledger_and_hands_over():
     with harrow.LocalCluster(nodes=6, memory="64MiB") as cluster:
         nodes = Children(cluster)
@@ -177,15 +209,10 @@ def test_a_node_that_is_told_while_it_has_no_lease_waits_for_the_ledger_and_hand
         [other] = nodes.nodes.keys() - voters
         kill(nodes.nodes[other])
         starts = nodes.log(other).count("started at")
-        try:
-            for name in voters:
-                os.killpg(nodes.processes[name].pid, signal.SIGSTOP)
+        with nodes.paused(*voters):
             nodes.launch(other)
             eventually(lambda: nodes.log(other).count("started at") > starts)
             nodes.give_notice(other)
             eventually(lambda: "handing over" in nodes.log(other))
-        finally:
-            for name in voters:
-                os.killpg(nodes.processes[name].pid, signal.SIGCONT)
         assert nodes.exit_codes(other) == {0}
         assert "handed over in" in nodes.log(other)

@@ -152,7 +152,7 @@ void keep_repairing(std::stop_token stop, const NodeParts& parts) {
 }
 
 void do_chores(const NodeParts& parts, const NodeConfig& config, const LedgerService& ledger,
-               Archive& archive, AdoptedTokens& tokens, std::stop_token stop) {
+               Archive& archive, AdoptedTokens& tokens, HandOver& hand_over, std::stop_token stop) {
   std::jthread repairs;  // Only a node that has voted needs it.
   pthread_setname_np(pthread_self(), "chores");
   Collector collector(parts, config.id, stop, [&] { return ledger.era(); });
@@ -162,6 +162,7 @@ void do_chores(const NodeParts& parts, const NodeConfig& config, const LedgerSer
   Upgrade upgrade(config.data);
   DiskWatch disk_watch(parts, config.disk_budget);
   while (rest(kRepairPeriod, stop)) {
+    hand_over.follow_roster();
     attempt("marking the store",
             [&] { store_is_marked = store_is_marked || mark_store(config.data); });
     if (ledger.self()) attempt("upgrading", [&] { upgrade.follow(parts.ledger); });
@@ -235,11 +236,11 @@ struct Node::Parts {
   Archive archive{shared, ledger_service};
   ClientApi api{config, shared, ledger_service, callers, archive.writer};
   backup::Service backups{shared, archive.writer};
-  std::jthread chores{[this](std::stop_token stop) {
-    do_chores(shared, config, ledger_service, archive, callers.adopted(), stop);
-  }};
   HandOver hand_over{shared, self, ledger_service.unguarded_ledger(),
                      [this] { return ledger_service.roster(); }};
+  std::jthread chores{[this](std::stop_token stop) {
+    do_chores(shared, config, ledger_service, archive, callers.adopted(), hand_over, stop);
+  }};
   std::jthread handing_over;
 };
 

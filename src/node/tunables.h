@@ -223,6 +223,9 @@ inline constexpr Seconds kScrubPeriod{10};
 inline constexpr double kCareTimeShare = 0.1;
 // A node that is leaving asks this often what it still holds.
 inline constexpr Seconds kHandOverPollPeriod{0.2};
+// It takes a silent node for one that stays, unless that has been out of the roster for this long,
+// in which the cluster has repaired itself. Otherwise a lost host would hold up every later stop.
+inline constexpr Seconds kSilenceOfALostNode{120};
 // The repairer sends a large echo to so many nodes this often, but to none that answers more than
 // once in a scrub's period. One that misses so many in a row counts as gone.
 inline constexpr std::size_t kHolderEchoes = 24;

@@ -4,10 +4,12 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/rest.h"
 #include "ledger/entries.h"
 #include "ledger/jobs/keys.h"
+#include "ledger/nodes/keys.h"
 #include "ledger/roles/election.h"
 #include "ledger/tunables.h"
 #include "node/care/drain.h"
@@ -43,6 +45,12 @@ std::vector<Address> find_staying(Ledger& ledger) {
   return staying;
 }
 
+std::size_t count_staying_voters(Ledger& ledger) {
+  return std::ranges::count_if(read_all_nodes(ledger), [](const NodeStatus& node) {
+    return node.alive && node.voter && !node.profile.draining;
+  });
+}
+
 std::vector<std::string> jobs_with_nodes(Ledger& ledger) {
   std::vector<std::string> duties;
   ledger.scan(job_keys::kLoans, [&](const Entry& entry) {
@@ -68,7 +76,23 @@ HandOver::HandOver(const NodeParts& parts, Peer self, Ledger& unguarded,
                       [this](const AskIfLeaving&) { return stage_.load(); });
 }
 
+void HandOver::follow_roster() {
+  const Roster roster = roster_();
+  const Clock::time_point now = Clock::now();
+  const std::lock_guard lock(mutex_);
+  for (const Address& node : roster.contacts) in_roster_at_[node] = now;
+  std::erase_if(in_roster_at_,
+                [&](const auto& one) { return now - one.second > kSilenceOfALostNode; });
+}
+
+std::vector<Address> HandOver::lately_in_service() const {
+  const std::lock_guard lock(mutex_);
+  const auto nodes = std::views::keys(in_roster_at_);
+  return {nodes.begin(), nodes.end()};
+}
+
 bool HandOver::run(const std::stop_token& stop) {
+  follow_roster();
   stage_ = Stage::kLeaving;
   has_unsaved_work_ = parts_.gang_memory.has_gang();
   const Clock::time_point began = Clock::now();
@@ -174,7 +198,11 @@ HandOver::Duties HandOver::what_a_voter_has_left(const Members& members,
   const std::vector<Address> staying = find_staying(parts_.ledger);
   if (staying.empty()) return stop_with_all(stop);
   Duties duties = read_duties();
-  if (vote_can_lapse(members, staying)) std::erase(duties, kDutyToVote);
+  // A node in the roster may have lost its log, or be catching up.
+  if (vote_can_lapse(members, staying) &&
+      count_staying_voters(parts_.ledger) >= quorum_of(members.size())) {
+    std::erase(duties, kDutyToVote);
+  }
   if (staying.size() < quorum_of(voters_among(members).size())) {
     duties.push_back(fmt::format("the ledger cannot go on with only {} staying",
                                  format_count(staying.size(), "node")));
@@ -182,16 +210,25 @@ HandOver::Duties HandOver::what_a_voter_has_left(const Members& members,
   return duties;
 }
 
-// The gangs need the ledger to save. A node that it does not list may only be between two leases.
+// The gangs need the ledger to save. A node that it does not list may be between two leases, or
+// be paused or cut off.
 HandOver::Duties HandOver::stop_with_all(const std::stop_token& stop) {
   if (Duties jobs = jobs_with_nodes(parts_.ledger); !jobs.empty()) return jobs;
   std::vector<Address> unmarked;
-  for (const NodeStatus& node : read_all_nodes(parts_.ledger)) {
-    if (!node.profile.draining) unmarked.push_back(Address::parse(node.profile.address));
-  }
+  parts_.ledger.scan(kKnownPrefix, [&](const Entry& entry) {
+    const auto node = decode<NodeProfile>(entry.value);
+    if (!node.draining) unmarked.push_back(Address::parse(node.address));
+  });
   const Answers answers = ask(unmarked, stop);
   if (!answers.staying.empty()) {
     return {fmt::format("the node at {} stays", answers.staying.front().text())};
+  }
+  for (const Address& node : lately_in_service()) {
+    if (std::ranges::count(answers.silent, node) == 0) continue;
+    std::string doubt =
+        fmt::format("the node at {} is silent, and has given no notice", node.text());
+    if (!std::exchange(has_told_of_silence_, true)) spdlog::info("waiting, since {}", doubt);
+    return {std::move(doubt)};
   }
   let_all_know(stop);
   stage_ = Stage::kStoppingWithAll;
@@ -228,7 +265,7 @@ bool HandOver::all_stop_without_ledger(const std::stop_token& stop) const {
   if (roster.members.empty() || may_stay(voters)) return false;
   const std::size_t running = voters.leaving.size() + voters.stopping_with_all.size();
   if (has_had_lease_ && running >= quorum_of(voters_among(roster.members).size())) return false;
-  return !may_stay(ask(roster.contacts, stop));
+  return !may_stay(ask(lately_in_service(), stop));
 }
 
 }  // namespace harrow

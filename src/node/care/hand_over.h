@@ -8,6 +8,8 @@
 #pragma once
 
 #include <atomic>
+#include <map>
+#include <mutex>
 #include <stop_token>
 
 #include "ledger/roster.h"
@@ -31,6 +33,9 @@ class HandOver {
   // too. `roster` gives the newest that this node has heard of.
   HandOver(const NodeParts& parts, Peer self, Ledger& unguarded, std::function<Roster()> roster);
 
+  // Call it every second or so, from the start.
+  void follow_roster();
+
   // False if it was stopped first, or could not save its work. The log then says what is left.
   bool run(const std::stop_token& stop);
 
@@ -43,6 +48,7 @@ class HandOver {
   };
 
   Answers ask(const std::vector<Address>& nodes, const std::stop_token& stop) const;
+  std::vector<Address> lately_in_service() const;
   void give_notice();
   Duties what_is_left(const std::stop_token& stop);
   Duties what_a_voter_has_left(const Members& members, const std::stop_token& stop);
@@ -57,7 +63,10 @@ class HandOver {
   Ledger& unguarded_;
   const std::function<Roster()> roster_;
   std::atomic<Stage> stage_ = Stage::kStaying;
+  mutable std::mutex mutex_;
+  std::map<Address, Clock::time_point> in_roster_at_;  // Guarded by it.
   std::optional<Incarnation> gave_notice_as_;
+  bool has_told_of_silence_ = false;
   bool has_tried_ = false;
   bool has_had_lease_ = false;  // Since the signal.
   bool has_unsaved_work_ = false;
