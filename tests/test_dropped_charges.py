@@ -105,6 +105,7 @@ def test_a_sites_basis_is_that_of_its_kind(listed, whole):
 @pytest.mark.parametrize(
     "listed",
     [
+        sites([0], [0]),
         sites([1], [1]),
         sites([UP, DOWN], [EMPTY, UP, DOWN, BOTH]),
         sites([-1, 1], [-1, 0, 1]),

@@ -140,3 +140,17 @@ def test_a_gradient_on_sites_in_no_order_stays_as_narrow_as_the_lattice():
     terms = dict.fromkeys(bonds, np.diag([1.0, -1, -1, 1]))
     energy, _ = harrow.energy_and_gradient(state, terms, memory="1GiB", planning_seconds=0.3)
     assert energy.stats.flops < 1e10
+
+
+def test_a_wide_circuit_may_start_from_any_product_state():
+    def middle(side):
+        circuit = qtn.Circuit(psi0=qtn.MPS_computational_state("1" * side**2))
+        for _ in range(3):
+            for qubit in range(side**2):
+                circuit.rx(0.7, qubit)
+            for a, b in qtn.edges_2d_square(side, side):
+                circuit.rzz(1.0, a[0] * side + a[1], b[0] * side + b[1])
+        options = {"memory": "1GiB", "planning_seconds": 1, "tolerance": 1e-12}
+        return harrow.expectations(circuit, {(side + 1) * (side // 2): "Z"}, **options)
+
+    assert abs(middle(24).value + kicked_ising(9).value) < 1e-12

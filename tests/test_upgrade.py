@@ -100,6 +100,23 @@ def test_tokens_revocations_and_quotas_are_kept(upgraded):
         connect(expected["revoked_token"]).jobs()
 
 
+def test_a_released_backup_restores_whole(tmp_path):
+    with tarfile.open(Path(__file__).parent / "releases/backup-7.tar.xz") as archive:
+        archive.extractall(tmp_path)
+    expected = json.loads((tmp_path / "expected.json").read_text())
+    with harrow.LocalCluster(nodes=7, memory="128MiB") as cluster:
+        done = run_command("restore", "--dir", cluster.directory, tmp_path / "backup")
+        assert done.returncode == 0, done.stderr
+
+        def connect(token=None):
+            return harrow.connect(cluster.layout["addresses"], token) if token else cluster.client()
+
+        restored = connect, cluster.layout | expected
+        test_tokens_revocations_and_quotas_are_kept(restored)
+        test_unfinished_jobs_go_on_from_their_checkpoints(restored)
+        test_results_and_keys_are_kept_and_what_was_ended_stays_so(restored)
+
+
 def stop(node):
     os.kill(int(Path(node["pid_file"]).read_text()), signal.SIGINT)
     eventually(lambda: not processes_naming(Path(node["data"])))

@@ -79,6 +79,13 @@ def test_a_sweep_that_the_client_made_into_samples_is_saved_as_its_value(cluster
     assert check_commands(command, right, tmp_path / "out.npy").dtype == float
 
 
+def test_a_saved_mantissa_comes_with_its_exponent(cluster, client, tmp_path):
+    job = client.submit([np.full((300, 1), 1e100), np.full(1, 1e100)], ["ai", "i"], "a")
+    file = tmp_path / "out.npy"
+    done = run_command("result", "--dir", cluster.directory, job.id, "--out-mantissa", file)
+    np.testing.assert_allclose(value_of(np.load(file), int(done.stdout.split("exp2:")[1])), 1e200)
+
+
 def test_the_field_number_goes_with_the_exponent_beside_it(cluster, client, tmp_path):
     job = client.submit([np.full(3, 1e10)] * 2, ["i", "i"], "")
     for flags in [], ["--out", tmp_path / "out.npy"]:

@@ -8,7 +8,7 @@ One function printed, and another guessed what that had printed.
 
 ## Fix
 
-`report_result` returns whether it has printed or saved everything, and `--json` lists samples as it does other entries ([A7](A7-out-of-a-sweep.md)).
+`report_result` returns whether it has printed or saved everything, and `--json` lists samples as it does other entries ([A7](A7-out-of-a-sweep.md)). An independent test of that fix found that `--out-mantissa` counted too, though the text never showed `exp2`. It now does.
 
 ## Test
 

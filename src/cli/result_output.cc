@@ -138,6 +138,9 @@ ReportedResult report_result(const json& summary, const Path& result_file,
   const std::optional<std::int64_t> exp2 = save_as_asked(entries, output);
   const bool is_printed = output.format == Format::kJson ? print_json(summary, entries, exp2)
                                                          : print_text(summary, entries);
+  if (output.format == Format::kText && !output.mantissa_file.empty() && exp2) {
+    fmt::print("exp2: {}\n", *exp2);
+  }
   const bool has_value = is_printed || !output.npy_file().empty();
   return {.code = exit_code_of(summary), .is_whole = is_copied || (has_value && !has_environments)};
 }

@@ -1,5 +1,6 @@
 """Records a stopped cluster of a release: `python -m tests.releases.record format-6.tar.xz`.
 
+With `--backup` after the name, it records that cluster's backup instead of its folder.
 Run it with that release's client and program. The archive holds the cluster's folder, and
 `expected.json`: its jobs, with answers computed by numpy, and its tokens, which open nothing else.
 """
@@ -134,6 +135,8 @@ def main():
             token = Path(layout["token_file"]).read_text().strip()
             admin = harrow.connect(layout["addresses"][0], token, pinned=True)
             expected = record_ended_work(admin) | {"unfinished": record_unfinished_work(admin)}
+            if wants_backup := "--backup" in sys.argv[2:]:
+                command.run("backup", "--dir", folder, folder.parent / "backup")
         finally:
             for node in layout["nodes"]:  # All at once, or the jobs would go on meanwhile.
                 os.kill(int(Path(node["pid_file"]).read_text()), signal.SIGTERM)
@@ -143,7 +146,7 @@ def main():
         (folder / "cluster.json").write_text(json.dumps(layout))
         (folder.parent / "expected.json").write_text(json.dumps(expected))
         with tarfile.open(sys.argv[1], "w:xz", preset=9) as archive:
-            for name in ("cluster", "expected.json"):
+            for name in ("backup" if wants_backup else "cluster", "expected.json"):
                 archive.add(folder.parent / name, name, filter=without_logs)
 
 

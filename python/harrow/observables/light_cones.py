@@ -50,7 +50,7 @@ def from_light_cones(circuit: Circuit, terms: list[Term], jobs: Jobs) -> list[Es
     tail = _unitary_tail(circuit.gates)
     totals = np.cumsum([0, *(traits.defect for traits in tail)])
     defects = [totals[-1]] * len(terms)
-    if totals[-1] > most_defect and len(tail) == len(circuit.gates) and _starts_from_zeros(circuit):
+    if totals[-1] > most_defect and len(tail) == len(circuit.gates) and _starts_as_product(circuit):
         beyond_first_order = _HIGHER_ORDERS * totals[-1] ** 2
         defects = [_defect_near(tail, term) + beyond_first_order for term in terms]
     if max(defects) > most_defect:
@@ -121,12 +121,17 @@ def _alone(gates: list[Gate], term: Term, tolerance: float) -> Task:
     return state.around(tensors_of(term, state)), accuracy(tolerance, term.norm)
 
 
-def _starts_from_zeros(circuit: Circuit) -> bool:
+def _starts_as_product(circuit: Circuit) -> bool:
     if (initial := circuit.initial) is None:
         return True
-    # Each qubit's index has size 2, so these tensors have one each.
-    are_zeros = all(np.array_equal(array.ravel(), [1, 0]) for array, _ in initial.tensors)
-    return are_zeros and len(initial.tensors) == circuit.qubits
+    # Each qubit's index has size 2, so such tensors have one each.
+    return [array.size for array, _ in initial.tensors] == [2] * circuit.qubits
+
+
+def _starts_from_zeros(circuit: Circuit) -> bool:
+    tensors = circuit.initial.tensors if circuit.initial else []
+    are_zeros = all(np.array_equal(array.ravel(), [1, 0]) for array, _ in tensors)
+    return are_zeros and _starts_as_product(circuit)
 
 
 def _unitary_tail(gates: list[Gate]) -> list[_Traits]:

@@ -21,7 +21,8 @@ def whole_bases(listed: Mapping[Hashable, Sizes]) -> dict[Hashable, Sizes]:
     distinct = set(own.values())
     if not (kinds := [one for one in distinct if len(one) > 1]):
         together = frozenset().union(*distinct)
-        kinds = [together] if _fit(together) and _count_from_zero(together) else []
+        is_whole = len(together) > 1 and _fit(together) and _count_from_zero(together)
+        kinds = [together] if is_whole else []
     found = {sectors: _basis_of(sectors, kinds) for sectors in distinct}
     for site, sectors in own.items():
         if sectors and not found[sectors]:
