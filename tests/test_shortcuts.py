@@ -104,6 +104,13 @@ def test_a_job_that_fits_only_in_a_leaky_real_form_gets_it_with_a_check() -> Non
     assert harrow.contract(*network, verify=False, **options).assurance == "measured"
 
 
+@pytest.mark.xfail(raises=harrow.Inexact, strict=True, reason="N1200")
+def test_a_faint_sector_is_answered_in_the_memory_of_its_real_form() -> None:
+    network = replace(faint_sector(9, 60, 1e-16), fugacity=0.1).norm()
+    result = harrow.contract(*network, memory="23MiB", threads=1, planning_seconds=0.01)
+    assert_agrees(result, without_shortcuts(*network))
+
+
 @pytest.mark.parametrize("spread", [1, 1e4, 1e8])
 @pytest.mark.parametrize(("width", "bond"), [(7, 2), (5, 3)])
 def test_real_forms_lose_no_digits_to_a_diagonal_gauge(

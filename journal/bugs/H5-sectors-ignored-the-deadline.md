@@ -19,4 +19,5 @@ After its deadline, the layout takes the first program that fits, gives up after
 
 ## Cost
 
+The case above now takes 29 s on an overloaded machine, 18 of them in the dense search. Its refusal no longer says how many nodes it needs with its symmetry.
 A job whose layout in sectors takes over 45 s may get a slower plan, or be refused. A larger `planning_seconds` moves that deadline.

@@ -27,6 +27,7 @@ A job that is then refused still gets the real form, if that seems to fit, and i
 ## Test
 
 `test_no_real_form_seeds_a_sector_that_outgrows_the_right_one` and `test_a_job_that_fits_only_in_a_leaky_real_form_gets_it_with_a_check`.
+`test_a_faint_sector_is_answered_in_the_memory_of_its_real_form` shows what is left, and is expected to fail.
 
 ## Cost
 

@@ -8,7 +8,7 @@ And its roundings must be ones that the plain contraction could have made: small
 
 | shortcut | premise | where that is tested | why it is stable |
 |---|---|---|---|
-| Sectors, and their slices | Each nonzero entry has its tensor's total charge, and charges cancel on each summed index. | `check` in `network/symmetry/symmetry.cc` visits every entry, whatever solved the equations. `plan/check/sectors.cc` adds up each step's charges again, on a cluster. | It leaves out only terms that are exactly zero. |
+| Sectors, and their slices | Each nonzero entry has its tensor's total charge, and charges cancel on each summed index. | `charges_are_conserved` reads every entry by a walk of its own, whatever solved the equations. `plan/check/sectors.cc` adds up each step's charges again. | It leaves out only terms that are exactly zero. |
 | Environments in sectors | The same. | The same. They never use the mirror. | The same holds for the backward sweep. |
 | The mirror | Each site is its image's conjugate, but for signs that cancel on every bond. Images have opposite charges. | `mirror_holds`, in exact arithmetic, and `negates_charges`. | See below. |
 | The merged real form | Each site is Hermitian, or is carried with both its parts. | `is_conjugate_of_image` compares every entry, where the search used hashes. For fermions, `mirror_holds`. | It mixes an entry only with those in which a bond's two values are exchanged. `mixes_unlike_entries` requires those to be of like size ([N1200](../bugs/N1200-real-form-leaks-between-sectors.md)). A diagonal gauge scales them alike. |

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "network/symmetry/charge_check.h"
 #include "network/testing/mirrored.h"
 
 namespace harrow::symmetry {
@@ -51,6 +52,27 @@ TEST_F(MirrorCheck, OneBitOfTheSmallestEntryBreaksTheMirror) {
   EXPECT_TRUE(holds());
   values_[3][1].imag(std::nextafter(values_[3][1].imag(), 0));
   EXPECT_FALSE(holds());
+}
+
+TEST_F(MirrorCheck, ChargesMustBeConservedByTheTiniestEntryAndCancelOnEachBond) {
+  Symmetry parity;
+  parity.charges.group.orders = {2};
+  parity.charges.bases = {{0, 1}, {0, 0}};
+  for (const Indices& axes : example_.network().inputs) {
+    TensorCharges& own = parity.tensors.emplace_back();
+    own.total = axes.size() > 1;
+    for (const IndexId index : axes) own.axes.emplace_back(index, axes.size() == 1);
+  }
+  const auto is_conserved = [&] {
+    LeafReader leaves(written());
+    return charges_are_conserved(example_.network(), leaves, parity);
+  };
+  EXPECT_TRUE(is_conserved());
+  values_[2][0] = 1e-320;
+  EXPECT_FALSE(is_conserved());
+  values_[2][0] = values_[4][1] = 0;
+  parity.tensors[4].axes[0].second = 0;
+  EXPECT_FALSE(is_conserved());
 }
 
 TEST_F(MirrorCheck, WronglyPairedIndicesAreFound) {

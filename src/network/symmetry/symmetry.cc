@@ -9,6 +9,7 @@
 #include "base/hang_detection/tick.h"
 #include "network/leaf_file.h"
 #include "network/norms/sites.h"
+#include "network/symmetry/charge_check.h"
 #include "network/symmetry/mirror_check.h"
 #include "network/symmetry/relations.h"
 #include "network/symmetry/signed_mirror.h"
@@ -265,32 +266,6 @@ std::vector<Term> choose_generators(const Network& network, Equations& equations
   return chosen;
 }
 
-// The result rests on this alone, and not on how the equations were solved.
-void check(const Symmetry& found, const Network& network, LeafReader& leaves) {
-  const ChargeGroup& group = found.charges.group;
-  const std::vector<Basis>& bases = found.charges.bases;
-  std::vector<Basis> sums(network.sizes.size());
-  for (TensorId number = 0; number < found.tensors.size(); ++number) {
-    const TensorCharges& tensor = found.tensors[number];
-    for (const auto& [index, basis] : tensor.axes) {
-      sums[index].resize(network.sizes[index]);
-      for (std::size_t value = 0; value < sums[index].size(); ++value) {
-        sums[index][value] = group.add(sums[index][value], bases[basis][value]);
-      }
-    }
-    for_each_nonzero(network, leaves, number, [&](Values values) {
-      Charge charge = 0;
-      for (std::size_t i = 0; i < values.size(); ++i) {
-        charge =
-            found.charges.group.add(charge, found.charges.bases[tensor.axes[i].second][values[i]]);
-      }
-      HARROW_CHECK(charge == tensor.total);
-    });
-  }
-  for (const IndexId index : network.output) sums[index].clear();
-  for (const Basis& sum : sums) HARROW_CHECK(std::ranges::count(sum, 0) == std::ssize(sum));
-}
-
 std::optional<SignedMirror> find_plain_mirror(const Network& network, LeafReader& leaves,
                                               const Symmetry& found) {
   auto mirror = norms::find_mirror(network, norms::holders_of(network), leaves);
@@ -336,7 +311,7 @@ std::optional<Symmetry> find_symmetry(const Network& network, const LeafFile& le
   std::vector<TensorId> all(network.inputs.size());
   std::iota(all.begin(), all.end(), 0);
   Symmetry found = equations.solution(generators, all);
-  check(found, network, leaves);
+  HARROW_CHECK(charges_are_conserved(network, leaves, found));
   add_images(found, network, leaves);
   return found;
 } catch (const symmetry::Relations::TooHard&) {
