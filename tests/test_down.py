@@ -1,6 +1,8 @@
 """`harrow down` removes no work that nobody has, unless it is told to."""
 
 import json
+import shutil
+from pathlib import Path
 
 import numpy as np
 
@@ -67,6 +69,17 @@ def test_samples_count_as_fetched_only_once_their_values_were_given(tmp_path):
         assert json.loads(result(many))["mantissa"] is None
         result(saved, "--out-samples", tmp_path / "samples")
         assert f"1 unfetched result ({many.id})" in down(cluster)
+
+
+def test_down_keeps_a_cluster_whose_archive_is_not_all_in_its_folder():
+    with harrow.LocalCluster(memory="64MiB") as cluster:
+        product(cluster.client(), "").wait(PATIENCE_SECONDS)
+        stores = [Path(node["data"], "store") for node in cluster.layout["nodes"]]
+        eventually((stores[0] / "counts").exists)
+        down(cluster, "--keep-data")
+        for store in stores:
+            shutil.rmtree(store / "archive", ignore_errors=True)
+        assert "only 0 of its 1 jobs are archived in its folder" in down(cluster)
 
 
 def test_closing_a_local_cluster_removes_unfetched_work_too(tmp_path):

@@ -4,9 +4,11 @@
 
 #include <algorithm>
 
+#include "ledger/archive/counts.h"
 #include "ledger/archive/snapshot.h"
 #include "ledger/jobs/keys.h"
 #include "ledger/jobs/records.h"
+#include "ledger/roster.h"
 #include "node/api/fetch_notes.h"
 #include "store/blob_store.h"
 
@@ -54,6 +56,31 @@ std::map<JobId, ArchivedJob> read_jobs(const std::vector<LocalNode>& nodes) {
   return jobs;
 }
 
+template <typename Record>
+Record read_or_default(const Path& file) {
+  return file_exists(file) ? decode<Record>(read_file(file)) : Record{};
+}
+
+// Why `jobs` may not be all. Nodes that were added by hand may have every copy of a file.
+std::optional<std::string> doubt_about(const std::map<JobId, ArchivedJob>& jobs,
+                                       const std::vector<LocalNode>& nodes) {
+  Roster newest;
+  for (const LocalNode& node : nodes) {
+    const auto counts = read_or_default<archive::Counts>(Path(node.data) / "store" / "counts");
+    const auto found = std::distance(jobs.begin(), jobs.lower_bound(counts.below));
+    if (std::cmp_less(found, counts.at_least.jobs)) {
+      return fmt::format("only {} of its {} jobs are archived in its folder", found,
+                         counts.at_least.jobs);
+    }
+    const auto roster = RosterKeeper(Path(node.data) / "ledger" / "roster").get();
+    if (roster && roster->newer_than(newest)) newest = *roster;
+  }
+  for (const LocalNode& node : nodes) std::erase(newest.contacts, Address::parse(node.address));
+  if (newest.contacts.size() < kBlobCopies) return std::nullopt;
+  return fmt::format("its jobs may be archived on the {} nodes that were added to it",
+                     newest.contacts.size());
+}
+
 std::string counted(std::span<const JobId> jobs, std::string_view what) {
   return fmt::format("{} {}{} ({}{})", jobs.size(), what, jobs.size() == 1 ? "" : "s",
                      fmt::join(jobs.first(std::min(jobs.size(), kJobsNamed)), ", "),
@@ -70,7 +97,8 @@ std::optional<std::string> reason_to_keep(const std::vector<LocalNode>& stopped_
     return "it was made by a release that did not note which results were fetched";
   }
   std::vector<JobId> unfinished, unfetched;
-  for (const auto& [id, job] : read_jobs(stopped_nodes)) {
+  const std::map<JobId, ArchivedJob> jobs = read_jobs(stopped_nodes);
+  for (const auto& [id, job] : jobs) {
     const auto served_it = [&id = id](const FetchNotes& node) { return node.has(id); };
     if (job.stage == archive::kCreated) unfinished.push_back(id);
     if (job.has_result && std::ranges::none_of(notes, served_it)) unfetched.push_back(id);
@@ -78,7 +106,7 @@ std::optional<std::string> reason_to_keep(const std::vector<LocalNode>& stopped_
   std::vector<std::string> parts;
   if (!unfinished.empty()) parts.push_back(counted(unfinished, "unfinished job"));
   if (!unfetched.empty()) parts.push_back(counted(unfetched, "unfetched result"));
-  if (parts.empty()) return std::nullopt;
+  if (parts.empty()) return doubt_about(jobs, stopped_nodes);
   return fmt::format("it has {}", fmt::join(parts, " and "));
 } catch (const std::exception& error) {
   return fmt::format("its jobs cannot be read ({})", error.what());

@@ -9,7 +9,8 @@
 namespace harrow {
 
 // Such as "it has 1 unfinished job (j0200...)". Nothing if all results have been fetched or
-// deleted, and all other jobs have failed or been cancelled.
+// deleted, and all other jobs have failed or been cancelled, and these disks have the whole
+// archive.
 std::optional<std::string> reason_to_keep(const std::vector<LocalNode>& stopped_nodes);
 
 }  // namespace harrow
