@@ -46,16 +46,16 @@ The lists below were made by searching the sources for every call that removes a
 |---|---|
 | A write of the ledger | It is on three disks, which takes four voters. |
 | A file or a sum | Three nodes have checked and synced it. |
-| **A job, token, quota, result, cancellation or deletion** | Its archive file is synced on three nodes that are not being drained. A voter stands in only for a node that the cluster lacks, or for one of two that have failed. |
+| **A job, token, quota, result, cancellation or deletion** | Its archive file is synced on three nodes that are not being drained. A voter stands in only for a node that the cluster lacks, or for two that have failed, or one host or rack. |
 | **A checkpoint** | Its holders have answered within the last second, or are asked again. One that they cannot supply is given up. |
 | "Safe to stop" | The ledger names the node for no work, vote, shard or copy, and a fence keeps repairs from adding one. |
 | **Exit code 0 after SIGTERM** | The same, but that a vote with no possible successor may lapse if a quorum stays. Or every node is leaving, and no job has nodes. |
-| **Exit code 0 of `recover`** | Every live node has been heard, and the ledger has as much as any of them had counted. If no log was left, fewer than three possible holders are silent. |
+| **Exit code 0 of `recover`** | Every live node has been heard, and the ledger has as much as any of them had counted. If no log was left, fewer than three possible holders are silent. [N1283](../bugs/N1283-what-only-the-voters-confirmed.md) leaves no evidence. |
 
 ## Commands and Python
 
 | what | evidence |
 |---|---|
-| **`harrow down` removes a cluster** | Its archive shows no unfinished job, and each result is noted as delivered. Or the user says `--discard`. |
+| **`harrow down` removes a cluster** | Its archive shows no unfinished job, and each result is noted as delivered. It has as many jobs as the nodes have counted, and fewer than three nodes lie outside the folder. Or the user says `--discard`. |
 | `LocalCluster` removes its cluster | Its owner has closed it or ended, as documented. The folder still holds that very cluster. |
 | `harrow run` and the library remove their scratch folders | They hold nothing but intermediates. |

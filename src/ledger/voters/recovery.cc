@@ -242,7 +242,10 @@ RecoveryPlan plan_recovery(const std::vector<std::string>& addresses,
   }
   if (plan.anew) {
     plan.silent_holders = silent_holders(reports);
-    plan.risk = fmt::format("No log is left, so an empty ledger will begin at {}.", plan.survivor);
+    plan.risk = fmt::format(
+        "No log is left, so an empty ledger will begin at {}. If only voters were in service when "
+        "the ledger was lost, what they confirmed alone is gone, and no other node can tell.",
+        plan.survivor);
   } else {
     plan.era = reports.at(choices[0]).era;
     plan.end = reports.at(choices[0]).log->end;

@@ -183,6 +183,33 @@ TEST_F(Archive, VotersStandInForTwoOtherNodesButNotForThree) {
   EXPECT_THROW(writer_.secure_quickly(ledger_, subject_of(finish_job()), {}), Unavailable);
 }
 
+TEST_F(Archive, VotersStandInForAllTheNodesOfOneHost) {
+  for (std::size_t node = kVoters; node < kNodes; ++node) {
+    live_[node].profile.host = "large";
+    register_node(ledger_, live_[node].profile, ledger_.grant_lease(std::chrono::hours{1}));
+    nodes_[node].kill();
+  }
+  writer_.secure_quickly(ledger_, subject_of(finish_job()), {});
+  EXPECT_EQ(count(kDue), 0);
+}
+
+TEST_F(Archive, ARecoveryTellsOfAJobThatOnlyTheVotersHeld) {
+  for (std::size_t node = kVoters; node < kNodes; ++node) evict(ledger_, live_[node]);
+  const JobId job = finish_job();
+  settle();
+  lose_ledger();
+  for (std::size_t node = 0; node < kVoters; ++node) evict(ledger_, live_[node]);
+  ledger_.commit({.puts = {{kRestoringKey, ""}}});
+  for (LiveNode& node : std::span(live_).subspan(kVoters)) {
+    node = register_node(ledger_, node.profile, ledger_.grant_lease(std::chrono::hours{1}));
+  }
+  review_beyond_voters();
+  archivist_.tend({});
+  ASSERT_FALSE(read_job_status(ledger_, job) || !ledger_.get(kMissingKey).value().value.empty())
+      << "N1283 is mended, so expect that here";
+  GTEST_SKIP() << "a known issue, N1283: the job is lost, and nothing says so";
+}
+
 TEST_F(Archive, TheCountsShowWhatIsLostEvenIfNewerJobsAreFound) {
   const JobId lost = finish_job();
   for (int i = 0; i < 2; ++i) delete_job(ledger_, finish_job());

@@ -56,6 +56,19 @@ bool is_off_the_voters(const StoredBlob& stored, const std::vector<Peer>& others
   return copies >= kBlobCopies || copies + kSpareParts >= others.size();
 }
 
+// Whether those of `others` that took no copy share a host or a rack, which is not the only one of
+// `all`. Its loss counts as two failures, so the cluster must go on.
+bool failed_together(const StoredBlob& stored, std::vector<Peer> others,
+                     const std::vector<Peer>& all) {
+  std::erase_if(others,
+                [&](const Peer& peer) { return std::ranges::count(stored.holders, peer.id) > 0; });
+  const auto share = [&](std::string Peer::*place) {
+    const auto is_there = [&](const Peer& peer) { return peer.*place == others.front().*place; };
+    return std::ranges::all_of(others, is_there) && !std::ranges::all_of(all, is_there);
+  };
+  return others.empty() || share(&Peer::host) || share(&Peer::rack);
+}
+
 }  // namespace
 
 std::string blob_key(const JobId& name) {
@@ -188,10 +201,11 @@ bool Writer::publish(const JobId& name, const ArchiveFile& file, Transaction wit
     with.deletes.push_back(blob_key(name));
     return ledger.commit_or_throw(with).committed();
   }
-  const std::vector<Peer> first_choice = without_voters(staying(sample_peers(ledger)));
+  const std::vector<Peer> sample = staying(sample_peers(ledger));
+  const std::vector<Peer> first_choice = without_voters(sample);
   const auto anybody = [&] { return staying(peers_of(read_live_nodes(ledger))); };
   const StoredBlob stored = parts_.blobs.put_bytes(name, encode(file), first_choice, anybody, stop);
-  if (!is_off_the_voters(stored, first_choice)) {
+  if (!is_off_the_voters(stored, first_choice) && !failed_together(stored, first_choice, sample)) {
     throw Unavailable(
         "the archive needs disks outside the ledger, but over {} of the {} nodes that do not vote "
         "took no copy",
