@@ -152,3 +152,15 @@ def test_a_job_gets_fewer_ranges_if_their_sums_would_fill_the_disks():
         job = small.client().submit([left, right], ["ak", "bk"], "ab", sliced_indices=["k"])
         result = job.result(PATIENCE_SECONDS)
     np.testing.assert_allclose(result.value, left @ right.T, atol=1e-10)
+
+
+def test_a_node_whose_disk_takes_nothing_lists_all_jobs_in_shorter_pages():
+    with harrow.LocalCluster(nodes=5, memory="64MiB") as own:
+        client = own.client("n0", patience=5)
+        ids = [client.submit([np.ones(2)], ["a"], "", name=200 * "x").id for _ in range(100)]
+        scratch = Path(own.layout["nodes"][0]["data"], "store", "scratch")
+        while scratch.is_dir():  # The node may make it again at once.
+            scratch.rename(scratch.with_name(f"aside-{time.monotonic_ns()}"))
+            scratch.touch()
+        assert request(own, "GET", "/v1/jobs").status_code == 503
+        assert [job.id for job in client.jobs()] == ids

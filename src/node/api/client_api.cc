@@ -414,7 +414,17 @@ void ClientApi::list_jobs(const HttpRequest& request, const Reply& reply) {
       question, [=, this] { return answer([&] { return job_list(question); }); }, reply);
 }
 
+// Listing jobs is the first step in freeing full disks, so a page can do without the disk.
 HttpResponse ClientApi::job_list(const HttpRequest& request) const {
+  if (parameter_or_empty(request, "paged") != "true") return job_page(request, PageEnd::kNone);
+  try {
+    return job_page(request, PageEnd::kByTime);
+  } catch (const JsonList::NoRoom&) {
+    return job_page(request, PageEnd::kByTimeOrSize);
+  }
+}
+
+HttpResponse ClientApi::job_page(const HttpRequest& request, PageEnd end) const {
   const auto passes = [&](std::string_view filter, std::string_view value) {
     const std::string wanted = parameter_or_empty(request, filter);
     return wanted.empty() || wanted == value;
@@ -432,21 +442,27 @@ HttpResponse ClientApi::job_list(const HttpRequest& request) const {
   JsonList list("jobs", parts_.disk);
   const JobDetail detail =
       parameter_or_empty(request, "brief") == "true" ? JobDetail::kBrief : JobDetail::kWithGangs;
+  JobId last_listed;
+  bool is_full = false;
   const auto add = [&](const JobStatus& job) {
-    if (!passes("state", name_of(job.state))) return;
+    if (is_full || !passes("state", name_of(job.state))) return;
     secure(job);
-    list.add(to_text(job_json(job, detail)));
+    const std::string text = to_text(job_json(job, detail));
+    is_full = end == PageEnd::kByTimeOrSize && !list.holds_in_memory(text);
+    if (is_full) return;
+    list.add(text);
+    last_listed = job.record.id;
   };
   const std::string owner = only_own || !request.caller.administrator
                                 ? request.caller.owner
                                 : parameter_or_empty(request, "owner");
-  const bool paged = parameter_or_empty(request, "paged") == "true";
   const auto began = Clock::now();
   std::optional<JobId> after = JobId{parameter_or_empty(request, "after")};
   do {
     after = owner.empty() ? list_jobs_after(parts_.ledger, *after, wanted, add)
                           : list_jobs_of(parts_.ledger, owner, *after, wanted, add);
-  } while (after && (!paged || Clock::now() - began < kJobPageTime));
+  } while (after && !is_full && (end == PageEnd::kNone || Clock::now() - began < kJobPageTime));
+  if (is_full) after = last_listed;
   if (after) list.add_field("next", to_text(after->value));
   return list.finish();
 }

@@ -71,6 +71,8 @@ class ClientApi {
   void remove(const HttpRequest& request, const Reply& reply);
   void list_jobs(const HttpRequest& request, const Reply& reply);
   HttpResponse job_list(const HttpRequest& request) const;
+  enum class PageEnd { kNone, kByTime, kByTimeOrSize };
+  HttpResponse job_page(const HttpRequest& request, PageEnd end) const;
   void list_nodes(const HttpRequest& request, const Reply& reply);
   HttpResponse node_list(const HttpRequest& request) const;
   void list_routes(const HttpRequest& request, const Reply& reply);

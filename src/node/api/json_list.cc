@@ -11,9 +11,14 @@ JsonList::JsonList(std::string_view name, Disk& disk)
 JsonList::JsonList(Disk& disk) : disk_(disk), ending_("]\n"), text_("[") {}
 
 void JsonList::add(std::string_view element) {
+  const bool stays_in_memory = holds_in_memory(element);
   if (!std::exchange(empty_, false)) text_ += ',';
   text_ += element;
-  if (text_.size() > kListBytesInMemory) spill();
+  if (!stays_in_memory) spill();
+}
+
+bool JsonList::holds_in_memory(std::string_view element) const {
+  return empty_ || text_.size() + element.size() < kListBytesInMemory;
 }
 
 void JsonList::add_field(std::string_view name, std::string_view value) {
@@ -27,13 +32,15 @@ HttpResponse JsonList::finish() {
   return {.file = std::move(file_)};
 }
 
-void JsonList::spill() {
+void JsonList::spill() try {
   if (!file_) {
     file_ = std::make_shared<File>(File::create(disk_.scratch_path()));
     std::filesystem::remove(file_->path());
   }
   file_->write(file_->size(), bytes_of(text_));
   text_.clear();
+} catch (const Unavailable& error) {
+  throw NoRoom("{}", error.what());
 }
 
 }  // namespace harrow

@@ -11,12 +11,21 @@ namespace harrow {
 
 class JsonList {
  public:
+  // The list is too long for memory, and the disk does not take it.
+  class NoRoom : public Unavailable {
+   public:
+    using Unavailable::Unavailable;
+  };
+
   JsonList(std::string_view name, Disk& disk);
   explicit JsonList(Disk& disk);  // The list alone: [...].
 
   void add(std::string_view element);                             // As JSON text.
   void add_field(std::string_view name, std::string_view value);  // Beside a named list; likewise.
   HttpResponse finish();
+
+  // Whether adding it would need no disk.
+  bool holds_in_memory(std::string_view element) const;
 
  private:
   void spill();
