@@ -176,3 +176,10 @@ def test_a_long_circuit_of_gates_that_are_not_unitary_keeps_its_digits(form: str
     right = without_shortcuts(*network)
     for verify in None, False:
         assert_agrees(harrow.contract(*network, threads=1, verify=verify), right)
+
+
+@pytest.mark.xfail(raises=harrow.Inexact, strict=True, reason="N1202")
+def test_unchecked_environments_in_a_diagonal_gauge_raise_no_alarm() -> None:
+    network = LongState(3, 30, (0, 0, 1, 1), 2, skew=0.2, spread=1e3).norm()
+    options: dict[str, Any] = {"environments": True, "verify": False, "whole_tensors": True}
+    assert_agrees(harrow.contract(*network, threads=1, **options), dense_sweep(*network))
