@@ -10,3 +10,5 @@ Showing a cancellation before it is archived would have been simpler, but a reco
 **Tests.** `SpareRoom.AFileFitsOnADiskThatAnotherProgramHasFilled`, and `test_a_job_whose_end_cannot_be_archived_is_freed_by_its_deletion` in `tests/test_archive.py`.
 
 **Cost.** 256 KiB of disk and one descriptor for each node.
+
+Six nodes with budgets of 1 MiB were once seen to stand for 150 s. That was not reproduced after these fixes: filled twice with results, such a cluster paused its jobs with the reason, and finished them 17 and 25 s after the deletions began. The files of an older job take up to 128 s to go, which may be what was seen.

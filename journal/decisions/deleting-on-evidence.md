@@ -59,3 +59,20 @@ The lists below were made by searching the sources for every call that removes a
 | **`harrow down` removes a cluster** | Its archive shows no unfinished job, and each result is noted as delivered. It has as many jobs as the nodes have counted, and fewer than three nodes lie outside the folder. Or the user says `--discard`. |
 | `LocalCluster` removes its cluster | Its owner has closed it or ended, as documented. The folder still holds that very cluster. |
 | `harrow run` and the library remove their scratch folders | They hold nothing but intermediates. |
+
+## Backups and Slurm
+
+| place | deletes or confirms | evidence |
+|---|---|---|
+| `harrow.sbatch`, `stop_node` | A node's folder | The note `disposable`. It is written when `backup --close` has exited with 0, or if the cluster began empty and was never opened to clients. |
+| `take_down` | The certificates | `kept-data` lists no folder, and the job is not requeued. A backup needs none. |
+| `try_backup` | The mark `unsaved`, after which the next allocation starts from the backup | A closing backup was written. If it lacks a file, the folders still stay. |
+| `do_without_unsaved_data` | The same mark, only for a job with a command | None: the command repeats its submissions. It says so, and the folders stay. |
+| `start_cluster` | Runs `recover` on kept folders | At most two of them, or those of one host in three, are missing. |
+| `backup::Writer::write` | Confirms a backup | Every file and the head are synced, as are the folders made for it. Nothing was put back from the archive meanwhile. Each job that it lacks something of is named. With `--close`, the turn and the closure have stood since before the first read. |
+| `Writer::commit` | Replaces the head, and deletes the files that it does not name | A fresh listing has every file of the new head. The old head is the one that was compared with the cluster, and whatever it had more of is carried over. The turn stands. |
+| `Writer::discard_leftovers`, `Folder::prepare` | The files of failed tries | No head names them, and the turn stands. Of a damaged backup only drafts go. |
+| `SavedWork::answer` | Confirms a save to a backup | The ledger has a checkpoint at or beyond the step that each gang had when it was asked, and no save has failed. |
+| `Adder::try_to_add`, `replace_lost_blobs` | Confirms a restored job or file | Every holder of its inputs or result is live in the incarnation that took them, and none is draining, which the transaction checks. A file of its work may have lost one holder. The answer waits for the archive. |
+| `Adder::drop_staged_work` | Staged sums and checkpoints | Their job does not exist, and the turn stands. The backup has them. |
+| `remove_strangers` | Registrations in a new ledger | It has no roster, so it has confirmed nothing. |
