@@ -11,7 +11,9 @@ Found by an independent test of the service. The environments of a U(1) norm of 
 ## Fix
 
 A job remembers the searches that were refused. A slicing whose widest tensor the gang cannot hold builds nothing.
-After its deadline, the layout takes the first program that fits, gives up after four, and slices no further. The advice has 4 s in all, and is left out if planning is already late.
+After 45 s of processor time, the layout takes the first program that fits, gives up after four, and slices no further. The advice has 4 s for each of its two layouts, and is left out if planning is already late.
+
+The limit was first by the clock. An independent test then paused a planner for 47 s, and a job that fits in slices was refused for good.
 
 ## Tests
 
@@ -19,5 +21,5 @@ After its deadline, the layout takes the first program that fits, gives up after
 
 ## Cost
 
-The case above now takes 29 s on an overloaded machine, 18 of them in the dense search. Its refusal no longer says how many nodes it needs with its symmetry.
-A job whose layout in sectors takes over 45 s may get a slower plan, or be refused. A larger `planning_seconds` moves that deadline.
+The case above now takes 29 s on an overloaded machine, 18 of them in the dense search. Its refusal may no longer say how many nodes it needs with its symmetry.
+A job whose layout in sectors takes over 45 s of processor time may get a slower plan, or be refused. A larger `planning_seconds` moves that deadline.

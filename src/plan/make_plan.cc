@@ -160,14 +160,9 @@ class Planner {
   }
 
  private:
-  // The search's own, or a little more time if that has been used up.
-  Deadline deadline_for_sectors() const {
-    return search_deadline_.moved_to(
-        std::max(ordinary_search_time(options_), search_deadline_.elapsed() + kHopelessBudget));
-  }
-
   std::optional<SectorPlan> sectors_along(const SsaPath& dense_order) const {
-    return lay_out_in_sectors(network_, dense_order, profile_, options_, deadline_for_sectors());
+    return lay_out_in_sectors(network_, dense_order, profile_, options_, search_deadline_,
+                              ordinary_search_time(options_));
   }
 
   // It may replace `rough` by a better one: that of a compact network can be a hundred times off.
@@ -210,7 +205,8 @@ class Planner {
     larger.cores = static_cast<unsigned>(scoring_.cores());  // Or it would be shaped for speed.
     const auto fewest_of = [&](Rank nodes) {
       larger.nodes = nodes;
-      const auto plan = lay_out_in_sectors(network_, dense_order, larger, options_, deadline);
+      const auto plan =
+          lay_out_in_sectors(network_, dense_order, larger, options_, deadline, kHopelessBudget);
       return plan ? plan->plan.min_nodes : 0;
     };
     const Rank nodes = fewest_of(sectors::kMostAdvisedGrowth * profile_.nodes);

@@ -29,7 +29,6 @@ std::optional<Schedule> choose_order(const Network& network, const SsaPath& dens
   for (std::uint64_t number = 0; number < kSweeps; ++number) {
     for (const bool by_sites : {true, false}) {
       if (by_sites && !is_norm) continue;
-      if (best && deadline.passed()) return best;
       const bool is_mirrored = best && !best->stem.charges.images.empty();
       if (!is_in_doubt() && (number > 0 || is_mirrored)) return best;
       const std::size_t repairs = by_sites || is_in_doubt() ? kRepairsOfSweep : 1;

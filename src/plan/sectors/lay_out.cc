@@ -1,5 +1,7 @@
 #include "plan/sectors/lay_out.h"
 
+#include <sys/resource.h>
+
 #include <bit>
 
 #include "plan/backward/differentiate.h"
@@ -82,13 +84,31 @@ std::pair<double, double> count_exchanged(const Program& program) {
   return {padded, entries};
 }
 
+// Giving up may get a job refused for good, so a pause or a busy machine must not use this up.
+class Patience {
+ public:
+  explicit Patience(Seconds processor_time) : end_(used() + processor_time) {}
+
+  bool is_used_up() const { return used() >= end_; }
+
+ private:
+  static Seconds used() {
+    rusage usage{};
+    ::getrusage(RUSAGE_THREAD, &usage);
+    return std::chrono::seconds(usage.ru_utime.tv_sec) +
+           std::chrono::microseconds(usage.ru_utime.tv_usec);
+  }
+
+  Seconds end_;
+};
+
 class Search {
  public:
-  Search(const layout::Problem& problem, const Schedule& schedule, const Deadline& deadline)
-      : problem_(problem), schedule_(schedule), deadline_(deadline) {}
+  Search(const layout::Problem& problem, const Schedule& schedule, const Patience& patience)
+      : problem_(problem), schedule_(schedule), patience_(patience) {}
 
   // Few blocks pad less, and many fit and balance. Goes up until it has got worse three times, or
-  // clearly worse with a block for each thread. After the deadline it takes the first that fits.
+  // clearly worse with a block for each thread. Out of patience, it takes the first that fits.
   std::optional<Plan> run() {
     const double widest = schedule_.widest();
     std::vector<std::pair<double, std::uint32_t>> scores;
@@ -100,7 +120,8 @@ class Search {
          blocks *= 2) {
       if (const std::optional<double> own = score(blocks)) scores.emplace_back(*own, blocks);
       if (widest / blocks < 2 * kSmallBlockElements) break;
-      if (deadline_.passed() && (!scores.empty() || blocks >= kLateGrowthOfBlocks * fewest)) break;
+      if (patience_.is_used_up() && (!scores.empty() || blocks >= kLateGrowthOfBlocks * fewest))
+        break;
       if (scores.end() - std::ranges::min_element(scores) > 3) break;
       if (!scores.empty() &&
           blocks > concurrent_nodes(problem_.profile) * problem_.profile.threads &&
@@ -114,7 +135,7 @@ class Search {
     }
     for (const auto& [own, blocks] : scores) {
       if (std::optional<Plan> plan = finish(blocks)) return plan;
-      if (deadline_.passed()) break;
+      if (patience_.is_used_up()) break;
     }
     return std::nullopt;
   }
@@ -134,17 +155,17 @@ class Search {
     // Fewer states give longer phases, but more padding.
     for (const Sparing way :
          {Sparing{1.0 * blocks}, Sparing{2.0 * blocks}, Sparing{1.0 * blocks, true}}) {
-      if (deadline_.passed()) break;
+      if (patience_.is_used_up()) break;
       auto passes = plan_passes(problem_.network, schedule_.stem, way);
       if (!passes) continue;
       Schedule sparing{schedule_.order, schedule_.slicing, schedule_.stem, std::move(*passes)};
       const double own =
-          Search(problem_, sparing, deadline_).score(blocks, kTrafficExponent).value_or(INFINITY);
+          Search(problem_, sparing, patience_).score(blocks, kTrafficExponent).value_or(INFINITY);
       if (own >= least) continue;
       least = own;
       best = std::move(sparing);
     }
-    return best ? Search(problem_, *best, deadline_).finish(blocks) : std::nullopt;
+    return best ? Search(problem_, *best, patience_).finish(blocks) : std::nullopt;
   }
 
   // That a program with so many blocks is shaped for.
@@ -251,7 +272,7 @@ class Search {
 
   const layout::Problem& problem_;
   const Schedule& schedule_;
-  const Deadline& deadline_;
+  const Patience& patience_;
 };
 
 }  // namespace
@@ -259,11 +280,12 @@ class Search {
 
 std::optional<SectorPlan> lay_out_in_sectors(const Network& network, const SsaPath& dense_order,
                                              const ClusterProfile& profile,
-                                             const PlanOptions& options,
-                                             const Deadline& deadline) try {
+                                             const PlanOptions& options, const Deadline& deadline,
+                                             Seconds processor_time) try {
   if (!options.symmetry || count_elements(network, network.output) > sectors::kMostResultElements)
     return std::nullopt;
   using namespace sectors;
+  const Patience patience(processor_time);
   std::optional<Schedule> best = choose_order(network, dense_order, options, deadline);
   if (!best) return std::nullopt;
   const double work_as_asked = best->work();
@@ -275,8 +297,8 @@ std::optional<SectorPlan> lay_out_in_sectors(const Network& network, const SsaPa
   for (; best && best->work() <= kMostSlicingOverhead * work_as_asked;
        best = sliced_further(network, *best, SlicingAim::kWidth, options)) {
     std::optional<Plan> plan =
-        Search({network, best->order.path, best->slicing, profile, options}, *best, deadline).run();
-    if (!plan && deadline.passed()) break;
+        Search({network, best->order.path, best->slicing, profile, options}, *best, patience).run();
+    if (!plan && patience.is_used_up()) break;
     if (!plan) continue;
     plan->prediction.unsliced_flops = plan->prediction.flops * (unsliced_work / best->work());
     const bool even = is_even(*best);

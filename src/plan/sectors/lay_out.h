@@ -15,10 +15,12 @@ struct SectorPlan {
 };
 
 // It follows `dense_order` or a cheaper one (choose_order.h). `options` must have a symmetry. None
-// if it does not fit, even in slices, or if no order is of a kind that sectors can follow. Once
-// `deadline` has passed, it builds at most a few more programs, and slices no further.
+// if it does not fit, even in slices, or if no order is of a kind that sectors can follow. The
+// sweeps heed `deadline`. After `processor_time` it builds at most a few more programs, and slices
+// no further.
 std::optional<SectorPlan> lay_out_in_sectors(const Network& network, const SsaPath& dense_order,
                                              const ClusterProfile& profile,
-                                             const PlanOptions& options, const Deadline& deadline);
+                                             const PlanOptions& options, const Deadline& deadline,
+                                             Seconds processor_time);
 
 }  // namespace harrow

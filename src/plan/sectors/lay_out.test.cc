@@ -8,7 +8,8 @@ namespace harrow {
 namespace {
 
 // Of a lattice that conserves parity.
-std::optional<SectorPlan> lay_out_in(Bytes memory, const Deadline& deadline) {
+std::optional<SectorPlan> lay_out_in(Bytes memory, Seconds processor_time,
+                                     const Deadline& deadline = {}) {
   const layout::Example lattice = layout::strip_example(10, 10, 4);
   PlanOptions options;
   options.path = rough_plan(lattice.network, {}, {}).path;
@@ -19,14 +20,18 @@ std::optional<SectorPlan> lay_out_in(Bytes memory, const Deadline& deadline) {
     TensorCharges& tensor = parity.tensors.emplace_back();
     for (const IndexId index : axes) tensor.axes.emplace_back(index, 0);
   }
-  return lay_out_in_sectors(lattice.network, lattice.path, {.memory = memory}, options, deadline);
+  return lay_out_in_sectors(lattice.network, lattice.path, {.memory = memory}, options, deadline,
+                            processor_time);
 }
 
 TEST(LayOutInSectors, AfterTheDeadlineItSlicesNoFurtherButStillPlansWhatFits) {
-  const Deadline passed(Seconds(0), {});
+  const Seconds passed(0);
   int sliced = 0;
   for (Bytes memory = 20 * MiB; memory < 80 * MiB; memory += 2 * MiB) {
-    const auto in_time = lay_out_in(memory, {}), late = lay_out_in(memory, passed);
+    const auto in_time = lay_out_in(memory, Seconds(INFINITY)), late = lay_out_in(memory, passed);
+    // As after a pause, which passes the clock's deadline but takes no processor time.
+    const auto paused = lay_out_in(memory, Seconds(INFINITY), {passed, {}});
+    EXPECT_EQ(paused.has_value(), in_time.has_value());
     sliced += in_time && in_time->plan.slices > 1;
     EXPECT_EQ(late.has_value(), in_time && in_time->plan.slices == 1) << format_bytes(memory);
   }

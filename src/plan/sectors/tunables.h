@@ -73,7 +73,7 @@ inline constexpr double kSmallBlockElements = 1 << 13;
 inline constexpr double kMemoryExponent = 0.25;
 // Once that is worse by this ratio than with fewer blocks, more will not help.
 inline constexpr double kClearlyTooManyBlocks = 1.1;
-// After the deadline, a job that does not fit with so many times the fewest blocks is given up.
+// Out of patience, a job that does not fit with so many times the fewest blocks is given up.
 inline constexpr double kLateGrowthOfBlocks = 8;
 // Light cones differ little in time, and are also ranked by this power of what they send.
 inline constexpr double kTrafficExponent = 0.25;
