@@ -132,6 +132,7 @@ ClientApi::ClientApi(const NodeConfig& config, const NodeParts& parts,
           {std::bind_front(&ClientApi::accept, this), std::bind_front(&ClientApi::failure, this)}),
       fetchers_("results", kResultFetches),
       securers_("securing", wire::kSlowThreads, wire::kReservedSlowThreads),
+      lists_(parts.ledger),
       statuses_(parts.ledger) {
   add_routes(config.disk_budget);
 }
@@ -344,8 +345,8 @@ void ClientApi::get_job(const HttpRequest& request, const JobStatus& job, Ledger
   if (job.ended_at || wait == Seconds::zero()) return reply(job_response(job), read);
   waiters_.wait(
       id, job.revision, wait,
-      [this, id, reply](const auto& status) {
-        reply(answer([&] { return job_response(secured(id, status())); }));
+      [this, id, reply](const auto& status, Ledger& later) {
+        reply(answer([&] { return job_response(secured(id, status())); }), later);
       },
       request.recalled);
 }

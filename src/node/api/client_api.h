@@ -35,7 +35,8 @@ class ClientApi {
 
     // Reads the ledger.
     void operator()(HttpResponse response) const;
-    // For an answer that comes straight from one read, which has fetched keys() too.
+    // For an answer that comes straight from one read, which has fetched keys() too; or for
+    // LaterReads.
     void operator()(HttpResponse response, Ledger& read) const;
     std::vector<std::string> keys() const { return keys_of_answer(admission_); }
 

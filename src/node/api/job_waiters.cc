@@ -8,6 +8,7 @@
 #include "base/start_thread.h"
 #include "ledger/jobs/keys.h"
 #include "ledger/tunables.h"
+#include "node/api/later_reads.h"
 #include "node/tunables.h"
 
 namespace harrow {
@@ -111,10 +112,11 @@ void JobWaiters::look_at(const JobId& job) {
   }
   try {
     const std::optional<JobStatus> status = read_job_status(ledger_, job);
+    LaterReads later(ledger_);
     for (const Waiters::iterator waiter : asked) {
       const bool goes_on = status && !status->ended_at && Clock::now() < waiter->second.deadline &&
                            !waiter->second.hurry.stop_requested();
-      if (!goes_on) take(waiter)([&] { return status; });
+      if (!goes_on) take(waiter)([&] { return status; }, later);
     }
   } catch (const std::exception&) {
     fail_all(std::current_exception());
@@ -135,8 +137,9 @@ void JobWaiters::fail_all(std::exception_ptr failure) {
     const std::lock_guard lock(mutex_);
     all.swap(waiters_);
   }
+  LaterReads later(ledger_);
   for (const auto& [job, waiter] : all) {
-    waiter.answer([&]() -> std::optional<JobStatus> { std::rethrow_exception(failure); });
+    waiter.answer([&]() -> std::optional<JobStatus> { std::rethrow_exception(failure); }, later);
   }
 }
 

@@ -20,7 +20,8 @@ class JobWaiters {
  public:
   // Gives the job, or nothing if it has been deleted. Throws if the ledger could not be read.
   using Reading = std::function<std::optional<JobStatus>()>;
-  using Answer = std::function<void(const Reading&)>;
+  // The ledger is for checking the answer: see later_reads.h.
+  using Answer = std::function<void(const Reading&, Ledger&)>;
 
   JobWaiters(Ledger& ledger, std::function<std::size_t()> cluster_size);
   ~JobWaiters();  // Drops the answers that are still owed.

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <future>
+#include <latch>
 
 #include "base/error.h"
 #include "ledger/jobs/lifecycle.h"
@@ -17,11 +18,13 @@ const Seconds kForEver = std::chrono::hours(1);
 class BreakableLedger : public MemoryLedger {
  public:
   Outcome commit(const Transaction& transaction) override {
+    checks += transaction.reads == std::vector<std::string>{"token"};
     if (broken) return {.verdict = Verdict::kNotSent, .reason = "no quorum"};
     return MemoryLedger::commit(transaction);
   }
 
   std::atomic<bool> broken = false;
+  std::atomic<int> checks = 0;
 };
 
 class JobWaitersTest : public testing::Test {
@@ -31,7 +34,7 @@ class JobWaitersTest : public testing::Test {
   std::future<std::optional<JobStatus>> wait(const JobId& job, Seconds patience,
                                              Revision seen = 0) {
     auto promise = std::make_shared<std::promise<std::optional<JobStatus>>>();
-    waiters_.wait(job, seen, patience, [promise](const JobWaiters::Reading& read) {
+    waiters_.wait(job, seen, patience, [promise](const JobWaiters::Reading& read, Ledger&) {
       try {
         promise->set_value(read());
       } catch (const Error&) {
@@ -62,6 +65,25 @@ TEST_F(JobWaitersTest, AnEndThatTheWatchToldOfBeforeTheWaiterCameIsNotMissed) {
   cancel_job(ledger_, job);
   early.get();
   EXPECT_EQ(wait(job, kForEver, seen).get()->state, JobState::kCancelled);
+}
+
+TEST_F(JobWaitersTest, ACrowdThatWaitsForOneJobSharesTheCheckOfItsAnswers) {
+  const JobId job = create("ending");
+  constexpr int kCrowd = 100;
+  const auto answered = std::make_shared<std::latch>(kCrowd);
+  std::promise<void> all_wait;
+  // The serving thread is held, so that one look finds the whole crowd.
+  waiters_.wait({"deleted"}, 0, Seconds(),
+                [go = all_wait.get_future().share()](const auto&, Ledger&) { go.wait(); });
+  for (int waiter = 0; waiter < kCrowd; ++waiter) {
+    waiters_.wait(job, 0, Seconds(), [answered](const auto&, Ledger& later) {
+      later.get("token");
+      answered->count_down();
+    });
+  }
+  all_wait.set_value();
+  answered->wait();
+  EXPECT_EQ(ledger_.checks, 1);
 }
 
 TEST_F(JobWaitersTest, AnImpatientWaiterGetsTheJobAsItIs) {

@@ -1,20 +1,22 @@
 #include "node/api/shared_lists.h"
 
 #include "base/priority.h"
+#include "node/api/later_reads.h"
 #include "node/tunables.h"
 
 namespace harrow {
 
-SharedLists::SharedLists() : threads_("lists", kListThreads, /*reserved=*/1) {}
+SharedLists::SharedLists(Ledger& ledger)
+    : ledger_(ledger), threads_("lists", kListThreads, /*reserved=*/1) {}
 
 void SharedLists::add(const HttpRequest& request, std::function<HttpResponse()> make,
-                      HttpReply reply) {
+                      Answer reply) {
   // The administrator's lists wait like one user's, under a name that no user has.
   const Caller& caller = request.caller;
   const Question question{{wire::Party::kUser, caller.administrator ? "" : caller.owner},
                           request.parameters};
   std::unique_lock lock(mutex_);
-  std::vector<HttpReply>& alike = waiting_[question];
+  std::vector<Answer>& alike = waiting_[question];
   alike.push_back(std::move(reply));
   if (alike.size() > 1) return;
   lock.unlock();
@@ -25,7 +27,8 @@ void SharedLists::add(const HttpRequest& request, std::function<HttpResponse()> 
     taking.unlock();
     const auto began = Clock::now();
     const HttpResponse list = make();
-    for (const HttpReply& each : asked.mapped()) each(list);
+    LaterReads later(ledger_);
+    for (const Answer& each : asked.mapped()) each(list, later);
     const Seconds rest = kRestsOfAList * (Clock::now() - began);
     taking.lock();
     const bool others_wait = !waiting_.empty();

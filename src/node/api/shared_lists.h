@@ -8,6 +8,7 @@
 #include <map>
 #include <mutex>
 
+#include "ledger/ledger.h"
 #include "wire/http_server.h"
 #include "wire/server/thread_lane.h"
 
@@ -16,16 +17,20 @@ namespace harrow {
 // For any number of threads.
 class SharedLists {
  public:
-  SharedLists();
+  // The ledger is for checking the answer: see later_reads.h.
+  using Answer = std::function<void(HttpResponse, Ledger&)>;
+
+  explicit SharedLists(Ledger& ledger);
 
   // `make` must not throw.
-  void add(const HttpRequest& request, std::function<HttpResponse()> make, HttpReply reply);
+  void add(const HttpRequest& request, std::function<HttpResponse()> make, Answer reply);
 
  private:
   using Question = std::pair<wire::Party, decltype(HttpRequest::parameters)>;
 
+  Ledger& ledger_;
   std::mutex mutex_;
-  std::map<Question, std::vector<HttpReply>> waiting_;
+  std::map<Question, std::vector<Answer>> waiting_;
   wire::ThreadLane threads_;
 };
 

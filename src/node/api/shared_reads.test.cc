@@ -56,7 +56,8 @@ TEST(SharedReads, OneLaterReadServesAllWhoCameMeanwhileAndACrowdDelaysNoOtherUse
 TEST(SharedLists, AListServesOnlyThoseWhoAskedForTheSameBeforeItWasBegun) {
   std::latch first_is_begun(1), all_have_come(1);
   std::atomic<int> made = 0;
-  SharedLists lists;
+  MemoryLedger ledger;
+  SharedLists lists(ledger);
   const auto ask = [&](const std::string& state) {
     const auto list = std::make_shared<std::promise<std::string>>();
     const auto make = [&]() -> HttpResponse {
@@ -66,7 +67,7 @@ TEST(SharedLists, AListServesOnlyThoseWhoAskedForTheSameBeforeItWasBegun) {
       return {.body = std::to_string(number)};
     };
     lists.add({.parameters = {{"state", state}}, .caller = {.owner = "ada"}}, make,
-              [=](const HttpResponse& response) { list->set_value(response.body); });
+              [=](const HttpResponse& response, Ledger&) { list->set_value(response.body); });
     return list->get_future();
   };
   auto first = ask("done");
