@@ -25,6 +25,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Fewer pieces](decisions/fewer-pieces.md) | Where nodes share cores, a program is shaped for its aligned gang, and two exchanges share the modes that change. |
 | [Splitting gates](decisions/splitting.md) | Split small tensors of low rank, where that is no more than a rounding and saves flops. |
 | [Checking a rounded split](decisions/checked-splits.md) | Pairs of runs with shifted halves have the whole network's value as their mean, so it need not be contracted. A doubt falls back to it. |
+| [Shortcuts](decisions/shortcuts.md) | Every use of a network's structure, with its premise and why it is stable. |
 | [Real norms](decisions/real-norms.md) | Rewrite a ket and its conjugate as a real network: with merged sites for small bonds, and two real halves as one complex tensor for large ones. |
 | [Finding a symmetry](decisions/finding-symmetry.md) | Each nonzero entry is an equation for the charges, and is eliminated as it arrives. The result is checked against every entry. |
 | [The memory bound](decisions/memory-bound.md) | Report two bounds: for the plan's own gang, and for the smallest. |
@@ -104,6 +105,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | **[Ledger and voters](decisions/ledger-and-voters.md)** | Five etcd members that never trust their own disks. After a power loss, only the three newest logs start. |
 | [Backup and restore](decisions/backup.md) | A backup is the archive's snapshots and their files, and a restore only adds. |
 | [Preemption](decisions/preemption.md) | SIGTERM is a drain that ends with the process. Checkpoints follow the losses that were seen. |
+| [Deleting on evidence](decisions/deleting-on-evidence.md) | Every place that deletes data or confirms a save, with its evidence. |
 | [The archive](decisions/archive.md) | Jobs, tokens and quotas are also kept as files on other nodes, so they outlast all five voters. |
 | [Racks](decisions/racks.md) | Voters, copies and shards each survive two losses, so one rule puts at most two in a rack. |
 | **[Exactly-once commits](decisions/exactly-once.md)** | Each range's sum has a key of its own, which one coordinator writes under four conditions. |
@@ -190,12 +192,13 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [The accuracy trials in format 7](measurements/accuracy-trials-in-format-7.md) | No miss by default, with probes or with 48 bits. One in samples, which is fixed. |
 | [The night with probes](measurements/the-night-with-probes.md) | About 1.6 times the jobs an hour of format 6. |
 | [The sanitizers in format 7](measurements/sanitizers-in-format-7.md) | No report, in a partial run. No crash at 43,000 ended plannings. |
+| [The fixes of format 8](measurements/what-the-fixes-of-format-8-cost.md) | The small night runs at 0.78 of its pace in format 7. |
 
 ## Bugs
 
 One file for each bug that was found at or after `6b9627d`: who found it, how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
 L is lost data, V a ledger that stops or lies, W a wrong number, C a crash, a security hole or a valid job turned away, S a job that stands still, and T a fault of the tests.
-N marks one that was found while the others were being fixed, and F one that was found in `e27441a8`. Those that are still open are in [the known issues](../docs/known-issues.md).
+N marks one that was found while the others were being fixed, and F one that was found in `e27441a8`. Of those found in `92f3e52a`, A is a wrong answer, D lost data, H a crash or a stall, G a guard that leaks, and B or R any other. Those that are still open are in [the known issues](../docs/known-issues.md).
 
 | bug | what happened |
 |---|---|
@@ -558,7 +561,7 @@ N marks one that was found while the others were being fixed, and F one that was
 | [N1011](bugs/N1011-a-sweep-was-left-with-one-node.md) | A sweep was left with one node beside hundreds of idle ones |
 | [N1012](bugs/N1012-full-clusters-that-settle-late.md) | A full cluster with a half-dead node can settle late (open) |
 | [N1013](bugs/N1013-two-tests-under-overload.md) | Two tests each failed once on an overloaded host (open) |
-| [N1030](bugs/N1030-a-paused-jobs-shards-were-not-rebuilt-in-time.md) | A paused job's shards were not rebuilt in time (open) |
+| [N1030](bugs/N1030-a-paused-jobs-shards-were-not-rebuilt-in-time.md) | A paused job's shards were not rebuilt in time |
 | [N1031](bugs/N1031-waits-in-a-full-cluster.md) | Jobs in a full cluster stood still for up to 114 s (open) |
 | [N1050](bugs/N1050-arithmetic-on-problems-far-apart.md) | Arithmetic on problems that are far apart recursed, or lost digits |
 | [N1070](bugs/N1070-samples-beside-a-single-result.md) | Samples lost their exponents in arithmetic with a single result |
@@ -620,6 +623,69 @@ N marks one that was found while the others were being fixed, and F one that was
 | [F14](bugs/F14-a-valid-job-was-never-accepted.md) | A valid job was never accepted |
 | [F15](bugs/F15-a-gang-broke-with-no-fault.md) | A gang broke again and again with no fault (open in part: a gang of 512 on five cores can still drop a starved member) |
 | [Slurm](bugs/slurm-without-ntasks.md) | The Slurm script stopped where `SLURM_NTASKS` is unset |
+| [A1](bugs/A1-imaginary-weights-in-the-mirror.md) | The signed mirror took an imaginary weight for a real one |
+| [A2](bugs/A2-rules-of-accuracy-three-times.md) | Samples lost a leaf's small entries, and called the number proved |
+| [A3](bugs/A3-probe-misses-sampled-care.md) | A probe passed answers that were wrong by over 1e-10 |
+| [A4](bugs/A4-charges-that-symmray-drops.md) | symmray drops unused charges, and six places assumed that it does not |
+| [A5](bugs/A5-qiskit-operators-reversed.md) | A term that was an operator of qiskit's had its qubits reversed |
+| [A6](bugs/A6-problems-beyond-the-list.md) | An inexact problem beyond the first 2,048 passed |
+| [A7](bugs/A7-out-of-a-sweep.md) | `--out` saved a sweep with its axes in another order |
+| [A8](bugs/A8-booleans-lost-a-true.md) | `einsum` of booleans gave False for True |
+| [A9](bugs/A9-the-name-of-a-logarithm.md) | The name of a `log_contract` gave Z for log Z |
+| [A10](bugs/A10-fermions-of-odd-order.md) | Fermions of Z3 got a number that depended on their order |
+| [A11](bugs/A11-mirror-let-rounding-grow.md) | The mirror let rounding errors grow exponentially |
+| [B1](bugs/B1-samples-times-slices-answer-500.md) | Samples times slices beyond 2^56 were answered with 500 |
+| [B2](bugs/B2-wide-circuits-refused.md) | A wide, shallow circuit was refused |
+| [B3](bugs/B3-fermionic-open-indices.md) | A right fermionic state vector raised `Inexact` |
+| [B4](bugs/B4-keys-on-another-processor.md) | A repeated key was refused on another processor |
+| [B5](bugs/B5-numbered-sites.md) | Sites that were numbered took a job for each bond |
+| [B6](bugs/B6-underflow-called-a-zero-norm.md) | An underflow was called a zero norm |
+| [B7](bugs/B7-a-sound-node-quarantined-again.md) | A sound node was quarantined again |
+| [D1](bugs/D1-changes-during-the-last-backup.md) | The Slurm script forgot what was confirmed during its last backup |
+| [D2](bugs/D2-preemption-deleted-all-data.md) | When Slurm took the allocation away, the script deleted all data with no backup |
+| [D3](bugs/D3-notice-to-three-of-seven.md) | SIGTERM to three nodes of seven lost a result |
+| [D4](bugs/D4-archive-left-its-disks.md) | The archive moved onto the voters, and `recover` forgot every job |
+| [D5](bugs/D5-down-deleted-samples-never-shown.md) | `down` deleted samples that were never shown |
+| [D6](bugs/D6-notice-lost-unsaved-work.md) | SIGTERM lost unsaved work, with most of the grace unused |
+| [D9](bugs/D9-samples-are-not-saved.md) | Samples were not saved, however long their task ran |
+| [D10](bugs/D10-good-checkpoint-deleted-for-a-lost-one.md) | A good checkpoint was deleted for one that had lost its shards |
+| [D11](bugs/D11-calls-and-second-ends.md) | A recovery forgot which calls were served, and a job could keep a second end |
+| [G1](bugs/G1-revoked-token-read-a-result.md) | A revoked token was given a job's value |
+| [G2](bugs/G2-false-404-during-a-recovery.md) | Reads during a recovery got a false 404 or 401 |
+| [G3](bugs/G3-restored-tokens-got-401.md) | Valid tokens from a backup got 401 for two minutes |
+| [G4](bugs/G4-long-job-ids-overran-the-cap.md) | Long job ids pushed a busy node over its cap |
+| [H1](bugs/H1-planning-ended-at-any-allocation.md) | A valid submission crashed its node, and was then refused for an hour |
+| [H3](bugs/H3-slurm-script-never-requeued.md) | The Slurm script never requeued |
+| [H4](bugs/H4-jobs-beside-idle-nodes.md) | Jobs stood still beside idle nodes |
+| [H5](bugs/H5-sectors-ignored-the-deadline.md) | Planning a symmetric network ignored its budget |
+| [H6](bugs/H6-instant-jobs-went-before-everyone.md) | One user's instant jobs all went before another's submission |
+| [N1200](bugs/N1200-real-form-leaks-between-sectors.md) | A real form seeded sectors that should be empty |
+| [N1201](bugs/N1201-parted-form-in-a-diagonal-gauge.md) | The parted real form lost digits in a diagonal gauge |
+| [N1202](bugs/N1202-false-alarm-for-environments-in-a-diagonal-gauge.md) | Unchecked environments raise a false alarm in a diagonal gauge |
+| [N1220](bugs/N1220-checks-share-their-luck.md) | Jobs of one structure shared the luck of their checks |
+| [N1221](bugs/N1221-skipped-run-is-asked-for.md) | A sample could ask for a run that had been skipped for it |
+| [N1222](bugs/N1222-plan-unchecked-in-process.md) | A plan that ran in process was never checked |
+| [N1223](bugs/N1223-count-of-steps-overflows.md) | A job's number of steps could overflow |
+| [N1224](bugs/N1224-flip-in-the-running-sum.md) | A flipped bit in the running sum gave a wrong `bounded` number |
+| [N1240](bugs/N1240-other-deaths-were-held-against-an-upload.md) | Nodes that died for other reasons still got a valid job refused |
+| [N1241](bugs/N1241-a-key-ignored-two-options.md) | An idempotency key took a request with other `joint` indices, or `whole_tensors`, for the same |
+| [N1242](bugs/N1242-instant-jobs-hid-bugs-and-damage.md) | An instant job hid bugs and damage |
+| [N1243](bugs/N1243-control-characters-in-the-log.md) | A job's owner reached the log with its control characters |
+| [N1244](bugs/N1244-full-disks-could-not-list-jobs.md) | On full disks, a long list of jobs got 503 |
+| [N1280](bugs/N1280-inputs-erased-after-a-rollback.md) | A new job's inputs were erased before the archive put the job back |
+| [N1281](bugs/N1281-cancelled-job-locked-on-full-disks.md) | On full disks, a cancelled job could be neither shown nor deleted |
+| [N1282](bugs/N1282-down-and-added-nodes.md) | `down` removed an unfetched result once three nodes had been added |
+| [N1283](bugs/N1283-what-only-the-voters-confirmed.md) | `recover` cannot tell what the voters confirmed while all other nodes were away |
+| [N1300](bugs/N1300-sampling-fermions.md) | `sample` of fermions cost 2^sites |
+| [N1301](bugs/N1301-number-without-its-exponent.md) | With `--out`, the field `number` lost its exponent |
+| [N1302](bugs/N1302-a-sweep-depended-on-the-hash-seed.md) | A sweep's key was refused from every second process |
+| [N1303](bugs/N1303-a-long-product-was-an-exact-zero.md) | The expectation of a long product was a proved 0 |
+| [N1304](bugs/N1304-samples-far-apart-in-weight.md) | `sample` raised `Inexact` for a long cat state |
+| [N1305](bugs/N1305-a-sign-that-followed-labels.md) | The sign of `c_dagger @ c` followed its labels |
+| [N1306](bugs/N1306-atol-of-a-sweep.md) | A sweep as `atol` gave every problem the largest one's allowance |
+| [N1307](bugs/N1307-wide-sweeps-in-einsum-and-jax.md) | `einsum` and `harrow.jax` raised `Inexact` for a wide sweep |
+| [N1308](bugs/N1308-a-burst-of-short-jobs.md) | Short jobs that waited together each stopped the long job anew |
+| [R2](bugs/R2-the-doctor-called-a-roomy-disk-full.md) | The doctor called a roomy disk full |
 
 ## Older names
 

@@ -12,7 +12,7 @@ The coordinator reckoned a job's remaining work by its steps, so thousands of ti
 
 A job on trial may preempt once it has waited 30 s, unless its tries have already failed for over 60 s. Remaining work is taken from the same tally as `fraction_done`.
 
-Without the limit of 60 s, jobs took turns under lasting faults, in the simulator's seeds 31 and 60. With it, the same 6 of 1,000 clusters fail as before ([N1012](N1012-full-clusters-that-settle-late.md)). A fault that passes after more than 60 s can therefore still leave a wide job waiting, and the stalls of [N1031](N1031-waits-in-a-full-cluster.md) stay open.
+Without the limit of 60 s, jobs took turns under lasting faults, in the simulator's seeds 31 and 60. With it, the same 6 of 1,000 clusters fail as before ([N1012](N1012-full-clusters-that-settle-late.md)). By the code, a fault that passes after more than 60 s might still leave a wide job waiting, though three faults of 300 s did not in the simulator. The stalls of [N1031](N1031-waits-in-a-full-cluster.md) stay open.
 
 ## Test
 

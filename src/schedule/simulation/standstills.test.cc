@@ -544,6 +544,21 @@ TEST_F(Standstill, AJobOnTrialGetsItsNodesBackAfterAnotherPassingFault) {
   }
 }
 
+TEST_F(Standstill, AWideJobGetsItsNodesBackAfterALongFault) {
+  int late = 0;
+  for (const Fault fault : {Fault::kDropLarge, Fault::kCutFromNodes, Fault::kDropLargeOnALink}) {
+    start(5);
+    const JobId wide = run(long_job(5, 5));
+    run(long_job(1, 1));
+    strike(*cluster_, fault, member(wide, 3), member(wide, 4), Seconds{300});
+    pass(Seconds{300});
+    const std::uint64_t before = status(wide).progress.steps_done;
+    late += !cluster_->run_until([&] { return status(wide).progress.steps_done > before; },
+                                 Seconds{60});
+  }
+  EXPECT_EQ(late, 0);
+}
+
 TEST_F(Standstill, ShortJobsThatWaitTogetherStopALongOneOnce) {
   start(7);
   run(long_job(7, 7));
