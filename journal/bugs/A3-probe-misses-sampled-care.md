@@ -32,6 +32,8 @@ With six nodes rolled one by one under 24 such jobs, every result was right, and
 In `tests/test_one_way_roundings.py`, `test_the_first_check_sees_all_that_the_answer_drops_in_a_few_rows` and `test_the_way_of_checking_changes_no_bit_of_the_answer`. Both failed before.
 `AStoredPlanWithAProbeGetsAPlainAnswerAndACheckInDoubles` covers old plans.
 
+The 500 tuned networks now have no estimate below its error. In 1,100 ordinary accuracy trials, all 211 errors above the tolerance were caught, with 7 false alarms, as before. So were all 349 in 484 hard ones.
+
 ## Cost
 
 Processor seconds of a checked call on one thread, the best of three on a busy machine. A figure can be off by a third.
