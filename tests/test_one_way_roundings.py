@@ -137,7 +137,7 @@ def test_terms_of_a_few_last_places_do_not_round_one_way_unseen(seed):
         array *= weights[:, :, None]
         exact *= Fraction(weights.sum())
     result = harrow.contract(arrays, ["abk", "cdk", "acl", "bdl"], [], tolerance=1e-7, probe=True)
-    assert abs(result.value / float(exact) - 1) < result.error_estimate
+    assert abs(result.value / float(exact) - 1) < min(result.error_estimate, 1e-11)
 
 
 def equal_terms_in_equal_slices(seed: int, slices: int) -> tuple[list, list, complex]:

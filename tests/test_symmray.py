@@ -115,6 +115,7 @@ def random_fermionic_norm(seed):
             return network, output, right
 
 
+@pytest.mark.queued
 def test_random_fermionic_norms_are_halved_by_the_mirror_and_agree_with_symmray(client):
     def check(seed):
         network, output, right = random_fermionic_norm(seed)
@@ -227,6 +228,7 @@ def test_weights_on_a_bond_and_an_exponent_count():
     assert_close(contract(network, output=tensor.inds).value, 100 * tensor.data.to_dense())
 
 
+@pytest.mark.queued
 def test_paths_are_over_the_given_tensors_although_signs_add_some(client):
     network = sr.PEPS3D_fermionic_rand("Z2", 2, 2, 3, 2, seed=1).make_norm()
     network.exponent = 1
