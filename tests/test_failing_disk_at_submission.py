@@ -13,7 +13,7 @@ from bench.workloads.standard import Recipe
 from harrow.network import as_network
 
 from . import hostile
-from .support import SANITIZED, request
+from .support import PATIENCE_SECONDS, SANITIZED, request
 
 # The file that FAULT names holds a call's name and a number. That call then fails once on the
 # node's scratch files, after so many that succeed.
@@ -92,6 +92,7 @@ def submit_with_fault(tmp_path_factory, instant_flops):
         fault.unlink(missing_ok=True)
         return reply
 
+    submit.client = cluster.client
     submit.log = Path(cluster.layout["nodes"][0]["log"])
     with cluster:
         yield submit
@@ -113,6 +114,9 @@ def test_nor_on_an_instant_job_which_may_go_the_usual_way_instead(submit_with_fa
     for fault in [*(("read", n) for n in range(10)), ("write", 0)]:
         reply = submit_with_fault(body, *fault)
         assert reply.status_code in (200, 503), (fault, reply.text)
+        if reply.is_success:
+            job = submit_with_fault.client().job(reply.json()["id"])
+            assert job.result(PATIENCE_SECONDS).value == 8
 
 
 def test_one_misread_bit_neither_refuses_a_job_nor_changes_its_options(submit_with_fault):

@@ -21,6 +21,7 @@ from . import hostile
 from .support import (
     PATIENCE_SECONDS,
     SANITIZED,
+    assert_within_caps,
     eventually,
     for_each_seed,
     https_client,
@@ -150,6 +151,7 @@ def test_long_job_ids_are_not_held_many_times_over() -> None:
             node = client.nodes()[-1]
             with MemoryWatch([node]) as watch:
                 for_each_seed(poll, range(70), threads=70)
+            assert_within_caps(watch)
             return watch.peaks[0]
 
         usual = peak_with(18)
