@@ -686,6 +686,7 @@ N marks one that was found while the others were being fixed, and F one that was
 | [N1307](bugs/N1307-wide-sweeps-in-einsum-and-jax.md) | `einsum` and `harrow.jax` raised `Inexact` for a wide sweep |
 | [N1308](bugs/N1308-a-burst-of-short-jobs.md) | Short jobs that waited together each stopped the long job anew |
 | [R2](bugs/R2-the-doctor-called-a-roomy-disk-full.md) | The doctor called a roomy disk full |
+| [N1245](bugs/N1245-long-polls-delayed-other-users.md) | One user's long polls delayed every other user's wait |
 
 ## Older names
 

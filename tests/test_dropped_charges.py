@@ -105,6 +105,8 @@ def test_a_sites_basis_is_that_of_its_kind(listed, whole):
 @pytest.mark.parametrize(
     "listed",
     [
+        sites([EMPTY, UP], [DOWN, BOTH]),
+        sites([0, 1], [2, 3]),
         sites([0], [0]),
         sites([1], [1]),
         sites([UP, DOWN], [EMPTY, UP, DOWN, BOTH]),

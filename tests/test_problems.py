@@ -304,6 +304,7 @@ def test_a_sweep_as_atol_allows_no_problem_more_than_its_own_entry():
     sums = harrow.contract([sizes, terms, thirds], ["t", "ti", "i"], "t", atol=1e-25 * norms)
     with pytest.raises(harrow.Inexact):
         sums[0]
+    norms = norms[:, None] * np.array([1, 0])
     assert (
         harrow.contract([sizes, terms, thirds], ["t", "ti", "i"], "t", atol=1e-10 * norms)[0]
         < 1e-10

@@ -133,13 +133,16 @@ def test_fermions_on_dual_sites_are_sampled_as_their_dense_vector_is(duals):
     assert np.array_equal(harrow.sample(state, 100), right)
 
 
-def test_a_gradient_on_sites_in_no_order_stays_as_narrow_as_the_lattice():
-    numbers = np.random.default_rng(0).permutation(120).reshape(40, 3)
-    bonds = [(int(numbers[a]), int(numbers[b])) for a, b in qtn.edges_2d_square(40, 3)]
+@pytest.mark.parametrize(
+    "numbers",
+    [np.random.default_rng(0).permutation(120).reshape(40, 3), np.arange(36).reshape(6, 6)],
+)
+def test_a_gradient_on_numbered_sites_stays_as_narrow_as_the_lattice(numbers):
+    bonds = [(int(numbers[a]), int(numbers[b])) for a, b in qtn.edges_2d_square(*numbers.shape)]
     state = qtn.TN_from_edges_rand(bonds, D=2, phys_dim=2, seed=1)
     terms = dict.fromkeys(bonds, np.diag([1.0, -1, -1, 1]))
     energy, _ = harrow.energy_and_gradient(state, terms, memory="1GiB", planning_seconds=0.3)
-    assert energy.stats.flops < 1e10
+    assert energy.stats.flops < 5e9
 
 
 def test_a_wide_circuit_may_start_from_any_product_state():

@@ -119,3 +119,15 @@ def test_every_call_gives_problems_that_doubles_hold_but_one_exponent_does_not()
     np.testing.assert_allclose(harrow.einsum("i,i->i", sizes, sizes), sizes**2, 1e-14)
     with jax.enable_x64():
         np.testing.assert_allclose(harrow.jax.contract([sizes] * 2, "ii", "i"), sizes**2, 1e-14)
+
+
+@pytest.mark.xfail(
+    raises=jax.errors.JaxRuntimeError, strict=True, reason="a known issue: see N1307"
+)
+def test_and_jax_gives_their_gradient():
+    def total(sizes):
+        return harrow.jax.contract([sizes] * 4, "iiii", "i").sum()
+
+    sizes = np.array([1e75, 1e-75])
+    with jax.enable_x64():
+        np.testing.assert_allclose(jax.grad(total)(sizes), 4 * sizes**3, 1e-14)

@@ -14,7 +14,7 @@ The two ends of a bond may list different charges. We made each tensor dense in 
 
 We first meant to take the union of all sites. That numbers a Hubbard Néel state 0 and 1, where it was 1 and 2, so a union must now count from zero without a gap.
 
-Our second try numbered every site like one that lists more. An independent test showed that this renumbers a spin 1/2 beside a spin 3/2, which had been right. So only a site with one charge is renumbered, and other doubts are refused.
+Our second try numbered every site like one that lists more. An independent test showed that this renumbers a spin 1/2 beside a spin 3/2, which had been right. So only a site with one charge is renumbered, and other doubts are refused. A second test added disjoint sets of particle numbers to those.
 
 Two losses no array can show: a charge that all sites have dropped, and both outermost charges of a spin. Each looks like a smaller model, and keeps the numbers of `to_dense()`.
 

@@ -8,9 +8,9 @@ Numbers were taken for places on a chain, and only parallel bonds share a job.
 
 ## Fix
 
-They count as places only if every bond joins successive numbers, or closes the ring. Otherwise the sites are numbered anew, along a sweep of their graph.
+They count as places only if the bonds have no more distinct steps than a site has neighbours, as on a lattice that is numbered row by row. That takes about a job for each column. Otherwise the sites are numbered anew, along a sweep of their graph.
 
-Our first fix kept the given numbers for the gradient's thread. An independent test showed that this made a shuffled strip cost 2e23 flops.
+Our first fix kept the given numbers for the gradient's thread. An independent test showed that this made a shuffled strip cost 2e23 flops. The second renumbered every lattice, which made the gradient of 7 × 7 sites in rows 16 times dearer.
 
 ## Test
 

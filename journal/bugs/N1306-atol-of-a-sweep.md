@@ -8,7 +8,7 @@ A job has one `atol`, and the client took the largest entry.
 
 ## Fix
 
-Of separate problems it takes the least.
+Of separate problems it takes the least that is not zero. Our first fix counted zeros too, so a sweep of diagonal matrices allowed nothing.
 
 ## Test
 

@@ -154,6 +154,15 @@ def _contract(
     def value_of(values: dict[int, Any], power: Any) -> np.ndarray:
         return _rounded(run(values, power, inputs, output), dtype, "the value")
 
+    def value_to_pull_back(values: dict[int, Any], power: Any) -> np.ndarray:
+        result = run(values, power, inputs, output)
+        if result._problems and result._problems.own:
+            raise OverflowError(
+                "the problems are too far apart to share their gradient's exponent; "
+                "differentiate each by itself, as with `jax.vmap`"
+            )
+        return _rounded(result, dtype, "the value")
+
     def environments_of(result: Result) -> dict[int, np.ndarray]:
         return {
             number: _rounded(result.environments[number], dtype, f"the gradient by tensor {number}")
@@ -189,7 +198,7 @@ def _contract(
 
     def forward(values: dict[int, Any], power: Any) -> Any:
         if output:
-            return contracted(values, power), (values, power)
+            return _call(value_to_pull_back, value_type, values, power), (values, power)
         return _call(value_and_gradient, (value_type, environment_types), values, power)
 
     def backward(saved: Any, cotangent: jax.Array) -> tuple[dict[int, Any], None]:

@@ -11,6 +11,7 @@ from typing import Any
 
 import numpy as np
 
+from .entrywise import may_be_zero
 from .errors import Refused
 from .network import Labels, Structure, is_tree, labels_from_tree
 from .result import Result
@@ -77,7 +78,12 @@ def engine_options(
     if isinstance(options.get("atol"), Result):
         atol = options["atol"]
         if atol._problems:  # A job has one allowance, which must not exceed that of any problem.
-            atol = atol[np.unravel_index(np.argmin(atol.log10()), atol.shape)]
+            entries = atol._entries()
+            are_zero = (entries.mantissa == 0) | may_be_zero(entries)
+            least = np.lexsort(
+                [one.ravel() for one in (abs(entries.mantissa), entries.exp2, are_zero)]
+            )[0]
+            atol = atol[np.unravel_index(least, atol.shape)]
         options |= {"atol": float(abs(atol.mantissa).max()), "atol_exp2": atol.exp2}
     steps, sliced = given_order(structure, optimize)
     if steps is not None:

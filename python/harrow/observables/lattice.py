@@ -60,9 +60,11 @@ class Lattice:
 def _are_only_numbered(
     points: Mapping[Hashable, list[int]], neighbours: Mapping[Hashable, set[Hashable]]
 ) -> bool:
-    """Whether each site has one number, which is not its place along a chain or a ring."""
+    """Whether each site has one number, and those do not make bonds of a few parallel kinds.
+
+    On a lattice that is numbered row by row, a bond's direction fixes its step, but for wrapping.
+    """
     if any(len(point) != 1 for point in points.values()):
         return False
-    around = max(points.values(), default=[0])[0] - min(points.values(), default=[0])[0]
     steps = {abs(points[a][0] - points[b][0]) for a, others in neighbours.items() for b in others}
-    return not steps <= {0, 1, around}
+    return len(steps) > max(map(len, neighbours.values()), default=0)

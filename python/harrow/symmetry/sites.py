@@ -19,10 +19,9 @@ def whole_bases(listed: Mapping[Hashable, Sizes]) -> dict[Hashable, Sizes]:
     """
     own = {site: frozenset(sizes.items()) for site, sizes in listed.items()}
     distinct = set(own.values())
-    if not (kinds := [one for one in distinct if len(one) > 1]):
-        together = frozenset().union(*distinct)
-        is_whole = len(together) > 1 and _fit(together) and _count_from_zero(together)
-        kinds = [together] if is_whole else []
+    kinds, together = [one for one in distinct if len(one) > 1], frozenset().union(*distinct)
+    if len(together) > 1 and _fit(together) and np.min(_charges(together)) >= 0:
+        kinds.append(together)  # Numbers of particles, all of which one kind of site may have had.
     found = {sectors: _basis_of(sectors, kinds) for sectors in distinct}
     for site, sectors in own.items():
         if sectors and not found[sectors]:
