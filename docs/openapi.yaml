@@ -215,11 +215,12 @@ paths:
                   quotas: {type: integer}
                   bytes: {type: integer}
                   lost_files: {type: integer, description: Inputs and results that no node could give to the backup. With `close` also the jobs whose saved work is left out.}
+                  closed: {type: boolean, description: "Whether this backup has closed the cluster. A node of format 7 ignores `close`, and leaves this out."}
                   warnings: {type: array, items: {type: string}}
         "400": {$ref: "#/components/responses/Refused"}
         "401": {$ref: "#/components/responses/Unknown"}
         "403": {$ref: "#/components/responses/Forbidden"}
-        "409": {$ref: "#/components/responses/Refused", description: "Node after node failed with a file, as on a full disk."}
+        "409": {$ref: "#/components/responses/Refused", description: "Node after node failed with a file, as on a full disk. A restore has then added all but the jobs that it names."}
         "503": {$ref: "#/components/responses/Unavailable"}
 
   /v1/restore:
@@ -544,6 +545,7 @@ components:
         fraction_done: {type: number, description: "From 0 to 1, by predicted time, and finer than steps. It never goes back."}
         submitted_at: {type: number}
         accepted_at: {type: number}
+        origin: {type: integer, description: "Not 0 for a job that was restored beside others. Of two jobs with one origin, the newer has the greater id; otherwise compare `accepted_at`."}
         started_at: {type: [number, "null"]}
         ended_at: {type: [number, "null"]}
         slices_done: {type: integer, description: "Never goes back, whichever nodes you ask."}

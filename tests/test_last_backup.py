@@ -10,7 +10,7 @@ import pytest
 import harrow
 from harrow.command import find_program
 
-from .support import environment_for, eventually, request, run_command
+from .support import environment_for, eventually, request, run_command, submit_endless_job
 from .test_backup import has_product, multiply, refusal, succeed
 
 
@@ -30,7 +30,10 @@ def test_a_closed_cluster_serves_reads_and_confirms_no_change_until_it_is_reopen
 ):
     client = cluster.client()
     job, token = multiply(client), client.issue_token("alice")
+    running = submit_endless_job(client)
+    eventually(lambda: running.status().steps_done)
     assert run_command("backup", tmp_path, "--close", "--dir", cluster.directory).returncode == 0
+    steps = running.status().steps_done
 
     assert is_closed(cluster) and has_product(client, job.id)
     for method, path in [
@@ -42,9 +45,12 @@ def test_a_closed_cluster_serves_reads_and_confirms_no_change_until_it_is_reopen
     with pytest.raises(harrow.Unavailable):
         multiply(harrow.connect(cluster.addresses, cluster.token, patience=1))
     assert "reopen" in refusal("restore", tmp_path, cluster)
-    assert [status.id for status in client.jobs()] == [job.id]
+    assert [status.id for status in client.jobs()] == [job.id, running.id]
+    assert running.status().steps_done == steps
 
     assert run_command("reopen", "--dir", cluster.directory).returncode == 0
+    eventually(lambda: running.status().steps_done > steps)
+    running.cancel()
     multiply(client)
 
 

@@ -242,7 +242,7 @@ run_node() {
   trap 'stopped=1' INT
   read -r place _ address data < <(grep -n "^$SLURM_LOCALID $SLURMD_NODENAME " "$folder/tasks")
   [[ -O $data ]] || mkdir -m 700 "$data" || return
-  start_node ${contacts:+--rejoin} &
+  start_node --closed ${contacts:+--rejoin} &
   node=$!
   until is over || [[ $stopped ]]; do
     sleep 1
@@ -343,6 +343,7 @@ start_cluster() {
   fi
 }
 
+# Clients of the last allocation may still be trying. They get 503 until the cluster is opened.
 fill_cluster() {
   local source
   [[ -z $contacts ]] || "$HARROW_PROGRAM" reopen > /dev/null || exit
@@ -364,7 +365,13 @@ start_alarm() {
   alarm=$!
 }
 
-# Data that is kept is of use only with its certificates.
+slurm_has_requeued() {
+  local count
+  count=$(timeout -s KILL 5 squeue --jobs "$job" --noheader --Format RestartCnt)
+  [[ ${count// } == $((${SLURM_RESTART_COUNT:-0} + 1)) ]]
+}
+
+# Kept data is of use only with its certificates, and clients of the next allocation trust them.
 take_down() {
   trap 'cancelled=1' TERM
   trap - EXIT
@@ -377,7 +384,8 @@ take_down() {
     (( SECONDS < deadline )) || break
     sleep 0.1
   done
-  [[ -e $folder/kept-data || $goes_on && -z $cancelled ]] || rm -rf "$folder/certificates"
+  [[ -e $folder/kept-data || $goes_on && -z $cancelled ]] || slurm_has_requeued ||
+    rm -rf "$folder/certificates"
   is signalled || rm -f "$folder/ended"  # Or else Slurm may requeue the job.
   kill "$alarm" 2> /dev/null
 }
@@ -414,6 +422,7 @@ fill_cluster
 trap 'cancelled=1; declare_that signalled' TERM
 cp "$folder/tasks" "$notes/tasks" && mv "$notes/tasks" "$folder/unsaved" || exit
 served=1
+"$HARROW_PROGRAM" reopen > /dev/null || exit
 cat > "$folder/env" <<END
 export HARROW_ADDRESS=$HARROW_ADDRESS
 export HARROW_TOKEN_FILE="$HARROW_TOKEN_FILE"

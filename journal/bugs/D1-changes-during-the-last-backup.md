@@ -12,6 +12,8 @@ and makes them conditional on the absence of `backup/closed`. So no node's belie
 - After the head is written, the key is put again without a lease, on the condition that the turn still stands. Only then is the client answered.
 - A later backup never gives the key a lease again. Otherwise a late copy of the request could fail, and open the cluster while its data is being deleted.
 
+The first version left three holes: [N1260](N1260-requeued-cluster-served-before-its-restore.md), [N1261](N1261-closed-cluster-showed-progress.md) and [N1262](N1262-old-node-ignored-close.md).
+
 **Not chosen.** Letting `restore` open a closed cluster would have saved the command `reopen`. But a restore that was waiting for the turn would then undo the closure at once.
 
 **Tests.** `tests/test_last_backup.py`, `DurableLedger.AClosedClusterKeepsItsBooksButChangesNoJob`, and the first test of `tests/slurm/test_script.py`.

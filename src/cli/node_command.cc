@@ -146,6 +146,7 @@ NodeConfig make_config(const NodeCommand& command) {
       .listen = command.listen.empty() ? address : parse_node_address(command.listen, address.port),
       .tcp_only = resources.tcp_only,
       .may_found = !command.rejoin,
+      .starts_closed = command.closed,
       .data = std::filesystem::absolute(command.data),
       .disk_budget = resources.disk.value_or(UINT64_MAX),
       .memory_cap = memory_cap,

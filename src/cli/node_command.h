@@ -23,6 +23,7 @@ struct NodeCommand {
   // start with it. Turn it on everywhere once the cluster runs. No journal entry weighs this; the
   // trials of journal/measurements/faults-on-machines.md used it.
   bool rejoin = false;
+  bool closed = false;
   Path data;
   NodeResources resources;
   unsigned cores = 1;

@@ -4,6 +4,7 @@
 
 #include "ledger/archive/keys.h"
 #include "ledger/entries.h"
+#include "ledger/jobs/keys.h"
 #include "ledger/roster.h"
 
 namespace harrow {
@@ -21,9 +22,11 @@ constexpr char kClosedNotice[] =
     "the cluster is closed for its last backup, and takes no change; try again when that has been "
     "restored, or the cluster reopened";
 
-bool changes_a_subject(const Transaction& transaction) {
-  return std::ranges::any_of(transaction.puts,
-                             [](const Put& put) { return put.key.starts_with(archive::kDue); });
+bool shows_to_clients(const Transaction& transaction) {
+  const std::string progress = job_keys::progress({});
+  return std::ranges::any_of(transaction.puts, [&](const Put& put) {
+    return put.key.starts_with(archive::kDue) || put.key.starts_with(progress);
+  });
 }
 
 }  // namespace
@@ -48,7 +51,7 @@ Outcome DurableLedger::commit(const Transaction& transaction) {
     guarded.reads.emplace_back(key);
   };
   bar_with(kGrowingKey);
-  if (changes_a_subject(transaction)) bar_with(kClosedKey);
+  if (shows_to_clients(transaction)) bar_with(kClosedKey);
   Outcome outcome = ledger_.commit(guarded);
   for (; outcome.reads.size() > transaction.reads.size(); outcome.reads.pop_back()) {
     if (const auto& bar = outcome.reads.back()) {

@@ -6,7 +6,7 @@
 // always served. What the voters need in order to grow, such as registrations, bypasses this.
 //
 // In the same way, every change of a job, a token or a quota is conditional on the cluster being
-// open. Such a transaction is known by its due mark (archive/keys.h).
+// open. Such a transaction is known by its due mark (archive/keys.h), or by writing progress.
 #pragma once
 
 #include <atomic>
@@ -31,6 +31,8 @@ inline constexpr char kRestoringNotice[] =
 
 // While the cluster is closed: from before its last backup reads anything (docs/backup.md).
 inline constexpr char kClosedKey[] = "backup/closed";
+// Once it has been opened. Nodes that were started closed wait for this.
+inline constexpr char kOpenedKey[] = "backup/opened";
 
 // Throws Unavailable while the ledger is growing. For whoever confirms a change, or deletes a file,
 // on the strength of a read alone: a write from before a recovery may be on one disk.

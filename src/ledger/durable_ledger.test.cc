@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "ledger/archive/keys.h"
+#include "ledger/jobs/keys.h"
 #include "ledger/lineage.h"
 #include "ledger/memory_ledger.h"
 
@@ -45,7 +46,8 @@ TEST(DurableLedger, AClosedClusterKeepsItsBooksButChangesNoJob) {
   EXPECT_EQ(outcome.verdict, Verdict::kNotSent);
   EXPECT_THAT(outcome.reason, testing::HasSubstr("closed"));
   EXPECT_FALSE(ledger.get("key"));
-  EXPECT_TRUE(ledger.commit({.puts = {{"progress", "v"}}}).committed());
+  EXPECT_FALSE(ledger.commit({.puts = {{job_keys::progress({"j1"}), "v"}}}).decided());
+  EXPECT_TRUE(ledger.commit({.puts = {{job_keys::loan({"j1"}), "v"}}}).committed());
 
   members.commit({.deletes = {kClosedKey}});
   const Outcome later = ledger.commit(change);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/version.h"
+#include "ledger/durable_ledger.h"
 #include "ledger/entries.h"
 #include "ledger/nodes/keys.h"
 #include "ledger/roster.h"
@@ -71,7 +72,23 @@ void take_over(Ledger& ledger, const Entry& format) {
   raise_format(ledger, format, arrival, own_version());
 }
 
+// For a ledger that is being restored. Returns the key.
+Entry put_back_format(Ledger& ledger) {
+  while (true) {
+    const std::optional<Entry> entry = ledger.get(kFormatKey);
+    // One below that of any peer is for take_over.
+    if (entry && (format_of(*entry) >= active_format() || format_of(*entry) < kOldestPeerFormat))
+      return *entry;
+    ledger.commit_or_throw({.conditions = {unchanged(kFormatKey, entry)},
+                            .puts = {{kFormatKey, encode(version_of(active_format()))}}});
+  }
+}
+
 }  // namespace
+
+Version version_of(std::uint32_t format) {
+  return format == own_version().format ? own_version() : Version{format, "of an earlier release"};
+}
 
 void require_peer_format(const Entry& entry) {
   const auto cluster = decode<Version>(entry.value);
@@ -83,13 +100,15 @@ void require_peer_format(const Entry& entry) {
 }
 
 Transaction agree_on_format(Ledger& ledger) {
-  std::optional<Entry> entry = ledger.get(kFormatKey);
+  const Reads first = ledger.get_all({kFormatKey, kRestoringKey});
+  const bool is_recovered = first[1].has_value();
+  std::optional<Entry> entry = is_recovered ? put_back_format(ledger) : first[0];
   if (!entry) {
     ledger.commit_or_throw(
         {.conditions = {absent(kFormatKey)}, .puts = {{kFormatKey, encode(own_version())}}});
     entry = ledger.get(kFormatKey);
   }
-  if (!is_own_format(entry.value()) || was_overruled(*entry)) {
+  if (!is_recovered && (!is_own_format(entry.value()) || was_overruled(*entry))) {
     const Reads reads = ledger.get_all({kFormatKey, kRosterKey});
     if (!reads[1]) throw Unavailable("the ledger is being founded");
     entry = reads[0].value();
@@ -104,14 +123,15 @@ Transaction agree_on_format(Ledger& ledger) {
 }
 
 std::uint32_t advance_format(Ledger& ledger, const Version& own) {
-  const Reads reads = ledger.get_all({kFormatKey, kArrivalKey});
+  const Reads reads = ledger.get_all({kFormatKey, kArrivalKey, kRestoringKey});
   if (!reads[0]) throw Unavailable("the ledger is being founded");
   const std::uint32_t active = format_of(*reads[0]);
   // A node that is merely off may hold copies, so it is not locked out.
   const auto lags = [&](const NodeStatus& node) {
     return node.profile.format < own.format && (node.alive || !node.profile.draining);
   };
-  if (active >= own.format || std::ranges::any_of(read_all_nodes(ledger), lags)) return active;
+  if (active >= own.format || reads[2] || std::ranges::any_of(read_all_nodes(ledger), lags))
+    return active;
   return raise_format(ledger, *reads[0], reads[1], own) ? own.format : active;
 }
 

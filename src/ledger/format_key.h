@@ -4,6 +4,9 @@
 // Every node checks the key before it writes anything else, and writes it if it is the first. So
 // does a node of another release, and that may reach a new ledger before its founders' nodes do.
 // Until the first roster, the membership manager, whose member holds the ledger, overrules it.
+//
+// A ledger that a recovery has begun anew gets the format that the nodes remember as active. That
+// stays while it is being restored, since it does not yet know all the nodes.
 #pragma once
 
 #include "base/version.h"
@@ -13,6 +16,9 @@
 namespace harrow {
 
 inline constexpr char kFormatKey[] = "ledger/format";
+
+// This build's version if the format is its own. Otherwise its release is not known.
+Version version_of(std::uint32_t format);
 
 // Throws Incompatible, unless this build can run beside the nodes of a cluster with that key.
 void require_peer_format(const Entry& entry);

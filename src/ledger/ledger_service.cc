@@ -86,6 +86,7 @@ struct LedgerService::Parts {
   RosterKeeper rosters{config.folder / "roster"};
   const std::optional<Roster> roster_at_start = rosters.get();
   std::atomic<bool> may_be_restored = roster_at_start && !roster_at_start->has_grown();
+  std::atomic<bool> is_opened = !config.starts_closed;
   std::atomic<Era> restored_era = 0;  // No recovery begins the first.
   Relocations relocations{config.folder / "address", node};
   std::atomic<MemberId> missed_leader{};
@@ -226,7 +227,17 @@ std::vector<Address> LedgerService::voters() const {
   return nodes;
 }
 
+void LedgerService::require_opened() const {
+  if (parts_->is_opened) return;
+  if (!parts_->witnessed.get(kOpenedKey)) {
+    throw Unavailable(
+        "the cluster is closed until its backup is restored, and `harrow reopen` is run");
+  }
+  parts_->is_opened = true;
+}
+
 void LedgerService::require_present() const {
+  require_opened();
   if (!parts_->is_restored(era())) throw Unavailable("{}", kRestoringNotice);
   if (!parts_->may_be_restored) return;
   const auto entries = parts_->witnessed.get_all({kGrowingKey, kRosterKey});

@@ -46,6 +46,8 @@ struct LedgerConfig {
 
   // The nodes keep an archive (docs/archive.md), so a recovered ledger waits to be restored.
   bool has_archive = false;
+
+  bool starts_closed = false;  // See require_opened().
 };
 
 class LedgerService {
@@ -96,6 +98,11 @@ class LedgerService {
   // believes it only once it has grown, or an operator has recovered it. A recovered ledger is
   // believed once it has been restored. May read the ledger.
   void require_present() const;
+
+  // A part of that. A new cluster that is to be filled from a backup would deny its jobs and
+  // tokens, and give their keys to others. So its nodes start closed, and this throws until it is
+  // opened.
+  void require_opened() const;
 
   // Empty while the ledger answers and this node is fit. Otherwise a sentence for clients.
   std::string trouble() const;

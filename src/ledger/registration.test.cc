@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "base/version.h"
+#include "ledger/durable_ledger.h"
 #include "ledger/etcd/etcd_ledger.h"
 #include "ledger/etcd/etcd_process.h"
 #include "ledger/format_key.h"
@@ -91,6 +92,17 @@ TEST(Registration, ALedgerOfFormat6IsTakenOverOnlyOnceItsNodesHaveStopped) {
   evict(ledger, old);
   agree_on_format(ledger);
   EXPECT_EQ(ledger.get(kFormatKey)->value, encode(own_version()));
+}
+
+TEST(Registration, TheFormatStaysWhileARecoveredLedgerMayNotKnowAllNodes) {
+  MemoryLedger ledger;
+  ledger.commit_or_throw({.puts = {{kRestoringKey, ""}}});
+  const std::uint32_t before = active_format();
+  const Version next{own_version().format + 1, "next"};
+  enter(ledger, "new", next.format, agree_on_format(ledger));
+  EXPECT_EQ(advance_format(ledger, next), before);
+  ledger.commit_or_throw({.deletes = {kRestoringKey}});
+  EXPECT_EQ(advance_format(ledger, next), next.format);
 }
 
 TEST(Registration, TheFormatRisesWhenNoNodeThatMayComeBackIsOlder) {

@@ -36,6 +36,7 @@ struct NodeConfig {
   std::vector<Address> founders;  // The first voters.
   std::vector<Address> contacts;  // Other nodes that know who the voters are.
   bool may_found = true;
+  bool starts_closed = false;
 
   Path data;
   Bytes disk_budget = 0;

@@ -74,7 +74,7 @@ void check_folder(const Path& folder, const NodeId& node) {
 void claim_folder(const Path& folder, const NodeId& node) {
   check_folder(folder, node);
   const std::optional<ClusterId> cluster = check_store_cluster(folder);
-  write_if_missing(folder / kFormatFile, own_version());
+  write_if_missing(folder / kFormatFile, version_of(kOldestPeerFormat));  // See Upgrade.
   write_if_missing(folder / kOwnerFile, node);
   // Unless this is written, the node could join another cluster, which would collect the store.
   if (cluster && !read_mark<ClusterId>(folder / kClusterFile)) {
@@ -94,11 +94,12 @@ bool mark_store(const Path& folder) {
 void Upgrade::follow(Ledger& ledger) {
   if (done_) return;
   const Version own = own_version();
-  if (active_format() < own.format && advance_format(ledger, own) != own.format) return;
-  raise_active_format(own.format);
+  if (active_format() < own.format) raise_active_format(advance_format(ledger, own));
+  const std::uint32_t active = active_format();
   const auto mark = read_mark<Version>(folder_ / kFormatFile);
-  if (mark && mark->format < own.format) write_file_durably(folder_ / kFormatFile, encode(own));
-  done_ = true;
+  if (mark && mark->format < active)
+    write_file_durably(folder_ / kFormatFile, encode(version_of(active)));
+  done_ = active >= own.format;
 }
 
 }  // namespace harrow

@@ -16,6 +16,7 @@
 #include "node/api/usage_api.h"
 #include "node/archive/archivist.h"
 #include "node/archive/holdings.h"
+#include "node/backup/adder.h"
 #include "node/backup/service.h"
 #include "node/care/collector.h"
 #include "node/care/disk_watch.h"
@@ -114,7 +115,8 @@ LedgerConfig ledger_config(const NodeConfig& config, const HangWatch& hang_watch
           .may_found = config.may_found,
           .ailment = [&hang_watch] { return hang_watch.ailment(); },
           .turned_away = config.turned_away,
-          .has_archive = true};
+          .has_archive = true,
+          .starts_closed = config.starts_closed};
 }
 
 // Trimming the heap interrupts the cores of all threads, so it is rare unless the process has
@@ -168,6 +170,11 @@ void do_chores(const NodeParts& parts, const NodeConfig& config, const LedgerSer
     if (ledger.self()) attempt("upgrading", [&] { upgrade.follow(parts.ledger); });
     if (const auto self = ledger.self()) {
       attempt("reading tokens", [&] { tokens.read_if_due(parts.ledger, self->lease); });
+    }
+    if (ledger.self() && ledger.leads()) {
+      attempt("clearing up after a restore", [&] {
+        backup::drop_staged_work_while(parts.ledger, backup::Turn::held_by_nobody());
+      });
     }
     attempt("watching the disk", [&] { disk_watch.look(); });
     attempt("reviewing the archive", [&] { archive.holdings.review(stop); });

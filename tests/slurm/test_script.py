@@ -20,10 +20,10 @@ def ids_of_jobs(client: harrow.Client) -> set[str]:
     return {status.id for status in client.jobs()}
 
 
-def before_each_backup(batch: BatchJob, commands: str) -> None:
+def before_each(verb: str, batch: BatchJob, commands: str) -> None:
     program = batch.top / "bin/wrapped"
     real = batch.environment["HARROW_PROGRAM"]
-    program.write_text(f'#!/bin/bash\nif [[ $1 == backup ]]; then {commands}; fi\nexec {real} "$@"')
+    program.write_text(f'#!/bin/bash\nif [[ $1 == {verb} ]]; then {commands}; fi\nexec {real} "$@"')
     program.chmod(0o755)
     batch.environment["HARROW_PROGRAM"] = str(program)
 
@@ -39,7 +39,16 @@ def test_an_array_task_requeues_itself_alone_with_all_that_it_has_confirmed(batc
     assert batch.exit_code() == 75 and not batch.node_folders()
     assert batch.calls("scontrol") == ["requeue 7_3"]
     assert all("--jobs 7_3 " in call for call in batch.calls("squeue"))
-    assert ids_of_jobs(batch.serve()) >= accepted
+
+    # A client that is still trying must not meet the next cluster while that is empty.
+    before_each("restore", batch, "touch waiting; while [[ -e waiting ]]; do sleep 0.1; done")
+    batch.allocate()
+    eventually((batch.top / "waiting").exists)
+    for ask in ids_of_jobs, submit_one:
+        with pytest.raises(harrow.Unavailable):
+            ask(batch.client(patience=0.5))
+    (batch.top / "waiting").unlink()
+    assert ids_of_jobs(batch.client()) >= accepted
 
 
 def test_it_requeues_though_a_host_hangs(batch):
@@ -52,7 +61,7 @@ def test_it_requeues_though_a_host_hangs(batch):
 def test_it_requeues_though_the_backup_hangs_and_goes_on_from_the_nodes_data(batch):
     # The backup closes the cluster, but is then lost, and never says that it is done.
     real = batch.environment["HARROW_PROGRAM"]
-    before_each_backup(batch, f'{real} "$@" > /dev/null; rm -r "$2"; exec sleep 1000')
+    before_each("backup", batch, f'{real} "$@" > /dev/null; rm -r "$2"; exec sleep 1000')
     job = submit_one(batch.serve())
     batch.set_time_left(1)
     batch.warn()
@@ -92,7 +101,7 @@ def test_a_task_makes_the_backup_if_the_script_has_died(batch):
 
 
 def test_a_command_that_ends_during_the_backup_is_not_run_again(batch):
-    before_each_backup(batch, "touch begun; while kill -0 $(< pid); do sleep 0.1; done")
+    before_each("backup", batch, "touch begun; while kill -0 $(< pid); do sleep 0.1; done")
     batch.serve("bash", "-c", "echo $$ > pid; until [[ -e begun ]]; do sleep 0.1; done")
     eventually((batch.top / "pid").exists)
     batch.warn()

@@ -140,9 +140,13 @@ def test_a_job_that_slurm_takes_away_is_backed_up_and_goes_on(tmp_path, event):
         tmp_path,
         f"""{HELPERS}
         sbatch {SERVE}; ready 1; solve
+        cp harrow-1/certificates/ca.pem .
         {event}
-        start_again 1; ready 2; count_jobs; scancel 1""",
+        start_again 1; ready 2; count_jobs
+        cmp ca.pem harrow-1/certificates/ca.pem && echo 'still trusted'
+        scancel 1""",
     )
+    assert "still trusted" in output
     assert "done: 1" in output and "Added from" in output
 
 

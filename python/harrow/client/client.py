@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import hashlib
+import heapq
 import json
 import os
 import re
@@ -253,10 +254,13 @@ class Client:
 
     def _jobs_and_parts(self, **filters: Any) -> list[Any]:
         jobs = list(self._list_jobs(**filters))
-        if not filters.get("name"):
-            return jobs
-        parts = list(self._list_jobs(**filters | {"name": name_of_part(filters["name"])}))
-        return sorted(jobs + parts, key=lambda job: job["id"]) if parts else jobs
+        if filters.get("name"):
+            jobs += self._list_jobs(**filters | {"name": name_of_part(filters["name"])})
+        # Ids need no clock, but those of jobs that were restored beside others are not comparable.
+        by_origin: dict[int, list[Any]] = {}
+        for job in sorted(jobs, key=lambda job: job["id"]):
+            by_origin.setdefault(job.get("origin", 0), []).append(job)
+        return list(heapq.merge(*by_origin.values(), key=lambda job: job.get("accepted_at")))
 
     def _list_jobs(self, **filters: Any) -> Iterator[dict[str, Any]]:
         after: str | None = ""

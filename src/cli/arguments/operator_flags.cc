@@ -97,6 +97,7 @@ void add_node_settings(CLI::App& flags, NodeCommand& node) {
   flags.add_option("--contacts", node.contacts, "Other nodes, in case those five are all gone")
       ->delimiter(',');
   flags.add_flag("--rejoin", node.rejoin, "The cluster exists: never found a new one");
+  flags.add_flag("--closed", node.closed, "Clients get 503 until `harrow reopen`: restore first");
   flags.add_option("--data", node.data, "Its folder");
   add_node_resources(flags, node.resources);
   flags.add_option("--host", node.host, "Nodes with the same host fail together");

@@ -83,13 +83,31 @@ std::string job_path(const std::string& id) {
   return "/v1/jobs/" + url_escape(id);
 }
 
+// Ids need no clock, but those of jobs that were restored beside others are not comparable.
+json oldest_first(json jobs) {
+  std::map<std::uint64_t, std::map<std::string, json>> by_origin;
+  for (json& job : jobs) {
+    json& place = by_origin[job.value("origin", std::uint64_t{0})][text(job, "id")];
+    place = std::move(job);
+  }
+  json ordered = json::array();
+  while (!by_origin.empty()) {
+    const auto next = std::ranges::min_element(by_origin, {}, [](const auto& origin) {
+      return origin.second.begin()->second.value("accepted_at", 0.0);
+    });
+    ordered.push_back(std::move(next->second.extract(next->second.begin()).mapped()));
+    if (next->second.empty()) by_origin.erase(next);
+  }
+  return ordered;
+}
+
 json list_jobs(ClusterClient& client, const std::string& filters) {
   json jobs = json::array();
   for (std::string after;;) {
     json page = client.request(
         "GET", fmt::format("/v1/jobs?{}&paged=true&after={}", filters, url_escape(after)));
     for (json& job : page.at("jobs")) jobs.push_back(std::move(job));
-    if (!page.contains("next")) return jobs;
+    if (!page.contains("next")) return oldest_first(std::move(jobs));
     after = page.at("next");
   }
 }
@@ -112,14 +130,15 @@ std::string find_id(ClusterClient& client, const JobCommand& command) {
     return list_jobs(client, fmt::format("name={}&{}", url_escape(exactly),
                                          own ? "mine=true" : "owner=" + url_escape(command.owner)));
   };
-  const json jobs = named(name);
-  const json parts = named(name_of_part(name));
-  if (!parts.empty() && (jobs.empty() || text(jobs.back(), "id") < text(parts.back(), "id"))) {
+  json jobs = named(name);
+  for (json& part : named(name_of_part(name))) jobs.push_back(std::move(part));
+  jobs = oldest_first(std::move(jobs));
+  if (!jobs.empty() && jobs.back().at("name") != name) {
     throw Error(
         "the newest job of '{}', {}, gives only a part of its answer: repeat the call of "
         "`amplitudes` or `expectations`, with its idempotency_key if it had one, or give a job's "
         "id",
-        name, text(parts.back(), "id"));
+        name, text(jobs.back(), "id"));
   }
   if (jobs.empty()) {
     if (name.size() >= kShortestJobId && name.front() == 'j' &&

@@ -132,13 +132,6 @@ Transaction surroundings_of(const JobId& job, const std::optional<Entry>& key_ho
   return change;
 }
 
-std::optional<std::string> idempotency_key_in(const Snapshot& snapshot) {
-  const auto job = name_in(snapshot.subject, kJobKind);
-  const auto key =
-      job ? record_at<KeyOfJob>(snapshot, job_keys::idempotency_of({*job})) : std::nullopt;
-  return key ? std::optional(key->key) : std::nullopt;
-}
-
 // Of two puts of one key, that of `more` stands.
 void merge(Transaction& change, const Transaction& more) {
   for (const Put& put : more.puts) {
@@ -241,14 +234,10 @@ std::vector<Subject> list_subjects(Ledger& ledger, const Subject& after, std::si
   return subjects;
 }
 
-bool put_back(Ledger& ledger, const Snapshot& snapshot, const Transaction& with) {
-  for (std::string tried;;) {
-    Transaction change = putting_back(ledger, {&snapshot, 1});
+bool put_back(Ledger& ledger, const Snapshot& snapshot) {
+  while (true) {
+    const Transaction change = putting_back(ledger, {&snapshot, 1});
     if (change.only_reads()) return false;
-    if (std::exchange(tried, encode(change.conditions)) == encode(change.conditions)) {
-      throw Unavailable("{} was not put back: this node has lost its turn", snapshot.subject);
-    }
-    merge(change, with);
     if (ledger.commit_or_throw(change).committed()) return true;
   }
 }
@@ -267,6 +256,20 @@ void put_back_all(Ledger& ledger, std::span<const Snapshot> snapshots) {
     if (!ledger.commit_or_throw(change).committed()) continue;
     snapshots = snapshots.subspan(count);
   }
+}
+
+bool try_to_put_back(Ledger& ledger, std::span<const Snapshot> snapshots, const Transaction& with) {
+  Transaction change = putting_back(ledger, snapshots);
+  if (change.only_reads()) return true;
+  merge(change, with);
+  return ledger.commit_or_throw(change).committed();
+}
+
+std::optional<std::string> idempotency_key_in(const Snapshot& snapshot) {
+  const auto job = name_in(snapshot.subject, kJobKind);
+  const auto key =
+      job ? record_at<KeyOfJob>(snapshot, job_keys::idempotency_of({*job})) : std::nullopt;
+  return key ? std::optional(key->key) : std::nullopt;
 }
 
 void check_snapshot(const Snapshot& snapshot) {

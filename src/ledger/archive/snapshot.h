@@ -63,10 +63,15 @@ std::vector<std::string> keys_of_standing(const Subject& subject);
 std::vector<Subject> list_subjects(Ledger& ledger, const Subject& after, std::size_t limit);
 
 // Brings the ledger up to `snapshot`. False if it had come that far already. An unfinished job
-// starts from its beginning. Blobs get the holders that they had then. `with` is part of the
-// transaction, and its puts take the place of any of the same keys.
-bool put_back(Ledger& ledger, const Snapshot& snapshot, const Transaction& with = {});
+// starts from its beginning. Blobs get the holders that they had then.
+bool put_back(Ledger& ledger, const Snapshot& snapshot);
 void put_back_all(Ledger& ledger, std::span<const Snapshot> snapshots);
+// One try, in one transaction with `with`, whose puts replace any of the same keys. False if a
+// condition failed. No two of the jobs may have the same idempotency key.
+bool try_to_put_back(Ledger& ledger, std::span<const Snapshot> snapshots, const Transaction& with);
+
+// The ledger's key that the job's idempotency key stands for, if it has one.
+std::optional<std::string> idempotency_key_in(const Snapshot& snapshot);
 
 // For one from outside the cluster. Throws Corrupt unless it has the keys of its subject, and no
 // others.

@@ -93,6 +93,8 @@ struct JobShape {
 
 // Written at acceptance, and changed only by a Fallback.
 struct JobRecord {
+  static constexpr std::size_t kFirstFields = 11;
+
   JobId id;  // Has no '/'.
   std::string owner;
   std::string name;
@@ -105,6 +107,9 @@ struct JobRecord {
   // To run, alone on the cluster and without failures. None if its rates were not yet known.
   std::optional<Seconds> predicted_time;
   std::string disk_warning;  // Empty unless its checkpoints were not expected to fit the disks.
+  // Ids give the order only of jobs with the same origin. A restore into a cluster that has jobs
+  // already sets it, to the time of its backup in milliseconds.
+  std::uint64_t origin = 0;
 };
 
 // What a job goes on with if its first plan leaves the accuracy in doubt: see prepare_job().

@@ -189,6 +189,7 @@ Admission ClientApi::admit(const Route& route, const HttpRequest& request) const
   Admission admission{request.caller, route.method != "GET"};
   if (tells_of_jobs_or_users(route)) admission.era = ledger_service_.era();
   if (admission.may_change) {
+    if (admission.era) ledger_service_.require_opened();
     callers_.confirm(request.caller);
     // A request that is repeated may find its work done, and write nothing. A submission is
     // checked later, so that one to a cluster that is too small is told so at once.

@@ -172,6 +172,7 @@ json job_json(const JobStatus& job, JobDetail detail) {
           {"seconds_left", seconds_left_json(job)},
           {"submitted_at", record.submitted_at.count()},
           {"accepted_at", record.accepted_at.count()},
+          {"origin", record.origin},
           {"started_at", time_json(job.progress.started_at)},
           {"ended_at", time_json(job.ended_at)},
           {"slices_done", job.progress.slices_done},

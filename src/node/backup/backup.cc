@@ -5,6 +5,7 @@
 #include "ledger/calls.h"
 #include "ledger/durable_ledger.h"
 #include "node/archive/tunables.h"
+#include "node/backup/tunables.h"
 #include "node/backup/turn.h"
 
 namespace harrow::backup {
@@ -17,16 +18,32 @@ void Summary::count(const archive::Snapshot& snapshot) {
   quotas += snapshot.subject.starts_with(archive::kQuotaKind);
 }
 
-void Summary::warn(std::string warning) {
-  constexpr std::size_t kMostWarnings = 20;
-  spdlog::warn("{}", warning);
-  if (warnings.size() < kMostWarnings) warnings.push_back(std::move(warning));
+void Summary::warn(const JobId& job, const std::string& trouble) {
+  spdlog::warn("job {}: {}", job, trouble);
+  Concerned& concerned = troubles[trouble];
+  if (concerned.names.size() < kMostNameBytes) {
+    concerned.names += (concerned.jobs > 0 ? ", " : "") + job.value;
+  } else {
+    ++concerned.unnamed;
+  }
+  ++concerned.jobs;
+}
+
+std::vector<std::string> Summary::warnings() const {
+  std::vector<std::string> lines;
+  for (const auto& [trouble, concerned] : troubles) {
+    const std::string rest = fmt::format(" and {} more in the node's log", concerned.unnamed);
+    lines.push_back(fmt::format("{} {}{}: {}", concerned.jobs > 1 ? "each of the jobs" : "job",
+                                concerned.names, concerned.unnamed > 0 ? rest : "", trouble));
+  }
+  return lines;
 }
 
 // It takes the turn, so that it cannot open a cluster under a backup that is being written.
 void reopen(Ledger& ledger, const std::string& call, const std::stop_token& stop) {
   const Turn turn(ledger, stop);
-  if (!was_served(ledger, call)) turn.commit(claiming(call, {.deletes = {kClosedKey}}));
+  if (!was_served(ledger, call))
+    turn.commit(claiming(call, {.puts = {{kOpenedKey, ""}}, .deletes = {kClosedKey}}));
 }
 
 std::vector<archive::Snapshot> read_snapshots(Ledger& ledger,

@@ -22,10 +22,20 @@ struct Summary {
   // Inputs and results that no node could give to the backup. One that closes the cluster also
   // counts each job whose saved work it lacks, since the nodes' disks then have more than it.
   std::uint64_t lost_files = 0;
-  std::vector<std::string> warnings;  // The first few.
+  std::uint64_t left_out = 0;  // Jobs that a restore could not add.
+
+  bool closed = false;
+
+  struct Concerned {
+    std::string names;  // As many as fit kMostNameBytes.
+    std::uint64_t jobs = 0;
+    std::uint64_t unnamed = 0;
+  };
+  std::map<std::string, Concerned> troubles;
 
   void count(const archive::Snapshot& snapshot);
-  void warn(std::string warning);
+  void warn(const JobId& job, const std::string& trouble);
+  std::vector<std::string> warnings() const;  // One for each trouble, with all its jobs.
 };
 
 struct Options {
@@ -44,7 +54,8 @@ Summary write_backup(const NodeParts& parts, const Folder& folder, const Options
 // Opens a cluster that a backup has closed. For `call`, see ledger/calls.h.
 void reopen(Ledger& ledger, const std::string& call, const std::stop_token& stop);
 
-// Reads the whole backup through, and compares it with the cluster, before it changes anything.
+// Reads the whole backup through, and compares it with the cluster, before it changes anything. A
+// job that it cannot add is left out, and keeps nothing else from being added.
 Summary restore_backup(const NodeParts& parts, const archive::Writer& archive, const Folder& folder,
                        const std::stop_token& stop);
 

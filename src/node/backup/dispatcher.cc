@@ -52,6 +52,7 @@ std::vector<Errand::Reply> Dispatcher::run(const std::vector<Errand::Task>& task
   std::map<std::size_t, std::set<Address>> tried;
   std::deque<std::size_t> waiting(tasks.size());
   std::iota(waiting.begin(), waiting.end(), 0);
+  for (auto& [id, worker] : workers_) worker.task.reset();  // The last run may have thrown.
   HttpBatch batch(parts_.client, stop_);
   while (!waiting.empty() || batch.in_flight() > 0) {
     if (Clock::now() - refreshed_at_ >= kRenewalInterval) {

@@ -92,16 +92,18 @@ class Runner {
 
   Errand::Reply operator()(const Errand::Fit& task) const {
     const Bytes needed = task.plan.size * kMemoryPerPlanByte;
+    if (needed > parts_.gang_memory.size()) throw Unreadable("the plan is too large for this node");
     const auto borrow = [&] {
       return parts_.gang_memory.borrow(needed, needed, std::stop_source());
     };
     const auto deadline = deadline_after(kWaitForLentMemory);
     auto loan = borrow();
-    while (!loan && needed <= parts_.gang_memory.size() && !parts_.gang_memory.has_gang() &&
-           Clock::now() < deadline && rest(kPollPeriod, stop_)) {
+    while (!loan && !parts_.gang_memory.has_gang() && Clock::now() < deadline &&
+           rest(kPollPeriod, stop_)) {
       loan = borrow();
     }
-    if (!loan) throw Unreadable("this node has no memory to spare for the plan");
+    if (!loan)
+      throw Unavailable("this node's memory is in use, and it needs some to read the plan");
     const Plan plan = decode_checked_plan(read_file(folder_.path_of(task.plan)));
     // Equal nodes would be taken for those that the plan was made for.
     std::vector<Bytes> caps = task.caps;

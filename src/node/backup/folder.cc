@@ -37,6 +37,15 @@ void require_readable(const Path& file) {
                 file.string(), ::geteuid());
 }
 
+// Whoever can write a backup can give themselves a token.
+void require_not_open_to_all(const Path& file) {
+  check_not_planted(file);
+  if ((fs::status(file).permissions() & fs::perms::others_write) == fs::perms::none) return;
+  throw Refused(
+      "every user of this machine may change {}; if nobody has, run `chmod -R o-w` on the backup",
+      file.string());
+}
+
 }  // namespace
 
 std::optional<JobId> Item::job() const {
@@ -104,7 +113,7 @@ void Folder::refuse_without_head() const {
 Head Folder::read_head() const {
   require_readable(head_path());
   if (!has_head()) refuse_without_head();
-  check_not_planted(head_path());  // Whoever can write a backup can give themselves a token.
+  require_not_open_to_all(head_path());
   Head head;
   try {
     if (fs::file_size(head_path()) > kLargestRecordFile) throw Corrupt("too large");
@@ -129,6 +138,7 @@ void Folder::require(const Piece& piece) const {
   const Path file = path_of(piece);
   require_readable(file);
   if (!fs::is_regular_file(file)) throw damaged(file, "is missing");
+  require_not_open_to_all(file);
   if (const Bytes size = fs::file_size(file); size != piece.size) {
     throw damaged(file, fmt::format("has {} bytes instead of {}", size, piece.size));
   }
@@ -165,6 +175,10 @@ std::size_t Folder::visit_files(const Item& item,
 void Folder::prepare() const {
   check_not_planted(path_);
   std::error_code reported_below;
+  std::vector<Path> changed{path_.parent_path()};
+  while (changed.back().has_relative_path() && !fs::exists(changed.back(), reported_below)) {
+    changed.push_back(changed.back().parent_path());
+  }
   fs::create_directories(path_.parent_path(), reported_below);
   make_closed_folder(path_);
   check_not_planted(files());
@@ -180,7 +194,7 @@ void Folder::prepare() const {
   for (const Path& file : fs::directory_iterator(files())) {
     if (file.extension() == kDraftExtension) fs::remove(file);
   }
-  sync_folder(path_.parent_path());
+  for (const Path& parent : changed) sync_folder(parent);
 }
 
 Path Folder::draft_path() const {

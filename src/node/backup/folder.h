@@ -35,6 +35,7 @@ struct Item {
   std::set<Digest> lost;    // Blobs that no node could give.
 
   std::optional<JobId> job() const;
+  bool is_unfinished_job() const { return job() && snapshot.stage == archive::kCreated; }
   // Its leaves and plans, or its result, by their keys in the ledger.
   std::map<std::string, BlobRecord> blobs() const;
 };

@@ -51,12 +51,24 @@ Worth worth_of(const Item& item) {
   if (!job || !item.lost.empty()) return {kNothing};
   if (item.snapshot.stage == archive::kDeleted) return {kDeletion};
   if (const auto end = record_at<JobEnd>(item.snapshot, job_keys::end(*job))) {
-    return {end->result ? kResult : kEnd};
+    if (end->result) return {kResult};
+    return {end->state == JobState::kCancelled ? kCancellation : kFailure};
   }
   return {kInputs, !item.snapshot.entries.contains(job_keys::fallback(*job))};
 }
 
-void adapt(Snapshot& saved) {
+void adapt(Snapshot& saved, std::uint64_t origin) {
+  if (const auto job = job_of(saved)) {
+    auto record = record_at<JobRecord>(saved, job_keys::record(*job));
+    if (origin == 0 || !record || record->origin != 0) return;
+    record->origin = origin;
+    saved.entries[job_keys::record(*job)] = encode(*record);
+    if (auto second = record_at<Fallback>(saved, job_keys::fallback(*job))) {
+      second->record.origin = origin;
+      saved.entries[job_keys::fallback(*job)] = encode(*second);
+    }
+    return;
+  }
   std::optional<TokenRecord> token = token_in(saved);
   if (!token) return;
   token->adopted = true;

@@ -15,7 +15,7 @@ bool adds_to(const Item& saved, const archive::Snapshot& present);
 
 // How much of a job an item of a backup could bring back. The greater has more.
 struct Worth {
-  enum class Kind { kNothing, kInputs, kEnd, kResult, kDeletion };
+  enum class Kind { kNothing, kInputs, kFailure, kCancellation, kResult, kDeletion };
 
   Kind kind = Kind::kNothing;
   bool has_last_plan = false;
@@ -30,13 +30,12 @@ Worth worth_of(const Item& item);
 
 // Whether a backup keeps the folder's earlier item of a job, in place of what the cluster has now.
 inline bool outlasts(const Worth& earlier, const Worth& now) {
-  const bool has_files =
-      earlier.kind == Worth::Kind::kInputs || earlier.kind == Worth::Kind::kResult;
-  return has_files && earlier > now;
+  return earlier.kind != Worth::Kind::kFailure && earlier > now;
 }
 
-// Marks a token as one that another cluster may have signed.
-void adapt(archive::Snapshot& saved);
+// Marks a token as one that another cluster may have signed, and gives a job that has no origin
+// this one.
+void adapt(archive::Snapshot& saved, std::uint64_t origin);
 
 // What lets an unfinished job go on from where it was, beside the sums of the tasks that are
 // `done` and its checkpoints at these `places`.

@@ -21,7 +21,8 @@ Item item_at(archive::Stage stage, const std::string& owner = "ada") {
 
 Item ended(const std::optional<JobResult>& result) {
   Item item = item_at(archive::kEnded);
-  item.snapshot.entries[job_keys::end(job())] = encode(JobEnd{.result = result});
+  item.snapshot.entries[job_keys::end(job())] =
+      encode(JobEnd{.state = result ? JobState::kDone : JobState::kCancelled, .result = result});
   return item;
 }
 
@@ -70,7 +71,9 @@ TEST_F(Merging, ALaterBackupErasesNothingThatOnlyTheFolderHasUnlessTheJobWasDele
   EXPECT_FALSE(stays(unfinished, done));
   EXPECT_FALSE(stays(unfinished, cancelled));
   EXPECT_FALSE(stays(done, deleted));
-  EXPECT_FALSE(stays(deleted, done));
+  EXPECT_TRUE(stays(deleted, done));
+  EXPECT_TRUE(stays(cancelled, unfinished));
+  EXPECT_FALSE(stays(cancelled, done));
   Worth further = worth_of(unfinished);
   further.checkpoint_steps = 1;
   EXPECT_TRUE(outlasts(further, worth_of(unfinished)));

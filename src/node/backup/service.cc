@@ -1,5 +1,6 @@
 #include "node/backup/service.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include "ledger/durable_ledger.h"
@@ -24,7 +25,8 @@ HttpResponse report(std::string_view name, const Folder& folder, const Summary& 
                         {"quotas", summary.quotas},
                         {"bytes", summary.bytes},
                         {"lost_files", summary.lost_files},
-                        {"warnings", summary.warnings}});
+                        {"closed", summary.closed},
+                        {"warnings", summary.warnings()}});
 }
 
 Options options_in(const HttpRequest& request) {
@@ -51,6 +53,11 @@ Service::Service(const NodeParts& parts, const archive::Writer& archive) : parts
     return [&parts, &archive, folder](const std::stop_token& stop) {
       const Summary summary = restore_backup(parts, archive, folder, stop);
       announce_adopted_tokens(parts.ledger, parts.client, stop);
+      if (summary.left_out > 0) {
+        throw HttpError(
+            409, "all is restored but {} of the jobs; run it again when they can be added: {}",
+            summary.left_out, fmt::join(summary.warnings(), "; "));
+      }
       return report("restore", folder, summary);
     };
   });

@@ -10,6 +10,11 @@ inline constexpr Bytes kVolumeBytes = 128 * KiB;
 // None is larger than this, which is several of the largest manifest of a checkpoint.
 inline constexpr Bytes kLargestRecordFile = 2 * MiB;
 
+// A warning names its jobs in so many bytes, which is some 12,000 of them.
+inline constexpr Bytes kMostNameBytes = 256 * KiB;
+// A restore adds so many jobs in one transaction. Nobody repairs their files before that.
+inline constexpr std::size_t kItemsAtOnce = 64;
+
 // A node copies a file through a buffer of this size.
 inline constexpr Bytes kCopyBytes = 256 * KiB;
 // The node in charge has one other node at work for so much of its cap.

@@ -54,6 +54,10 @@ Condition Turn::held() const {
   return created_at(kTurnKey, began_);
 }
 
+Condition Turn::held_by_nobody() {
+  return absent(kTurnKey);
+}
+
 void Turn::commit(Transaction change) const {
   change.conditions.push_back(held());
   change.puts.push_back({kTurnKey, "", lease_});

@@ -20,6 +20,7 @@ class Turn {
   LeaseId lease() const { return lease_; }
   Revision began() const { return began_; }
   Condition held() const;
+  static Condition held_by_nobody();
   // Throws Unavailable, with nothing changed, if the turn has ended.
   void commit(Transaction change = {}) const;
 

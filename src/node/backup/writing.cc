@@ -14,6 +14,7 @@
 #include "node/backup/merging.h"
 #include "node/backup/tunables.h"
 #include "node/backup/turn.h"
+#include "schedule/coordinator/backup_hold.h"
 #include "schedule/tunables.h"
 #include "store/folders.h"
 
@@ -43,15 +44,15 @@ class Writer {
     if (options_.closes && head_.format < kFirstFormatThatCloses) {
       throw Refused("some nodes are too old to heed --close; finish the upgrade first");
     }
-    if (folder_.has_head()) {
-      std::ranges::copy(folder_.read_head().volumes, std::back_inserter(earlier_volumes_));
-    }
+    std::ranges::copy(replaced_.volumes, std::back_inserter(earlier_volumes_));
     require_no_loss();
     folder_.prepare();
+    discard_leftovers();
     await_saves(options_.time_to_save);
     // Under the turn's lease, it ends with a backup that fails. An earlier backup's closure stays.
-    if (options_.closes && !parts_.ledger.get(kClosedKey)) {
-      turn_.commit({.puts = {{kClosedKey, "", turn_.lease()}}});
+    if (options_.closes) {
+      if (!parts_.ledger.get(kClosedKey)) turn_.commit({.puts = {{kClosedKey, "", turn_.lease()}}});
+      throughout_.push_back(value_is(kClosedKey, ""));
     }
     for (archive::Subject after;;) {
       const auto subjects = archive::list_subjects(parts_.ledger, after, kSubjectsPerPage);
@@ -61,12 +62,66 @@ class Writer {
     }
     end_volume();
     commit();
-    // The turn still stands, so the cluster has been closed throughout.
-    if (options_.closes) turn_.commit({.puts = {{kClosedKey, ""}}});
+    if (options_.closes) turn_.commit({.conditions = throughout_, .puts = {{kClosedKey, ""}}});
+    summary_.closed = options_.closes;
     return summary_;
   }
 
  private:
+  Head present_head() const { return folder_.has_head() ? folder_.read_head() : Head{}; }
+
+  // The cluster's, since this node's release may be taken back.
+  std::uint32_t format() const { return advance_format(parts_.ledger, own_version()); }
+
+  static Checksum key_of(const Path& file) { return checksum(bytes_of(file.native())); }
+
+  // All files but those with these keys. Also returns whether each of those is there.
+  std::pair<std::vector<std::string>, bool> files_besides(std::vector<Checksum> keys) const {
+    std::ranges::sort(keys);
+    keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
+    std::vector<std::string> others;
+    std::size_t found = 0;
+    folder_.for_each_file([&](const Path& file) {
+      if (std::ranges::binary_search(keys, key_of(file))) {
+        ++found;
+      } else {
+        others.push_back(file);
+      }
+    });
+    return {std::move(others), found == keys.size()};
+  }
+
+  // Those of failed tries would take this one's room. Blobs that it would copy again stay.
+  void discard_leftovers() const {
+    std::vector<Checksum> needed;
+    const auto need = [&](const Piece& piece) { needed.push_back(key_of(folder_.path_of(piece))); };
+    try {
+      for (const Piece& piece : replaced_.volumes) {
+        need(piece);
+        for (const Item& item : folder_.read<Volume>(piece)) folder_.visit_files(item, need);
+      }
+    } catch (const Refused&) {
+      return;  // There is no telling which files a damaged backup needs.
+    }
+    parts_.ledger.scan(job_keys::kBlobs, [&](const Entry& entry) {
+      need(
+          piece_of(job_keys::job_in(entry.key, job_keys::kBlobs), decode<BlobRecord>(entry.value)));
+    });
+    const std::vector<std::string> leftovers = files_besides(std::move(needed)).first;
+    require_no_rival(true);
+    turn_.commit();
+    for (const std::string& file : leftovers) store::discard(file);
+  }
+
+  // The turn excludes only the backups of this cluster.
+  void require_no_rival(bool has_own_files) const {
+    if (has_own_files && encode(present_head()) == encode(replaced_)) return;
+    throw Refused(
+        "{} was changed during this backup, perhaps by that of another cluster; give each its own "
+        "folder",
+        folder_.path().string());
+  }
+
   void require_no_loss() const {
     for (const Piece& piece : earlier_volumes_) {
       const auto volume = folder_.read<Volume>(piece);
@@ -88,14 +143,22 @@ class Writer {
     return live.empty() ? std::nullopt : std::optional(live.front().address);
   }
 
-  // Whether the job has saved all that it can. Gangs do not outlive their coordinator.
-  bool ask(const JobId& job, std::vector<CheckpointId> keep = {}) const {
+  // True once the job has saved all that it can. Gangs do not outlive their coordinator.
+  PeerReply<bool> ask(const JobId& job, std::vector<CheckpointId> keep = {}) const {
     const auto address = coordinator_in(parts_.ledger.get(job_keys::loan(job)));
-    if (!address) return true;
+    if (!address) return {.reply = true};
     const SaveRequest request{job, number_, std::move(keep)};
-    return call_all(parts_.client, {*address}, request, {schedule::kCallTimeout, stop_})
-        .front()
-        .reply.value_or(false);
+    return call_all(parts_.client, {*address}, request, {schedule::kCallTimeout, stop_}).front();
+  }
+
+  bool has_tried_to_save(const JobId& job) {
+    const auto answer = ask(job);
+    if (answer.error.find(schedule::kSaveHasFailed) == std::string::npos) {
+      return answer.reply.value_or(false);
+    }
+    summary_.warn(job,
+                  "it could not save, so its checkpoint is older, or missing; its status says why");
+    return true;
   }
 
   void await_saves(Seconds limit) {
@@ -106,11 +169,10 @@ class Writer {
     });
     const auto began = Clock::now();
     do {
-      std::erase_if(unsaved, [&](const JobId& job) { return ask(job); });
+      std::erase_if(unsaved, [&](const JobId& job) { return has_tried_to_save(job); });
     } while (!unsaved.empty() && Clock::now() - began < limit && rest(kPollPeriod, stop_));
     for (const JobId& job : unsaved) {
-      summary_.warn(
-          fmt::format("job {}: it did not save in time, so its checkpoint is older", job));
+      summary_.warn(job, "it did not save in time, so its checkpoint is older");
     }
   }
 
@@ -154,8 +216,7 @@ class Writer {
       if (is_same && ((has_work && item.lost.empty()) || ++failures > schedule::kAttempts)) {
         if (!has_work) {
           summary_.lost_files += options_.closes;
-          summary_.warn(
-              fmt::format("job {}: some saved work is out of reach, and is left out", job));
+          summary_.warn(job, "some saved work is out of reach, and is left out");
         }
         item.snapshot = std::move(now.snapshot);
         return;
@@ -242,12 +303,16 @@ class Writer {
     if (item.snapshot.stage == archive::kUnknown) return;
     if (!item.lost.empty()) {
       summary_.lost_files += item.lost.size();
-      summary_.warn(fmt::format("job {}: no live node has its {}", item.job().value(),
-                                plan_of(item).empty() ? "result" : "network or its plan"));
+      summary_.warn(item.job().value(), plan_of(item).empty()
+                                            ? "no live node has its result"
+                                            : "no live node has its network or its plan");
     }
     if (auto earlier = take_earlier(item.snapshot.subject); earlier && has_more(*earlier, item)) {
-      summary_.warn(
-          fmt::format("job {}: the folder had more of it, and keeps that", item.job().value()));
+      summary_.warn(item.job().value(),
+                    earlier->snapshot.stage == archive::kDeleted ||
+                            worth_of(*earlier).kind == Worth::Kind::kCancellation
+                        ? "the folder has it as cancelled or deleted, and keeps that"
+                        : "the folder had more of it, and keeps that");
       item = std::move(*earlier);
     }
     summary_.count(item.snapshot);
@@ -303,10 +368,12 @@ class Writer {
   // Another host may have a folder of its own under the same path.
   void keep(const Piece& piece) {
     const Path file = folder_.path_of(piece);
+    // NFS remembers that a name was absent, until its folder is opened again.
+    if (!std::filesystem::exists(file)) sync_folder(file.parent_path());
     if (!std::filesystem::exists(file)) {
       throw Refused("{} is not the same folder on every host", folder_.path().string());
     }
-    kept_.push_back(checksum(bytes_of(file.native())));
+    kept_.push_back(key_of(file));
     summary_.bytes += piece.size;
   }
 
@@ -319,14 +386,11 @@ class Writer {
 
   // What is to go is listed within the turn, so that it cannot be a later backup's.
   void commit() {
-    std::ranges::sort(kept_);
-    std::vector<std::string> outdated;
-    folder_.for_each_file([&](const Path& file) {
-      if (std::ranges::binary_search(kept_, checksum(bytes_of(file.native())))) return;
-      outdated.push_back(file);
-    });
+    const auto [outdated, is_whole] = files_besides(std::move(kept_));
+    head_.format = format();
     const Path draft = folder_.draft_head(head_);
-    turn_.commit();
+    require_no_rival(is_whole);
+    turn_.commit({.conditions = throughout_});
     folder_.commit(draft);
     for (const std::string& file : outdated) store::discard(file);
   }
@@ -341,8 +405,11 @@ class Writer {
   const Turn turn_;
   const std::uint64_t number_ = random_word();
   Dispatcher dispatcher_{parts_, folder_, stop_};
-  // The cluster's format, since this node's release may be taken back.
-  Head head_{advance_format(parts_.ledger, own_version()), wall_now()};
+  // A ledger that is being put back from the archive lacks jobs.
+  std::vector<Condition> throughout_{
+      unchanged(archive::kRestoredKey, parts_.ledger.get(archive::kRestoredKey))};
+  Head head_{format(), wall_now()};
+  const Head replaced_ = present_head();
   // Of the backup that this replaces, as far as they have not been passed.
   std::deque<Piece> earlier_volumes_;
   std::deque<Item> earlier_items_;

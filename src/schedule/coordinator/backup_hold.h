@@ -7,10 +7,17 @@
 
 namespace harrow::schedule {
 
+// The error with which a coordinator answers a SaveRequest that it could not fulfil.
+inline constexpr char kSaveHasFailed[] = "a gang has tried to save, and failed";
+
 class BackupHold {
  public:
-  void renew(const SaveRequest& request, Seconds now) {
-    if (request.number != request_.number) asked_at_ = now;
+  void renew(const SaveRequest& request, const std::map<Epoch, Gang>& gangs, Seconds now) {
+    if (request.number != request_.number) {
+      asked_at_ = now;
+      steps_.clear();
+      for (const auto& [epoch, gang] : gangs) steps_[epoch] = gang.step;
+    }
     request_ = request;
     until_ = now + kBackupHoldTime;
   }
@@ -21,6 +28,13 @@ class BackupHold {
            std::max(gang.assigned_at, gang.captured_at) < asked_at_;
   }
 
+  // The step that the gang had reached when it was asked, if it still has that task.
+  std::optional<std::uint64_t> step_to_save(const Gang& gang) const {
+    if (!gang.has_task() || gang.duplicate || gang.assigned_at >= asked_at_) return std::nullopt;
+    const auto found = steps_.find(gang.epoch);
+    return found == steps_.end() ? std::nullopt : std::optional(found->second);
+  }
+
   std::vector<CheckpointId> kept(Seconds now) const {
     return now < until_ ? request_.keep : std::vector<CheckpointId>{};
   }
@@ -29,6 +43,7 @@ class BackupHold {
   SaveRequest request_;
   Seconds asked_at_{};
   Seconds until_{};
+  std::map<Epoch, std::uint64_t> steps_;
 };
 
 }  // namespace harrow::schedule

@@ -113,7 +113,7 @@ void Coordinator::on_tick(Seconds now) {
   write_if_due();
 }
 
-bool Coordinator::on_save_request(const SaveRequest& request, Seconds now) {
+SaveState Coordinator::on_save_request(const SaveRequest& request, Seconds now) {
   job_.now = now;
   return saved_.answer(request);
 }

@@ -48,7 +48,7 @@ class Coordinator {
   void on_unreachable(const Message& message, SendFailure failure, Seconds now);
   void on_written(const Outcome& outcome, Seconds now);
   void on_asked(Healths healths, Seconds now);
-  bool on_save_request(const SaveRequest& request, Seconds now);
+  SaveState on_save_request(const SaveRequest& request, Seconds now);
   void on_failure_rate(double of_a_node) { saved_.policy().note_failure_rate(of_a_node); }
   void on_tick(Seconds now);  // Every kTickInterval.
   // Dismisses its gangs, and is over.

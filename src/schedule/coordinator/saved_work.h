@@ -17,6 +17,8 @@ struct Missing {
   std::vector<std::uint64_t> sums;  // By task.
 };
 
+enum class SaveState { kSaving, kSaved, kFailed };
+
 class SavedWork {
  public:
   SavedWork(const CoordinatedJob& job, JobBook& book)
@@ -27,7 +29,7 @@ class SavedWork {
   const CheckpointPolicy& policy() const { return policy_; }
   Seconds checkpoint_interval(const Gang& gang) const;
   void add_saving(const Gang& gang, Order& order) const;
-  bool answer(const SaveRequest& request);
+  SaveState answer(const SaveRequest& request);
 
   // Where to resume.
   std::uint64_t invariant_slot(std::uint64_t task) const;

@@ -35,11 +35,19 @@ void SavedWork::add_saving(const Gang& gang, Order& order) const {
   order.leaving = gang.leaving;
 }
 
-bool SavedWork::answer(const SaveRequest& request) {
-  backup_.renew(request, job_.now);
+SaveState SavedWork::answer(const SaveRequest& request) {
+  backup_.renew(request, job_.gangs, job_.now);
+  const auto gangs = std::views::values(job_.gangs);
   const auto is_awaited = [&](const Gang& gang) { return backup_.awaits(gang, job_.now); };
-  return std::ranges::none_of(std::views::values(job_.gangs), is_awaited) &&
-         book_.checkpoints_are_committed();
+  if (std::ranges::any_of(gangs, is_awaited) || !book_.checkpoints_are_committed()) {
+    return SaveState::kSaving;
+  }
+  // Within one long operation, the steps do not tell.
+  const auto has_failed = [&](const Gang& gang) {
+    const auto step = backup_.step_to_save(gang);
+    return step && (saved_step(gang.assignment.task) < *step || !job_.progress.unsaved.empty());
+  };
+  return std::ranges::any_of(gangs, has_failed) ? SaveState::kFailed : SaveState::kSaved;
 }
 
 }  // namespace harrow::schedule

@@ -82,14 +82,26 @@ class SavingForABackup : public testing::Test {
 
 TEST_F(SavingForABackup, OnlyACommittedCheckpointThatBeganAfterTheRequestIsFresh) {
   const SaveRequest request{.number = 7};
-  EXPECT_FALSE(coordinator_.on_save_request(request, now_ += Seconds{3}));
+  EXPECT_EQ(coordinator_.on_save_request(request, now_ += Seconds{3}), SaveState::kSaving);
   EXPECT_EQ(save(1, Seconds{2}).checkpoints_wanted, 2);
   act();
-  EXPECT_FALSE(coordinator_.on_save_request(request, now_));
+  EXPECT_EQ(coordinator_.on_save_request(request, now_), SaveState::kSaving);
   EXPECT_EQ(save(2, Seconds{0.5}).checkpoints_wanted, 0);
-  EXPECT_FALSE(coordinator_.on_save_request(request, now_));
+  EXPECT_EQ(coordinator_.on_save_request(request, now_), SaveState::kSaving);
   act();
-  EXPECT_TRUE(coordinator_.on_save_request(request, now_));
+  EXPECT_EQ(coordinator_.on_save_request(request, now_), SaveState::kSaved);
+}
+
+TEST_F(SavingForABackup, ASaveThatFailsIsNotCalledSaved) {
+  const SaveRequest request{.number = 7};
+  coordinator_.on_save_request(request, now_ += Seconds{3});
+  const Capture failed{.number = 1, .unwritten = true, .trouble = "its disk is full"};
+  coordinator_.on_report({.gang = gang_, .serial = 1, .capture = failed}, now_ += Seconds{1});
+  act();
+  EXPECT_EQ(coordinator_.on_save_request(request, now_), SaveState::kFailed);
+  save(2, {});
+  act();
+  EXPECT_EQ(coordinator_.on_save_request(request, now_), SaveState::kSaved);
 }
 
 TEST_F(SavingForABackup, ACheckpointThatIsBeingCopiedKeepsItsShardsUntilTheRequestLapses) {

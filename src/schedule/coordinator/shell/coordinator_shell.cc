@@ -62,9 +62,11 @@ Order CoordinatorShell::on_report(const Report& report) {
 }
 
 bool CoordinatorShell::on_save_request(const SaveRequest& request) {
-  bool saved = true;
-  handle([&](Coordinator& it, Seconds now) { saved = it.on_save_request(request, now); });
-  return saved;
+  SaveState state = SaveState::kSaved;
+  handle([&](Coordinator& it, Seconds now) { state = it.on_save_request(request, now); });
+  // As an error, since a node of format 7 takes only a boolean, and must not take this for "saved".
+  if (state == SaveState::kFailed) throw Refused("{}", kSaveHasFailed);
+  return state == SaveState::kSaved;
 }
 
 void CoordinatorShell::on_unreachable(const Message& message, SendFailure failure) {

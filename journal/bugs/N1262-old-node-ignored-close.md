@@ -1,0 +1,11 @@
+# N1262. A node of format 7 ignored `--close`
+
+Found by an independent test of backups. The command exited with 0, and nothing was closed.
+
+**Cause.** Only new nodes knew to refuse it during an upgrade.
+
+**Fix.** The reply says `closed`, and the command requires that.
+
+**Test.** None in CI, which has no program of format 7.
+
+**Cost.** None.
