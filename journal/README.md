@@ -687,6 +687,23 @@ N marks one that was found while the others were being fixed, and F one that was
 | [N1308](bugs/N1308-a-burst-of-short-jobs.md) | Short jobs that waited together each stopped the long job anew |
 | [R2](bugs/R2-the-doctor-called-a-roomy-disk-full.md) | The doctor called a roomy disk full |
 | [N1245](bugs/N1245-long-polls-delayed-other-users.md) | One user's long polls delayed every other user's wait |
+| [D7](bugs/D7-backup-silent-about-a-failed-save.md) | A backup was silent about a save that failed |
+| [D8](bugs/D8-good-backup-could-not-be-restored.md) | A good backup could not be restored |
+| [G5](bugs/G5-world-writable-backup.md) | A backup whose files anyone might write was restored |
+| [H2](bugs/H2-node-format-taken-for-the-clusters.md) | A node's format was taken for its cluster's |
+| [N1260](bugs/N1260-requeued-cluster-served-before-its-restore.md) | A requeued cluster served before its restore |
+| [N1261](bugs/N1261-closed-cluster-showed-progress.md) | A closed cluster showed progress that its backup lacked |
+| [N1262](bugs/N1262-old-node-ignored-close.md) | A node of format 7 ignored `--close` |
+| [N1263](bugs/N1263-drain-during-a-restore.md) | A drain during a restore lost results |
+| [N1264](bugs/N1264-name-meant-an-older-job.md) | After a restore, a name gave an older job's value |
+| [N1265](bugs/N1265-restore-took-a-key.md) | A restore took the idempotency key of a job that was accepted while it ran |
+| [N1266](bugs/N1266-backup-dropped-a-deletion.md) | A second backup dropped a deletion that only the folder had |
+| [N1267](bugs/N1267-backup-named-only-twenty-jobs.md) | A backup named at most 20 of the jobs that it lacked |
+| [N1268](bugs/N1268-cut-short-restore-left-files.md) | A restore that was cut short left an absent job's files on the disks |
+| [N1269](bugs/N1269-leads-on-backups.md) | Smaller holes in backups |
+| [N1270](bugs/N1270-went-on-from-a-partial-backup.md) | The next allocation went on from a backup that lacked a result |
+| [N1271](bugs/N1271-an-empty-cluster-was-backed-up.md) | A task backed up a cluster that was yet to be restored |
+| [N1272](bugs/N1272-an-older-backup-after-a-kill.md) | After a kill, a job with a command goes on from an older backup (open) |
 
 ## Older names
 

@@ -40,6 +40,7 @@ export first_port=${HARROW_PORT:-$((20000 + SLURM_JOB_ID % 10 * 100))}
 #     tasks     for each task: its number on its host, the host, its address, its node's folder
 #     voters    the addresses that founded the cluster
 #     unsaved   a copy of `tasks`, while those folders may have changes that no backup has
+#     partial   present if the last backup has every change, but lacks a file of those folders
 #     ended     the command's exit code, from its end until the job's
 #     notes.*   what an allocation's script and tasks tell each other: see `declare_that`
 export folder=$PWD/harrow-$SLURM_JOB_ID
@@ -119,8 +120,8 @@ try_backup() {
   report=$(timeout -s KILL "$1" "$HARROW_PROGRAM" backup "$backup" --close --save-seconds $to_save)
   status=$?
   # One that lacks a file fails, and so the data stays. But it has every change.
-  [[ -z $report ]] || rm -f "$folder/unsaved"
-  (( status != 0 )) || release_data
+  [[ -z $report ]] || touch "$folder/partial"
+  (( status != 0 )) || { rm -f "$folder"/{unsaved,partial}; release_data; }
   [[ -z $report ]] || echo "$report"
   return $status
 }
@@ -221,7 +222,7 @@ start_node() {
 take_over() {
   echo "The script has fallen silent, so $id takes the cluster down"
   start_pulse
-  back_up
+  [[ ! -e $folder/unsaved ]] || back_up  # One that has not served may lack what it was to restore.
   rm -f "$folder/env"
   declare_that over
   stop_node
@@ -296,13 +297,13 @@ can_resume() {
 
 # A command submits its jobs again. Nobody would repeat what other clients have been confirmed.
 do_without_unsaved_data() {
-  echo "The last allocation ended without a backup, and this one cannot reach its nodes' data," \
-    "which stays where $folder/kept-data says" >&2
-  if (( $# == 0 )); then
+  echo "The last allocation ended without a whole backup, and this one cannot reach its nodes'" \
+    "data, which stays where $folder/kept-data says" >&2
+  if (( $# == 0 )) && [[ ! -e $folder/partial ]]; then
     echo "Requeue the job on those hosts, or remove $folder/unsaved to give that data up" >&2
     exit 1
   fi
-  echo "The command repeats whatever is not in $backup" >&2
+  (( $# == 0 )) || echo "The command repeats whatever is not in $backup" >&2
   rm "$folder/unsaved" || exit
   list_tasks
 }
@@ -413,6 +414,7 @@ read_time_left
 
 list_tasks
 [[ ! -e $folder/unsaved ]] || can_resume || do_without_unsaved_data "$@"
+rm -f "$folder/partial"
 HARROW_ADDRESS=$(head -5 "$folder/tasks" | addresses)
 export HARROW_ADDRESS
 export HARROW_TOKEN_FILE=$folder/certificates/admin.token HARROW_CA_FILE=$folder/certificates/ca.pem

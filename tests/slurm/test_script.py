@@ -117,3 +117,41 @@ def test_the_data_of_a_failed_command_stays_if_it_cannot_be_backed_up(batch):
     assert len(batch.node_folders()) == 6
     assert all(str(folder) in listed for folder in batch.node_folders())
     assert (batch.folder / "certificates").exists()
+
+
+@pytest.mark.parametrize("hosts", [range(1, 7), range(11, 16)], ids=["same", "other"])
+def test_a_backup_that_lacks_a_file_serves_only_where_the_nodes_data_is_out_of_reach(batch, hosts):
+    before_each(
+        "backup", batch, f'{batch.environment["HARROW_PROGRAM"]} "$@"; echo 1 > limit; exit 1'
+    )
+    job = submit_one(batch.serve())
+    batch.warn()
+    assert batch.exit_code() == 75
+    assert ids_of_jobs(batch.serve(hosts=hosts)) == {job}
+    assert len(batch.node_folders()) == len({*range(1, 7), *hosts})
+
+
+def test_a_task_backs_up_no_cluster_that_was_yet_to_be_restored(batch):
+    batch.environment["HARROW_BACKUP"] = str(batch.top / "saved")
+    job = submit_one(batch.serve())
+    batch.warn()
+    batch.exit_code()
+    batch.environment |= {"SLURM_ARRAY_JOB_ID": "7", "SLURM_ARRAY_TASK_ID": "3"}
+    before_each("restore", batch, "[[ -e begun ]] || { touch begun; exec sleep 1000; }")
+    batch.allocate()
+    eventually((batch.top / "begun").exists)
+    batch.script.kill()
+    batch.script.wait()
+    batch.signal_all(signal.SIGTERM)
+    eventually(lambda: all(note.read_text() for note in batch.folder.glob("notes.*/over")))
+    batch.kill()
+    assert ids_of_jobs(batch.serve()) == {job}
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue: see N1272")
+def test_no_allocation_goes_on_from_a_backup_that_lacks_what_was_confirmed(batch):
+    job = submit_one(batch.serve("sleep", "1000"))
+    batch.kill()
+    batch.allocate("sleep", "1000", hosts=range(11, 16))
+    eventually(lambda: "is ready" in batch.output() or batch.script.poll() is not None)
+    assert batch.script.poll() is not None or job in ids_of_jobs(batch.client())

@@ -1,0 +1,19 @@
+# N1270. The next allocation went on from a backup that lacked a result
+
+Found by an independent test of the Slurm script. The holders of a result were paused during the last backup. The next allocation had the same hosts, but ignored their folders.
+
+## Cause
+
+A backup that had every change counted as saving those folders, though it lacked a file.
+
+## Fix
+
+Only a whole backup does. A partial one serves if the folders are out of reach.
+
+## Test
+
+`test_a_backup_that_lacks_a_file_serves_only_where_the_nodes_data_is_out_of_reach`.
+
+## Cost
+
+None.
