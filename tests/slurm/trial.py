@@ -132,7 +132,7 @@ count_jobs() {{ (source harrow-1/env; echo "done: $($HARROW_PROGRAM jobs | grep 
 
 @pytest.mark.parametrize(
     "event",
-    ["sbatch -p urgent -N 3 --exclusive --mem 900M -o /dev/null --wrap true", "scontrol requeue 1"],
+    ["sbatch -p higher -N 3 --exclusive --mem 900M -o /dev/null --wrap true", "scontrol requeue 1"],
     ids=["preempted", "requeued"],
 )
 def test_a_job_that_slurm_takes_away_is_backed_up_and_goes_on(tmp_path, event):
