@@ -8,7 +8,8 @@
 # tasks, so on fewer hosts raise --ntasks-per-node.
 #
 # However the allocation ends, the cluster is closed and backed up. The nodes' data is deleted only
-# if that succeeds; harrow-JOB/kept-data lists what is not.
+# if that succeeds; harrow-JOB/kept-data lists what is not. The next allocation then needs those
+# hosts: it never goes on from a backup that may lack what was confirmed.
 #
 # Ten minutes before the time limit, it does so and requeues itself. The next allocation restores
 # the backup and runs the command again, whose submissions find their jobs by their idempotency
@@ -40,7 +41,7 @@ export first_port=${HARROW_PORT:-$((20000 + SLURM_JOB_ID % 10 * 100))}
 #     tasks     for each task: its number on its host, the host, its address, its node's folder
 #     voters    the addresses that founded the cluster
 #     unsaved   a copy of `tasks`, while those folders may have changes that no backup has
-#     partial   present if the last backup has every change, but lacks a file of those folders
+#     saved     the backup's folder, once that has taken the place of such folders
 #     ended     the command's exit code, from its end until the job's
 #     notes.*   what an allocation's script and tasks tell each other: see `declare_that`
 export folder=$PWD/harrow-$SLURM_JOB_ID
@@ -50,6 +51,8 @@ if [[ ${SLURM_ARRAY_TASK_ID:-} ]]; then
   job=${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID  # One task's plain id names the whole array.
   [[ -z ${HARROW_BACKUP:-} ]] || backup=${HARROW_BACKUP%/}-$SLURM_ARRAY_TASK_ID
 fi
+# `unsaved` as other jobs see it: a file in the backup's folder, which names this job's.
+export outdated=.outdated-by
 
 ### For the script and its tasks alike
 
@@ -113,15 +116,20 @@ release_data() {
   esac
 }
 
+# Whether another job has gone on from that backup, and has not replaced it.
+outdated_by_other() { [[ -e $1/$outdated && ! $(< "$1/$outdated") -ef $folder ]]; }
+
 # One try, for so many seconds. A job that is slow to save must leave time for copying the others.
 try_backup() {
   local report status to_save=$(($1 > 30 ? $1 / 3 : 7))
   ! is signalled || to_save=0  # The gangs have only just resumed.
   report=$(timeout -s KILL "$1" "$HARROW_PROGRAM" backup "$backup" --close --save-seconds $to_save)
   status=$?
-  # One that lacks a file fails, and so the data stays. But it has every change.
-  [[ -z $report ]] || touch "$folder/partial"
-  (( status != 0 )) || { rm -f "$folder"/{unsaved,partial}; release_data; }
+  if (( status == 0 )); then
+    echo "$backup" > "$folder/saved"
+    (trap '' TERM; rm -f "$folder/unsaved"; outdated_by_other "$backup" || rm -f "$backup/$outdated")
+    release_data
+  fi
   [[ -z $report ]] || echo "$report"
   return $status
 }
@@ -295,17 +303,43 @@ can_resume() {
     (( $(missing_tasks | count_hosts) == 1 && $(count_hosts < "$folder/unsaved") >= 3 ))
 }
 
-# A command submits its jobs again. Nobody would repeat what other clients have been confirmed.
-do_without_unsaved_data() {
-  echo "The last allocation ended without a whole backup, and this one cannot reach its nodes'" \
-    "data, which stays where $folder/kept-data says" >&2
-  if (( $# == 0 )) && [[ ! -e $folder/partial ]]; then
-    echo "Requeue the job on those hosts, or remove $folder/unsaved to give that data up" >&2
+# A command may submit its jobs again, but nobody repeats a revocation or another client's job.
+require_all_that_was_confirmed() {
+  local each
+  for each in "$backup" "$source"; do
+    outdated_by_other "$each" || continue
+    echo "$each may lack what the job of $(< "$each/$outdated") has confirmed."
+    echo "That job is still running, or has ended without a whole backup. Let it finish, or go on"
+    echo "from its nodes' data: see 'If no backup succeeds' in operations.md."
+    echo "To give its changes up, remove $each/$outdated and submit again."
+    exit 1
+  done
+  if [[ -e $folder/unsaved ]]; then
+    can_resume && return
+    echo "The last allocation ended without a whole backup, and this one cannot reach its nodes'" \
+      "data, which stays where $folder/kept-data says. To go on from it, with the same tasks:"
+    echo "    HARROW_PORT=$(sed 1q "$folder/unsaved" | addresses | sed 's/.*://') sbatch --hold" \
+      "--nodelist $(cut -d' ' -f2 "$folder/unsaved" | sort -u | paste -sd,) ...  # as before"
+    echo "    ln -s $folder harrow-NEW_JOB && scontrol release NEW_JOB"
+    echo "To give up what only that data has, revocations too, remove $folder/unsaved and requeue"
+    echo "this job, or remove $backup/$outdated and submit another with HARROW_BACKUP=$backup."
+    exit 1
+  elif read -r each 2> /dev/null < "$folder/saved" && [[ ! -e $each/harrow-backup ]]; then
+    echo "The last allocation's backup is not in $each. Put it back, or remove $folder/saved to"
+    echo "give it up, and requeue the job."
     exit 1
   fi
-  (( $# == 0 )) || echo "The command repeats whatever is not in $backup" >&2
-  rm "$folder/unsaved" || exit
-  list_tasks
+}
+
+# Before the cluster confirms anything. A backup's folder that cannot be written only ever serves
+# as a start.
+mark_as_unsaved() {
+  cp "$folder/tasks" "$notes/tasks" && echo "$folder" > "$notes/folder" || exit
+  if mkdir -p -m 700 "$backup" && [[ -w $backup ]]; then
+    mv -T "$notes/folder" "$backup/$outdated" || exit
+  fi
+  mv "$notes/tasks" "$folder/unsaved" || exit
+  sync "$folder"/{unsaved,} "$backup"/{"$outdated",} 2> /dev/null
 }
 
 live_nodes() {
@@ -346,13 +380,8 @@ start_cluster() {
 
 # Clients of the last allocation may still be trying. They get 503 until the cluster is opened.
 fill_cluster() {
-  local source
   [[ -z $contacts ]] || "$HARROW_PROGRAM" reopen > /dev/null || exit
-  for source in "$backup" "${HARROW_BACKUP:-$backup}"; do
-    [[ -e $source/harrow-backup ]] || continue
-    "$HARROW_PROGRAM" restore "$source" || exit
-    break
-  done
+  [[ ! -e $source/harrow-backup ]] || "$HARROW_PROGRAM" restore "$source" || exit
 }
 
 # Requeues the job just before its limit, should the script itself hang, as on a shared folder.
@@ -413,8 +442,9 @@ read_time_left
 "$HARROW_PROGRAM" certificates "$folder/certificates" > /dev/null || exit
 
 list_tasks
-[[ ! -e $folder/unsaved ]] || can_resume || do_without_unsaved_data "$@"
-rm -f "$folder/partial"
+source=$backup
+[[ -e $backup/harrow-backup ]] || source=${HARROW_BACKUP:-$backup}
+require_all_that_was_confirmed >&2
 HARROW_ADDRESS=$(head -5 "$folder/tasks" | addresses)
 export HARROW_ADDRESS
 export HARROW_TOKEN_FILE=$folder/certificates/admin.token HARROW_CA_FILE=$folder/certificates/ca.pem
@@ -422,7 +452,7 @@ start_cluster
 fill_cluster
 
 trap 'cancelled=1; declare_that signalled' TERM
-cp "$folder/tasks" "$notes/tasks" && mv "$notes/tasks" "$folder/unsaved" || exit
+mark_as_unsaved
 served=1
 "$HARROW_PROGRAM" reopen > /dev/null || exit
 cat > "$folder/env" <<END

@@ -8,11 +8,11 @@ A backup that had every change counted as saving those folders, though it lacked
 
 ## Fix
 
-Only a whole backup does. A partial one serves if the folders are out of reach.
+Only a whole backup does. A partial one still served if the folders were out of reach, until [N1272](N1272-an-older-backup-after-a-kill.md).
 
 ## Test
 
-`test_a_backup_that_lacks_a_file_serves_only_where_the_nodes_data_is_out_of_reach`.
+`test_a_backup_that_lacks_a_file_does_not_stand_in_for_the_nodes_data`.
 
 ## Cost
 

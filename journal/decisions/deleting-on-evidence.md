@@ -66,8 +66,9 @@ The lists below were made by searching the sources for every call that removes a
 |---|---|---|
 | `harrow.sbatch`, `stop_node` | A node's folder | The note `disposable`. It is written when `backup --close` has exited with 0, or if the cluster began empty and was never opened to clients. |
 | `take_down` | The certificates | `kept-data` lists no folder, and the job is not requeued. A backup needs none. |
-| `try_backup` | The mark `unsaved`, after which the next allocation starts from the backup | A closing backup was written. If it lacks a file, the folders still stay. |
-| `do_without_unsaved_data` | The same mark, only for a job with a command | None: the command repeats its submissions. It says so, and the folders stay. |
+| **`try_backup`** | The marks `unsaved` and `.outdated-by`, after which an allocation may start from the backup | `backup --close` has exited with 0. One that lacks a file is not enough ([N1270](../bugs/N1270-went-on-from-a-partial-backup.md)). |
+| **`take_over`** | Makes a backup in the script's place | `unsaved` shows that the cluster has served, and so was restored ([N1271](../bugs/N1271-an-empty-cluster-was-backed-up.md)). |
+| **`require_all_that_was_confirmed`** | Lets an allocation serve | It has the folders that `unsaved` lists. Or there is no such mark, of this job or another, and the backup that was made is there. Only the operator gives data up ([N1272](../bugs/N1272-an-older-backup-after-a-kill.md)). |
 | `start_cluster` | Runs `recover` on kept folders | At most two of them, or those of one host in three, are missing. |
 | `backup::Writer::write` | Confirms a backup | Every file and the head are synced, as are the folders made for it. Nothing was put back from the archive meanwhile. Each job that it lacks something of is named. With `--close`, the turn and the closure have stood since before the first read. |
 | `Writer::commit` | Replaces the head, and deletes the files that it does not name | A fresh listing has every file of the new head. The old head is the one that was compared with the cluster, and whatever it had more of is carried over. The turn stands. |

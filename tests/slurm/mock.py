@@ -82,11 +82,19 @@ class BatchJob:
             )
         self.allocations += 1
 
-    def serve(self, *command: str, **options: Any) -> harrow.Client:
+    def gets_ready(self, *command: str, **options: Any) -> bool:
         self.allocate(*command, **options)
         eventually(lambda: "is ready" in self.output() or self.script.poll() is not None)
-        assert "is ready" in self.output()
+        return "is ready" in self.output()
+
+    def serve(self, *command: str, **options: Any) -> harrow.Client:
+        assert self.gets_ready(*command, **options)
         return self.client()
+
+    def refusal(self, *command: str, **options: Any) -> str:
+        """What an allocation says that must not serve."""
+        assert not self.gets_ready(*command, **options) and self.exit_code() == 1
+        return self.output()
 
     def client(self, token: str = "", **options: Any) -> harrow.Client:
         addresses = [line.split()[2] for line in (self.folder / "tasks").read_text().splitlines()]

@@ -69,8 +69,7 @@ def test_it_requeues_though_the_backup_hangs_and_goes_on_from_the_nodes_data(bat
     kept = batch.node_folders()
     assert len(kept) == 6
 
-    batch.allocate(hosts=range(11, 17))
-    assert batch.exit_code() == 1 and "cannot reach its nodes' data" in batch.output()
+    assert "cannot reach its nodes' data" in batch.refusal(hosts=range(11, 17))
 
     client = batch.serve()
     assert ids_of_jobs(client) == {job} and batch.node_folders() == kept
@@ -119,16 +118,15 @@ def test_the_data_of_a_failed_command_stays_if_it_cannot_be_backed_up(batch):
     assert (batch.folder / "certificates").exists()
 
 
-@pytest.mark.parametrize("hosts", [range(1, 7), range(11, 16)], ids=["same", "other"])
-def test_a_backup_that_lacks_a_file_serves_only_where_the_nodes_data_is_out_of_reach(batch, hosts):
+def test_a_backup_that_lacks_a_file_does_not_stand_in_for_the_nodes_data(batch):
     before_each(
         "backup", batch, f'{batch.environment["HARROW_PROGRAM"]} "$@"; echo 1 > limit; exit 1'
     )
     job = submit_one(batch.serve())
     batch.warn()
     assert batch.exit_code() == 75
-    assert ids_of_jobs(batch.serve(hosts=hosts)) == {job}
-    assert len(batch.node_folders()) == len({*range(1, 7), *hosts})
+    assert "cannot reach its nodes' data" in batch.refusal(hosts=range(11, 16))
+    assert ids_of_jobs(batch.serve()) == {job} and len(batch.node_folders()) == 6
 
 
 def test_a_task_backs_up_no_cluster_that_was_yet_to_be_restored(batch):
@@ -148,10 +146,25 @@ def test_a_task_backs_up_no_cluster_that_was_yet_to_be_restored(batch):
     assert ids_of_jobs(batch.serve()) == {job}
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue: see N1272")
 def test_no_allocation_goes_on_from_a_backup_that_lacks_what_was_confirmed(batch):
-    job = submit_one(batch.serve("sleep", "1000"))
+    batch.environment["HARROW_BACKUP"] = str(batch.top / "saved")
+    jobs = {submit_one(batch.serve("sleep", "1000"))}
+    batch.warn()
+    batch.exit_code()
+    jobs.add(submit_one(batch.serve("sleep", "1000")))
     batch.kill()
-    batch.allocate("sleep", "1000", hosts=range(11, 16))
-    eventually(lambda: "is ready" in batch.output() or batch.script.poll() is not None)
-    assert batch.script.poll() is not None or job in ids_of_jobs(batch.client())
+    assert "--nodelist h1,h2,h3,h4,h5,h6 " in batch.refusal("sleep", "1000", hosts=range(11, 16))
+
+    batch.environment["SLURM_JOB_ID"] = "8"
+    assert f"may lack what the job of {batch.folder} has" in batch.refusal("sleep", "1000")
+
+    # As the first refusal advises.
+    batch.environment["SLURM_JOB_ID"] = "9"
+    (batch.top / "harrow-9").symlink_to(batch.folder)
+    assert ids_of_jobs(batch.serve("sleep", "1000")) == jobs
+    batch.warn()
+    assert batch.exit_code() == 75 and not batch.node_folders()
+    assert not (batch.top / "saved/.outdated-by").exists()
+
+    (batch.top / "saved").rename(batch.top / "moved")
+    assert "backup is not in" in batch.refusal("sleep", "1000")
