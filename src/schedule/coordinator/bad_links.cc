@@ -88,11 +88,18 @@ std::vector<BadlyLinked> judge_links(const std::vector<LinkTime>& links,
 }
 
 std::set<NodeId> testers_to_confirm(std::vector<LinkTime> links,
-                                    const std::vector<BadlyLinked>& blamed) {
-  const auto was_crowded = [&](const BadlyLinked& one) {
-    return std::cmp_greater(std::ranges::count(links, one.node, &LinkTime::to), kMostTestersOfOne);
+                                    const std::vector<BadlyLinked>& blamed, bool network_was_slow) {
+  const auto is_in_doubt = [&](const BadlyLinked& one) {
+    const auto was_cut_short = [&](const LinkTime& link) {
+      return (link.from == one.node || link.to == one.node) && link.time >= kEchoLimit &&
+             std::ranges::none_of(links, [&](const LinkTime& back) {
+               return back.from == link.to && back.to == link.from && back.time < kEchoLimit;
+             });
+    };
+    return network_was_slow || std::ranges::none_of(links, was_cut_short) ||
+           std::cmp_greater(std::ranges::count(links, one.node, &LinkTime::to), kMostTestersOfOne);
   };
-  if (std::ranges::none_of(blamed, was_crowded)) return {};
+  if (std::ranges::none_of(blamed, is_in_doubt)) return {};
   std::ranges::sort(links, std::greater(), &LinkTime::time);
   std::set<NodeId> testers;
   for (const BadlyLinked& one : blamed) {

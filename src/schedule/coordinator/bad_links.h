@@ -25,11 +25,12 @@ std::vector<BadlyLinked> judge_links(const std::vector<LinkTime>& links,
                                      const std::set<NodeId>& members,
                                      const std::function<int(const NodeId&)>& doubt);
 
-// A node that a crowd has tested at once may have been slowed by the test itself. If one of
-// `blamed` was, these few should test again: the blamed, and those who found them slowest.
-// Otherwise none.
+// A verdict is in doubt if a crowd tested its node at once, which may itself have slowed it. So it
+// is if the whole network may have recovered while one member after another tested it: it was slow
+// at the last test, or each of the node's links got its echoes through for one of its ends. Then
+// these few should test again: the blamed, and those who found them slowest. Otherwise none.
 std::set<NodeId> testers_to_confirm(std::vector<LinkTime> links,
-                                    const std::vector<BadlyLinked>& blamed);
+                                    const std::vector<BadlyLinked>& blamed, bool network_was_slow);
 
 // Whether most links are so fast that neither the network nor the hosts' load can hold up a gang.
 bool links_are_fast(const std::vector<LinkTime>& links);

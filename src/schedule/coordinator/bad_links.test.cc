@@ -37,13 +37,22 @@ auto around(std::string faulty, double seconds) {
   };
 }
 
+TEST(BadLinks, WhatARecoveringNetworkWouldAlsoShowIsConfirmed) {
+  const std::vector<BadlyLinked> suspect{{{"a"}}};
+  const auto taking = [](double time) { return tested("abcdef", "abcdef", around("a", time)); };
+  EXPECT_EQ(testers_to_confirm(taking(1), suspect, false).size(), 6);
+  EXPECT_EQ(testers_to_confirm(taking(10), suspect, true).size(), 6);
+}
+
 TEST(BadLinks, WhatACrowdFindsOfOneNodeIsConfirmedByAFew) {
   const std::string crowd = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMN";
   const std::vector<BadlyLinked> suspect{{{"a"}}};
-  EXPECT_TRUE(testers_to_confirm(tested("abcdef", "abcdef", around("a", 10)), suspect).empty());
+  EXPECT_TRUE(
+      testers_to_confirm(tested("abcdef", "abcdef", around("a", 10)), suspect, false).empty());
 
   std::string few;
-  for (const NodeId& id : testers_to_confirm(tested(crowd, "abcdef", around("a", 10)), suspect))
+  for (const NodeId& id :
+       testers_to_confirm(tested(crowd, "abcdef", around("a", 10)), suspect, false))
     few += id.value;
   EXPECT_EQ(few.size(), 9);
   EXPECT_EQ(blamed(tested(few, "abcdef", around("a", 10)), crowd), "a");

@@ -169,12 +169,14 @@ void GangMonitor::take_pace(Gang& gang) {
   health.collapsed_for = collapsed ? health.collapsed_for + window : Seconds{};
   if (!collapsed && !job_.faults.has_rested()) job_.held_up_since.reset();
   health.idle_for = idle ? health.idle_for + window : Seconds{};
+  if (!idle) health.fast_since.reset();
   health.still_for = work > 0 || !gang.has_task() ? Seconds{} : health.still_for + window;
   health.window_began = job_.now;
   health.before_window = costs;
   health.looks = health.idle_looks = 0;
   if (health.ailing) return;
   health.vain_tests = 0;
+  health.network_was_slow = false;
   health.test_due = job_.now;
   for (GangMember& member : gang.members) member.bad_link.clear();
 }
@@ -224,10 +226,13 @@ bool GangMonitor::has_bad_link(Gang& gang) {
   };
   const auto ids = std::views::keys(members);
   const std::vector<BadlyLinked> blamed = judge_links(links, {ids.begin(), ids.end()}, doubt);
+  const bool fast = links_are_fast(links);
+  const bool network_was_slow = std::exchange(health.network_was_slow, blamed.empty() && !fast);
+  health.fast_since = fast ? std::optional(health.fast_since.value_or(job_.now)) : std::nullopt;
   // Where all links or processors are overloaded, every gang's tests would only add to that.
-  if (blamed.empty() && !links_are_fast(links))
+  if (health.network_was_slow)
     health.spared_until = job_.now + kRarerTestsInOverload * (health.test_due - job_.now);
-  if (!confirms) health.testers = testers_to_confirm(links, blamed);
+  if (!confirms) health.testers = testers_to_confirm(links, blamed, network_was_slow);
   if (!health.testers.empty()) {
     health.testing_since = job_.now;
     ++health.tests;
@@ -250,8 +255,11 @@ bool GangMonitor::has_bad_link(Gang& gang) {
     }
   }
   left += broken;
-  // New connections get through where the gang's own do not.
-  broken |= blamed.empty() && health.idle_for >= kIdleLimit && links_are_fast(links) &&
+  // New connections get through where the gang's own do not. Only idleness between two tests that
+  // found fast links shows that, since before the first the whole network may have been slow.
+  const bool stayed_idle =
+      health.fast_since && health.window_began - *health.fast_since >= kPaceWindow;
+  broken |= blamed.empty() && stayed_idle && health.idle_for >= kIdleLimit &&
             job_.faults.may_regroup_on_a_guess();
   if (!broken && blamed.empty() && health.vain_tests == 1) {
     spdlog::info("job {}: gang {} is slow to advance or to save, with no link to blame", job_.id,

@@ -352,6 +352,21 @@ TEST_F(Standstill, ASlowNetworkOrAnOverloadedHostMovesNoJob) {
   }
 }
 
+TEST_F(Standstill, ASlowNetworkBreaksNoGangWheneverItRecovers) {
+  for (const double slowness : {300.0, 3000.0}) {
+    for (std::uint64_t seed = 0; seed < 300; ++seed) {
+      const Seconds lasts{0.2 * seed};
+      start(7, seed);
+      const JobId job = run(long_job(7, 7));
+      cluster_->world().network_slowness = slowness;
+      pass(lasts);
+      cluster_->world().network_slowness = 1;
+      pass(Seconds{20});
+      EXPECT_EQ(status(job).progress.recoveries, 0u) << slowness << " for " << lasts.count();
+    }
+  }
+}
+
 TEST_F(Standstill, ANightOn512SoundNodesMovesNoJobForBeingStuck) {
   start(512);
   for (Rank user = 0; user < 40; ++user) {
