@@ -64,14 +64,14 @@ def plan_sweep(network: Network, rng: Random) -> tuple[dict, harrow.Plan]:
             setting["nodes"] += 1
 
 
-def compare(seed: int, nodes: int | None = None) -> Comparison:
+def compare(seed: int, nodes: int | None = None, search_seed: int = 0) -> Comparison:
     network = draw(seed)
     setting, sweep = plan_sweep(network, Random(f"cluster {seed}"))
     if nodes:
         setting["nodes"] = nodes
         sweep = plan_of(network, optimize=network.ssa_path(), **setting)
     try:
-        plan = plan_of(network, **setting)
+        plan = plan_of(network, seed=search_seed, **setting)
     except harrow.Refused:
         return Comparison(seed, network.name, setting, math.inf, 0)
     by_flops = setting["objective"] == "flops"

@@ -15,9 +15,19 @@ After 45 s of processor time, the layout takes the first program that fits, give
 
 The limit was first by the clock. An independent test then paused a planner for 47 s, and a job that fits in slices was refused for good.
 
+## The dense search ignored the budget too
+
+On busy cores the case still took 54 and 74 s. A profile put 90% of that in dense layouts that failed. Each of the four searches that precede a refusal proposed four orders of nearly the same widths.
+Each layout took 2 s, to find that a node would need 20 to 30 times its memory.
+
+Once the user's budget is spent, an order is now not laid out if an earlier miss, scaled by how much narrower this order is, still needs six times the memory. The advice also looks at the deadline between its two layouts.
+For 88 lattices, circuits and products on tight clusters, with no budget at all, the predicted times and the refusals are as before.
+
+Remembering only identical orders was not built, since the searches' orders differ in their details. Fewer searches would refuse jobs whose first sweep went wrong.
+
 ## Tests
 
-`PrepareJob.ASymmetricNetworkThatIsRefusedIsSearchedOnce` and `LayOutInSectors.AfterTheDeadlineItSlicesNoFurtherButStillPlansWhatFits`.
+`PrepareJob.ASymmetricNetworkThatIsRefusedIsSearchedOnce`, `LayOutInSectors.AfterTheDeadlineItSlicesNoFurtherButStillPlansWhatFits` and `MakePlan.AShortBudgetIsNotSpentAgainAndAgainOnOrdersThatAreFarTooWide`. Each fails without its part of the fix.
 
 ## Cost
 

@@ -81,4 +81,4 @@ We took three. Only the idle time, or 2.5% of the night, is plainly its gain, si
 | More checkpoints, to lose less at a kill | By Young's rule they would cost more than they save. Not built. |
 
 **A cliff came to light.** The hand sweep of `bench/run cliffs`' seed 170420 now fits 13 nodes, not 14, so its test moved to a smaller cluster. There the search finds only a sliced order, at three times the sweep's time, as it did before these changes.
-Two more searches did not help, though another seed does. The test now names its 14 nodes, and 13 are an expected failure.
+That has since been mended: see [N1481](../bugs/N1481-one-futile-search-ended-planning.md).

@@ -210,7 +210,7 @@ class Planner {
       return plan ? plan->plan.min_nodes : 0;
     };
     const Rank nodes = fewest_of(sectors::kMostAdvisedGrowth * profile_.nodes);
-    if (nodes <= profile_.nodes || fewest_of(nodes) == 0) throw;
+    if (nodes <= profile_.nodes || layout_deadline_.passed() || fewest_of(nodes) == 0) throw;
     throw Refused("with its symmetry, {} nodes of {} would fit it. Without, {}", nodes,
                   format_bytes(*profile_.memory), refusal.what());
   }
@@ -263,11 +263,13 @@ class Planner {
     if (options_.budget) return search_deadline_.elapsed() < *options_.budget;
     const Seconds run_time((best_ ? best_ : found_.nearest)->score.seconds);
     const Seconds budget = kBudgetShare * options_.share * run_time;
-    // The next search looks for orders of another kind. It is likely to mend what was lost, unless
-    // the last one has failed to.
-    if (acceptable && searches_without_gain_ == 0) {
+    // The next search looks for orders of another kind, and may mend what was lost. Once one has
+    // failed to, that is worth only the job's own share of the time.
+    if (acceptable) {
       const double lost_share = 1 - expected_seconds() / best_->score.seconds;
-      const Seconds worth = worth_of_run(best_time_, scoring_.cores(), options_);
+      const Seconds worth = searches_without_gain_ == 0
+                                ? worth_of_run(best_time_, scoring_.cores(), options_)
+                                : options_.share * best_time_;
       if (found_.spent < lost_share * worth) return true;
     }
     return found_.spent < (acceptable ? budget : std::max(budget, kLeastBudgetToRefuse));
@@ -371,9 +373,25 @@ class Planner {
 
   std::optional<Plan> lay_out_as_it_is(Candidate& finalist) {
     if (!slice_as_asked(finalist, 0) || !scoring_.might_fit(finalist.totals)) return std::nullopt;
-    std::optional<Plan> plan = lay_out_candidate(finalist).plan;
-    if (!plan) found_.spent += kFailedLayoutTimePerTensor * graph_.size();
-    return plan;
+    if (is_over_budget_and_in_vain(finalist.totals)) return std::nullopt;
+    LayoutOutcome outcome = lay_out_candidate(finalist);
+    if (outcome.plan) return std::move(outcome.plan);
+    found_.spent += kFailedLayoutTimePerTensor * graph_.size();
+    misses_.emplace_back(finalist.totals, outcome.shortfall);
+    return std::nullopt;
+  }
+
+  // Until some order fits, planning outlasts the user's budget. But then it lays out none that
+  // would miss by far, to judge by one that has missed and by how much narrower this one is.
+  bool is_over_budget_and_in_vain(const Totals& totals) const {
+    if (!options_.budget || found_.spent < *options_.budget || !profile_.memory) return false;
+    return std::ranges::any_of(misses_, [&](const auto& miss) {
+      auto [missed, shortfall] = miss;
+      shortfall.node_bytes /= std::exp2(
+          std::max({0.0, missed.width - totals.width, missed.peak_width - totals.peak_width,
+                    missed.least_peak_width - totals.least_peak_width}));
+      return totals.has_large_operand >= missed.has_large_operand && is_far(shortfall);
+    });
   }
 
   // Slices one bit more at a time until a layout fits. After the deadline it takes 2, 4, 8 bits at
@@ -453,8 +471,9 @@ class Planner {
   double least_cost_ = INFINITY;   // By cost_of().
   Seconds best_time_{};            // By its layout.
   std::size_t searches_without_gain_ = 0;
-  std::optional<Plan> plan_;  // Its plan, unless that was put aside,
-  std::string encoded_plan_;  // to here.
+  std::vector<std::pair<Totals, Shortfall>> misses_;  // The layouts that did not fit.
+  std::optional<Plan> plan_;                          // Its plan, unless that was put aside,
+  std::string encoded_plan_;                          // to here.
 };
 
 }  // namespace

@@ -3,6 +3,7 @@
 
 #include "base/confinement.h"
 #include "base/error.h"
+#include "base/hang_detection/tick.h"
 #include "plan/geometry.h"
 #include "plan/plan.h"
 #include "plan/testing/networks.h"
@@ -94,6 +95,19 @@ TEST(MakePlan, RefusesEnvironmentsThatAreBeyondAnyMachine) {
                          .snapshot_disk = 8 * GiB}),
                 HasSubstr("makes a tensor of"));
   }
+}
+
+// Ticks count the work of layouts alike on any machine.
+TEST(MakePlan, AShortBudgetIsNotSpentAgainAndAgainOnOrdersThatAreFarTooWide) {
+  const Network network = peps_norm(Lattice::kSquare, 13, 30);
+  const auto work_to_refuse = [&](const std::optional<SsaPath>& path) {
+    const std::uint64_t before = hang_detection::own_ticks;
+    EXPECT_THAT(refusal(network, {.nodes = 6, .memory = 128 * MiB},
+                        {.budget = Seconds(), .path = path, .environments = network.inputs}),
+                HasSubstr("such nodes would fit it"));
+    return hang_detection::own_ticks - before;
+  };
+  EXPECT_LT(work_to_refuse({}), 3 * work_to_refuse(path_in_given_order(network)));
 }
 
 // The environments of a trace of three matrices of 2^27 x 2^27, each made from three small ones.

@@ -9,6 +9,10 @@
 
 namespace harrow {
 
+bool is_far(const Shortfall& shortfall) {
+  return shortfall.node_bytes > layout::kFarShortfall * static_cast<double>(shortfall.allowance);
+}
+
 std::string describe(const Shortfall& shortfall, const ClusterProfile& profile) {
   const std::string need = fmt::format("step {} makes a tensor of {}", shortfall.step,
                                        format_bytes(shortfall.tensor_bytes));

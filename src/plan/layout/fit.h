@@ -17,6 +17,9 @@ struct Shortfall {
   std::optional<Rank> nodes;  // So many such nodes would fit it. None if no number would.
 };
 
+// Whether other blocks, or another order of the same width, have no chance to make up for it.
+bool is_far(const Shortfall& shortfall);
+
 // The shortfall as a sentence for the user.
 std::string describe(const Shortfall& shortfall, const ClusterProfile& profile);
 

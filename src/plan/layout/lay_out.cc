@@ -228,11 +228,13 @@ class Search {
 
   bool hurried() const { return best_ && (deadline_.passed() || has_outlasted_its_worth()); }
 
-  // If one tensor outweighs the whole gang, a further search only sharpens the refusal's figures.
+  // A tensor that outweighs the whole gang may still fit, if it exists only within a phase. But if
+  // the programs so far miss by far too, a further search only sharpens the refusal's figures.
   bool is_late_and_in_vain() const {
     const std::optional<Bytes> each = allowance(problem_.profile);
     const double widest = problem_.widest * size_of(problem_.network.element);
-    return !best_ && each && widest > 1.0 * *each * problem_.most_nodes && deadline_.passed();
+    return !best_ && each && widest > 1.0 * *each * problem_.most_nodes &&
+           is_far(miss_.shortfall()) && deadline_.passed();
   }
 
   // Tuning the multiplies of a long program takes a hundred builds, which may outlast a short job.

@@ -202,6 +202,20 @@ TEST(LayOut, AShortfallSaysHowManyNodesWouldFit) {
   EXPECT_TRUE(lay_out(example, cluster(*layout.shortfall.nodes, 64 * MiB)).plan);
 }
 
+// A norm is widest between a ket and its bra, where only one block at a time has that width.
+TEST(LayOut, AnOrderThatIsWiderThanItsGangAndFitsStillDoesAfterTheDeadline) {
+  using namespace order::testing;
+  const ClusterProfile profile = cluster(8, 64 * MiB);
+  for (const Network& network :
+       {peps_norm(Lattice::kSquare, 11, 8), peps_norm(Lattice::kCylinder, 10, 8)}) {
+    const SsaPath path = path_in_given_order(network);
+    EXPECT_GT(std::exp2(cost_of(network, path).width) * sizeof(Complex),
+              profile.nodes * gang_allowance(64 * MiB));
+    for (const Deadline& deadline : {Deadline(), Deadline(Seconds(), {})})
+      EXPECT_TRUE(harrow::lay_out(network, path, {}, profile, {}, deadline).plan);
+  }
+}
+
 TEST(LayOut, AHopelessOrderIsAShortfall) {
   const LayoutOutcome layout = lay_out(layout::strip_example(60, 70, 4), {});
   EXPECT_FALSE(layout.plan);

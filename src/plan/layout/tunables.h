@@ -102,6 +102,9 @@ inline constexpr Bytes kLeastPoolBytes = 256 * KiB;
 inline constexpr double kMemorySlack = 1.2;
 // A tensor this small stays in cache, so one node gains nothing by cutting it into blocks.
 inline constexpr double kCacheElements = 0x1p15;
+// A program that needs so many times a node's memory needs it for its tensors. Its workspace and
+// windows, which smaller blocks would shrink, are a few blocks of at most a quarter of that memory.
+inline constexpr double kFarShortfall = 6;
 // The search for a block size ends after so many in a row that were not better by this factor.
 inline constexpr int kBlockSizeFailures = 2;
 inline constexpr double kWorthwhileGain = 1.002;
