@@ -69,6 +69,8 @@ So after a reboot, a quick disk too reads only 2 MiB at a time until something l
 | only writes paced | 2 | 60, 100 | 13, 37 | 1 |
 | **reads too** | 13 | 49 to 76 | 2.3 to 5.5 | 0 |
 
+A file that is sent without TLS goes through `sendfile`, which at first passed this rule by. It now sends at most a MiB a call, and fetches that in the same way (`Http.EachPartOfAFileThatIsSentIsReadInItsTurn`).
+
 Reads do not move the queue's window, since a disk may read far faster than it writes. Only turning the readahead off was not built: each small read would then wait for the disk, and many readers would still fill its queue.
 
 ## A starved host
@@ -100,7 +102,6 @@ A running gang now grows only up to the host's busy limit. The coordinator also 
 
 ## Left
 
-- A file that is sent without TLS goes through `sendfile`, whose reads are not paced.
 - A file that is written out of order, as a transposed result is, is paced only when it is synced. The kernel may write it back before that, all at once.
 - Nodes in containers with separate `/dev/shm`, or on two partitions of one disk, have separate queues. So, 63 times in 64, have two clusters, since a paused saver of one held up the other for up to 4 s.
 - On a starved host a healthy member can be taken for a straggler, once by a factor of 26. Its gang then saves and regroups for nothing, though it does not break. That may be why one gang of 256 on five cores had not ended after five minutes; its logs were not kept.

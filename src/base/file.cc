@@ -66,6 +66,11 @@ void set_read_ahead(ReadAhead function) {
   read_ahead = function;
 }
 
+void prepare_to_read(const File& file, Bytes offset, Bytes size) {
+  for (Bytes ahead = round_up(offset, MiB); read_ahead && ahead < offset + size; ahead += MiB)
+    read_ahead.load()(file, ahead, MiB);
+}
+
 File::File(Path path, int flags) : path_(std::move(path)) {
   if (scratch::holds(path_)) {
     scratch_ = (flags & O_CREAT) != 0 ? scratch::create(path_) : scratch::find(path_);
@@ -125,8 +130,7 @@ void File::read(Bytes offset, std::span<std::byte> into) const {
   while (!into.empty()) {
     heed_confinement();
     const Bytes piece = piece_of(into.size());
-    for (Bytes ahead = round_up(offset, MiB); read_ahead && ahead < offset + piece; ahead += MiB)
-      read_ahead.load()(*this, ahead, MiB);
+    prepare_to_read(*this, offset, piece);
     const ssize_t count = ::pread(descriptor_, into.data(), piece, offset);
     if (count < 0 && errno == EINTR) continue;
     if (count < 0) fail("read", path_);

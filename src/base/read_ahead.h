@@ -5,9 +5,12 @@
 
 namespace harrow {
 
-// Called on the reader's thread with each MiB of a file whose first byte File::read is about to
-// read. The MiB may pass the file's end. It may block.
+// Called on the reader's thread with each MiB of a file whose first byte is about to be read. The
+// MiB may pass the file's end. It may block.
 using ReadAhead = void (*)(const File& file, Bytes offset, Bytes size);
 void set_read_ahead(ReadAhead function);
+
+// Makes those calls for this range. File::read does so itself.
+void prepare_to_read(const File& file, Bytes offset, Bytes size);
 
 }  // namespace harrow

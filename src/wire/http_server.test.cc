@@ -7,6 +7,7 @@
 #include <random>
 #include <thread>
 
+#include "base/read_ahead.h"
 #include "wire/call.h"
 
 namespace harrow {
@@ -137,6 +138,18 @@ TEST_F(Http, FilesStreamBothWaysWithRanges) {
   EXPECT_EQ(client.send({.to = address, .target = "/file", .range = {{5, 9}}}).body,
             content.substr(5, 9));
   EXPECT_EQ(client.send({.to = address, .target = "/file", .range = {{GiB, 9}}}).status, 416);
+}
+
+TEST_F(Http, EachPartOfAFileThatIsSentIsReadInItsTurn) {
+  static std::atomic<unsigned> paced;  // A bit for each MiB.
+  paced = 0;
+  write_file_durably(folder.path() / "file", std::string(3 * MiB + 3, 'x'));
+  set_read_ahead([](const File& file, Bytes offset, Bytes) {
+    if (file.path().filename() == "file") paced |= 1u << offset / MiB;
+  });
+  client.send({.to = address, .target = "/file", .sink = sink_to_file(folder.path() / "copy")});
+  set_read_ahead(nullptr);
+  EXPECT_EQ(paced, 0b1111);
 }
 
 TEST_F(Http, AFileThatDoesNotMatchItsDigestNeverArrivesWhole) {

@@ -14,6 +14,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/read_ahead.h"
 
 namespace harrow {
 namespace {
@@ -139,6 +140,8 @@ std::size_t Socket::write(std::span<const iovec> from) {
 }
 
 std::size_t Socket::write(const File& file, Bytes offset, Bytes size) {
+  size = std::min(size, MiB);  // Or it would wait for the disk to read far ahead of the socket.
+  prepare_to_read(file, offset, size);
   off_t position = offset;
   return moved(::sendfile(descriptor_, file.descriptor(), &position, size));
 }
