@@ -14,15 +14,19 @@ The search's last comparison used the same product, and the second run used the 
 - `mirror_holds` tests every mirror, bosonic too, against the definition and with none of the search's code. If it fails, the job runs in sectors without the mirror. The search's mistake alone would now cost only the saving.
 - A member checks the weights and operators of a fermionic mirrored plan before it runs it (`require_sound_mirror`). A wrong plan of format 7, stored or made by an older node, fails with a message that asks for the job again.
 
-A wrong *real form* of format 7 cannot be recognised, since its leaves have replaced the user's.
+A wrong *real form* of format 7 cannot be computed again, nor even be told from a right one: its leaves have replaced the user's, and (1, i) has left the same as (1, 0).
+So such a job goes on only if its leaves show that it had nothing to lose (`may_have_lost_imaginary_parts`): it has no symmetry, or is parted, or each site has just the zeros of a bare norm. Any other fails, on a member and on the node that adds it up.
+Our own real forms carry a label, which older nodes ignore. An added field would have kept them from running the plan.
 
 ## Tests
 
 `test_a_fermionic_norm_may_have_complex_weights_and_factors`, of which six cases failed before; `MirrorCheck.*` and `OlderMirrors.AStoredPlanThatHalvesAnImaginaryFactorIsNotRun`.
+`tests/test_older_work.py` restores a backup of format 7 with two wrong real forms, which were reported as done before, and two right ones.
 
 ## Cost
 
 Planning a symmetric norm reads its tensors twice more. A norm with a complex weight takes twice the memory, as it always did for bosons.
+A right real form of format 7 fails too if it is symmetric and has further zeros, as from a real weight, an operator on two sites, or a U(1) charge.
 
 ## What failed
 

@@ -138,11 +138,14 @@ struct Headway {
 };
 
 struct Finished {
+  static constexpr std::size_t kFirstFields = 5;
+
   std::uint64_t serial = 0;
   Content sum = Content();          // Of a task.
   std::optional<JobResult> result;  // Of the assembly.
   std::vector<JobCosts> costs;      // By rank, since the gang began.
-  std::uint32_t next_run = 0;       // Of an assembly with no result: the run that it needs.
+  std::uint32_t next_run = 0;       // Of an assembly with no result: the run that it needs,
+  std::vector<std::uint64_t> sums_to_repeat;  // or else the tasks whose sums it does not trust.
 };
 
 struct Failure {

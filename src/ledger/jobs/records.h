@@ -34,9 +34,12 @@ struct BlobRecord {
 
 // A sum or a result: in the ledger itself if it is small, and otherwise a blob.
 struct Content {
+  static constexpr std::size_t kFirstFields = 3;
+
   std::string bytes;
   std::optional<BlobRecord> blob;
   std::uint64_t fingerprint = 0;  // Of a sum, as it left memory: see execute/range_sum.h.
+  bool stable_mirror = false;  // Of a mirrored plan's sum: no member of format 7 had a part in it.
 };
 
 // How large a part of a job's blocks a node has memory for: see schedule/rooms.h.

@@ -19,6 +19,7 @@
 #include "node/accept/splitting.h"
 #include "node/tunables.h"
 #include "plan/order/tunables.h"
+#include "plan/sectors/older_mirrors.h"
 #include "plan/sectors/tunables.h"
 
 namespace harrow {
@@ -118,6 +119,7 @@ Plan plan_real_or_as_given(Network network, LeafFile& leaf_file, const Submissio
   Plan plan = find_plan(real->network, request, planning);
   plan.complex_result = real->complex_result;
   plan.given_network = given;
+  vouch_for_real_form(plan);
   const auto checks_for = [&](const Plan& plan) { return choose_checks(plan, leaf_file, goal); };
   return finish(std::move(plan), checks_for, submission, planning);
 }

@@ -1,9 +1,22 @@
 #include "plan/sectors/older_mirrors.h"
 
 #include "base/error.h"
+#include "network/norms/older_forms.h"
 #include "network/symmetry/mirror_check.h"
 
 namespace harrow {
+namespace {
+
+bool is_older_real_form(const Plan& plan) {
+  return plan.complex_result == ComplexResult::kRealPart && plan.given_network.empty() &&
+         plan.network.labels.empty();
+}
+
+bool has_signed_mirror(const Plan& plan) {
+  return plan.program.is_mirrored() && !plan.program.charges.phases.empty();
+}
+
+}  // namespace
 
 Plan search_for_format(std::uint32_t format, PlanOptions options, bool is_checked,
                        const std::function<Plan(PlanOptions)>& search) {
@@ -24,9 +37,24 @@ Plan search_for_format(std::uint32_t format, PlanOptions options, bool is_checke
   return search(std::move(options));
 }
 
+// They refuse a plan with an added field, but never look at its labels.
+void vouch_for_real_form(Plan& plan) {
+  plan.network.labels = {"hermitian"};
+}
+
+bool may_have_unsound_mirror(const Plan& plan) {
+  return is_older_real_form(plan) || has_signed_mirror(plan);
+}
+
 void require_sound_mirror(const Plan& plan, const LeafFile& leaf_file) {
+  if (is_older_real_form(plan) && norms::may_have_lost_imaginary_parts(
+                                      plan.network, leaf_file.with_identity(plan.leaf_identity))) {
+    throw Refused(
+        "an earlier release rewrote this symmetric norm in real numbers, and may have dropped the "
+        "imaginary part of a weight or an operator; submit it again to an upgraded node");
+  }
+  if (!has_signed_mirror(plan)) return;
   const ChargeTable& charges = plan.program.charges;
-  if (!plan.program.is_mirrored() || charges.phases.empty()) return;
   std::vector<std::uint32_t> phases(plan.network.inputs.size());
   for (std::uint32_t phase = 0; const Operation& operation : plan.program.operations) {
     if (const auto* load = std::get_if<Load>(&operation.action)) phases[load->leaf] = phase;

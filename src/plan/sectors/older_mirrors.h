@@ -12,8 +12,13 @@ namespace harrow {
 Plan search_for_format(std::uint32_t format, PlanOptions options, bool is_checked,
                        const std::function<Plan(PlanOptions)>& search);
 
-// A planner of format 7 could halve a fermionic network that is no norm, and no later run would
-// show it. Throws Refused for such a plan. It reads only the tensors between the two layers.
+// Marks a real form as this release's, in a way that nodes of format 7 can read.
+void vouch_for_real_form(Plan& plan);
+
+// A planner of format 7 could halve a symmetric network that is no norm, or make it real, and no
+// later run would show it. The second throws Refused for such a plan, and reads the leaves only if
+// the first holds.
+bool may_have_unsound_mirror(const Plan& plan);
 void require_sound_mirror(const Plan& plan, const LeafFile& leaf_file);
 
 }  // namespace harrow

@@ -86,6 +86,8 @@ class Coordinator {
   void note_health(const Healths& healths);
   void retire_if_due(Epoch epoch);
   void note_finished(Gang& gang, const Finished& finished);
+  void note_assembled(Epoch gang, const Finished& finished);
+  void repeat_sums(const std::vector<std::uint64_t>& tasks);
   void add_run(std::uint32_t run);
   void add_tasks(std::uint32_t run, const TaskSet& done);
   Order order_for(const Gang& gang, const Report& report) const;
@@ -125,6 +127,7 @@ class Coordinator {
   void open_inquiry(Gang& gang);
   void close_inquiry(Epoch epoch);
   void set_sums_aside(const std::vector<std::uint64_t>& tasks);
+  bool reopen_task(std::uint64_t task);  // False unless it had a sum.
   void exclude_deposed(const Loan& loan);
   void resign();
   void note_work_saved(const Gang& gang);

@@ -137,12 +137,17 @@ void Coordinator::close_inquiry(Epoch epoch) {
 // The progress that is shown stands still until they have been made up for.
 void Coordinator::set_sums_aside(const std::vector<std::uint64_t>& tasks) {
   for (const std::uint64_t task : tasks) {
-    if (!book_.set_sum_aside(task)) continue;
+    if (!reopen_task(task)) continue;
     spdlog::warn("job {}: the sum of task {} is out of reach, and is set aside", job_.id, task);
     saved_.absent().add(task, job_.now);
-    tally_.remove(task);
-    job_.pending.insert(task);
   }
+}
+
+bool Coordinator::reopen_task(std::uint64_t task) {
+  if (!book_.set_sum_aside(task)) return false;
+  tally_.remove(task);
+  job_.pending.insert(task);
+  return true;
 }
 
 void Coordinator::on_input_back(Seconds now) {

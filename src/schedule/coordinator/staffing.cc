@@ -35,7 +35,10 @@ void Coordinator::staff() {
   }
   left = form_duplicates(left);
   if (!job_.resting() && all_committed() && job_.gangs.empty() && !left.empty()) {
-    assign(form_gang(left.first(1)));
+    const std::span<const Borrowed> fit = trusted(left);
+    const auto self = std::ranges::find(fit, job_.settings.self, &Borrowed::node);
+    const bool adds_up_here = job_.settings.has_older_nodes && self != fit.end();
+    assign(form_gang(left.subspan(adds_up_here ? self - fit.begin() : 0, 1)));
   }
   mark_retiring(trusted(left));
   update_demand();

@@ -21,7 +21,7 @@ class CommittedSums {
         scratch_(parts.disk, kInlineBytes),
         fetched_(parts.disk, 0) {}
 
-  SumFile file_of(std::uint64_t task) {
+  Content record_of(std::uint64_t task) {
     const std::string key = job_keys::sum(job_, task);
     if (next_ == page_.size() || page_[next_].key != key) {
       page_ = ledger_.read_page({job_keys::sums(job_), key, kSumsPerPage}).entries;
@@ -30,7 +30,11 @@ class CommittedSums {
     if (next_ == page_.size() || page_[next_].key != key) {
       throw Unavailable("the sum of task {} is not in the ledger: job {} has ended", task, job_);
     }
-    const auto sum = decode<Content>(page_[next_++].value);
+    return decode<Content>(page_[next_++].value);
+  }
+
+  SumFile file_of(std::uint64_t task) {
+    const Content sum = record_of(task);
     if (sum.blob) return {files_.fetch_sum(task, *sum.blob, fetched_), sum.fingerprint};
     // One file serves all: making 65,536 would take longer than adding them.
     if (!inline_file_) inline_file_ = File::create(scratch_.path());
@@ -50,11 +54,33 @@ class CommittedSums {
   std::size_t next_ = 0;
 };
 
+// The first of the tasks whose rounding errors a member of format 7 may have let grow.
+std::vector<std::uint64_t> unstable_sums(const Plan& plan, const Assignment& assignment,
+                                         CommittedSums& committed) {
+  constexpr std::size_t kMostInAReport = 4096;
+  std::vector<std::uint64_t> tasks;
+  if (!plan.program.is_mirrored()) return tasks;
+  for (std::uint32_t run = 0; run < plan.checks.runs.size(); ++run) {
+    if (run >= plan.checks.first_runs && std::ranges::count(assignment.further_runs, run) == 0)
+      continue;
+    for (std::uint64_t range = 0; range < plan.ranges() && tasks.size() < kMostInAReport; ++range) {
+      const std::uint64_t task = plan.task_of(run, 0, range);
+      if (!committed.record_of(task).stable_mirror) tasks.push_back(task);
+    }
+  }
+  return tasks;
+}
+
 }  // namespace
 
 Finished assemble(const NodeParts& parts, JobFiles& files, const JobId& job,
                   const Digest& plan_hash, const Plan& plan, const Assignment& assignment) try {
   CommittedSums committed(parts, files, job);
+  // A check shows whether an error has grown, so a checked job repeats nothing unless it fails.
+  if (plan.checks.assurance == Assurance::kUnchecked) {
+    if (auto tasks = unstable_sums(plan, assignment, committed); !tasks.empty())
+      return {.serial = assignment.serial, .sums_to_repeat = std::move(tasks)};
+  }
   const RunSums sums = [&](std::uint32_t run) -> SumFiles {
     return [&, run](std::uint64_t range) { return committed.file_of(run * plan.ranges() + range); };
   };
@@ -77,10 +103,14 @@ Finished assemble(const NodeParts& parts, JobFiles& files, const JobId& job,
   const ResultSummary& summary = conclusion.summary;
   const auto check = [&](const File& file) { check_result_file(summary, file.path()); };
   const std::optional<Complex> number = read_number(summary, mantissa.path());
-  return {.serial = assignment.serial,
-          .result = JobResult{summary.shape, summary.exp2, std::get<Accuracy>(conclusion.verdict),
-                              files.keep(mantissa, check, BlobKind::kResult), summary.element,
-                              summary.environments.size(), number}};
+  Finished finished{
+      .serial = assignment.serial,
+      .result = JobResult{summary.shape, summary.exp2, std::get<Accuracy>(conclusion.verdict),
+                          files.keep(mantissa, check, BlobKind::kResult), summary.element,
+                          summary.environments.size(), number}};
+  if (finished.result->accuracy.any_inexactness() != Inexactness::kNone)
+    finished.sums_to_repeat = unstable_sums(plan, assignment, committed);
+  return finished;
 } catch (const RunWasSkipped& skipped) {
   throw SumsOutOfReach(skipped.what(), skipped.tasks);
 }

@@ -7,7 +7,7 @@
 namespace harrow::schedule {
 
 // The result is that of the first run, and the others tell its accuracy. If they leave a doubt, it
-// names the run that is needed instead.
+// names the run that is needed instead. It also names the sums that must be computed again.
 Finished assemble(const NodeParts& parts, JobFiles& files, const JobId& job,
                   const Digest& plan_hash, const Plan& plan, const Assignment& assignment);
 

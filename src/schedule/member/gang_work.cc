@@ -20,6 +20,7 @@
 #include "schedule/member/assembly.h"
 #include "schedule/member/gang_link.h"
 #include "schedule/member/member_supervisor.h"
+#include "schedule/member/older_work.h"
 #include "schedule/tunables.h"
 #include "wire/distance.h"
 
@@ -112,9 +113,29 @@ class GangWork {
 
   Finished run_assembly(const Assignment& assignment) {
     take_memory(parts_.gang_memory.size());
-    const Plan plan = files_.fetch_plan(setup_.plan);
+    Plan plan = files_.fetch_plan(setup_.plan);
+    if (may_have_unsound_mirror(plan))
+      require_sound_mirror(plan, files_.fetch_inputs(setup_.plan).leaf_file);
+    disregard_sampled_check(plan);
     step_back_to(Priority::kComputing);
-    return assemble(parts_, files_, join_request_.job, setup_.plan, plan, assignment);
+    Finished finished = assemble(parts_, files_, join_request_.job, setup_.plan, plan, assignment);
+    if (finished.sums_to_repeat.empty() || has_upgraded_coordinator()) return finished;
+    if (!finished.result) refuse_unstable_mirror();
+    return finished;  // That coordinator sees only the result, which is inexact.
+  }
+
+  bool has_upgraded_coordinator() const {
+    return are_upgraded(parts_.ledger, {join_request_.coordinator});
+  }
+
+  // If the coordinator is older too, an older node may add up the sums and ask no questions.
+  bool is_mirror_stable(const Plan& plan) const {
+    std::vector<NodeRef> nodes(setup_.members.size());
+    std::ranges::transform(setup_.members, nodes.begin(), &Borrowed::node);
+    if (are_upgraded(parts_.ledger, nodes)) return true;
+    if (plan.checks.assurance == Assurance::kUnchecked && !has_upgraded_coordinator())
+      refuse_unstable_mirror();
+    return false;
   }
 
   Finished run_task(const Assignment& assignment) {
@@ -138,6 +159,7 @@ class GangWork {
     };
     if (join_request_.rank == 0) finished.sum = files_.keep(sum, check);
     finished.sum.fingerprint = fingerprint;
+    finished.sum.stable_mirror = stable_mirror_;
     return finished;
   }
 
@@ -170,6 +192,7 @@ class GangWork {
     }
     take_memory(needed);
     require_sound_mirror(plan, inputs_->leaf_file);
+    stable_mirror_ = plan.program.is_mirrored() && is_mirror_stable(plan);
     supervisor_.emplace(parts_, join_request_, setup_, plan, mailbox_, service_, stop_);
     const ExecutorSetup setup{plan,         inputs_->leaf_file,    link_ ? &*link_ : nullptr,
                               *supervisor_, self->profile.threads, setup_.weights};
@@ -206,6 +229,7 @@ class GangWork {
         .snapshot_file = snapshot_file,
         .strict_audits = assignment.strict_audits,
         .sample = plan.sample_of(assignment.task),
+        .stable_mirror = stable_mirror_,
     });
   }
 
@@ -217,6 +241,7 @@ class GangWork {
   JobFiles files_;
   std::optional<GangLink> link_;
   std::optional<JobFiles::Inputs> inputs_;
+  bool stable_mirror_ = false;
   PriorityKeeper service_;
   std::optional<MemberSupervisor> supervisor_;
   std::optional<Executor> executor_;

@@ -4,6 +4,7 @@
 
 #include "base/hang_detection/watched_thread.h"
 #include "base/start_thread.h"
+#include "base/version.h"
 #include "ledger/nodes/losses.h"
 #include "schedule/member/job_files.h"
 #include "schedule/tunables.h"
@@ -111,8 +112,12 @@ bool CoordinatorShell::take_office(std::stop_token stop) {
   if (!claim || stop.stop_requested()) return false;
 
   spdlog::info("job {}: coordinating, in epoch {}", job_, claim->epoch);
-  const CoordinatorSettings settings{placed, self->profile.address, parts_.checkpoint_interval,
-                                     wall_now() - steady_now(), parts_.cluster_size()};
+  const CoordinatorSettings settings{placed,
+                                     self->profile.address,
+                                     parts_.checkpoint_interval,
+                                     wall_now() - steady_now(),
+                                     parts_.cluster_size(),
+                                     active_format() < 8};
   lock.lock();
   coordinator_.emplace(*claim, settings, steady_now());
   write_.reset();
