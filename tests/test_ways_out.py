@@ -121,9 +121,6 @@ def test_every_call_gives_problems_that_doubles_hold_but_one_exponent_does_not()
         np.testing.assert_allclose(harrow.jax.contract([sizes] * 2, "ii", "i"), sizes**2, 1e-14)
 
 
-@pytest.mark.xfail(
-    raises=jax.errors.JaxRuntimeError, strict=True, reason="a known issue: see N1307"
-)
 def test_and_jax_gives_their_gradient():
     def total(sizes):
         return harrow.jax.contract([sizes] * 4, "iiii", "i").sum()
@@ -131,3 +128,26 @@ def test_and_jax_gives_their_gradient():
     sizes = np.array([1e75, 1e-75])
     with jax.enable_x64():
         np.testing.assert_allclose(jax.grad(total)(sizes), 4 * sizes**3, 1e-14)
+
+
+@pytest.mark.parametrize(
+    ("length", "offset", "betas"), [(200, 0.5, [0.2, 1, 5]), (100, 0.9, [0.2, 8, 1, 0.5, 7])]
+)
+def test_no_problem_of_a_sweep_loses_its_gradient_on_the_way(length, offset, betas):
+    """The values share an exponent, but the ring's partial products do not."""
+    inputs = [("T", site, (site + 1) % length) for site in range(length)] + ["T"] * 4 + [""]
+
+    def by_harrow(betas, factor):
+        bond = jnp.exp(betas[:, None, None] * np.array([[1, -1], [-1, 1]]))
+        shifts = [jnp.exp(-betas * offset * length / 4)] * 4
+        return harrow.jax.contract([bond] * length + shifts + [factor], inputs, "T")
+
+    def exact(betas, factor):
+        each = jnp.log(2 * jnp.cosh(betas)) - betas * offset
+        return factor * jnp.exp(length * each) * (1 + jnp.tanh(betas) ** length)
+
+    with jax.enable_x64():
+        at = jnp.array(betas, float), jnp.array(1.5)
+        for weights in np.ones(len(betas)), 1 / exact(*at):
+            found, right = (jax.vjp(one, *at)[1](weights) for one in (by_harrow, exact))
+            np.testing.assert_allclose(np.hstack(found), np.hstack(right), 1e-7)

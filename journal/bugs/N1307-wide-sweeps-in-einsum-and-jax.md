@@ -8,9 +8,9 @@ Found by an independent test of sweeps, with values from 1e-130 to 3e217.
 
 ## Fix
 
-Both now take the way of `contract`, and read each entry with its own exponent. A narrow `dtype` that the user gives to `einsum` is still judged by the largest entry, since numpy flushes small ones too.
+Both now take the way of `contract`, and read each entry with its own exponent.
 
-**The gradient of such a sweep is still refused.** Its job closes the sweep's index, so all problems share one exponent. An independent test showed that our fix had turned that refusal into a silent 0, and we put it back. `test_and_jax_gives_their_gradient` is expected to fail.
+The gradient of such a sweep is [N1431](N1431-gradient-of-a-sweep.md).
 
 ## Test
 

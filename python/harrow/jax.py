@@ -4,6 +4,7 @@
 """
 
 import contextlib
+import functools
 import math
 from collections.abc import Callable, Iterable
 from dataclasses import replace
@@ -14,6 +15,7 @@ import jax.numpy as jnp
 import numpy as np
 
 from . import embedded
+from .closed_sweeps import ClosedSweep
 from .entrywise import may_be_zero
 from .errors import Inexact, Refused
 from .network import (
@@ -30,6 +32,7 @@ from .network import (
 from .options import DEFAULT_TOLERANCE, check_job_keywords, given_order, ssa_pairs
 from .parts import advising, as_parts
 from .result import Result
+from .samples import problem_indices
 from .scaled import largest, shifted
 
 
@@ -137,6 +140,8 @@ def _contract(
         raise Refused(f"no tensor has the open index {missing[0]!r}")
     value_type = jax.ShapeDtypeStruct(tuple(sizes[label] for label in output), dtype)
     environment_types = {n: jax.ShapeDtypeStruct(shapes[n], dtype) for n in variables}
+    problems = list(problem_indices(Structure(inputs, output, sizes)))
+    tolerance = DEFAULT_TOLERANCE if options.get("tolerance") is None else options["tolerance"]
     if options.get("path") is not None:  # Unlike `optimize`, it makes no room for more tensors.
         options = options | {"optimize": options["path"], "path": None}
 
@@ -154,43 +159,45 @@ def _contract(
     def value_of(values: dict[int, Any], power: Any) -> np.ndarray:
         return _rounded(run(values, power, inputs, output), dtype, "the value")
 
-    def value_to_pull_back(values: dict[int, Any], power: Any) -> np.ndarray:
+    def value_to_pull_back(values: dict[int, Any], power: Any) -> Any:
         result = run(values, power, inputs, output)
-        if result._problems and result._problems.own:
-            raise OverflowError(
-                "the problems are too far apart to share their gradient's exponent; "
-                "differentiate each by itself, as with `jax.vmap`"
-            )
-        return _rounded(result, dtype, "the value")
+        value = _rounded(result, dtype, "the value")
+        return value, value * ~may_be_zero(result._entries())
 
-    def environments_of(result: Result) -> dict[int, np.ndarray]:
+    def gradients(environments: Any) -> dict[int, np.ndarray]:
         return {
-            number: _rounded(result.environments[number], dtype, f"the gradient by tensor {number}")
+            number: _rounded(environments[number], dtype, f"the gradient by tensor {number}")
             for number in variables
         }
 
     def value_and_gradient(values: dict[int, Any], power: Any) -> Any:
         result = run(values, power, inputs, (), environments=True)
-        return _rounded(result, dtype, "the value"), environments_of(result)
+        return _rounded(result, dtype, "the value"), gradients(result.environments)
 
-    def pulled_back(values: dict[int, Any], power: Any, cotangent: Any) -> Any:
-        """One more tensor closes the open indices."""
+    def closed_environments(power: Any, closed: list[np.ndarray]) -> Any:
+        """The last tensor closes the open indices."""
         order = _with_one_more_tensor(Structure(inputs, output, sizes), options)
-        closed = values | {len(inputs): cotangent}
         waiting: Any = contextlib.nullcontext()
         if options.get("client") is not None:  # The user's name and key are for the value.
             order = order | {"name": None, "idempotency_key": None}
             waiting = advising("A gradient cannot be picked up; client.jobs() lists its job.")
         try:
             with waiting:
-                result = run(closed, power, [*inputs, output], (), environments=True, **order)
+                values = dict(enumerate(closed))
+                result = run(values, power, [*inputs, output], (), environments=True, **order)
         except Inexact as alarm:
             # Its value is not used, and is 0 if the loss does not depend on the result's scale.
-            result, tolerance = alarm.result, options.get("tolerance")
-            allowed = DEFAULT_TOLERANCE if tolerance is None else tolerance
-            if not all(result.environments[n].error_estimate <= allowed for n in variables):
+            result = alarm.result
+            if not all(result.environments[n].error_estimate <= tolerance for n in variables):
                 raise
-        return environments_of(result)
+        return result.environments
+
+    def pulled_back(values: dict[int, Any], power: Any, value: Any, cotangent: Any) -> Any:
+        given = constants | values
+        closed = [np.asarray(one) for one in (*map(given.get, range(len(inputs))), cotangent)]
+        sweep = ClosedSweep(closed, [*inputs, output], np.asarray(value), problems)
+        job = functools.partial(closed_environments, power)
+        return gradients(sweep.environments(list(variables), job, tolerance))
 
     @jax.custom_vjp
     def contracted(values: dict[int, Any], power: Any) -> jax.Array:
@@ -198,7 +205,8 @@ def _contract(
 
     def forward(values: dict[int, Any], power: Any) -> Any:
         if output:
-            return _call(value_to_pull_back, value_type, values, power), (values, power)
+            value, known = _call(value_to_pull_back, (value_type, value_type), values, power)
+            return value, (values, power, known)
         return _call(value_and_gradient, (value_type, environment_types), values, power)
 
     def backward(saved: Any, cotangent: jax.Array) -> tuple[dict[int, Any], None]:

@@ -78,7 +78,7 @@ def count_samples(network: Network) -> int:
 def problems_as_samples(network: Network) -> Network | None:
     """With a sample for each value of the open indices that lie on several tensors, if any do."""
     old = network.structure
-    indices = list(_problem_indices(old))
+    indices = list(problem_indices(old))
     if old.sample_index or not 1 < math.prod(old.sizes[one] for one in indices) <= _MOST_SAMPLES:
         return None
     structure = Structure(old.inputs, old.output, old.sizes, old.given)
@@ -93,7 +93,7 @@ def sweep_as_samples(
 
     Samples share no work. Nor do they get a norm's real form, symmetry sectors or rounded splits.
     """
-    holders = _problem_indices(network.structure)
+    holders = problem_indices(network.structure)
     least = max(_LEAST_SWEPT_TENSORS, _LEAST_SWEPT_SHARE * len(network.arrays))
     if min(holders.values(), default=0) < least or any(map(options.get, _OPTIONS_FOR_THE_WHOLE)):
         return network
@@ -112,7 +112,7 @@ def _is_plain(array: NDArray[Any], own_axes: list[int], may_be_norm: bool) -> bo
     return bool(np.count_nonzero(array) * math.prod(sizes) <= array.size * min(sizes))
 
 
-def _problem_indices(structure: Structure) -> dict[Hashable, int]:
+def problem_indices(structure: Structure) -> dict[Hashable, int]:
     """In the order of the output, each with the number of its tensors."""
     if not (wanted := set(structure.output) - set(structure.joint)):
         return {}

@@ -1,0 +1,118 @@
+"""The environments of a sweep whose open indices one more tensor has closed.
+
+To the engine that is one problem, so what is faint beside the largest may be lost with no alarm.
+But a network is linear in each tensor: its environment times itself must give each problem's value
+again. Where it does not, the problems are divided among further jobs.
+"""
+
+from collections.abc import Callable, Hashable, Sequence
+from dataclasses import dataclass, replace
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from . import entrywise
+from .errors import Inexact
+from .network import Labels
+from .problems import OwnExponents
+from .result import Result, of_problems
+
+Array = NDArray[Any]
+Job = Callable[[list[Array]], Sequence[Result]]  # Gives the environments of those tensors.
+
+
+@dataclass(frozen=True)
+class ClosedSweep:
+    arrays: list[Array]  # The last one closes the others.
+    inputs: list[Labels]
+    value: Array  # Of the others, with 0 where it cannot be told from that.
+    problems: list[Hashable]  # The indices that run over them.
+
+    def environments(self, wanted: list[int], job: Job, tolerance: float) -> dict[int, Result]:
+        """By the number of their tensor."""
+        if not self.problems:
+            return dict(enumerate(job(self.arrays)))
+        return {
+            number: of_problems(OwnExponents.calculated(entries, []), "unchecked", None)
+            for number, entries in self._entries(wanted, job, tolerance).items()
+        }
+
+    def _entries(
+        self, wanted: list[int], job: Job, tolerance: float
+    ) -> dict[int, entrywise.Entries]:
+        sizes = dict(zip(self.inputs[-1], self.value.shape, strict=True))
+        longest = max(self.problems, key=sizes.__getitem__)
+        half = sizes[longest] // 2
+        try:
+            found = job(self.arrays)
+            if not half or all(self._gives_values(n, found[n], tolerance) for n in wanted):
+                return {n: self._without_noise(n, found[n]) for n in wanted}
+        except Inexact:
+            if not half:
+                raise
+        first, second = (
+            self._part(longest, part)._entries(wanted, job, tolerance)
+            for part in (slice(half), slice(half, None))
+        )
+        return {n: _joined(first[n], second[n], self.inputs[n], longest) for n in wanted}
+
+    def _gives_values(self, number: int, environment: Result, tolerance: float) -> bool:
+        labels = self.inputs[number]
+        kept = [label for label in self.problems if label in labels]
+        with np.errstate(all="ignore"):
+            scale = np.ldexp(np.longdouble(1), environment.exp2)
+            ours = _wide(environment.mantissa) * self.arrays[number] * scale
+            theirs = _wide(self.value) * self.arrays[-1]
+            both = (ours, labels), (-theirs, self.inputs[-1])
+            difference = sum(_summed(terms, own, kept) for terms, own in both)
+            size = sum(_summed(abs(terms), own, kept) for terms, own in both)
+            allowed = max(tolerance, 4 * float(np.finfo(self.value.dtype).eps)) * size
+        return bool(np.all(np.isfinite(size) & (abs(difference) <= allowed)))
+
+    def _without_noise(self, number: int, environment: Result) -> entrywise.Entries:
+        """An entry that is below the last digit of its problem's largest may count as zero."""
+        others = tuple(
+            axis for axis, label in enumerate(self.inputs[number]) if label not in self.problems
+        )
+        largest = np.abs(environment.mantissa).max(others, keepdims=True, initial=0)
+        with np.errstate(divide="ignore"):
+            log2_noise = np.log2(largest) - np.finfo(float).nmant - 2
+        return entrywise.normalised(environment.mantissa, environment.exp2, log2_noise)
+
+    def _part(self, index: Hashable, part: slice) -> "ClosedSweep":
+        def cut(array: Array, labels: Labels) -> Array:
+            return np.asarray(array[tuple(part if one == index else slice(None) for one in labels)])
+
+        arrays = list(map(cut, self.arrays, self.inputs))
+        return replace(self, arrays=arrays, value=cut(self.value, self.inputs[-1]))
+
+
+def _wide(array: Array) -> Array:
+    """Products of doubles stay within its range."""
+    return np.asarray(array, np.result_type(array, np.longdouble))
+
+
+def _summed(terms: Array, labels: Labels, kept: list[Hashable]) -> Any:
+    return np.einsum(terms, list(map(labels.index, labels)), list(map(labels.index, kept)))
+
+
+def _joined(
+    first: entrywise.Entries, second: entrywise.Entries, labels: Labels, index: Hashable
+) -> entrywise.Entries:
+    """The sum of two environments, each of which is zero at the other's values of `index`."""
+
+    def padded(own: entrywise.Entries, other: entrywise.Entries, side: int) -> entrywise.Entries:
+        if index not in labels:
+            return own
+        widths = [
+            (0, size * (label == index))[::side]
+            for label, size in zip(labels, other.mantissa.shape, strict=True)
+        ]
+        return entrywise.Entries(
+            np.pad(own.mantissa, widths),
+            np.pad(own.exp2, widths),
+            np.pad(own.log2_errors, widths, constant_values=-np.inf),
+        )
+
+    return entrywise.add(padded(first, second, 1), padded(second, first, -1))
