@@ -158,6 +158,17 @@ def test_a_narrow_float_is_never_infinite_or_a_false_zero(entry):
         harrow.einsum("i,i", vector, vector, dtype=np.float32)
 
 
+@pytest.mark.parametrize("dtype", ["f4", "c8"])
+def test_nor_is_one_problem_of_a_batch(dtype):
+    sizes = np.array([1, 1e-30, 0], dtype)
+    for way in {"dtype": dtype}, {"out": np.empty(3, dtype)}:
+        with pytest.raises(OverflowError, match="smallest of the problems"):
+            harrow.einsum("b,b->b", sizes, sizes, **way)
+    rows = np.array([[1, 1e-30], [1e-5, 0]], dtype)  # Each is one problem, with a faint entry.
+    right = np.einsum("bi,bj->bij", rows, rows)
+    assert np.array_equal(harrow.einsum("bi,bj->bij", rows, rows, dtype=dtype), right)
+
+
 @pytest.mark.parametrize(("kind", "dtype"), [(object, int), (object, object), (int, object)])
 def test_nor_is_one_of_pythons_integers_rounded(kind, dtype):
     def product(a, b):

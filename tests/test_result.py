@@ -5,6 +5,7 @@ import operator
 import pickle
 from decimal import Decimal
 from fractions import Fraction
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -161,6 +162,16 @@ def test_a_count_beyond_the_last_unit_of_doubles_gives_no_integer():
     assert round(count, 2) == float(count)
 
 
+@pytest.mark.parametrize("whole", [round, int])
+def test_nor_does_one_whose_error_is_over_half_a_unit(whole):
+    def product(a, b):
+        return harrow.contract([np.array([a], float), np.array([b], float)], "ii", "")
+
+    with pytest.raises(OverflowError, match="last unit"):  # It is 1, and comes out as 0.
+        whole(product(2**30, 2**30) - product(2**30 + 1, 2**30 - 1))
+    assert whole(product(2**15, 2**15) - product(2**15 + 1, 2**15 - 1)) == 1
+
+
 def test_numpy_takes_logarithms_at_any_scale_and_gives_plain_numbers_otherwise():
     huge = harrow.contract([np.full(2, 1e200)] * 3, ["a"] * 3, "")
     assert np.log10(huge) == pytest.approx(600 + math.log10(2))
@@ -306,3 +317,12 @@ def test_what_lies_under_a_mask_is_never_computed_with(operand):
         with pytest.raises(ValueError, match="masked"):
             operation(result([1, 1], 0), operand)
     assert list((result([1, 1], 0) * np.ma.array([1.0, 2.0])).value) == [1, 2]
+
+
+def test_an_inexact_problem_stays_withheld_in_a_pickle_of_the_last_release():
+    """It holds the sums of 0.3 times (1e-6, 2e-6, 3e-6) and times (1, 3e-14, -1)."""
+    sweep = pickle.loads((Path(__file__).parent / "releases/sweep-7.pickle").read_bytes())
+    for one in sweep, pickle.loads(pickle.dumps(sweep)):
+        assert float(one[0]) == pytest.approx(1.8e-6)
+        with pytest.raises(harrow.Inexact):
+            np.asarray(one)

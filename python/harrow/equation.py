@@ -80,7 +80,7 @@ def einsum(
     if are_booleans and asked.kind == "b":
         value = _truths(result, arrays, inputs, output, options | {"client": client})
         return _delivered(value, out, asked, order, casting)
-    if asked.kind in "iuO" and are_integers and not _has_last_unit(result):
+    if asked.kind in "iuO" and are_integers and not result._has_last_unit():
         again = partial(contract, inputs=inputs, output=output, optimize=optimize, client=client)
         result = _exact_if_small(result, again, arrays, options)
     # Nobody else will see this mantissa, so a large one is not copied.
@@ -105,6 +105,8 @@ def einsum(
     may_round = target.kind in "fc" and target != value.dtype
     if may_round and not all(_fits(value, part, target) for part in (np.real, np.imag)):
         raise OverflowError(f"{target} does not hold {result}")
+    if may_round and _flushes_a_problem(value, result, inputs, target):
+        raise OverflowError(f"{target} does not hold the smallest of the problems {result}")
     return _delivered(value, out, target, order, casting)
 
 
@@ -193,6 +195,22 @@ def _fits(value: Any, part: Callable[[Any], Any], target: np.dtype) -> bool:
     return scaled.largest(change) <= float(limits.eps) * largest
 
 
+def _flushes_a_problem(value: Any, result: Result, inputs: list[Term], target: np.dtype) -> bool:
+    """Whether the cast leaves nothing of one that is known not to be zero.
+
+    The range of float16 is so short that ordinary batches lose some by chance, as they do in numpy.
+    """
+    if not result._problems or target == np.float16:
+        return False
+    sizes = np.abs(value)
+    if not np.any((sizes > 0) & (sizes <= (least := np.finfo(target).smallest_subnormal))):
+        return False
+    holders = Counter(label for term in inputs for label in set(term))
+    own = tuple(axis for axis, label in enumerate(result.labels or ()) if holders[label] == 1)
+    is_known = (sizes > 0) & ~entrywise.may_be_zero(result._entries())
+    return bool(np.any(is_known.any(own) & (sizes.max(own) <= float(least) / 2)))
+
+
 def _holds_integers(array: Any) -> bool:
     array = np.asarray(array)
     if array.dtype == object:
@@ -212,13 +230,8 @@ def _require_held(whole: Any, result: Result, target: np.dtype) -> None:
     _require_last_unit(whole, result)
 
 
-def _has_last_unit(result: Result) -> bool:
-    own = result._scaled()
-    return bool(scaled.shifted(own.error, own.exp2) < 0.5)
-
-
 def _require_last_unit(whole: Any, result: Result) -> None:
-    if scaled.largest(whole) >= 2**53 or not _has_last_unit(result):
+    if scaled.largest(whole) >= 2**53 or not result._has_last_unit():
         raise OverflowError(f"doubles do not give {result!r} to the last unit; ask for dtype=float")
 
 

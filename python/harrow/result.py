@@ -99,6 +99,11 @@ class Result:
     _log2_error: float | None = field(default=None, kw_only=True)
     _problems: Problems | None = field(default=None, kw_only=True)
 
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        vars(self).update(state)
+        if "_whole" in state:  # Earlier pickles have a withheld mantissa here too.
+            vars(self).pop("mantissa", None)
+
     @property
     def _whole(self) -> "Result":
         """The same, with its mantissa even if that is withheld."""
@@ -442,8 +447,12 @@ class Result:
         del vars(guarded)["mantissa"]
         return guarded
 
+    def _has_last_unit(self) -> bool:
+        own = self._scaled()
+        return bool(scaled.shifted(own.error, own.exp2) < 0.5)
+
     def _with_last_unit(self) -> float:
-        if abs(number := float(self)) >= 2**53:
+        if abs(number := float(self)) >= 2**53 or not self._has_last_unit():
             raise OverflowError(f"doubles do not give {self!r} to the last unit; use float() first")
         return number
 
