@@ -161,3 +161,14 @@ def test_the_adjoint_of_a_labelled_operator_is_that_of_its_matrix(seed):
     right = by_jordan_wigner(state, raising, lowering)
     for pair in (lowering.H, lowering), (raising, raising.H), (lowering.H, raising.conj().T):
         assert_close(harrow.correlations(state, *pair).value, right)
+
+
+def test_a_product_that_symmray_has_negated_counts_as_its_entries_say():
+    state = random_state(3, sites=4)
+    _, c = ladder(type(state[0].data.symmetry).__name__)
+    empty = by_jordan_wigner(state, c, ladder(type(c.symmetry).__name__)[0])[0, 0]
+    product = c @ c.H
+    assert (np.diagonal(product.to_dense()) == -1).all() and not product.dummy_modes
+    assert_close(harrow.expectations(state, {0: product}).value, -empty)
+    assert_close(state.local_expectation_exact(product, (0,), optimize="greedy"), -empty)
+    assert_close(harrow.correlations(state, c, c.H).value[0, 0], empty)

@@ -16,7 +16,7 @@ We first meant to take the union of all sites. That numbers a Hubbard Néel stat
 
 Our second try numbered every site like one that lists more. An independent test showed that this renumbers a spin 1/2 beside a spin 3/2, which had been right. So only a site with one charge is renumbered, and other doubts are refused. A second test added disjoint sets of particle numbers to those.
 
-Two losses no array can show: a charge that all sites have dropped, and both outermost charges of a spin. Each looks like a smaller model, and keeps the numbers of `to_dense()`.
+A charge that all sites have dropped is [N1434](N1434-a-charge-that-every-site-dropped.md).
 
 ## Test
 

@@ -28,7 +28,8 @@ def whole_bases(listed: Mapping[Hashable, Sizes]) -> dict[Hashable, Sizes]:
             raise Refused(
                 f"the states of site {site!r} cannot be numbered: its index lists the charges "
                 f"{sorted(listed[site])}, but symmray drops unused ones, and it may have had "
-                "others; list the same charges on every site's index (docs/symmetry.md)"
+                "others; list the same charges on every site's index, and numbers of particles "
+                "from 0 on (docs/symmetry.md)"
             )
     return {site: dict(found[sectors]) for site, sectors in own.items()}
 
@@ -43,7 +44,15 @@ def _basis_of(sectors: _Sectors, kinds: list[_Sectors]) -> _Sectors:
         whole = [one for one in rivals if _count_from_zero(one) or _are_balanced(one)]
         basis = max(whole, key=sorted, default=frozenset())
     is_clear = all(_numbers(sectors, rival) == _numbers(sectors, basis) for rival in rivals)
-    return basis if is_clear else frozenset()
+    return basis if is_clear and not _skips_an_occupation(basis) else frozenset()
+
+
+def _skips_an_occupation(sectors: _Sectors) -> bool:
+    """Whether they read as numbers of particles, of which all sites may have dropped one."""
+    charges = np.array(_charges(sectors))
+    if not sectors or charges.min() < 0 or (charges.shape[1] > 1 and charges.max() > 1):
+        return False
+    return not _count_from_zero(sectors)
 
 
 def _is_smaller_spin(sectors: _Sectors, larger: _Sectors) -> bool:
