@@ -1,7 +1,10 @@
 """Whatever was confirmed to a client outlasts all five voters."""
 
 import contextlib
+import os
 import shutil
+import signal
+import subprocess
 from pathlib import Path
 
 import httpx
@@ -44,10 +47,12 @@ def destroy(nodes: list[dict]) -> None:
         shutil.rmtree(node["data"])
 
 
-def status_for(cluster: harrow.LocalCluster, token: str, path: str = "/v1/jobs") -> int | None:
+def status_for(
+    cluster: harrow.LocalCluster, token: str, path: str = "/v1/jobs", node: int = -1
+) -> int | None:
     try:
         headers = {"Authorization": f"Bearer {token}"}
-        return request(cluster, "GET", path, node=-1, headers=headers).status_code
+        return request(cluster, "GET", path, node=node, headers=headers).status_code
     except httpx.TransportError:
         return None
 
@@ -138,8 +143,7 @@ def archive_sizes(node: dict) -> list[int]:
 
 def test_the_archive_keeps_to_full_disks_off_the_voters_and_recover_fails_if_it_is_gone():
     with harrow.LocalCluster(nodes=8, memory="64MiB", disk=DISK, instant_flops=1e9) as cluster:
-        voters = [node for node in cluster.layout["nodes"] if node["voter"]]
-        others = [node for node in cluster.layout["nodes"] if not node["voter"]]
+        voters, others = split_by_vote(cluster)
         for node in others:
             fill(node)
         client, vector = cluster.client(), VECTOR[:15]
@@ -154,6 +158,60 @@ def test_the_archive_keeps_to_full_disks_off_the_voters_and_recover_fails_if_it_
             shutil.rmtree(Path(node["data"], "store", "archive"))
         done = run_command("recover", "--dir", cluster.directory, "--accept-the-risk")
         assert done.returncode == 1 and "could not be restored" in done.stderr
+
+
+def split_by_vote(cluster: harrow.LocalCluster) -> tuple[list[dict], list[dict]]:
+    voters = [node for node in cluster.layout["nodes"] if node["voter"]]
+    return voters, [node for node in cluster.layout["nodes"] if node not in voters]
+
+
+def lose(client: harrow.Client, nodes: list[dict]) -> None:
+    for node in nodes:
+        os.kill(int(Path(node["pid_file"]).read_text()), signal.SIGSTOP)  # So all go at once.
+    for node in nodes:
+        kill(node)
+    ids = {node["id"] for node in nodes}
+    eventually(lambda: not any(node.alive and node.id in ids for node in client.nodes()))
+
+
+def recover_from(cluster: harrow.LocalCluster, nodes: list[dict]) -> subprocess.CompletedProcess:
+    for node in nodes:
+        restart(node)
+        place = cluster.layout["nodes"].index(node)
+        eventually(lambda place=place: status_for(cluster, cluster.token, node=place))
+    return run_command("recover", "--dir", cluster.directory, "--accept-the-risk")
+
+
+def test_voters_that_lose_all_other_nodes_at_once_confirm_nothing_that_recover_would_forget():
+    with harrow.LocalCluster(nodes=8, memory="64MiB") as cluster:
+        voters, others = split_by_vote(cluster)
+        client = cluster.client()
+        token = client.issue_token("ada")
+        lose(client, others)
+
+        def refusal() -> str:
+            reply = request(cluster, "DELETE", f"/v1/tokens/{token.id}")
+            assert reply.status_code == 503
+            return reply.text
+
+        eventually(lambda: "failed at once" in refusal())
+        destroy(voters)
+        done = recover_from(cluster, others)
+        assert done.returncode == 0, done.stderr
+
+
+def test_voters_go_on_alone_after_a_node_has_noted_that_and_recover_then_says_so():
+    with harrow.LocalCluster(nodes=8, memory="64MiB") as cluster:
+        voters, others = split_by_vote(cluster)
+        client = cluster.client()
+        token = client.issue_token("ada")
+        drain = f"/v1/nodes/{others[0]['id']}/drain"
+        eventually(lambda: request(cluster, "POST", drain).json().get("safe_to_stop"))
+        lose(client, others)
+        client.revoke_token(token.id)
+        destroy(voters)
+        done = recover_from(cluster, others)
+        assert done.returncode == 1 and "only on the 5 voters that are gone" in done.stderr
 
 
 def test_a_job_whose_end_cannot_be_archived_is_freed_by_its_deletion():

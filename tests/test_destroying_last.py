@@ -63,6 +63,8 @@ def test_the_results_of_jobs_that_a_recovery_forgets_stay_on_their_disks(cluster
         shutil.rmtree(ledger)
         # It would bring the job back.
         shutil.rmtree(ledger.parent / "store" / "archive", ignore_errors=True)
+        # And these, if they are new enough, would have the recovery report its loss.
+        (ledger.parent / "store" / "counts").unlink(missing_ok=True)
     shutil.copytree(tmp_path / "backup", ledgers[0])
     for node in nodes:
         restart(node)

@@ -1,19 +1,63 @@
 #include "cli/recover_command.h"
 
-#include <fmt/ranges.h>
+#include <ranges>
 
 #include "base/error.h"
+#include "base/rest.h"
 #include "cli/local/cluster_folder.h"
+#include "ledger/tunables.h"
 #include "ledger/voters/recovery.h"
 #include "node/archive/holdings.h"
+#include "node/archive/tunables.h"
 #include "node/config.h"
 
 namespace harrow {
 namespace {
 
-// Why the recovered ledger is not known to be whole. Empty if it is.
-std::string doubt_after(const RecoveryPlan& plan, const HttpClientOptions& access) {
-  HttpClient client(keeping_to(plan.cluster, access));
+constexpr LeaseId kNoNeedToWait{-1};
+
+using Testimonies = std::map<Address, archive::Testimony>;
+
+// A node of an earlier release has none, and is taken to have its disk and to need no waiting for.
+Testimonies ask_for_testimonies(HttpClient& client, const RecoveryPlan& plan) {
+  const auto answering = std::views::keys(plan.reports);
+  const std::vector<Address> nodes(answering.begin(), answering.end());
+  const auto answers = call_all(client, nodes, archive::AskForTestimony{}, {kDiskOrderTimeout});
+  Testimonies testimonies;
+  for (std::size_t i = 0; i < nodes.size(); ++i) {
+    if (const auto& reply = answers[i].reply) {
+      testimonies[nodes[i]] = *reply;
+    } else if (is_unknown_call(answers[i].error)) {
+      testimonies[nodes[i]] = {.has_served = true, .reviewed_under = kNoNeedToWait};
+    }
+  }
+  return testimonies;
+}
+
+// The ledger does not wait for a node that is slow to register, but what only that one holds is
+// not back until it has.
+std::string doubt_about_nodes(HttpClient& client, const RecoveryPlan& plan,
+                              const Testimonies& before) {
+  std::string doubt = archive::doubt_from(plan.reports, before);
+  if (!doubt.empty()) return doubt;
+  Testimonies heard;
+  const auto began = Clock::now();
+  do {
+    for (const auto& [node, now] : ask_for_testimonies(client, plan)) {
+      if (!before.contains(node) || now.reviewed_under == LeaseId{}) continue;
+      const archive::Testimony& then = before.at(node);
+      if (now.reviewed_under != then.reviewed_under || now.reviewed_under == kNoNeedToWait) {
+        heard[node] = then;
+      }
+    }
+    doubt = archive::doubt_from(plan.reports, heard);
+  } while (!doubt.empty() && Clock::now() - began < archive::kLateHolderPatience &&
+           rest(kRetryInterval, {}));
+  return doubt;
+}
+
+// What the nodes' counts show to be missing. Empty if nothing.
+std::string doubt_about_counts(HttpClient& client, const RecoveryPlan& plan) {
   std::optional<std::string> missing;
   std::string failure;
   for (auto node = plan.nodes.begin(); !missing && node != plan.nodes.end(); ++node) {
@@ -30,9 +74,7 @@ std::string doubt_after(const RecoveryPlan& plan, const HttpClientOptions& acces
   if (!missing && !failure.empty()) {
     return fmt::format("no node says whether all was restored ({})", failure);
   }
-  if (plan.silent_holders.empty()) return "";
-  return fmt::format("the latest changes may be only on {}, which do not answer",
-                     fmt::join(plan.silent_holders, ", "));
+  return "";
 }
 
 }  // namespace
@@ -64,10 +106,13 @@ ExitCode RecoverCommand::run() const {
   const RecoveryPlan plan = plan_recovery(nodes, access, meant);
   fmt::print("{}\n{}\n", plan.findings, plan.risk);
   if (!accept_the_risk) throw Refused("nothing was changed; to go on, add --accept-the-risk");
+  HttpClient client(keeping_to(plan.cluster, access));
+  const Testimonies testimonies = ask_for_testimonies(client, plan);
   fmt::print("The ledger {} {}. It takes changes once four nodes vote.\n",
              plan.anew ? "has been rebuilt from the nodes' disks, at" : "continues from the log of",
              force_recovery(plan, access));
-  const std::string doubt = doubt_after(plan, access);
+  std::string doubt = doubt_about_counts(client, plan);
+  if (doubt.empty()) doubt = doubt_about_nodes(client, plan, testimonies);
   if (doubt.empty()) return ExitCode::kSuccess;
   print_failure(doubt + "; start the nodes that are off, and they put back what they hold");
   return ExitCode::kFailure;

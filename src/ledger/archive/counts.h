@@ -1,5 +1,5 @@
-// How many jobs and tokens the archive holds. Every node keeps the latest counts on its disk, so a
-// recovery can tell what it has not found, even if no copy of that is left (docs/archive.md).
+// How many changes of each kind the archive holds. Every node keeps the latest counts on its disk,
+// so a recovery can tell what it has not found, even if no copy of that is left (docs/archive.md).
 //
 // Each count only grows, since a deleted job leaves its name. All throw Unavailable.
 #pragma once
@@ -19,6 +19,8 @@ struct Numbers {
   std::uint64_t ends = 0;  // Of jobs, deleted or not.
   std::uint64_t deletions = 0;
   std::uint64_t tokens = 0;
+  std::uint64_t revocations = 0;
+  std::uint64_t quota_versions = 0;  // Their sum, which each change of a quota raises.
 
   bool operator==(const Numbers&) const = default;
 };

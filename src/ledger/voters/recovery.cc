@@ -5,7 +5,6 @@
 #include "base/rest.h"
 #include "ledger/tunables.h"
 #include "ledger/voters/restart.h"
-#include "wire/placement.h"
 
 namespace harrow {
 namespace {
@@ -139,25 +138,6 @@ std::optional<std::string> recover_at(HttpClient& client, const Address& survivo
   }
 }
 
-// Voters hold copies of the archive only where there are too few other nodes. A node that has just
-// joined is in no roster yet.
-std::vector<std::string> silent_holders(const VoterReports& reports) {
-  const Roster roster = newest_roster(reports).value_or(Roster{});
-  std::set<Address> holders(roster.contacts.begin(), roster.contacts.end());
-  for (const auto& [node, report] : reports) holders.insert(node);
-  std::erase_if(holders, [&](const Address& node) { return find_member(roster.members, node); });
-  const auto answers = [&](const Address& node) { return reports.contains(node); };
-  if (holders.size() <= kSpareParts && std::ranges::none_of(holders, answers)) {
-    holders.insert(roster.contacts.begin(), roster.contacts.end());
-  }
-  std::vector<std::string> silent;
-  for (const Address& node : holders) {
-    if (!answers(node)) silent.push_back(node.text());
-  }
-  if (silent.size() <= kSpareParts) silent.clear();
-  return silent;
-}
-
 // Throws Refused if there are several. Zero if there is none.
 ClusterId only_cluster(const std::map<Address, ClusterId>& named) {
   if (named.empty()) return {};
@@ -232,7 +212,7 @@ RecoveryPlan plan_recovery(const std::vector<std::string>& addresses,
     if (reports.at(node).log->cluster == cluster.value) continue;
     throw Refused("the log at {} is of another cluster; stop that node first", node.text());
   }
-  RecoveryPlan plan{.cluster = cluster, .anew = choices.empty()};
+  RecoveryPlan plan{.cluster = cluster, .anew = choices.empty(), .reports = reports};
   plan.survivor = (plan.anew ? founders : choices).front().text();
   for (const auto& [node, report] : reports) plan.nodes.push_back(node.text());
   std::set<Address> concerned = members_mentioned(reports);
@@ -241,11 +221,7 @@ RecoveryPlan plan_recovery(const std::vector<std::string>& addresses,
     plan.findings += fmt::format("{} {}\n", node.text(), describe(node, reports));
   }
   if (plan.anew) {
-    plan.silent_holders = silent_holders(reports);
-    plan.risk = fmt::format(
-        "No log is left, so an empty ledger will begin at {}. If only voters were in service when "
-        "the ledger was lost, what they confirmed alone is gone, and no other node can tell.",
-        plan.survivor);
+    plan.risk = fmt::format("No log is left, so an empty ledger will begin at {}.", plan.survivor);
   } else {
     plan.era = reports.at(choices[0]).era;
     plan.end = reports.at(choices[0]).log->end;

@@ -6,6 +6,7 @@
 
 #include "ledger/cluster_stamp.h"
 #include "ledger/etcd/log_summary.h"
+#include "ledger/voters/calls.h"
 #include "wire/http_client.h"
 
 namespace harrow {
@@ -19,8 +20,7 @@ struct RecoveryPlan {
   LogPosition end;                 // and where that ends.
   ClusterId cluster;               // No other cluster's node is asked or told anything.
   bool anew = false;               // No log is left, so the survivor begins an empty one.
-  // If so, and enough nodes do not answer to have had all copies of a file of the archive: those.
-  std::vector<std::string> silent_holders;
+  VoterReports reports;            // What the nodes said.
 };
 
 // What a node's configuration file says of the cluster, if the operator has given one.

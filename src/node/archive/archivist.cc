@@ -9,6 +9,7 @@
 #include "ledger/entries.h"
 #include "ledger/jobs/blobs.h"
 #include "node/archive/holdings.h"
+#include "node/archive/outsiders.h"
 #include "node/care/policy.h"
 
 namespace harrow::archive {
@@ -20,6 +21,7 @@ void Archivist::tend(const std::stop_token& stop) {
   announce_restored(revision_of(reads[0]), stop);
   if (const auto& restoring = reads[1]) return end_restoration(*restoring);
   require_durable(parts_.ledger);
+  tend_pledge(parts_, writer_.voters(), stop);
   // The ledger is new, rebuilt, or older than the archive. All that it holds is in this range.
   if (!reads[2]) writer_.write_volume(kLastSubject, stop);
   secure_overdue(began, stop);

@@ -1,10 +1,14 @@
 #include "node/archive/archivist.h"
 
+#include "base/version.h"
 #include "ledger/archive/counts.h"
 #include "ledger/durable_ledger.h"
+#include "ledger/format_key.h"
 #include "ledger/jobs/lifecycle.h"
 #include "ledger/jobs/status.h"
+#include "ledger/users/quotas.h"
 #include "node/archive/holdings.h"
+#include "node/archive/outsiders.h"
 #include "node/care/testing/care.h"
 
 namespace harrow::archive {
@@ -14,6 +18,8 @@ constexpr std::size_t kVoters = 5, kNodes = 8;
 
 class Archive : public Care {
  protected:
+  Archive() { ledger_.commit({.puts = {{kFormatKey, encode(own_version())}}}); }
+
   JobId finish_job(Content result = {.bytes = std::string(KiB, 'x')}) {
     const JobId job = create_job(ledger_, {.record = {.id = new_job_id(ledger_), .owner = "ann"}});
     const JobEnd end{.state = JobState::kDone, .result = JobResult{.mantissa = std::move(result)}};
@@ -32,23 +38,47 @@ class Archive : public Care {
     } while (count(kDue) + count(kStale) > 0);
   }
 
+  NodeParts parts_of(std::size_t node, HttpServer& server) {
+    return {.ledger = ledger_,
+            .server = server,
+            .client = nodes_[node].client,
+            .gang_port = port_,
+            .gang_memory = memory_,
+            .disk = nodes_[node].disk,
+            .blobs = nodes_[node].blobs,
+            .captures = nodes_[node].captures,
+            .self = [this, node] { return live_[node]; }};
+  }
+
   // As that node does when it has registered.
   void review_on(std::size_t node) {
     HttpServer unstarted{{{"127.0.0.1", 0}, "secret"}};
-    const NodeParts parts{.ledger = ledger_,
-                          .server = unstarted,
-                          .client = nodes_[node].client,
-                          .gang_port = port_,
-                          .gang_memory = memory_,
-                          .disk = nodes_[node].disk,
-                          .blobs = nodes_[node].blobs,
-                          .captures = nodes_[node].captures,
-                          .self = [&] { return live_[node]; }};
+    const NodeParts parts = parts_of(node, unstarted);
     Holdings(parts, ledger_, voters_).review({});
   }
 
   void review_beyond_voters() {
     for (std::size_t node = kVoters; node < kNodes; ++node) review_on(node);
+  }
+
+  // The last node serves from another port for that, since its own server takes no more routes.
+  void release_voters_and_lose_the_others() {
+    for (std::size_t node = kVoters; node < kNodes; ++node) evict(ledger_, live_[node]);
+    HttpServer server{{{"127.0.0.1", 0}, "secret"}};
+    const NodeParts parts = parts_of(kNodes - 1, server);
+    TestimonyKeeper keeper(parts);
+    server.start();
+    NodeProfile profile = live_.back().profile;
+    profile.address = server.address().text();
+    const LiveNode last =
+        register_node(ledger_, profile, ledger_.grant_lease(std::chrono::hours{1}));
+    while (release_is_due(ledger_, voters_())) tend_pledge(parts_, voters_(), {});
+    evict(ledger_, last);
+    server.stop();
+  }
+
+  bool has_noted_release() {
+    return decode<bool>(read_file(nodes_[kNodes - 1].disk.folder() / "testimony"));
   }
 
   BlobEntry last_volume() {
@@ -153,7 +183,7 @@ TEST_F(Archive, ARestorationWaitsForEveryLiveNode) {
 TEST_F(Archive, AFormerVolumeStaysWhileItsSuccessorIsOnTheVoters) {
   const JobId early = finish_job();
   settle();
-  for (std::size_t node = kVoters; node < kNodes; ++node) evict(ledger_, live_[node]);
+  release_voters_and_lose_the_others();
   finish_job();
   settle();
   review_beyond_voters();
@@ -193,21 +223,63 @@ TEST_F(Archive, VotersStandInForAllTheNodesOfOneHost) {
   EXPECT_EQ(count(kDue), 0);
 }
 
-TEST_F(Archive, ARecoveryTellsOfAJobThatOnlyTheVotersHeld) {
-  for (std::size_t node = kVoters; node < kNodes; ++node) evict(ledger_, live_[node]);
-  const JobId job = finish_job();
+TEST_F(Archive, TheVotersConfirmNothingAloneAfterLosingThreeOtherNodesAtOnce) {
   settle();
-  lose_ledger();
-  for (std::size_t node = 0; node < kVoters; ++node) evict(ledger_, live_[node]);
-  ledger_.commit({.puts = {{kRestoringKey, ""}}});
+  for (std::size_t node = kVoters; node < kNodes; ++node) evict(ledger_, live_[node]);
+  const Subject job = subject_of(finish_job());
+  tend_pledge(parts_, voters_(), {});
+  EXPECT_THROW(writer_.secure(job), Unavailable);
+  EXPECT_THROW(writer_.secure_quickly(ledger_, job, {}), Unavailable);
+  EXPECT_THROW(writer_.write_volume(job), Unavailable);
+
+  register_node(ledger_, live_.back().profile, ledger_.grant_lease(std::chrono::hours{1}));
+  writer_.secure(job);
+}
+
+TEST_F(Archive, TheVotersGoOnAloneOnceAnotherNodeHasNotedThatOnItsDisk) {
+  settle();
+  evict(ledger_, live_[kVoters]);
+  tend_pledge(parts_, voters_(), {});
+  EXPECT_TRUE(release_is_due(ledger_, voters_())) << "no node has answered";
+  release_voters_and_lose_the_others();
+  writer_.secure(subject_of(finish_job()));
+  EXPECT_TRUE(has_noted_release());
+
   for (LiveNode& node : std::span(live_).subspan(kVoters)) {
     node = register_node(ledger_, node.profile, ledger_.grant_lease(std::chrono::hours{1}));
   }
   review_beyond_voters();
-  archivist_.tend({});
-  ASSERT_FALSE(read_job_status(ledger_, job) || !ledger_.get(kMissingKey).value().value.empty())
-      << "N1283 is mended, so expect that here";
-  GTEST_SKIP() << "a known issue, N1283: the job is lost, and nothing says so";
+  EXPECT_TRUE(has_noted_release());
+  settle();
+  review_beyond_voters();
+  EXPECT_FALSE(has_noted_release());
+}
+
+TEST_F(Archive, APledgeLapsesWhenAnotherNodeGetsAVote) {
+  settle();
+  std::vector<Address> voters = voters_();
+  EXPECT_THROW(while_released(ledger_, voters), Unavailable);
+  voters.front() = nodes_[kVoters].peer.address;
+  EXPECT_NO_THROW(while_released(ledger_, voters));
+}
+
+TEST_F(Archive, TheCountsShowALostRevocationAndALostQuota) {
+  const TokenRecord token{.user = "ann"};
+  add_token(ledger_, token);
+  change_quota(
+      ledger_, "ann", [](Quota& quota) { quota.jobs = 1; }, "");
+  const Entry first_version = ledger_.get(quota_version_key("ann")).value();
+  revoke_token(ledger_, token.id());
+  change_quota(
+      ledger_, "ann", [](Quota& quota) { quota.jobs = 2; }, "");
+  const Counts unconfirmed = count_archived(ledger_);
+  settle();
+  const Counts counts = count_archived(ledger_);
+  EXPECT_EQ(describe_missing(ledger_, {counts}), "");
+  ledger_.commit(
+      {.puts = {{token_key(token.id()), encode(token)}, {first_version.key, first_version.value}}});
+  EXPECT_EQ(describe_missing(ledger_, {unconfirmed}), "");
+  EXPECT_EQ(describe_missing(ledger_, {counts}), "1 revocation, 1 change of a quota");
 }
 
 TEST_F(Archive, TheCountsShowWhatIsLostEvenIfNewerJobsAreFound) {

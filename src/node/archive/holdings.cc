@@ -8,6 +8,7 @@
 #include "ledger/durable_ledger.h"
 #include "ledger/jobs/keys.h"
 #include "ledger/read_ahead.h"
+#include "node/archive/outsiders.h"
 #include "node/archive/tunables.h"
 #include "node/archive/writer.h"
 #include "node/care/known_results.h"
@@ -51,6 +52,7 @@ Holdings::Holdings(const NodeParts& parts, Ledger& unguarded,
     : parts_(parts),
       unguarded_(unguarded),
       voters_(std::move(voters)),
+      testimony_(parts),
       counts_file_(parts.disk.folder() / "counts") {
   try {
     counts_ = encode(decode<Counts>(read_file(counts_file_)));
@@ -73,18 +75,21 @@ Holdings::Holdings(const NodeParts& parts, Ledger& unguarded,
 void Holdings::review(const std::stop_token& stop) {
   const std::optional<LiveNode> self = parts_.self();
   if (!self) return;
+  testimony_.note_service();
   const auto began = Clock::now();
   const Seconds gap = std::max(kFirstCollectionAge, parts_.cluster_size() * kCollectionGapPerNode);
   if (self->lease != reviewed_under_) {
     review_all(*self, stop);
     reviewed_under_ = self->lease;
     reviewed_at_ = began;
+    testimony_.note_review(self->lease);
+    keep_evidence();
   } else if (began - reviewed_at_ >= gap) {
     review_files(
         *self, [&](Seconds age) { return collection_is_due(age, Clock::now() - reviewed_at_); },
         stop);
     reviewed_at_ = began;
-    keep_counts();
+    keep_evidence();
   }
   if (!must_claim_.exchange(false)) return;
   try {
@@ -106,15 +111,22 @@ void Holdings::review_all(const LiveNode& self, const std::stop_token& stop) {
   if (before[1]) must_claim_ = true;
 }
 
-// A restoration needs those from before the recovery. Older counts show that the ledger has gone
-// back, even to a time when this node had the same lease, so all files are then reviewed at once.
-void Holdings::keep_counts() {
-  const Reads reads = parts_.ledger.glance({kCountsKey, kRestoringKey});
-  if (!reads[0] || reads[1] || reads[0]->value == counts_) return;
-  if (!counts_.empty() && decode<Counts>(reads[0]->value).below < decode<Counts>(counts_).below) {
+// A restoration needs that from before the recovery. The counts go first: once the note of a
+// release is taken back, only they tell of what the voters have confirmed alone.
+void Holdings::keep_evidence() {
+  const Reads reads = parts_.ledger.glance({kRestoringKey, kCountsKey, kPledgeKey});
+  if (reads[0]) return;
+  if (const auto& counts = reads[1]; counts && counts->value != counts_) keep_counts(counts->value);
+  testimony_.follow(reads[2]);
+}
+
+// Older counts show that the ledger has gone back, even to a time when this node had the same
+// lease, so all files are then reviewed at once.
+void Holdings::keep_counts(const std::string& counts) {
+  if (!counts_.empty() && decode<Counts>(counts).below < decode<Counts>(counts_).below) {
     reviewed_under_ = {};
   }
-  counts_ = reads[0]->value;
+  counts_ = counts;
   try {
     write_file_durably(counts_file_, counts_);
   } catch (const Unavailable& error) {

@@ -9,6 +9,7 @@
 #include "ledger/archive/snapshot.h"
 #include "ledger/jobs/blobs.h"
 #include "node/archive/successors.h"
+#include "node/archive/testimony.h"
 #include "schedule/node_parts.h"
 #include "wire/call.h"
 
@@ -50,13 +51,15 @@ class Holdings {
                     const std::stop_token& stop);
   std::vector<Superseded> review_unnamed(const std::vector<Blob>& blobs);
   bool review_unnamed(Ledger& ledger, const Blob& blob, const ArchiveFile& file);
-  void keep_counts();
+  void keep_evidence();
+  void keep_counts(const std::string& counts);
   void claim_copies(const NodeId& self, const std::stop_token& stop);
   void claim_copy(const NodeId& self, const BlobEntry& entry, const std::stop_token& stop);
 
   const NodeParts& parts_;
   Ledger& unguarded_;
   const std::function<std::vector<Address>()> voters_;
+  TestimonyKeeper testimony_;
   const Path counts_file_;
   std::string counts_;  // What that holds (ledger/archive/counts.h). Empty if nothing.
   LeaseId reviewed_under_;

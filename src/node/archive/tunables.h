@@ -31,5 +31,7 @@ inline constexpr Seconds kArchivistsTurn{1};
 // to wait for the former voters, and then rests and asks its peers for a roster. One that is later
 // still puts back what it holds.
 inline constexpr Seconds kRestorationQuiet = kLedgerPatience + 2 * kRenewalInterval + kProbeTimeout;
+// `harrow recover` waits this much longer for such a node, before it reports that as missing.
+inline constexpr Seconds kLateHolderPatience = 6 * kRestorationQuiet;
 
 }  // namespace harrow::archive

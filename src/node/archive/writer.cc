@@ -4,6 +4,7 @@
 
 #include "ledger/jobs/keys.h"
 #include "ledger/nodes/keys.h"
+#include "node/archive/outsiders.h"
 #include "node/archive/tunables.h"
 #include "store/tunables.h"
 #include "wire/placement.h"
@@ -43,30 +44,18 @@ std::vector<Standing> read_volume(Ledger& ledger, std::span<const Subject> subje
   return volume;
 }
 
-std::vector<Peer> staying(std::vector<Peer> peers) {
-  std::erase_if(peers, std::mem_fn(&Peer::draining));
+// Those of `peers` that hold no copy.
+std::vector<Peer> lacking(const StoredBlob& stored, std::vector<Peer> peers) {
+  std::erase_if(peers,
+                [&](const Peer& peer) { return std::ranges::count(stored.holders, peer.id) > 0; });
   return peers;
 }
 
-// A voter may stand in for a node that the cluster lacks, or for one of two that have failed.
-// `others` are the nodes that do not vote.
-bool is_off_the_voters(const StoredBlob& stored, const std::vector<Peer>& others) {
-  const std::size_t copies = std::ranges::count_if(
-      others, [&](const Peer& peer) { return std::ranges::count(stored.holders, peer.id) > 0; });
-  return copies >= kBlobCopies || copies + kSpareParts >= others.size();
-}
-
-// Whether those of `others` that took no copy share a host or a rack, which is not the only one of
-// `all`. Its loss counts as two failures, so the cluster must go on.
-bool failed_together(const StoredBlob& stored, std::vector<Peer> others,
-                     const std::vector<Peer>& all) {
-  std::erase_if(others,
-                [&](const Peer& peer) { return std::ranges::count(stored.holders, peer.id) > 0; });
-  const auto share = [&](std::string Peer::*place) {
-    const auto is_there = [&](const Peer& peer) { return peer.*place == others.front().*place; };
-    return std::ranges::all_of(others, is_there) && !std::ranges::all_of(all, is_there);
-  };
-  return others.empty() || share(&Peer::host) || share(&Peer::rack);
+// A voter may stand in for a node that the cluster lacks, or for failures that it must survive.
+bool is_off_the_voters(const StoredBlob& stored, const std::vector<Peer>& outsiders,
+                       const std::vector<Peer>& all) {
+  const std::vector<Peer> failed = lacking(stored, outsiders);
+  return outsiders.size() - failed.size() >= kBlobCopies || may_fail_together(failed, all);
 }
 
 }  // namespace
@@ -115,9 +104,11 @@ void Writer::secure_quickly(Ledger& ledger, const Subject& subject,
   } catch (const Unavailable&) {
     return secure(subject, stop);
   }
-  if (!is_off_the_voters(stored, without_voters(holders->others))) return secure(subject, stop);
+  const std::vector<Peer> outsiders = without_voters(holders->others);
+  if (!is_off_the_voters(stored, outsiders, holders->others)) return secure(subject, stop);
   Transaction naming = securing(subject);
   naming.conditions = {modified_at(file.guard, file.guard_revision), holders->stay};
+  heed_pledge(stored, outsiders, naming);
   naming.puts.push_back({blob_key(name), encode(record_of(stored))});
   if (!ledger.commit_or_throw(naming).committed()) return secure(subject, stop);
 
@@ -162,10 +153,19 @@ bool Writer::is_misplaced(const std::vector<Peer>& holders) const {
 }
 
 std::vector<Peer> Writer::without_voters(std::vector<Peer> peers) const {
-  const std::vector<Address> voters = voters_();
-  std::erase_if(peers,
-                [&](const Peer& peer) { return std::ranges::count(voters, peer.address) > 0; });
-  return peers;
+  return outsiders_among(std::move(peers), voters_());
+}
+
+// A holder that is not among `outsiders` counts as a voter.
+void Writer::heed_pledge(const StoredBlob& stored, const std::vector<Peer>& outsiders,
+                         Transaction& naming) const {
+  // A new cluster's first change may come before the archivist's first turn.
+  if (outsiders.size() > kSpareParts && !has_tended_pledge_) {
+    tend_pledge(parts_, voters_(), {});
+    has_tended_pledge_ = true;
+  }
+  if (lacking(stored, outsiders).size() < outsiders.size()) return;
+  naming.conditions.push_back(while_released(parts_.ledger, voters_()));
 }
 
 // The files of a job that the ledger does not know look like those of a refused submission. A
@@ -205,12 +205,13 @@ bool Writer::publish(const JobId& name, const ArchiveFile& file, Transaction wit
   const std::vector<Peer> first_choice = without_voters(sample);
   const auto anybody = [&] { return staying(peers_of(read_live_nodes(ledger))); };
   const StoredBlob stored = parts_.blobs.put_bytes(name, encode(file), first_choice, anybody, stop);
-  if (!is_off_the_voters(stored, first_choice) && !failed_together(stored, first_choice, sample)) {
+  if (!is_off_the_voters(stored, first_choice, sample)) {
     throw Unavailable(
         "the archive needs disks outside the ledger, but over {} of the {} nodes that do not vote "
         "took no copy",
         kSpareParts, first_choice.size());
   }
+  heed_pledge(stored, first_choice, with);
   const auto holders_stay =
       while_none_is_drained(ledger, {stored.holders.begin(), stored.holders.end()});
   if (!holders_stay) return false;

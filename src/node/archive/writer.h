@@ -5,6 +5,7 @@
 // *volume* for its range of subjects, so that a million jobs are not a million files.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "ledger/archive/snapshot.h"
@@ -45,6 +46,8 @@ class Writer {
   // Whether one of these votes, while a node that does not vote has no copy.
   bool is_misplaced(const std::vector<Peer>& holders) const;
 
+  std::vector<Address> voters() const { return voters_(); }
+
   // Of the volume that ends with `last`.
   static JobId volume_name(const Subject& last);
 
@@ -58,6 +61,8 @@ class Writer {
   };
 
   std::vector<Peer> without_voters(std::vector<Peer> peers) const;
+  void heed_pledge(const StoredBlob& stored, const std::vector<Peer>& outsiders,
+                   Transaction& naming) const;
   void tell_holders_of_inputs(std::span<const Standing> standings,
                               const std::stop_token& stop) const;
   bool publish(const JobId& name, const ArchiveFile& file, Transaction with,
@@ -66,6 +71,7 @@ class Writer {
 
   const NodeParts& parts_;
   const std::function<std::vector<Address>()> voters_;
+  mutable std::atomic<bool> has_tended_pledge_ = false;
   mutable std::mutex mutex_;
   mutable std::optional<Holders> usual_;  // Guarded by it.
 };

@@ -8,6 +8,7 @@
 #include "ledger/nodes/keys.h"
 #include "ledger/roles/election.h"
 #include "ledger/roster.h"
+#include "node/archive/outsiders.h"
 #include "node/care/checkpoint_care.h"
 #include "node/config.h"
 #include "node/tunables.h"
@@ -40,6 +41,12 @@ void add_vote_and_offices(Ledger& ledger, const NodeProfile& node, Duties& dutie
   } else if (std::ranges::count(roster.contacts, address) > 0 && find_live_node(ledger, node.id)) {
     // A dead node is struck off in any case, and its address may be another's by now.
     duties.push_back("a restart of the ledger would wait for it");
+  } else if (node.draining && find_live_node(ledger, node.id)) {
+    std::vector<Address> voters;
+    for (const Member& member : roster.members) voters.push_back(member.node);
+    if (archive::release_is_due(ledger, voters)) {
+      duties.push_back("the voters may not yet go on without other nodes");
+    }
   }
   for (const Tenure& tenure : read_tenures(ledger)) {
     if (tenure.holder == node.id) duties.push_back("it is the " + tenure.role);

@@ -1,0 +1,106 @@
+#include "node/archive/outsiders.h"
+
+#include <algorithm>
+
+#include "base/version.h"
+#include "ledger/entries.h"
+#include "ledger/format_key.h"
+#include "node/archive/testimony.h"
+#include "store/tunables.h"
+#include "wire/placement.h"
+
+namespace harrow::archive {
+namespace {
+
+// An earlier archivist would never release the voters.
+constexpr std::uint32_t kFirstFormatThatPledges = 8;
+
+using MaybePledge = std::optional<Pledge>;
+
+MaybePledge fitting_pledge(const MaybePledge& given, const std::vector<Peer>& live,
+                           const std::vector<Address>& voters) {
+  const std::vector<Peer> all = staying(live), outsiders = outsiders_among(all, voters);
+  if (all.size() < kBlobCopies) return given;  // They can confirm nothing, as when all stop.
+  if (!may_fail_together(outsiders, all)) return Pledge{{voters.begin(), voters.end()}};
+  // A recovery can count so few by itself.
+  if (!given && outsiders.size() <= kSpareParts) return std::nullopt;
+  return Pledge{};
+}
+
+// A sample of the nodes is enough to leave it as it is.
+MaybePledge fitting_pledge(const MaybePledge& given, Ledger& ledger,
+                           const std::vector<Address>& voters) {
+  if (fitting_pledge(given, sample_peers(ledger), voters) == given) return given;
+  return fitting_pledge(given, peers_of(read_live_nodes(ledger)), voters);
+}
+
+bool an_outsider_notes_release(const NodeParts& parts, const std::vector<Address>& voters,
+                               const NoteRelease& news, const std::stop_token& stop) {
+  std::vector<Address> nodes;
+  for (const Peer& peer : outsiders_among(sample_peers(parts.ledger), voters)) {
+    nodes.push_back(peer.address);
+  }
+  const auto answers = call_all(parts.client, nodes, news, {store::kRollCallTimeout, stop});
+  return std::ranges::any_of(answers, [](const auto& answer) { return answer.reply.has_value(); });
+}
+
+}  // namespace
+
+bool Pledge::binds(const std::vector<Address>& present) const {
+  return !is_released() &&
+         std::ranges::all_of(present, [&](const Address& one) { return voters.contains(one); });
+}
+
+std::vector<Peer> staying(std::vector<Peer> peers) {
+  std::erase_if(peers, std::mem_fn(&Peer::draining));
+  return peers;
+}
+
+std::vector<Peer> outsiders_among(std::vector<Peer> peers, const std::vector<Address>& voters) {
+  std::erase_if(peers,
+                [&](const Peer& peer) { return std::ranges::count(voters, peer.address) > 0; });
+  return peers;
+}
+
+bool may_fail_together(const std::vector<Peer>& some, const std::vector<Peer>& all) {
+  const auto share = [&](std::string Peer::*place) {
+    const auto is_there = [&](const Peer& peer) { return peer.*place == some.front().*place; };
+    return std::ranges::all_of(some, is_there) && !std::ranges::all_of(all, is_there);
+  };
+  return some.size() <= kSpareParts || share(&Peer::host) || share(&Peer::rack);
+}
+
+Condition while_released(Ledger& ledger, const std::vector<Address>& voters) {
+  const std::optional<Entry> entry = ledger.get(kPledgeKey);
+  if (decode_entry<Pledge>(entry).value_or(Pledge{}).binds(voters)) {
+    throw Unavailable(
+        "the archive needs a disk outside the ledger, but all nodes that do not vote have failed "
+        "at once; start one of them, or a new node");
+  }
+  return unchanged(kPledgeKey, entry);
+}
+
+void tend_pledge(const NodeParts& parts, const std::vector<Address>& voters,
+                 const std::stop_token& stop) {
+  const Reads reads = parts.ledger.get_all({kFormatKey, kPledgeKey});
+  const auto version = decode_entry<Version>(reads[0]);
+  if (!version || version->format < kFirstFormatThatPledges || voters.empty()) return;
+  const std::optional<Entry>& entry = reads[1];
+  const MaybePledge given = decode_entry<Pledge>(entry);
+  const MaybePledge wanted = fitting_pledge(given, parts.ledger, voters);
+  if (!wanted || wanted == given) return;
+  if (wanted->is_released() &&
+      !an_outsider_notes_release(parts, voters, {revision_of(entry)}, stop) && given &&
+      given->binds(voters)) {
+    return;
+  }
+  parts.ledger.commit_or_throw(
+      {.conditions = {unchanged(kPledgeKey, entry)}, .puts = {{kPledgeKey, encode(*wanted)}}});
+}
+
+bool release_is_due(Ledger& ledger, const std::vector<Address>& voters) {
+  const MaybePledge given = decode_entry<Pledge>(ledger.get(kPledgeKey));
+  return given && given->binds(voters) && fitting_pledge(given, ledger, voters) == Pledge{};
+}
+
+}  // namespace harrow::archive
