@@ -211,7 +211,7 @@ introduce() {
 }
 
 # A sixth of the memory is left for etcd and the system. It has no grace, since Slurm's SIGTERM
-# ends every etcd too, and so nothing could be saved.
+# ends every etcd too, and so nothing could be saved. It serves no client before `harrow reopen`.
 start_node() {
   local tasks mib
   tasks=$(grep -c "^[0-9]* $SLURMD_NODENAME " "$folder/tasks")
@@ -223,7 +223,7 @@ start_node() {
     --certificates "$folder/certificates" \
     --memory "$((mib * 5 / 6 / tasks))MiB" --cores "$SLURM_CPUS_ON_NODE" \
     --threads "$((SLURM_CPUS_ON_NODE > tasks ? SLURM_CPUS_ON_NODE / tasks : 1))" \
-    --grace-seconds 0 --log "$folder/logs/$id.log"
+    --closed --grace-seconds 0 --log "$folder/logs/$id.log"
 }
 
 # For a script whose host has failed. After SIGTERM, Slurm has decided what becomes of the job.
@@ -251,7 +251,7 @@ run_node() {
   trap 'stopped=1' INT
   read -r place _ address data < <(grep -n "^$SLURM_LOCALID $SLURMD_NODENAME " "$folder/tasks")
   [[ -O $data ]] || mkdir -m 700 "$data" || return
-  start_node --closed ${contacts:+--rejoin} &
+  start_node ${contacts:+--rejoin} &
   node=$!
   until is over || [[ $stopped ]]; do
     sleep 1
@@ -420,6 +420,23 @@ take_down() {
   kill "$alarm" 2> /dev/null
 }
 
+finish() {
+  take_down
+  [[ -z $exit_code ]] || exit "$exit_code"
+  [[ -z $cancelled ]] || exit 143
+  if [[ $goes_on ]] && { requeue || [[ $cancelled ]]; }; then
+    echo "Job $job is requeued"
+  elif [[ ! -e $folder/unsaved ]]; then
+    echo "To go on from $backup, submit again with HARROW_BACKUP set to it"
+  fi
+  exit 75  # EX_TEMPFAIL: the work is not done.
+}
+
+# A start that Slurm's notice has interrupted is tried again. One that Slurm has cancelled is not.
+at_exit() {
+  if (( $? != 143 )) && is signalled; then goes_on=1; finish; else take_down; fi
+}
+
 if [[ -e $folder/ended ]]; then
   exit_code=$(< "$folder/ended")
   rm "$folder/ended"
@@ -434,7 +451,7 @@ start_alarm
 mkdir -p "$folder/logs" && notes=$(mktemp -d "$folder/notes.XXXXXX") || exit
 touch "$notes"/{signalled,disposable,over,pulse,died,finished} || exit
 export notes
-trap take_down EXIT
+trap at_exit EXIT
 trap 'exit 143' TERM
 trap 'warned=1' USR1
 rm -f "$folder/env"
@@ -450,6 +467,7 @@ export HARROW_ADDRESS
 export HARROW_TOKEN_FILE=$folder/certificates/admin.token HARROW_CA_FILE=$folder/certificates/ca.pem
 start_cluster
 fill_cluster
+! is signalled || exit  # Once open, it would need a backup, for which there may be no time.
 
 trap 'cancelled=1; declare_that signalled' TERM
 mark_as_unsaved
@@ -484,13 +502,4 @@ back_up
 (( $? == 2 )) || goes_on=1
 note_command_end
 [[ -z $exit_code ]] || goes_on=
-take_down
-
-[[ -z $exit_code ]] || exit "$exit_code"
-[[ -z $cancelled ]] || exit 143
-if [[ $goes_on ]] && { requeue || [[ $cancelled ]]; }; then
-  echo "Job $job is requeued"
-elif [[ ! -e $folder/unsaved ]]; then
-  echo "To go on from $backup, submit again with HARROW_BACKUP set to it"
-fi
-exit 75  # EX_TEMPFAIL: the work is not done.
+finish

@@ -2,6 +2,7 @@
 
 import contextlib
 import signal
+from collections.abc import Iterator
 
 import numpy as np
 import pytest
@@ -28,6 +29,21 @@ def before_each(verb: str, batch: BatchJob, commands: str) -> None:
     batch.environment["HARROW_PROGRAM"] = str(program)
 
 
+@contextlib.contextmanager
+def held_before_restore(batch: BatchJob) -> Iterator[None]:
+    before_each("restore", batch, "touch waiting; until [[ -e go-on ]]; do sleep 0.1; done")
+    batch.allocate()
+    eventually((batch.top / "waiting").exists)
+    yield
+    (batch.top / "go-on").touch()
+
+
+def assert_closed(batch: BatchJob) -> None:
+    for ask in ids_of_jobs, submit_one:
+        with pytest.raises(harrow.Unavailable):
+            ask(batch.client(patience=0.5))
+
+
 def test_an_array_task_requeues_itself_alone_with_all_that_it_has_confirmed(batch):
     batch.environment |= {"SLURM_ARRAY_JOB_ID": "7", "SLURM_ARRAY_TASK_ID": "3"}
     accepted = {submit_one(batch.serve())}
@@ -41,13 +57,8 @@ def test_an_array_task_requeues_itself_alone_with_all_that_it_has_confirmed(batc
     assert all("--jobs 7_3 " in call for call in batch.calls("squeue"))
 
     # A client that is still trying must not meet the next cluster while that is empty.
-    before_each("restore", batch, "touch waiting; while [[ -e waiting ]]; do sleep 0.1; done")
-    batch.allocate()
-    eventually((batch.top / "waiting").exists)
-    for ask in ids_of_jobs, submit_one:
-        with pytest.raises(harrow.Unavailable):
-            ask(batch.client(patience=0.5))
-    (batch.top / "waiting").unlink()
+    with held_before_restore(batch):
+        assert_closed(batch)
     assert ids_of_jobs(batch.client()) >= accepted
 
 
@@ -144,6 +155,23 @@ def test_a_task_backs_up_no_cluster_that_was_yet_to_be_restored(batch):
     eventually(lambda: all(note.read_text() for note in batch.folder.glob("notes.*/over")))
     batch.kill()
     assert ids_of_jobs(batch.serve()) == {job}
+
+
+def test_a_notice_before_the_restore_opens_no_node_and_requeues_the_job(batch):
+    def pids() -> set[int]:
+        return {node.pid for node in batch.client().nodes()}
+
+    job = submit_one(batch.serve())
+    batch.warn()
+    batch.exit_code()
+    with held_before_restore(batch):
+        first = pids()
+        signal_groups(batch.tasks(), signal.SIGTERM)
+        eventually(lambda: first.isdisjoint(pids()))
+        assert_closed(batch)
+    assert batch.exit_code() == 75 and batch.calls("scontrol") == ["requeue 7"]
+    assert "is ready" not in batch.output() and not batch.node_folders()
+    assert ids_of_jobs(batch.serve(hosts=range(11, 16))) == {job}
 
 
 def test_no_allocation_goes_on_from_a_backup_that_lacks_what_was_confirmed(batch):
