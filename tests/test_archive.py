@@ -204,14 +204,18 @@ def test_voters_go_on_alone_after_a_node_has_noted_that_and_recover_then_says_so
     with harrow.LocalCluster(nodes=8, memory="64MiB") as cluster:
         voters, others = split_by_vote(cluster)
         client = cluster.client()
-        token = client.issue_token("ada")
+        large = product(client, "ab")
+        large.result(PATIENCE_SECONDS)
         drain = f"/v1/nodes/{others[0]['id']}/drain"
         eventually(lambda: request(cluster, "POST", drain).json().get("safe_to_stop"))
         lose(client, others)
-        client.revoke_token(token.id)
+        product(client, "").result(PATIENCE_SECONDS)
         destroy(voters)
+        for node in others:  # As if they had had no room for it.
+            shutil.rmtree(Path(node["data"], "store", "blobs", large.id), ignore_errors=True)
         done = recover_from(cluster, others)
         assert done.returncode == 1 and "only on the 5 voters that are gone" in done.stderr
+        assert f"the result or the inputs of 1 job: {large.id}" in done.stderr
 
 
 def test_a_job_whose_end_cannot_be_archived_is_freed_by_its_deletion():

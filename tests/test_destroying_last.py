@@ -43,7 +43,8 @@ def stop(cluster: harrow.LocalCluster) -> None:
 
 def recover(cluster: harrow.LocalCluster) -> bool:
     command = [find_program(), "recover", "--dir", cluster.directory, "--accept-the-risk"]
-    return subprocess.run(command).returncode == 0
+    # It exits with 1 if the nodes have had the time to count the job that it cannot find.
+    return "continues from" in subprocess.run(command, stdout=subprocess.PIPE, text=True).stdout
 
 
 def test_the_results_of_jobs_that_a_recovery_forgets_stay_on_their_disks(cluster, tmp_path):
@@ -63,8 +64,6 @@ def test_the_results_of_jobs_that_a_recovery_forgets_stay_on_their_disks(cluster
         shutil.rmtree(ledger)
         # It would bring the job back.
         shutil.rmtree(ledger.parent / "store" / "archive", ignore_errors=True)
-        # And these, if they are new enough, would have the recovery report its loss.
-        (ledger.parent / "store" / "counts").unlink(missing_ok=True)
     shutil.copytree(tmp_path / "backup", ledgers[0])
     for node in nodes:
         restart(node)

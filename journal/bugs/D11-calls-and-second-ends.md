@@ -17,6 +17,6 @@ If all voters are restored from old disks, a job that was cancelled may run to i
 
 **Fix.** `is_ahead` orders two ends: a failure gives way, and of a result and a cancellation the earlier stands. A node also reviews all its files when it sees the ledger's counts go back, which takes seconds and not two minutes.
 
-**What cannot be mended.** While all five voters have old disks and all three holders are off, no running node knows of the first end, so a client can see the second. Of two results the ledger's stays, since the first may be unconfirmed and its files gone.
+**What cannot be mended.** While all five voters have old disks and all three holders are off, no running node knows of the first end, so a client can see the second. Since [N1283](N1283-what-only-the-voters-confirmed.md), some other node that does not vote must be on for that, unless the voters may go on alone. Of two results the ledger's stays, since the first may be unconfirmed and its files gone.
 
-**Tests.** `Snapshots.ALateCallNeither…` and `Snapshots.AJobThatEndsAgain…`.
+**Tests.** `Snapshots.ALateCallNeither…` and `Snapshots.AJobThatEndsAgain…`. `Archive.ButAJobEndsTwiceIfTheLedgerGoesBackWhileAllItsHoldersAreOff` expects the failure that is left.

@@ -6,6 +6,6 @@ Found by an independent test of backups. The command exited with 0, and nothing 
 
 **Fix.** The reply says `closed`, and the command requires that.
 
-**Test.** None in CI, which has no program of format 7.
+**Test.** `ALastBackup.FailsIfItsNodeIsTooOldToCloseTheCluster`, against a server that replies as format 7 does.
 
 **Cost.** None.

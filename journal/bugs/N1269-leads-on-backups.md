@@ -1,6 +1,6 @@
 # N1269. Smaller holes in backups
 
-Found by reading the code. None was seen to happen, and none has a test of its own.
+Found by reading the code. None was seen to happen. `node/backup/backup.test.cc` tests all but the two that would need a power cut or NFS.
 
 | hole | fix |
 |---|---|
@@ -9,5 +9,5 @@ Found by reading the code. None was seen to happen, and none has a test of its o
 | Two jobs of one backup had one key, and blocked its second restore. | A holder of the key that is in the backup is no conflict. |
 | Folders that were made above the backup were not synced. | They are. |
 | NFS may remember a name as absent. | The folder is opened again before a file is called missing. This was not tried on NFS. |
-| Two clusters could write to one folder at once, and delete each other's files. | A backup commits only if the head is unchanged, and all its files are there. Two commits in the same moment are still not excluded. |
+| Two clusters could write to one folder at once, and delete each other's files. | A backup commits only if the head is unchanged, and all its files are there. That left [N1402](N1402-two-clusters-damaged-a-backup.md). |
 | A backup could read a ledger that was being put back from the archive. | It commits only if nothing was put back meanwhile. |

@@ -1,5 +1,7 @@
 #include "node/archive/archivist.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "base/version.h"
 #include "ledger/archive/counts.h"
 #include "ledger/durable_ledger.h"
@@ -8,6 +10,7 @@
 #include "ledger/jobs/status.h"
 #include "ledger/users/quotas.h"
 #include "node/archive/holdings.h"
+#include "node/archive/lost_files.h"
 #include "node/archive/outsiders.h"
 #include "node/care/testing/care.h"
 
@@ -165,6 +168,17 @@ TEST_F(Archive, ARestoredResultIsFoundWhereverRepairHasMovedIt) {
   EXPECT_GE(copies_of(stored_blob(job, archived)), 1);
 }
 
+TEST_F(Archive, ARestoredJobWhoseResultWasOnlyOnTheVotersIsFoundOut) {
+  const StoredBlob lost = result_on({1, 2, 3});
+  result_on({1, 2, kVoters});
+  kill(1);
+  nodes_[2].kill();
+  nodes_[3].blobs.remove(lost.blob);
+  const LostFiles found = find_lost_files(parts_, "");
+  EXPECT_THAT(found.jobs, testing::ElementsAre(lost.blob.job));
+  EXPECT_EQ(find_lost_files(parts_, found.last_key).last_key, "");
+}
+
 TEST_F(Archive, ARestorationWaitsForEveryLiveNode) {
   ledger_.commit({.puts = {{kRestoringKey, ""}}});
   for (LiveNode& node : live_) {
@@ -261,6 +275,34 @@ TEST_F(Archive, APledgeLapsesWhenAnotherNodeGetsAVote) {
   EXPECT_THROW(while_released(ledger_, voters), Unavailable);
   voters.front() = nodes_[kVoters].peer.address;
   EXPECT_NO_THROW(while_released(ledger_, voters));
+}
+
+// A known issue: no node that is on knows of the first end.
+TEST_F(Archive, ButAJobEndsTwiceIfTheLedgerGoesBackWhileAllItsHoldersAreOff) {
+  const JobId job = create_job(ledger_, {.record = {.id = new_job_id(ledger_), .owner = "ann"}});
+  settle();
+  Transaction old_disks;
+  for (const char* prefix : {"jobs/", "archive/"}) {
+    ledger_.scan(prefix, [&](const Entry& entry) {
+      old_disks.puts.push_back({entry.key, entry.value});
+    });
+  }
+  cancel_job(ledger_, job);
+  writer_.secure(subject_of(job));
+  for (std::size_t node = kVoters; node < kNodes; ++node) evict(ledger_, live_[node]);
+  lose_ledger();
+  ledger_.commit(old_disks);
+
+  ledger_.commit(ending(
+      job, {.state = JobState::kDone, .ended_at = wall_now() + Seconds{1}, .result = JobResult{}}));
+  EXPECT_THROW(writer_.secure(subject_of(job)), Unavailable) << "it takes a further node";
+  const Peer further = nodes_.add().peer;
+  register_node(ledger_,
+                {.id = further.id, .host = further.host, .address = further.address.text()},
+                ledger_.grant_lease(std::chrono::hours{1}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(writer_.secure(subject_of(job)), Unavailable), "nothing");
+  review_on(kVoters);
+  EXPECT_EQ(read_job_status(ledger_, job).value().state, JobState::kCancelled);
 }
 
 TEST_F(Archive, TheCountsShowALostRevocationAndALostQuota) {

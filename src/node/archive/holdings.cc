@@ -8,6 +8,7 @@
 #include "ledger/durable_ledger.h"
 #include "ledger/jobs/keys.h"
 #include "ledger/read_ahead.h"
+#include "node/archive/lost_files.h"
 #include "node/archive/outsiders.h"
 #include "node/archive/tunables.h"
 #include "node/archive/writer.h"
@@ -62,6 +63,9 @@ Holdings::Holdings(const NodeParts& parts, Ledger& unguarded,
   serve<AskWhatIsMissing>(parts.server, Lane::kSlow, [this](const AskWhatIsMissing&) {
     return parts_.ledger.get(kMissingKey).value_or(Entry{}).value;
   });
+  serve<AskForLostFiles>(parts.server, Lane::kSlow, [this](const AskForLostFiles& question) {
+    return find_lost_files(parts_, question.after);
+  });
   serve<JobsWereAccepted>(parts.server, Lane::kDisk, [this](const JobsWereAccepted& news) {
     for (const JobId& job : news.jobs) note_accepted(parts_.disk.folder(), job);
     return Done{};
@@ -108,7 +112,7 @@ void Holdings::review_all(const LiveNode& self, const std::stop_token& stop) {
     unguarded_.commit_or_throw({.conditions = {unchanged(kRestoringKey, before[0])},
                                 .puts = {{kHeard + self.profile.id.value, counts_, self.lease}}});
   }
-  if (before[1]) must_claim_ = true;
+  if (before[0] || before[1]) must_claim_ = true;
 }
 
 // A restoration needs that from before the recovery. The counts go first: once the note of a

@@ -191,9 +191,6 @@ void Folder::prepare() const {
   }
   make_closed_folder(files());
   fs::permissions(files(), fs::perms::owner_all);  // A copy may have lost its modes.
-  for (const Path& file : fs::directory_iterator(files())) {
-    if (file.extension() == kDraftExtension) fs::remove(file);
-  }
   for (const Path& parent : changed) sync_folder(parent);
 }
 

@@ -68,15 +68,13 @@ class Folder {
   void require(const Piece& piece) const;
   Refused damaged(const Path& file, std::string_view how) const;
 
-  // Makes the folder, closed to other users, and removes the half-written files of an earlier try.
+  // Makes the folder, closed to other users.
   void prepare() const;
   // A new name for a file that is being written.
   Path draft_path() const;
   Piece write_records(const JobId& job, const std::string& bytes) const;
-  // Returns a draft, which a later prepare() removes. So a writer that has been replaced meanwhile
-  // cannot commit it.
   Path draft_head(const Head& head) const;
-  void commit(const Path& draft) const;
+  void commit(const Path& draft) const;  // Through a Claim.
   void for_each_file(const std::function<void(const Path&)>& visit) const;
 
  private:

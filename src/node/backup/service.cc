@@ -4,8 +4,10 @@
 #include <spdlog/spdlog.h>
 
 #include "ledger/durable_ledger.h"
+#include "ledger/entries.h"
 #include "node/api/adopted_tokens.h"
 #include "node/api/callers.h"
+#include "node/api/guards.h"
 #include "node/api/json_forms.h"
 #include "node/api/parameters.h"
 #include "node/backup/errands.h"
@@ -106,7 +108,11 @@ HttpResponse Service::answer(const std::string& name, const Operation& operation
   const std::stop_callback with_the_node(stop_.get_token(), end), with_the_client(abandoned, end);
   if (!parts_.self()) throw Unavailable("this node has not yet joined the cluster; try another");
   require_durable(parts_.ledger);  // One that is being recovered may lack jobs.
-  return operation(stop.get_token());
+  const Era era = decode_entry<Roster>(parts_.ledger.get(kRosterKey)).value_or(Roster{}).era;
+  HttpResponse response = operation(stop.get_token());
+  // The turn may outlast a recovery that has lost what was added under it.
+  check_answer({.caller = {.administrator = true}, .era = era}, response.status, parts_.ledger);
+  return response;
 } catch (const std::filesystem::filesystem_error& error) {
   return HttpResponse::error(
       Refused("the nodes cannot use {}: {}", error.path1().string(), error.code().message()));

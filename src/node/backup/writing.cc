@@ -10,13 +10,13 @@
 #include "ledger/jobs/keys.h"
 #include "node/archive/tunables.h"
 #include "node/backup/backup.h"
+#include "node/backup/claim.h"
 #include "node/backup/errands.h"
 #include "node/backup/merging.h"
 #include "node/backup/tunables.h"
 #include "node/backup/turn.h"
 #include "schedule/coordinator/backup_hold.h"
 #include "schedule/tunables.h"
-#include "store/folders.h"
 
 namespace harrow::backup {
 namespace {
@@ -46,8 +46,8 @@ class Writer {
     }
     std::ranges::copy(replaced_.volumes, std::back_inserter(earlier_volumes_));
     require_no_loss();
-    folder_.prepare();
-    discard_leftovers();
+    const Claim claim(folder_);
+    discard_leftovers(claim);
     await_saves(options_.time_to_save);
     // Under the turn's lease, it ends with a backup that fails. An earlier backup's closure stays.
     if (options_.closes) {
@@ -61,7 +61,7 @@ class Writer {
       after = subjects.back();
     }
     end_volume();
-    commit();
+    commit(claim);
     if (options_.closes) turn_.commit({.conditions = throughout_, .puts = {{kClosedKey, ""}}});
     summary_.closed = options_.closes;
     return summary_;
@@ -92,7 +92,7 @@ class Writer {
   }
 
   // Those of failed tries would take this one's room. Blobs that it would copy again stay.
-  void discard_leftovers() const {
+  void discard_leftovers(const Claim& claim) const {
     std::vector<Checksum> needed;
     const auto need = [&](const Piece& piece) { needed.push_back(key_of(folder_.path_of(piece))); };
     try {
@@ -108,14 +108,14 @@ class Writer {
           piece_of(job_keys::job_in(entry.key, job_keys::kBlobs), decode<BlobRecord>(entry.value)));
     });
     const std::vector<std::string> leftovers = files_besides(std::move(needed)).first;
-    require_no_rival(true);
+    require_no_rival(claim.stands());
     turn_.commit();
-    for (const std::string& file : leftovers) store::discard(file);
+    for (const std::string& file : leftovers) claim.discard(file);
   }
 
   // The turn excludes only the backups of this cluster.
-  void require_no_rival(bool has_own_files) const {
-    if (has_own_files && encode(present_head()) == encode(replaced_)) return;
+  void require_no_rival(bool is_undisturbed) const {
+    if (is_undisturbed && encode(present_head()) == encode(replaced_)) return;
     throw Refused(
         "{} was changed during this backup, perhaps by that of another cluster; give each its own "
         "folder",
@@ -385,14 +385,14 @@ class Writer {
   }
 
   // What is to go is listed within the turn, so that it cannot be a later backup's.
-  void commit() {
+  void commit(const Claim& claim) {
     const auto [outdated, is_whole] = files_besides(std::move(kept_));
     head_.format = format();
     const Path draft = folder_.draft_head(head_);
-    require_no_rival(is_whole);
     turn_.commit({.conditions = throughout_});
-    folder_.commit(draft);
-    for (const std::string& file : outdated) store::discard(file);
+    require_no_rival(is_whole && claim.stands());
+    claim.commit(draft);
+    for (const std::string& file : outdated) claim.discard(file);
   }
 
   static constexpr std::size_t kManifestsPerPage = 4;

@@ -1,0 +1,166 @@
+// Backups and restores of records alone, which something else overtakes.
+#include "node/backup/backup.h"
+
+#include "base/version.h"
+#include "ledger/format_key.h"
+#include "ledger/jobs/lifecycle.h"
+#include "ledger/roster.h"
+#include "node/backup/claim.h"
+#include "node/backup/service.h"
+#include "node/care/testing/care.h"
+
+namespace harrow::backup {
+namespace {
+
+constexpr char kTurnKey[] = "backup/turn";
+
+// A node that serves backups, and three that hold its archive.
+struct Cluster {
+  Cluster() {
+    server.start();
+    ledger.commit({.puts = {{kFormatKey, encode(own_version())}}});
+    self = join({"self"}, server.address());
+    for (const Peer& peer : stores.peers()) join(peer.id, peer.address);
+  }
+  ~Cluster() { server.stop(); }
+
+  LiveNode join(const NodeId& id, const Address& address) {
+    const NodeProfile profile{.id = id, .address = address.text(), .memory_cap = GiB};
+    return register_node(ledger, profile, ledger.grant_lease(std::chrono::hours{1}));
+  }
+
+  JobId finish_job(const std::string& key = "") {
+    const JobId job = create_job(
+        ledger, {.record = {.id = new_job_id(ledger), .owner = "ann"}, .idempotency_key = key});
+    ledger.commit(ending(job, {.state = JobState::kDone, .result = JobResult{}}));
+    return job;
+  }
+
+  // Before the turn is written for that time. The first is when it is taken.
+  void at_write_of_turn(int number, const std::function<void()>& event) {
+    ledger.before_writing(
+        kTurnKey, [=, this] { number > 1 ? at_write_of_turn(number - 1, event) : event(); });
+  }
+
+  void lose_turn() { ledger.revoke_lease(ledger.get(kTurnKey).value().lease); }
+  Summary back_up(const Folder& folder) const { return write_backup(parts, folder, {}, {}); }
+  Summary restore(const Folder& folder) const { return restore_backup(parts, writer, folder, {}); }
+
+  // It writes all its files, but no head.
+  void fail_to_back_up(const Folder& folder) {
+    at_write_of_turn(3, [&] { lose_turn(); });
+    EXPECT_THROW(back_up(folder), Unavailable);
+  }
+
+  const std::string token = std::string(64, 'a');
+  LocalStores stores{3};
+  InterruptedLedger ledger;
+  LiveNode self;
+  HttpServer server{
+      {.address = {"127.0.0.1", 0},
+       .cluster_secret = "secret",
+       .authenticate = [](auto, auto&) { return std::optional(Caller{.administrator = true}); },
+       .tokens_named = [this](auto) { return std::vector{token}; }}};
+  GangPort port{server};
+  GangMemory memory{0};
+  const NodeParts parts{.ledger = ledger,
+                        .server = server,
+                        .client = stores[0].client,
+                        .gang_port = port,
+                        .gang_memory = memory,
+                        .disk = stores[0].disk,
+                        .blobs = stores[0].blobs,
+                        .captures = stores[0].captures,
+                        .self = [this] { return self; }};
+  const archive::Writer writer{parts, [this] { return std::vector{server.address()}; }};
+  Service service{parts, writer};
+};
+
+class Backups : public testing::Test {
+ protected:
+  std::set<Path> files() const {
+    std::set<Path> all;
+    folder_.for_each_file([&](const Path& file) { all.insert(file); });
+    return all;
+  }
+
+  const TemporaryFolder top_;
+  const Folder folder_{top_.path() / "backup"};
+  Cluster first_, second_;
+};
+
+TEST_F(Backups, OneThatAnotherClustersHasOvertakenDeletesNoneOfItsFiles) {
+  first_.finish_job();
+  const JobId job = second_.finish_job();
+  second_.fail_to_back_up(folder_);
+  first_.at_write_of_turn(2, [&] { second_.back_up(folder_); });
+  EXPECT_THROW(first_.back_up(folder_), Refused);
+  first_.restore(folder_);
+  EXPECT_TRUE(first_.ledger.get(job_keys::end(job)));
+}
+
+TEST_F(Backups, OnlyTheLatestClaimReplacesTheHead) {
+  const Claim earlier(folder_), later(folder_);
+  EXPECT_THROW(earlier.commit(folder_.draft_head({})), Unavailable);
+  EXPECT_FALSE(folder_.has_head());
+  later.commit(folder_.draft_head({}));
+  EXPECT_TRUE(folder_.has_head());
+}
+
+TEST_F(Backups, TheFilesOfAFailedTryGoBeforeTheNextNeedsTheirRoom) {
+  first_.finish_job();
+  first_.fail_to_back_up(folder_);
+  const std::set<Path> left = files();
+  first_.finish_job();
+  first_.fail_to_back_up(folder_);
+  ASSERT_FALSE(left.empty());
+  for (const Path& file : files()) EXPECT_FALSE(left.contains(file)) << file;
+}
+
+TEST_F(Backups, NoneIsMadeOfALedgerThatIsBeingPutBack) {
+  first_.finish_job();
+  first_.at_write_of_turn(2, [&] {
+    first_.ledger.commit({.puts = {{archive::kRestoredKey, ""}}});
+  });
+  EXPECT_THROW(first_.back_up(folder_), Unavailable);
+  EXPECT_FALSE(folder_.has_head());
+  EXPECT_EQ(first_.back_up(folder_).jobs, 1);
+}
+
+TEST_F(Backups, ARestoreThatHasLostItsTurnAddsNoFinishedJob) {
+  const JobId job = first_.finish_job();
+  first_.back_up(folder_);
+  second_.ledger.before_writing(job_keys::record(job), [&] { second_.lose_turn(); });
+  EXPECT_THROW(second_.restore(folder_), Unavailable);
+  EXPECT_FALSE(second_.ledger.get(job_keys::record(job)));
+}
+
+TEST_F(Backups, TwoJobsThatHaveHadOneKeyAreRestoredAgainAndAgain) {
+  const JobId earlier = first_.finish_job("key");
+  const Entry key_of_job = first_.ledger.get(job_keys::idempotency_of(earlier)).value();
+  const std::string key = decode<KeyOfJob>(key_of_job.value).key;
+  // As if it were deleted just after the backup has read it.
+  first_.ledger.commit({.deletes = {key}});
+  const JobId later = first_.finish_job("key");
+  first_.back_up(folder_);
+  EXPECT_EQ(second_.restore(folder_).jobs, 2);
+  EXPECT_EQ(second_.restore(folder_).left_out, 0);
+  EXPECT_EQ(second_.ledger.get(key).value().value, later.value);
+}
+
+TEST_F(Backups, ARestoreThatARecoveryHasOvertakenIsNotConfirmed) {
+  const JobId job = first_.finish_job();
+  first_.back_up(folder_);
+  second_.ledger.before_writing(job_keys::record(job), [&] {
+    second_.ledger.commit({.puts = {{kRosterKey, encode(Roster{.era = 1})}}});
+  });
+  HttpClient client({.token = second_.token});
+  const HttpCall call{.to = second_.server.address(),
+                      .method = "POST",
+                      .target = "/v1/restore?folder=" + url_escape(folder_.path().string()),
+                      .timeout = std::chrono::minutes(3)};
+  EXPECT_THAT(client.send(call).body, testing::HasSubstr("was recovered"));
+}
+
+}  // namespace
+}  // namespace harrow::backup
