@@ -219,13 +219,16 @@ def test_voters_go_on_alone_after_a_node_has_noted_that_and_recover_then_says_so
 
 
 def test_a_job_whose_end_cannot_be_archived_is_freed_by_its_deletion():
-    with harrow.LocalCluster(nodes=5, memory="64MiB") as cluster:
+    with harrow.LocalCluster(nodes=5, memory="64MiB", instant_flops=1e9) as cluster:
         job = submit_endless_job(cluster.client())
         for node in cluster.layout["nodes"]:
             folder = Path(node["data"], "store", "archive")
             while not folder.is_file():  # The node may make it again in between.
                 shutil.rmtree(folder, ignore_errors=True)
                 folder.touch()
+        with pytest.raises(harrow.Unavailable):
+            product(harrow.connect(cluster.addresses, cluster.token, patience=1), "")
+        assert [status.id for status in cluster.client().jobs()] == [job.id]
         assert request(cluster, "POST", f"/v1/jobs/{job.id}/cancel").status_code == 503
         assert request(cluster, "DELETE", f"/v1/jobs/{job.id}").status_code == 503
         files = [Path(node["data"], "store", "blobs", job.id) for node in cluster.layout["nodes"]]

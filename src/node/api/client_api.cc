@@ -448,7 +448,12 @@ HttpResponse ClientApi::job_page(const HttpRequest& request, PageEnd end) const 
   bool is_full = false;
   const auto add = [&](const JobStatus& job) {
     if (is_full || !passes("state", name_of(job.state))) return;
-    secure(job);
+    try {
+      secure(job);
+    } catch (const Unavailable&) {
+      if (archive::is_unconfirmed(parts_.ledger, job.record.id)) return;
+      throw;
+    }
     const std::string text = to_text(job_json(job, detail));
     is_full = end == PageEnd::kByTimeOrSize && !list.holds_in_memory(text);
     if (is_full) return;

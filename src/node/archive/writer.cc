@@ -64,6 +64,15 @@ std::string blob_key(const JobId& name) {
   return fmt::format("{}{}/file", job_keys::kBlobs, name);
 }
 
+// A job that is put back is created with such a mark too.
+bool is_unconfirmed(Ledger& ledger, const JobId& job) {
+  const Reads reads = ledger.get_all({job_keys::record(job), kDue + subject_of(job), kRestoredKey});
+  const std::optional<Entry>& record = reads[0];
+  const std::optional<Entry>& due = reads[1];
+  return record && due && due->created == record->created &&
+         revision_of(reads[2]) < record->created;
+}
+
 JobId Writer::volume_name(const Subject& last) {
   return name_for(kVolumes + last);
 }
@@ -208,7 +217,7 @@ bool Writer::publish(const JobId& name, const ArchiveFile& file, Transaction wit
   if (!is_off_the_voters(stored, first_choice, sample)) {
     throw Unavailable(
         "the archive needs disks outside the ledger, but over {} of the {} nodes that do not vote "
-        "took no copy",
+        "took no copy; see whether their disks are full",
         kSpareParts, first_choice.size());
   }
   heed_pledge(stored, first_choice, with);

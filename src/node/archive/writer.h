@@ -17,6 +17,9 @@ namespace harrow::archive {
 // Where the ledger names the holders of the archive file that the store knows as `name`.
 std::string blob_key(const JobId& name);
 
+// Whether no client can have been told of this job, since it has never been archived.
+bool is_unconfirmed(Ledger& ledger, const JobId& job);
+
 // To the holders of their inputs, which then keep those even if the ledger loses the jobs.
 struct JobsWereAccepted {
   static constexpr char kName[] = "jobs-were-accepted";

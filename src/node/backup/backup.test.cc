@@ -127,6 +127,14 @@ TEST_F(Backups, NoneIsMadeOfALedgerThatIsBeingPutBack) {
   EXPECT_EQ(first_.back_up(folder_).jobs, 1);
 }
 
+TEST_F(Backups, OneOfALaterFormatThanTheClustersIsNeitherRestoredNorReplaced) {
+  first_.finish_job();
+  first_.back_up(folder_);
+  first_.ledger.commit({.puts = {{kFormatKey, encode(Version{kOldestPeerFormat})}}});
+  EXPECT_THROW(first_.restore(folder_), Refused);
+  EXPECT_THROW(first_.back_up(folder_), Refused);
+}
+
 TEST_F(Backups, ARestoreThatHasLostItsTurnAddsNoFinishedJob) {
   const JobId job = first_.finish_job();
   first_.back_up(folder_);

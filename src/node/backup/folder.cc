@@ -110,7 +110,7 @@ void Folder::refuse_without_head() const {
   throw Refused("{} is not a backup: it has no file {}", name, kHeadName);
 }
 
-Head Folder::read_head() const {
+Head Folder::read_head(std::uint32_t of_cluster) const {
   require_readable(head_path());
   if (!has_head()) refuse_without_head();
   require_not_open_to_all(head_path());
@@ -125,6 +125,11 @@ Head Folder::read_head() const {
     throw Refused(
         "the backup in {} has format {}, which Harrow {} cannot open; upgrade the cluster",
         path_.string(), head.format, own_version().text());
+  }
+  if (head.format > of_cluster) {
+    throw Refused(
+        "the backup in {} has format {}, but this cluster still has {}; finish the upgrade first",
+        path_.string(), head.format, of_cluster);
   }
   return head;
 }

@@ -57,7 +57,8 @@ class Folder {
   Path path_of(const Piece& piece) const;
 
   bool has_head() const;
-  Head read_head() const;
+  // Of a later format than `of_cluster`, it may hold what some nodes would misread.
+  Head read_head(std::uint32_t of_cluster) const;
   template <typename Record>
   Record read(const Piece& piece) const {
     return decode<Record>(read_records(piece));

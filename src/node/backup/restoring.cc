@@ -4,8 +4,10 @@
 #include <bit>
 #include <ranges>
 
+#include "base/version.h"
 #include "ledger/durable_ledger.h"
 #include "ledger/entries.h"
+#include "ledger/format_key.h"
 #include "ledger/jobs/keys.h"
 #include "ledger/jobs/lifecycle.h"
 #include "ledger/users/tokens.h"
@@ -40,7 +42,7 @@ class Restorer {
           "this cluster was closed by its last backup; restore into another, or run "
           "`harrow reopen` first");
     }
-    head_ = folder_.read_head();
+    head_ = folder_.read_head(advance_format(ledger_, own_version()));
     for (std::size_t number = 0; number < head_.volumes.size(); ++number) examine(number);
     dispatcher_.run(std::exchange(checks_, {}));
     require_room_in_ledger(ledger_);

@@ -68,7 +68,7 @@ class Writer {
   }
 
  private:
-  Head present_head() const { return folder_.has_head() ? folder_.read_head() : Head{}; }
+  Head present_head() const { return folder_.has_head() ? folder_.read_head(format()) : Head{}; }
 
   // The cluster's, since this node's release may be taken back.
   std::uint32_t format() const { return advance_format(parts_.ledger, own_version()); }
