@@ -42,7 +42,7 @@ void lay_out_environments(const Plan& plan, SumLayout& layout) {
 
 SumLayout::SumLayout(const Plan& plan)
     : element(plan.program.element),
-      audited(plan.checks.audited && plan.checks.assurance == Assurance::kBounded) {
+      audited(plan.checks.audited && plan.checks.rounding_bound > 0) {
   const Program& program = plan.program;
   if (!program.environments.empty()) {
     lay_out_environments(plan, *this);

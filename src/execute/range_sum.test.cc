@@ -1,4 +1,4 @@
-// Faults of the memory in a job that is bounded, and so has no second run.
+// Faults of the memory in an audited job without negative numbers.
 #include "execute/range_sum.h"
 
 #include <gtest/gtest.h>
@@ -34,6 +34,17 @@ struct AuditedSum : testing::Test {
   const Path folder = problem.folder.path();
   Plan plan = make_plan(problem.network, {.embedded = true}, {});
 };
+
+TEST_F(AuditedSum, ALargeJobKeepsItsBoundAndItsAuditButGetsASecondRun) {
+  Plan large = plan;
+  large.prediction.flops = 1e11;
+  for (Operation& operation : large.program.operations) operation.seconds = 0;  // Audits are free.
+  const Checks checks = choose_checks(large, problem.leaf_file, {});
+  EXPECT_TRUE(checks.audited);
+  EXPECT_EQ(checks.rounding_bound, plan.checks.rounding_bound);
+  EXPECT_EQ(checks.first_runs, 2);
+  EXPECT_EQ(checks.runs[1], Rounding::kPerturbed);
+}
 
 TEST_F(AuditedSum, NoticesABitThatFlipsBeforeTheNextTermOrBeforeItIsWritten) {
   const SumLayout layout(plan);

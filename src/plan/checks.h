@@ -69,7 +69,9 @@ struct Checks {
   // made, and each of the others only if it may settle a doubt.
   std::vector<Rounding> runs{Rounding::kPlain};
   std::uint32_t first_runs = 1;
-  double rounding_bound = 0;  // If it is bounded: relative, and provided that nothing underflows.
+  // A proved, relative bound, provided that nothing underflows; else 0. A measured job that has one
+  // ends as bounded if its first check finds nothing amiss.
+  double rounding_bound = 0;
   // The result's axes that run over problems, each of which is judged by itself too.
   std::vector<std::uint32_t> problem_axes;
   // Perturbed leaves get a random phase too, so that a check's noise has no preferred direction.

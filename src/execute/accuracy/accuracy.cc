@@ -244,10 +244,13 @@ Checks choose_checks(const Plan& plan, const std::optional<LeafFile>& leaf_file,
   const bool monotonic =
       leaf_file && plan.complex_result == ComplexResult::kNone && all_non_negative(*leaf_file);
   Checks checks = assure(goal, monotonic ? rounding_bound(plan) : INFINITY);
-  // The bound assumes a sound processor. So a large job without audits needs a second run.
+  // The bound assumes a sound processor, so a large job needs a second run. Audits alone would miss
+  // a fault in a small entry that later steps enlarge.
   if (checks.assurance == Assurance::kBounded && plan.prediction.flops >= kLeastFlopsToAudit) {
-    checks.audited = can_audit(plan);
-    if (!checks.audited) checks = assure(goal, INFINITY);
+    const double bound = checks.rounding_bound;
+    checks = assure(goal, INFINITY);
+    checks.audited = !plan.sampling && can_audit(plan);
+    if (checks.audited) checks.rounding_bound = bound;
   } else if (checks.assurance == Assurance::kMeasured) {
     checks.audited = wants_audited_answer(plan, goal) && can_audit(plan);
   }

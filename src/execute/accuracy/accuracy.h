@@ -5,7 +5,8 @@
 // first of them are done, conclude() either gives the result with its error or asks for one more.
 //
 //   A network without negative or complex numbers cannot cancel, so the count of its roundings
-//   bounds its error, and one run is enough (bound.h).
+//   bounds its error (bound.h). One run is enough, unless the job is so large that a processor may
+//   well err in it.
 //
 //   Any other network is run again from perturbed leaves (perturbation.h). That run is in doubles,
 //   so that its distance from the answer contains the answer's own error, whatever caused that. If

@@ -19,7 +19,7 @@ Seal imbalance_of(const Context& context, const Part& part, std::uint64_t elemen
 void settle(const Context& context, AuditOutcome outcome, Magnitude& written) {
   if (outcome == AuditOutcome::kPassed) return;
   if (context.auditing == Auditing::kStrict &&
-      (outcome == AuditOutcome::kFailed || context.plan.checks.assurance == Assurance::kBounded)) {
+      (outcome == AuditOutcome::kFailed || context.plan.checks.rounding_bound > 0)) {
     throw Miscalculated("its arithmetic failed a checksum, so its processor may be faulty");
   }
   written.seal += Seal(1);

@@ -44,6 +44,12 @@ class Judge {
     if (evidence_.distances.empty()) return unmade(Rounding::kPerturbed).value();
     const double error = measured_error();
     if (evidence_.enclosure && *evidence_.enclosure < error) return enclosed();
+    if (checks_.rounding_bound > 0 && !underflowed() && !is_spoilt() &&
+        evidence_.runs.size() == checks_.first_runs) {
+      Accuracy proved = accuracy(std::max(error, checks_.rounding_bound * evidence_.largest), 0);
+      proved.assurance = Assurance::kBounded;
+      if (proved.inexactness == Inexactness::kNone) return proved;
+    }
     const Accuracy so_far = blames_underflow() ? accuracy(0, error) : accuracy(error, 0);
     if (so_far.inexactness == Inexactness::kNone) return so_far;
 

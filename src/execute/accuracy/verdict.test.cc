@@ -29,6 +29,19 @@ std::pair<Accuracy, std::size_t> verdict_and_runs(const Checks& checks, Evidence
   return {std::get<Accuracy>(verdict), evidence.runs.size()};
 }
 
+TEST(Verdict, AProofCountsOnlyWhileTheSecondRunOfALargeJobAgrees) {
+  Checks checks = measured();
+  checks.rounding_bound = 1e-11;
+  const auto at_distance = [&](double distance) {
+    return verdict_and_runs(checks, {.largest = 1}, [=] { return distance; }).first;
+  };
+  EXPECT_EQ(at_distance(1e-15).assurance, Assurance::kBounded);
+  EXPECT_EQ(at_distance(1e-15).error_estimate, 1e-11);
+  EXPECT_EQ(at_distance(2e-11).assurance, Assurance::kMeasured);
+  EXPECT_GE(at_distance(2e-11).error_estimate, 2e-11);
+  EXPECT_NE(at_distance(2e-10).inexactness, Inexactness::kNone);
+}
+
 TEST(Verdict, OnlyAProofWithinTheGoalMakesAResultBounded) {
   EXPECT_EQ(assure({}, 1e-12).assurance, Assurance::kBounded);
   EXPECT_EQ(assure({}, 1e-9).assurance, Assurance::kMeasured);
