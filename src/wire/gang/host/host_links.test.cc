@@ -7,6 +7,7 @@
 
 #include <thread>
 
+#include "wire/gang/host/neighbour.h"
 #include "wire/gang/member_transport.h"
 #include "wire/testing/local_gang.h"
 #include "wire/tunables.h"
@@ -37,6 +38,17 @@ TEST_F(WithinAHost, AMessageIsTakenOnlyByItsReceiverAndNeedsNothingOfItsSender) 
   EXPECT_THAT(members[1]->poll(), ElementsAre(1));
   EXPECT_TRUE(in_ == out_);
   EXPECT_THAT(members[0]->poll(), ElementsAre(2));
+}
+
+TEST(Neighbour, AFailedReadIsNotTakenForAMemberThatHasLeft) {
+  HostPresence presence(host_identity("host"));
+  const Neighbour neighbour = Neighbour::reach(presence.card()).value();
+  Content in(8);
+  const std::span unmapped(std::bit_cast<std::byte*>(std::uintptr_t{8}), in.size());
+  const auto read = [&] { neighbour.read({unmapped}, {in}); };
+  EXPECT_THAT(read, testing::ThrowsMessage<Unavailable>(testing::HasSubstr("Bad address")));
+  presence.withdraw();
+  EXPECT_THAT(read, testing::ThrowsMessage<Unavailable>(testing::HasSubstr("has left")));
 }
 
 TEST_F(WithinAHost, AMemberThatWakesLateAcceptsNothingFromOneThatHasLeft) {

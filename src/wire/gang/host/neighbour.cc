@@ -85,7 +85,13 @@ void Neighbour::read(const Transport::Buffers& from, const Transport::Buffers& i
   ours.push_back({&word, sizeof word});
   const ssize_t count =
       ::process_vm_readv(card_.process, ours.data(), ours.size(), theirs.data(), theirs.size(), 0);
-  if (count != size || word != ~card_.word) throw Unavailable("it has left the gang");
+  if (count == size && word == ~card_.word) return;
+  const int error = count < 0 ? errno : EFAULT;
+  if (count == size || error == ESRCH || (error == EFAULT && from.empty())) {
+    throw Unavailable("it has left the gang");
+  }
+  if (!from.empty()) read({}, {});  // One that has left may have freed the message too.
+  throw Unavailable("its memory cannot be read: {}", std::generic_category().message(error));
 }
 
 bool Neighbour::write_notes(std::span<const std::byte> notes) {
