@@ -55,8 +55,10 @@ class Ledger {
   // further for now. Throws Unavailable.
   virtual Reads glance(const std::vector<std::string>& keys) { return get_all(keys); }
 
-  // Passes on the changes under `prefix` later than `after`, in order and without gaps, as they
-  // happen. Returns when stopped, and at any other time it likes: read afresh and watch again.
+  // Passes on the changes under `prefix` later than `after`, in order, as they happen, and an
+  // empty list now and then while there are none. It is one member's word, and a damaged member, or
+  // one that lags at a compaction, may leave some out. Returns when stopped, and at any other time
+  // it likes: read afresh and watch again.
   virtual void watch(const std::string& prefix, Revision after, const ChangeVisitor& visit,
                      std::stop_token stop) = 0;
 

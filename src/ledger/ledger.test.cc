@@ -98,6 +98,17 @@ TEST_P(LedgerTest, AScanSeesOneRevisionAcrossPages) {
   EXPECT_THAT(ledger_.read_page({}).entries, ElementsAre(testing::Field(&Entry::key, "p0")));
 }
 
+TEST_P(LedgerTest, ATransactionAtAllItsLimitsCommits) {
+  Transaction full;
+  for (std::size_t i = 0; i < kMaxOperations; ++i) {
+    const std::string key = fmt::format("{:04}", i);
+    full.conditions.push_back(absent(key));
+    full.puts.push_back({key, std::string(kMaxTransactionBytes / kMaxOperations - 8, 'v')});
+  }
+  ASSERT_TRUE(eventually([&] { return ledger_.commit(full).decided(); }));
+  EXPECT_TRUE(ledger_.get(full.puts.back().key));
+}
+
 TEST_P(LedgerTest, AWatchMissesNothingAfterItsRevision) {
   const Revision start = put("w/old", "");
   put("w/before", "");

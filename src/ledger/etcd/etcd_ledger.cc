@@ -182,9 +182,11 @@ void EtcdLedger::watch(const std::string& prefix, Revision after, const ChangeVi
   const std::stop_callback if_shut_down(shutdown_.get_token(), end_it);
   const auto take_message = [&](std::string_view message) {
     if (foreignness(choice.voter, message)) return false;
-    auto changes = etcd::read_changes(message);
-    if (changes && !changes->empty()) visit(std::move(*changes));
-    return changes.has_value();
+    auto changes = etcd::read_changes(message, after);
+    if (!changes) return false;
+    if (!changes->empty()) after = changes->back().entry.modified;
+    visit(std::move(*changes));
+    return true;
   };
   gateway_.call({.to = client_address(choice.voter),
                  .method = etcd::kWatchCall,

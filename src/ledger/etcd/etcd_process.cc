@@ -81,8 +81,9 @@ Strings command_line(const EtcdLaunch& launch, const Credentials& credentials) {
       "--pre-vote",
       // etcd's check forbids adding a member while one is down. voters/membership_rules.h has ours.
       "--strict-reconfig-check=false",
-      fmt::format("--max-txn-ops={}", kMaxOperations + 1),  // With the receipt.
-      fmt::format("--max-request-bytes={}", kMaxTransactionBytes),
+      // With room for the receipt, stamps and checksums that a transaction gains on its way.
+      fmt::format("--max-txn-ops={}", 2 * kMaxOperations),
+      fmt::format("--max-request-bytes={}", kMaxTransactionBytes + 768 * KiB),
       fmt::format("--experimental-watch-progress-notify-interval={}s", kWatchHeartbeat.count()),
       // History and log are cut back as it runs, and the space is reused.
       "--auto-compaction-mode=periodic",

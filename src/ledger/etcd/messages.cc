@@ -188,7 +188,7 @@ std::string watch_request(const std::string& prefix, Revision after) {
       kCreate, keys_under(prefix) + number_field(kStart, after + 1) + number_field(kHeartbeats, 1));
 }
 
-std::optional<std::vector<Change>> read_changes(std::string_view message) {
+std::optional<std::vector<Change>> read_changes(std::string_view message, Revision after) {
   enum { kCancelled = 4, kEvents = 11 };
   enum { kIsDeletion = 1, kPair = 2 };
   return parse(message, [&](const protobuf::Message& fields) -> std::optional<std::vector<Change>> {
@@ -200,6 +200,7 @@ std::optional<std::vector<Change>> read_changes(std::string_view message) {
                             ? Change{Change::Kind::kDelete, deletion_of(event.bytes[kPair])}
                             : Change{Change::Kind::kPut, entry_of(event.bytes[kPair])});
     }
+    std::erase_if(changes, [&](const Change& change) { return change.entry.modified <= after; });
     return changes;
   });
 }

@@ -35,8 +35,9 @@ std::string key_request(const std::string& key, bool local, Revision read_at = 0
 Page read_page(std::string_view reply);
 
 std::string watch_request(const std::string& prefix, Revision after);
-// Nothing if the message ends the watch.
-std::optional<std::vector<Change>> read_changes(std::string_view message);
+// Nothing if the message ends the watch. Changes up to `after` are left out: a member that has
+// been sent a snapshot may tell them again.
+std::optional<std::vector<Change>> read_changes(std::string_view message, Revision after);
 
 std::string grant_request(std::chrono::seconds lifetime);
 LeaseId read_grant(std::string_view reply);
