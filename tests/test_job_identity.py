@@ -8,9 +8,11 @@ import os
 import shutil
 import struct
 import subprocess
+import time
 import warnings
 import zipfile
 import zlib
+from concurrent.futures import ThreadPoolExecutor
 
 import httpx
 import numpy as np
@@ -156,6 +158,29 @@ def test_a_late_attempt_does_not_bring_a_deleted_job_back(cluster, client, late_
     client.job(id).delete()
     assert attempt(late_call, 2).status_code == 404
     assert attempt("new", 2).json()["id"] != id
+
+
+def test_another_network_that_races_the_deletion_of_its_keys_job_is_not_taken_for_it(
+    cluster, client
+):
+    def delete_after(job, seconds):
+        time.sleep(seconds)
+        job.delete()
+
+    with ThreadPoolExecutor(1) as pool:
+        for trial in range(30):
+            key = f"raced {trial}"
+            began = time.monotonic()
+            first = post(cluster, body_of(1), idempotency_key=key)
+            took = time.monotonic() - began
+            old = client.job(first.json()["id"])
+            old.result()
+            deletion = pool.submit(delete_after, old, took * trial / 30)
+            reply = post(cluster, body_of(2), idempotency_key=key, harrow_call=f"racing{trial}")
+            deletion.result()
+            assert reply.status_code in (200, 400), reply.text
+            if reply.status_code == 200:
+                assert client.job(reply.json()["id"]).result().value == 2
 
 
 def test_the_client_marks_all_attempts_of_a_call_alike(client, monkeypatch):

@@ -26,6 +26,9 @@
 namespace harrow {
 namespace {
 
+// The job that had an upload's key was deleted before the two could be compared.
+struct KeyFreed : std::exception {};
+
 // Returns if there is none. One that is away may be back before the client gives up.
 void refer_to_larger_node(Ledger& ledger, const Upload& upload, Bytes own_cap,
                           const Refused& refusal) {
@@ -134,14 +137,20 @@ JobId Acceptance::accept(const Upload& upload, ReadAhead& ledger, std::stop_toke
     const Submission submission = read_submission(upload, options);
     Upload rest = upload;
     if (upload.body->size() < whole) rest.options = options;
-    if (upload.may_be_instant && admits_instant(ledger, upload.caller, config_.id)) {
-      if (auto job = contract_instantly(config_, parts_, rest, submission, stop)) {
-        return commit_instant(std::move(*job), rest, submission, ledger, stop);
+    while (true) {
+      try {
+        if (upload.may_be_instant && admits_instant(ledger, upload.caller, config_.id)) {
+          if (auto job = contract_instantly(config_, parts_, rest, submission, stop)) {
+            return commit_instant(std::move(*job), rest, submission, ledger, stop);
+          }
+        }
+        if (upload.turn.planner.value.empty()) throw Unsuited(Unsuited::Reason::kNotInstant);
+        ledger.forget();
+        return find_or_create(rest, submission, stop);
+      } catch (const KeyFreed&) {
+        ledger.forget();
       }
     }
-    if (upload.turn.planner.value.empty()) throw Unsuited(Unsuited::Reason::kNotInstant);
-    ledger.forget();
-    return find_or_create(rest, submission, stop);
   } catch (const Unsuited&) {
     restore();
     throw;
@@ -214,7 +223,14 @@ JobId Acceptance::repeat(const JobId& earlier, const Upload& upload, const Submi
           upload.idempotency_key, earlier);
     }
   }
-  if (!upload.call.empty() && !find_job_by_call(parts_.ledger, submission.owner, upload.call)) {
+  if (!upload.call.empty() && find_job_by_call(parts_.ledger, submission.owner, upload.call)) {
+    return earlier;
+  }
+  if (!first &&
+      find_job_by_key(parts_.ledger, submission.owner, upload.idempotency_key) != earlier) {
+    throw KeyFreed();
+  }
+  if (!upload.call.empty()) {
     if (!upload.caller.administrator) require_share_for_call(parts_.ledger, submission.owner);
     note_call(parts_.ledger, submission.owner, upload.call, earlier);
   }
