@@ -134,11 +134,36 @@ try_backup() {
   return $status
 }
 
+addresses() { cut -d' ' -f3 | paste -sd,; }
+count_hosts() { cut -d' ' -f2 | sort -u | wc -l; }
+
+# may_lose LINES FILE: whether the cluster of that file's tasks survives the loss of those.
+may_lose() {
+  (( $(wc -l <<< "$1") <= 2 || $(count_hosts <<< "$1") == 1 && $(count_hosts < "$2") >= 3 ))
+}
+
+# A ledger restarts only with all its voters. Each change was on three disks, so one is left.
+recover_at() {
+  "$HARROW_PROGRAM" recover --address "$1" --certificates "$folder/certificates" --accept-the-risk
+}
+
+# SIGTERM has restarted the nodes, but not those of a failed host. Fails if the ledger then serves
+# but may lack something, since no backup of it may then stand for the folders.
+revive_ledger() {
+  local missing deadline=$((SECONDS + 6))
+  until all_have restarted || (( SECONDS >= deadline )); do sleep 0.1; done
+  missing=$(grep -vxFf "$notes/restarted" "$folder/tasks")
+  [[ $missing ]] && may_lose "$missing" "$folder/tasks" || return 0
+  recover_at "$(sed 16q "$notes/restarted" | addresses)"  # It refuses if there is a quorum.
+  (( $? != 1 ))
+}
+
 # Returns the last try's exit code. It leaves 25 s for stopping the nodes and requeueing. After
 # SIGTERM, nobody says when SIGKILL will follow, so it tries for five minutes.
 back_up() {
   local tries status left began=$SECONDS
   for ((tries = 1; ; ++tries)); do
+    ! is signalled || revive_ledger || return
     read_time_left
     local deadline=$((SECONDS + left - 25))
     ! is signalled || (( deadline > began + 300 )) || deadline=$((began + 300))
@@ -155,7 +180,8 @@ back_up() {
   done
 }
 
-# A task adds a line to the note `died` if its node does, and to `finished` when it has cleaned up.
+# A task adds a line to the note `died` if its node does, to `restarted` if it starts that again,
+# and to `finished` when it has cleaned up.
 all_have() {
   local lines tasks
   mapfile lines < "$notes/$1"
@@ -246,7 +272,8 @@ stop_node() {
 }
 
 run_node() {
-  local id=$SLURMD_NODENAME-$SLURM_LOCALID place address data node pulse heard silence=0 stopped
+  local id=$SLURMD_NODENAME-$SLURM_LOCALID place address data node pulse heard silence=0
+  local stopped restarted
   trap 'declare_that signalled' TERM
   trap 'stopped=1' INT
   read -r place _ address data < <(grep -n "^$SLURM_LOCALID $SLURMD_NODENAME " "$folder/tasks")
@@ -263,6 +290,8 @@ run_node() {
     if [[ -z $node ]] && is signalled && ! is over; then  # The backup needs it.
       start_node --rejoin &
       node=$!
+      [[ $restarted ]] || sed -n "${place%:*}p" "$folder/tasks" >> "$notes/restarted"
+      restarted=1
     fi
 
     # The tasks lose patience one after another, and the first to do so starts a pulse of its own.
@@ -293,15 +322,7 @@ list_tasks() {
   exit 2
 }
 
-addresses() { cut -d' ' -f3 | paste -sd,; }
-count_hosts() { cut -d' ' -f2 | sort -u | wc -l; }
 missing_tasks() { grep -vxFf "$folder/tasks" "$folder/unsaved"; }
-
-# Whether the last allocation's folders are here, but for as many as a cluster may lose.
-can_resume() {
-  (( $(missing_tasks | wc -l) <= 2 )) ||
-    (( $(missing_tasks | count_hosts) == 1 && $(count_hosts < "$folder/unsaved") >= 3 ))
-}
 
 # A command may submit its jobs again, but nobody repeats a revocation or another client's job.
 require_all_that_was_confirmed() {
@@ -315,7 +336,7 @@ require_all_that_was_confirmed() {
     exit 1
   done
   if [[ -e $folder/unsaved ]]; then
-    can_resume && return
+    may_lose "$(missing_tasks)" "$folder/unsaved" && return
     echo "The last allocation ended without a whole backup, and this one cannot reach its nodes'" \
       "data, which stays where $folder/kept-data says. To go on from it, with the same tasks:"
     echo "    HARROW_PORT=$(sed 1q "$folder/unsaved" | addresses | sed 's/.*://') sbatch --hold" \
@@ -367,10 +388,8 @@ start_cluster() {
   start_pulse
   in_each_task run_node &
   step=$!
-  # A ledger restarts only with all its voters. Each change was on three disks, so one is here.
   if [[ $contacts && $(missing_tasks) ]] && ! wait_for_nodes 1 30; then
-    "$HARROW_PROGRAM" recover --address "$contacts" --certificates "$folder/certificates" \
-      --accept-the-risk || exit
+    recover_at "$contacts" || exit
   fi
   if ! wait_for_nodes "$task_count" 120; then
     echo "$(live_nodes) of $task_count nodes have started; see $folder/logs" >&2
@@ -449,7 +468,7 @@ fi
 step= command_pid= served= warned= closing= cancelled= goes_on= exit_code=
 start_alarm
 mkdir -p "$folder/logs" && notes=$(mktemp -d "$folder/notes.XXXXXX") || exit
-touch "$notes"/{signalled,disposable,over,pulse,died,finished} || exit
+touch "$notes"/{signalled,disposable,over,pulse,died,restarted,finished} || exit
 export notes
 trap at_exit EXIT
 trap 'exit 143' TERM

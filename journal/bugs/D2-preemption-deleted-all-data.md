@@ -9,10 +9,10 @@ a command that crashes has not saved its results. The folders are listed before 
 
 - Slurm's SIGTERM reaches every etcd, which was once taken to rule out a backup. Each task now starts its node again on the same folder, and the ledger restarts as after a power cut.
 - If no backup succeeds, the next allocation starts on the kept folders if it has them. A cluster that serves others never goes on from an older state unless told to.
-- Rejected: failing in that case with a command too. The command repeats its submissions, and many sites empty the scratch folder at a job's end, so that nothing would be gained.
+- Rejected: failing in that case with a command too. The command repeats its submissions, and many sites empty the scratch folder at a job's end, so that nothing would be gained. That was wrong: see [N1272](N1272-an-older-backup-after-a-kill.md).
 
 **Tests.** `tests/slurm/test_script.py`, with stand-ins for Slurm's commands. `tests/slurm/trial.py` has preemption, `scontrol requeue` and `scancel` on a real Slurm.
 
 **Cost.** Every job now leaves a backup in the shared folder, and takes the time to write it. If that fails, the nodes' folders stay.
 
-**Limit.** A backup that needs longer than Slurm's grace and `KillWait` cannot finish. Nor can one after SIGTERM if a voter has just died, since a ledger restarts only with all of them. The data is then kept.
+**Limit.** A backup that needs longer than Slurm's grace and `KillWait` cannot finish. The data is then kept.

@@ -100,6 +100,14 @@ def test_after_sigterm_the_data_goes_only_once_a_backup_has_it(batch, with_grace
     assert ids_of_jobs(batch.serve("sleep", "1000", hosts=range(11, 16))) == {job}
 
 
+def test_a_notice_is_followed_by_a_backup_though_a_voters_host_has_failed(batch):
+    job = submit_one(batch.serve(hosts=range(1, 6)))
+    signal_groups(batch.tasks()[-1:], signal.SIGKILL)
+    signal_groups(batch.tasks(), signal.SIGTERM)
+    assert batch.exit_code() == 75 and len(batch.node_folders()) == 1
+    assert ids_of_jobs(batch.serve(hosts=range(11, 16))) == {job}
+
+
 def test_a_task_makes_the_backup_if_the_script_has_died(batch):
     job = submit_one(batch.serve())
     batch.script.kill()
