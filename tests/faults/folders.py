@@ -42,6 +42,21 @@ def holders_of_result(folders: Folders, job: str, result: dict) -> list[str]:
     return sorted(holders)
 
 
+def checkpoints_are_whole(folders: Folders, job: str) -> bool:
+    """Whether the job has some, with all their shards. The last of several may be under way."""
+    shards = defaultdict(set)
+    for folder in (data / "store" / "shards" for data in folders.values()):
+        for name in (name for name in names_in(folder) if name.startswith(f"{job}.")):
+            shards[tuple(map(int, name.split(".")[1:]))].update(names_in(folder / name))
+    by_age = [shards[checkpoint] for checkpoint in sorted(shards) if shards[checkpoint]]
+    return bool(by_age) and all(map(_are_all_shards, by_age[:-1] or by_age))
+
+
+def _are_all_shards(names: set[str]) -> bool:
+    captures = {(rank, int(count)) for rank, _, _, count in (name.split("-") for name in names)}
+    return len(names) == sum(count for _, count in captures)
+
+
 def _archives(file: Path, job: str, result: dict) -> bool:
     with contextlib.suppress(OSError, ValueError):
         content = file.read_bytes()

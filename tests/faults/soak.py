@@ -21,20 +21,24 @@ CORES_PER_TRIAL = 3
 VARIED_SEEDS = {"odd": lambda seed: seed % 2, "all": lambda seed: True, "none": lambda seed: False}
 
 
-def start_trial(folder: Path, seed: int, slot: int, *arguments: str) -> subprocess.Popen:
+def start_trial(
+    folder: Path, seed: int, slot: int, *arguments: str, cores: int = CORES_PER_TRIAL
+) -> subprocess.Popen:
     """It leaves the history, the fault log and the nodes' logs in `folder`."""
     folder.mkdir(parents=True)
-    first = os.getpid() + slot * CORES_PER_TRIAL  # Two runs at once should not share all cores.
-    cores = {CORES[(first + offset) % len(CORES)] for offset in range(CORES_PER_TRIAL)}
-    pinned = ["taskset", "--cpu-list", ",".join(map(str, cores))]
+    first = os.getpid() + slot * cores  # Two runs at once should not share all cores.
+    own = {CORES[(first + offset) % len(CORES)] for offset in range(cores)}
+    pinned = ["taskset", "--cpu-list", ",".join(map(str, own))]
     trial = [sys.executable, "-m", "tests.faults.trial", str(folder), "--seed", str(seed)]
     environment = {**os.environ, "OPENBLAS_NUM_THREADS": "1"}
     command = isolated([*pinned, *trial, *arguments])
     return subprocess.Popen(command, cwd=REPOSITORY, env=environment)
 
 
-def run_trial(folder: Path, seed: int, slot: int, *arguments: str) -> Record:
-    trial = start_trial(folder, seed, slot, *arguments)
+def run_trial(
+    folder: Path, seed: int, slot: int, *arguments: str, cores: int = CORES_PER_TRIAL
+) -> Record:
+    trial = start_trial(folder, seed, slot, *arguments, cores=cores)
     if code := trial.wait():
         raise subprocess.CalledProcessError(code, trial.args)
     return Record.read(folder / "history.jsonl", folder / "faults.jsonl")
@@ -45,6 +49,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--faults", type=int, default=500, help="at least this many, in all")
     parser.add_argument("--seconds", default="inf", help="after which no episode begins")
     parser.add_argument("--clusters", type=int, default=max(1, len(CORES) // 4))
+    parser.add_argument("--cores", type=int, default=CORES_PER_TRIAL, help="for each cluster")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="of the first")
     parser.add_argument("--out", type=Path, help="for the records; by default a temporary folder")
     parser.add_argument(
@@ -73,7 +78,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--without-added",
         action="store_true",
-        help="draw no episode of `ADDED`, to repeat a seed from before those",
+        help="draw no episode of `ADDED` or `EXTRA`, to repeat a seed from before those",
     )
     # Shows writes that were not synced, so turn it on after a change to what is stored. It is off
     # because it needs root, and leaves out all other faults. Its gain was not measured; see the
@@ -85,7 +90,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument(
         "--nodes-per-host",
-        default="1",
+        default="2",
         help="above 1, gangs mix copies within a host with encrypted TCP between hosts",
     )
     return parser.parse_args()
@@ -110,7 +115,8 @@ def main() -> None:
 
     def run(seed: int) -> Record:
         varied = ["--varied"] if VARIED_SEEDS[arguments.varied](seed) else []
-        return run_trial(out / str(seed), seed, seeds.index(seed), "--with-user", *varied, *options)
+        own = ["--with-user", *varied, *options]
+        return run_trial(out / str(seed), seed, seeds.index(seed), *own, cores=arguments.cores)
 
     with ThreadPoolExecutor(arguments.clusters) as pool:
         trials = {f"seed {seed}": pool.submit(run, seed) for seed in seeds}

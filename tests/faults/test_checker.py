@@ -112,14 +112,14 @@ def computing_beside_a_checkpoint(checkpoint: int) -> Record:
     return computing(checkpoint_every=100, **lines)
 
 
-def lossy(result: dict, error: float) -> Record:
+def lossy(result: dict, **errors: float) -> Record:
     key = "key-lossy"
     return story(
         sending=event("sending", 0.5, key=key),
         submit=request("submit", 1, key=key, reply=job(0, name=key)),
         copies=None,
         done=sight(25, done(name=key, result=result)),
-        result=request("result", 26, sha256="abc", error=error),
+        result=request("result", 26, sha256="abc", **errors),
     )
 
 
@@ -236,6 +236,34 @@ def late_after_a_power_cut(checkpoint: int) -> Record:
     )
 
 
+def given_notice(step: int, **changes: dict) -> Record:
+    """Its next gang begins at step 40."""
+    before = sight(9, job(50, gang(1, step, 30)))
+    return story(before=before, strike=strike(1, 10, *NODES[:3], kind="notice"), **changes)
+
+
+def backed_up(checkpoint: int, said: str = "") -> Record:
+    """The gang was at step 30 before the backup, and has that checkpoint after it."""
+    return story(
+        earlier=sight(4, job(30, gang(1, 30, 20))),
+        backup=event("backup", 6, began=5, said=said),
+        later=sight(7, job(35, gang(1, 35, checkpoint))),
+        restored=event("restored", 60, job="j", state="done", result=RESULT, sha256="abc"),
+    )
+
+
+def wiped_in_turn(protected: str) -> Record:
+    """The job loses a checkpoint to three wipes. Before the last, some job had all its shards."""
+    return story(
+        before=sight(9, job(50, gang(1, 50, 45))),
+        strike=strike(1, 10, "n4", "n5", kind="wipe"),
+        heal=event("heal", 11, fault=1),
+        protected=event("protected", 12, job=protected),
+        third=strike(2, 13, "n6", kind="wipe"),
+    )
+
+
+RECOVERY = event("recovery", 13, began=11)
 OTHER_UNTIL_90 = [other_job(time) for time in range(2, 90, 10)]
 NEWCOMER = [other_job(time, id="newcomer") for time in range(22, 90, 10)]
 PAUSED = job(50, state="paused", reason="needs 6 nodes, but 5 are alive")
@@ -265,6 +293,14 @@ BREACHES = {
         restored(began=28, sha256="other", result=RESULT | {"sha256": "other"}),
         restored(began=35, deleted=True, error=0),
     ],
+    "backups_name_unsaved_work": [backed_up(29), backed_up(20, said="k has not saved")],
+    "notice_costs_no_work": [given_notice(41)],
+    "commands_succeed": [
+        story(command=event("command", 5, verb="restore", code=code, said="")) for code in (2, None)
+    ],
+    "each_sample_is_right_or_says_so": [
+        lossy(ALARM, error=1e-7, unmarked_error=error) for error in (2e-10, math.nan)
+    ],
     "errors_are_bounded_or_measured": [
         story(done=sight(25, done(result=RESULT | {"assurance": "unchecked"}))),
         story(done=sight(25, done(result=RESULT | {"stats": {"runs": 1}}))),
@@ -282,12 +318,15 @@ BREACHES = {
     ],
     "progress_never_goes_back": [
         story(back=sight(12, job(49))),
+        story(recovery=RECOVERY, back=sight(10.5, job(49))),
+        story(recovery=RECOVERY, anew=sight(12, job(5)), back=sight(14, job(4))),
         story(back=sight(12, job(50, fraction_done=0.49))),
         story(before=sight(9, job(50, slices_done=1))),
     ],
     "no_answer_is_stale": [
         story(stale=sight(30, job(100, slices_done=1))),
         story(stale=request("result", 25.5, 409)),
+        story(recovery=event("recovery", 29, began=28), stale=sight(30, job(0))),
         story(delete=request("delete", 30), stale=sight(31, done())),
     ],
     "tokens_open_only_their_own_jobs": [
@@ -388,6 +427,7 @@ BREACHES = {
     ],
     "only_work_since_the_checkpoint_is_redone": [
         checkpoint_lost_with("n0", "n1", "n2"),
+        wiped_in_turn(protected="j"),
         story(before=sight(9, job(50, gang(1, 50, 45)))),
         story(formed=sight(19, job(50, gang(2, 0, 0)))),
     ],
@@ -421,6 +461,16 @@ BREACHES = {
 }
 INNOCENT = {
     "nothing amiss": story(),
+    "a gang saves at a notice": given_notice(40),
+    "a node says that its grace was too short": given_notice(
+        50, kept=event("detail", 11, fault=1, kept_its_disk="n1")
+    ),
+    "a member dies during a notice": given_notice(50, second=strike(2, 11, "n1")),
+    "a gang saves for a backup": backed_up(30),
+    "a backup names the job that has not saved": backed_up(20, said="j has not saved"),
+    "three wipes outrun the repair of a checkpoint": wiped_in_turn(protected="k"),
+    "a recovery loses progress": story(recovery=RECOVERY, anew=sight(12, job(0))),
+    "only the samples that say so are wrong": lossy(ALARM, error=1e-7, unmarked_error=1e-14),
     "a restored job ends with the right answer": restored(began=5, error=1e-14),
     "a backup lacks a deleted job": restored(began=35, deleted=True),
     "three failures in two racks lose a checkpoint": checkpoint_lost_with("n1", "n2", "n3"),

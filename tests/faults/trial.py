@@ -12,7 +12,7 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from .driver.driver import Driver, Unrepaired
-from .driver.episodes import EPISODES, draw_episodes, draw_power_cuts
+from .driver.episodes import EPISODES, EXTRA, draw_episodes, draw_power_cuts
 from .driver.view import wait_for
 from .events import EventLog
 from .host.cluster import MEMORY_CAP, MIXED_SIZES, Cluster
@@ -39,8 +39,9 @@ def recording(cluster: Cluster, history: Path, seed: int, options: list[str]) ->
 
 
 def inject(driver: Driver, episodes: Iterable[str], seed: int, faults: int, seconds: float) -> None:
-    deadline = time.monotonic() + seconds
+    deadline, counted = time.monotonic() + seconds, 0
     for number, name in enumerate(episodes):
+        before = driver.faults
         driver.begin(name, f"{seed}.{number}")
         time.sleep(driver.rng.uniform(0, 1))
         try:
@@ -48,7 +49,8 @@ def inject(driver: Driver, episodes: Iterable[str], seed: int, faults: int, seco
         finally:
             driver.heal_all()
         driver.wait_for_repair()
-        if (faults and driver.faults >= faults) or time.monotonic() > deadline:
+        counted += 0 if name in EXTRA else driver.faults - before
+        if (faults and counted >= faults) or time.monotonic() > deadline:
             return
 
 

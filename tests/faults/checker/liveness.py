@@ -30,7 +30,7 @@ SMALL_WORK_SECONDS = 5
 REPORT_SECONDS = 4
 MADE_WAY = "it has made way for another job"
 STOPS = ("kill", "pause", "vanish", "power_off", "wipe", "roll_back", "corrupt", "destroy")
-STOPS += ("terminate", "preempt", "return_late")
+STOPS += ("terminate", "preempt", "return_late", "notice")
 # These end a lease. A job that needs the node must then say that it is paused, not queued.
 ABSENCES = (*STOPS, "isolate", "one_way", "cut_ledger", "split")
 
@@ -274,22 +274,26 @@ def _last_status(job: Job, time: float) -> dict:
 
 def only_work_since_the_checkpoint_is_redone(record: Record) -> Breaches:
     """Unless more nodes have failed since it was written than a checkpoint survives: two, or all
-    of one rack."""
-    for faults, time, sentence in _lost_checkpoints(record):
+    of one rack. They count anew whenever it is seen to have all its shards again."""
+
+    def is_survived(faults: list[Fault]) -> bool:
         racks = {record.racks.get(node) or node for node in victims(faults)}
-        if len(victims(faults)) <= TOLERATED_FAILURES or len(racks) == 1:
+        return len(victims(faults)) <= TOLERATED_FAILURES or len(racks) == 1
+
+    for rounds, time, sentence in _lost_checkpoints(record):
+        if all(map(is_survived, rounds)):
             yield time, sentence
 
 
 def late_nodes_cost_no_checkpoint(record: Record) -> Breaches:
     """However many nodes are a little late after a power cut, no disk has lost anything."""
-    for faults, time, sentence in _lost_checkpoints(record):
-        if {fault.kind for fault in faults} == {"power_off", "return_late"}:
+    for rounds, time, sentence in _lost_checkpoints(record):
+        if {fault.kind for faults in rounds for fault in faults} == {"power_off", "return_late"}:
             yield time, sentence
 
 
-def _lost_checkpoints(record: Record) -> Iterator[tuple[list[Fault], float, str]]:
-    """Each with the faults since it was written."""
+def _lost_checkpoints(record: Record) -> Iterator[tuple[list[list[Fault]], float, str]]:
+    """Each with the faults since it was written, from one repair of its shards to the next."""
     for job in record.jobs.values():
         for old, new in successions(job):
             if new.start_step >= old.checkpoint_step:
@@ -297,7 +301,10 @@ def _lost_checkpoints(record: Record) -> Iterator[tuple[list[Fault], float, str]
             written = _first_report_of_checkpoint(job, old) - CHECKPOINT_WRITE_SECONDS
             steps = f"step {new.start_step}, not checkpoint {old.checkpoint_step}"
             sentence = f"{_named(job)}, epoch {new.epoch}, resumed from {steps}"
-            yield record.faults_during(written, new.first_seen), new.first_seen, sentence
+            repairs = [e["time"] for e in record.events("protected") if e["job"] == job.id]
+            times = [written, *(t for t in repairs if written < t < new.first_seen), new.first_seen]
+            rounds = [record.faults_during(*span) for span in itertools.pairwise(times)]
+            yield rounds, new.first_seen, sentence
 
 
 def long_jobs_take_checkpoints(record: Record) -> Breaches:

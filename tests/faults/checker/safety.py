@@ -23,7 +23,7 @@ PROGRESS = ("slices_done", "steps_done", "fraction_done")
 COPIES = 3
 # docs/node.md: no file is collected before it is this old.
 COLLECTION_SECONDS = 2
-DISK_LOSSES = ("wipe", "roll_back", "corrupt", "rot", "destroy", "preempt")
+DISK_LOSSES = ("wipe", "roll_back", "corrupt", "rot", "destroy", "preempt", "notice")
 
 
 def accepted_jobs_are_on_three_disks(record: Record) -> Breaches:
@@ -85,6 +85,13 @@ def answers_are_right(record: Record) -> Breaches:
             yield request["time"], f"job {job} has a relative error of {request['error']:.3g}"
 
 
+def each_sample_is_right_or_says_so(record: Record) -> Breaches:
+    """One that is inexact marks its whole result, but excuses no other sample."""
+    for request in record.events("result"):
+        if not (error := request.get("unmarked_error", 0)) <= TOLERANCE:
+            yield request["time"], f"a sample of job {request['job']} is {error:.3g} off, unmarked"
+
+
 def may_be_wrong(record: Record, job: Job, result: dict) -> bool:
     """docs/accuracy.md: only a small, `bounded` job of no samples misses a processor that errs."""
     return result["inexact"] or (
@@ -96,7 +103,8 @@ def may_be_wrong(record: Record, job: Job, result: dict) -> bool:
 
 
 def may_be_inexact(record: Record, job: Job) -> bool:
-    return job.sights[0].status["name"].endswith("-lossy") or job.id in record.miscalculated_jobs()
+    is_lossy = job.sights[0].status["name"].endswith(("-lossy", "-lossy-samples"))
+    return is_lossy or job.id in record.miscalculated_jobs()
 
 
 def results_are_whole_and_final(record: Record) -> Breaches:
@@ -151,11 +159,22 @@ def _announced_results(record: Record) -> dict[str, dict]:
 
 
 def progress_never_goes_back(record: Record) -> Breaches:
-    """Against every reply, to any client, that had returned before this request was made."""
-    for job, key in itertools.product(record.jobs.values(), PROGRESS):
-        returns = [sight.returned for sight in job.sights]
-        highest = list(itertools.accumulate((s.status[key] for s in job.sights), max, initial=0))
-        for sight in job.sights:
+    """Against every reply, to any client, that had returned before this request was made.
+
+    Only `harrow recover` may lose progress, and so begins the count anew.
+    """
+    recoveries = [event["began"] for event in record.events("recovery")]
+    eras = [
+        (job, list(sights))
+        for job in record.jobs.values()
+        for _, sights in itertools.groupby(
+            job.sights, lambda s: bisect.bisect(recoveries, s.returned)
+        )
+    ]
+    for (job, sights), key in itertools.product(eras, PROGRESS):
+        returns = [sight.returned for sight in sights]
+        highest = list(itertools.accumulate((s.status[key] for s in sights), max, initial=0))
+        for sight in sights:
             before, now = highest[bisect.bisect_left(returns, sight.invoked)], sight.status[key]
             if now < before:
                 yield (
@@ -212,6 +231,12 @@ def nodes_stop_cleanly(record: Record) -> Breaches:
     for event in record.events("detail"):
         if event.get("exit_code", 0) != 0:
             yield event["time"], f"after SIGTERM, a node's exit code was {event['exit_code']}"
+
+
+def commands_succeed(record: Record) -> Breaches:
+    for event in record.events("command"):
+        if event["code"] != 0:
+            yield event["time"], f"`{event['verb']}` exited with {event['code']}: {event['said']}"
 
 
 def no_reply_is_a_bug(record: Record) -> Breaches:

@@ -3,7 +3,7 @@
 from collections import Counter
 from dataclasses import dataclass
 
-from . import backups, liveness, safety
+from . import backups, liveness, safety, saving
 from .figures import recoveries, table
 from .record import Record
 
@@ -12,6 +12,7 @@ CHECKS = [
     safety.accepted_jobs_are_never_lost,
     safety.one_key_makes_one_job,
     safety.answers_are_right,
+    safety.each_sample_is_right_or_says_so,
     safety.results_are_whole_and_final,
     safety.errors_are_bounded_or_measured,
     safety.progress_never_goes_back,
@@ -20,9 +21,12 @@ CHECKS = [
     safety.drained_nodes_are_left_alone,
     safety.no_node_crashes,
     safety.nodes_stop_cleanly,
+    safety.commands_succeed,
     safety.no_reply_is_a_bug,
     safety.memory_stays_under_the_cap,
     backups.backups_hold_what_was_confirmed,
+    saving.backups_name_unsaved_work,
+    saving.notice_costs_no_work,
     liveness.accepted_jobs_finish,
     liveness.results_stay_until_deleted,
     liveness.jobs_resume_within_a_minute,

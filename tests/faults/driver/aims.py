@@ -293,6 +293,17 @@ def holder(scene: Scene) -> list[str]:
     return scene.shuffled(min(event["holders"].values(), key=len)) if event else []
 
 
+def result_holder(scene: Scene) -> list[str]:
+    """Holders of the newest result that is a file."""
+
+    def find() -> list[str]:
+        jobs = sorted(scene.view.jobs("done") or [], key=lambda job: job["id"], reverse=True)
+        holders = (scene.view.holders(job["id"]).get(job["result"]["sha256"]) for job in jobs)
+        return next(filter(None, holders), [])
+
+    return scene.shuffled(wait_for(find, MOMENT_SECONDS))
+
+
 def commit(scene: Scene) -> list[str]:
     """The coordinator and a worker of a job whose ranges are being committed."""
     job = scene.running(lambda job: job["coordinator"] and job["gangs"] and job["slices_done"] > 1)

@@ -145,8 +145,8 @@ class Driver:
         yield
         self._log.write("drained", node=draining, since=since)
 
-    def note_backup(self, began: float) -> None:
-        self._log.write("backup", began=began)
+    def note(self, event: str, **fields: object) -> None:
+        self._log.write(event, **fields)
 
     def wait_for_repair(self) -> None:
         """Until the nodes that are well all serve, five vote, and every blob has three copies."""

@@ -11,11 +11,12 @@ import time
 from collections.abc import Callable, Collection, Iterator
 from functools import partial
 
-from . import aims, faults, hangs, hostile_clients, operations
+from . import aims, faults, hangs, hostile_clients, notices, operations
 from .aims import AIMS, Aim
 from .driver import Driver
 from .faults import Blow, Fault, Heal
 from .miscalculation import miscalculating
+from .slow_saves import wipes_during_a_save
 
 FAULTS = 2 * faults.OF_PROCESSES + faults.OF_LINKS + faults.OF_DISKS
 LOSSES = [faults.wipe, faults.roll_back, faults.corrupt]
@@ -95,6 +96,16 @@ def lose_a_rack(driver: Driver, aim: Aim) -> None:
         driver.cluster.nodes[node].signal(signal.SIGSTOP)
     driver.strike(faults.wipe, rack, name)
     time.sleep(driver.rng.uniform(1, 15))
+
+
+def lose_a_host(driver: Driver, aim: Aim) -> None:
+    """Its nodes fail together, in the same way."""
+    fault = driver.rng.choice(FAULTS)
+    nodes, name = driver.choose(aims.patient(aim))
+    hosts = driver.cluster.hosts
+    host = [node for node in nodes if hosts[node] == hosts[nodes[0]]]
+    driver.strike(fault, host, name, partner=next(node for node in nodes if node not in host))
+    _hold(driver, [fault])
 
 
 def starve_a_job(driver: Driver) -> None:
@@ -472,9 +483,31 @@ OPERATIONS: dict[str, Episode] = {
     ]
     for fault in struck
 }
-EPISODES = DRAWN | VARIED | SWEEPS | ADDED | OF_LEADERS | OPERATIONS | RACKS | MISCALCULATIONS
+NOTICES = _aimed(
+    (notices.notice_to_three, [aims.result_holder, aims.exchange, aims.voter]),
+    (notices.notice_to_all, [aims.exchange, aims.coordinator]),
+)
+HOSTS = _aimed((lose_a_host, [aims.exchange, aims.holder, aims.leader]))
+SAVES: dict[str, Episode] = {
+    "wipes_during_a_save": wipes_during_a_save,
+    "backup_on_full_disks": operations.backup_on_full_disks,
+}
+RECOVERIES: dict[str, Episode] = {
+    "recovery": operations.recovery,
+    "recovery_from_a_log": partial(operations.recovery, lost=3),
+    "recovery_after_full_disks": operations.recovery_after_full_disks,
+    "recovery_during_an_upgrade": partial(operations.abandoned_upgrade, with_recovery=True),
+    "backup_during_an_upgrade": partial(operations.abandoned_upgrade, with_recovery=False),
+}
+# A trial's number of faults does not count theirs, so they take the place of no other episode.
+EXTRA = OPERATIONS | RACKS | MISCALCULATIONS | NOTICES | HOSTS | SAVES | RECOVERIES
+EPISODES = DRAWN | VARIED | SWEEPS | ADDED | OF_LEADERS | EXTRA
 # A trial draws only a tenth of all episodes, so a varied one begins with one of each of these.
+# The upgrade is last, since a cluster can have only one.
 NEVER_LEFT_OUT = [
+    list(NOTICES),
+    list(SAVES),
+    list(RECOVERIES),
     list(RACKS),
     list(MISCALCULATIONS),
     *(
@@ -500,14 +533,16 @@ POWER_CUTS = [
 
 
 def draw_episodes(seed: int, varied: bool, added: bool = True) -> Iterator[str]:
-    """Two are of `DRAWN`, or if varied one is of `VARIED`; the third of `ADDED` or `OPERATIONS`."""
+    """Two are of `DRAWN`, or if varied one is of `VARIED`. One of `ADDED` and one extra follow."""
     drawn = _without_end(DRAWN, seed)
     turns = [_without_end(VARIED, seed) if varied else drawn, drawn]
     if added:
-        turns.append(_without_end(ADDED | OPERATIONS, seed))
+        extra = OPERATIONS | NOTICES | HOSTS | SAVES | RECOVERIES
+        turns += [_without_end(ADDED, seed), _without_end(extra, seed)]
     rng = random.Random(seed)
     first = [rng.choice(names) for names in NEVER_LEFT_OUT] if varied and added else []
-    return itertools.chain(rng.sample(first, len(first)), map(next, itertools.cycle(turns)))
+    first[:-1] = rng.sample(first[:-1], len(first[:-1]))
+    return itertools.chain(first, map(next, itertools.cycle(turns)))
 
 
 def draw_power_cuts(seed: int) -> Iterator[str]:

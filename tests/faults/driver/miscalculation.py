@@ -16,15 +16,11 @@ SECONDS_BETWEEN_FLIPS = 0.01
 def miscalculating(driver: Driver, aim: Aim) -> None:
     """The job must end with the right answer, or say that it is inexact."""
 
-    def jobs_of(node: str) -> list[dict]:
-        jobs = driver.view.jobs("running") or []
-        return [job for job in jobs if any(node in gang["nodes"] for gang in job["gangs"])]
-
     def miscalculate(blow: Blow) -> Heal:
         # A thread computes for one job, so one that is seen between two looks belongs to theirs.
-        before = jobs_of(blow.victim)
+        before = driver.view.jobs_on(blow.victim)
         threads = [id for id in threads_of(blow.node.pid) if processes.name_of(id) == "compute"]
-        ids = [job["id"] for job in jobs_of(blow.victim)]
+        ids = [job["id"] for job in driver.view.jobs_on(blow.victim)]
         is_known = len(ids) == 1 and ids == [job["id"] for job in before]
         # The record has no job's id for a call of the library, and so could not excuse its alarm.
         if threads and is_known and "-library-" not in (before[0]["name"] or "-library-"):

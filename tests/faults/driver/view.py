@@ -36,6 +36,14 @@ class View:
     def jobs(self, state: str | None = None) -> list[dict] | None:
         return self._ask("/v1/jobs" + (f"?state={state}" if state else ""), "jobs")
 
+    def jobs_on(self, node: str) -> list[dict]:
+        jobs = self.jobs("running") or []
+        return [job for job in jobs if any(node in gang["nodes"] for gang in job["gangs"])]
+
+    def files(self) -> dict | None:
+        """The cluster's own counts of those that lack copies, are lost or are misplaced."""
+        return self._ask("/v1/nodes", "files")
+
     def voters(self) -> list[str]:
         nodes = wait_for(lambda: self._ask("/v1/nodes", "nodes"), 10) or []
         return [node["id"] for node in nodes if node["voter"] and node["id"] in self.well]

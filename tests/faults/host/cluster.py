@@ -58,6 +58,10 @@ class Node:
         """For its next start."""
         self._command[self._command.index("node") - 1] = str(program)
 
+    @property
+    def program(self) -> Path:
+        return Path(self._command[self._command.index("node") - 1])
+
     def restart(self) -> None:
         self.start("--rejoin")
 
@@ -132,20 +136,24 @@ class Cluster:
         self._sizes = {f"n{number}": size for number, size in enumerate(sizes)}
         self.caps = {name: cap for name, (cap, _) in self._sizes.items()}
         names = list(self._sizes)
-        self._hosts = {name: names[at - at % nodes_per_host] for at, name in enumerate(names)}
-        hosts = sorted(set(self._hosts.values()))
+        # The first host takes what is left over, since the first rack does too.
+        self.hosts = {
+            name: names[at + (len(names) - 1 - at) % nodes_per_host]
+            for at, name in enumerate(names)
+        }
+        hosts = sorted(set(self.hosts.values()))
         self.racks = {
             name: f"r{hosts.index(host) * racks // len(hosts)}" if racks else None
-            for name, host in self._hosts.items()
+            for name, host in self.hosts.items()
         }
         self.network = Network(names)
-        self._certificates = folder / "certificates"
-        command = [find_program(), "certificates", self._certificates]
+        self.certificates = folder / "certificates"
+        command = [find_program(), "certificates", self.certificates]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
-        self.token_file = self._certificates / "admin.token"
+        self.token_file = self.certificates / "admin.token"
         addresses = {name: f"{ip}:{PORT}" for name, ip in self.network.ips.items()}
         self.api = Api(
-            addresses, self.token_file.read_text().strip(), str(self._certificates / "ca.pem")
+            addresses, self.token_file.read_text().strip(), str(self.certificates / "ca.pem")
         )
 
         self._disks = folder / "disks"
@@ -180,7 +188,7 @@ class Cluster:
         cap, threads = self._sizes[name]
         options = flags(
             id=name,
-            host=self._hosts[name],
+            host=self.hosts[name],
             rack=self.racks[name],
             address=self.api.addresses[name],
             voters=",".join(list(self.api.addresses.values())[:VOTERS]),
@@ -188,7 +196,7 @@ class Cluster:
             memory=cap,
             threads=threads,
             checkpoint_seconds=CHECKPOINT_SECONDS,
-            certificates=self._certificates,
+            certificates=self.certificates,
         )
         return Node(name, self.network.inside(name, [find_program(), "node", *options]), disk, log)
 

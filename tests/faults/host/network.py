@@ -49,13 +49,13 @@ class Network:
         self._load()
 
     @contextlib.contextmanager
-    def slowed(self, bytes_per_second: int) -> Iterator[None]:
+    def slowed(self, bytes_per_second: int, only: list[str] | None = None) -> Iterator[None]:
         """Caps what each node sends. The excess waits in one long queue, and nothing is dropped."""
-        for node in self.ips:
+        for node in only or self.ips:
             shaping = f"rate {bytes_per_second}bps burst 128kb limit 64mb".split()
             run("tc", "-netns", node, "qdisc", "add", "dev", "eth0", "root", "tbf", *shaping)
         yield
-        for node in self.ips:
+        for node in only or self.ips:
             run("tc", "-netns", node, "qdisc", "delete", "dev", "eth0", "root")
 
     def use_congestion_control(self, name: str) -> None:

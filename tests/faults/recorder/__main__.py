@@ -50,7 +50,8 @@ VARIED_SUBMITTERS = {
     "splits": (["split", "falling-back"], 1),
     "diagonals-and-disks": (["joined", "environments-on-disk-norm"], 2),
     "symmetries": ([kind for kind in KINDS if kind.startswith("symmetric-")], 0.5),
-    "samples": (["tiny-samples", "short-samples", "long-samples"], 0.5),
+    "samples": (["tiny-samples", "short-samples", "long-samples", "cold-lossy-samples"], 0.5),
+    "instant": ([kind for kind in KINDS if kind.startswith("instant-")], 1),
 }
 LONG_RUNS_SUBMITTERS = {"runs": (["long-runs"], 0)}
 USERS_KINDS = ["fat-long", "small-slices"]
@@ -106,9 +107,10 @@ def be_a_user(admins: Shared, apis: dict[str, Api]) -> None:
 
 
 def varied_calls() -> list[LibraryCall]:
-    from . import observables  # Only these need quimb.
+    from . import fermions, observables  # Only these need quimb.
 
-    return [observables.expectations, observables.amplitudes]
+    fermions.parts()
+    return [fermions.weighted_fermions, observables.expectations, observables.amplitudes]
 
 
 def record(

@@ -58,6 +58,9 @@ class Requests:
             line["error"] = error_of(reply.body, done["result"], submission)
             if submission.kind.endswith("-samples"):
                 line["runs"] = fewest_runs(reply.body, done["result"])
+                line["unmarked_error"] = worst_error_of_samples(
+                    reply.body, done["result"], submission.reference, with_inexact=False
+                )
         self._history.write("result", job=done["id"], **line)
         return reply
 

@@ -6,7 +6,7 @@ import numpy as np
 
 from bench.workloads.problem import Scaled
 
-HEAD = [("verdict", "V4"), ("runs", "<u4")]
+HEAD = [("assurance", "u1"), ("inexact", "u1"), ("unused", "V2"), ("runs", "<u4")]
 HEAD += [("exp2", "<i8"), ("error_estimate", "<f8"), ("log2_error", "<f8")]
 TABLE = np.array([0, 1], "<i8").tobytes()
 
@@ -18,15 +18,19 @@ def fewest_runs(content: bytes, result: dict) -> int:
     )
 
 
-def worst_error_of_samples(content: bytes, result: dict, reference: Scaled) -> float:
+def worst_error_of_samples(
+    content: bytes, result: dict, reference: Scaled, with_inexact: bool = True
+) -> float:
     """Each sample's error is relative to itself."""
     record = np.dtype([*HEAD, ("mantissa", result["dtype"])])
     count = len(reference.mantissa)
     if content[count * record.itemsize :] != TABLE:
         return math.inf
-    return max(
+    errors = (
         Scaled(np.asarray(own), reference.exp2).error_of(found["mantissa"], int(found["exp2"]))
         for own, found in zip(
             reference.mantissa, np.frombuffer(content, record, count), strict=True
         )
+        if with_inexact or not found["inexact"]
     )
+    return max(errors, default=0)

@@ -20,12 +20,13 @@ from bench.workloads.standard import Recipe, Shape
 from bench.workloads.symmetric.circuits import HalfFilled
 from bench.workloads.symmetric.states import SymmetricState, symmetric_norm
 
+from .shortcuts import SAMPLE, frustrated_rings, skewed
+
 PLANNING_SECONDS = 0.5
 RING_TENSORS = 16
 RING_BOND = 16
 UNKNOWN_COST = Cost(flops=0, largest=0)
 ENVIRONMENTS = {"environments": True}
-SAMPLE = "sample"
 
 
 def ring_of_slices(rng: Generator) -> Problem:
@@ -98,14 +99,15 @@ def _real_lattice(shape: Lattice) -> Callable[[Generator], Problem]:
 
 
 def _symmetric(
-    group: str, width: int, length: int, bond: int, opened: int = 0
+    group: str, width: int, length: int, bond: int, opened: int = 0, skew: bool = False
 ) -> Callable[[Generator], Problem]:
     state = SymmetricState(group, Lattice("square", width, length, (bond,)))
 
     def make(rng: Generator) -> Problem:
         from bench.record_values import density_matrix  # Only this needs numba.
 
-        return shuffle(symmetric_norm(state, density_matrix(state, opened), rng, opened), rng)
+        norm = symmetric_norm(state, density_matrix(state, opened), rng, opened)
+        return shuffle(skewed(norm) if skew else norm, rng)
 
     return make
 
@@ -181,6 +183,10 @@ KINDS: dict[str, tuple[Callable[[Generator], Problem], dict]] = {
     "symmetric-spin-norm": (_symmetric("u1", 6, 30, bond=3), {"gang_size": 3}),
     "symmetric-hubbard-norm": (_symmetric("u1xu1", 5, 66, bond=4, opened=2), {"gang_size": 2}),
     "symmetric-fermions": (_symmetric("fermionic", 9, 70, bond=2), {"gang_size": 4}),
+    "symmetric-skewed-norm": (
+        _symmetric("u1", 4, 100, bond=4, skew=True),
+        {"gang_size": 2, "symmetry": True},
+    ),
     "symmetric-circuit": (_standard(HalfFilled(Grid(4, 6, 26))), {}),
     "symmetric-environments-norm": (
         _symmetric("u1", 5, 20, bond=3),
@@ -190,6 +196,13 @@ KINDS: dict[str, tuple[Callable[[Generator], Problem], dict]] = {
     "tiny-samples": (_samples(Lattice("square", 3, 40), 3000), {}),
     "short-samples": (_samples(Lattice("square", 6, 20), 100), {}),
     "long-samples": (_samples(Lattice("square", 9, 30), 3), {"gang_size": 2}),
+    "cold-lossy-samples": (partial(frustrated_rings, count=300), {}),
+    # A node first tries these as instant jobs. It must give the last two up, and queue them.
+    "instant-norm": (_plain(Lattice("square", 4, 6)), {}),
+    "instant-circuit": (_standard(Grid(3, 4, 6), opened=2), {}),
+    "instant-samples": (_samples(Lattice("square", 3, 4), 8), {}),
+    "instant-too-long": (_standard(Lattice("square", 7, 30)), {}),
+    "instant-too-large": (_standard(Lattice("square", 4, 4), opened=4), {}),
 }
 
 
@@ -215,7 +228,7 @@ def make_submission(kind: str, key: str, rng: Generator) -> Submission:
             with archive.open(f"t{number}.npy", "w") as entry:
                 np.save(entry, arrays[number])
     options = {"name": key, "path": problem.ssa_path, **KINDS[kind][1]}
-    if kind != "tiny":
+    if kind != "tiny" and not kind.startswith("instant-"):
         options["planning_seconds"] = PLANNING_SECONDS
     body = json.dumps(options).encode() + b"\n" + npz.getvalue()
     return Submission(key, kind, body, problem.reference.times(factor ** len(scaled)), arrays)
