@@ -23,7 +23,7 @@ CORES = len(os.sched_getaffinity(0))
 # Only ends a test that hangs. No test asserts speed.
 PATIENCE_SECONDS = 180
 # As `max_flops`, for a job that must last while it meets a fault, however fast the processor is.
-STEADY_FLOPS = 25e9
+STEADY_FLOPS = 15e9
 # Set by tools/sanitize. A sanitizer's own memory is several caps, so no cap is asserted under one.
 SANITIZED = "HARROW_SANITIZED" in os.environ
 

@@ -6,7 +6,6 @@ import os
 import signal
 import subprocess
 import sys
-import time
 from pathlib import Path
 
 import numpy as np
@@ -107,11 +106,8 @@ def test_a_result_that_cannot_fit_the_disk_is_refused_with_the_figures(tmp_path)
 def test_no_file_or_process_is_left_behind_when_the_caller_is_ended(tmp_path, start, kill, number):
     caller = start_script(start + ENDLESS_CONTRACTION, tmp_path, process_group=0)
     try:
-        users = 2 if start else 1  # The caller, and its child.
-        eventually(
-            lambda: sum(uses_folder(one, tmp_path) for one in running_in_group(caller.pid)) == users
-        )
-        time.sleep(0.5)  # By then it is usually computing.
+        eventually(lambda: any(has_a_sum(one, tmp_path) for one in running_in_group(caller.pid)))
+        assert len(running_in_group(caller.pid)) == (2 if start else 1)  # With its child.
         kill(caller.pid, number)
         caller.wait(PATIENCE_SECONDS)
         eventually(lambda: not any(tmp_path.iterdir()))
@@ -121,11 +117,12 @@ def test_no_file_or_process_is_left_behind_when_the_caller_is_ended(tmp_path, st
             os.kill(process, signal.SIGKILL)
 
 
-def uses_folder(process: int, folder: Path) -> bool:
-    """Whether it has written to a file there that has no name."""
+def has_a_sum(process: int, folder: Path) -> bool:
+    """Its scratch files each begin at a new MiB of one file with no name. Only a sum is tiny."""
     for link in Path(f"/proc/{process}/fd").glob("*"):
         with contextlib.suppress(OSError):
-            if link.readlink().parent == folder and link.stat().st_size:
+            earlier, last = divmod(link.stat().st_size, 1 << 20)
+            if link.readlink().parent == folder and earlier and 0 < last < 1024:
                 return True
     return False
 

@@ -3,6 +3,7 @@
 import json
 import pickle
 import subprocess
+from fractions import Fraction
 
 import numpy as np
 import pytest
@@ -161,6 +162,9 @@ def test_more_problems_than_a_page_holds_keep_their_places():
     right[7, 699] = right[250, 3] = [1 + 1e-13, -1]
     found = harrow.contract([left, right, np.ones(700)], ["axs", "abs", "b"], "axb", verify=True)
     assert np.argwhere(found._problems.inexact[:, 0]).tolist() == [[7, 699], [250, 3]]
+    # Without a plan it sums those two more precisely.
+    found = harrow.contract([left, right, np.ones(700)], ["axs", "abs", "b"], "axb")
+    np.testing.assert_allclose(found.value[[7, 250], 0, [699, 3]], (1 + 1e-13) - 1, 1e-10)
 
 
 def test_einsum_allows_for_chance_in_a_large_batch_but_not_for_a_loss():
@@ -182,6 +186,9 @@ def test_einsum_excuses_no_problem_of_the_usual_size():
     rows[5] = [1e8 / 3 + 3, -1e8 / 3]
     with pytest.raises(harrow.Inexact):
         harrow.einsum("bi,bi->b", rows, np.full_like(rows, 0.7), verify=True)
+    exact = float(sum(map(Fraction, rows[5])) * Fraction(0.7))
+    unplanned = harrow.einsum("bi,bi->b", rows, np.full_like(rows, 0.7))
+    assert unplanned[5] == pytest.approx(exact, rel=1e-10)
 
 
 @pytest.mark.parametrize("spins", [300, 3000])

@@ -11,7 +11,7 @@ from harrow.command import find_program, flags
 
 from ..host.cluster import VOTERS
 from . import aims, faults
-from .driver import REPAIR_SECONDS, Driver, Unrepaired
+from .driver import REPAIR_SECONDS, SETTLE_SECONDS, Driver, Unrepaired
 from .faults import Blow, Fault, Heal
 from .view import wait_for
 
@@ -95,6 +95,7 @@ def backup_on_full_disks(driver: Driver) -> None:
     time.sleep(driver.rng.uniform(1, 3))
     shutil.rmtree(driver.backup, ignore_errors=True)
     _use_the_backup(driver, "backup", nodes)
+    time.sleep(SETTLE_SECONDS)  # For clients to see which gangs are still unsaved.
 
 
 def recovery(driver: Driver, lost: int = VOTERS) -> None:

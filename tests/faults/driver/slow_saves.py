@@ -28,6 +28,7 @@ def wipes_during_a_save(driver: Driver) -> None:
     nodes, aim = driver.choose(aims.patient(aims.exchange))
     jobs = [job["id"] for job in driver.view.jobs_on(nodes[0])]
     driver.strike(slow_link, nodes[:1], aim)
+    driver.view.only_slow = nodes[:1]
 
     def protected() -> list[str]:
         return [job for job in jobs if checkpoints_are_whole(driver.cluster.folders, job)]
@@ -37,6 +38,7 @@ def wipes_during_a_save(driver: Driver) -> None:
         driver.wait_for_repair()
         for job in wait_for(protected, REBUILD_SECONDS):
             driver.note("protected", job=job)
+    driver.view.only_slow = []
     driver.heal_all()
     driver.strike(faults.kill, nodes[:1], driver.choose(aims.checkpoint)[1])
     driver.hold_until_jobs_go_on()

@@ -28,6 +28,7 @@ class View:
     def __init__(self, cluster: Cluster):
         self._cluster = cluster
         self.struck: set[str] = set()  # And not yet healed.
+        self.only_slow: list[str] = []  # Of those, the ones whose copies and votes still count.
 
     @property
     def well(self) -> list[str]:
@@ -60,7 +61,8 @@ class View:
         return bool(self._ask(f"/v1/nodes/{draining}/drain", "safe_to_stop"))
 
     def holders(self, job: str) -> dict[str, list[str]]:
-        return holders_by_blob({name: self._cluster.folders[name] for name in self.well}, job)
+        folders = {name: self._cluster.folders[name] for name in self.well + self.only_slow}
+        return holders_by_blob(folders, job)
 
     def trouble_with_nodes(self) -> str | None:
         """None if every node that is well serves, five of them vote, and no rack is needed."""
@@ -73,7 +75,7 @@ class View:
             node = listed.get(name)
             if not (node and node["alive"] and node["pid"] == self._cluster.nodes[name].pid):
                 return f"{name} is not listed as alive: {node}"
-        voters = [name for name in self.well if listed[name]["voter"]]
+        voters = [name for name in self.well + self.only_slow if listed.get(name, {}).get("voter")]
         racks = Counter(filter(None, map(self._cluster.racks.get, voters)))
         if not self.struck and max(racks.values(), default=0) > VOTERS // 2:
             return f"most of the voters {voters} are in one rack"

@@ -219,7 +219,8 @@ def make_submission(kind: str, key: str, rng: Generator) -> Submission:
     """The first tensor takes a random factor, so that no job's answer passes for another's."""
     problem, other_tensors = prepared(kind)
     draw = rng.random()
-    factor = 1 + draw if kind.endswith(("-real", "-norm")) else np.exp(2j * np.pi * draw)
+    keeps_signs = kind.endswith(("-real", "-norm", "-lossy-samples"))
+    factor = 1 + draw if keeps_signs else np.exp(2j * np.pi * draw)
     scaled = _tensors_to_scale(kind, problem)
     arrays = [a * factor if n in scaled else a for n, a in enumerate(problem.arrays)]
     npz = io.BytesIO(other_tensors)
