@@ -9,6 +9,7 @@ import pytest
 from .checker import Record, check
 from .checker.figures import recoveries
 from .checker.verdict import CHECKS
+from .driver.episodes import ADDED, EXTRA, NEVER_LEFT_OUT, draw_episodes
 from .night.verdict import each_struck_job_resumes
 from .recorder.workloads import ring_of_slices
 
@@ -263,6 +264,16 @@ def wiped_in_turn(protected: str) -> Record:
     )
 
 
+def lost_while_paused(*nodes: str, resumed_at: int | None = None) -> Record:
+    """Its gang saves step 50 as it stops. Long after these nodes' failure, another shows that."""
+    return story(
+        resumed=40,
+        strike=strike(1, 10, *nodes, kind="wipe"),
+        heal=event("heal", 11, fault=1),
+        reading=sight(30, job(50, gang(4, 50, 50, resumed_at))),
+    )
+
+
 RECOVERY = event("recovery", 13, began=11)
 OTHER_UNTIL_90 = [other_job(time) for time in range(2, 90, 10)]
 NEWCOMER = [other_job(time, id="newcomer") for time in range(22, 90, 10)]
@@ -428,6 +439,8 @@ BREACHES = {
     "only_work_since_the_checkpoint_is_redone": [
         checkpoint_lost_with("n0", "n1", "n2"),
         wiped_in_turn(protected="j"),
+        lost_while_paused("n1", "n2"),
+        lost_while_paused("n1", "n2", "n3", resumed_at=50),
         story(before=sight(9, job(50, gang(1, 50, 45)))),
         story(formed=sight(19, job(50, gang(2, 0, 0)))),
     ],
@@ -469,6 +482,7 @@ INNOCENT = {
     "a gang saves for a backup": backed_up(30),
     "a backup names the job that has not saved": backed_up(20, said="j has not saved"),
     "three wipes outrun the repair of a checkpoint": wiped_in_turn(protected="k"),
+    "three wipes lose a paused job's checkpoint": lost_while_paused("n1", "n2", "n3"),
     "a recovery loses progress": story(recovery=RECOVERY, anew=sight(12, job(0))),
     "only the samples that say so are wrong": lossy(ALARM, error=1e-7, unmarked_error=1e-14),
     "a restored job ends with the right answer": restored(began=5, error=1e-14),
@@ -543,6 +557,13 @@ def test_the_night_excuses_no_struck_job_for_having_made_way():
     assert list(each_struck_job_resumes(making_way(OTHER_UNTIL_90, **struck)))
     assert not list(each_struck_job_resumes(INNOCENT["it was struck, went on, and then made way"]))
     assert not list(each_struck_job_resumes(INNOCENT["it made way while a node was away"]))
+
+
+@pytest.mark.parametrize("varied", [False, True])
+def test_every_third_episode_that_counts_is_an_added_one(varied):
+    drawn = itertools.islice(draw_episodes(1, varied), len(NEVER_LEFT_OUT), None)
+    counted = itertools.islice((name for name in drawn if name not in EXTRA), 300)
+    assert sum(name in ADDED for name in counted) == 100
 
 
 def test_recovery_is_timed_from_the_strike():

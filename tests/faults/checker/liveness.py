@@ -298,7 +298,7 @@ def _lost_checkpoints(record: Record) -> Iterator[tuple[list[list[Fault]], float
         for old, new in successions(job):
             if new.start_step >= old.checkpoint_step:
                 continue
-            written = _first_report_of_checkpoint(job, old) - CHECKPOINT_WRITE_SECONDS
+            written = _when_saved(job, old) - CHECKPOINT_WRITE_SECONDS
             steps = f"step {new.start_step}, not checkpoint {old.checkpoint_step}"
             sentence = f"{_named(job)}, epoch {new.epoch}, resumed from {steps}"
             repairs = [e["time"] for e in record.events("protected") if e["job"] == job.id]
@@ -334,13 +334,18 @@ def _can_save(record: Record, time: float) -> bool:
     )
 
 
-def _first_report_of_checkpoint(job: Job, gang: Gang) -> float:
-    return next(
-        sight.returned
-        for sight in job.sights
-        for shown in sight.gangs
-        if (shown.get("range", 0), shown["checkpoint_step"]) == (gang.range, gang.checkpoint_step)
-    )
+def _when_saved(job: Job, gang: Gang) -> float:
+    """When its checkpoint was first shown. But one that was only ever shown by gangs that tried to
+    read it is as old as the last sight of the gang before them, which saved it as it stopped."""
+    shown = [
+        (s.returned, g) for s in job.sights for g in s.gangs if g.get("range", 0) == gang.range
+    ]
+    reports = [(time, g) for time, g in shown if g["checkpoint_step"] == gang.checkpoint_step]
+    first, epochs = reports[0][0], {g["epoch"] for _, g in reports}
+    states = {(g["current_step"], g["resumed_at"]) for _, g in shown if g["epoch"] in epochs}
+    if states != {(gang.checkpoint_step, None)}:
+        return first
+    return max((time for time, _ in shown if time < first), default=first)
 
 
 def pauses_give_their_figures(record: Record) -> Breaches:
