@@ -170,8 +170,9 @@ def test_more_problems_than_a_page_holds_keep_their_places():
 def test_einsum_allows_for_chance_in_a_large_batch_but_not_for_a_loss():
     rows = np.random.default_rng(2).normal(size=(100_000, 2))
     rows[5] = [1 + 2e-7, -1]
-    found = harrow.einsum("bi,bi->b", rows, np.ones_like(rows), verify=True)
-    assert np.allclose(found, rows.sum(1))
+    for verify in None, True:
+        found = harrow.einsum("bi,bi->b", rows, np.ones_like(rows), verify=verify)
+        assert np.allclose(found, rows.sum(1))
     signs = np.array([[1.0, 1], [1, -1]])
     assert harrow.einsum("bi,bi->b", signs, np.ones((2, 2))).tolist() == [2, 0]
     rows = rows[:1000]

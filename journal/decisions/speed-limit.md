@@ -12,7 +12,7 @@ ended rightly without the spinning member, but before any status had shown the n
 
 A member rests after each operation and each block, so its peers see an evenly slow node.
 
-The tests of hangs have 25 GFlop/s. All others have 35, which is about what a Xeon of 2021 reaches anyway, so that they meet the same timing on a faster processor.
+The tests of hangs have 15 GFlop/s. All others have 35, which is about what a Xeon of 2021 reaches anyway, so that they meet the same timing on a faster processor.
 
-At first they had 15, and their file took over ten minutes. With six files side by side on a busy Xeon, the job of `test_members_with_a_hung_thread_are_left_out_until_it_goes_on` then once resumed in 14 s, but had not ended 180 s later.
+Their file takes over ten minutes, and for a time they had 25. That was [an easing](../measurements/tests-checked-for-easing.md): with six files side by side on a busy Xeon, the job of `test_members_with_a_hung_thread_are_left_out_until_it_goes_on` had once resumed in 14 s, but had not ended 180 s later.
 Its logs were not kept, so a standstill is not excluded. Four further runs on that host all advanced, at only about 6 GFlop/s a member.

@@ -264,13 +264,13 @@ def wiped_in_turn(protected: str) -> Record:
     )
 
 
-def lost_while_paused(*nodes: str, resumed_at: int | None = None) -> Record:
+def lost_while_paused(*nodes: str, step: int = 50) -> Record:
     """Its gang saves step 50 as it stops. Long after these nodes' failure, another shows that."""
     return story(
         resumed=40,
         strike=strike(1, 10, *nodes, kind="wipe"),
         heal=event("heal", 11, fault=1),
-        reading=sight(30, job(50, gang(4, 50, 50, resumed_at))),
+        reading=sight(30, job(50, gang(4, step, 50, resumed_at=50))),
     )
 
 
@@ -440,7 +440,7 @@ BREACHES = {
         checkpoint_lost_with("n0", "n1", "n2"),
         wiped_in_turn(protected="j"),
         lost_while_paused("n1", "n2"),
-        lost_while_paused("n1", "n2", "n3", resumed_at=50),
+        lost_while_paused("n1", "n2", "n3", step=51),
         story(before=sight(9, job(50, gang(1, 50, 45)))),
         story(formed=sight(19, job(50, gang(2, 0, 0)))),
     ],

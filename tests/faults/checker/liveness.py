@@ -342,8 +342,7 @@ def _when_saved(job: Job, gang: Gang) -> float:
     ]
     reports = [(time, g) for time, g in shown if g["checkpoint_step"] == gang.checkpoint_step]
     first, epochs = reports[0][0], {g["epoch"] for _, g in reports}
-    states = {(g["current_step"], g["resumed_at"]) for _, g in shown if g["epoch"] in epochs}
-    if states != {(gang.checkpoint_step, None)}:
+    if any(g["current_step"] != gang.checkpoint_step for _, g in shown if g["epoch"] in epochs):
         return first
     return max((time for time, _ in shown if time < first), default=first)
 

@@ -1,0 +1,39 @@
+# The soak against known bugs
+
+Random faults had found none of the bugs of `92f3e52a`. The soak now has the kinds of job and fault behind them, and **reports six of them on that release, and none on the mended program**.
+
+Each run had one cluster on five cores of a machine whose load was 80 to 390, with `HARROW_PROGRAM` and the Python package of the commit that it tried:
+
+    python -m tests.faults.soak --clusters 1 --cores 5 --seed 100011 --varied all --episodes \
+      backup_on_full_disks exchange:notice_to_all backup_during_an_upgrade result_holder:notice_to_three
+
+    python -m tests.faults.soak --clusters 1 --cores 5 --seed 100012 --varied none --clients samples instant --episodes \
+      backup_on_full_disks exchange:notice_to_all exchange:notice_to_all wipes_during_a_save \
+      result_holder:notice_to_three result_holder:notice_to_three result_holder:notice_to_three recovery_during_an_upgrade
+
+| bug | seed | check | on `92f3e52a` | on `f8aa82b5` |
+|---|---|---|---|---|
+| [A1](../bugs/A1-imaginary-weights-in-the-mirror.md) | 100011 | `answers_are_right` | Weighted fermions are off by 0.9% and 0.8%. | passes |
+| [A11](../bugs/A11-mirror-let-rounding-grow.md) | 100011 | `results_are_whole_and_final`, `errors_are_bounded_or_measured` | The skewed norm is inexact, and off by 6e10. | passes |
+| [D8](../bugs/D8-good-backup-could-not-be-restored.md) | 100011 | `commands_succeed` | The restore refuses the backup's format. | passes |
+| [A2](../bugs/A2-rules-of-accuracy-three-times.md) | 100012 | `each_sample_is_right_or_says_so` | Cold samples are off by 100%, and not marked. | passes |
+| [D6](../bugs/D6-notice-lost-unsaved-work.md) | 100012 | `notice_costs_no_work` | A stop of all nodes sets a job back from step 129 to 89. | passes |
+| [D3](../bugs/D3-notice-to-three-of-seven.md) | 100012 | `the_cluster_repairs_itself` | Three voters exit with 0, and the ledger goes with their disks. That ended the run. | passes |
+
+## What it did not catch
+
+- **D7.** In two tries, no gang that had failed to save was seen again after the backup. Most jobs of the soak last only seconds.
+- **D10.** One try on the release showed nothing. A member with a slow link is seldom kept for as long as three repairs take.
+- **H2** was not reached, since D3 had ended the run.
+- **D4** needs three nodes that do not vote, and the soak has two. **H1** did not show among the instant jobs.
+
+## Two false reports
+
+On `f8aa82b5` both runs went on into further episodes, and each made one report that was the checker's own mistake.
+
+| seed | report | cause | now |
+|---|---|---|---|
+| 100011 | A result kept two copies, in *wipes_during_a_save*. | The third was on the node with the slow link, which the driver did not look at. | A node that is only slow counts as a holder and a voter, in that episode alone. |
+| 100012 | A job lost its checkpoint beside two full disks. | It had saved as it was paused, before three disks were destroyed. The checker dated the checkpoint from the gang that later failed to read it. | A checkpoint from which no gang ever stepped is dated from the gang before. Two failures still excuse nothing. |
+
+A first version of the cold samples passed on the release too. Each job's factor was complex, and a job with signs is never `bounded`.
