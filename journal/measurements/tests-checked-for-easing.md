@@ -11,7 +11,7 @@ Each verdict was reached independently of the change that it judges, except in t
 | It waived an instant job's copies while any two nodes were away. | Only disks that were destroyed meanwhile count. | As strict as for other jobs. |
 | `test_patience_runs_out_while_every_node_is_busy` was deleted. | `…_busy_with_another_upload` has its assertions, for the library and the command. | As strict. A wait for a planner no longer uses up patience, which the next test demands. |
 | `test_symmetry.py` skipped more plans. | A width of 3, and up to 50 slices. | The same lines as before the easing. |
-| The tests of hangs ran at 25 GFlop/s. | 15 (*here*). | The old figure. |
+| The tests of hangs ran at 25 GFlop/s. | 15 (*here*). | The old figure. All nine passed on five cores at a load of 160, the longest in 101 s. |
 | `test_embedded.py` slept for 0.5 s, and so mostly ended its caller during planning. | It waits for the first sum (*here*). | The old moment, on any machine. |
 | Other episodes took a third of the soak's turns for `ADDED`. | Those come on top of the number of faults (*here*). | Every third episode that counts is of `ADDED` again, which a test demands. |
 
