@@ -168,6 +168,15 @@ def test_the_smallest_node_holds_its_cap_while_it_computes_and_plans_for_a_crowd
         assert SANITIZED or not nodes_above(watch, 32 << 20)
 
 
+def test_a_jobs_bounds_include_what_tls_may_hold():
+    def bounds(tls: bool) -> tuple[int, int]:
+        with harrow.LocalCluster(5, "64MiB", threads=1, tls=tls) as cluster:
+            plan = submit(cluster.client(), strip(4, 4), gang_size=1).status().plan
+        return plan.peak_node_bytes, plan.min_nodes_peak_bytes
+
+    assert bounds(tls=True) == tuple(plain + (5 << 20) for plain in bounds(tls=False))
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see N986")
 def test_a_member_that_plans_another_job_stays_within_its_own_jobs_bound():
     with harrow.LocalCluster(5, "256MiB") as cluster:

@@ -8,8 +8,11 @@
 namespace harrow {
 
 Bytes tls_memory(const NodeConfig& config) {
-  if (!config.trust) return 0;
-  return std::clamp(config.memory_cap / kCapPerTlsMemory, kTlsMemory, kAmpleTlsMemory);
+  return config.trust ? tls_memory(config.memory_cap) : 0;
+}
+
+Bytes tls_memory(Bytes cap) {
+  return std::clamp(cap / kCapPerTlsMemory, kTlsMemory, kAmpleTlsMemory);
 }
 
 Address parse_node_address(const std::string& text, std::uint16_t default_port) {

@@ -63,6 +63,8 @@ struct NodeConfig {
 
 // What the node spends on TLS with its peers, out of the memory that it holds back from gangs.
 Bytes tls_memory(const NodeConfig& config);
+// The same for any node of this cap that has TLS.
+Bytes tls_memory(Bytes cap);
 
 // These throw Refused, or Unavailable if no name server answers.
 Address parse_node_address(const std::string& text, std::uint16_t default_port = kDefaultPort);

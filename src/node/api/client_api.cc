@@ -57,14 +57,14 @@ std::string call_in(const HttpRequest& request) {
   return call.size() <= kMaxNameLength ? call : digest(bytes_of(call)).hex();
 }
 
-HttpResponse job_response(const JobStatus& job) {
-  return json_response(job_json(job));
+HttpResponse job_response(const JobStatus& job, PeerLinks links) {
+  return json_response(job_json(job, links));
 }
 
 // Whether the job has nodes to spare changes with the cluster, so its record does not say.
-HttpResponse acceptance_response(Ledger& ledger, const JobStatus& job) {
-  if (job.ended_at) return job_response(job);
-  nlohmann::json reply = job_json(job);
+HttpResponse acceptance_response(Ledger& ledger, const JobStatus& job, PeerLinks links) {
+  if (job.ended_at) return job_response(job, links);
+  nlohmann::json reply = job_json(job, links);
   std::vector<Bytes> caps;
   for (const NodeStatus& node : read_census(ledger)) {
     if (node.alive) caps.push_back(node.profile.memory_cap);
@@ -122,6 +122,7 @@ ClientApi::ClientApi(const NodeConfig& config, const NodeParts& parts,
       callers_(callers),
       archive_(archive),
       takes_instant_jobs_(config.instant_flops > 0),
+      links_(config.trust ? PeerLinks::kTls : PeerLinks::kPlain),
       fetch_notes_(config.data),
       admission_(parts),
       acceptance_(config, parts),
@@ -303,7 +304,7 @@ HttpResponse ClientApi::accept(const Upload& upload, std::stop_token stop) {
   const archive::Subject subject = archive::subject_of(id);
   upload.may_be_instant ? archive_.secure_quickly(ledger, subject, stop)
                         : archive_.secure(subject, stop);
-  return acceptance_response(parts_.ledger, secured(id, read_job_status(ledger, id)));
+  return acceptance_response(parts_.ledger, secured(id, read_job_status(ledger, id)), links_);
 }
 
 // What must be archived first, or noted on the disk, takes too long for the thread that all share.
@@ -343,11 +344,11 @@ void ClientApi::get_job(const HttpRequest& request, const JobStatus& job, Ledger
   const Seconds wait = std::min(seconds_or_zero(request, "wait"), kMaxWait);
   const JobId id = job.record.id;
   if (job.result && parameter_or_empty(request, "fetched") == "true") fetch_notes_.note(id);
-  if (job.ended_at || wait == Seconds::zero()) return reply(job_response(job), read);
+  if (job.ended_at || wait == Seconds::zero()) return reply(job_response(job, links_), read);
   waiters_.wait(
       id, job.revision, wait,
       [this, id, reply](const auto& status, Ledger& later) {
-        reply(answer([&] { return job_response(secured(id, status())); }), later);
+        reply(answer([&] { return job_response(secured(id, status()), links_); }), later);
       },
       request.recalled);
 }
@@ -395,7 +396,7 @@ HttpResponse ClientApi::fetch_result(const Caller& caller, const StoredBlob& res
 void ClientApi::cancel(const HttpRequest& request, const Reply& reply) {
   const JobId id = visible_job(request).record.id;
   cancel_job(parts_.ledger, id);
-  reply(job_response(secured(id, read_job_status(parts_.ledger, id))));
+  reply(job_response(secured(id, read_job_status(parts_.ledger, id)), links_));
 }
 
 void ClientApi::remove(const HttpRequest& request, const Reply& reply) {
@@ -454,7 +455,7 @@ HttpResponse ClientApi::job_page(const HttpRequest& request, PageEnd end) const 
       if (archive::is_unconfirmed(parts_.ledger, job.record.id)) return;
       throw;
     }
-    const std::string text = to_text(job_json(job, detail));
+    const std::string text = to_text(job_json(job, links_, detail));
     is_full = end == PageEnd::kByTimeOrSize && !list.holds_in_memory(text);
     if (is_full) return;
     list.add(text);

@@ -12,6 +12,7 @@
 #include "node/api/fetch_notes.h"
 #include "node/api/guards.h"
 #include "node/api/job_waiters.h"
+#include "node/api/json_forms.h"
 #include "node/api/result_copies.h"
 #include "node/api/shared_lists.h"
 #include "node/api/shared_reads.h"
@@ -96,6 +97,7 @@ class ClientApi {
   Callers& callers_;
   const archive::Writer& archive_;
   const bool takes_instant_jobs_;
+  const PeerLinks links_;
   const FetchNotes fetch_notes_;
   AdmissionControl admission_;
   Acceptance acceptance_;

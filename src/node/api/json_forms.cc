@@ -4,7 +4,9 @@
 
 #include "execute/accuracy/wording.h"
 #include "node/api/time_left.h"
+#include "node/config.h"
 #include "node/machine.h"
+#include "node/tunables.h"
 #include "plan/cost/resuming.h"
 
 namespace harrow {
@@ -89,8 +91,17 @@ json stats_json(const JobStatus& job) {
           {"checkpointing_node_seconds", costs.checkpointing.count()}};
 }
 
-json plan_json(const JobRecord& job) {
+// What a member holds that the planner does not know of. The largest nodes keep the most sessions.
+Bytes unplanned_memory(const JobShape& shape, PeerLinks links) {
+  if (links == PeerLinks::kPlain) return library_memory();
+  const auto& allowances = shape.rooms.by_allowance;
+  const Bytes largest = allowances.empty() ? 0 : allowances.rbegin()->first;
+  return library_memory() + tls_memory(largest) + kClientsTlsMemory;
+}
+
+json plan_json(const JobRecord& job, PeerLinks links) {
   const JobShape& shape = job.shape;
+  const Bytes unplanned = unplanned_memory(shape, links);
   const std::optional<std::string> warning =
       job.disk_warning.empty() ? resume_warning(shape.resume_time, shape.min_nodes)
                                : job.disk_warning;
@@ -98,8 +109,8 @@ json plan_json(const JobRecord& job) {
           {"gang_size", shape.gang_size},
           {"seconds", job.predicted_time ? json(job.predicted_time->count()) : json()},
           {"node_seconds", shape.work.count()},
-          {"peak_node_bytes", shape.peak_node_bytes + library_memory()},
-          {"min_nodes_peak_bytes", shape.member_bytes + library_memory()},
+          {"peak_node_bytes", shape.peak_node_bytes + unplanned},
+          {"min_nodes_peak_bytes", shape.member_bytes + unplanned},
           {"resume_seconds", shape.resume_time.count()},
           {"warning", warning ? json(*warning) : json()}};
 }
@@ -158,7 +169,7 @@ json stored_result_json(const JobStatus& job) {
 
 }  // namespace
 
-json job_json(const JobStatus& job, JobDetail detail) {
+json job_json(const JobStatus& job, PeerLinks links, JobDetail detail) {
   const auto gangs = std::span(job.gangs).first(detail == JobDetail::kBrief ? 0 : job.gangs.size());
   const JobRecord& record = job.record;
   return {{"id", record.id.value},
@@ -183,7 +194,7 @@ json job_json(const JobStatus& job, JobDetail detail) {
           {"coordinator", job.coordinator ? json(job.coordinator->value) : json()},
           {"gangs", gangs_json(gangs, [](const GangStatus& gang) { return !gang.duplicate; })},
           {"duplicates", gangs_json(gangs, [](const GangStatus& gang) { return gang.duplicate; })},
-          {"plan", plan_json(record)},
+          {"plan", plan_json(record, links)},
           {"stats", stats_json(job)},
           {"result", job.result ? stored_result_json(job) : json()}};
 }

@@ -15,7 +15,11 @@ inline constexpr int kNoRoomYetStatus = 423;
 
 enum class JobDetail { kBrief, kWithGangs };
 
-nlohmann::json job_json(const JobStatus& job, JobDetail detail = JobDetail::kWithGangs);
+// Between the cluster's nodes. With TLS each holds more, which a job's memory bounds include.
+enum class PeerLinks { kPlain, kTls };
+
+nlohmann::json job_json(const JobStatus& job, PeerLinks links,
+                        JobDetail detail = JobDetail::kWithGangs);
 
 // The "result" of a job that is done, but for the mantissa's size and digest.
 nlohmann::json result_json(const JobStatus& job);
