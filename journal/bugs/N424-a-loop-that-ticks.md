@@ -34,6 +34,19 @@ The node that was left keeps spinning until its old budget ends. Meanwhile any g
 
 A member's report has one more field. A sound piece that needs over 25 s, and over ten times its prediction, costs its job the work since the last checkpoint, once for each doubling.
 
+## Dividing the limit among the threads helps, but does not cure it
+
+A piece's limit was for one core, though many threads may share it. These are the longest limits, in seconds, in plans for 16 nodes of 256 GiB. The second figure divides them by the threads that share the piece.
+
+| threads | strip of width 17 | matrices of 2^17 | circuit of 36 qubits |
+|---|---|---|---|
+| 1 | 40, 40 | 344, 344 | 388, 388 |
+| 8 | 43, 43 | 2,749, 344 | 6, 6 |
+| 64 | 185, 3 | 2,749, 43 | 6, 6 |
+
+So a large product had 46 minutes, and not the five that were thought. Its limit is now divided (`ProductAllowance.IsForEachThreadsOwnPart`); that was not run on nodes of this size.
+A phase's is not, since its threads share some passes and not others. The work between pieces has 88 to 193 s in all nine, which no thread shares. None would come under a minute.
+
 ## What was not done
 
 Racing a gang that stands still, as [N240](N240-slow-node-computes-snapshots-again.md) does. It was rejected without being coded. By the clock alone, a long block, a batch of slices and an overloaded host all stand still too.

@@ -12,7 +12,7 @@
 #include "plan/multiply_geometry.h"
 #include "plan/tunables.h"
 #include "tensor/dither.h"
-#include "tensor/matrix_product.h"
+#include "tensor/simd/product.h"
 
 namespace harrow {
 namespace {
@@ -160,10 +160,7 @@ class Summa {
     context_.values.pool().await_unpinned(sum.elements);  // A checkpoint may still be reading it.
     ProductShape shape = geometry_.product();
     shape.element = context_.values.element();
-    const double elements =
-        result_.piece_elements + shape.batch * shape.inner * (shape.rows + shape.columns);
-    const hang_detection::Allowance allowance(
-        allowance_for(weighted_multiply_adds(shape), elements));
+    const hang_detection::Allowance allowance(product_allowance(shape, context_.workers.threads()));
     std::byte* left_staging = context_.values.workspace().data();
     std::byte* right_staging = left_staging + share(Side::kLeft).piece_bytes;
     std::byte* sum_staging = right_staging + share(Side::kRight).piece_bytes;
@@ -201,6 +198,14 @@ void start_result(Values& values, ValueId result) {
 }
 
 }  // namespace
+
+Seconds product_allowance(const ProductShape& shape, unsigned threads) {
+  const double sharers =
+      std::min<std::uint64_t>(threads, shape.batch * divide_up(shape.rows, kPatchRows));
+  const double elements =
+      shape.batch * (shape.rows * shape.columns + shape.inner * (shape.rows + shape.columns));
+  return allowance_for(weighted_multiply_adds(shape) / sharers, elements);
+}
 
 double execute_multiply_stage(Context& context, const Multiply& multiply, StageProgress& progress,
                               double share) {

@@ -8,6 +8,7 @@
 #pragma once
 
 #include "execute/context.h"
+#include "tensor/matrix_product.h"
 
 namespace harrow {
 
@@ -18,5 +19,8 @@ double execute_multiply_stage(Context& context, const Multiply& multiply, StageP
 
 // All of it, in one stage.
 void execute_multiply(Context& context, const Multiply& multiply);
+
+// For each of the threads that share one product of blocks: see execute/allowance.h.
+Seconds product_allowance(const ProductShape& shape, unsigned threads);
 
 }  // namespace harrow
