@@ -21,6 +21,11 @@ The same was tried for clusters, and undone. A planner that takes nodes of 64 th
 then needed at least 103 nodes where 13 would do, and a predicted 245 s in place of 133 s, even with shared runs. Such a job would be paused in a cluster that it fits, which is worse than a difference within `error_estimate`.
 Nor would that be enough, since a cluster's plan also depends on its measured rates, and those on the threads.
 
+Taking only the order from a plan for one thread was tried too, on five nodes of 8 GiB and 64 threads. The layouts still differ, and so would the bits: a circuit of 7 x 7 and 12 cycles gets 32 slices on single nodes,
+where one thread has 4 on a gang of five. It is also predicted to take 3.9 s for 2.9.
+
+Instant jobs are planned and run on one thread, so their bits do not depend on a node's threads.
+
 ## Test
 
 `test_a_plan_is_the_same_on_any_number_of_threads`, `test_no_bit_of_a_result_depends_on_the_threads` and `ShareAmongThreads`.

@@ -26,6 +26,9 @@ the flops and four times the time. This cures the first case. Otherwise the repl
 
 Every such job would pay that, for a failure that few meet, so always taking the second plan was rejected. The full cure is to plan a paused job again and begin it anew,
 which needs its network as it was given, and a rule for when absent nodes are gone for good.
+Beginning anew also discards the job's checkpoints while their nodes may be merely away, which was [L3](L3-checkpoint-of-absent-holders.md).
+
+A whole new search for the fewer nodes, in place of the same order, does not help either. It gave 5.2 s and 2.9 times the flops for the first strip. The last got 239 s without one node, and 329 s without two.
 
 ## Test
 

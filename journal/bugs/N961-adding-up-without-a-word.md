@@ -23,4 +23,14 @@ After 5 s the `reason` says that the sums are being added up and stored, and by 
 
 None. The adding is no faster, and is not saved. The independent check later saw the same status for 110 s on saturated processors, with logs that confirm the cause.
 There the adding began three times, since its node was killed, and then had to make way for another job after 32 s. With [one priority](../decisions/one-priority.md) such a job has no time left, and so is stopped only for one that is resuming (`Allocate.AJobThatIsLongAtAddingUpItsSumsIsNotStoppedForANewOne`).
-After a kill the adding still begins again. A partial total is as large as the result, so saving it would cost as much as the storing that takes most of the time.
+
+## What stays open
+
+After a kill the adding still begins again. No computed sum is lost by that. `GangWork.AnAssemblyThatWasCutShortDoesNotYetGoOnWhereItWas` is expected to fail.
+
+Two cures were worked through, and neither was built:
+
+| | why not |
+|---|---|
+| Commit a partial total now and then. | It is as large as the result, and each run needs one. A job's sums are fitted to the disks without those, so they could take the result's room. Repair, the collector and backups would each have to know the new kind of file. |
+| Keep the partial total on the adder's own disk. | That disk is what a failure takes away. |
