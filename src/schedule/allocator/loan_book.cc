@@ -1,12 +1,16 @@
 #include "schedule/allocator/loan_book.h"
 
 #include "ledger/jobs/keys.h"
+#include "ledger/tunables.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
 namespace {
 
 constexpr char kVersionKey[] = "jobs/loans-version";
+
+// A loan takes up to three operations, and its removal two.
+constexpr std::size_t kLoansPerCommit = (kMaxOperations - 1 - 2 * kJobsPerRound) / 3;
 
 // A copy of the loan lies where its coordinator's node is watching.
 std::string duty_key(const JobId& job, const Loan& loan) {
@@ -43,12 +47,26 @@ std::optional<Transaction> LoanBook::change_to(const Loans& wanted, Seconds now)
   for (const JobId& job : ended) remove(job, transaction);
 
   std::size_t explanations = 0;
+  std::vector<JobId> changed;
   for (const auto& [job, loan] : wanted) {
     const Loan& old = loans_[job];
     if (loan == old) continue;
     if (only_explains(old) && only_explains(loan) && ++explanations > kJobsPerRound) continue;
-    write(job, loan, transaction);
+    changed.push_back(job);
   }
+  if (changed.size() > kLoansPerCommit) {
+    // The others wait for the next round, so these must take no node from them.
+    std::set<NodeId> lent;
+    for (const auto& [job, loan] : loans_) lent.merge(loan.nodes_out());
+    std::erase_if(changed, [&](const JobId& job) {
+      const std::set<NodeId> own = loans_.at(job).nodes_out();
+      return std::ranges::any_of(wanted.at(job).nodes_out(), [&](const NodeId& node) {
+        return lent.contains(node) && !own.contains(node);
+      });
+    });
+    changed.resize(std::min(changed.size(), kLoansPerCommit));
+  }
+  for (const JobId& job : changed) write(job, wanted.at(job), transaction);
 
   // An allocator that cannot write must make way before a job needs it, not only then.
   const auto is_coordinated = [](const auto& one) { return one.second.coordinator.has_value(); };
