@@ -1,26 +1,27 @@
-# N1012. A full cluster with a half-dead node can settle late (open)
+# N1012. A full cluster with a half-dead node can settle late (partly open)
 
-Found by running the simulator's full clusters with lasting faults on 1,000 further seeds, 250 to 1,249.
+Found by running the simulator's full clusters with lasting faults on 1,000 further seeds, 250 to 1,249. Seven broke a rule of that trial. In each, the jobs need more nodes than are left, so some job must wait. No answer is affected.
 
-## How it showed
+## Causes and fixes
 
-Seven broke a rule of that trial. Six of those do so at `92f3e52a` too. In each, the jobs need more nodes than are left, so some job must wait. No answer is affected.
+| seeds | cause | fix |
+|---|---|---|
+| 778, 945, 1040 | A job took its turn only after five minutes, when it forgot a suspect that would have served. | [N1460](N1460-a-suspect-kept-a-job-from-its-turn.md) |
+| 329, 581 | A job with one suspect was lent the others too. It went from one bad node to the next, or kept a slow one, though other jobs could have made way. | Only a job that the sound nodes cannot hold is lent further suspects, or keeps a bad link. |
+| 607 | A new job tried a suspect in vain, counted as struck, and preempted an older one for good. | Such a job is on trial. One that is preempted during its trial stays so. |
+| 743 | A job whose coordinator was deposed while it made way was not owed a resume. | It is. |
 
-| seeds | what happens |
-|---|---|
-| 778, 945, 1040 | After five minutes, a waiting job changes places with a running one. |
-| 329 | A job that runs on an innocent suspect is lent the half-dead node to try. Its gang breaks, so it preempts another job, which gets the innocent suspect. That goes round for five minutes. |
-| 607, 743 | A struck job has just been given nodes again, or is saving, when it is preempted. It then waits for good. |
-| 581 | A job is slowed by a trickling node for over 60 s. |
+A preempted job was also handed the very node that had just failed its preemptor. It now leaves a quarantined node alone while another job excludes it.
+And a job that kept losing one node moved its coordinator every 12 s, and accused each. A successor that loses the same node now stays for five minutes.
 
-## Cause
+## What is left
 
-The five minutes are those after which a job forgets its suspects, which is probably the cause of the first row. The others come from blame that has fallen on a sound node, or from two struck jobs that do not fit together.
+Two of seeds 0 to 1,249 still break the rule that jobs come to rest: 726 and 969. They passed before. In 726 a job that is preempted cannot save through its bad link, and is given two minutes to stop, while a second that was preempted with it waits. In 969 a job whose trials had long failed takes its turn, on an innocent suspect, only after its rest.
 
-## What was tried
+## Cost
 
-Lending further suspects only to a job that itself blames one of its nodes did not cure 329, nor any of the other five old seeds.
+A job for which only a node with a slow link is left waits for its turn, where it used to crawl. A new job whose trial has failed says that it has made way.
 
-## Test
+## Tests
 
-`Simulation.SomeFullClustersDoNotYetSettleInTime` is skipped for as long as one of three of those seeds fails.
+`Simulation.FullClustersSettleThoughBlameFallsOnSoundNodes` has the seven seeds. `Simulation.SomeFullClustersDoNotYetSettleInTime` is skipped for as long as one of the other two fails.

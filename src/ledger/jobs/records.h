@@ -332,7 +332,7 @@ struct Loan {
   // It last ran with a suspect, and saved no work, so it keeps its `yield`.
   bool on_trial = false;
   std::set<NodeRef> unused_nodes;
-  bool could_leave_suspects = false;  // Unused.
+  bool could_leave_suspects = false;  // It has some, though the sound nodes could hold it.
   bool resumed = false;               // It was last given nodes after a failure.
   bool displaced = false;  // It was stopped by a drain, or for planning, and has not run since.
   std::optional<WallTime> recovering_since;  // As Demand::held_up_since, by the allocator's clock.

@@ -4,6 +4,7 @@
 
 #include "plan/tunables.h"
 #include "schedule/allocator/reasons.h"
+#include "schedule/sort_by_key.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
@@ -43,8 +44,10 @@ bool gives_way(const Seat& seat, const Applicant& waiting, Seconds wait) {
 Seconds safe_for(const Applicant& holder, const Applicant& waiting) {
   const bool restores = holder.loan.stopped_at != WallTime{};
   // It runs for as long as it has paused, so that a stream of short jobs leaves it half the time.
+  // A job that has begun is not kept waiting for that, by one holder after another.
   const Seconds paused = holder.now - holder.running_for() - holder.loan.stopped_at;
-  const Seconds owed = restores ? std::min(paused, kResumePatience) : Seconds{};
+  const Seconds owed =
+      restores && !waiting.demand().started ? std::min(paused, kResumePatience) : Seconds{};
   const Seconds least = !waiting.urgent() ? std::max(holder.least_running_time(), owed)
                         : restores        ? restart_time(holder.entry->shape)
                                           : Seconds{};
@@ -70,26 +73,33 @@ void preempt(Applicant& holder, Applicant& waiting) {
   holder.note_stop();
   holder.loan.yield = Yield::kPreempted;
   holder.loan.preempted_by = *waiting.id;
-  holder.loan.on_trial = false;
+  holder.loan.on_trial &= holder.loan.could_leave_suspects;  // They may yet fail it as it saves.
 }
 
 class Admission {
  public:
-  Admission(const Capacity& capacity, NodePool& pool) : capacity_(capacity), pool_(pool) {}
+  Admission(std::vector<Applicant>& jobs, const Capacity& capacity, NodePool& pool)
+      : jobs_(jobs), capacity_(capacity), pool_(pool) {}
 
-  bool run(std::vector<Applicant>& jobs) {
-    for (Applicant& job : jobs) {
+  bool run() {
+    for (Applicant& job : jobs_) {
       job.target = 0;
-      job.takes_suspects = false;
+      job.takes_suspects = Suspects::kNone;
       if (job.running()) seat(job, needed_nodes(job));
     }
-    for (Applicant& job : jobs) {
+    for (Applicant& job : jobs_) {
       if (!job.running() && !consider(job)) return false;
     }
     // These go last, so that a try which may be in vain holds no node that another job could use.
+    // Of them, one that has just failed goes last, or it could go from suspect to suspect for ever.
+    sort_by_key(may_try_suspects_, {}, [](const Applicant* job) {
+      return !(job->loan.running_since && job->fails_for_good());
+    });
     for (Applicant* job : may_try_suspects_) {
-      job->takes_suspects = true;
-      if (pool_.size() >= job->need() && serves(pool_.room_for(*job), *job)) start(*job);
+      if (pool_.size() < job->need()) continue;
+      job->takes_suspects =
+          capacity_.needs_suspects(*job) ? Suspects::kAll : Suspects::kUnlessFailingInQuarantine;
+      if (serves(pool_.room_for(*job), *job)) start(*job);
     }
     return true;
   }
@@ -131,7 +141,12 @@ class Admission {
         reservations_.size() < kReservations || (may_preempt && blocked_ < kJobsPerRound);
     if (started_ == kJobsPerRound || !(may_fit || is_worth_a_look)) return true;
 
-    job.takes_suspects = capacity_.needs_suspects(job);
+    if (!job.loan.on_trial && capacity_.needs_suspects(job))
+      job.takes_suspects = Suspects::kUnlessFailing;
+    return find_room(job);
+  }
+
+  bool find_room(Applicant& job) {
     const GangCapacity room = pool_.room_for(job);
     if (!serves(room, job)) return make_room(job, room);
     if (lacks_processors(job)) {
@@ -151,16 +166,18 @@ class Admission {
     // A node that is wanted for a drain or for planning may soon be back, or be replaced.
     const bool late = job.now > job.due || (wait > job.due - job.now && !job.only_displaced());
     const bool may_start = may_backfill(job) && !lacks_processors(job);
-    // A suspect's fault may have passed. But no job is stopped to find that out at once, or often.
-    const bool tries_again =
-        job.takes_suspects && job.loan.on_trial && (!job.long_preempted() || job.fails_for_good());
     Seats yielding;
     for (const Seat& one : seats_) {
       if (late && gives_way(one, job, wait)) yielding.push_back(&one);
     }
     if (may_start && !serves(room_without(yielding, job, room), job)) {
+      // Only a try shows whether a suspect's fault has passed.
+      if (job.takes_suspects == Suspects::kNone && job.due_to_try_suspects(jobs_)) {
+        job.takes_suspects = Suspects::kUnlessFailing;
+        return find_room(job);
+      }
       may_try_suspects_.push_back(&job);
-    } else if (may_start && !tries_again && preempt_some(std::move(yielding), job, room)) {
+    } else if (may_start && preempt_some(std::move(yielding), job, room)) {
       return false;
     }
     if (reservations_.size() == kReservations) return true;
@@ -240,6 +257,7 @@ class Admission {
     return room;
   }
 
+  std::vector<Applicant>& jobs_;
   const Capacity& capacity_;
   NodePool& pool_;
   std::vector<Seat> seats_;
@@ -254,7 +272,7 @@ class Admission {
 }  // namespace
 
 bool admit(std::vector<Applicant>& jobs, const Capacity& capacity, NodePool& pool) {
-  return Admission(capacity, pool).run(jobs);
+  return Admission(jobs, capacity, pool).run();
 }
 
 }  // namespace harrow::schedule

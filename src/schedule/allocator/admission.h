@@ -9,7 +9,10 @@
 // least running time. It stops them only if that gives it room, the last in the order first.
 //
 // So a wrong prediction starves no job, a second owner gets a share of a full cluster, and a quick
-// job never waits for a long one to end. A job that would otherwise wait tries suspect nodes.
+// job never waits for a long one to end.
+//
+// A job that would otherwise wait tries suspect nodes: at first only with nodes that no other job
+// wants, and once it has waited long enough, in its turn.
 #pragma once
 
 #include "schedule/allocator/node_pool.h"

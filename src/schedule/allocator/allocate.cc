@@ -19,7 +19,8 @@ void end_preemption(Loan& loan) {
 }
 
 // Of a preempted job, before its loan is pruned: whether a failure has met it as it saved its work,
-// or a node has died during its trial. It is then promised a resume like any job that runs.
+// or cost it its coordinator then, or a node has died during its trial. It is then promised a
+// resume like any job that runs.
 bool has_met_a_failure(const Applicant& job, const Nodes& nodes) {
   const Loan& loan = job.loan;
   const auto is_dead = [&](const NodeRef& node) { return !find_live(nodes, node); };
@@ -29,9 +30,9 @@ bool has_met_a_failure(const Applicant& job, const Nodes& nodes) {
     return true;
   }
   if (loan.recalled.empty() || loan.recovering_since) return false;
-  return job.recovering() || std::ranges::any_of(loan.recalled, [&](const NodeRef& node) {
-           return job.uses(node) && is_dead(node);
-         });
+  return (job.recovering() && !loan.on_trial) || !loan.coordinator ||
+         std::ranges::any_of(loan.recalled,
+                             [&](const NodeRef& node) { return job.uses(node) && is_dead(node); });
 }
 
 void assess(Applicant& job, const Capacity& capacity) {
@@ -68,13 +69,16 @@ void start_admitted(std::vector<Applicant>& jobs, NodePool& pool, const Nodes& l
 
 // A preempted job that is lent a suspect is *on trial*: it counts as preempted until it has saved
 // work. Or the suspect would fail it, and it would preempt a third job, which would get the node.
+// So is a new job that starts on a suspect because others hold the sound nodes.
 void note_outcome(Applicant& job, const Capacity& capacity, bool was_urgent) {
   Loan& loan = job.loan;
   const bool has_suspect = capacity.has_suspect(job);
+  loan.could_leave_suspects = has_suspect && !capacity.needs_suspects(job);
   if (!job.running()) return job.note_stop();
   if (!loan.running_since) {
     loan.running_since = job.now;
     loan.resumed = was_urgent;
+    if (loan.could_leave_suspects && !job.demand().started) loan.yield = Yield::kPreempted;
   }
   loan.displaced = false;
   loan.on_trial =

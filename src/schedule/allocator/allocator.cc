@@ -151,7 +151,8 @@ void Allocator::serve(std::stop_token stop) {
     }
     const auto silent = commits.look(ledger_, book.loans(), Clock::now().time_since_epoch());
     const Verdicts verdicts =
-        health.judge(*queue, book.loans(), *nodes, Clock::now().time_since_epoch());
+        health.judge(*queue, book.loans(), *nodes, Clock::now().time_since_epoch(),
+                     std::bind_front(was_given_up, std::ref(ledger_)));
     const auto fewer = without_voters_hosts(*nodes, inputs.voters(), *queue, book.loans());
     const auto allocate_among = [&](const Nodes& some) {
       return allocate(*queue, book.loans(), some, inputs.full_disks(), tenure.holder, wall_now(),

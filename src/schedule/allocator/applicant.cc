@@ -18,6 +18,21 @@ bool Applicant::fails_for_good() const {
   return loan.recovering_since && loan.stopped_at - *loan.recovering_since > kPromisedResumeTime;
 }
 
+bool Applicant::due_to_try_suspects(std::span<const Applicant> jobs) const {
+  if (now <= due || loan.running_since) return false;
+  if (loan.stopped_at == WallTime{}) return true;
+  const WallTime waits_since = std::min(loan.stopped_at, loan.recovering_since.value_or(now));
+  if (!fails_for_good()) return now - waits_since >= kResumePatience;
+  WallTime tried_at = loan.stopped_at;
+  for (const Applicant& other : jobs) {
+    const std::vector<NodeRef>& blamed = other.demand().suspects;
+    if (other.fails_for_good() && !blamed.empty() &&
+        std::ranges::count(demand().suspects, blamed.back()) > 0)
+      tried_at = std::max(tried_at, other.loan.stopped_at);
+  }
+  return now - tried_at >= std::min((loan.stopped_at - waits_since) / 2, kFailureMemory);
+}
+
 bool Applicant::urgent() const {
   return interrupted() && !fails_for_good() && !only_displaced();
 }
@@ -35,8 +50,14 @@ Seconds Applicant::time_left() const {
   return ran * (left / (1 - left));
 }
 
+// A restart's time includes the first step after it. That is work and no cost, so where the
+// checkpoint's size cannot explain that time, it is not multiplied.
 Seconds Applicant::least_running_time() const {
-  return kRunningTimePerRestart * restart_time(entry->shape);
+  const JobShape& shape = entry->shape;
+  const Seconds transfer{shape.checkpoint_bytes / kAssumedCheckpointRate / shape.min_nodes};
+  const Seconds cost = kRegroupTime + 2 * (transfer + shape.remake_time);
+  return std::min(kRunningTimePerRestart * restart_time(shape),
+                  kRunningTimePerRestart * cost + restart_time(shape));
 }
 
 bool Applicant::can_use(const LiveNode& node) const {

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <map>
+#include <span>
 
 #include "ledger/jobs/records.h"
 #include "schedule/rooms.h"
@@ -19,6 +20,9 @@ Seconds restart_time(const JobShape& shape);
 
 using OwnerNodes = std::map<std::string_view, std::size_t>;
 
+// Which suspect nodes a job may be lent: see Capacity::is_failing.
+enum class Suspects { kNone, kUnlessFailing, kUnlessFailingInQuarantine, kAll };
+
 struct Applicant {
   const JobId* id = nullptr;
   const QueueEntry* entry = nullptr;
@@ -28,8 +32,8 @@ struct Applicant {
   std::size_t target = 0;         // The nodes that it should have; 0 if it is not admitted.
   std::size_t enough_nodes = 0;   // The fewest of its own and others that can hold it.
   bool takes_full_nodes = false;  // It cannot do without those whose disks are full.
-  bool takes_suspects = false;    // It was admitted with some, for want of sound nodes.
   std::string lack_of_disk;       // Why it may not begin; otherwise empty. See sum_shares.h.
+  Suspects takes_suspects = Suspects::kNone;  // For want of sound nodes.
 
   const Demand& demand() const { return entry->demand; }
 
@@ -62,6 +66,10 @@ struct Applicant {
   bool only_displaced() const { return loan.displaced && !recovering(); }
   // Its tries have failed for longer than a resume may take.
   bool fails_for_good() const;
+  // It has waited for so long that it takes its turn even if that needs suspect nodes. The longer
+  // its tries have failed, the rarer they are, since each may stop other jobs. Another
+  // job's vain try of the same node counts as its own.
+  bool due_to_try_suspects(std::span<const Applicant> jobs) const;
   // A failure has interrupted it, and not for good. Others give way to it quickly, whatever that
   // costs them.
   bool urgent() const;

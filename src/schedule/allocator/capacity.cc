@@ -33,6 +33,15 @@ Capacity::Capacity(const Nodes& nodes, const FullDisks& full, const Verdicts& ve
   }
   if (2 * full_.size() > live()) full_.clear();
   for (const Applicant& job : jobs) work_ += job.demand().remaining_work;
+  for (const auto& verdict : verdicts) {
+    const auto is_failed = [&](const Applicant& job) {
+      return job.excludes(verdict.first) ||
+             (job.loan.on_trial && job.recovering() &&
+              std::ranges::count(job.loan.nodes, verdict.first, &Borrowed::node) > 0);
+    };
+    if (verdict.second == Standing::kUnreachable || std::ranges::any_of(jobs, is_failed))
+      failing_.insert(verdict.first);
+  }
   std::ranges::stable_sort(by_cap_, std::greater(),
                            [](const LiveNode* node) { return node->profile.memory_cap; });
 }

@@ -36,6 +36,12 @@ class Capacity {
   bool is_full(const NodeId& node) const { return full_.contains(node); }
   std::size_t full_disks() const { return full_.size(); }
   bool is_sound(const NodeRef& node) const { return !verdicts_.contains(node); }
+  bool is_quarantined(const NodeRef& node) const {
+    return !is_sound(node) && verdicts_.at(node) > Standing::kSuspect;
+  }
+  // Whether it is a suspect whose fault still shows: it is unreachable, or a job excludes it, or
+  // has yet to get on with it after a failed trial.
+  bool is_failing(const NodeRef& node) const { return failing_.contains(node); }
   // Zero for a sound node, and one for the cluster's suspects. It is more for those that have
   // failed this very job, and the most for the latest.
   std::size_t doubt(const Applicant& job, const NodeRef& node) const;
@@ -66,6 +72,7 @@ class Capacity {
 
   const Nodes& nodes_;
   const Verdicts& verdicts_;
+  std::set<NodeRef> failing_;
   FullDisks full_;                       // None if most are.
   std::vector<const LiveNode*> by_cap_;  // The largest first.
   std::size_t busy_limit_ = 0;

@@ -5,6 +5,7 @@
 #include <ranges>
 #include <utility>
 
+#include "ledger/jobs/keys.h"
 #include "schedule/allocator/capacity.h"
 #include "schedule/sort_by_key.h"
 #include "schedule/tunables.h"
@@ -18,11 +19,11 @@ std::vector<NodeRef> accused_by(const Demand& demand) {
   return {all.end() - std::min(all.size(), kFaultyNodes), all.end()};
 }
 
-// The job that the node is at work for.
+// The job that the node is at work for, unless a failure holds that up.
 std::optional<JobId> employer_of(const NodeRef& node, const Queue& queue, const Loans& loans) {
   const auto found = std::ranges::find_if(loans, [&](const auto& one) {
     const auto& [job, loan] = one;
-    if (loan.on_trial || std::ranges::count(loan.nodes, node, &Borrowed::node) == 0) return false;
+    if (std::ranges::count(loan.nodes, node, &Borrowed::node) == 0) return false;
     const auto entry = queue.find(job);
     return entry != queue.end() && !entry->second.demand.held_up_since &&
            std::ranges::binary_search(entry->second.demand.in_use, node.id);
@@ -62,8 +63,14 @@ std::set<NodeRef> HealthJudge::hear(const Queue& queue, const Loans& loans, Seco
     if (record.accusers.insert(job).second) record.accused_at = now;
     return record;
   };
+  std::erase_if(refuted_, [&](const auto& one) {
+    const auto job = queue.find(one.first);
+    return job == queue.end() || std::ranges::count(job->second.demand.suspects, one.second) == 0 ||
+           std::ranges::count(job->second.demand.excluded, one.second) > 0;
+  });
   for (const auto& [job, entry] : queue) {
     for (const NodeRef& node : accused_by(entry.demand)) {
+      if (refuted_.contains({job, node})) continue;
       accuse(node, job);
       accused.insert(node);
     }
@@ -76,14 +83,22 @@ std::set<NodeRef> HealthJudge::hear(const Queue& queue, const Loans& loans, Seco
   return accused;
 }
 
-// Forgets what was held against the nodes with which a job has advanced or ended.
-void HealthJudge::acquit(const std::set<NodeRef>& accused, const Queue& queue, const Loans& loans) {
+// Forgets what was held against the nodes with which a job has advanced or ended well.
+void HealthJudge::acquit(const Queue& queue, const Loans& loans, const GivenUp& given_up) {
   std::erase_if(records_, [&](const auto& one) {
     const auto& [node, record] = one;
-    if (!record.employer || accused.contains(node)) return false;
-    const auto job = queue.find(*record.employer);
-    return job == queue.end() || (employer_of(node, queue, loans) == record.employer &&
-                                  job->second.demand.remaining_work < record.employers_work);
+    bool is_sound = record.employer && !queue.contains(*record.employer) &&
+                    !(given_up && given_up(*record.employer));
+    if (const std::optional<JobId> job = employer_of(node, queue, loans)) {
+      const Demand& demand = queue.at(*job).demand;
+      const Loan& loan = loans.at(*job);
+      is_sound |= loan.on_trial
+                      ? demand.saved_in_stint == loan.running_since
+                      : job == record.employer && demand.remaining_work < record.employers_work;
+    }
+    if (!is_sound) return false;
+    for (const JobId& accuser : record.accusers) refuted_.emplace(accuser, node);
+    return true;
   });
   for (auto& [node, record] : records_) {
     record.employer = employer_of(node, queue, loans);
@@ -91,10 +106,14 @@ void HealthJudge::acquit(const std::set<NodeRef>& accused, const Queue& queue, c
   }
 }
 
-Verdicts HealthJudge::judge(const Queue& queue, const Loans& loans, const Nodes& nodes,
-                            Seconds now) {
+Verdicts HealthJudge::judge(const Queue& queue, const Loans& loans, const Nodes& nodes, Seconds now,
+                            const GivenUp& given_up) {
+  acquit(queue, loans, given_up);
   const std::set<NodeRef> accused = hear(queue, loans, now);
-  acquit(accused, queue, loans);
+  const auto is_at_work = [&](const NodeRef& node) {
+    const std::optional<JobId> job = employer_of(node, queue, loans);
+    return job && !loans.at(*job).on_trial;
+  };
   const bool takes_over = !std::exchange(has_judged_, true);
   std::vector<NodeRef> unreachable;
   for (const auto& [id, node] : nodes) {
@@ -109,8 +128,8 @@ Verdicts HealthJudge::judge(const Queue& queue, const Loans& loans, const Nodes&
     return (loan.nodes.empty() && !loan.paused) || loan.on_trial;
   });
   std::erase_if(records_, [&](const auto& one) {
-    const bool lapsed = now - one.second.accused_at > kFailureMemory &&
-                        (!one_waits || employer_of(one.first, queue, loans));
+    const bool lapsed =
+        now - one.second.accused_at > kFailureMemory && (!one_waits || is_at_work(one.first));
     return !find_live(nodes, one.first) || (lapsed && !accused.contains(one.first));
   });
 
@@ -120,7 +139,7 @@ Verdicts HealthJudge::judge(const Queue& queue, const Loans& loans, const Nodes&
   };
   for (const auto& [node, record] : records_) {
     const bool counts = is_confirmed(node) || accused.contains(node) || one_waits;
-    if (counts && !employer_of(node, queue, loans)) suspects.push_back(node);
+    if (counts && !is_at_work(node)) suspects.push_back(node);
   }
   sort_by_key(suspects, std::greater(), is_confirmed);
 
@@ -138,6 +157,11 @@ Verdicts HealthJudge::judge(const Queue& queue, const Loans& loans, const Nodes&
     --places;
   }
   return verdicts;
+}
+
+bool was_given_up(Ledger& ledger, const JobId& job) {
+  const std::optional<JobEnd> end = decode_entry<JobEnd>(ledger.get(job_keys::end(job)));
+  return end && end->state != JobState::kDone;
 }
 
 void publish(const Verdicts& verdicts, const Nodes& nodes, Ledger& ledger) {

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "ledger/jobs/keys.h"
 #include "ledger/memory_ledger.h"
 #include "schedule/tunables.h"
 
@@ -31,7 +32,8 @@ class NodesHealth : public testing::Test {
 
   Verdicts judge() {
     for (LiveNode& one : read_live_nodes(ledger_)) nodes_[one.profile.id] = one;
-    Verdicts verdicts = judge_.judge(queue_, loans_, nodes_, now_);
+    Verdicts verdicts = judge_.judge(queue_, loans_, nodes_, now_,
+                                     std::bind_front(was_given_up, std::ref(ledger_)));
     publish(verdicts, nodes_, ledger_);
     return verdicts;
   }
@@ -79,6 +81,27 @@ TEST_F(NodesHealth, ANodeStaysSoundOnceAJobHasAdvancedOrEndedWithIt) {
     if (outcome == "ends") queue_.clear();
     loans_.clear();
     EXPECT_EQ(count(Standing::kQuarantined), outcome == "only leaves" ? 1u : 0u) << outcome;
+  }
+}
+
+TEST_F(NodesHealth, ATrialAcquitsANodeIfItSavesWorkOrEndsWellButNotIfItIsCancelled) {
+  add_hosts(7, 1);
+  for (const std::string outcome : {"saves", "ends", "is cancelled"}) {
+    for (const char* accuser : {"first", "second"})
+      queue_[{accuser + outcome}].demand.suspects = {ref_of(node(3))};
+    const JobId job{outcome};
+    queue_[job].demand.in_use = {node(3).profile.id};
+    loans_[job].nodes.emplace_back().node = ref_of(node(3));
+    loans_[job].on_trial = true;
+    loans_[job].running_since = now_;
+    EXPECT_EQ(count(Standing::kQuarantined), 1u);
+    if (outcome == "saves") queue_[job].demand.saved_in_stint = now_;
+    judge();
+    const JobEnd end{.state = outcome == "ends" ? JobState::kDone : JobState::kCancelled};
+    ledger_.commit({.puts = {{job_keys::end(job), encode(end)}}});
+    queue_.erase(job);
+    loans_.clear();
+    EXPECT_EQ(count(Standing::kQuarantined), outcome == "is cancelled" ? 1u : 0u) << outcome;
   }
 }
 

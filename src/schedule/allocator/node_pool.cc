@@ -66,8 +66,12 @@ void NodePool::offer_idle(NodeList idle, const std::map<std::string_view, double
 }
 
 bool NodePool::suits(const Applicant& job, const LiveNode& node) const {
-  return job.can_use(node) && (job.takes_full_nodes || !capacity_.is_full(node.profile.id)) &&
-         (job.takes_suspects || capacity_.doubt(job, ref_of(node)) == 0);
+  if (!job.can_use(node) || (!job.takes_full_nodes && capacity_.is_full(node.profile.id)))
+    return false;
+  if (job.takes_suspects == Suspects::kNone) return capacity_.doubt(job, ref_of(node)) == 0;
+  if (job.takes_suspects == Suspects::kAll || !capacity_.is_failing(ref_of(node))) return true;
+  return job.takes_suspects == Suspects::kUnlessFailingInQuarantine &&
+         !capacity_.is_quarantined(ref_of(node));
 }
 
 bool NodePool::suits(const Applicant& job, const NodeRef& node) const {
@@ -162,9 +166,9 @@ bool NodePool::lend_gang(Applicant& job) {
 // others, which its coordinator tries in that one's place.
 void NodePool::lend_idle(Applicant& job, std::size_t spares) {
   if (job.held() >= job.target) return;
-  const bool has_suspect = capacity_.has_suspect(job);
+  const bool needs_one = capacity_.has_suspect(job) && capacity_.needs_suspects(job);
   const auto is_idle = [&](const Offer& one) {
-    return !one.holder && !one.claimed && (has_suspect || capacity_.is_sound(ref_of(*one.node))) &&
+    return !one.holder && !one.claimed && (needs_one || capacity_.is_sound(ref_of(*one.node))) &&
            (job.takes_full_nodes || !capacity_.is_full(one.node->profile.id));
   };
   std::size_t idle = std::ranges::count_if(offers_, is_idle);

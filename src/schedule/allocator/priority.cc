@@ -37,6 +37,11 @@ WallTime due_to_resume(const Applicant& job) {
          std::max(job.entry->shape.resume_time, kFailureNoticeTime);
 }
 
+// Exclusions and rests do not count, or the order would change with each.
+bool could_run(const Applicant& job, const Capacity& capacity) {
+  return capacity.with_memory_for(job) >= job.need() && !job.demand().lacks_input;
+}
+
 // Among jobs that came together, the least work goes first.
 auto by_age(const Place& one) {
   return std::tuple(one.due, one.job->entry->shape.work, std::string_view(one.job->id->value));
@@ -55,10 +60,11 @@ void keep_behind_stopped_jobs(std::vector<Place>& places) {
   }
 }
 
-// A newer job that has preempted another may turn out to be no shorter than that one.
+// A job that has preempted another may turn out to be no shorter, or to have had its turn only
+// while a third was there.
 bool keeps_its_lead(const Applicant& preemptor, const Applicant& victim) {
-  return preemptor.entry->accepted_at <= victim.entry->accepted_at || preemptor.loan.resumed ||
-         !victim.long_preempted() || kWaitPerRunTime * preemptor.time_left() < victim.time_left();
+  return preemptor.loan.resumed || !victim.long_preempted() ||
+         kWaitPerRunTime * preemptor.time_left() < victim.time_left();
 }
 
 // Whether a job would only stop a preempted one again, and can end before that is due to go on.
@@ -96,7 +102,8 @@ void sort_by_priority(std::vector<Applicant>& jobs, const Capacity& capacity) {
   OwnerNodes owners;
   for (Place& one : places) {
     std::size_t& nodes = owners[one.job->entry->owner];
-    one.turn = std::exchange(nodes, nodes + one.job->entry->shape.min_nodes);
+    one.turn = nodes;
+    if (could_run(*one.job, capacity)) nodes += one.job->entry->shape.min_nodes;
   }
   std::ranges::sort(places, {}, [&](const Place& one) {
     return std::tuple(!one.resuming, one.turn, by_age(one));

@@ -63,6 +63,8 @@ void Coordinator::on_loan(const Loan& loan, Revision revision, Seconds now) {
   job_.loan = loan;
   loan_revision_ = revision;
   mark_lost_loans();
+  // The allocator spaces out its trials, and others may wait for each. So none is drawn out.
+  if (loan.on_trial && loan.nodes.empty()) job_.faults.links_left() = 0;
   staff();
   write_if_due();
 }

@@ -190,7 +190,11 @@ bool FaultPolicy::seems_cut_off(const std::vector<NodeRef>& lost, std::size_t ga
   const bool hears_nobody =
       too_many && now - heard_another_at_ >= kTimeoutScaling.stretch(kCallTimeout, cluster_size_);
   if (!losing_members_since_) losing_members_since_ = now;
-  const bool gets_nowhere = now - *losing_members_since_ >= kAbandonAfter && gangs_left == 0;
+  // Nodes that were lost to our predecessor too say little against us.
+  const bool were_suspects = std::ranges::all_of(
+      lost, [&](const NodeRef& node) { return std::ranges::count(inherited_suspects_, node) > 0; });
+  const Seconds patience = were_suspects ? kFailureMemory : kAbandonAfter;
+  const bool gets_nowhere = now - *losing_members_since_ >= patience && gangs_left == 0;
   return hears_nobody || gets_nowhere;
 }
 

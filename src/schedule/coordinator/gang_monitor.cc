@@ -242,7 +242,8 @@ bool GangMonitor::has_bad_link(Gang& gang) {
   // A suspect may have got better. But bad nodes must not take turns faster than work is saved.
   unsigned& left = job_.faults.links_left();
   const bool has_waited = health.vain_tests >> (left - std::min<unsigned>(left, kFaultyNodes)) > 1;
-  const bool has_better = job_.can_do_without(gang, &GangMember::has_bad_link,
+  const bool has_better = job_.loan.could_leave_suspects ||
+                          job_.can_do_without(gang, &GangMember::has_bad_link,
                                               has_waited ? Spares::kAny : Spares::kTrusted);
   bool broken = false;
   for (const BadlyLinked& one : blamed) {

@@ -28,6 +28,17 @@ std::uint64_t SavedWork::saved_step(std::uint64_t task) const {
   return saved ? saved->step : 0;
 }
 
+// Tasks are handed out in order, so if a pending one has been begun, the first has.
+bool SavedWork::has_work_to_restore() const {
+  if (!job_.pending.empty()) {
+    const std::uint64_t next = TaskSet(job_.pending).take_first();
+    if (job_.gangs.empty() ? resume_point(next) : checkpoint_in(next)) return true;
+  }
+  return std::ranges::any_of(std::views::values(job_.gangs), [](const Gang& gang) {
+    return gang.is_starting() && gang.assignment.resume_from;
+  });
+}
+
 void SavedWork::give_up_checkpoint(const Manifest& manifest) {
   if (!book_.find_checkpoint(manifest.id)) return;
   book_.drop_checkpoint(manifest.slot);

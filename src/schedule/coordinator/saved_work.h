@@ -36,6 +36,8 @@ class SavedWork {
   const Manifest* checkpoint_in(std::uint64_t slot) const;  // The furthest that is within reach.
   const Manifest* resume_point(std::uint64_t task) const;
   std::uint64_t saved_step(std::uint64_t task) const;  // Zero without a checkpoint.
+  // Whether a checkpoint holds work that no gang has read yet, which the tally leaves out.
+  bool has_work_to_restore() const;
 
   // What is out of reach.
   AbsentHolders& absent() { return absent_; }

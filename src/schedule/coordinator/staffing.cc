@@ -222,7 +222,9 @@ void Coordinator::update_demand() {
 
   const double done = tally_.done().work / job_.shape.work_of_runs();
   const Seconds remaining = job_.shape.work * std::fdim(1, done);
-  if (remaining < kRemainingWorkStep * next.remaining_work) next.remaining_work = remaining;
+  const bool has_fallen = remaining < kRemainingWorkStep * next.remaining_work;
+  const bool has_risen = kRemainingWorkStep * remaining > next.remaining_work;
+  if (has_fallen || (has_risen && !saved_.has_work_to_restore())) next.remaining_work = remaining;
 
   const bool allocator_waits = next.excluded != demand_.excluded ||
                                next.resting != demand_.resting ||

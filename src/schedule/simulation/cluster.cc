@@ -10,12 +10,24 @@ namespace {
 
 constexpr std::size_t kCandidates = 3;
 
+// etcd refuses such a transaction, however often it is sent.
+void require_within_limits(const Transaction& transaction) {
+  const std::size_t operations = transaction.puts.size() + transaction.deletes.size() +
+                                 transaction.prefix_deletes.size() + transaction.reads.size();
+  Bytes bytes = 0;
+  for (const Put& put : transaction.puts) bytes += put.key.size() + put.value.size();
+  require(std::max(operations, transaction.conditions.size()) <= kMaxOperations &&
+              bytes <= kMaxTransactionBytes,
+          "a transaction has {} operations and {}", operations, format_bytes(bytes));
+}
+
 }  // namespace
 
 Outcome Cluster::CheckedLedger::commit(const Transaction& original) {
   std::optional<Transaction> sabotaged;
   if (cluster_.settings_.sabotage) cluster_.settings_.sabotage(sabotaged.emplace(original));
   const Transaction& transaction = sabotaged ? *sabotaged : original;
+  require_within_limits(transaction);
   const Outcome outcome = MemoryLedger::commit(transaction);
   if (outcome.committed() && !(transaction.puts.empty() && transaction.deletes.empty())) {
     cluster_.checker_.committed(transaction, outcome.revision);

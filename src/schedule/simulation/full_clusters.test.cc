@@ -98,6 +98,26 @@ TEST_F(FullCluster, AJobThatHasMadeWayGoesOnOnceTheSuspectIsWellAndIsThenOwedARe
   EXPECT_TRUE(saves_within(other, Seconds{50}));
 }
 
+TEST_F(FullCluster, AJobTakesItsTurnThoughThatNeedsASuspectAndALaterJobsNodes) {
+  start(8);
+  const JobId struck = run(5), preempted = run(3), later = run(2);
+  const MachineNumber victim = number_of(status(struck).gangs.at(0).members.at(3));
+  strike(*cluster_, Fault::kCutFromNodes, victim, 0, Seconds{20});
+  ASSERT_TRUE(saves_within(later, Seconds{20}));
+  EXPECT_TRUE(saves_within(preempted, Seconds{60}));
+  EXPECT_TRUE(saves_within(struck, Seconds{5}));
+}
+
+TEST_F(FullCluster, JobsThatNeedAHalfDeadNodeLeaveTimeToOneThatDoesNot) {
+  start(5);
+  const JobId wide = run(5);
+  run(5);
+  run(5);
+  const JobId narrow = run(4);
+  strike_member(wide, 3, Fault::kDropLarge);
+  EXPECT_TRUE(saves_within(narrow, Seconds{60}));
+}
+
 TEST_F(FullCluster, AJobOnOneNodeLeavesALinkThatHoldsUpOnlyItsCheckpoints) {
   for (const Fault fault : {Fault::kDropLarge, Fault::kTrickle}) {
     start(6);

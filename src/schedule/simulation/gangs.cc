@@ -250,8 +250,12 @@ void Members::compute(Gang& gang, Enlistment& leader) {
                           (gang.members.size() > 1 ? world_.network_slowness : 1) * world_.overload;
   const double steps =
       nature.steps_per_node_second * work_on_blocks(gang) * kStride.count() / slowness;
-  gang.step += steps / shape.work_of_run(task / shape.ranges());
-  leader.report.costs.work += steps * shape.runs / shape.steps();
+  const double in_run = steps / shape.work_of_run(task / shape.ranges());
+  const double invariants_left = std::fdim(shape.invariant_steps, gang.step);
+  const double saving = 1 - 1 / nature.invariant_speed;  // Of the time of an invariant step.
+  gang.step += in_run + saving * std::min(in_run * nature.invariant_speed, invariants_left);
+  leader.report.costs.work +=
+      steps * shape.runs / (shape.steps() - saving * shape.invariant_steps * shape.runs);
   leader.report.step = std::min<double>(gang.step, last_step_of(shape, task) - 1);
   const auto done = static_cast<double>(leader.report.step);
   const double in_slices = std::fdim(done, shape.invariant_steps);
@@ -288,9 +292,11 @@ void Members::take_checkpoint(Gang& gang, const Enlistment& leader) {
   const Report& report = leader.report;
   const std::uint64_t task = leader.assignment->task;
   const Position position = position_at(checker_.jobs().at(report.job).shape, task, report.step);
-  gang.saved_at = world_.now();
+  const Seconds slow_save = natures_.at(report.job).slow_save;
+  gang.saved_at = world_.now() + slow_save;
   const bool has_room = stored_.size() < room_for_checkpoints_;
-  stored_[{report.job, report.gang, ++gang.checkpoints}] = {task, gang.weights};
+  stored_[{report.job, report.gang, ++gang.checkpoints}] = {
+      .task = task, .weights = gang.weights, .saving_until = gang.saved_at};
   for (Rank rank = 0; rank < gang.members.size(); ++rank) {
     Capture capture{gang.checkpoints, task, position, report.step, {}, Seconds{0.2}};
     const Machine& machine = world_.machines[gang.members[rank]];
@@ -298,6 +304,13 @@ void Members::take_checkpoint(Gang& gang, const Enlistment& leader) {
     const bool from_memory = std::ranges::count(member(gang, rank)->order.without_disk, rank) > 0;
     if (has_room && (!capture.unwritten || from_memory) && can_spread(gang.members[rank]))
       capture.sections = {{natures_.at(report.job).capture_bytes, {machine.self.profile.id}}};
+    if (slow_save > Seconds{} && rank + 1 == gang.members.size()) {
+      capture.cost += slow_save;
+      world_.after(slow_save, [=, this, number = gang.members[rank], nonce = gang.nonces[rank]] {
+        if (Enlistment* still = enlisted(number, nonce)) still->report.capture = capture;
+      });
+      continue;
+    }
     member(gang, rank)->report.capture = capture;
     report_after(gang.members[rank], Seconds{world_.uniform(0, 0.2)});
   }

@@ -101,6 +101,28 @@ void Members::on_order(MachineNumber machine, const Report& sent, const Order& o
   report_after(machine, order.report_interval);
 }
 
+void Members::wear_unfinished_saves(Seconds time) {
+  for (auto& [id, stored] : stored_) {
+    if (stored.saving_until <= world_.now() + kShardEvidenceLife || stored.worn) continue;
+    stored.worn = true;
+    world_.after(world_.chance(0.3) ? Seconds{} : time, [this, worn = id] {
+      if (world_.chance(0.7)) stored_.erase(worn);
+      if (stored_.contains(worn)) stored_.at(worn).worn = false;
+    });
+  }
+}
+
+Healths Members::healths_of(const std::vector<Manifest>& manifests) const {
+  Healths healths;
+  for (const Manifest& one : manifests) {
+    healths[one.id] = !stored_.contains(one.id) ? CaptureHealth::kLost
+                      : holders_away(one.id)    ? CaptureHealth::kOutOfReach
+                      : stored_.at(one.id).worn ? CaptureHealth::kWorn
+                                                : CaptureHealth::kWhole;
+  }
+  return healths;
+}
+
 Members::Enlistment* Members::enlisted(MachineNumber machine, std::uint64_t nonce) {
   const auto found = enlistments_.find(machine);
   const bool same = found != enlistments_.end() && found->second.report.nonce == nonce;

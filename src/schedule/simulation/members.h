@@ -18,6 +18,8 @@ struct Nature {
   Seconds restore_time{};          // Of a checkpoint, on sound nodes.
   bool restores_in_step = false;   // It is computed again, with exchanges, rather than read.
   Bytes capture_bytes = 1;
+  double invariant_speed = 1;  // Its invariant steps are this many times as fast as the others.
+  Seconds slow_save{};         // Its last member takes this much longer to save than the others.
 };
 
 class Members {
@@ -40,6 +42,10 @@ class Members {
     const auto stored = stored_.find(checkpoint);
     return stored != stored_.end() && stored->second.away_until > world_.now();
   }
+  // Holders lose shards of the saves that have over a second to go. Some of those are lost at once,
+  // and the others are worn for this long, and then repaired or lost.
+  void wear_unfinished_saves(Seconds time);
+  schedule::Healths healths_of(const std::vector<schedule::Manifest>& manifests) const;
   void hide_inputs(const JobId& job, Seconds time) { inputs_back_at_[job] = world_.now() + time; }
   bool inputs_missing(const JobId& job) const {
     return inputs_back_at_.contains(job) && inputs_back_at_.at(job) > world_.now();
@@ -76,13 +82,15 @@ class Members {
     double step = 0;
     bool holds_invariants = false;
     std::uint64_t checkpoints = 0;
-    Seconds saved_at{};
+    Seconds saved_at{};               // In the future during a slow save.
     Link connections = Link::kSound;  // Its own, whatever new ones would be.
   };
   struct Stored {
     std::uint64_t task = 0;
     Weights weights;
     Seconds away_until{};
+    Seconds saving_until{};
+    bool worn = false;
   };
   using GangName = std::pair<JobId, Epoch>;
 

@@ -55,7 +55,8 @@ void Cluster::allocate(MachineNumber machine) {
   ledger_.scan(kFullDiskPrefix,
                [&](Entry entry) { full.insert({entry.key.substr(kFullDiskPrefix.size())}); });
   const std::set<JobId> silent = process.commits.look(ledger_, process.book->loans(), world_.now());
-  const Verdicts verdicts = process.health.judge(queue, process.book->loans(), nodes, world_.now());
+  const Verdicts verdicts = process.health.judge(queue, process.book->loans(), nodes, world_.now(),
+                                                 std::bind_front(was_given_up, std::ref(ledger_)));
   const auto change = process.book->change_to(
       schedule::allocate(queue, process.book->loans(), nodes, full,
                          world_.machines[machine].self.profile.id, world_.now(), silent, verdicts),
@@ -131,7 +132,16 @@ CoordinatorShell::Io Cluster::io_of(MachineNumber machine, const JobId& job) {
       on_outcome(world_.commit_from(machine, write));
     });
   };
-  return {send, discard, commit};
+  const auto ask_for_shards = [=, this](const std::vector<Manifest>& manifests) {
+    const auto answer = [=, this] {
+      handle(machine, job, [&](Coordinator& it, Seconds now) {
+        it.on_asked(members_.healths_of(manifests), now);
+      });
+    };
+    world_.on(machine, kLedgerLatency,
+              processes_[machine].duties.at(job).shell->while_in_office(answer));
+  };
+  return {send, discard, commit, ask_for_shards};
 }
 
 void Cluster::take_office(MachineNumber machine, CoordinatorShell& shell, const Entry& duty) {
@@ -169,6 +179,8 @@ void Cluster::look_for_holders(CoordinatorShell& shell) {
     for (const Manifest& manifest : missing.checkpoints) {
       if (!members_.holders_away(manifest.id)) it.on_checkpoint_back(manifest.id, now);
     }
+    if (const Healths healths = members_.healths_of(it.unproven()); !healths.empty())
+      it.on_health(healths, now);
     for (const std::uint64_t task : missing.sums) {
       const auto away = job.away_until.find(task);
       if (away != job.away_until.end() && away->second > now) continue;

@@ -8,6 +8,7 @@
 
 #include "ledger/jobs/status.h"
 #include "schedule/simulation/lasting_faults.h"
+#include "schedule/simulation/turns.h"
 
 namespace harrow::simulation {
 namespace {
@@ -91,10 +92,19 @@ TEST_F(Simulation, InFullClustersWithTwoFaultsNoStruckJobIsLate) {
     EXPECT_NO_THROW(run_full_cluster_with_lasting_faults(seed)) << seed;
 }
 
+TEST_F(Simulation, FullClustersSettleThoughBlameFallsOnSoundNodes) {
+  for (const std::uint64_t seed : {329, 581, 607, 743, 778, 945, 1040})
+    EXPECT_NO_THROW(run_full_cluster_with_lasting_faults(seed)) << seed;
+}
+
 TEST_F(Simulation, SomeFullClustersDoNotYetSettleInTime) try {
-  for (const std::uint64_t seed : {607, 945, 329}) run_full_cluster_with_lasting_faults(seed);
+  for (const std::uint64_t seed : {726, 969}) run_full_cluster_with_lasting_faults(seed);
 } catch (const Bug& late) {
   GTEST_SKIP() << "a known issue, N1012: " << late.what();
+}
+
+TEST_F(Simulation, AJobThatFitsAndWhoseTurnItIsAdvancesWithinAMinute) {
+  for_each_seed(200, run_busy_cluster_with_passing_faults);
 }
 
 TEST_F(Simulation, ASeedReplaysExactly) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "ledger/jobs/status.h"
+#include "plan/tunables.h"
 #include "schedule/simulation/schedules.h"
 
 namespace harrow::simulation {
@@ -85,6 +86,45 @@ TEST_F(Sharing, AShortJobDoesNotWaitForOneThatNeedsEveryNode) {
   EXPECT_EQ(status(small).state, JobState::kDone);
   EXPECT_GE(status(large).gangs.at(0).current_step, step);
   EXPECT_EQ(status(large).progress.recoveries, 0u);
+}
+
+TEST_F(Sharing, AShortJobDoesNotWaitForTenOfAnothersLongSteps) {
+  constexpr Seconds kStep{9};
+  const JobShape shape{.slice_steps = 100,
+                       .min_nodes = 16,
+                       .gang_size = 16,
+                       .work = 100 * 16 * kStep,
+                       .resume_time = kFailureNoticeTime + kStep};
+  const JobId large = cluster_->submit("ann", shape, {shape.steps() / shape.work.count()});
+  run_for(2);
+  const JobId small = submit("bob", 1, 0.3);
+  run_for(4 * kStep.count());
+  EXPECT_EQ(status(small).state, JobState::kDone);
+  EXPECT_GE(status(large).progress.steps_done, 2u);
+}
+
+TEST_F(Sharing, AJobThatLacksLiveNodesDoesNotUseUpItsOwnersTurn) {
+  const JobId paused = submit("ann", 16, 1e4);
+  run_for(10);
+  kill_a_member(paused);
+  flood("bob", 7, 2, 1e4);
+  run_for(20);
+  const JobId wide = submit("ann", 8, 1e4);
+  run_for(150);
+  EXPECT_EQ(status(paused).state, JobState::kPaused);
+  EXPECT_EQ(status(wide).state, JobState::kRunning);
+}
+
+TEST_F(Sharing, AJobThatHasLostItsWorkIsNotTakenToBeNearlyDone) {
+  const JobId large = submit("ann", 15, 300);
+  run_for(297);
+  cluster_->members().lose_checkpoints();
+  kill_a_member(large);
+  run_for(45);
+  const JobId small = submit("bob", 1, 1);
+  run_for(20);
+  EXPECT_EQ(status(small).state, JobState::kDone);
+  EXPECT_NE(status(large).state, JobState::kDone);
 }
 
 TEST_F(Sharing, AStruckJobGetsItsNodesBackFromOneThatOverrunsItsPrediction) {

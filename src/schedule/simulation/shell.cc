@@ -37,7 +37,8 @@ void CoordinatorShell::handle(const CoordinatorEvent& event) {
   if (coordinator_->over()) coordinator_.reset();
   io_.send(actions.messages);
   for (const Discard& discard : actions.discards) io_.discard(discard);
-  // The simulators lose shards only of checkpoints that are committed.
+  if (io_.ask_for_shards && !actions.to_ask_for.empty())
+    io_.ask_for_shards(std::exchange(actions.to_ask_for, {}));
   Healths healths;
   for (const Manifest& saved : actions.to_ask_for) healths[saved.id] = CaptureHealth::kWhole;
   if (!healths.empty()) handle([&](Coordinator& it, Seconds now) { it.on_asked(healths, now); });

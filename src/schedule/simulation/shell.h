@@ -44,6 +44,8 @@ class CoordinatorShell {
     std::function<void(const std::vector<schedule::Message>&)> send;
     std::function<void(const schedule::Discard&)> discard;
     std::function<void(Transaction, OnOutcome)> commit;  // It may answer at once, later or never.
+    // Likewise, through Coordinator::on_asked. Without it, all shards are there.
+    std::function<void(std::vector<schedule::Manifest>)> ask_for_shards;
   };
 
   CoordinatorShell(const Timeline& timeline, JobId job, Io io);

@@ -80,7 +80,13 @@ Outcome World::commit_from(MachineNumber machine, const Transaction& transaction
   if (machines[machine].commits_lost_until > now() && !transaction.puts.empty()) {
     return {.verdict = Verdict::kUnknown};
   }
-  if (!chance(weather.unknown_outcome)) return commit_(transaction);
+  if (!chance(weather.unknown_outcome)) {
+    Outcome outcome = commit_(transaction);
+    // That a lease has ended is one voter's word: see ledger/etcd/witnessed_ledger.h.
+    if (outcome.verdict == Verdict::kRejected && outcome.revision == 0)
+      outcome.verdict = Verdict::kUnknown;
+    return outcome;
+  }
   if (chance(0.4)) {
     commit_(transaction);
   } else if (chance(0.7)) {

@@ -1,0 +1,11 @@
+# N1464. A cancelled job acquitted a suspect
+
+[B7](B7-a-sound-node-quarantined-again.md)'s fix left this: a user who cancelled a job because it stood still on a bad node ended that node's quarantine.
+
+**Cause.** The allocator saw only that the job had left the queue.
+
+**Fix.** It reads how the job ended, if that had a suspect.
+
+**Test.** `NodesHealth.ATrialAcquitsANodeIfItSavesWorkOrEndsWellButNotIfItIsCancelled`.
+
+**Cost.** One read of the ledger for each such node.
