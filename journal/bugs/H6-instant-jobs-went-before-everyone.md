@@ -16,3 +16,5 @@ They are sent to the queue of submissions instead, like those that arrive during
 
 ## Cost
 Each of those jobs takes a turn from the allocator, and may be sent to another node.
+
+Tiny jobs have since once been seen to wait for 3.3 s. The cause is not known. By the code, a node asks for its turns only once a second if fifty submissions are before its own, and each that the queue begins holds one of 16 permits for up to 2 s.
