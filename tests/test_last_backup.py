@@ -54,6 +54,17 @@ def test_a_closed_cluster_serves_reads_and_confirms_no_change_until_it_is_reopen
     multiply(client)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see N1407")
+def test_a_job_that_a_closed_cluster_holds_up_says_so(cluster, tmp_path):
+    job = submit_endless_job(cluster.client())
+    eventually(lambda: job.status().steps_done)
+    run_command("backup", tmp_path, "--close", "--dir", cluster.directory).check_returncode()
+    reason = job.status().reason
+    run_command("reopen", "--dir", cluster.directory).check_returncode()
+    job.delete()
+    assert reason.startswith("the cluster is closed")
+
+
 def test_a_cluster_opens_again_if_the_node_that_makes_its_last_backup_dies(cluster, tmp_path):
     job = multiply(cluster.client())
     succeed("backup", tmp_path, cluster)

@@ -13,9 +13,6 @@
 namespace harrow {
 namespace {
 
-// Each registration writes it.
-constexpr char kArrivalKey[] = "ledger/arrival";
-
 std::uint32_t format_of(const Entry& entry) {
   return decode<Version>(entry.value).format;
 }

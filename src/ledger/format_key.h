@@ -16,6 +16,8 @@
 namespace harrow {
 
 inline constexpr char kFormatKey[] = "ledger/format";
+// Each registration writes it.
+inline constexpr char kArrivalKey[] = "ledger/arrival";
 
 // This build's version if the format is its own. Otherwise its release is not known.
 Version version_of(std::uint32_t format);

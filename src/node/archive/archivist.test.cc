@@ -64,24 +64,41 @@ class Archive : public Care {
     for (std::size_t node = kVoters; node < kNodes; ++node) review_on(node);
   }
 
-  // The last node serves from another port for that, since its own server takes no more routes.
-  void release_voters_and_lose_the_others() {
+  // For a moment the last node is back, under that id. It serves from another port, since its own
+  // server takes no more routes.
+  void lose_the_others_but_briefly(const NodeId& id, const std::function<void()>& meanwhile) {
     for (std::size_t node = kVoters; node < kNodes; ++node) evict(ledger_, live_[node]);
     HttpServer server{{{"127.0.0.1", 0}, "secret"}};
     const NodeParts parts = parts_of(kNodes - 1, server);
     TestimonyKeeper keeper(parts);
     server.start();
     NodeProfile profile = live_.back().profile;
+    profile.id = id;
     profile.address = server.address().text();
     const LiveNode last =
         register_node(ledger_, profile, ledger_.grant_lease(std::chrono::hours{1}));
-    while (release_is_due(ledger_, voters_())) tend_pledge(parts_, voters_(), {});
+    meanwhile();
     evict(ledger_, last);
     server.stop();
   }
 
-  bool has_noted_release() {
-    return decode<bool>(read_file(nodes_[kNodes - 1].disk.folder() / "testimony"));
+  void release_voters_and_lose_the_others() {
+    lose_the_others_but_briefly(live_.back().profile.id, [&] {
+      while (release_is_due(ledger_, voters_())) tend_pledge(parts_, voters_(), {});
+    });
+  }
+
+  TestimonyKeeper::Note note_of_last_node() {
+    return decode<TestimonyKeeper::Note>(read_file(nodes_[kNodes - 1].disk.folder() / "testimony"));
+  }
+
+  bool has_noted_release() { return note_of_last_node() == TestimonyKeeper::Note::kReleased; }
+
+  void add_node() {
+    const Peer further = nodes_.add().peer;
+    register_node(ledger_,
+                  {.id = further.id, .host = further.host, .address = further.address.text()},
+                  ledger_.grant_lease(std::chrono::hours{1}));
   }
 
   BlobEntry last_volume() {
@@ -269,12 +286,42 @@ TEST_F(Archive, TheVotersGoOnAloneOnceAnotherNodeHasNotedThatOnItsDisk) {
   EXPECT_FALSE(has_noted_release());
 }
 
+TEST_F(Archive, ANewNodeCannotReleaseTheVotersButTheOperatorCan) {
+  settle();
+  lose_the_others_but_briefly({"new"}, [&] { tend_pledge(parts_, voters_(), {}); });
+  for (const LiveNode& node : std::span(live_).subspan(kVoters)) {
+    EXPECT_THROW(while_released(ledger_, voters_()), Unavailable);
+    mark_as_draining(ledger_, node.profile.id);
+    tend_pledge(parts_, voters_(), {});
+  }
+  EXPECT_NO_THROW(while_released(ledger_, voters_()));
+}
+
+TEST_F(Archive, ANodeNotesThatItsClusterIsTooSmallForAPledgeUntilItHasOne) {
+  evict(ledger_, live_[kVoters]);
+  review_on(kNodes - 1);
+  EXPECT_EQ(note_of_last_node(), TestimonyKeeper::Note::kTooFewForPledge);
+  register_node(ledger_, live_[kVoters].profile, ledger_.grant_lease(std::chrono::hours{1}));
+  settle();
+  review_on(kNodes - 1);
+  EXPECT_EQ(note_of_last_node(), TestimonyKeeper::Note::kNone);
+}
+
 TEST_F(Archive, APledgeLapsesWhenAnotherNodeGetsAVote) {
   settle();
   std::vector<Address> voters = voters_();
   EXPECT_THROW(while_released(ledger_, voters), Unavailable);
   voters.front() = nodes_[kVoters].peer.address;
   EXPECT_NO_THROW(while_released(ledger_, voters));
+}
+
+// A known issue: if that node is destroyed with the voters, no survivor misses it.
+TEST_F(Archive, ButAChangeIsConfirmedWithANewNodeOfWhichThePledgedOnesKnowNothing) {
+  settle();
+  for (std::size_t node = kVoters; node < kNodes; ++node) evict(ledger_, live_[node]);
+  add_node();
+  const Subject job = subject_of(finish_job());
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(writer_.secure(job), Unavailable), "nothing");
 }
 
 // A known issue: no node that is on knows of the first end.
@@ -296,10 +343,7 @@ TEST_F(Archive, ButAJobEndsTwiceIfTheLedgerGoesBackWhileAllItsHoldersAreOff) {
   ledger_.commit(ending(
       job, {.state = JobState::kDone, .ended_at = wall_now() + Seconds{1}, .result = JobResult{}}));
   EXPECT_THROW(writer_.secure(subject_of(job)), Unavailable) << "it takes a further node";
-  const Peer further = nodes_.add().peer;
-  register_node(ledger_,
-                {.id = further.id, .host = further.host, .address = further.address.text()},
-                ledger_.grant_lease(std::chrono::hours{1}));
+  add_node();
   EXPECT_NONFATAL_FAILURE(EXPECT_THROW(writer_.secure(subject_of(job)), Unavailable), "nothing");
   review_on(kVoters);
   EXPECT_EQ(read_job_status(ledger_, job).value().state, JobState::kCancelled);

@@ -121,7 +121,7 @@ void Holdings::keep_evidence() {
   const Reads reads = parts_.ledger.glance({kRestoringKey, kCountsKey, kPledgeKey});
   if (reads[0]) return;
   if (const auto& counts = reads[1]; counts && counts->value != counts_) keep_counts(counts->value);
-  testimony_.follow(reads[2]);
+  testimony_.follow(reads[2], voters_());
 }
 
 // Older counts show that the ledger has gone back, even to a time when this node had the same

@@ -5,6 +5,7 @@
 #include "base/version.h"
 #include "ledger/entries.h"
 #include "ledger/format_key.h"
+#include "ledger/nodes/keys.h"
 #include "node/archive/testimony.h"
 #include "store/tunables.h"
 #include "wire/placement.h"
@@ -34,14 +35,26 @@ MaybePledge fitting_pledge(const MaybePledge& given, Ledger& ledger,
   return fitting_pledge(given, peers_of(read_live_nodes(ledger)), voters);
 }
 
-bool an_outsider_notes_release(const NodeParts& parts, const std::vector<Address>& voters,
-                               const NoteRelease& news, const std::stop_token& stop) {
+// A node that has first joined since the pledge was given may be unknown to all who rely on that,
+// and so would not be missed in a recovery. Those are spoken for only by one of their own, or by
+// the operator, who retires a node by draining it.
+bool outsiders_consent(const NodeParts& parts, const std::vector<Address>& voters, Revision pledge,
+                       const std::stop_token& stop) {
+  const std::vector<Peer> live = outsiders_among(sample_peers(parts.ledger), voters);
   std::vector<Address> nodes;
-  for (const Peer& peer : outsiders_among(sample_peers(parts.ledger), voters)) {
-    nodes.push_back(peer.address);
-  }
-  const auto answers = call_all(parts.client, nodes, news, {store::kRollCallTimeout, stop});
-  return std::ranges::any_of(answers, [](const auto& answer) { return answer.reply.has_value(); });
+  for (const Peer& peer : live) nodes.push_back(peer.address);
+  const auto answers =
+      call_all(parts.client, nodes, NoteRelease{pledge}, {store::kRollCallTimeout, stop});
+  bool one_has_noted = false, all_are_retired = true;
+  parts.ledger.scan(kKnownPrefix, [&](const Entry& entry) {
+    const auto profile = decode<NodeProfile>(entry.value);
+    const Peer node = peer_of(profile);
+    if (entry.created > pledge || std::ranges::count(voters, node.address) > 0) return;
+    const auto asked = std::ranges::find(live, node.id, &Peer::id);
+    one_has_noted |= asked != live.end() && answers[asked - live.begin()].reply;
+    all_are_retired &= asked == live.end() && profile.draining && !profile.leaving;
+  });
+  return one_has_noted || all_are_retired;
 }
 
 }  // namespace
@@ -75,23 +88,25 @@ Condition while_released(Ledger& ledger, const std::vector<Address>& voters) {
   if (decode_entry<Pledge>(entry).value_or(Pledge{}).binds(voters)) {
     throw Unavailable(
         "the archive needs a disk outside the ledger, but all nodes that do not vote have failed "
-        "at once; start one of them, or a new node");
+        "at once; start one of them or a new node, or drain all absent nodes");
   }
   return unchanged(kPledgeKey, entry);
 }
 
 void tend_pledge(const NodeParts& parts, const std::vector<Address>& voters,
                  const std::stop_token& stop) {
-  const Reads reads = parts.ledger.get_all({kFormatKey, kPledgeKey});
+  const Reads reads = parts.ledger.get_all({kFormatKey, kPledgeKey, kArrivalKey});
   const auto version = decode_entry<Version>(reads[0]);
   if (!version || version->format < kFirstFormatThatPledges || voters.empty()) return;
   const std::optional<Entry>& entry = reads[1];
   const MaybePledge given = decode_entry<Pledge>(entry);
   const MaybePledge wanted = fitting_pledge(given, parts.ledger, voters);
-  if (!wanted || wanted == given) return;
-  if (wanted->is_released() &&
-      !an_outsider_notes_release(parts, voters, {revision_of(entry)}, stop) && given &&
-      given->binds(voters)) {
+  if (!wanted) return;
+  if (!wanted->is_released()) {
+    // It is given again to each node that joins.
+    if (wanted == given && revision_of(reads[2]) < revision_of(entry)) return;
+  } else if (wanted == given || (!outsiders_consent(parts, voters, revision_of(entry), stop) &&
+                                 given && given->binds(voters))) {
     return;
   }
   parts.ledger.commit_or_throw(

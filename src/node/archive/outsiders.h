@@ -3,7 +3,7 @@
 //
 // While the outsiders are too many to be lost at once within the failure model, the voters *pledge*
 // to confirm nothing of which no outsider has a copy. They are released only once an outsider has
-// noted that on its disk (testimony.h), or has itself become a voter.
+// noted that on its disk (testimony.h), or has itself become a voter, or all are retired.
 //
 // All that use the ledger throw Unavailable.
 #pragma once

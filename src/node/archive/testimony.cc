@@ -7,16 +7,13 @@
 #include <ranges>
 
 #include "ledger/entries.h"
+#include "ledger/nodes/keys.h"
 #include "ledger/voters/restart_rules.h"
 #include "node/archive/outsiders.h"
 #include "wire/placement.h"
 
 namespace harrow::archive {
 namespace {
-
-bool is_release(const std::optional<Entry>& pledge) {
-  return decode_entry<Pledge>(pledge) == Pledge{};
-}
 
 // By the addresses that they had in the lost ledger.
 std::set<Address> nodes_with_their_disks(const VoterReports& reports,
@@ -65,7 +62,11 @@ std::string doubt_from(const VoterReports& reports,
         "the latest changes may be only on {}, which are off or have lost their disks",
         fmt::join(gone, ", "));
   }
-  if (outsiders > kSpareParts &&
+  // Nodes that have replaced each other may be three, though they never were at once.
+  const bool was_pledged = std::ranges::any_of(testimonies, [&](const auto& one) {
+    return is_outsider(one.first) && one.second.has_served && !one.second.saw_no_pledge;
+  });
+  if (outsiders > kSpareParts && was_pledged &&
       std::ranges::none_of(std::views::values(testimonies), &Testimony::voters_are_released)) {
     return "";
   }
@@ -78,10 +79,10 @@ std::string doubt_from(const VoterReports& reports,
 TestimonyKeeper::TestimonyKeeper(const NodeParts& parts)
     : parts_(parts), file_(parts.disk.folder() / "testimony") {
   try {
-    released_ = decode<bool>(read_file(file_));
+    note_ = decode<Note>(read_file(file_));
     has_served_ = true;
   } catch (const Corrupt&) {
-    released_ = true;
+    note_ = Note::kReleased;
   } catch (const Error& error) {
     spdlog::debug("this disk has no testimony: {}", error.what());
   }
@@ -89,12 +90,13 @@ TestimonyKeeper::TestimonyKeeper(const NodeParts& parts)
     // An earlier release has written none, nor has a node in its first second.
     const bool has_served =
         has_served_ || !parts_.blobs.list_archive().empty() || !parts_.blobs.jobs().empty();
-    return Testimony{has_served, released_, reviewed_under_};
+    return Testimony{has_served, note_ == Note::kReleased, note_ == Note::kTooFewForPledge,
+                     reviewed_under_};
   });
   serve<NoteRelease>(parts.server, Lane::kDisk, [this](const NoteRelease& news) {
     const std::lock_guard lock(writing_);
     ending_ = news.pledge;
-    if (!released_) write(true);
+    if (note_ != Note::kReleased) write(Note::kReleased);
     return Done{};
   });
 }
@@ -102,23 +104,37 @@ TestimonyKeeper::TestimonyKeeper(const NodeParts& parts)
 void TestimonyKeeper::note_service() try {
   if (has_served_.exchange(true)) return;
   const std::lock_guard lock(writing_);
-  write(released_);
+  write(note_);
 } catch (const Unavailable& error) {
   spdlog::debug("this disk takes no testimony: {}", error.what());
 }
 
-void TestimonyKeeper::follow(const std::optional<Entry>& pledge) try {
-  if (is_release(pledge) == released_) return;
+void TestimonyKeeper::follow(const std::optional<Entry>& pledge,
+                             const std::vector<Address>& voters) try {
+  if (note_on(pledge, voters) == note_) return;
   const std::lock_guard lock(writing_);
   const std::optional<Entry> now = parts_.ledger.get(kPledgeKey);
-  if (revision_of(now) != ending_) write(is_release(now));
+  if (revision_of(now) != ending_) write(note_on(now, voters));
 } catch (const Unavailable& error) {
   spdlog::debug("this disk's testimony is out of date: {}", error.what());
 }
 
-void TestimonyKeeper::write(bool released) {
-  write_file_durably(file_, encode(released));
-  released_ = released;
+// A cluster that has just become large enough gives its pledge before it confirms anything.
+TestimonyKeeper::Note TestimonyKeeper::note_on(const std::optional<Entry>& pledge,
+                                               const std::vector<Address>& voters) const {
+  if (pledge) return decode<Pledge>(pledge->value).is_released() ? Note::kReleased : Note::kNone;
+  if (note_ != Note::kNone) return note_;
+  const Page live =
+      parts_.ledger.read_page({.prefix = kLivePrefix, .limit = voters.size() + kSpareParts + 1});
+  std::vector<Peer> nodes;
+  for (const Entry& entry : live.entries) nodes.push_back(peer_of(live_node_of(entry).profile));
+  return outsiders_among(nodes, voters).size() <= kSpareParts ? Note::kTooFewForPledge
+                                                              : Note::kNone;
+}
+
+void TestimonyKeeper::write(Note note) {
+  write_file_durably(file_, encode(note));
+  note_ = note;
 }
 
 }  // namespace harrow::archive

@@ -13,6 +13,7 @@ namespace harrow::archive {
 struct Testimony {
   bool has_served = false;           // The disk is not one that was emptied since.
   bool voters_are_released = false;  // They may have confirmed changes alone: see outsiders.h.
+  bool saw_no_pledge = false;        // The cluster was too small to have one.
   LeaseId reviewed_under;            // With which the node has last put back all that it holds.
 };
 
@@ -39,6 +40,8 @@ std::string doubt_from(const VoterReports& reports,
 // This node's. For any number of threads.
 class TestimonyKeeper {
  public:
+  enum class Note { kNone, kTooFewForPledge, kReleased };  // What its file holds.
+
   // Adds its routes, so before server.start().
   explicit TestimonyKeeper(const NodeParts& parts);
 
@@ -46,17 +49,18 @@ class TestimonyKeeper {
   void note_service();
   void note_review(LeaseId lease) { reviewed_under_ = lease; }
   // Brings the note into line with the ledger, if a glance at kPledgeKey shows that it differs.
-  void follow(const std::optional<Entry>& pledge);
+  void follow(const std::optional<Entry>& pledge, const std::vector<Address>& voters);
 
  private:
-  void write(bool released);
+  Note note_on(const std::optional<Entry>& pledge, const std::vector<Address>& voters) const;
+  void write(Note note);
 
   const NodeParts& parts_;
   const Path file_;
   std::mutex writing_;
   std::optional<Revision> ending_;  // Guarded by it. That pledge does not take the note back.
   std::atomic<bool> has_served_ = false;
-  std::atomic<bool> released_ = false;
+  std::atomic<Note> note_ = Note::kNone;
   std::atomic<LeaseId> reviewed_under_;
 };
 

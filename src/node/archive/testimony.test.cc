@@ -74,6 +74,16 @@ TEST(Testimony, TheVotersMayHaveGoneOnWithoutTwoNodesAndNewOnesProveNothing) {
               HasSubstr("5 voters that are gone"));
 }
 
+TEST(Testimony, ThreeOtherNodesThatWereNeverThreeAtOnceProveNothing) {
+  Survivors survivors(8);
+  survivors.without({0, 1, 2, 3, 4});
+  for (auto& [node, testimony] : survivors.testimonies) {
+    EXPECT_EQ(survivors.doubt(), "");
+    testimony.saw_no_pledge = true;
+  }
+  EXPECT_THAT(survivors.doubt(), HasSubstr("5 voters that are gone"));
+}
+
 TEST(Testimony, AnyOtherNodeThatIsGoneMayHaveHadTheLastCopy) {
   EXPECT_THAT(Survivors(9).without({0, 1, 2, 3, 4, 8}).doubt(), HasSubstr(":7008"));
   EXPECT_THAT(Survivors(9).emptied({0, 1, 2, 3, 8}).doubt(), HasSubstr(":7008"));
