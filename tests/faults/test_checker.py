@@ -237,9 +237,9 @@ def late_after_a_power_cut(checkpoint: int) -> Record:
     )
 
 
-def given_notice(step: int, **changes: dict) -> Record:
+def given_notice(step: int, checkpoint: int = 40, **changes: dict) -> Record:
     """Its next gang begins at step 40."""
-    before = sight(9, job(50, gang(1, step, 30)))
+    before = sight(9, job(50, gang(1, step, checkpoint)))
     return story(before=before, strike=strike(1, 10, *NODES[:3], kind="notice"), **changes)
 
 
@@ -274,6 +274,15 @@ def lost_while_paused(*nodes: str, step: int = 50) -> Record:
     )
 
 
+def recovered(doubts: str, nodes: list[str] = NODES) -> Record:
+    said = f"harrow: {doubts}; start the nodes that are off\n"
+    return story(
+        start=event("start", 0, unix=1e9, nodes=nodes),
+        command=event("command", 5, verb="recover", code=1, said=said),
+    )
+
+
+DOUBT = "the latest changes may be only on the 3 voters that are gone, since the others were few"
 RECOVERY = event("recovery", 13, began=11)
 OTHER_UNTIL_90 = [other_job(time) for time in range(2, 90, 10)]
 NEWCOMER = [other_job(time, id="newcomer") for time in range(22, 90, 10)]
@@ -305,10 +314,11 @@ BREACHES = {
         restored(began=35, deleted=True, error=0),
     ],
     "backups_name_unsaved_work": [backed_up(29), backed_up(20, said="k has not saved")],
-    "notice_costs_no_work": [given_notice(41)],
+    "gangs_save_at_a_notice": [given_notice(41)],
     "commands_succeed": [
         story(command=event("command", 5, verb="restore", code=code, said="")) for code in (2, None)
-    ],
+    ]
+    + [recovered(DOUBT, nodes=[*NODES, "n7"]), recovered(f"{DOUBT}; 2 jobs are lost")],
     "each_sample_is_right_or_says_so": [
         lossy(ALARM, error=1e-7, unmarked_error=error) for error in (2e-10, math.nan)
     ],
@@ -475,6 +485,8 @@ BREACHES = {
 INNOCENT = {
     "nothing amiss": story(),
     "a gang saves at a notice": given_notice(40),
+    "it ends a save that was under way": given_notice(50, checkpoint=30),
+    "a recovery of seven nodes is in doubt": recovered(DOUBT),
     "a node says that its grace was too short": given_notice(
         50, kept=event("detail", 11, fault=1, kept_its_disk="n1")
     ),

@@ -3,6 +3,7 @@
 import bisect
 import itertools
 import math
+import re
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -24,6 +25,12 @@ COPIES = 3
 # docs/node.md: no file is collected before it is this old.
 COLLECTION_SECONDS = 2
 DISK_LOSSES = ("wipe", "roll_back", "corrupt", "rot", "destroy", "preempt", "notice")
+# docs/archive.md: with fewer nodes, `recover` always has this doubt once three voters are gone.
+FEWEST_NODES_TO_BE_SURE = 8
+DOUBT_OF_FEW_NODES = re.compile(
+    r"harrow: the latest changes may be only on the \d voters that are gone, [^;]*; "
+    r"start the nodes that are off[^;\n]*\n"
+)
 
 
 def accepted_jobs_are_on_three_disks(record: Record) -> Breaches:
@@ -234,8 +241,11 @@ def nodes_stop_cleanly(record: Record) -> Breaches:
 
 
 def commands_succeed(record: Record) -> Breaches:
+    """The other checks show whether a recovery that was in doubt has lost anything."""
+    is_small = len(record.nodes) < FEWEST_NODES_TO_BE_SURE
     for event in record.events("command"):
-        if event["code"] != 0:
+        only_doubts = event["code"] == 1 and DOUBT_OF_FEW_NODES.fullmatch(event["said"])
+        if event["code"] != 0 and not (is_small and only_doubts):
             yield event["time"], f"`{event['verb']}` exited with {event['code']}: {event['said']}"
 
 
