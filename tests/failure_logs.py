@@ -13,8 +13,10 @@ LINES = 60
 def last_lines(cluster: harrow.LocalCluster) -> str:
     logs = [Path(node["log"]) for node in cluster.layout["nodes"]]
     texts = [log.read_text(errors="replace") for log in logs if log.is_file()]
-    dated = [line for text in texts for line in text.splitlines() if line[:4].isdigit()]
-    return "\n".join(line[:300] for line in sorted(dated)[-LINES:])
+    # By date. Lines without one, such as the reason for an exit, come last.
+    lines = [line for text in texts for line in text.splitlines()]
+    lines.sort(key=lambda line: line if line[:4].isdigit() else "~")
+    return "\n".join(line[:300] for line in lines[-LINES:])
 
 
 @pytest.hookimpl(wrapper=True)
