@@ -2,10 +2,11 @@
 
 import os
 import signal
+import socket
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import pytest
 
@@ -88,3 +89,22 @@ def test_every_node_stops_by_itself_in_the_middle_of_a_job(cluster, client):
     for node in nodes:
         os.kill(node.pid, signal.SIGTERM)
     eventually(lambda: not any(on_this_host(node) for node in nodes))
+
+
+def test_a_node_waits_for_the_port_that_its_dying_predecessor_still_holds(cluster):
+    client = cluster.client()
+    node = next(node for node in client.nodes() if not node.voter)
+    [command] = (entry["command"] for entry in cluster.layout["nodes"] if entry["id"] == node.id)
+    os.kill(node.pid, signal.SIGKILL)
+    eventually(lambda: not is_alive(client, node))
+
+    def take_its_port():
+        host, port = node.address.split(":")
+        with suppress(OSError):
+            return socket.create_server((host, int(port)))
+
+    with eventually(take_its_port):
+        successor = subprocess.Popen(command, start_new_session=True)
+        with pytest.raises(subprocess.TimeoutExpired):
+            successor.wait(2)
+    eventually(lambda: is_alive(client, node))

@@ -27,6 +27,7 @@
 #include "node/node.h"
 #include "schedule/member/speed_limit.h"
 #include "wire/distance.h"
+#include "wire/socket.h"
 
 namespace harrow {
 namespace {
@@ -168,7 +169,7 @@ NodeConfig make_config(const NodeCommand& command) {
   return config;
 }
 
-// A node that has just been killed holds its folder until its last thread has ended.
+// A node that has just been killed holds its folder and port until its last thread has ended.
 constexpr Seconds kFolderLockWait{10};
 
 // Two nodes on one folder would pass for two copies of everything in it.
@@ -181,6 +182,14 @@ File lock_folder(const Path& data) {
     std::this_thread::sleep_for(kFolderLockWait / 200);
   }
   return folder;
+}
+
+// The lock does not show that the port is free: the folder may be a new one.
+void await_port(const Address& address) {
+  const auto deadline = Clock::now() + kFolderLockWait;
+  while (Socket::is_taken(address) && Clock::now() < deadline) {
+    std::this_thread::sleep_for(kFolderLockWait / 200);
+  }
 }
 
 // Takes over both streams, so that what libraries and crashes print is kept too.
@@ -278,6 +287,7 @@ ExitCode NodeCommand::run() const {
   }
   find_etcd();  // Any node may be made a voter, and by then a refusal would harm the cluster.
   const File lock = lock_folder(config.data);
+  await_port(config.listen);
   require_fit_etcd(config.address, config.data);
   if (!log.empty()) redirect_output(log);
   if (!pid_file.empty()) std::ofstream(pid_file) << ::getpid() << '\n';

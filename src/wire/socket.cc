@@ -71,6 +71,13 @@ Socket Socket::listen(const Address& address) {
   return socket;
 }
 
+bool Socket::is_taken(const Address& address) {
+  const Endpoint endpoint = endpoint_of(address);
+  Socket socket(open_for(endpoint));
+  socket.set_option(SOL_SOCKET, SO_REUSEADDR, 1);
+  return ::bind(socket.descriptor_, endpoint.data(), endpoint.size()) != 0 && errno == EADDRINUSE;
+}
+
 Socket Socket::connect(const std::string& source_ip, const Address& to) {
   const Endpoint source = endpoint_of({source_ip, 0});
   const Endpoint target = endpoint_of(to);

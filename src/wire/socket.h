@@ -18,6 +18,7 @@ class Socket {
  public:
   Socket() = default;
   static Socket listen(const Address& address);
+  static bool is_taken(const Address& address);  // By another that listens there.
   // Only begins to connect: a failure shows in the first read or write.
   static Socket connect(const std::string& source_ip, const Address& to);
 
