@@ -178,8 +178,15 @@ def test_a_long_circuit_of_gates_that_are_not_unitary_keeps_its_digits(form: str
         assert_agrees(harrow.contract(*network, threads=1, verify=verify), right)
 
 
-@pytest.mark.xfail(raises=harrow.Inexact, strict=True, reason="N1202")
 def test_unchecked_environments_in_a_diagonal_gauge_raise_no_alarm() -> None:
     network = LongState(3, 30, (0, 0, 1, 1), 2, skew=0.2, spread=1e3).norm()
     options: dict[str, Any] = {"environments": True, "verify": False, "whole_tensors": True}
     assert_agrees(harrow.contract(*network, threads=1, **options), dense_sweep(*network))
+
+
+def test_nor_does_an_unchecked_value_in_a_gang(client: harrow.Client) -> None:
+    for spread in 1, 100:
+        network = LongState(6, 10, (0, 0), 1, skew=0, spread=spread).norm()
+        result = client.submit(*network, gang_size=2, verify=False).result(PATIENCE_SECONDS)
+        assert_agrees(result, dense_sweep(*network))
+        assert spread > 1 or result.stats.runs == 1

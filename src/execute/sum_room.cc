@@ -161,7 +161,9 @@ void require_room_for_sums(const Plan& plan, std::uint32_t runs, const SumDisks&
 
 double share_of_room(const Plan& plan, const SumDisks& disks) {
   const auto part = [](double needed, double room) { return needed / std::max(needed, room); };
-  const Sums sums = sums_of(plan, std::max<std::size_t>(plan.checks.runs.size(), 1));
+  const bool is_checked = plan.checks.goal.verify != false;
+  const Sums sums =
+      sums_of(plan, is_checked ? std::max<std::size_t>(plan.checks.runs.size(), 1) : 1);
   return std::max(part(needs_of(sums, disks).of_adder, std::ranges::max(disks.room)),
                   part(sums.result + even_share(sums, disks), room_of_last_holder(disks)));
 }

@@ -238,7 +238,11 @@ bool is_unexplained(const Checks& checks, const Conclusion& conclusion) {
 
 Checks choose_checks(const Plan& plan, const std::optional<LeafFile>& leaf_file,
                      const AccuracyGoal& goal) {
-  if (goal.verify == false) return assure(goal, INFINITY);
+  if (goal.verify == false) {
+    Checks checks = assure(goal, INFINITY);
+    if (!plan.sampling) add_measuring_runs(checks);  // They are made only in place of an alarm.
+    return checks;
+  }
 
   // The leaves of a norm's real form were rounded, so its error is measured whatever their signs.
   const bool monotonic =
@@ -270,6 +274,7 @@ Checks shifted_checks(const Plan& plan, const AccuracyGoal& goal) {
 }
 
 std::uint32_t least_runs(const Checks& checks) {
+  if (checks.assurance == Assurance::kUnchecked) return 1;
   return std::min<std::size_t>(checks.runs.size(), checks.first_runs + kLeastFurtherRuns);
 }
 

@@ -16,8 +16,13 @@ class Judge {
   AccuracyVerdict verdict() const {
     const RunningErrors& running = evidence_.running;
     if (checks_.assurance == Assurance::kBounded) return bounded();
-    if (checks_.assurance == Assurance::kMeasured) return measured();
-    return accuracy(running.rounding, running.underflow);
+    if (checks_.assurance == Assurance::kMeasured || !evidence_.distances.empty())
+      return measured();
+    // The running estimate takes a diagonal gauge for a cancellation, so its alarm is measured.
+    const Accuracy guess = accuracy(running.rounding, running.underflow);
+    const std::optional<NextRun> check = unmade(Rounding::kPerturbed);
+    if (guess.inexactness == Inexactness::kCancellation && check) return *check;
+    return guess;
   }
 
  private:
