@@ -7,6 +7,7 @@ import jax
 import jax.numpy as jnp
 import numpy as np
 import pytest
+import quimb.tensor as qtn
 
 import harrow
 import harrow.jax
@@ -151,3 +152,22 @@ def test_no_problem_of_a_sweep_loses_its_gradient_on_the_way(length, offset, bet
         for weights in np.ones(len(betas)), 1 / exact(*at):
             found, right = (jax.vjp(one, *at)[1](weights) for one in (by_harrow, exact))
             np.testing.assert_allclose(np.hstack(found), np.hstack(right), 1e-7)
+
+
+def test_an_amplitude_far_below_the_others_keeps_its_own_exponent():
+    circuit = qtn.Circuit(300)
+    circuit.apply_gates([("RX", 0.1, qubit) for qubit in range(300)])
+    circuit.apply_gates([("CZ", qubit, qubit + 1) for qubit in range(299)])
+    found = harrow.amplitudes(circuit, ["0" * 300, "1" * 300])
+    np.testing.assert_allclose(found.log().real, 300 * np.log([np.cos(0.05), np.sin(0.05)]), 1e-12)
+    with pytest.raises(OverflowError):
+        np.asarray(found)
+
+
+def test_a_problem_that_has_underflowed_never_passes_for_one_that_cancels(client):
+    sizes = np.array([1e-50, 1, 1e50])[:, None, None, None] * np.full((2, 2, 2), 0.6 + 0.8j)
+    z = client.submit([sizes] * 4, ["Tabc", "Tabc", "Tdef", "Tdef"], "T").result()
+    for moved in z, z.T, z.transpose("T"):
+        with pytest.raises(harrow.Inexact, match="underflow") as alarm:
+            np.asarray(moved)
+        assert alarm.value.cause == "underflow"

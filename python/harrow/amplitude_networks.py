@@ -9,11 +9,12 @@ import numpy as np
 from .circuits.formats import as_circuit
 from .circuits.gates import Circuit
 from .client.client import Client
-from .embedded import contract
+from .embedded import contract, contract_problems
 from .errors import Inexact, Refused
 from .network import Network, as_network
 from .observables.configurations import network_of_amplitudes
 from .observables.states import is_state
+from .options import check_job_keywords
 from .parts import as_parts
 from .result import Result
 from .samples import sweep_as_samples
@@ -47,7 +48,7 @@ def amplitudes(
     options["client"] = client
     if is_state(circuit):
         network = network_of_amplitudes(circuit, bitstrings)
-        return contract(sweep_as_samples(network, options, may_be_norm=False), **options)
+        return _contract_all(sweep_as_samples(network, options, may_be_norm=False), options)
     circuit = as_circuit(circuit)
     columns, output, count = _read_bitstrings(bitstrings, circuit.qubits)
     # An order that the user gives is for `amplitudes_network`, which has no groups.
@@ -71,7 +72,7 @@ def amplitudes(
     is_part = keys and client is not None
     try:
         with as_parts(options) if is_part else contextlib.nullcontext(options) as own:
-            return in_order(contract(network, **own))
+            return in_order(_contract_all(network, own))
     except Inexact as alarm:
         raise Inexact(in_order(alarm.result), alarm.cause, alarm.reason) from None
 
@@ -112,6 +113,11 @@ def amplitudes_network(circuit: Any, bitstrings: Iterable[Bits]) -> Network:
     circuit = as_circuit(circuit)
     columns, output, count = _read_bitstrings(bitstrings, circuit.qubits)
     return _closed_network(circuit, columns, [_BITSTRING], (count,), output)
+
+
+def _contract_all(network: Network, options: dict[str, Any]) -> Result:
+    check_job_keywords("contract", options)
+    return (contract if 0 in network.shape else contract_problems)(network, **options)
 
 
 def _selected(circuit: Circuit, bits: dict[str, int]) -> Any:

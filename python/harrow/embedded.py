@@ -119,7 +119,19 @@ def contract_network(
         return Result(empty, 0, 0.0, Stats(), "bounded", labels=labels)
     if as_it_is:
         return _run(network, optimize, client, progress, options)
-    network = sweep_as_samples(network, options)
+    return contract_problems(
+        sweep_as_samples(network, options), optimize, client, progress, **options
+    )
+
+
+def contract_problems(
+    network: Network,
+    optimize: Any = None,
+    client: Client | None = None,
+    progress: bool | None = None,
+    **options: Any,
+) -> Result:
+    """If some are lost beside the largest, a second job gives each its own exponent."""
     result: Result = _run(network, optimize, client, progress, options)
     problems = result._problems
     if problems and problems.want_own_exponents and (apart := problems_as_samples(network)):

@@ -228,7 +228,7 @@ def read_problems(summary: dict[str, Any], mantissa: NDArray[Any]) -> Problems |
         np.broadcast_to(log2_errors, mantissa.shape),
         inexact.size,
         error("error_of_inexact"),
-        summary["inexact_cause"],
+        "underflow" if are_faint else summary["inexact_cause"],  # Format 7 blamed cancellation.
         summary["inexact_reason"],
         are_zeros,
         summary["inexact_cause"] == "underflow" or are_faint,

@@ -69,7 +69,8 @@ class Judge {
   // Whether underflow, and not cancellation, is the likely cause of the checks' distances.
   bool blames_underflow() const {
     const double distance = std::ranges::max(evidence_.distances);
-    return underflowed() && distance > kMargins[0] * evidence_.running.rounding;
+    return underflowed() &&
+           (evidence_.largest == 0 || distance > kMargins[0] * evidence_.running.rounding);
   }
 
   std::optional<NextRun> unmade(Rounding rounding) const {
@@ -114,7 +115,7 @@ class Judge {
   bool is_shifted() const { return checks_.runs.back() == Rounding::kShifted; }
 
   Accuracy accuracy(double rounding, double underflow) const {
-    rounding += evidence_.running.unmeasured;
+    (underflowed() ? underflow : rounding) += evidence_.running.unmeasured;
     const double error = rounding + underflow;
     Accuracy accuracy{.assurance = checks_.assurance,
                       .error_estimate = error == 0 ? 0 : error / evidence_.largest,
