@@ -163,3 +163,19 @@ def test_a_problem_below_the_range_is_no_zero_beside_larger_ones():
 def test_labels_that_do_not_fit_are_refused(inputs, output, complaint):
     with pytest.raises(harrow.Refused, match=complaint):
         harrow.jax.contract([jax.numpy.eye(2)] * 2, inputs, output)
+
+
+def test_the_slope_of_a_local_term_may_fade_with_distance():
+    state = qtn.MPS_rand_state(30, 3, seed=1)
+    kets, term = [tensor.inds for tensor in state], np.diag([1.0, -1])
+    bras = [[one if one[0] == "k" and one != "k3" else one + "*" for one in own] for own in kets]
+
+    def energy(arrays):
+        rho = harrow.jax.contract(arrays * 2, kets + bras, ["k3", "k3*"])
+        return jax.numpy.trace(rho @ term) / jax.numpy.trace(rho)
+
+    _, right = harrow.energy_and_gradient(state, {3: term})
+    with jax.enable_x64():
+        found = jax.grad(energy)([jax.numpy.array(array) for array in state.arrays])
+    for site, slope in enumerate(found):
+        np.testing.assert_allclose(slope, 2 * right[site].value, 0, 1e-12)

@@ -19,7 +19,7 @@ from .problems import OwnExponents
 from .result import Result, of_problems
 
 Array = NDArray[Any]
-Job = Callable[[list[Array]], Sequence[Result]]  # Gives the environments of those tensors.
+Job = Callable[[list[Array]], Result]  # Contracts those tensors, with their environments.
 
 
 @dataclass(frozen=True)
@@ -32,7 +32,7 @@ class ClosedSweep:
     def environments(self, wanted: list[int], job: Job, tolerance: float) -> dict[int, Result]:
         """By the number of their tensor."""
         if not self.problems:
-            return dict(enumerate(job(self.arrays)))
+            return dict(enumerate(self._of_one_job(wanted, job, tolerance)))
         return {
             number: of_problems(OwnExponents.calculated(entries, []), "unchecked", None)
             for number, entries in self._entries(wanted, job, tolerance).items()
@@ -45,7 +45,7 @@ class ClosedSweep:
         longest = max(self.problems, key=sizes.__getitem__)
         half = sizes[longest] // 2
         try:
-            found = job(self.arrays)
+            found = self._of_one_job(wanted, job, tolerance)
             if not half or all(self._gives_values(n, found[n], tolerance) for n in wanted):
                 return {n: self._without_noise(n, found[n]) for n in wanted}
         except Inexact:
@@ -56,6 +56,26 @@ class ClosedSweep:
             for part in (slice(half), slice(half, None))
         )
         return {n: _joined(first[n], second[n], self.inputs[n], longest) for n in wanted}
+
+    def _of_one_job(self, wanted: list[int], job: Job, tolerance: float) -> Sequence[Result]:
+        """The last tensor may cancel a slope, as it does the value's if the loss has no scale.
+
+        So a slope is also right if its error, times its tensor, is small beside that sum's terms.
+        """
+        try:
+            return job(self.arrays).environments or ()
+        except Inexact as alarm:
+            found: Sequence[Result] = alarm.result.environments
+            terms = abs(_wide(self.value) * self.arrays[-1]).sum()
+            for number in wanted:
+                if found[number].error_estimate <= tolerance:
+                    continue
+                own, size = found[number]._scaled(), abs(self.arrays[number]).max()
+                with np.errstate(over="ignore", under="ignore"):
+                    error = np.ldexp(np.longdouble(own.error), own.exp2)
+                if not (size and error * size <= tolerance * terms):
+                    raise
+            return found
 
     def _gives_values(self, number: int, environment: Result, tolerance: float) -> bool:
         labels = self.inputs[number]

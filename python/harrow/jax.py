@@ -17,7 +17,7 @@ import numpy as np
 from . import embedded
 from .closed_sweeps import ClosedSweep
 from .entrywise import may_be_zero
-from .errors import Inexact, Refused
+from .errors import Refused
 from .network import (
     Labels,
     Structure,
@@ -174,23 +174,16 @@ def _contract(
         result = run(values, power, inputs, (), environments=True)
         return _rounded(result, dtype, "the value"), gradients(result.environments)
 
-    def closed_environments(power: Any, closed: list[np.ndarray]) -> Any:
+    def closed_environments(power: Any, closed: list[np.ndarray]) -> Result:
         """The last tensor closes the open indices."""
         order = _with_one_more_tensor(Structure(inputs, output, sizes), options)
         waiting: Any = contextlib.nullcontext()
         if options.get("client") is not None:  # The user's name and key are for the value.
             order = order | {"name": None, "idempotency_key": None}
             waiting = advising("A gradient cannot be picked up; client.jobs() lists its job.")
-        try:
-            with waiting:
-                values = dict(enumerate(closed))
-                result = run(values, power, [*inputs, output], (), environments=True, **order)
-        except Inexact as alarm:
-            # Its value is not used, and is 0 if the loss does not depend on the result's scale.
-            result = alarm.result
-            if not all(result.environments[n].error_estimate <= tolerance for n in variables):
-                raise
-        return result.environments
+        with waiting:
+            values = dict(enumerate(closed))
+            return run(values, power, [*inputs, output], (), environments=True, **order)
 
     def pulled_back(values: dict[int, Any], power: Any, value: Any, cotangent: Any) -> Any:
         given = constants | values
