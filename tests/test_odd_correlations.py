@@ -172,3 +172,17 @@ def test_a_product_that_symmray_has_negated_counts_as_its_entries_say():
     assert_close(harrow.expectations(state, {0: product}).value, -empty)
     assert_close(state.local_expectation_exact(product, (0,), optimize="greedy"), -empty)
     assert_close(harrow.correlations(state, c, c.H).value[0, 0], empty)
+
+
+def tree_state(sites):
+    edges = [((child - 1) // 2, child) for child in range(1, sites)]
+    return sr.TN_fermionic_from_edges_rand("Z2", edges, 2, 2, seed=1)
+
+
+def test_a_tree_is_right_and_stays_narrow_however_large():
+    small, large, pair = tree_state(11), tree_state(127), ladder("Z2")
+    found = harrow.correlations(small, *pair, sites=[0, 5, 10])
+    assert_right(found, by_jordan_wigner(small, *pair)[::5])
+    found = harrow.correlations(large, *pair, sites=[5, 12], memory="256MiB").value
+    assert abs(found[0, 12]) > 1e-4
+    assert_close(found[0, 12], found[1, 5])

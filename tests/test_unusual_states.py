@@ -1,5 +1,7 @@
 """Observables of states and circuits that are valid, but far from the usual ones."""
 
+from unittest import mock
+
 import numpy as np
 import pytest
 import quimb.tensor as qtn
@@ -28,6 +30,15 @@ def test_a_norm_that_underflows_is_not_called_zero(call):
     assert alarm.value.cause == "underflow"
 
 
+def test_nor_is_one_whose_branches_are_far_apart_midway():
+    site = np.einsum("ab,ap->abp", np.eye(2), [[0.8, 0.6], [0.6, -0.8]])
+    sites = [site * [[1], [10 if number < 200 else 0.1]] for number in range(400)]
+    state = qtn.MatrixProductState([sites[0].sum(0), *sites[1:-1], sites[-1].sum(1)])
+    with pytest.raises(harrow.Inexact) as alarm:
+        harrow.correlations(state, "Z", "Z", sites=[0])
+    assert alarm.value.cause == "underflow"
+
+
 def kicked_ising(side, **options):
     step = ["rx(0.7) q;"]
     for a, b in qtn.edges_2d_square(side, side):
@@ -52,6 +63,24 @@ def test_sites_that_are_merely_numbered_take_few_jobs(edges):
     neighbours = {n: {a + b - n for a, b in bonds if n in (a, b)} for n in numbers.values()}
     few, _ = plan_sweeps(bonds, neighbours, anchors=True)
     assert len(few) <= 7 and sorted(one for sweep in few for one in sweep.groups) == sorted(bonds)
+
+
+@pytest.mark.parametrize("kind", [int, np.int64, "site {}".format])
+def test_the_gradient_of_a_shuffled_strip_is_narrow_whatever_names_its_sites(kind):
+    names = list(map(kind, np.random.default_rng(0).permutation(150)))
+    edges = [tuple(names[3 * x + y] for x, y in edge) for edge in qtn.edges_2d_square(50, 3)]
+    state = qtn.TN_from_edges_rand(edges, 2, 2, seed=1)
+    terms = dict.fromkeys(edges, np.diag([1.0, -1, -1, 1]))
+    widths = []
+
+    def planned(network, **options):
+        widths.append(harrow.plan(network, seconds=0.1).width)
+        assert widths[-1] < 16
+        return harrow.contract(network, **options)
+
+    with mock.patch("harrow.observables.jobs.contract", planned):
+        harrow.energy_and_gradient(state, terms)
+    assert 4 < len(widths) < 10
 
 
 def test_a_key_finds_its_jobs_from_a_processor_that_rounds_otherwise(client, monkeypatch):

@@ -17,15 +17,19 @@ from .states import Sites
 class Lattice:
     def __init__(self, sites: Sites, neighbours: Mapping[Hashable, set[Hashable]] | None = None):
         points: list[Any] = [site if isinstance(site, tuple) else (site,) for site in sites]
-        are_whole = all(isinstance(number, int) for point in points for number in point)
+        are_whole = all(
+            isinstance(number, int | np.integer) for point in points for number in point
+        )
         # With the coordinate along the longest side first.
         self._points: dict[Hashable, list[int]] = {site: [0] for site in sites}
-        if are_whole and len(set(map(len, points))) == 1:
+        if have_places := are_whole and len(set(map(len, points))) == 1:
             axes = np.argsort(-np.ptp(points, axis=0), kind="stable")
             self._points = dict(zip(sites, np.array(points)[:, axes].tolist(), strict=True))
-        self._are_only_numbered = _are_only_numbered(self._points, neighbours or {})
+        self._are_only_numbered = bool(neighbours) and (
+            not have_places or _are_only_numbered(self._points, neighbours or {})
+        )
         if neighbours and self._are_only_numbered:  # Number them along a sweep instead.
-            old = {site: tuple(point) for site, point in self._points.items()}
+            old = {site: (*point, n) for n, (site, point) in enumerate(self._points.items())}
             graph = {old[site]: {old[one] for one in near} for site, near in neighbours.items()}
             turns = {point: turn for turn, point in enumerate(by_layers(graph))}
             self._points = {site: [turns[point]] for site, point in old.items()}

@@ -48,13 +48,17 @@ def draw(
     ]
     members: dict[Site, list[int]] = defaultdict(list)
     graph: dict[Site, set[Site]] = defaultdict(set)
+    bonds: dict[Site, set[Site]] = {site: set() for site in sites}  # Without those of operators.
     for number, site in enumerate(sites):
         members[site].append(number)
         graph[site].update(sites[other] for other in neighbours[number])
+        if tagged[number]:
+            bonds[site] |= {sites[other] for other in neighbours[number] if tagged[other]} - {site}
     dimensions = set(map(len, graph))
     is_lattice = len(dimensions) == 1 and dimensions != {1}
     places: dict[int, Place] = {}
-    for site, across in (_by_coordinates(graph) if is_lattice else by_layers(graph)).items():
+    drawn = _by_branches(bonds) or (_by_coordinates(graph) if is_lattice else by_layers(graph))
+    for site, across in drawn.items():
         # An operator that has no tag goes between its site's ket and bra.
         own = sorted(members[site], key=lambda number: not tagged[number])
         own[1:] = sorted(own[1:], key=lambda number: bool(tagged[number]))
@@ -76,6 +80,20 @@ def _by_coordinates(sites: Collection[Site]) -> dict[Site, float]:
     columns = {site: site[:along] + site[along + 1 :] for site in sites}
     ranks = {column: rank for rank, column in enumerate(sorted(set(columns.values())))}
     return {site: ranks[columns[site]] for site in sorted(sites, key=lambda s: (s[along], s))}
+
+
+def _by_branches(graph: dict[Site, set[Site]]) -> dict[Site, float]:
+    """Depth first, if it is a tree that branches. A path in that order follows each bond twice."""
+    degrees = list(map(len, graph.values()))
+    if sum(degrees) != 2 * (len(graph) - 1) or max(degrees) < 3:
+        return {}
+    places: dict[Site, float] = {}
+    waiting = [min(graph)]
+    while waiting:
+        if (site := waiting.pop()) not in places:
+            places[site] = len(places)
+            waiting += sorted(graph[site], reverse=True)
+    return places if len(places) == len(graph) else {}
 
 
 def by_layers(graph: dict[Site, set[Site]]) -> dict[Site, float]:
