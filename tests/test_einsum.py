@@ -158,6 +158,13 @@ def test_a_narrow_float_is_never_infinite_or_a_false_zero(entry):
         harrow.einsum("i,i", vector, vector, dtype=np.float32)
 
 
+def test_but_the_tails_of_one_tensor_may_underflow():
+    x = np.linspace(-30, 30, 200)
+    kernel = np.exp(-((x[:, None] - x) ** 2))
+    found = harrow.einsum("ij,jk", kernel / 1000, kernel)
+    np.testing.assert_allclose(found, kernel / 1000 @ kernel, 0, 1e-16)
+
+
 @pytest.mark.parametrize("dtype", ["f4", "c8"])
 def test_nor_is_one_problem_of_a_batch(dtype):
     sizes = np.array([1, 1e-30, 0], dtype)

@@ -87,7 +87,7 @@ def einsum(
     value = (
         result.mantissa[()]
         if result.exp2 == 0 and result._is_plain() and not client
-        else result.value
+        else _in_doubles(result)
     )
     if any(np.iscomplexobj(array) for array in arrays):
         value = value.astype(complex, copy=False)  # As in numpy, even if no imaginary part is used.
@@ -108,6 +108,19 @@ def einsum(
     if may_round and _flushes_a_problem(value, result, inputs, target):
         raise OverflowError(f"{target} does not hold the smallest of the problems {result}")
     return _delivered(value, out, target, order, casting)
+
+
+def _in_doubles(result: Result) -> Any:
+    """As in numpy, an entry may underflow if it is below the last digit of its tensor's largest."""
+    try:
+        return result.value
+    except OverflowError:
+        if result._problems:
+            raise
+        value, limits = scaled.shifted(result.mantissa, result.exp2), np.finfo(float)
+        if not limits.tiny <= scaled.largest(value) <= limits.max:
+            raise
+        return value
 
 
 def _delivered(
