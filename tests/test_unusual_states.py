@@ -70,7 +70,7 @@ def test_the_gradient_of_a_shuffled_strip_is_narrow_whatever_names_its_sites(kin
     names = list(map(kind, np.random.default_rng(0).permutation(150)))
     edges = [tuple(names[3 * x + y] for x, y in edge) for edge in qtn.edges_2d_square(50, 3)]
     state = qtn.TN_from_edges_rand(edges, 2, 2, seed=1)
-    terms = dict.fromkeys(edges, np.diag([1.0, -1, -1, 1]))
+    terms = dict.fromkeys(sorted(edges), np.diag([1.0, -1, -1, 1]))
     widths = []
 
     def planned(network, **options):

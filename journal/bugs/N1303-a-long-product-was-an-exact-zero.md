@@ -12,7 +12,7 @@ What underflows joins the error. The value is still 0, which is within the call'
 
 ## Test
 
-`test_a_product_below_the_range_of_doubles_is_no_exact_zero`.
+`test_a_product_below_the_range_of_doubles_is_no_exact_zero`, which fails with the fix undone.
 
 ## Cost
 

@@ -12,7 +12,7 @@ Samples whose weights are over 2^600 apart go on in separate jobs. Several level
 
 ## Test
 
-`test_samples_may_differ_in_probability_by_more_than_doubles_span`.
+`test_samples_may_differ_in_probability_by_more_than_doubles_span`, which fails with the fix undone.
 
 ## Cost
 

@@ -12,7 +12,7 @@ The order of the factors cannot be recovered, so an operator with two such modes
 
 ## Test
 
-`test_an_operator_whose_sign_follows_its_labels_is_refused`.
+`test_an_operator_whose_sign_follows_its_labels_is_refused`, which fails with the fix undone.
 
 ## Cost
 

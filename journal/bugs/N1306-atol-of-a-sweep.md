@@ -12,7 +12,7 @@ Of separate problems it takes the least that is not zero. Our first fix counted 
 
 ## Test
 
-`test_a_sweep_as_atol_allows_no_problem_more_than_its_own_entry`.
+`test_a_sweep_as_atol_allows_no_problem_more_than_its_own_entry`, which fails with the fix undone.
 
 ## Cost
 

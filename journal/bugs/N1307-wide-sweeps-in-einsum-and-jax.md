@@ -14,7 +14,7 @@ The gradient of such a sweep is [N1431](N1431-gradient-of-a-sweep.md).
 
 ## Test
 
-`test_every_call_gives_problems_that_doubles_hold_but_one_exponent_does_not`.
+`test_every_call_gives_problems_that_doubles_hold_but_one_exponent_does_not`, which fails with the fix undone.
 
 ## Cost
 
