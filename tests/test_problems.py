@@ -276,8 +276,10 @@ def test_a_comparison_has_the_axes_of_its_left_side_at_any_scale():
 def test_an_amplitude_that_underflows_is_not_taken_for_a_forbidden_one():
     circuit = QuantumCircuit(3)
     circuit.ry(1e-110, range(3))
-    with pytest.raises(harrow.Inexact):
-        _ = harrow.amplitudes(circuit, ["000", "111"]).value
+    found = harrow.amplitudes(circuit, ["000", "111"])
+    assert found.log().real[1] == pytest.approx(3 * np.log(0.5e-110), 1e-14)
+    with pytest.raises(OverflowError):
+        _ = found.value
     twice = harrow.amplitudes(circuit, ["000", "000"])
     assert (twice * [1e200, 1e-200]).log10() == pytest.approx([200, -200])
 
