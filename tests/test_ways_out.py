@@ -171,3 +171,28 @@ def test_a_problem_that_has_underflowed_never_passes_for_one_that_cancels(client
         with pytest.raises(harrow.Inexact, match="underflow") as alarm:
             np.asarray(moved)
         assert alarm.value.cause == "underflow"
+
+
+@pytest.mark.parametrize("weights", [[0.0, 0, 0], [0.0, 0, 1]])
+def test_a_problem_whose_value_is_zero_keeps_its_gradient(weights):
+    betas = np.array([0.2, 1, 5])
+    arrays = [np.exp(np.multiply.outer(betas, [[1, -1], [-1, 1]]))] * 200 + [
+        np.exp(-25 * betas)
+    ] * 4
+    inputs = [("T", site, (site + 1) % 200) for site in range(200)] + ["T"] * 5
+    right = (2 * np.cosh(betas) * np.exp(-betas / 2)) ** 200 * (1 + np.tanh(betas) ** 200)
+    with jax.enable_x64():
+        slope = jax.grad(lambda own: harrow.jax.contract([*arrays, own], inputs, "T").sum())
+        np.testing.assert_allclose(slope(jnp.array(weights)), right, 1e-10)
+
+
+def test_a_slope_may_underflow_through_its_cotangent_but_not_through_the_network():
+    def slope(factor, cotangent):
+        def batch(sizes):
+            return harrow.jax.contract([sizes, *np.float32([[1, factor]] * 2)], "bbb", "b")
+
+        return jax.vjp(batch, jnp.array([1, 1e20], "f4"))[1](jnp.array([1, cotangent], "f4"))[0]
+
+    np.testing.assert_allclose(slope(1e-5, 1e-35), [1, 0], atol=1e-38)
+    with pytest.raises(jax.errors.JaxRuntimeError, match="gradient by tensor 0"):
+        np.asarray(slope(1e-23, 1.0))

@@ -8,7 +8,7 @@ The slope of a normalised value by a distant tensor is a difference that nearly 
 
 ## Fix
 
-A slope also passes if its error, times its tensor's largest entry, is within the tolerance of the terms of the product of the result and its cotangent. `energy_and_gradient` judges alike.
+A slope also passes if its error, times its tensor's largest entry, is within the tolerance of the terms of the product of the result and its cotangent. `energy_and_gradient` judges alike. A gradient that cancels as a whole still raises.
 
 ## Test
 

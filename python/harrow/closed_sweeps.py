@@ -2,9 +2,10 @@
 
 To the engine that is one problem, so what is faint beside the largest may be lost with no alarm.
 But a network is linear in each tensor: its environment times itself must give each problem's value
-again. Where it does not, the problems are divided among further jobs.
+again. Where it does not, or a value of zero shows nothing, the problems go to further jobs.
 """
 
+import contextlib
 from collections.abc import Callable, Hashable, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
@@ -20,6 +21,10 @@ from .result import Result, of_problems
 
 Array = NDArray[Any]
 Job = Callable[[list[Array]], Result]  # Contracts those tensors, with their environments.
+
+_SAFE_LOG2_SPAN = (
+    600  # Of products that share an exponent. The rest of the range is for the engine.
+)
 
 
 @dataclass(frozen=True)
@@ -44,32 +49,41 @@ class ClosedSweep:
         sizes = dict(zip(self.inputs[-1], self.value.shape, strict=True))
         longest = max(self.problems, key=sizes.__getitem__)
         half = sizes[longest] // 2
-        try:
-            found = self._of_one_job(wanted, job, tolerance)
-            if not half or all(self._gives_values(n, found[n], tolerance) for n in wanted):
-                return {n: self._without_noise(n, found[n]) for n in wanted}
-        except Inexact:
-            if not half:
-                raise
+        if not (half and self._may_hide_a_loss()):
+            with contextlib.suppress(Inexact) if half else contextlib.nullcontext():
+                found = self._of_one_job(wanted, job, tolerance)
+                if not half or all(self._gives_values(n, found[n], tolerance) for n in wanted):
+                    return {n: self._without_noise(n, found[n]) for n in wanted}
         first, second = (
             self._part(longest, part)._entries(wanted, job, tolerance)
             for part in (slice(half), slice(half, None))
         )
         return {n: _joined(first[n], second[n], self.inputs[n], longest) for n in wanted}
 
+    def _may_hide_a_loss(self) -> bool:
+        """Whether a problem that counts has no value, and a product of entries could underflow."""
+        weights, labels = abs(self.arrays[-1]), self.inputs[-1]
+        counts = _summed(weights != 0, labels, self.problems)
+        shows = _summed((weights != 0) & (self.value != 0), labels, self.problems)
+        if np.array_equal(counts, shows):
+            return False
+        sizes = (np.log2(abs(_wide(one[one != 0]))) for one in self.arrays if one.any())
+        return bool(sum(np.ptp(own) + np.log2(own.size) for own in sizes) > _SAFE_LOG2_SPAN)
+
     def _of_one_job(self, wanted: list[int], job: Job, tolerance: float) -> Sequence[Result]:
         """The last tensor may cancel a slope, as it does the value's if the loss has no scale.
 
-        So a slope is also right if its error, times its tensor, is small beside that sum's terms.
+        Unless all cancel, one passes if its error, times its tensor, is small beside those terms.
         """
         try:
             return job(self.arrays).environments or ()
         except Inexact as alarm:
-            found: Sequence[Result] = alarm.result.environments
+            found: Sequence[Result] = alarm.result.environments or ()
             terms = abs(_wide(self.value) * self.arrays[-1]).sum()
-            for number in wanted:
-                if found[number].error_estimate <= tolerance:
-                    continue
+            doubted = [number for number in wanted if not found[number].error_estimate <= tolerance]
+            if doubted and doubted == wanted:
+                raise
+            for number in doubted:
                 own, size = found[number]._scaled(), abs(self.arrays[number]).max()
                 with np.errstate(over="ignore", under="ignore"):
                     error = np.ldexp(np.longdouble(own.error), own.exp2)
@@ -91,13 +105,21 @@ class ClosedSweep:
         return bool(np.all(np.isfinite(size) & (abs(difference) <= allowed)))
 
     def _without_noise(self, number: int, environment: Result) -> entrywise.Entries:
-        """An entry that is below the last digit of its problem's largest may count as zero."""
-        others = tuple(
-            axis for axis, label in enumerate(self.inputs[number]) if label not in self.problems
-        )
+        """Its errors say what may become zero: an entry below the last digit of its problem's
+        largest, and a problem that only the last tensor has made too small for the value's type."""
+        labels, exp2 = self.inputs[number], environment.exp2
+        others = tuple(axis for axis, label in enumerate(labels) if label not in self.problems)
         largest = np.abs(environment.mantissa).max(others, keepdims=True, initial=0)
+        kept = [label for label in dict.fromkeys(labels) if label in self.problems]
+        shape = [
+            size if labels.index(labels[axis]) == axis else 1
+            for axis, size in enumerate(largest.shape)
+        ]
+        weights = _summed(abs(self.arrays[-1]), self.inputs[-1], kept).reshape(shape)
+        least = np.finfo(self.value.dtype).minexp - exp2
         with np.errstate(divide="ignore"):
-            log2_noise = np.log2(largest) - np.finfo(float).nmant - 2
+            floor = np.where(np.log2(largest) >= least + np.log2(weights), least, -np.inf)
+            log2_noise = np.maximum(np.log2(largest) - np.finfo(float).nmant, floor) - 2
         return entrywise.normalised(environment.mantissa, environment.exp2, log2_noise)
 
     def _part(self, index: Hashable, part: slice) -> "ClosedSweep":
