@@ -120,6 +120,8 @@ def test_a_sites_basis_is_that_of_its_kind(listed, whole):
         sites([EMPTY, BOTH], [EMPTY, BOTH]),
         sites([1, 2], [1, 2]),
         sites([0, 2], [0, 2]),
+        sites(*[[(0, 2), (1, 1), (2, 0)]] * 2),
+        sites(*[[(0, 0), (2, 1)]] * 2),
     ],
 )
 def test_a_basis_that_no_site_shows_is_not_guessed(listed):

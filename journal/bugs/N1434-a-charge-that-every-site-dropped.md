@@ -8,7 +8,7 @@ All sites agreed, so their basis was taken to be whole.
 
 ## Fix
 
-Charges that read as numbers of particles must count from 0 without a gap. Otherwise `sample` and `amplitudes` refuse the state, and name the cause.
+Charges that read as numbers of particles must count from 0 without a gap. Otherwise `sample` and `amplitudes` refuse the state, and name the cause. The first rule missed pairs of numbers that reach 2, as an independent test showed.
 
 We looked for a way to take the valid states that look the same, such as Kondo lattices and staggered charges. There is none: the test shows a pruned Hubbard state and a Kondo state whose arrays are equal in every field.
 An index's `linearmap` is cleared when a charge is dropped, but is built again whenever it is read.
@@ -21,4 +21,4 @@ A spin that has lost the same opposite charges, or its 0, on every site is a sma
 
 ## Cost
 
-Spins that are written with the charges (0, 1) and (1, 0) are refused until their sites list (0, 0) too.
+Spins that are written with the charges (0, 1) and (1, 0) are refused until their sites list (0, 0) too. So are those with 1 and 3 of Z4, until they list 0 and 2.

@@ -50,9 +50,13 @@ def _basis_of(sectors: _Sectors, kinds: list[_Sectors]) -> _Sectors:
 def _skips_an_occupation(sectors: _Sectors) -> bool:
     """Whether they read as numbers of particles, of which all sites may have dropped one."""
     charges = np.array(_charges(sectors))
-    if not sectors or charges.min() < 0 or (charges.shape[1] > 1 and charges.max() > 1):
+    if not sectors or charges.min() < 0:
         return False
-    return not _count_from_zero(sectors)
+    if charges.max() <= 1:
+        return not _count_from_zero(sectors)
+    steps = charges[1:, None] - charges  # One particle may raise several numbers, as in (N, N_up).
+    follows_another = ((steps.min(2) >= 0) & (steps.max(2) == 1)).any(1)
+    return bool(charges[0].any() or not follows_another.all())
 
 
 def _is_smaller_spin(sectors: _Sectors, larger: _Sectors) -> bool:
