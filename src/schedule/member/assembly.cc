@@ -86,7 +86,8 @@ Finished assemble(const NodeParts& parts, JobFiles& files, const JobId& job,
   };
   const Bytes size = result_file_size(plan);
   const ScratchFile mantissa(parts.disk, 2 * size);  // With the total that it is made from.
-  const ScratchFile other_run(parts.disk, plan.checks.runs.size() > 1 ? size : 0);
+  const bool compares = plan.checks.goal.verify != false || !assignment.further_runs.empty();
+  const ScratchFile other_run(parts.disk, compares && plan.checks.runs.size() > 1 ? size : 0);
   const Path leaves = plan.given_network.empty() ? Path() : files.fetch_leaves(plan_hash);
   const TaskSums by_task = [&](std::uint64_t task) { return committed.file_of(task); };
   const WasMade made = [&](std::uint32_t run) {
