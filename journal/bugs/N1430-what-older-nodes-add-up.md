@@ -13,6 +13,7 @@ No upgraded node sees such a job before it is done. Its plan and its leaves are 
 - Excluding older nodes until the job is lent an upgraded one was not built. It would count against their health, for every job of the upgrade.
 
 Of 25 jobs in mixed and rolling clusters, that one was wrong. Six failed with their reason, and the others were right.
+In an independent test's slower roll, three jobs under older coordinators were wrong. An upgraded one ended a checked mirrored norm as inexact, probably on an older node's word. It cannot see the plan, so to repeat such sums would repeat every truly inexact job too.
 
 ## Test
 
