@@ -324,17 +324,22 @@ list_tasks() {
 
 missing_tasks() { grep -vxFf "$folder/tasks" "$folder/unsaved"; }
 
+require_not_outdated() {
+  outdated_by_other "$1" || return 0
+  echo "$1 may lack what the job of $(< "$1/$outdated") has confirmed."
+  echo "That job is still running, or has ended without a whole backup. Let it finish, or go on"
+  echo "from its nodes' data: see 'If no backup succeeds' in operations.md."
+  echo "To give its changes up, remove $1/$outdated and submit again."
+  exit 1
+}
+
+backup_checksum() { cksum 2> /dev/null < "$backup/harrow-backup"; }
+
 # A command may submit its jobs again, but nobody repeats a revocation or another client's job.
 require_all_that_was_confirmed() {
   local each
-  for each in "$backup" "$source"; do
-    outdated_by_other "$each" || continue
-    echo "$each may lack what the job of $(< "$each/$outdated") has confirmed."
-    echo "That job is still running, or has ended without a whole backup. Let it finish, or go on"
-    echo "from its nodes' data: see 'If no backup succeeds' in operations.md."
-    echo "To give its changes up, remove $each/$outdated and submit again."
-    exit 1
-  done
+  require_not_outdated "$backup"
+  require_not_outdated "$source"
   if [[ -e $folder/unsaved ]]; then
     may_lose "$(missing_tasks)" "$folder/unsaved" && return
     echo "The last allocation ended without a whole backup, and this one cannot reach its nodes'" \
@@ -355,9 +360,16 @@ require_all_that_was_confirmed() {
 # Before the cluster confirms anything. A backup's folder that cannot be written only ever serves
 # as a start.
 mark_as_unsaved() {
-  cp "$folder/tasks" "$notes/tasks" && echo "$folder" > "$notes/folder" || exit
+  cp "$folder/tasks" "$notes/tasks" || exit
   if mkdir -p -m 700 "$backup" && [[ -w $backup ]]; then
-    mv -T "$notes/folder" "$backup/$outdated" || exit
+    (set -o noclobber; echo "$folder" > "$backup/$outdated") 2> /dev/null
+    require_not_outdated "$backup" >&2
+    if [[ ! -e $folder/unsaved && $(backup_checksum) != "$first_checksum" ]]; then
+      echo "Another job has replaced $backup while this one started; submit it again" >&2
+      rm "$backup/$outdated"
+      exit 1
+    fi
+    ls "$backup/$outdated" > /dev/null || exit
   fi
   mv "$notes/tasks" "$folder/unsaved" || exit
   sync "$folder"/{unsaved,} "$backup"/{"$outdated",} 2> /dev/null
@@ -388,8 +400,9 @@ start_cluster() {
   start_pulse
   in_each_task run_node &
   step=$!
-  if [[ $contacts && $(missing_tasks) ]] && ! wait_for_nodes 1 30; then
-    recover_at "$contacts" || exit
+  # Even with all those folders: an allocation that was cut short may have had other voters.
+  if [[ $contacts ]] && ! wait_for_nodes 1 30; then
+    recover_at "$contacts" || (( $? == 2 )) || exit 1  # It refuses if they were only slow.
   fi
   if ! wait_for_nodes "$task_count" 120; then
     echo "$(live_nodes) of $task_count nodes have started; see $folder/logs" >&2
@@ -399,7 +412,7 @@ start_cluster() {
 
 # Clients of the last allocation may still be trying. They get 503 until the cluster is opened.
 fill_cluster() {
-  [[ -z $contacts ]] || "$HARROW_PROGRAM" reopen > /dev/null || exit
+  [[ -z $contacts ]] || { mark_as_unsaved; "$HARROW_PROGRAM" reopen > /dev/null; } || exit
   [[ ! -e $source/harrow-backup ]] || "$HARROW_PROGRAM" restore "$source" || exit
 }
 
@@ -478,6 +491,7 @@ read_time_left
 "$HARROW_PROGRAM" certificates "$folder/certificates" > /dev/null || exit
 
 list_tasks
+first_checksum=$(backup_checksum)
 source=$backup
 [[ -e $backup/harrow-backup ]] || source=${HARROW_BACKUP:-$backup}
 require_all_that_was_confirmed >&2

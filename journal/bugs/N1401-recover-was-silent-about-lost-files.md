@@ -4,7 +4,8 @@ Found by an independent test of the core. The disks of the four nodes that do no
 
 **Cause.** It compared only the ledger's keys with the counts, and never asked whether a job's files exist.
 
-**Fix.** Unless three logs have survived, it asks the holders of every result, network and plan. It names the jobs that have no copy, and exits with 1.
+**Fix.** It asks the holders of every result, network and plan. It names the jobs that have no copy, and exits with 1.
+At first it did not if three logs had survived, and an independent test then destroyed two voters and one other node.
 
 Not chosen: refusing a result that only voters have room for. It is on three disks, which is all that the failure model asks, and `harrow doctor` reports it as misplaced. A cluster whose large disks are the voters' could otherwise finish no large job.
 

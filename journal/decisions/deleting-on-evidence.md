@@ -50,7 +50,7 @@ The lists below were made by searching the sources for every call that removes a
 | **A checkpoint** | Its holders have answered within the last second, or are asked again. One that they cannot supply is given up. |
 | "Safe to stop" | The ledger names the node for no work, vote, shard or copy, and a fence keeps repairs from adding one. |
 | **Exit code 0 after SIGTERM** | The same, but that a vote with no possible successor may lapse if a quorum stays. Or every node is leaving, and no job has nodes. |
-| **Exit code 0 of `recover`** | Every live node has been heard, and the ledger has as much as any of them had counted. Three logs are there. Or every job's files have a live holder ([N1401](../bugs/N1401-recover-was-silent-about-lost-files.md)), and the nodes' testimony shows that each change is on a disk that was heard ([N1283](../bugs/N1283-what-only-the-voters-confirmed.md)). |
+| **Exit code 0 of `recover`** | Every live node has been heard, and the ledger has as much as any of them had counted. Every job's files have a live holder ([N1401](../bugs/N1401-recover-was-silent-about-lost-files.md)). Three logs are there, or the nodes' testimony shows that each change is on a disk that was heard ([N1283](../bugs/N1283-what-only-the-voters-confirmed.md)). |
 
 ## Commands and Python
 
@@ -69,7 +69,7 @@ The lists below were made by searching the sources for every call that removes a
 | **`try_backup`** | The marks `unsaved` and `.outdated-by`, after which an allocation may start from the backup | `backup --close` has exited with 0. One that lacks a file is not enough ([N1270](../bugs/N1270-went-on-from-a-partial-backup.md)). |
 | **`take_over`** | Makes a backup in the script's place | `unsaved` shows that the cluster has served, and so was restored ([N1271](../bugs/N1271-an-empty-cluster-was-backed-up.md)). |
 | **`require_all_that_was_confirmed`** | Lets an allocation serve | It has the folders that `unsaved` lists. Or there is no such mark, of this job or another, and the backup that was made is there. Only the operator gives data up ([N1272](../bugs/N1272-an-older-backup-after-a-kill.md)). |
-| `start_cluster` | Runs `recover` on kept folders | At most two of them, or those of one host in three, are missing. |
+| `start_cluster`, `revive_ledger` | Go on after `recover` | At most two folders, or those of one host in three, are missing, and it reports no doubt. |
 | `backup::Writer::write` | Confirms a backup | Every file and the head are synced, as are the folders made for it. Nothing was put back from the archive meanwhile. Each job that it lacks something of is named. With `--close`, the turn and the closure have stood since before the first read. |
 | `Writer::commit` | Replaces the head, and deletes the files that it does not name | A fresh listing has every file of the new head. The old head is the one that was compared with the cluster, and whatever it had more of is carried over. The turn stands, and so does the claim on the folder. |
 | `Writer::discard_leftovers`, `Claim` | The files of failed tries | No head names them, and the turn and the claim stand. Of a damaged backup only drafts go. |

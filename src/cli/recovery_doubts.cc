@@ -105,10 +105,8 @@ Testimonies ask_for_testimonies(HttpClient& client, const RecoveryPlan& plan) {
 std::vector<std::string> doubts_after(HttpClient& client, const RecoveryPlan& plan,
                                       const Testimonies& before) {
   std::vector doubts{ask_any(plan, std::bind_front(doubt_about_counts, std::ref(client))),
-                     doubt_about_nodes(client, plan, before)};
-  if (!archive::logs_have_all(plan.reports)) {
-    doubts.push_back(ask_any(plan, std::bind_front(doubt_about_files, std::ref(client))));
-  }
+                     doubt_about_nodes(client, plan, before),
+                     ask_any(plan, std::bind_front(doubt_about_files, std::ref(client)))};
   std::erase(doubts, "");
   return doubts;
 }

@@ -3,6 +3,7 @@
 import contextlib
 import signal
 from collections.abc import Iterator
+from typing import Any
 
 import numpy as np
 import pytest
@@ -22,7 +23,7 @@ def ids_of_jobs(client: harrow.Client) -> set[str]:
 
 
 def before_each(verb: str, batch: BatchJob, commands: str) -> None:
-    program = batch.top / "bin/wrapped"
+    program = batch.top / f"bin/before-{verb}"
     real = batch.environment["HARROW_PROGRAM"]
     program.write_text(f'#!/bin/bash\nif [[ $1 == {verb} ]]; then {commands}; fi\nexec {real} "$@"')
     program.chmod(0o755)
@@ -30,9 +31,9 @@ def before_each(verb: str, batch: BatchJob, commands: str) -> None:
 
 
 @contextlib.contextmanager
-def held_before_restore(batch: BatchJob) -> Iterator[None]:
+def held_before_restore(batch: BatchJob, **options: Any) -> Iterator[None]:
     before_each("restore", batch, "touch waiting; until [[ -e go-on ]]; do sleep 0.1; done")
-    batch.allocate()
+    batch.allocate(**options)
     eventually((batch.top / "waiting").exists)
     yield
     (batch.top / "go-on").touch()
@@ -145,7 +146,10 @@ def test_a_backup_that_lacks_a_file_does_not_stand_in_for_the_nodes_data(batch):
     batch.warn()
     assert batch.exit_code() == 75
     assert "cannot reach its nodes' data" in batch.refusal(hosts=range(11, 16))
-    assert ids_of_jobs(batch.serve()) == {job} and len(batch.node_folders()) == 6
+    # A new host's folder is listed before the cluster can confirm anything.
+    with held_before_restore(batch, hosts=range(1, 8)):
+        assert (batch.folder / "unsaved").read_text() == (batch.folder / "tasks").read_text()
+    assert ids_of_jobs(batch.client()) == {job} and len(batch.node_folders()) == 7
 
 
 def test_a_task_backs_up_no_cluster_that_was_yet_to_be_restored(batch):
@@ -180,6 +184,17 @@ def test_a_notice_before_the_restore_opens_no_node_and_requeues_the_job(batch):
     assert batch.exit_code() == 75 and batch.calls("scontrol") == ["requeue 7"]
     assert "is ready" not in batch.output() and not batch.node_folders()
     assert ids_of_jobs(batch.serve(hosts=range(11, 16))) == {job}
+
+
+def test_a_job_does_not_serve_if_another_has_gone_on_from_its_backup_meanwhile(batch):
+    batch.serve()
+    batch.warn()
+    batch.exit_code()
+    mark = batch.folder / "backup/.outdated-by"
+    with held_before_restore(batch):
+        mark.write_text("harrow-8\n")
+    assert batch.exit_code() == 1 and "is ready" not in batch.output()
+    assert mark.read_text() == "harrow-8\n"
 
 
 def test_no_allocation_goes_on_from_a_backup_that_lacks_what_was_confirmed(batch):

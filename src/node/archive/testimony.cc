@@ -15,6 +15,19 @@
 namespace harrow::archive {
 namespace {
 
+// Each change is in three logs. If all are older than the roster, they have been put back.
+bool logs_have_all(const Roster& roster, const VoterReports& reports) {
+  Members without_log = voters_among(roster.members);
+  bool reach_roster = false;
+  for (const VoterReport& report : std::views::values(reports)) {
+    if (!report.log || report.era != roster.era) continue;
+    const LogSummary& log = *report.log;
+    std::erase_if(without_log, [&](const Member& member) { return member.id == log.owner; });
+    reach_roster |= log.end.index >= roster.index;
+  }
+  return reach_roster && without_log.size() <= kSpareParts;
+}
+
 // By the addresses that they had in the lost ledger.
 std::set<Address> nodes_with_their_disks(const VoterReports& reports,
                                          const std::map<Address, Testimony>& testimonies) {
@@ -29,24 +42,10 @@ std::set<Address> nodes_with_their_disks(const VoterReports& reports,
 
 }  // namespace
 
-// Each change is in three logs. If all are older than the roster, they have been put back.
-bool logs_have_all(const VoterReports& reports) {
-  const Roster roster = newest_roster(reports).value_or(Roster{});
-  Members without_log = voters_among(roster.members);
-  bool reach_roster = false;
-  for (const VoterReport& report : std::views::values(reports)) {
-    if (!report.log || report.era != roster.era) continue;
-    const LogSummary& log = *report.log;
-    std::erase_if(without_log, [&](const Member& member) { return member.id == log.owner; });
-    reach_roster |= log.end.index >= roster.index;
-  }
-  return reach_roster && without_log.size() <= kSpareParts;
-}
-
 std::string doubt_from(const VoterReports& reports,
                        const std::map<Address, Testimony>& testimonies) {
   const Roster roster = newest_roster(reports).value_or(Roster{});
-  if (logs_have_all(reports)) return "";
+  if (logs_have_all(roster, reports)) return "";
   const std::set<Address> here = nodes_with_their_disks(reports, testimonies);
   const auto is_outsider = [&](const Address& node) { return !find_member(roster.members, node); };
   std::vector<std::string> gone;

@@ -30,9 +30,6 @@ struct NoteRelease {
   Revision pledge = 0;  // The one that is about to end.
 };
 
-// Whether the newest of these nodes' logs has every change, so that no archive is needed.
-bool logs_have_all(const VoterReports& reports);
-
 // Why a confirmed change may be on none of these nodes' disks. Empty if each is on one.
 std::string doubt_from(const VoterReports& reports,
                        const std::map<Address, Testimony>& testimonies);
