@@ -19,6 +19,7 @@ from pathlib import Path
 import numpy as np
 
 import harrow
+from bench.idle import lost_leases
 
 from ..support import assert_right, strip, submit
 from .host.namespaces import ENVIRONMENT, isolated, run
@@ -40,6 +41,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--files", type=int, help="MiB of the large input, and of the result")
     parser.add_argument("--rows", type=int, default=200)
     parser.add_argument("--disk-rate", type=float, help="MB/s; by default the host's own disk")
+    parser.add_argument("--link-rate", type=float, help="MB/s of one link that all traffic shares")
     parser.add_argument("--checkpoint-seconds", type=float, default=10)
     parser.add_argument("--checkpoints", type=int, default=2, help="end once so many count")
     parser.add_argument("--seconds", type=float, default=180, help="or after so long")
@@ -119,8 +121,12 @@ def main() -> None:
                 "64MiB",
                 checkpoint_seconds=arguments.checkpoint_seconds,
                 directory=folder / "cluster",
+                tcp_only=bool(arguments.link_rate),
             )
         )
+        if arguments.link_rate:
+            queue = "tbf", "rate", f"{8 * arguments.link_rate}mbit", "burst", "256k", "limit", "1m"
+            run("tc", "qdisc", "add", "dev", "lo", "root", *queue)
         figures = (watch_large_files if arguments.files else watch)(cluster, arguments)
         lines = sorted(
             f"{line} ({node['id']})\n"
@@ -130,6 +136,7 @@ def main() -> None:
         if arguments.log:
             arguments.log.write_text("".join(lines))
         troubles = {name: sum(text in line for line in lines) for name, text in TROUBLES.items()}
+        troubles["leases_lost"] = lost_leases(cluster)
         print(json.dumps(figures | troubles), flush=True)
 
 
