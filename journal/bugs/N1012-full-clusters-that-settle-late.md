@@ -16,7 +16,7 @@ And a job that kept losing one node moved its coordinator every 12 s, and accuse
 
 ## What is left
 
-Two of seeds 0 to 1,249 still break the rule that jobs come to rest: 726 and 969. They passed before. In 726 a job that is preempted cannot save through its bad link, and is given two minutes to stop, while a second that was preempted with it waits. In 969 a job whose trials had long failed takes its turn, on an innocent suspect, only after its rest.
+Two of seeds 0 to 1,249 still break the rule that jobs come to rest: 430 and 969. They passed before. In 430 a job on trial moves its coordinator while it makes way, which counts as a failure, and so it preempts another. In 969 a job whose trials had long failed takes its turn, on an innocent suspect, only after its rest.
 
 ## Cost
 

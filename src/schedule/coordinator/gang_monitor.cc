@@ -47,9 +47,12 @@ void excuse_starved_hosts(Gang& gang, const NodeRef& self, Seconds now, Seconds 
 
 }  // namespace
 
-// The members of a stalled gang, or of one with a silent member, have nothing more to tell.
+// The members of a stalled gang, or of one with a silent member, have nothing more to tell. But a
+// first test of its links is waited for, or the next gang would have to meet the same bad link.
 bool GangMonitor::has_failed(Gang& gang) {
-  if (has_silent_member(gang) || gang.stalled(job_.faults.stall_limit())) return true;
+  if (has_silent_member(gang)) return true;
+  const bool awaits_test = gang.health.testing_since && gang.health.vain_tests == 0;
+  if (gang.stalled(job_.faults.stall_limit()) && !awaits_test) return true;
   if (gang.broken_at) return job_.now - *gang.broken_at >= kMemberReportInterval;
   take_pace(gang);
   return has_bad_link(gang) || has_holdout(gang) || has_overrunner(gang) ||

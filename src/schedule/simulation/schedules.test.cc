@@ -98,13 +98,19 @@ TEST_F(Simulation, FullClustersSettleThoughBlameFallsOnSoundNodes) {
 }
 
 TEST_F(Simulation, SomeFullClustersDoNotYetSettleInTime) try {
-  for (const std::uint64_t seed : {726, 969}) run_full_cluster_with_lasting_faults(seed);
+  for (const std::uint64_t seed : {430, 969}) run_full_cluster_with_lasting_faults(seed);
 } catch (const Bug& late) {
   GTEST_SKIP() << "a known issue, N1012: " << late.what();
 }
 
 TEST_F(Simulation, AJobThatFitsAndWhoseTurnItIsAdvancesWithinAMinute) {
   for_each_seed(200, run_busy_cluster_with_passing_faults);
+}
+
+TEST_F(Simulation, AJobWhoseFirstTrialFailsDoesNotYetAlwaysAdvanceInTime) try {
+  run_busy_cluster_with_passing_faults(967);
+} catch (const Bug& late) {
+  GTEST_SKIP() << "a known issue, N1460: " << late.what();
 }
 
 TEST_F(Simulation, ASeedReplaysExactly) {

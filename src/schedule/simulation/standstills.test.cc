@@ -172,6 +172,17 @@ TEST_F(Standstill, AJobLeavesALinkThatIsBadButNotCut) {
   }
 }
 
+TEST_F(Standstill, ALinkThatDropsLargeMessagesBreaksOnlyOneGang) {
+  for (Rank seed = 0; seed < 16; ++seed) {
+    start(7, seed);
+    const JobId job = run(long_job(4, 4));
+    const GangStatus before = status(job).gangs.at(0);
+    strike(*cluster_, Fault::kDropLargeOnALink, member(job, seed), member(job, seed + 1), kForEver);
+    EXPECT_TRUE(goes_on(job, before));
+    EXPECT_EQ(status(job).progress.breaks.count, 1u) << seed;
+  }
+}
+
 // A known issue, which is expected to fail: see journal/bugs/S14e-slow-resume.md.
 TEST_F(Standstill, ABadLinkIsNotYetLeftAsSoonAsPlansAssume) {
   int late = 0;
