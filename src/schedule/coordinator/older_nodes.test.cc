@@ -46,7 +46,8 @@ JobShape two_runs() {
 
 TEST(OlderNodes, BesideThemTheCoordinatorsOwnNodeAddsUp) {
   EXPECT_THAT(course_of(two_runs(), true, {.result = JobResult()}), ElementsAre("0", "1", "self"));
-  EXPECT_THAT(course_of(two_runs(), false, {.result = JobResult()}), ElementsAre("0", "1", "other"));
+  EXPECT_THAT(course_of(two_runs(), false, {.result = JobResult()}),
+              ElementsAre("0", "1", "other"));
 }
 
 TEST(OlderNodes, AResultThatOnlyAProbeHasPassedIsNotTaken) {
