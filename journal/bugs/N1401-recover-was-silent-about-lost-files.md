@@ -8,6 +8,7 @@ Found by an independent test of the core. The disks of the four nodes that do no
 At first it did not if three logs had survived, and an independent test then destroyed two voters and one other node.
 
 Not chosen: refusing a result that only voters have room for. It is on three disks, which is all that the failure model asks, and `harrow doctor` reports it as misplaced. A cluster whose large disks are the voters' could otherwise finish no large job.
+So the loss itself stays open, and `Archive.ButAResultIsStoredThoughOnlyVotersTakeIt` expects it.
 
 **Tests.** `Archive.ARestoredJobWhoseResultWasOnlyOnTheVotersIsFoundOut`, and `test_voters_go_on_alone_after_a_node_has_noted_that_and_recover_then_says_so`.
 
