@@ -46,6 +46,7 @@ These had the same five cores, and two nodes a host.
 |---|---|---|---|---|---|
 | 100001 | `f8aa82b5` | `--varied all --seconds 600`, before the new episodes | 26 | 363 | None |
 | 100021 | `8703c759` | `--varied all --seconds 900` | 29 | 687 | Three |
+| 100022 | `8a92cb08` | `--varied none --clients instant --seconds 840` | 51 | 446 | Only the doubt of `recover`, below |
 
 | report of 100021 | cause | now |
 |---|---|---|
