@@ -46,7 +46,7 @@ These had the same five cores, and two nodes a host.
 |---|---|---|---|---|---|
 | 100001 | `f8aa82b5` | `--varied all --seconds 600`, before the new episodes | 26 | 363 | None |
 | 100021 | `8703c759` | `--varied all --seconds 900` | 29 | 687 | Three |
-| 100022 | `8a92cb08` | `--varied none --clients instant --seconds 840` | 51 | 446 | Only the doubt of `recover`, below |
+| 100022 | `8a92cb08` | `--varied none --clients instant --seconds 840` | 51 | 446 | One of each of the last two kinds below. The present rules report none. |
 
 | report of 100021 | cause | now |
 |---|---|---|
