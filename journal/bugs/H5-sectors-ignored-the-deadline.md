@@ -31,5 +31,5 @@ Remembering only identical orders was not built, since the searches' orders diff
 
 ## Cost
 
-The case above now takes 29 s on an overloaded machine, 18 of them in the dense search. Its refusal may no longer say how many nodes it needs with its symmetry.
+The case above now takes 33 s on busy cores. The searches take 8 of them, and the advice on nodes the rest. Its refusal may no longer say how many nodes it needs with its symmetry.
 A job whose layout in sectors takes over 45 s of processor time may get a slower plan, or be refused. A larger `planning_seconds` moves that deadline.

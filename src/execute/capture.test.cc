@@ -219,27 +219,6 @@ TEST_F(ExecutorTest, ACaptureOutlivesItsRunAndARunInAnotherPrecision) {
   EXPECT_TRUE(read_file(plain.sum_file) == expected);
 }
 
-struct SavingWatcher : Supervisor {
-  Wish checkpoint_wish(const Position&) override { return wish; }
-  void gang_is_saving() override { heard = true; }
-
-  Wish wish = Wish::kNone;
-  bool heard = false;
-};
-
-TEST_F(ExecutorTest, TheMemberThatTimesTheSavesHearsThatAnotherIsStillAtOne) {
-  const layout::Example strip = layout::strip_example(6, 6, 2);
-  Plan plan = make_plan(strip.network, {.nodes = 2}, {.path = strip.path, .gang_size = 2});
-  plan.program.operations[plan.program.operations.size() / 2].checkpoint_after = true;
-  const Problem problem(plan.network);
-  for (const auto wish : {Supervisor::Wish::kNone, Supervisor::Wish::kBusy}) {
-    std::vector<SavingWatcher> members(2);
-    members[1].wish = wish;
-    run_gang(problem, plan, members, all_ranges(problem, plan));
-    EXPECT_EQ(members[0].heard, wish == Supervisor::Wish::kBusy);
-  }
-}
-
 // Rank 0 takes a millisecond for each operation, and would wait two for a marked place.
 struct SlowSupervisor : EagerSupervisor {
   void reached(const Position&, const ExecutionStats&) override {

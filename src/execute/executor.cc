@@ -412,7 +412,6 @@ class Executor::Member {
     if (context_.rank == 0) flags |= lookout_.propose(supervisor.patience_for_a_place() / 2, busy_);
     flags = or_across_gang(context_, flags);
     lookout_.agree_on(flags & kStride);
-    if (flags & kBusy) supervisor.gang_is_saving();
     return (flags & ~kStride) == kDue;
   }
 

@@ -54,8 +54,6 @@ class Supervisor {
   // says kBusy, so that all agree.
   enum class Wish { kNone, kDue, kBusy };
   virtual Wish checkpoint_wish(const Position& /*position*/) { return Wish::kNone; }
-  // Follows a wish, if any member has said kBusy.
-  virtual void gang_is_saving() {}
 
   // A checkpoint that is due waits this long for such a place. Rank 0's answer counts.
   virtual Seconds patience_for_a_place() { return Seconds::max(); }

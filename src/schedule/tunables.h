@@ -212,6 +212,8 @@ inline constexpr Seconds kSlowSave{0.5};
 inline constexpr double kRestsPerSave = 3;
 inline constexpr double kMostShareOfRest = 0.125;
 inline constexpr Seconds kMostTimeWithARest{7};
+// Except that two slow saves in a row are followed by this share of the quicker one's time.
+inline constexpr double kLeastRestPerSave = 0.25;
 // A holder's word that it has synced a shard is evidence for this long, in which no failure is
 // repaired. After a slower save the holders are asked again.
 inline constexpr Seconds kShardEvidenceLife{1};

@@ -209,16 +209,6 @@ Supervisor::Wish MemberSupervisor::wish_by_the_clock(const Position& position) {
   return is_due(position, interval) && !narrow_place_is_near(position) ? Wish::kDue : Wish::kNone;
 }
 
-void MemberSupervisor::gang_is_saving() {
-  if (has_captured_) gang_saving_ = Clock::now() - saved_at_;
-}
-
-// A gang saves for as long as its slowest member does.
-Seconds MemberSupervisor::cost_to_gang() const {
-  const Seconds own = last_cost_;
-  return own > Seconds{} ? std::max(own, gang_saving_) : own;
-}
-
 bool MemberSupervisor::is_due(const Position& position, Seconds interval) const {
   const Seconds since = Clock::now() - saved_at_;
   if (interval == Seconds{0}) {
@@ -227,7 +217,7 @@ bool MemberSupervisor::is_due(const Position& position, Seconds interval) const 
   // After a place that was too wide for the disks, the next narrow one must not be missed.
   const Seconds wait =
       skipped_ ? std::min(interval, kCheckpointRetryInterval)
-               : time_between_saves(interval, cost_to_gang(), earlier_cost_, saved_at_ - began_at_);
+               : time_between_saves(interval, last_cost_, earlier_cost_, saved_at_ - began_at_);
   const bool ours_to_save = !position.invariant() || saves_invariants_;
   const bool due = since >= wait || captures_ < mailbox_.checkpoints_wanted();
   return ours_to_save && due;
@@ -277,8 +267,6 @@ Bytes MemberSupervisor::room_wanted(Bytes shards) const {
 // must refuse.
 std::vector<File> MemberSupervisor::capture_files(std::span<const Bytes> section_sizes) {
   mailbox_.begin_capture();
-  earlier_cost_ = cost_to_gang();
-  gang_saving_ = {};
   saved_at_ = Clock::now();
   has_captured_ = true;
   try {
@@ -395,7 +383,7 @@ void MemberSupervisor::protect(Capture capture, std::unique_ptr<CaptureImage> im
                   join_request_.job, capture.sections.size(),
                   format_bytes(capture.sections.front().size), capture.step, capture.cost.count());
   }
-  last_cost_ = capture.saved() ? capture.cost : Seconds{};
+  earlier_cost_ = last_cost_.exchange(capture.saved() ? capture.cost : Seconds{});
   mailbox_.update(Mailbox::Urgency::kUrgent, [&](Report& report) { report.capture = capture; });
 }
 

@@ -38,7 +38,6 @@ class MemberSupervisor : public Supervisor {
   void part_way(const Position& position, double share, const ExecutionStats& so_far) override;
   void check_alive() override;
   Wish checkpoint_wish(const Position& position) override;
-  void gang_is_saving() override;
   Seconds patience_for_a_place() override { return std::min(patience_, kMostTimeBetweenPlaces); }
   Wish overdue_checkpoint_wish(const Position& position) override;
   Seconds least_stage_time(const Position& position) override;
@@ -58,7 +57,6 @@ class MemberSupervisor : public Supervisor {
   double bytes_to_save(const Position& position, bool within);
   bool is_small_enough(const Position& position);
   bool is_worth_saving(const Position& position);
-  Seconds cost_to_gang() const;
   Bytes room_wanted(Bytes shards) const;
   void protect(Capture capture, std::unique_ptr<CaptureImage> image,
                std::shared_ptr<SavingTurn> saving, Clock::time_point began,
@@ -92,8 +90,7 @@ class MemberSupervisor : public Supervisor {
   bool is_restoring_ = false;
   bool has_captured_ = false;         // In this assignment.
   std::atomic<Seconds> last_cost_{};  // Of saving this member's part, if that succeeded.
-  Seconds gang_saving_{};             // For so long some member was seen to be at the last save.
-  Seconds earlier_cost_{};            // To the gang, of the save before it.
+  std::atomic<Seconds> earlier_cost_{};
   std::uint64_t captures_ = 0;
   bool skipped_ = false;  // The last checkpoint that was due.
   // For checkpoints at places that the plan has not marked.

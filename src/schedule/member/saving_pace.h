@@ -7,18 +7,17 @@
 
 namespace harrow::schedule {
 
-// From the start of one save to that of the next, if the last took the gang `cost`, and it had by
-// then worked on its assignment for `worked`. Saves get a rest between them, which is short beside
+// From the start of one save to that of the next, if the last took `cost`, and the gang had by then
+// worked on its assignment for `worked`. Slow saves get a rest between them, which is short beside
 // that. An assignment's first save gets none, or short ones might never be saved again.
 // One save that a failure has held up starves nothing, and leaves much unsaved. So a very slow one
-// gets a rest only as long as the save before it took, `earlier`. Steady saves thus come to take at
-// most half of the time.
+// gets a rest only by the time that the save before it took, `earlier`.
 inline Seconds time_between_saves(Seconds interval, Seconds cost, Seconds earlier, Seconds worked) {
-  Seconds rest = std::min(cost, earlier);
-  if (cost >= kSlowSave)
-    rest = std::max(rest, std::min(kRestsPerSave * cost, kMostTimeWithARest - cost));
-  rest = std::min(rest, kMostShareOfRest * worked);
-  return rest > Seconds{} ? std::max(interval, cost + rest) : interval;
+  if (cost < kSlowSave || worked == Seconds{}) return interval;
+  const Seconds rest = std::min(kRestsPerSave * cost, kMostShareOfRest * worked);
+  const Seconds latest =
+      std::max(kMostTimeWithARest, cost + kLeastRestPerSave * std::min(cost, earlier));
+  return std::max(interval, std::min(cost + rest, latest));
 }
 
 // A checkpoint that is due waits for a place that is at most half as wide, such as the end of a
