@@ -20,6 +20,7 @@ The three nodes of eight that do not vote, the *outsiders*, were killed. Ten job
 | Fail if every survivor has restarted. | That fails each whole recovery after a power loss, and still misses survivors that were only cut off. |
 | Let any outsider release the voters. | An independent test started a new node for a few seconds. The three that returned had never heard of it. Now it takes one that had joined when the pledge was last given, or the operator's drain of them all. |
 | Take three disks without a note for proof of a pledge. | The same test brought back a replaced node of a cluster of seven. Nodes now also note that their cluster is too small for one. |
+| Give the pledge by the list of live nodes alone. | Crashed voters that were quickly replaced stay on it until their leases end. Five voters could so pledge themselves to dead nodes. A node whose port refuses does not count. |
 | Refuse while three known nodes are absent. | On paper: a cluster of five that has had three nodes replaced would stop for good. |
 
 **Tests.** The two that begin `test_voters_` and end with a recovery, in `tests/test_archive.py`; `Archive.TheVoters…`, `Archive.APledgeLapses…` and `Testimony.*`.

@@ -317,6 +317,12 @@ TEST_F(Archive, ANodeNotesThatItsClusterIsTooSmallForAPledgeUntilItHasOne) {
   EXPECT_EQ(note_of_last_node(), TestimonyKeeper::Note::kNone);
 }
 
+TEST_F(Archive, NoPledgeCountsOnANodeThatHasCrashedButIsStillListed) {
+  nodes_[kVoters].kill();
+  tend_pledge(parts_, voters_(), {});
+  EXPECT_NO_THROW(while_released(ledger_, voters_()));
+}
+
 TEST_F(Archive, APledgeLapsesWhenAnotherNodeGetsAVote) {
   settle();
   std::vector<Address> voters = voters_();

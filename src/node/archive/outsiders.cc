@@ -35,6 +35,24 @@ MaybePledge fitting_pledge(const MaybePledge& given, Ledger& ledger,
   return fitting_pledge(given, peers_of(read_live_nodes(ledger)), voters);
 }
 
+// A voter that has crashed may be replaced before its lease ends, and then looks like an outsider.
+bool enough_outsiders_run(const NodeParts& parts, const std::vector<Address>& voters,
+                          const std::stop_token& stop) {
+  const std::vector<Peer> listed = outsiders_among(staying(sample_peers(parts.ledger)), voters);
+  const auto question = [&](std::size_t i) {
+    return make_call(listed[i].address, AskForTestimony{}, store::kRollCallTimeout);
+  };
+  std::size_t running = listed.size();
+  for (const HttpResult& result : parts.client.send_all(listed.size(), question, stop)) {
+    try {
+      result.check();
+    } catch (const Error& error) {
+      running -= dynamic_cast<const ConnectionRefused*>(&error) != nullptr;
+    }
+  }
+  return running > kSpareParts;
+}
+
 // A node that has first joined since the pledge was given may be unknown to all who rely on that,
 // and so would not be missed in a recovery. Those are spoken for only by one of their own, or by
 // the operator, who retires a node by draining it.
@@ -105,6 +123,7 @@ void tend_pledge(const NodeParts& parts, const std::vector<Address>& voters,
   if (!wanted->is_released()) {
     // It is given again to each node that joins.
     if (wanted == given && revision_of(reads[2]) < revision_of(entry)) return;
+    if (wanted != given && !enough_outsiders_run(parts, voters, stop)) return;
   } else if (wanted == given || (!outsiders_consent(parts, voters, revision_of(entry), stop) &&
                                  given && given->binds(voters))) {
     return;
