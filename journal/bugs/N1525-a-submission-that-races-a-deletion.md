@@ -10,6 +10,8 @@ Found by an independent test of the core. Of 60 submissions within 5 ms of the d
 
 Unless this very call made or found that job, the submission begins again.
 
+A repeat of the *same* request can still get 404, if its job is deleted between the comparison and the reply. That answer is true: the request was that job's, and a 200 would be followed by the same 404. Beginning again there could make a deleted job anew.
+
 ## Test
 
 `test_another_network_that_races_the_deletion_of_its_keys_job_is_not_taken_for_it`.
