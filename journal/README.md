@@ -193,6 +193,8 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [The night with probes](measurements/the-night-with-probes.md) | About 1.6 times the jobs an hour of format 6. |
 | [The sanitizers in format 7](measurements/sanitizers-in-format-7.md) | No report, in a partial run. No crash at 43,000 ended plannings. |
 | [The fixes of format 8](measurements/what-the-fixes-of-format-8-cost.md) | The small night runs at 0.78 of its pace in format 7. |
+| [The soak against known bugs](measurements/the-soak-against-known-bugs.md) | Its new jobs and episodes report five bugs of 92f3e52a, and none on the mended program. |
+| [Tests checked for easing](measurements/tests-checked-for-easing.md) | The eased tests are restored, and every later change to a test has a verdict. |
 
 ## Bugs
 
@@ -536,7 +538,7 @@ N marks one that was found while the others were being fixed, and F one that was
 | [N983](bugs/N983-a-gate-split-by-its-own-option.md) | A weak gate that its own option had split gave 0 for an amplitude of 5e-12 |
 | [N984](bugs/N984-a-moment-without-threads.md) | A moment in which no thread could be started hung nodes for good, or aborted them |
 | [N985](bugs/N985-pythons-exit-removed-kept-data.md) | Python's exit removed a cluster that `down --keep-data` had kept |
-| [N986](bugs/N986-the-bound-leaves-out-tls-and-planning.md) | A node's measured peak can pass a plan's bound, with TLS or while it plans (open) |
+| [N986](bugs/N986-the-bound-leaves-out-tls-and-planning.md) | A node's measured peak can pass a plan's bound while it plans (open) |
 | [N987](bugs/N987-a-test-missed-a-resumption-at-step-0.md) | A test of a hung disk missed a gang that rightly resumed at step 0 |
 | [N988](bugs/N988-lanes-share-a-fault-with-their-check.md) | Tiny samples shared a miscalculation with their check |
 | [N989](bugs/N989-deployment-trials-were-stale.md) | The Slurm trial ran too fast to meet its time limit |
@@ -703,7 +705,46 @@ N marks one that was found while the others were being fixed, and F one that was
 | [N1269](bugs/N1269-leads-on-backups.md) | Smaller holes in backups |
 | [N1270](bugs/N1270-went-on-from-a-partial-backup.md) | The next allocation went on from a backup that lacked a result |
 | [N1271](bugs/N1271-an-empty-cluster-was-backed-up.md) | A task backed up a cluster that was yet to be restored |
-| [N1272](bugs/N1272-an-older-backup-after-a-kill.md) | After a kill, a job with a command goes on from an older backup (open) |
+| [N1272](bugs/N1272-an-older-backup-after-a-kill.md) | After a kill, a job with a command goes on from an older backup |
+| [N1400](bugs/N1400-a-notice-opened-a-cluster-before-its-restore.md) | Slurm's notice opened a cluster before its restore, and its data was then deleted |
+| [N1401](bugs/N1401-recover-was-silent-about-lost-files.md) | `recover` exited with 0 though results were lost with the voters |
+| [N1402](bugs/N1402-two-clusters-damaged-a-backup.md) | Two clusters that backed up to one folder could damage the backup that succeeded |
+| [N1403](bugs/N1403-leads-on-recoveries.md) | Smaller holes in recoveries |
+| [N1404](bugs/N1404-a-newer-backup-in-an-older-cluster.md) | An upgraded node restored a backup of format 8 into a cluster of format 7 |
+| [N1405](bugs/N1405-a-refused-job-failed-the-list.md) | On full disks, a job that was never confirmed failed the list of all jobs |
+| [N1406](bugs/N1406-no-backup-after-a-failed-host.md) | With a failed voter, Slurm's notice was followed by no backup |
+| [N1407](bugs/N1407-a-closed-cluster-takes-its-jobs-for-stalled.md) | A closed cluster takes its running jobs for stalled (open) |
+| [N1408](bugs/N1408-two-jobs-started-from-one-backup.md) | Two Slurm jobs that started together both went on from one backup |
+| [N1409](bugs/N1409-an-interrupted-resumption-never-started.md) | After an interrupted resumption, an allocation on the listed hosts did not start |
+| [N1430](bugs/N1430-what-older-nodes-add-up.md) | A result that an older node adds up keeps that release's faults (open) |
+| [N1431](bugs/N1431-gradient-of-a-sweep.md) | `harrow.jax` gave a wrong gradient for a sweep |
+| [N1432](bugs/N1432-einsum-flushed-a-problem.md) | `einsum` gave 0 for a problem below the range of float32 |
+| [N1433](bugs/N1433-round-ignored-the-error.md) | `round(result)` ignored the error |
+| [N1434](bugs/N1434-a-charge-that-every-site-dropped.md) | A charge that every site had dropped renumbered the states |
+| [N1435](bugs/N1435-an-older-pickle-lost-its-guard.md) | A sweep that the last release had pickled gave out its inexact problems |
+| [N1436](bugs/N1436-an-underflow-passed-for-a-zero.md) | A problem that had underflowed came out as a plain 0 |
+| [N1437](bugs/N1437-a-slope-that-fades.md) | `harrow.jax` raised `Inexact` for the gradient of a local term |
+| [N1438](bugs/N1438-odd-correlations-on-a-tree.md) | Odd `correlations` on a large fermionic tree were refused |
+| [N1439](bugs/N1439-gradient-on-named-sites.md) | A gradient on shuffled sites took for ever unless they were Python integers |
+| [N1440](bugs/N1440-einsum-and-gaussian-tails.md) | `einsum` raised `OverflowError` for a product of Gaussian kernels |
+| [N1460](bugs/N1460-a-suspect-kept-a-job-from-its-turn.md) | A fault that had passed kept a job waiting until a later one ended |
+| [N1461](bugs/N1461-long-steps-kept-a-short-job-waiting.md) | A job with steps of 9 s kept a short one waiting for 95 s |
+| [N1462](bugs/N1462-turns-that-were-not-fair.md) | A user could be left without a share |
+| [N1463](bugs/N1463-lost-work-looked-done.md) | A job that had lost its work was taken to be nearly done |
+| [N1464](bugs/N1464-a-cancelled-job-acquitted-a-suspect.md) | A cancelled job acquitted a suspect |
+| [N1465](bugs/N1465-too-many-loans-for-one-transaction.md) | The allocator could not change thousands of loans at once |
+| [N1480](bugs/N1480-a-late-layout-gave-up-on-what-fits.md) | After its deadline, a layout gave up on an order that fits |
+| [N1481](bugs/N1481-one-futile-search-ended-planning.md) | One futile search ended planning, though the plan was far too dear (open in part) |
+| [N1482](bugs/N1482-saves-took-most-of-the-time.md) | Saves take most of the time if the interval is shorter than they are (open) |
+| [N1483](bugs/N1483-limits-of-an-overloaded-host.md) | On an overloaded host, jobs stand still and gangs break (open) |
+| [N1520](bugs/N1520-a-recovering-network-breaks-a-gang.md) | A slow network broke a gang at the moment that it recovered |
+| [N1521](bugs/N1521-audits-miss-a-fault-in-a-small-entry.md) | An audit missed a fault in a small entry, and the wrong number was called proved |
+| [N1522](bugs/N1522-watches-that-repeat-or-skip.md) | A watch could repeat old changes, or leave some out for ten minutes |
+| [N1523](bugs/N1523-etcds-limits-had-no-margin.md) | etcd refused a transaction that was within the ledger's limits |
+| [N1524](bugs/N1524-a-failed-read-of-a-neighbour.md) | Every failed read of a neighbour's memory was reported as a member that had left |
+| [N1525](bugs/N1525-a-submission-that-races-a-deletion.md) | A new network was taken for the job whose deletion freed its key |
+| [N1526](bugs/N1526-a-port-that-a-dying-node-still-holds.md) | A node that was started on a new folder, just after a kill, exited |
+| [N1527](bugs/N1527-a-notice-during-a-save.md) | A gang that gets notice during a save stops on that save (open) |
 
 ## Older names
 
