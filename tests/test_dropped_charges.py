@@ -6,7 +6,6 @@ import quimb.tensor as qtn
 import symmray as sr
 
 import harrow
-from harrow.symmetry.sites import whole_bases
 
 from .test_symmray import assert_close
 
@@ -76,90 +75,6 @@ def test_configurations_keep_their_numbers(states):
     samples = harrow.sample(full, 20, seed=1)
     assert samples[:, 0].all() and np.array_equal(harrow.sample(pruned, 20, seed=1), samples)
     assert_close(harrow.amplitudes(pruned, samples).value, harrow.amplitudes(full, samples).value)
-
-
-EMPTY, UP, DOWN, BOTH = (0, 0), (0, 1), (1, 0), (1, 1)
-
-
-def sites(*charges):
-    return {site: dict.fromkeys(own, 1) for site, own in enumerate(charges)}
-
-
-@pytest.mark.parametrize(
-    "listed, whole",
-    [
-        (sites([0], [1]), sites([0, 1], [0, 1])),
-        (sites([1], [-1, 1]), sites([-1, 1], [-1, 1])),
-        (sites([DOWN], [EMPTY, UP, DOWN]), sites(*[[EMPTY, UP, DOWN]] * 2)),
-        (sites([0, 1], [0, 1, 2]), sites(*[[0, 1, 2]] * 2)),
-        (sites([-1, 1], [-2, 0, 2]), None),
-        (sites([-1, 1], [-3, -1, 1, 3]), None),
-        (sites(*[[EMPTY, UP, DOWN]] * 2), None),
-        (sites(*[[(0, 0), (1, -1), (1, 1), (2, 0)]] * 2), None),
-        (sites(*[[(0, 0), (1, 0), (1, 1), (2, 1)]] * 2), None),
-        ({0: {0: 1, 1: 1}, 1: {0: 1, 1: 2, 2: 1}}, None),
-    ],
-)
-def test_a_sites_basis_is_that_of_its_kind(listed, whole):
-    assert whole_bases(listed) == (whole or listed)
-
-
-@pytest.mark.parametrize(
-    "listed",
-    [
-        sites([EMPTY, UP], [DOWN, BOTH]),
-        sites([0, 1], [2, 3]),
-        sites([0], [0]),
-        sites([1], [1]),
-        sites([UP, DOWN], [EMPTY, UP, DOWN, BOTH]),
-        sites([-1, 1], [-1, 0, 1]),
-        sites([UP], [DOWN]),
-        sites([0, 1], [1, 2]),
-        sites([UP], [UP, DOWN, BOTH]),
-        sites([UP, DOWN], [UP, DOWN]),
-        sites([EMPTY, BOTH], [EMPTY, BOTH]),
-        sites([1, 2], [1, 2]),
-        sites([0, 2], [0, 2]),
-        sites(*[[(0, 2), (1, 1), (2, 0)]] * 2),
-        sites(*[[(0, 0), (2, 1)]] * 2),
-    ],
-)
-def test_a_basis_that_no_site_shows_is_not_guessed(listed):
-    with pytest.raises(harrow.Refused, match="symmray drops unused"):
-        whole_bases(listed)
-
-
-def singlet(first, second):
-    """One electron of each spin, on two sites that list those charges."""
-    bond = sr.BlockIndex({UP: 1, DOWN: 1})
-    tensors = []
-    for site, charges in enumerate((first, second)):
-        spins = [UP, DOWN][:: 1 - 2 * site]
-        array = sr.U1U1Array(
-            (bond if site else bond.conj(), sr.BlockIndex(dict.fromkeys(charges, 1))),
-            charge=BOTH if site else EMPTY,
-            blocks={pair: np.ones((1, 1)) for pair in zip((UP, DOWN), spins, strict=True)},
-        )
-        tensors.append(qtn.Tensor(array, ["bond", f"k{site}"], f"I{site}"))
-    return qtn.TensorNetwork(tensors).view_as(
-        qtn.TensorNetworkGenVector, sites=(0, 1), site_tag_id="I{}", site_ind_id="k{}"
-    )
-
-
-@pytest.mark.parametrize("pruned", [[0], [0, 1]], ids=["like Kondo's", "like Heisenberg's"])
-def test_a_hubbard_state_that_has_become_another_models_is_not_renumbered(pruned):
-    hubbard = [EMPTY, UP, DOWN, BOTH]
-    state = singlet(hubbard, hubbard)
-    assert set(map(tuple, harrow.sample(state, 20))) == {(1, 2), (2, 1)}
-    for site in pruned:
-        state[site].modify(data=state[site].data.sync_charges())
-    other = singlet(*([UP, DOWN] if site in pruned else hubbard for site in (0, 1)))
-    for site in 0, 1:  # So no rule could give both their own numbers.
-        assert repr(state[site].data.to_pytree()) == repr(other[site].data.to_pytree())
-    with pytest.raises(harrow.Refused, match="symmray drops unused"):
-        harrow.sample(state, 1)
-    with pytest.raises(harrow.Refused, match="symmray drops unused"):
-        harrow.amplitudes(state, [(1, 1)])
 
 
 @pytest.mark.parametrize("fermionic", [False, True])

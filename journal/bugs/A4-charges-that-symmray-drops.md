@@ -14,7 +14,7 @@ The two ends of a bond may list different charges. We made each tensor dense in 
 
 We first meant to take the union of all sites. That numbers a Hubbard Néel state 0 and 1, where it was 1 and 2, so a union must now count from zero without a gap.
 
-Our second try numbered every site like one that lists more. An independent test showed that this renumbers a spin 1/2 beside a spin 3/2, which had been right. So only a site with one charge is renumbered, and other doubts are refused. A second test added disjoint sets of particle numbers to those.
+Our second try numbered every site like one that lists more. An independent test showed that this renumbers a spin 1/2 beside a spin 3/2, which had been right. So a site is renumbered only if it has one charge, or charges that no model gives a site, and other doubts are refused. A second test added disjoint sets of particle numbers to those.
 
 A charge that all sites have dropped is [N1434](N1434-a-charge-that-every-site-dropped.md).
 
@@ -24,4 +24,4 @@ A charge that all sites have dropped is [N1434](N1434-a-charge-that-every-site-d
 
 ## Cost
 
-One small tensor for each end that lacks a charge, in jobs with environments. `sample` and `amplitudes` refuse Kondo lattices and staggered charges, which look like pruned states, until every site lists the same charges.
+One small tensor for each end that lacks a charge, in jobs with environments. `sample` and `amplitudes` refuse states that look like pruned ones, such as most Kondo lattices, until every site lists the same charges.

@@ -1,24 +1,46 @@
 # N1434. A charge that every site had dropped renumbered the states
 
 Left over from [A4](A4-charges-that-symmray-drops.md). A Hubbard state with one electron on each site was sampled as 1 and 2, and as 0 and 1 once symmray had dropped the unused charges.
+The first fix then refused valid states, as an independent test showed: Kondo lattices, staggered charges, and spins written as (0, 1) and (1, 0), or as 1 and 3 of Z4.
 
 ## Cause
 
-All sites agreed, so their basis was taken to be whole.
+All sites agreed, so their basis was taken to be whole. An index keeps no record of what it has dropped.
 
 ## Fix
 
-Charges that read as numbers of particles must count from 0 without a gap. Otherwise `sample` and `amplitudes` refuse the state, and name the cause. The first rule missed pairs of numbers that reach 2, as an independent test showed.
+[The manual](../../docs/symmetry.md#the-numbers-of-a-sites-states) has the rule. Two facts about symmray 0.5 give evidence beyond the lists of charges (`symmetry/evidence.py`):
 
-We looked for a way to take the valid states that look the same, such as Kondo lattices and staggered charges. There is none: the test shows a pruned Hubbard state and a Kondo state whose arrays are equal in every field.
-An index's `linearmap` is cleared when a charge is dropped, but is built again whenever it is read.
+- `tensordot` and `sync_charges` drop the unused charges of *all* indices, and a split's new bond has none. So neither has made an array with an unused charge on each bond.
+- Without an operator, a site loses only the charges that its bonds forbid. So staggered sites whose bonds allow each other's charges were built so.
 
-A spin that has lost the same opposite charges, or its 0, on every site is a smaller spin, and keeps the numbers of `to_dense()`. To refuse that would refuse every spin 1/2.
+We made 12,188 small states of 25 models, new or after gates, projections and truncations. A quarter began as product states, and about half of the models were chosen for being ambiguous.
+
+| rule | right | refused | numbered as another model |
+|---|---|---|---|
+| Numbers of particles must count from 0 (the first fix) | 4,648 | 7,111 | 429 |
+| **Also spins, parts of a listed basis, and the evidence** | 6,690 | 5,063 | 435 |
+| Also symmray's Hubbard basis for all fermions that fit it, and ±1 in Z3 | 6,876 | 4,481 | 831 |
+
+Of the 1,500 new states, 600 were refused and now 88 are. Most of the 435 are product states, or nearly, of models with two kinds of site. A Néel state of one kind has the same arrays.
+
+## What has no cure
+
+A function of the state cannot give two answers for equal arrays. The tests show two such pairs.
+
+- A pruned Hubbard state equals a Kondo state. Both are in use, so both are refused once a gate or `compress()` has touched them.
+- A spin 3/2 that has lost ±3 equals a spin 1/2, down to its pickled bytes. To refuse it would refuse every spin 1/2, so it keeps the numbers of `to_dense()`.
+
+## Attempts that failed
+
+- An index's `linearmap` is cleared when a charge is dropped. But most new indices have none, and it is built again whenever it is read.
+- An unused charge on *any* bond, as the sign of a new array, renumbered 9 states: a truncation leaves such charges.
+- Equal bonds throughout, or the constructors' labels, had no such error in the trials, but no argument either.
 
 ## Test
 
-`test_a_hubbard_state_that_has_become_another_models_is_not_renumbered` and `test_a_basis_that_no_site_shows_is_not_guessed`.
+`tests/test_site_bases.py`. `test_a_spin_that_has_lost_its_outer_charges_keeps_its_numbers` is expected to fail.
 
 ## Cost
 
-Spins that are written with the charges (0, 1) and (1, 0) are refused until their sites list (0, 0) too. So are those with 1 and 3 of Z4, until they list 0 and 2.
+Bosons of two species that have only (0, 1) and (1, 0) left on every site are numbered as spins, and so is a Z4 clock with only 1 and 3.

@@ -25,6 +25,7 @@ from .arrays import (
     own_states,
 )
 from .drawing import draw
+from .evidence import evidence_of
 from .fermions import legs_of, open_legs, permutation_signs
 from .networks import plain_network
 from .sites import whole_bases
@@ -60,7 +61,7 @@ class SymmetricState:
         listed = {site: one.sizes for site, one in zip(sites, self._bases_of(sites), strict=True)}
         whole._bases = self._bases | {
             state.site_ind(site): Basis(sizes, self._example.symmetry)
-            for site, sizes in whole_bases(listed).items()
+            for site, sizes in whole_bases(listed, evidence_of(state, self._example)).items()
         }
         return whole
 
