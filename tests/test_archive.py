@@ -1,6 +1,7 @@
 """Whatever was confirmed to a client outlasts all five voters."""
 
 import contextlib
+import functools
 import os
 import shutil
 import signal
@@ -158,6 +159,33 @@ def test_the_archive_keeps_to_full_disks_off_the_voters_and_recover_fails_if_it_
             shutil.rmtree(Path(node["data"], "store", "archive"))
         done = run_command("recover", "--dir", cluster.directory, "--accept-the-risk")
         assert done.returncode == 1 and "could not be restored" in done.stderr
+
+
+def test_inputs_and_results_outlast_the_voters_though_no_other_disk_has_room_in_its_budget():
+    with harrow.LocalCluster(nodes=10, memory="64MiB", disk=DISK) as cluster:
+        voters, others = split_by_vote(cluster)
+        for node in others:
+            fill(node)
+            place = cluster.layout["nodes"].index(node)
+            upload = functools.partial(request, cluster, "POST", "/v1/jobs", node=place)
+            eventually(lambda upload=upload: "no room" in upload(content=bytes(100_000)).text)
+        client = harrow.connect([node["address"] for node in voters], cluster.token)
+        large = product(client, "ab")
+        large.result(PATIENCE_SECONDS)
+        unfinished = submit_endless_job(client)
+
+        holders = [node for node in others if Path(node["data"], "store/ending", large.id).exists()]
+        assert holders
+        drain = f"/v1/nodes/{holders[0]['id']}/drain"
+        eventually(lambda: request(cluster, "POST", drain).json().get("safe_to_stop"))
+        shutil.rmtree(Path(holders[0]["data"], "store", "blobs"))
+
+        destroy(voters)
+        done = run_command("recover", "--dir", cluster.directory, "--accept-the-risk")
+        assert done.returncode == 0, done.stderr
+        assert status_for(cluster, cluster.token, f"/v1/jobs/{unfinished.id}") == 200
+        result = cluster.client().job(large.id).result(PATIENCE_SECONDS)
+        np.testing.assert_array_equal(result.value, np.outer(VECTOR, VECTOR))
 
 
 def split_by_vote(cluster: harrow.LocalCluster) -> tuple[list[dict], list[dict]]:

@@ -16,6 +16,7 @@
 #include "node/api/usage_api.h"
 #include "node/archive/archivist.h"
 #include "node/archive/holdings.h"
+#include "node/archive/outsiders.h"
 #include "node/backup/adder.h"
 #include "node/backup/service.h"
 #include "node/care/collector.h"
@@ -221,7 +222,13 @@ struct Node::Parts {
       server, {.encrypted = config.trust != nullptr, .host = config.tcp_only ? "" : config.host}};
   GangMemory gang_memory{gang_allowance(config.memory_cap)};
   Disk disk{config.data / "store", config.disk_budget, config.secret};
-  BlobStore blobs{self, disk, server, client, [this] { return ledger_service.voters(); }};
+  BlobStore blobs{
+      self,
+      disk,
+      server,
+      client,
+      [this] { return ledger_service.voters(); },
+      [this] { return archive::seem_pledged(ledger_service.ledger(), ledger_service.voters()); }};
   CaptureStore captures{self, disk, server, client};
   const NodeParts shared{.ledger = ledger_service.ledger(),
                          .server = server,

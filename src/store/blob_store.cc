@@ -12,6 +12,7 @@
 #include "store/scrubber.h"
 #include "store/spare_room.h"
 #include "store/transfer/blob_download.h"
+#include "store/transfer/off_voters.h"
 #include "store/transfer/routes.h"
 #include "store/transfer/spread.h"
 #include "store/tunables.h"
@@ -24,7 +25,7 @@ namespace {
 constexpr char kJobHeader[] = "harrow-job";
 // "result", or "other".
 constexpr char kKindHeader[] = "harrow-kind";
-// With any value, on a file of the archive that has found no room within the budgets.
+// With any value, on a file that has found no room off the voters within the budgets.
 constexpr char kBeyondBudgetHeader[] = "harrow-beyond-budget";
 // A smaller file of the archive needs no such header. That of most jobs is.
 constexpr Bytes kUnbudgetedBytes = 16 * KiB;
@@ -52,6 +53,16 @@ Blob blob_named_by(const HttpRequest& request) {
           Digest::from_hex(request.parameter("digest")), request.content_length.value_or(0)};
 }
 
+// Without its body.
+HttpCall upload_to(const Peer& peer, const Blob& blob, bool beyond_budget) {
+  HttpCall call{.to = peer.address,
+                .method = "PUT",
+                .target = store::blob_target(peer.id, blob),
+                .headers = {{kJobHeader, blob.job.value}}};
+  if (beyond_budget) call.headers.emplace(kBeyondBudgetHeader, "yes");
+  return call;
+}
+
 bool has_node(const std::vector<Peer>& peers, const NodeId& id) {
   return std::ranges::find(peers, id, &Peer::id) != peers.end();
 }
@@ -68,11 +79,13 @@ std::vector<Peer> live_holders(const StoredBlob& stored, const std::vector<Peer>
 }  // namespace
 
 BlobStore::BlobStore(Peer self, Disk& disk, HttpServer& server, HttpClient& client,
-                     std::function<std::vector<Address>()> voters)
+                     std::function<std::vector<Address>()> voters,
+                     std::function<bool()> voters_are_pledged)
     : self_(std::move(self)),
       disk_(disk),
       client_(client),
       voters_(std::move(voters)),
+      voters_are_pledged_(std::move(voters_are_pledged)),
       downloads_(std::make_shared<store::Downloads>()),
       scrubber_(std::make_unique<store::Scrubber>(std::bind_front(&BlobStore::scrub, this))) {
   add_routes(server);
@@ -80,33 +93,42 @@ BlobStore::BlobStore(Peer self, Disk& disk, HttpServer& server, HttpClient& clie
 
 BlobStore::~BlobStore() = default;
 
+std::vector<Peer> BlobStore::with_votes(std::vector<Peer> peers) const {
+  const std::vector<Address> voters = voters_ ? voters_() : std::vector<Address>();
+  for (Peer& peer : peers) peer.voter |= std::ranges::count(voters, peer.address) > 0;
+  return peers;
+}
+
+bool BlobStore::is_alone_off_voters(const std::vector<Peer>& holders) const {
+  return !with_votes({self_}).front().voter &&
+         std::ranges::all_of(with_votes(holders), &Peer::voter);
+}
+
 // Chooses three holders, from `confirmed` if their places allow, and sends the others `copy_to`.
 // Each may be silent for `usually`, and at most for `at_most`, besides the time to answer at all.
-std::vector<NodeId> BlobStore::make_copies(const Blob& blob,
-                                           const std::function<HttpCall(const Peer&)>& copy_to,
+std::vector<NodeId> BlobStore::make_copies(const Blob& blob, BlobKind kind, const CopyTo& copy_to,
                                            Seconds usually, Seconds at_most,
                                            const std::vector<Peer>& confirmed,
                                            const std::vector<Peer>& live, std::stop_token stop,
                                            const std::function<std::vector<Peer>()>& all_live) {
   const auto request = [&](std::size_t, const Peer& peer) -> std::optional<HttpCall> {
     if (has_node(confirmed, peer.id)) return std::nullopt;
-    return copy_to(peer);
+    return copy_to(peer, false);
   };
-  const std::vector<Address> voters = voters_ ? voters_() : std::vector<Address>();
-  const auto marked = [&](std::vector<Peer> peers) {
-    for (Peer& peer : peers) peer.voter |= std::ranges::count(voters, peer.address) > 0;
-    return peers;
-  };
-  store::SpreadTask task{kBlobCopies, marked(store::in_random_order(live, confirmed)), request,
+  store::SpreadTask task{kBlobCopies, with_votes(store::in_random_order(live, confirmed)), request,
                          store::kBlobPatience + usually, store::kGiveUpAfter + at_most};
   task.is_in_archive = is_in_archive(blob.job);
-  if (all_live) task.all_candidates = [&] { return marked(all_live()); };
-  store::SpreadResult result = store::spread(client_, task, std::move(stop));
+  if (all_live) task.all_candidates = [&] { return with_votes(all_live()); };
+  store::SpreadResult result = store::spread(client_, task, stop);
   if (result.holders.empty()) {
     throw Unavailable("cannot store {} on {} nodes: {} of {} failed ({})", format_bytes(blob.size),
-                      kBlobCopies, result.failed.size(), result.candidates, result.last_error);
+                      kBlobCopies, result.failed.size(), result.candidates.size(),
+                      result.last_error);
   }
-  return std::move(result.holders);
+  if (kind == BlobKind::kRecomputable) return std::move(result.holders);
+  const auto beyond_budget = [&](const Peer& peer) { return copy_to(peer, true); };
+  return store::with_one_off_voters(client_, task, result, beyond_budget, voters_are_pledged_,
+                                    std::move(stop));
 }
 
 std::vector<LocalBlob> list_archive_in(const Path& store) {
@@ -136,11 +158,14 @@ void BlobStore::add_routes(HttpServer& server) {
   // Deleting a job is how a full disk gets room, and is confirmed only once it is archived.
   upload.open_upload = [this, spare,
                         within_budget = upload.open_upload](const HttpRequest& request) {
-    const bool may_go_beyond = request.headers.contains(kBeyondBudgetHeader) ||
-                               request.content_length.value_or(UINT64_MAX) <= kUnbudgetedBytes;
-    if (!may_go_beyond || !is_in_archive({request.parameter("job")})) return within_budget(request);
+    const bool is_archive = is_in_archive({request.parameter("job")});
+    const std::optional<Bytes>& size = request.content_length;
+    const bool may_go_beyond =
+        request.headers.contains(kBeyondBudgetHeader) || (is_archive && size <= kUnbudgetedBytes);
+    if (!size || !may_go_beyond) return within_budget(request);
     store::check_addressee({request.parameter("node")}, self_.id);
-    spare->make_room_for(request.content_length.value_or(0));
+    if (!is_archive) return disk_.create_scratch(*size, Disk::Need::kBeyondBudget);
+    spare->make_room_for(*size);
     return File::create(disk_.scratch_path());
   };
   server.route(upload, [this](const HttpRequest& request) {
@@ -218,17 +243,15 @@ StoredBlob BlobStore::put(const JobId& job, const Path& path, const std::vector<
   } catch (const Unavailable& error) {
     spdlog::warn("this node keeps no copy of a file of job {}: {}", job, error.what());
   }
-  const auto upload = [&](const Peer& peer) {
-    return HttpCall{.to = peer.address,
-                    .method = "PUT",
-                    .target = store::blob_target(peer.id, blob),
-                    .headers = {{kJobHeader, blob.job.value},
-                                {kKindHeader, kind == BlobKind::kResult ? "result" : "other"}},
-                    .source = content};
+  const auto upload = [&](const Peer& peer, bool beyond_budget) {
+    HttpCall call = upload_to(peer, blob, beyond_budget);
+    call.headers.emplace(kKindHeader, kind == BlobKind::kResult ? "result" : "other");
+    call.source = content;
+    return call;
   };
   const Seconds syncing = store::disk_time(blob.size);
-  return {blob,
-          make_copies(blob, upload, syncing, syncing, confirmed, live, std::move(stop), all_live)};
+  return {blob, make_copies(blob, kind, upload, syncing, syncing, confirmed, live, std::move(stop),
+                            all_live)};
 }
 
 StoredBlob BlobStore::put_bytes(const JobId& job, const std::string& bytes,
@@ -237,16 +260,16 @@ StoredBlob BlobStore::put_bytes(const JobId& job, const std::string& bytes,
                                 std::stop_token stop) {
   const Blob blob{job, digest(bytes_of(bytes)), bytes.size()};
   bool beyond_budget = false;
-  const auto upload = [&](const Peer& peer) {
-    HttpCall call{.to = peer.address,
-                  .method = "PUT",
-                  .target = store::blob_target(peer.id, blob),
-                  .headers = {{kJobHeader, job.value}},
-                  .body = bytes};
-    if (beyond_budget) call.headers.emplace(kBeyondBudgetHeader, "yes");
+  const auto upload = [&](const Peer& peer, bool is_last_resort) {
+    HttpCall call = upload_to(peer, blob, beyond_budget || is_last_resort);
+    call.body = bytes;
     return call;
   };
-  const auto send = [&] { return make_copies(blob, upload, {}, {}, {}, live, stop, all_live); };
+  // The archive's writer judges its holders itself.
+  const BlobKind kind = is_in_archive(job) ? BlobKind::kRecomputable : BlobKind::kOther;
+  const auto send = [&] {
+    return make_copies(blob, kind, upload, {}, {}, {}, live, stop, all_live);
+  };
   if (is_in_archive(job) && blob.size > kUnbudgetedBytes) {
     try {
       std::vector<NodeId> holders = send();
@@ -260,6 +283,13 @@ StoredBlob BlobStore::put_bytes(const JobId& job, const std::string& bytes,
   }
   std::vector<NodeId> holders = send();
   return {blob, std::move(holders)};
+}
+
+void BlobStore::keep_bytes(const JobId& job, const std::string& bytes) {
+  File file = File::create(disk_.scratch_path());
+  const store::Discarder discarder(file.path());
+  file.write(0, bytes_of(bytes));
+  keep({job, digest(bytes_of(bytes)), bytes.size()}, file);
 }
 
 std::optional<Path> BlobStore::find(const Blob& blob) {
@@ -319,13 +349,13 @@ BodySource BlobStore::read_from_holders(const StoredBlob& stored, const std::vec
 
 // A copy that is here could not be read. It stays until there is a good one to take its place.
 Path BlobStore::download_copy(const Blob& blob, const store::BlobSources& sources,
-                              std::stop_token stop) {
+                              std::stop_token stop, Disk::Need need) {
   std::error_code ignored;
   const bool replaces = std::filesystem::exists(path_of(blob), ignored);
   const bool was_damaged = has_damaged(blob);
   if (was_damaged) make_room_for(blob, sources.in_order, stop);
   const Path path = replaces || was_damaged ? disk_.scratch_path() : path_of(blob);
-  store::download(client_, disk_, *downloads_, blob, sources, path, std::move(stop));
+  store::download(client_, disk_, *downloads_, blob, sources, path, std::move(stop), need);
   if (path == path_of(blob)) return path;
   const store::Discarder discarder(path);
   File file = File::open(path);
@@ -390,7 +420,7 @@ MissingCopies BlobStore::look_for_copies(const std::vector<StoredBlob>& blobs,
 }
 
 std::vector<NodeId> BlobStore::repair(const StoredBlob& stored, const std::vector<Peer>& live,
-                                      std::stop_token stop) {
+                                      std::stop_token stop, BlobKind kind) {
   const Blob& blob = stored.blob;
   const auto began = Clock::now();
   const HoldersWord word = ask_holders(stored, live, stop);
@@ -416,8 +446,9 @@ std::vector<NodeId> BlobStore::repair(const StoredBlob& stored, const std::vecto
   }
 
   TakeCopies order{.copies = {{blob, store::in_random_order(sources)}}};
-  const auto order_copy = [&](const Peer& peer) {
+  const auto order_copy = [&](const Peer& peer, bool beyond_budget) {
     order.node = peer.id;
+    order.copies.front().beyond_budget = beyond_budget;
     return make_call(peer.address, order, store::kLongestTransfer);
   };
   const auto may_be_safe_to_stop = [&](const Peer& peer) {
@@ -428,7 +459,7 @@ std::vector<NodeId> BlobStore::repair(const StoredBlob& stored, const std::vecto
   std::erase_if(confirmed, may_be_safe_to_stop);
   const Seconds at_disk_rate = store::disk_time(blob.size);
   const StoredBlob repaired{
-      blob, make_copies(blob, order_copy, 2 * at_disk_rate,
+      blob, make_copies(blob, kind, order_copy, 2 * at_disk_rate,
                         2 * at_disk_rate + Seconds(blob.size / store::kTrickleRate), confirmed,
                         places, stop)};
   // A copy that has waited long for the others may have been collected, since no record names it.
@@ -446,10 +477,12 @@ TakeCopies::Reply BlobStore::take_copies(const std::vector<TakeCopies::Copy>& co
   const auto began = Clock::now();
   TakeCopies::Reply errors;
   std::vector<Blob> taken;
-  for (const auto& [blob, sources] : copies) {
+  for (const auto& [blob, sources, beyond_budget] : copies) {
+    const Disk::Need need = beyond_budget ? Disk::Need::kBeyondBudget : Disk::Need::kEssential;
     std::string& why_not = errors.emplace_back();
     try {
-      if (!verify(blob) || scrubber_->failed_last_read(blob)) download_copy(blob, {sources}, stop);
+      if (!verify(blob) || scrubber_->failed_last_read(blob))
+        download_copy(blob, {sources}, stop, need);
       if (!check_on_disk(blob)) throw Corrupt("its disk has damaged a copy of {} bytes", blob.size);
       taken.push_back(blob);
     } catch (const Error& error) {

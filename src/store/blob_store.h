@@ -38,7 +38,8 @@ struct Blob {
 };
 
 // A result's holders note that it is one before the ledger can name it: see was_sent_result().
-enum class BlobKind { kResult, kOther };
+// Only what can be made again may lie on voters alone: see transfer/off_voters.h.
+enum class BlobKind { kResult, kRecomputable, kOther };
 
 struct StoredBlob {
   Blob blob;
@@ -83,8 +84,11 @@ struct TakeCopies {
   using Reply = std::vector<std::string>;
 
   struct Copy {
+    static constexpr std::size_t kFirstFields = 2;
+
     Blob blob;
     std::vector<Peer> sources;  // In the order in which to try them.
+    bool beyond_budget = false;
   };
 
   NodeId node;
@@ -95,8 +99,10 @@ class BlobStore {
  public:
   // Adds its routes, so before server.start(). Stop the server before destroying this.
   // `voters` gives the addresses of the voters' nodes, as far as this node knows them.
+  // `voters_are_pledged` tells whether they may confirm nothing alone: see docs/archive.md.
   BlobStore(Peer self, Disk& disk, HttpServer& server, HttpClient& client,
-            std::function<std::vector<Address>()> voters = {});
+            std::function<std::vector<Address>()> voters = {},
+            std::function<bool()> voters_are_pledged = {});
   ~BlobStore();
 
   // Takes over `file`, which is on the store's disk (Disk::scratch_path). Returns once three nodes
@@ -111,6 +117,9 @@ class BlobStore {
   // archive goes beyond the budgets of `live` sooner than to other nodes, or nowhere.
   StoredBlob put_bytes(const JobId& job, const std::string& bytes, const std::vector<Peer>& live,
                        const std::function<std::vector<Peer>()>& all_live, std::stop_token stop);
+
+  // Syncs them on this node alone, whatever its budget.
+  void keep_bytes(const JobId& job, const std::string& bytes);
 
   // The path of a checked local copy, if there is one.
   std::optional<Path> find(const Blob& blob);
@@ -155,7 +164,10 @@ class BlobStore {
   // that hold it now. Runs on any node, and no byte passes through that one. Throws Unavailable if
   // it cannot. A node that is being drained may remain a holder, but never becomes one.
   std::vector<NodeId> repair(const StoredBlob& stored, const std::vector<Peer>& live,
-                             std::stop_token stop = {});
+                             std::stop_token stop = {}, BlobKind kind = BlobKind::kOther);
+
+  // Whether all these vote, while this node does not.
+  bool is_alone_off_voters(const std::vector<Peer>& holders) const;
 
   // Reads the local copy through, perhaps from the page cache. One that is damaged on the disk too
   // is set aside, where it counts as missing, but comes back if it is ever read rightly. Does not
@@ -183,6 +195,8 @@ class BlobStore {
   void remove_damaged_except(const Blob& blob);
 
  private:
+  using CopyTo = std::function<HttpCall(const Peer&, bool beyond_budget)>;
+
   Path folder_of(const JobId& job) const;
   Path path_of(const Blob& blob) const;
   Path path_of_damaged(const Blob& blob) const;
@@ -191,15 +205,16 @@ class BlobStore {
   void add_routes(HttpServer& server);
   void keep(const Blob& blob, File& file);
   void note_result(const JobId& job);
-  Path download_copy(const Blob& blob, const store::BlobSources& sources, std::stop_token stop);
+  Path download_copy(const Blob& blob, const store::BlobSources& sources, std::stop_token stop,
+                     Disk::Need need = Disk::Need::kEssential);
   bool confirm(const Blob& blob);
   bool check_on_disk(const Blob& blob);
   void sync(const std::vector<Blob>& blobs);
   bool scrub(const Blob& blob);
   std::optional<bool> look_for(const Blob& blob, bool scrub_is_due);
   TakeCopies::Reply take_copies(const std::vector<TakeCopies::Copy>& copies, std::stop_token stop);
-  std::vector<NodeId> make_copies(const Blob& blob,
-                                  const std::function<HttpCall(const Peer&)>& copy_to,
+  std::vector<Peer> with_votes(std::vector<Peer> peers) const;
+  std::vector<NodeId> make_copies(const Blob& blob, BlobKind kind, const CopyTo& copy_to,
                                   Seconds usually, Seconds at_most,
                                   const std::vector<Peer>& confirmed, const std::vector<Peer>& live,
                                   std::stop_token stop,
@@ -212,6 +227,7 @@ class BlobStore {
   Disk& disk_;
   HttpClient& client_;
   const std::function<std::vector<Address>()> voters_;
+  const std::function<bool()> voters_are_pledged_;
   const std::shared_ptr<store::Downloads> downloads_;
   // So that removing a damaged or surplus copy cannot hit one that a repair has just counted on.
   std::mutex renaming_;

@@ -122,7 +122,7 @@ void Disk::allocate(File& file, Bytes size, Need need) const {
 }
 
 Bytes Disk::kept_from(Need need) const {
-  return need == Need::kEssential ? 0 : essential_reserve(budget_);
+  return need == Need::kRecomputable ? essential_reserve(budget_) : 0;
 }
 
 Bytes essential_reserve(Bytes budget) {
@@ -143,8 +143,8 @@ void Disk::grow_upload(Bytes written, Bytes more) {
 }
 
 void Disk::take_room(Bytes size, Need need) {
-  require_room(size, kept_from(need));
-  room_ -= size;
+  if (need != Need::kBeyondBudget) require_room(size, kept_from(need));
+  room_ = what_is_left(room_, size);
 }
 
 void Disk::require_room(Bytes size, Bytes reserve) {

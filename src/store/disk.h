@@ -51,8 +51,9 @@ class Disk {
   // or gives it to a store.
   Path scratch_path();
 
-  // What can be recomputed may not take the last of the budget.
-  enum class Need { kEssential, kRecomputable };
+  // What can be recomputed may not take the last of the budget. A file's only copy off the voters
+  // may go beyond the budget, though not into the file system's reserve.
+  enum class Need { kEssential, kRecomputable, kBeyondBudget };
 
   // A name for a file of `size` bytes, or the file itself. Both throw Unavailable, with the
   // figures, if there is no room. Only the file holds its room against other processes.

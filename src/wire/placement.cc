@@ -20,6 +20,14 @@ Crowding crowding_in_archive(const Peer& place, std::span<const Peer* const> oth
   return crowding;
 }
 
+bool may_fail_together(const std::vector<Peer>& some, const std::vector<Peer>& all) {
+  const auto share = [&](std::string Peer::*place) {
+    const auto is_there = [&](const Peer& peer) { return peer.*place == some.front().*place; };
+    return std::ranges::all_of(some, is_there) && !std::ranges::all_of(all, is_there);
+  };
+  return some.size() <= kSpareParts || share(&Peer::host) || share(&Peer::rack);
+}
+
 PlacementLimit::PlacementLimit(std::span<const Peer> nodes) {
   const auto first = std::ranges::find(nodes, false, &Peer::draining);
   for (const Peer& node : nodes) {

@@ -30,6 +30,10 @@ Crowding crowding_of(const Peer& place, std::span<const Peer* const> others, std
 // The same for a copy of a file of the archive.
 Crowding crowding_in_archive(const Peer& place, std::span<const Peer* const> others);
 
+// Whether the cluster of `all` must go on after losing `some` at once: they are at most two, or
+// share a host or a rack that is not the only one.
+bool may_fail_together(const std::vector<Peer>& some, const std::vector<Peer>& all);
+
 // The limit of two parts to a rack and to a host, as far as there is more than one of each.
 class PlacementLimit {
  public:

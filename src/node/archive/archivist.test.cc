@@ -196,16 +196,6 @@ TEST_F(Archive, ARestoredJobWhoseResultWasOnlyOnTheVotersIsFoundOut) {
   EXPECT_EQ(find_lost_files(parts_, found.last_key).last_key, "");
 }
 
-// A known issue: such a result is lost with the voters.
-TEST_F(Archive, ButAResultIsStoredThoughOnlyVotersTakeIt) {
-  std::vector<Peer> peers = nodes_.peers();
-  for (Peer& peer : std::span(peers).first(kVoters)) peer.voter = true;
-  for (std::size_t node = kVoters; node < kNodes; ++node) nodes_[node].kill();
-  const Path result = nodes_[0].write_scratch("a result");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(nodes_[0].blobs.put({"job"}, result, peers), Unavailable),
-                          "nothing");
-}
-
 TEST_F(Archive, ARestorationWaitsForEveryLiveNode) {
   ledger_.commit({.puts = {{kRestoringKey, ""}}});
   for (LiveNode& node : live_) {

@@ -93,12 +93,10 @@ std::vector<Peer> outsiders_among(std::vector<Peer> peers, const std::vector<Add
   return peers;
 }
 
-bool may_fail_together(const std::vector<Peer>& some, const std::vector<Peer>& all) {
-  const auto share = [&](std::string Peer::*place) {
-    const auto is_there = [&](const Peer& peer) { return peer.*place == some.front().*place; };
-    return std::ranges::all_of(some, is_there) && !std::ranges::all_of(all, is_there);
-  };
-  return some.size() <= kSpareParts || share(&Peer::host) || share(&Peer::rack);
+bool seem_pledged(Ledger& ledger, const std::vector<Address>& voters) try {
+  return decode_entry<Pledge>(ledger.glance({kPledgeKey})[0]).value_or(Pledge{}).binds(voters);
+} catch (const Unavailable&) {
+  return false;
 }
 
 Condition while_released(Ledger& ledger, const std::vector<Address>& voters) {

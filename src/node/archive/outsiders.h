@@ -26,9 +26,8 @@ struct Pledge {
 std::vector<Peer> staying(std::vector<Peer> peers);
 std::vector<Peer> outsiders_among(std::vector<Peer> peers, const std::vector<Address>& voters);
 
-// Whether the cluster of `all` must go on after losing `some` at once: they are at most two, or
-// share a host or a rack that is not the only one.
-bool may_fail_together(const std::vector<Peer>& some, const std::vector<Peer>& all);
+// By a glance. A ledger that does not answer confirms nothing in any case, so that counts as no.
+bool seem_pledged(Ledger& ledger, const std::vector<Address>& voters);
 
 // For the transaction that names a file which only voters hold. Throws Unavailable if they are
 // pledged.

@@ -138,7 +138,7 @@ bool Collector::holders_confirm(const JobId& job, const BlobRecord& result) {
   for (const Peer& holder : word.confirmed) holders.erase(holder.id);
   for (const NodeId& holder : word.lacking) holders.erase(holder);
   silent_.merge(holders);
-  return word.confirmed.size() >= kBlobCopies;
+  return word.confirmed.size() >= kBlobCopies && !parts_.blobs.is_alone_off_voters(word.confirmed);
 }
 
 }  // namespace harrow

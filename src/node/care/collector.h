@@ -5,8 +5,8 @@
 // again. So "not needed" is final for any file already seen, however long either side pauses.
 //
 // One exception is a surplus or damaged copy of a result, which goes only once three others have
-// been confirmed. The other is a ledger that has gone back: see forgotten_jobs.h,
-// known_results.h and ledger/lineage.h.
+// been confirmed, and not while it is the only one off the voters. The other is a ledger that has
+// gone back: see forgotten_jobs.h, known_results.h and ledger/lineage.h.
 #pragma once
 
 #include <map>

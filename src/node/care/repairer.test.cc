@@ -304,6 +304,16 @@ TEST_F(Care, ASurplusCopyOfAResultStaysUntilItsHoldersHaveConfirmedTheirs) {
   EXPECT_TRUE(nodes_[0].blobs.find(orphaned.blob));
 }
 
+TEST_F(Care, ASurplusCopyStaysWhileItIsTheOnlyOneOffTheVoters) {
+  const StoredBlob stored = result_on({1, 2, 3});
+  const std::vector<Peer> holders = nodes_.peers(stored.holders);
+  const Path copy = nodes_[0].blobs.fetch(stored.blob, holders);
+  std::filesystem::last_write_time(copy, last_write_time(copy) - std::chrono::hours{1});
+  for (const Peer& holder : holders) nodes_[0].voters.push_back(holder.address);
+  Collector(parts_, nodes_[0].peer.id).collect();
+  EXPECT_TRUE(nodes_[0].blobs.find(stored.blob));
+}
+
 TEST_F(Care, ADamagedCopyOfAResultGoesOnlyOnceThereAreThreeGoodOnes) {
   const StoredBlob stored = result_on({0, 1, 2});
   nodes_[0].corrupt();

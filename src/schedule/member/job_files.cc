@@ -361,7 +361,7 @@ Content JobFiles::keep(const ScratchFile& file, const WritersCheck& check, BlobK
   const std::vector<Peer> live = with_retries(stop_, [&] {
     return kind == BlobKind::kResult ? sample_staying_peers() : sample_shard_holders();
   });
-  return {.blob = record_of(leave_drained(put(file.path(), live, check, kind)))};
+  return {.blob = record_of(leave_drained(put(file.path(), live, check, kind), kind))};
 }
 
 StoredBlob JobFiles::put(const Path& file, const std::vector<Peer>& sample,
@@ -380,13 +380,13 @@ StoredBlob JobFiles::put(const Path& file, const std::vector<Peer>& sample,
   return parts_.blobs.put(job_, file, sample, stop_, check, kind, all_staying);
 }
 
-StoredBlob JobFiles::leave_drained(const StoredBlob& stored) try {
+StoredBlob JobFiles::leave_drained(const StoredBlob& stored, BlobKind kind) try {
   const std::vector<NodeProfile> holders =
       find_known_nodes(parts_.ledger, {stored.holders.begin(), stored.holders.end()});
   if (std::ranges::none_of(holders, &NodeProfile::draining)) return stored;
   std::vector<Peer> peers = all_staying_peers();
   for (const NodeProfile& holder : holders) peers.push_back(peer_of(holder));
-  return {stored.blob, parts_.blobs.repair(stored, peers, stop_)};
+  return {stored.blob, parts_.blobs.repair(stored, peers, stop_, kind)};
 } catch (const Unavailable& error) {
   if (stop_.stop_requested()) throw;
   spdlog::debug("job {}: a file stays where it is: {}", job_, error.what());

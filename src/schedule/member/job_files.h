@@ -85,14 +85,14 @@ class JobFiles {
 
   // Makes a sum or a result safe to commit: three nodes have synced it, unless it is small.
   Content keep(const ScratchFile& file, const WritersCheck& check,
-               BlobKind kind = BlobKind::kOther);
+               BlobKind kind = BlobKind::kRecomputable);
 
   // As BlobStore::put. If too few of `sample` take the file, it is offered to all that are staying.
   StoredBlob put(const Path& file, const std::vector<Peer>& sample, const WritersCheck& check,
                  BlobKind kind = BlobKind::kOther);
 
   // Has other nodes replace the holders that have been drained since they were chosen, if they can.
-  StoredBlob leave_drained(const StoredBlob& stored);
+  StoredBlob leave_drained(const StoredBlob& stored, BlobKind kind = BlobKind::kOther);
 
   // Enough live nodes that are not being drained to choose holders from.
   std::vector<Peer> sample_staying_peers();

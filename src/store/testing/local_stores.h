@@ -52,7 +52,10 @@ struct StoreNode {
   HttpClient client{{"127.0.0.1", "secret"}};
   Peer peer;
   Disk disk;
-  BlobStore blobs{peer, disk, server, client};
+  std::vector<Address> voters;
+  bool voters_are_pledged = false;
+  BlobStore blobs{
+      peer, disk, server, client, [this] { return voters; }, [this] { return voters_are_pledged; }};
   CaptureStore captures{peer, disk, server, client};
   Socket silent_port;
 };

@@ -16,8 +16,8 @@ namespace {
 // A copy on its way in.
 class Arrival {
  public:
-  Arrival(Disk& disk, const Blob& blob)
-      : blob_(blob), file_(disk.create_scratch(blob.size)), discarder_(file_.path()) {}
+  Arrival(Disk& disk, const Blob& blob, Disk::Need need)
+      : blob_(blob), file_(disk.create_scratch(blob.size, need)), discarder_(file_.path()) {}
 
   void add(std::span<const std::byte> bytes) {
     const Bytes offset = std::exchange(size_, size_ + bytes.size());
@@ -50,9 +50,10 @@ class Arrival {
 class Download {
  public:
   Download(HttpClient& client, Disk& disk, Downloads& downloads, const Blob& blob,
-           const BlobSources& sources, std::stop_token stop)
+           const BlobSources& sources, std::stop_token stop, Disk::Need need)
       : client_(client),
         disk_(disk),
+        need_(need),
         blob_(blob),
         sources_(sources.in_order),
         has_relay_(sources.first_is_relay),
@@ -87,7 +88,7 @@ class Download {
   }
 
   void start(std::size_t source) {
-    Arrival& arrival = arrivals_.try_emplace(source, disk_, blob_).first->second;
+    Arrival& arrival = arrivals_.try_emplace(source, disk_, blob_, need_).first->second;
     const auto sink = [this, &arrival](auto bytes) {
       arrival.add(bytes);
       *moved_at_ = Clock::now();
@@ -145,6 +146,7 @@ class Download {
 
   HttpClient& client_;
   Disk& disk_;
+  const Disk::Need need_;
   const Blob& blob_;
   const std::vector<Peer>& sources_;
   const bool has_relay_;
@@ -187,8 +189,8 @@ std::string blob_target(const NodeId& node, const Blob& blob) {
 }
 
 void download(HttpClient& client, Disk& disk, Downloads& downloads, const Blob& blob,
-              const BlobSources& sources, const Path& path, std::stop_token stop) {
-  Download(client, disk, downloads, blob, sources, std::move(stop)).run(path);
+              const BlobSources& sources, const Path& path, std::stop_token stop, Disk::Need need) {
+  Download(client, disk, downloads, blob, sources, std::move(stop), need).run(path);
 }
 
 // A slow holder is waited for only if none is quick.

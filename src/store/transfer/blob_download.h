@@ -54,7 +54,8 @@ struct BlobSources {
 
 // Leaves a checked copy at `path`, unsynced, unless a file is there by then. Throws Unavailable.
 void download(HttpClient& client, Disk& disk, Downloads& downloads, const Blob& blob,
-              const BlobSources& sources, const Path& path, std::stop_token stop);
+              const BlobSources& sources, const Path& path, std::stop_token stop,
+              Disk::Need need = Disk::Need::kEssential);
 
 // Fills `into` with bytes that are not checked. The holder that gave them is left first in
 // `holders`. Throws Unavailable.

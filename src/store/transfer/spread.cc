@@ -49,7 +49,7 @@ class Spreader {
   void add(const Peer& each) {
     unused_.push_back(candidates_.size());
     candidates_.push_back(each);
-    result_.candidates = candidates_.size();
+    result_.candidates.push_back(each);
   }
 
   void go_beyond_sample() {

@@ -29,7 +29,7 @@ struct SpreadTask {
 struct SpreadResult {
   std::vector<NodeId> holders;  // By part. Empty if some part found no node.
   std::set<NodeId> failed;
-  std::size_t candidates = 0;  // In the end.
+  std::vector<Peer> candidates;  // In the end.
   std::string last_error = "too few nodes are live";
 };
 

@@ -73,7 +73,9 @@ unsigned Backlog::failed(const Move& move, Clock::time_point now) {
   std::vector<NodeId>& failed_on = item.file.failed_on;
   failed_on.push_back(move.to.id);
   if (failed_on.size() > kRememberedFailures) failed_on.erase(failed_on.begin());
-  const Seconds step = item.need <= Need::kRelief ? kRetryStep : kIdleRetryStep;
+  // The second try is the first that may go beyond a budget.
+  const Need least_urgent = item.file.failures == 0 ? Need::kBetterPlace : Need::kRelief;
+  const Seconds step = item.need <= least_urgent ? kRetryStep : kIdleRetryStep;
   const Seconds wait = step * std::min(++item.file.failures, kMostRetrySteps);
   item.not_before = now + std::chrono::duration_cast<Clock::duration>(wait);
   return item.file.failures;

@@ -66,7 +66,8 @@ void Mover::send(Batch batch) {
   TakeCopies order{target.id};
   Bytes bytes = 0;
   for (const Move& move : batch) {
-    order.copies.push_back({stored_blob(move.entry.job, move.entry.blob).blob, move.sources});
+    order.copies.push_back(
+        {stored_blob(move.entry.job, move.entry.blob).blob, move.sources, move.beyond_budget});
     bytes += move.entry.blob.size;
   }
   const Seconds timeout = 2 * (store::kGiveUpAfter + store::disk_time(bytes)) +

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <random>
 
+#include "ledger/jobs/keys.h"
 #include "node/care/repair/tunables.h"
 #include "store/blob_store.h"
 #include "store/tunables.h"
@@ -27,6 +28,13 @@ struct Planner::Want {
   Need need = Need::kNothing;
   std::vector<const Peer*> kept;  // The holders whose good copies stay.
   const Peer* leaving = nullptr;  // One whose good copy moves.
+  bool bars_voters = false;       // That is the last copy off them.
+
+  bool needs_outsider() const {
+    const BlobEntry& entry = file->entry;
+    return std::ranges::all_of(kept, &Peer::voter) &&
+           !entry.key.starts_with(job_keys::sum_blobs(entry.job));
+  }
 
   Crowding crowding(const Peer& place) const {
     return is_in_archive(file->entry.job) ? crowding_in_archive(place, kept)
@@ -36,6 +44,7 @@ struct Planner::Want {
   bool is_met_by(const Peer& place) const {
     const auto is_there = [&](const Peer* holder) { return holder && holder->id == place.id; };
     if (is_there(leaving) || std::ranges::any_of(kept, is_there)) return false;
+    if (bars_voters && place.voter) return false;
     return need != Need::kBetterPlace || crowding(place) < crowding(*leaving);
   }
 
@@ -70,6 +79,7 @@ struct Planner::Target {
 Planner::Planner(Health health) : health_(std::move(health)) {
   std::map<std::pair<std::string, bool>, std::map<std::string, std::size_t>> hosts_by_kind;
   for (const auto& [id, node] : health_) {
+    has_outsiders_ |= !node.peer.voter && !node.peer.draining && node.fitness != Fitness::kUnfit;
     if (!takes_copies(node)) continue;
     auto& hosts = hosts_by_kind[{node.peer.rack, node.peer.voter}];
     if (hosts.size() > kBlobCopies && !hosts.contains(node.peer.host)) continue;
@@ -95,6 +105,7 @@ Planner::Want Planner::want_of(const FileState& file) const {
   const auto without = [&](const Peer* holder, Need need) {
     Want want{&file, need, good, holder};
     std::erase(want.kept, holder);
+    want.bars_voters = has_outsiders_ && !holder->voter && want.needs_outsider();
     return want;
   };
   for (const Peer* holder : good) {
@@ -130,8 +141,9 @@ std::vector<Batch> Planner::plan(const std::vector<const FileState*>& files,
     if (!target) continue;
     const Peer& to = *target->peer;
     target->weight += want.file->entry.blob.size + kWeightOfAFile;
-    target->batch.push_back(
-        {want.file->entry, to, sources_for(want, random()), want.holders_with(to.id)});
+    target->batch.push_back({want.file->entry, to, sources_for(want, random()),
+                             want.holders_with(to.id),
+                             !to.voter && want.needs_outsider() && want.file->failures > 0});
   }
 
   std::vector<Batch> batches;

@@ -52,6 +52,7 @@ struct Move {
   Peer to;                      // Fit, and not being drained.
   std::vector<Peer> sources;    // The most promising first.
   std::vector<NodeId> holders;  // To be recorded once `to` has its copy.
+  bool beyond_budget = false;   // The file needs a copy off the voters, and a move has failed.
 };
 
 using Batch = std::vector<Move>;  // To one node. Never empty.
@@ -80,6 +81,7 @@ class Planner {
   Health health_;
   // A few nodes of each rack and host. If any node is a better place for a copy, one of these is.
   std::vector<Peer> typical_places_;
+  bool has_outsiders_ = false;  // Some node that does not vote is staying, and is not unfit.
 };
 
 }  // namespace harrow::repair

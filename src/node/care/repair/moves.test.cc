@@ -77,6 +77,19 @@ TEST(Moves, NoFileStaysOnVotersAlone) {
               ElementsAre("a2x", "b1V", "c1V"));
 }
 
+TEST(Moves, ADrainGivesTheLastCopyOffTheVotersToNoVoterWhileAnotherNodeStays) {
+  Health health = fit({"a1V", "a2V", "a3V", "a4x", "a5x"});
+  health[{"a4x"}].peer.draining = true;
+  FileState file = file_on({"a1V", "a2V", "a4x"});
+  EXPECT_FALSE(Planner(health).plan({&file}, {}, 0).at(0).at(0).beyond_budget);
+  file.failures = 10;
+  file.failed_on = {{"a5x"}};
+  EXPECT_THAT(next_holders(health, file), ElementsAre("a1V", "a2V", "a5x"));
+  EXPECT_TRUE(Planner(health).plan({&file}, {}, 0).at(0).at(0).beyond_budget);
+  health.erase({"a5x"});
+  EXPECT_THAT(next_holders(health, file), ElementsAre("a1V", "a2V", "a3V"));
+}
+
 TEST(Moves, TheBestPlaceIsWaitedForUnlessItHasFailed) {
   const Health health = fit({"a1x", "a2x", "b1x", "c1x"});
   FileState file = file_on({"a1x", "b1x", "gone"});
