@@ -115,7 +115,7 @@ def test_a_backup_names_every_job_that_it_lacks(old, tmp_path):
     jobs = [multiply(old.client(), planning_seconds=0.01).id for _ in range(22)]
     for job in jobs:
         for folder in list(old.directory.glob(f"nodes/*/data/store/blobs/{job}")):
-            shutil.rmtree(folder)
+            shutil.rmtree(folder, ignore_errors=True)  # Its node may be collecting the inputs.
     done = run_command("backup", tmp_path, "--dir", old.directory)
     assert done.returncode == 1 and all(job in done.stderr for job in jobs)
 
