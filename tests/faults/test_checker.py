@@ -314,7 +314,7 @@ BREACHES = {
         restored(began=35, deleted=True, error=0),
     ],
     "backups_name_unsaved_work": [backed_up(29), backed_up(20, said="k has not saved")],
-    "gangs_save_at_a_notice": [given_notice(41)],
+    "notice_costs_no_work": [given_notice(41), given_notice(41, checkpoint=30)],
     "commands_succeed": [
         story(command=event("command", 5, verb="restore", code=code, said="")) for code in (2, None)
     ]
@@ -484,8 +484,7 @@ BREACHES = {
 }
 INNOCENT = {
     "nothing amiss": story(),
-    "a gang saves at a notice": given_notice(40),
-    "it ends a save that was under way": given_notice(50, checkpoint=30),
+    "a gang saves at a notice": given_notice(40, checkpoint=30),
     "a recovery of seven nodes is in doubt": recovered(DOUBT),
     "a node says that its grace was too short": given_notice(
         50, kept=event("detail", 11, fault=1, kept_its_disk="n1")

@@ -94,8 +94,9 @@ struct Gang {
   std::vector<Rank> leaving;       // The members whose nodes are about to stop.
   Seconds captured_at{};           // When the last of those checkpoints began, saved or not.
   Seconds saving_since{};          // When the first member that has reported its capture began it.
-  bool retiring = false;           // It ends at its next checkpoint, to be formed anew.
+  bool retiring = false;           // It ends at a checkpoint, to be formed anew.
   Seconds retiring_since{};
+  double steps_to_save = 0;  // Before it retires: those it had done when told to, or at a notice.
   std::optional<Seconds> broken_at;
   Seconds saved_at{};  // Of its last checkpoint, or else when it was given its assignment.
   Seconds held_up{};   // The longest Capture::held_up of its latest checkpoint.

@@ -46,11 +46,11 @@ Order Coordinator::on_report(const Report& report, Seconds now) {
   member.bytes_restored = report.bytes_restored;
   member.disk_crawls = report.disk_crawls;
   gang.sample_effort(member, interval);
-  if (report.leaving) note_leaving(gang, report.rank);
   if (report.link_test) monitor_.note_link_test(gang, report.rank, *report.link_test);
   if (report.block_work.time > member.block_work.time) member.block_work = report.block_work;
   job_.progress.costs.add(member.account(report.costs));
   if (report.rank == 0 && report.serial == gang.assignment.serial) note_step(gang, report.step);
+  if (report.leaving) note_leaving(gang, report.rank);
 
   // Each of these may end the gang.
   const auto lives = [&] { return job_.gangs.contains(report.gang); };
@@ -73,6 +73,7 @@ void Coordinator::note_leaving(Gang& gang, Rank rank) {
   if (std::ranges::count(gang.leaving, rank) > 0) return;
   gang.leaving.push_back(rank);
   if (gang.leaving.size() > 1) return;
+  gang.steps_to_save = gang.headway().steps;
   for (Rank other = 0; other < gang.size(); ++other) {
     if (other != rank) ask_member(gang, other, JoinRequest::Purpose::kReport);
   }
@@ -148,9 +149,13 @@ void Coordinator::note_capture(Gang& gang, Rank rank, const Capture& capture) {
   retire_at_.insert(id);
 }
 
+// A save that was under way when the gang was told to stop lacks the work since it began. It is
+// committed, in case time runs out, and the gang saves once more.
 void Coordinator::retire_if_due(Epoch epoch) {
   const auto found = job_.gangs.find(epoch);
-  if (found == job_.gangs.end() || !found->second.retiring || found->second.broken_at) return;
+  if (found == job_.gangs.end()) return;
+  const Gang& gang = found->second;
+  if (!gang.retiring || gang.broken_at || gang.own_checkpoint < gang.steps_to_save) return;
   disband(epoch);
   staff();
 }

@@ -45,6 +45,22 @@ class ASlowSave : public testing::Test {
     act();
   }
 
+  void reach(double steps, bool leaving = false) {
+    const Report report{.gang = gang_,
+                        .serial = 1,
+                        .step = static_cast<std::uint64_t>(steps),
+                        .headway = Headway{.steps = steps},
+                        .leaving = leaving};
+    coordinator_.on_report(report, now_);
+  }
+
+  void expect_one_more_save() {
+    EXPECT_THAT(discarded_, ElementsAre(1));
+    EXPECT_FALSE(is_dismissed());
+    save(3, {});
+    EXPECT_TRUE(is_dismissed());
+  }
+
   bool is_dismissed() {
     return coordinator_.on_report({.gang = gang_, .serial = 1}, now_).dismissed;
   }
@@ -82,6 +98,22 @@ TEST_F(ASlowSave, EndsARecalledGangOnceItsHoldersHaveAnswered) {
   holders_say(CaptureHealth::kWhole);
   EXPECT_THAT(discarded_, ElementsAre(1));
   EXPECT_TRUE(is_dismissed());
+}
+
+TEST_F(ASlowSave, ThatLacksWorkFromBeforeARecallIsFollowedByAnother) {
+  reach(2.5);
+  coordinator_.on_loan({.recalled = {node_}}, 2, now_);
+  save(2);
+  holders_say(CaptureHealth::kWhole);
+  expect_one_more_save();
+}
+
+TEST_F(ASlowSave, ThatLacksWorkFromBeforeANoticeIsFollowedByAnother) {
+  coordinator_.on_loan({.recalled = {node_}}, 2, now_);
+  save(2);
+  reach(3, /*leaving=*/true);
+  holders_say(CaptureHealth::kWhole);
+  expect_one_more_save();
 }
 
 }  // namespace

@@ -127,6 +127,7 @@ void Coordinator::mark_retiring(std::span<const Borrowed> idle) {
         std::exchange(gang.retiring, grows || rebalances || job_.has_recalled_member(gang));
     if (!gang.retiring || was_retiring) continue;
     gang.retiring_since = job_.now;
+    gang.steps_to_save = gang.headway().steps;
     if (job_.has_recalled_member(gang)) {
       spdlog::info("job {}: gang {} will stop, since a member is recalled", job_.id, epoch);
     }

@@ -5,21 +5,15 @@ from .record import Fault, Job, Record
 from .safety import Breaches
 
 
-def gangs_save_at_a_notice(record: Record) -> Breaches:
-    """Each gang commits a save, if only the one that was under way, unless a node has said that it
-    could not hand everything over."""
+def notice_costs_no_work(record: Record) -> Breaches:
+    """Unless a node has said that it could not hand everything over."""
     for fault in (fault for fault in record.faults if _is_a_clean_notice(record, fault)):
         for job in record.jobs.values():
             reached = _steps_before(job, fault.struck)
-            saved = _steps_before(job, fault.struck, "checkpoint_step")
             for old, new in successions(job) if reached else []:
                 step = reached.get((old.epoch, old.range), 0)
                 alone = record.faults_during(fault.struck, new.first_seen) == [fault]
-                if (
-                    alone
-                    and new.start_step < step
-                    and new.start_step <= saved[old.epoch, old.range]
-                ):
+                if alone and new.start_step < step:
                     what = f"from step {step} to {new.start_step}"
                     yield new.first_seen, f"a notice set job {job.id} back {what}"
 
@@ -43,8 +37,8 @@ def backups_name_unsaved_work(record: Record) -> Breaches:
                 yield backup["time"], f"a backup lacks work of job {job.id}, and does not say so"
 
 
-def _steps_before(job: Job, time: float, key: str = "current_step") -> dict[tuple[int, int], int]:
+def _steps_before(job: Job, time: float) -> dict[tuple[int, int], int]:
     """Of the gangs that it was last seen to have, by epoch and range."""
     seen = [sight for sight in job.sights if sight.returned < time and "gangs" in sight.status]
     gangs = max(seen, key=lambda sight: sight.invoked).gangs if seen else []
-    return {(gang["epoch"], gang.get("range", 0)): gang[key] for gang in gangs}
+    return {(gang["epoch"], gang.get("range", 0)): gang["current_step"] for gang in gangs}

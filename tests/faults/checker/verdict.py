@@ -26,7 +26,7 @@ CHECKS = [
     safety.memory_stays_under_the_cap,
     backups.backups_hold_what_was_confirmed,
     saving.backups_name_unsaved_work,
-    saving.gangs_save_at_a_notice,
+    saving.notice_costs_no_work,
     liveness.accepted_jobs_finish,
     liveness.results_stay_until_deleted,
     liveness.jobs_resume_within_a_minute,
