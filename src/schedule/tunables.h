@@ -138,14 +138,12 @@ inline constexpr Seconds kPaceWindow{4};
 // Its links are tested if it is this many times slower than its job has been, or than predicted.
 inline constexpr double kCollapse = 5;
 inline constexpr double kCollapseAgainstPrediction = 20;
-// The pause between a gang's tests; doubled, up to twice. And the least between any two of a job.
+// The least pause between a gang's tests. From one's start to the next it is doubled, up to twice.
 inline constexpr Seconds kLinkTestInterval{6};
 // A member tests its links to this many peers at most, since each takes 50 KiB meanwhile.
 inline constexpr std::size_t kTestedPeers = 8;
 // A node that more than this many test at once may be slow for that reason alone.
 inline constexpr std::size_t kMostTestersOfOne = 4 * kTestedPeers;
-// Tests are this many times rarer after one that found all links slow.
-inline constexpr double kRarerTestsInOverload = 4;
 // A smaller gang also tests those to this many other nodes, of which most must be sound.
 inline constexpr std::size_t kWitnesses = 5;
 // After one echo that is larger than a jumbo frame, a link carries this many of this size: 1 MiB in

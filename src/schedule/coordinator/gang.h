@@ -52,7 +52,6 @@ struct Health {
   std::uint64_t tests = 0;
   unsigned vain_tests = 0;  // Since it was last well.
   Seconds test_due{};
-  Seconds spared_until{};             // No test is due before this while the gang still advances.
   bool network_was_slow = false;      // At the last test, with no link to blame.
   std::optional<Seconds> fast_since;  // When a test of this idle spell first found fast links.
   std::optional<Seconds> testing_since;

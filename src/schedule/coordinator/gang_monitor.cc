@@ -136,7 +136,6 @@ void GangMonitor::start_a_link_test() {
     Health& health = gang.health;
     if (gang.broken_at || health.testing_since || !health.ailing || job_.now < health.test_due)
       continue;
-    if (job_.now < health.spared_until && health.still_for < kStallLimit) continue;
     if (!next || health.test_due < next->test_due) next = &health;
   }
   if (!next || job_.now < link_test_due_) return;
@@ -210,8 +209,11 @@ bool GangMonitor::has_bad_link(Gang& gang) {
   const std::vector<LinkTime> links = std::exchange(health.links, {});
   const bool confirms = !std::exchange(health.testers, {}).empty();
   health.answered.clear();
+  // A test speaks for the time at which it began, and a link may have gone bad just after.
+  health.test_due =
+      std::max(job_.now + kLinkTestInterval,
+               *health.testing_since + backed_off(kLinkTestInterval, health.vain_tests++));
   health.testing_since.reset();
-  health.test_due = job_.now + backed_off(kLinkTestInterval, health.vain_tests++);
   if (!health.ailing) return false;
   for (const LinkTime& link : links) {
     spdlog::debug("job {}: the link from {} to {} takes {:.2f} s", job_.id, link.from, link.to,
@@ -232,9 +234,6 @@ bool GangMonitor::has_bad_link(Gang& gang) {
   const bool fast = links_are_fast(links);
   const bool network_was_slow = std::exchange(health.network_was_slow, blamed.empty() && !fast);
   health.fast_since = fast ? std::optional(health.fast_since.value_or(job_.now)) : std::nullopt;
-  // Where all links or processors are overloaded, every gang's tests would only add to that.
-  if (health.network_was_slow)
-    health.spared_until = job_.now + kRarerTestsInOverload * (health.test_due - job_.now);
   if (!confirms) health.testers = testers_to_confirm(links, blamed, network_was_slow);
   if (!health.testers.empty()) {
     health.testing_since = job_.now;

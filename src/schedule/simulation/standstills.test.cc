@@ -378,6 +378,22 @@ TEST_F(Standstill, ASlowNetworkBreaksNoGangWheneverItRecovers) {
   }
 }
 
+TEST_F(Standstill, ABadLinkIsLeftInTimeWheneverItFollowsASlowSpell) {
+  for (double World::*trouble : {&World::network_slowness, &World::overload}) {
+    for (Rank seed = 0; seed < 60; ++seed) {
+      start(7, seed);
+      const JobId job = run(long_job(4, 4));
+      const GangStatus before = status(job).gangs.at(0);
+      cluster_->world().*trouble = 300;
+      pass(Seconds{2.5 * seed});
+      cluster_->world().*trouble = 1;
+      pass(Seconds{seed % 3 == 0 ? 10 : 0});
+      strike(*cluster_, Fault::kTrickle, member(job, seed), 0, kForEver);
+      EXPECT_TRUE(goes_on(job, before)) << seed;
+    }
+  }
+}
+
 TEST_F(Standstill, ANightOn512SoundNodesMovesNoJobForBeingStuck) {
   start(512);
   for (Rank user = 0; user < 40; ++user) {
