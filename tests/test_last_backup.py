@@ -12,6 +12,7 @@ from harrow.command import find_program
 
 from .support import environment_for, eventually, request, run_command, submit_endless_job
 from .test_backup import has_product, multiply, refusal, succeed
+from .test_preemption import Children
 
 
 @pytest.fixture(scope="module")
@@ -54,7 +55,6 @@ def test_a_closed_cluster_serves_reads_and_confirms_no_change_until_it_is_reopen
     multiply(client)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see N1407")
 def test_a_job_that_a_closed_cluster_holds_up_says_so(cluster, tmp_path):
     job = submit_endless_job(cluster.client())
     eventually(lambda: job.status().steps_done)
@@ -82,3 +82,21 @@ def test_a_cluster_opens_again_if_the_node_that_makes_its_last_backup_dies(clust
     os.kill(maker.pid, signal.SIGKILL)
     eventually(lambda: not is_closed(cluster))
     multiply(cluster.client())
+
+
+def test_a_closed_cluster_stops_cleanly_and_blames_no_coordinator(tmp_path):
+    with harrow.LocalCluster(nodes=6, memory="64MiB") as cluster:
+        nodes = Children(cluster)
+        job = submit_endless_job(nodes.client)
+        eventually(lambda: job.status().steps_done)
+        run_command("backup", tmp_path, "--close", "--dir", cluster.directory).check_returncode()
+        closed = request(cluster, "GET", f"/v1/jobs/{job.id}").json()
+        for leaving in {closed["coordinator"]}, nodes.nodes.keys() - {closed["coordinator"]}:
+            nodes.give_notice(*leaving)
+            assert nodes.exit_codes(*leaving) == {0}
+
+        nodes.start(*nodes.nodes)
+        assert job.status().state == "paused"
+        run_command("reopen", "--dir", cluster.directory).check_returncode()
+        eventually(lambda: job.status().steps_done > closed["steps_done"])
+        assert not any("committed nothing" in nodes.log(name) for name in nodes.nodes)

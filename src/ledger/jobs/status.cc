@@ -3,13 +3,25 @@
 #include <algorithm>
 
 #include "ledger/archive/keys.h"
+#include "ledger/durable_ledger.h"
 #include "ledger/jobs/keys.h"
 
 namespace harrow {
 namespace {
 
 // The order of a job's keys in a read.
-enum Part { kRecord, kEnd, kProgress, kGangs, kLoan, kResultBlob, kDue, kCoordinated, kParts };
+enum Part {
+  kRecord,
+  kEnd,
+  kProgress,
+  kGangs,
+  kLoan,
+  kResultBlob,
+  kDue,
+  kCoordinated,
+  kClosed,
+  kParts
+};
 
 constexpr std::size_t kJobsPerRead = 16;
 constexpr std::size_t kRecordsPerPage = 128;
@@ -62,6 +74,11 @@ void describe_unfinished(JobStatus& status, Parts parts) {
     if (status.reason.empty()) status.reason = status.progress.unsaved;
     if (status.reason.empty()) status.reason = status.record.disk_warning;
   }
+  if (!parts[kClosed]) return;
+  status.reason =
+      "the cluster is closed for its last backup; the job will go on when that has been restored, "
+      "or the cluster reopened";
+  status.expected_start.reset();
 }
 
 JobStatus status_of(Parts parts, Revision revision) {
@@ -79,10 +96,11 @@ JobStatus status_of(Parts parts, Revision revision) {
 Transaction reading_of(std::span<const JobId> jobs) {
   Transaction reading;
   for (const JobId& job : jobs) {
-    reading.reads.insert(reading.reads.end(),
-                         {job_keys::record(job), job_keys::end(job), job_keys::progress(job),
-                          job_keys::gangs(job), job_keys::loan(job), job_keys::result_blob(job),
-                          archive::kDue + archive::subject_of(job), job_keys::coordinated(job)});
+    reading.reads.insert(
+        reading.reads.end(),
+        {job_keys::record(job), job_keys::end(job), job_keys::progress(job), job_keys::gangs(job),
+         job_keys::loan(job), job_keys::result_blob(job), archive::kDue + archive::subject_of(job),
+         job_keys::coordinated(job), kClosedKey});
   }
   return reading;
 }

@@ -7,6 +7,7 @@
 #include "ledger/nodes/full_disks.h"
 #include "ledger/nodes/keys.h"
 #include "ledger/nodes/live_nodes.h"
+#include "schedule/allocator/closed_cluster.h"
 #include "schedule/allocator/commit_watch.h"
 #include "schedule/allocator/health.h"
 #include "schedule/allocator/loan_book.h"
@@ -158,8 +159,11 @@ void Allocator::serve(std::stop_token stop) {
       return allocate(*queue, book.loans(), some, inputs.full_disks(), tenure.holder, wall_now(),
                       silent, verdicts, disk_used);
     };
-    const Loans loans = spare_wanted_nodes(wanted_for_planning(), *queue, fewer ? *fewer : *nodes,
-                                           book.loans(), wall_now(), allocate_among);
+    const Loans loans =
+        commits.cluster_is_closed()
+            ? allocate_while_closed(*queue, book.loans(), *nodes, wall_now(), silent)
+            : spare_wanted_nodes(wanted_for_planning(), *queue, fewer ? *fewer : *nodes,
+                                 book.loans(), wall_now(), allocate_among);
     if (const auto change = book.change_to(loans, Clock::now().time_since_epoch())) {
       const Outcome outcome = ledger_.commit_or_throw(*change);
       if (!outcome.committed()) return;

@@ -1,5 +1,6 @@
 #include "schedule/allocator/commit_watch.h"
 
+#include "ledger/durable_ledger.h"
 #include "ledger/jobs/keys.h"
 #include "schedule/tunables.h"
 
@@ -30,6 +31,8 @@ std::set<JobId> CommitWatch::look(Ledger& ledger, const Loans& loans, Seconds no
 // The queue's entries are read too, only to show that they can be. The allocator gets them from a
 // watch, which over a bad link would stand still without a word.
 void CommitWatch::read(Ledger& ledger, const Loans& loans, Seconds elapsed) {
+  const bool was_closed = std::exchange(closed_, !loans.empty() && ledger.get(kClosedKey));
+  if (was_closed && !closed_) jobs_.clear();
   std::vector<JobId> coordinated;
   for (const auto& [job, loan] : loans) {
     if (loan.coordinator) coordinated.push_back(job);

@@ -17,6 +17,9 @@ class CommitWatch {
   // then throws Unavailable.
   std::set<JobId> look(Ledger& ledger, const Loans& loans, Seconds now);
 
+  // As of the last reading. Their silence is then no fault of theirs: see closed_cluster.h.
+  bool cluster_is_closed() const { return closed_; }
+
  private:
   struct Watched {
     std::uint64_t placement = 0;
@@ -28,6 +31,7 @@ class CommitWatch {
 
   std::map<JobId, Watched> jobs_;
   std::optional<Seconds> read_at_;
+  bool closed_ = false;
 };
 
 }  // namespace harrow::schedule

@@ -1,6 +1,7 @@
 #include "schedule/simulation/cluster.h"
 
 #include "base/hang_detection/tunables.h"
+#include "ledger/durable_ledger.h"
 #include "ledger/jobs/keys.h"
 #include "ledger/jobs/lifecycle.h"
 #include "ledger/tunables.h"
@@ -21,6 +22,12 @@ void require_within_limits(const Transaction& transaction) {
           "a transaction has {} operations and {}", operations, format_bytes(bytes));
 }
 
+bool writes_progress(const Transaction& transaction) {
+  return std::ranges::any_of(transaction.puts, [prefix = job_keys::progress({})](const Put& put) {
+    return put.key.starts_with(prefix);
+  });
+}
+
 }  // namespace
 
 Outcome Cluster::CheckedLedger::commit(const Transaction& original) {
@@ -28,6 +35,7 @@ Outcome Cluster::CheckedLedger::commit(const Transaction& original) {
   if (cluster_.settings_.sabotage) cluster_.settings_.sabotage(sabotaged.emplace(original));
   const Transaction& transaction = sabotaged ? *sabotaged : original;
   require_within_limits(transaction);
+  if (writes_progress(transaction) && get(kClosedKey)) return {.verdict = Verdict::kNotSent};
   const Outcome outcome = MemoryLedger::commit(transaction);
   if (outcome.committed() && !(transaction.puts.empty() && transaction.deletes.empty())) {
     cluster_.checker_.committed(transaction, outcome.revision);

@@ -3,6 +3,7 @@
 // be deposed.
 #include "ledger/jobs/keys.h"
 #include "schedule/allocator/allocator.h"
+#include "schedule/allocator/closed_cluster.h"
 #include "schedule/eviction.h"
 #include "schedule/simulation/cluster.h"
 #include "schedule/tunables.h"
@@ -58,8 +59,11 @@ void Cluster::allocate(MachineNumber machine) {
   const Verdicts verdicts = process.health.judge(queue, process.book->loans(), nodes, world_.now(),
                                                  std::bind_front(was_given_up, std::ref(ledger_)));
   const auto change = process.book->change_to(
-      schedule::allocate(queue, process.book->loans(), nodes, full,
-                         world_.machines[machine].self.profile.id, world_.now(), silent, verdicts),
+      process.commits.cluster_is_closed()
+          ? allocate_while_closed(queue, process.book->loans(), nodes, world_.now(), silent)
+          : schedule::allocate(queue, process.book->loans(), nodes, full,
+                               world_.machines[machine].self.profile.id, world_.now(), silent,
+                               verdicts),
       world_.now());
   if (!change) return;
   process.allocating = true;

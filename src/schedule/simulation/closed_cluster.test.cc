@@ -1,0 +1,75 @@
+// The cluster is closed for its last backup while a job runs.
+#include <gmock/gmock.h>
+
+#include "ledger/durable_ledger.h"
+#include "ledger/jobs/status.h"
+#include "schedule/simulation/schedules.h"
+
+namespace harrow::simulation {
+namespace {
+
+using testing::IsEmpty;
+using testing::StartsWith;
+
+class ClosedCluster : public testing::Test {
+ protected:
+  ClosedCluster() {
+    pass(Seconds{10});
+    cluster_.ledger().commit({.puts = {{kClosedKey, ""}}});
+  }
+
+  void pass(Seconds time) {
+    cluster_.run_until([] { return false; }, time);
+  }
+
+  JobStatus status() { return read_job_status(cluster_.ledger(), job_).value(); }
+  const Loan& loan() const { return cluster_.checker().jobs().at(job_).loan; }
+
+  void reopen_and_expect_progress() {
+    const std::uint64_t steps = status().progress.steps_done;
+    cluster_.ledger().commit({.deletes = {kClosedKey}});
+    pass(Seconds{10});
+    EXPECT_GT(status().progress.steps_done, steps);
+    EXPECT_EQ(status().reason, "");
+    EXPECT_THAT(loan().deposed, IsEmpty());
+  }
+
+  Cluster cluster_{{.checkpoint_interval = Seconds{2}}};
+  const JobId job_ = cluster_.submit("ann", {.slice_steps = 1'000'000, .gang_size = 4},
+                                     {.steps_per_node_second = 10});
+};
+
+TEST_F(ClosedCluster, PausesItsJobsWithTheReasonAndBlamesNoNode) {
+  EXPECT_THAT(status().reason, StartsWith("the cluster is closed"));
+  pass(Seconds{200});
+  EXPECT_EQ(status().state, JobState::kPaused);
+  EXPECT_THAT(status().reason, StartsWith("the cluster is closed"));
+  for (const LiveNode& node : read_live_nodes(cluster_.ledger()))
+    EXPECT_EQ(node.profile.standing, Standing::kSound);
+  reopen_and_expect_progress();
+}
+
+TEST_F(ClosedCluster, DeposesNoCoordinatorWheneverItOpensAgain) {
+  for (int quarters = 0; quarters < 120; ++quarters) {
+    pass(Seconds{0.25 * quarters});
+    reopen_and_expect_progress();
+    cluster_.ledger().commit({.puts = {{kClosedKey, ""}}});
+  }
+}
+
+TEST_F(ClosedCluster, CostsNoGangIfItSoonOpensAgain) {
+  const Epoch gang = status().gangs.at(0).epoch;
+  pass(Seconds{12});
+  reopen_and_expect_progress();
+  EXPECT_EQ(status().gangs.at(0).epoch, gang);
+}
+
+TEST_F(ClosedCluster, KeepsNoLeavingNodeWaitingForASave) {
+  mark_as_leaving(cluster_.ledger(), status().gangs.at(0).members.back());
+  pass(Seconds{4});
+  EXPECT_THAT(loan().nodes_out(), IsEmpty());
+  EXPECT_FALSE(loan().coordinator);
+}
+
+}  // namespace
+}  // namespace harrow::simulation
