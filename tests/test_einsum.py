@@ -2,6 +2,8 @@
 
 import math
 import numbers
+from decimal import Decimal
+from fractions import Fraction
 
 import ml_dtypes
 import numpy as np
@@ -165,9 +167,12 @@ def test_but_the_tails_of_one_tensor_may_underflow():
     np.testing.assert_allclose(found, kernel / 1000 @ kernel, 0, 1e-16)
 
 
+@pytest.mark.parametrize("faint", [1e-30, 1e-21], ids=["flushed", "subnormal"])
 @pytest.mark.parametrize("dtype", ["f4", "c8"])
-def test_nor_is_one_problem_of_a_batch(dtype):
-    sizes = np.array([1, 1e-30, 0], dtype)
+def test_nor_is_one_problem_of_a_batch(dtype, faint):
+    held = np.array([1, 2.0**-70], dtype)
+    assert np.array_equal(harrow.einsum("b,b->b", held, held, dtype=dtype), held * held)
+    sizes = np.array([1, faint, 0], dtype)
     for way in {"dtype": dtype}, {"out": np.empty(3, dtype)}:
         with pytest.raises(OverflowError, match="smallest of the problems"):
             harrow.einsum("b,b->b", sizes, sizes, **way)
@@ -186,6 +191,20 @@ def test_nor_is_one_of_pythons_integers_rounded(kind, dtype):
         product(2**30 + 1, 2**30 - 1)
     assert isinstance(product(6, 7), numbers.Integral)
     assert product(6, 7) == 42
+
+
+@pytest.mark.parametrize("on_cluster", [False, True])
+def test_an_option_is_any_kind_of_number_or_is_refused_by_name(client, on_cluster):
+    def contract(**options):
+        where = client if on_cluster else None
+        return harrow.contract([np.ones(2)] * 2, ["i", "i"], "", client=where, **options).value
+
+    for atol in np.longdouble(1e-3), Fraction(1, 100), Decimal("1e-3"), math.inf:
+        assert contract(atol=atol, path=np.array([[0, 1]])) == 2
+    for name in "atol", "tolerance", "seed":
+        for value in np.array([1e-3, 1]), 1j, math.nan, np.random.default_rng(0):
+            with pytest.raises(harrow.Refused, match=f"the option {name} must be"):
+                contract(**{name: value})
 
 
 def test_an_infinite_tolerance_raises_no_alarm_and_bounds_nothing():

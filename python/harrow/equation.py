@@ -209,19 +209,21 @@ def _fits(value: Any, part: Callable[[Any], Any], target: np.dtype) -> bool:
 
 
 def _flushes_a_problem(value: Any, result: Result, inputs: list[Term], target: np.dtype) -> bool:
-    """Whether the cast leaves nothing of one that is known not to be zero.
+    """Whether the cast does more than round one that is known not to be zero.
 
     The range of float16 is so short that ordinary batches lose some by chance, as they do in numpy.
     """
     if not result._problems or target == np.float16:
         return False
     sizes = np.abs(value)
-    if not np.any((sizes > 0) & (sizes <= (least := np.finfo(target).smallest_subnormal))):
+    if not np.any((sizes > 0) & (sizes < (limits := np.finfo(target)).tiny)):
         return False
     holders = Counter(label for term in inputs for label in set(term))
     own = tuple(axis for axis, label in enumerate(result.labels or ()) if holders[label] == 1)
     is_known = (sizes > 0) & ~entrywise.may_be_zero(result._entries())
-    return bool(np.any(is_known.any(own) & (sizes.max(own) <= float(least) / 2)))
+    with np.errstate(under="ignore"):
+        change = np.abs(value.astype(target) - value)
+    return bool(np.any(is_known.any(own) & (change.max(own) > float(limits.eps) * sizes.max(own))))
 
 
 def _holds_integers(array: Any) -> bool:

@@ -7,6 +7,7 @@ import math
 import numbers
 import operator
 from collections.abc import Iterable
+from decimal import Decimal
 from typing import Any
 
 import numpy as np
@@ -99,14 +100,25 @@ def engine_options(
 
 
 def options_json(options: dict[str, Any]) -> bytes:
+    return json.dumps({name: _as_json(name, value) for name, value in options.items()}).encode()
+
+
+def _as_json(name: str, value: Any) -> Any:
     """JSON has no infinity, so the largest power of ten stands for it."""
-    finite = dict(options)
-    for name, value in options.items():
-        if isinstance(value, float) and math.isnan(value):
+    value = plain_scalar(value)
+    if isinstance(value, float):
+        if math.isnan(value):
             raise Refused(f"the option {name} must be a number, not nan")
-        if isinstance(value, float) and math.isinf(value):
-            finite[name] = math.copysign(1e308, value)
-    return json.dumps(finite).encode()
+        return math.copysign(1e308, value) if math.isinf(value) else value
+    if isinstance(value, int | str | None):
+        return value
+    if name not in ("path", "sliced_indices"):
+        raise Refused(
+            f"the option {name} must be one real number, boolean or string, not {value!r:.60}"
+        )
+    if not isinstance(value, list | tuple | np.ndarray):
+        raise Refused(f"the option {name} must be a list, not {value!r:.60}")
+    return [_as_json(name, item) for item in value]
 
 
 def given_order(structure: Structure, optimize: Any) -> tuple[list[list[int]] | None, Labels]:
@@ -140,9 +152,11 @@ def _leaves_the_choice(optimize: Any) -> bool:
 
 
 def plain_scalar(value: Any) -> Any:
-    """numpy's scalars are not JSON."""
+    """numpy's scalars are not JSON, and neither are fractions."""
     is_scalar = getattr(value, "ndim", None) == 0 and not isinstance(value, Result)
-    return value.item() if is_scalar else value
+    value = value.item() if is_scalar else value
+    is_fraction = isinstance(value, numbers.Real | Decimal) and not isinstance(value, int)
+    return float(value) if is_fraction else value
 
 
 def _sliced_by_tree(tree: Any, structure: Structure) -> Labels:

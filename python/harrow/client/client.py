@@ -22,7 +22,7 @@ import httpx
 
 from ..errors import HarrowError, NotFound, Refused
 from ..network import Labels, as_network
-from ..options import SUBMIT_OPTIONS, check_keywords, engine_options
+from ..options import SUBMIT_OPTIONS, check_keywords, engine_options, options_json
 from ..parts import name_of_part
 from ..planning_notice import planning_notice
 from ..records import IssuedToken, JobStatus, Node, Quota, State, Token, from_json
@@ -132,8 +132,6 @@ class Client:
         options = engine_options(network.structure, optimize, options, len(network.factors))
         if network is not arrays:
             network = sweep_as_samples(network, options)
-        if options.get("tolerance") == float("inf"):
-            options["tolerance"] = 1e308  # JSON has no infinity.
         if not self._pinned and time.monotonic() - self._nodes_listed_at > NODE_LIST_SECONDS:
             self._nodes_listed_at = time.monotonic()  # At once, or every thread would ask.
             self.nodes()
@@ -270,7 +268,7 @@ class Client:
             after = page.get("next")
 
     def _upload(self, options: dict[str, Any], npz: IO[bytes], key: str) -> dict[str, Any]:
-        first_line = json.dumps(options).encode() + b"\n"
+        first_line = options_json(options) + b"\n"
 
         def body() -> Iterator[bytes]:
             # By offset, since an attempt that was given up may still be reading.
