@@ -119,6 +119,16 @@ def test_a_forbidden_amplitude_is_a_zero_in_its_batch_but_has_no_logarithm():
             use()
 
 
+def test_so_is_one_that_the_rounded_angles_of_many_gates_allow():
+    circuit = qtn.Circuit(1, gate_contract=False)
+    for angle in (0.7, 0.4, -1.1) * 100:
+        circuit.ry(angle + 2**-52, 0)
+    found = harrow.amplitudes(circuit, ["0", "1"])
+    assert found.value == pytest.approx([1, 0], abs=1e-13) and abs(found.value[1]) > 1e-14
+    with pytest.raises(harrow.Inexact):
+        found[1]
+
+
 def test_open_qubits_and_density_matrices_are_one_problem():
     circuit = qtn.Circuit(2, gate_contract=False)
     circuit.apply_gates([("H", 0), ("H", 1), ("H", 0), ("CZ", 0, 1), ("T", 0)])

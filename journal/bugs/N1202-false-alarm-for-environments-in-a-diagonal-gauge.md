@@ -22,6 +22,9 @@ An unchecked job whose estimate blames a cancellation is measured before it rais
 
 An estimate that knows the scale of each bond's values would be a new model of the noise, and dropping the alarm would hide true cancellations.
 
+`energy_and_gradient` was suspected of the same in a gauge of 1e8. It raised for 5 of 600 such chains, all near an eigenstate and with scales from 1e-8 to 1e8.
+Those alarms are true: the gauge enlarges an entry that cancels, and numpy's doubles were off by 3e-13 to 4e-9 there.
+
 ## Test
 
 `test_unchecked_environments_in_a_diagonal_gauge_raise_no_alarm` and `test_nor_does_an_unchecked_value_in_a_gang`.
