@@ -104,6 +104,17 @@ def test_a_job_that_fits_only_in_a_leaky_real_form_gets_it_with_a_check() -> Non
     assert harrow.contract(*network, verify=False, **options).assurance == "measured"
 
 
+def test_a_faint_sector_that_does_not_fit_as_given_gets_the_mirror() -> None:
+    network = replace(faint_sector(9, 40, 1e-16), fugacity=0.1).norm()
+    result = harrow.contract(*network, memory="26MiB", threads=1, planning_seconds=0.01)
+    assert_agrees(result, without_shortcuts(*network))
+
+
+def test_a_large_one_gets_it_in_the_memory_of_its_real_form() -> None:
+    network = faint_sector(12, 30, 1e-16).norm()  # Its complex tensors take 1 GiB.
+    assert "mirror" in str(harrow.plan(*network, memory="900MiB", threads=1, seconds=0.01))
+
+
 @pytest.mark.xfail(raises=harrow.Inexact, strict=True, reason="N1200")
 def test_a_faint_sector_is_answered_in_the_memory_of_its_real_form() -> None:
     network = replace(faint_sector(9, 60, 1e-16), fugacity=0.1).norm()

@@ -22,20 +22,36 @@ The real basis adds a site's entry to those in which one bond has exchanged its 
 `mixes_unlike_entries` draws 64 entries of each site, and compares the size of their terms with their partners'. If four sites have six entries with a ratio above 1e4, the network stays as given.
 Sizes are compared, and no symmetry is sought, since the table's second row has none. Weights on the bonds cancel in the ratio.
 
-A job that is then refused still gets the real form, if that seems to fit, and is always checked. **That job can still raise `Inexact` where complex doubles on more memory would be right.**
+A job that is then refused, but seems to fit in its real form, gets the mirror with the trivial group (`find_mirror_alone`). That stores one of each entry and its conjugate, and adds no entries together.
+For 11 × 30 sites, whose complex tensors take 256 MiB:
+
+| memory of the node | plan | predicted time |
+|---|---|---|
+| 307 MiB | as given | 23 s |
+| 217 to 256 MiB | the mirror | 14 to 16 s |
+| 192 MiB | the real form | 8 s |
+
+On 12 × 30 sites the mirror fits in 768 MiB, the least that we tried. On 10 × 30 its tables and padding take all that it saves on a node of a cluster.
+Nor is there a mirror for environments, for operators that are not Hermitian, or beside nodes of format 7.
+
+A job that is still refused gets the real form, and is always checked. **That job can still raise `Inexact` where complex doubles on more memory would be right.**
 
 ## Test
 
 `test_no_real_form_seeds_a_sector_that_outgrows_the_right_one` and `test_a_job_that_fits_only_in_a_leaky_real_form_gets_it_with_a_check`.
+`test_a_faint_sector_that_does_not_fit_as_given_gets_the_mirror` and `test_a_large_one_gets_it_in_the_memory_of_its_real_form`.
 `test_a_faint_sector_is_answered_in_the_memory_of_its_real_form` shows what is left, and is expected to fail.
 
 ## Cost
 
 The rule cannot tell which sector grows faster, so it also takes the real form from harmless states: those in the leading sector, nearly symmetric U(1) states, and Z2 states with operators on four or more sites.
 On 7 × 100 sites with bonds of 2, those took 0.6 to 1.2 s in place of 0.3 to 0.6, on a busy machine. They need twice the memory, or slices.
+Slices are tried before the mirror, and took 900 times the flops in one plan of 10 × 30 sites.
 
 ## Not built
 
+- Slices cannot help a long strip: each row needs one more sliced index.
+- Refusing the rest at once would refuse the harmless states too, which get a right answer.
 - Refusing the real form for any one unlike pair would be a proof, but random tensors with thousands of sites have such pairs, and take no harm.
 - A fallback plan, as rounded splits have, would not help unchecked jobs, and would double the planning of every norm.
 

@@ -27,7 +27,7 @@ For a state that is its own image, the mean gives what it would have computed wi
 ## What is not proved
 
 The two tests of the real forms are thresholds, and the first draws a sample. They allow an entry's error to be 1e4 times its due at one site. They are meant to exclude structure that repeats, and so lets an error grow.
-The second run measures whatever they let through. A job that fits only in a real form gets it in spite of them, with a check.
+The second run measures whatever they let through. A job that fits neither as given nor with the mirror, but in a real form, gets it in spite of them, with a check.
 
 Dropping the real forms would have been a proof. It would also double the memory of every complex norm, and refuse jobs that run today.
 

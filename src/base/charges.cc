@@ -28,7 +28,7 @@ std::string ChargeGroup::name() const {
     text += order == kU1 ? "U(1)" : "Z";
     if (order != kU1) text += std::to_string(order);
   }
-  return text;
+  return text.empty() ? "Z1" : text;
 }
 
 BasisNumbering::BasisNumbering(ChargeTable& table) : table_(table) {

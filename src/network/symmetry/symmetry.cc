@@ -318,4 +318,19 @@ std::optional<Symmetry> find_symmetry(const Network& network, const LeafFile& le
   return std::nullopt;
 }
 
+std::optional<Symmetry> find_mirror_alone(const Network& network, const LeafFile& leaf_file) {
+  using namespace symmetry;
+  Symmetry found;
+  BasisNumbering numbering(found.charges);
+  found.tensors.resize(network.inputs.size());
+  for (TensorId tensor = 0; tensor < network.inputs.size(); ++tensor) {
+    for (const IndexId index : indices_of(network, tensor))
+      found.tensors[tensor].axes.emplace_back(index, numbering.id_of(Basis(network.sizes[index])));
+  }
+  LeafReader leaves(leaf_file);
+  add_images(found, network, leaves);
+  if (found.conjugates.empty()) return std::nullopt;
+  return found;
+}
+
 }  // namespace harrow

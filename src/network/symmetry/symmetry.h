@@ -31,4 +31,7 @@ struct Symmetry {
 // they rule out few. That takes next to no time if a sample of the tensors shows few zeros.
 std::optional<Symmetry> find_symmetry(const Network& network, const LeafFile& leaf_file);
 
+// The trivial group, with images. None unless the network is a norm.
+std::optional<Symmetry> find_mirror_alone(const Network& network, const LeafFile& leaf_file);
+
 }  // namespace harrow

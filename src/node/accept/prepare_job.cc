@@ -88,6 +88,25 @@ Plan plan_as_given(const Network& network, const std::optional<LeafFile>& leaf_f
                 checks_for, submission, planning);
 }
 
+// The mirror saves nearly as much memory as a leaky real form, and is as stable as the given
+// network.
+std::optional<Plan> plan_mirror_if_form_leaks(const Network& network, const LeafFile& leaf_file,
+                                              const Submission& submission,
+                                              const Planning& planning) try {
+  const PlanRequest& request = submission.plan;
+  if (request.symmetry == false || request.environments ||
+      !seems_to_fit_in_leaky_form(network, leaf_file, submission, planning)) {
+    return std::nullopt;
+  }
+  Submission mirrored = submission;
+  mirrored.plan.found_symmetry = find_mirror_alone(network, leaf_file);
+  if (!mirrored.plan.found_symmetry) return std::nullopt;
+  mirrored.plan.symmetry = true;
+  return plan_as_given(network, leaf_file, mirrored, planning);
+} catch (const Refused&) {
+  return std::nullopt;
+}
+
 // A leaky real form is the last resort of a job that does not fit as given, and is always checked.
 Plan plan_real_or_as_given(Network network, LeafFile& leaf_file, const Submission& submission,
                            const Planning& planning) {
@@ -102,6 +121,10 @@ Plan plan_real_or_as_given(Network network, LeafFile& leaf_file, const Submissio
   } catch (const TooLarge&) {
     throw;
   } catch (const Refused&) {
+    if (!as_given.plan.found_symmetry) {
+      if (auto plan = plan_mirror_if_form_leaks(network, leaf_file, submission, planning))
+        return std::move(*plan);
+    }
     real = make_real_if_cheaper(network, leaf_file, as_given, planning, RealKind::kLeaky);
     if (!real) throw;
     if (goal.verify == false) goal.verify.reset();

@@ -129,32 +129,47 @@ class Chooser {
   std::vector<Choice> choices_;
 };
 
-}  // namespace
+// Half of the memory is for the forms' structure.
+Bytes memory_for_leaves(const Planning& planning) {
+  return planning.memory.value_or(std::numeric_limits<Bytes>::max()) / 2;
+}
 
-std::optional<RealNetwork> make_real_if_cheaper(const Network& network, LeafFile& leaf_file,
-                                                const Submission& submission,
-                                                const Planning& planning, RealKind kind) {
+std::optional<RealForm> choose_form(const Network& network, const LeafFile& leaf_file,
+                                    const Submission& submission, const Planning& planning,
+                                    RealKind kind) {
   const PlanRequest& request = submission.plan;
   const bool names_its_parts = request.path || !request.sliced_indices.empty();
   if (is_real(network.element) || submission.whole_tensors || names_its_parts) return std::nullopt;
 
-  const Bytes memory = planning.memory.value_or(std::numeric_limits<Bytes>::max());
+  const Bytes memory = memory_for_leaves(planning);
   const auto purpose =
       request.environments ? norms::Purpose::kEnvironments : norms::Purpose::kValue;
   LeafReader leaves(leaf_file);
-  // Half of the memory is for the forms' structure.
   std::optional<RealForm> form =
-      norms::merged_form(network, leaves, purpose, memory / 2,
+      norms::merged_form(network, leaves, purpose, memory,
                          request.found_symmetry ? &*request.found_symmetry : nullptr);
   if (!form) return std::nullopt;
   Chooser chooser(network, submission, planning, kind);
   if (!chooser.fits_planning(*form)) return std::nullopt;
-  form = chooser.choose(std::move(*form), leaves, memory / 2);
+  return chooser.choose(std::move(*form), leaves, memory);
+}
 
+}  // namespace
+
+bool seems_to_fit_in_leaky_form(const Network& network, const LeafFile& leaf_file,
+                                const Submission& submission, const Planning& planning) {
+  return choose_form(network, leaf_file, submission, planning, RealKind::kLeaky).has_value();
+}
+
+std::optional<RealNetwork> make_real_if_cheaper(const Network& network, LeafFile& leaf_file,
+                                                const Submission& submission,
+                                                const Planning& planning, RealKind kind) {
+  std::optional<RealForm> form = choose_form(network, leaf_file, submission, planning, kind);
+  if (!form) return std::nullopt;
   const TemporaryFolder scratch(leaf_file.path.parent_path());
   const LeafFile real_file = LeafFile::fresh(scratch.path() / "real");
-  if (!form ||
-      !norms::write_leaves(network, leaf_file, *form, real_file, memory / 2, planning.stop)) {
+  if (!norms::write_leaves(network, leaf_file, *form, real_file, memory_for_leaves(planning),
+                           planning.stop)) {
     return std::nullopt;
   }
   leaf_file.replace_with(real_file);

@@ -16,6 +16,9 @@ struct RealNetwork {
 // for a job that has been refused as given, and is made only if it seems to fit.
 enum class RealKind { kStable, kLeaky };
 
+bool seems_to_fit_in_leaky_form(const Network& network, const LeafFile& leaf_file,
+                                const Submission& submission, const Planning& planning);
+
 // Replaces `leaf_file`, unless it returns nothing. It does so too if the form is of another kind.
 std::optional<RealNetwork> make_real_if_cheaper(const Network& network, LeafFile& leaf_file,
                                                 const Submission& submission,

@@ -22,6 +22,8 @@ Plan search_for_format(std::uint32_t format, PlanOptions options, bool is_checke
                        const std::function<Plan(PlanOptions)>& search) {
   constexpr std::uint32_t kFormatOfStableMirror = 8;
   if (format < kFormatOfStableMirror && options.symmetry && !options.symmetry->conjugates.empty()) {
+    if (options.symmetry->charges.group.orders.empty())
+      throw Refused("a norm without a symmetry gets the mirror only once all nodes are upgraded");
     options.ceiling /= 2;  // It may be planned twice.
     PlanOptions whole = options;
     whole.symmetry->charges.images = whole.symmetry->conjugates = {};

@@ -7,9 +7,10 @@
 namespace harrow {
 namespace {
 
-bool gets_mirror(std::uint32_t format, bool is_checked, bool fits_without) {
+bool gets_mirror(std::uint32_t format, bool is_checked, bool fits_without,
+                 std::vector<std::uint32_t> orders = {2}) {
   PlanOptions options;
-  options.symmetry.emplace();
+  options.symmetry.emplace().charges.group.orders = std::move(orders);
   options.symmetry->conjugates = options.symmetry->charges.images = {1, 0};
   const auto search = [&](const PlanOptions& with) {
     Plan plan;
@@ -25,6 +26,11 @@ TEST(OlderMirrors, BesideOlderNodesOnlyACheckedJobThatNeedsTheMirrorGetsIt) {
   EXPECT_FALSE(gets_mirror(7, true, true));
   EXPECT_TRUE(gets_mirror(7, true, false));
   EXPECT_THROW(gets_mirror(7, false, false), Refused);
+}
+
+TEST(OlderMirrors, BesideOlderNodesNoJobGetsTheMirrorAlone) {
+  EXPECT_TRUE(gets_mirror(8, true, false, {}));
+  EXPECT_THROW(gets_mirror(7, true, false, {}), Refused);
 }
 
 TEST(OlderMirrors, AStoredPlanThatHalvesAnImaginaryFactorIsNotRun) {
