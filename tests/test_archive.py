@@ -228,6 +228,23 @@ def test_voters_that_lose_all_other_nodes_at_once_confirm_nothing_that_recover_w
         assert done.returncode == 0, done.stderr
 
 
+def test_recover_finds_the_nodes_of_a_large_cluster_and_can_do_without_two_of_them():
+    with harrow.LocalCluster(nodes=18, memory="64MiB") as cluster:
+        voters, others = split_by_vote(cluster)
+        eventually(lambda: logging(cluster, "each change is on 3 of 13 other nodes"))
+        tokens = [cluster.client().issue_token(f"user{number}") for number in range(20)]
+        destroy([*voters, *others[:2]])
+        command = others[-1]["command"]
+        secret = ["--secret-file", command[command.index("--secret-file") + 1]]
+        done = run_command(
+            "recover", "--address", others[-1]["address"], *secret, "--accept-the-risk"
+        )
+        assert done.returncode == 0, done.stderr
+        for token in tokens:
+            eventually(lambda token=token: status_for(cluster, token.token) != 503)
+            assert status_for(cluster, token.token) == 200
+
+
 def test_voters_go_on_alone_after_a_node_has_noted_that_and_recover_then_says_so():
     with harrow.LocalCluster(nodes=8, memory="64MiB") as cluster:
         voters, others = split_by_vote(cluster)

@@ -17,6 +17,9 @@ If all voters are restored from old disks, a job that was cancelled may run to i
 
 **Fix.** `is_ahead` orders two ends: a failure gives way, and of a result and a cancellation the earlier stands. A node also reviews all its files when it sees the ledger's counts go back, which takes seconds and not two minutes.
 
-**What cannot be mended.** While all five voters have old disks and all three holders are off, no running node knows of the first end, so a client can see the second. Since [N1283](N1283-what-only-the-voters-confirmed.md), some other node that does not vote must be on for that, unless the voters may go on alone. Of two results the ledger's stays, since the first may be unconfirmed and its files gone.
+**What cannot be mended.** While all five voters have old disks and all three holders are off, no running node knows of the first end, so a client can see the second. Since [N1283](N1283-what-only-the-voters-confirmed.md), as many other nodes that do not vote must be on for that as the pledge has copies. So with eight or nine nodes it takes a drain too. Of two results the ledger's stays, since the first may be unconfirmed and its files gone.
 
-**Tests.** `Snapshots.ALateCallNeither…` and `Snapshots.AJobThatEndsAgain…`. `Archive.ButAJobEndsTwiceIfTheLedgerGoesBackWhileAllItsHoldersAreOff` expects the failure that is left.
+The proof compares two histories. In one, the voters' disks are copied, the job is cancelled through one of the three holders, the power fails at once, and the copies are put back. In the other, the power fails when they would have been copied. With those three off, all other disks are the same in both.
+So a cluster that refuses the second end in the first history also finishes no job in the second: after a mere power loss, for as long as any three nodes stay off. Among 512 nodes three always are. Holders that intersect would cure it, but that is a majority of all nodes for each change, or a fixed few, which are a second set of voters that can be rolled back as well.
+
+**Tests.** `Archive.NoSecondEndIsConfirmed…`, `Snapshots.ALateCallNeither…` and `Snapshots.AJobThatEndsAgain…`. `Archive.ButAJobEndsTwiceIfTheLedgerGoesBackWhileAllItsHoldersAreOff` expects the failure that is left.

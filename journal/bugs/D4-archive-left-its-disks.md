@@ -12,7 +12,7 @@ Found by an independent test of the archive. Once the other nodes' disks were fu
 
 Gaps between the volumes' ranges would show a loss too, but not that of all volumes, or of a single file. Refusing a badly placed volume, with no other change, would let single files pile up on the full disks.
 
-The counts are a few seconds old, or 30 s with 1,000 nodes. A change of that time is missed without a word only if all its copies and every log that has it are destroyed, and its holders are not among those seen to be silent. [N1283](N1283-what-only-the-voters-confirmed.md) and [N1401](N1401-recover-was-silent-about-lost-files.md) were two more losses that it did not show.
+The counts are a few seconds old, or 30 s with 1,000 nodes. The voters' pledge covers the changes of that time. [N1283](N1283-what-only-the-voters-confirmed.md) and [N1401](N1401-recover-was-silent-about-lost-files.md) were two more losses that it did not show.
 
 **Tests.** `test_the_archive_keeps_to_full_disks_off_the_voters_and_recover_fails_if_it_is_gone` in `tests/test_archive.py`, `Moves.TheArchiveKeepsOffTheVoters…`, and those in `archivist.test.cc`, from `AFormerVolumeStays…` on.
 

@@ -33,11 +33,20 @@ ExitCode RecoverCommand::run() const {
   MeantCluster meant{.founders = resolve_node_addresses(founders, false),
                      .contacts = resolve_node_addresses(contacts, false)};
   if (!node_folder.empty()) meant.stamp = ClusterStamp(node_folder / "cluster").get();
-  const RecoveryPlan plan = plan_recovery(nodes, access, meant);
+  RecoveryPlan plan = plan_recovery(nodes, access, meant);
+  HttpClient client(keeping_to(plan.cluster, access));
+  Testimonies testimonies = ask_for_testimonies(client, plan);
+  // A node that takes no part may not find the new ledger in time to put back what it holds.
+  const std::size_t named = nodes.size();
+  for (const auto& [node, testimony] : testimonies) {
+    if (!plan.reports.contains(node)) nodes.push_back(node.text());
+  }
+  if (nodes.size() > named) {
+    plan = plan_recovery(nodes, access, meant);
+    testimonies = ask_for_testimonies(client, plan);
+  }
   fmt::print("{}\n{}\n", plan.findings, plan.risk);
   if (!accept_the_risk) throw Refused("nothing was changed; to go on, add --accept-the-risk");
-  HttpClient client(keeping_to(plan.cluster, access));
-  const Testimonies testimonies = ask_for_testimonies(client, plan);
   fmt::print("The ledger {} {}. It takes changes once four nodes vote.\n",
              plan.anew ? "has been rebuilt from the nodes' disks, at" : "continues from the log of",
              force_recovery(plan, access));

@@ -16,16 +16,32 @@ namespace {
 constexpr LeaseId kNoNeedToWait{-1};
 constexpr std::size_t kMostNamedJobs = 20;
 
+// A node of an earlier release has none, and is taken to have its disk and to need no waiting for.
+Testimonies testimonies_of(HttpClient& client, const std::vector<Address>& nodes) {
+  const auto answers = call_all(client, nodes, archive::AskForTestimony{}, {kDiskOrderTimeout});
+  Testimonies testimonies;
+  for (std::size_t i = 0; i < nodes.size(); ++i) {
+    if (const auto& reply = answers[i].reply) {
+      testimonies[nodes[i]] = *reply;
+    } else if (is_unknown_call(answers[i].error)) {
+      testimonies[nodes[i]].has_served = true;
+      testimonies[nodes[i]].reviewed_under = kNoNeedToWait;
+    }
+  }
+  return testimonies;
+}
+
 // The ledger does not wait for a node that is slow to register, but what only that one holds is
 // not back until it has.
 std::string doubt_about_nodes(HttpClient& client, const RecoveryPlan& plan,
                               const Testimonies& before) {
   std::string doubt = archive::doubt_from(plan.reports, before);
   if (!doubt.empty()) return doubt;
+  const auto nodes = std::views::keys(before);
   Testimonies heard;
   const auto began = Clock::now();
   do {
-    for (const auto& [node, now] : ask_for_testimonies(client, plan)) {
+    for (const auto& [node, now] : testimonies_of(client, {nodes.begin(), nodes.end()})) {
       if (!before.contains(node) || now.reviewed_under == LeaseId{}) continue;
       const archive::Testimony& then = before.at(node);
       if (now.reviewed_under != then.reviewed_under || now.reviewed_under == kNoNeedToWait) {
@@ -86,17 +102,17 @@ std::string doubt_about_files(HttpClient& client, const Address& node) {
 
 }  // namespace
 
-// A node of an earlier release has none, and is taken to have its disk and to need no waiting for.
+// A roster names only a few nodes. Their notes name the trustees, who may know of further ones.
 Testimonies ask_for_testimonies(HttpClient& client, const RecoveryPlan& plan) {
   const auto answering = std::views::keys(plan.reports);
-  const std::vector<Address> nodes(answering.begin(), answering.end());
-  const auto answers = call_all(client, nodes, archive::AskForTestimony{}, {kDiskOrderTimeout});
+  std::vector<Address> nodes(answering.begin(), answering.end());
+  std::set<Address> asked(nodes.begin(), nodes.end());
   Testimonies testimonies;
-  for (std::size_t i = 0; i < nodes.size(); ++i) {
-    if (const auto& reply = answers[i].reply) {
-      testimonies[nodes[i]] = *reply;
-    } else if (is_unknown_call(answers[i].error)) {
-      testimonies[nodes[i]] = {.has_served = true, .reviewed_under = kNoNeedToWait};
+  while (!nodes.empty()) {
+    testimonies.merge(testimonies_of(client, std::exchange(nodes, {})));
+    const archive::Quorum quorum = archive::pledged_quorum(plan.reports, testimonies);
+    for (const Address& node : std::views::values(quorum.trustees)) {
+      if (asked.insert(node).second) nodes.push_back(node);
     }
   }
   return testimonies;

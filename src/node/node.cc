@@ -139,7 +139,8 @@ struct Archive {
   Archive(const NodeParts& parts, LedgerService& ledger)
       : writer(parts, [&ledger] { return ledger.voters(); }),
         archivist(parts, ledger.unguarded_ledger(), writer),
-        holdings(parts, ledger.unguarded_ledger(), [&ledger] { return ledger.voters(); }) {}
+        holdings(parts, ledger.unguarded_ledger(), ledger.profile(),
+                 [&ledger] { return ledger.voters(); }) {}
 
   archive::Writer writer;
   archive::Archivist archivist;
@@ -222,13 +223,12 @@ struct Node::Parts {
       server, {.encrypted = config.trust != nullptr, .host = config.tcp_only ? "" : config.host}};
   GangMemory gang_memory{gang_allowance(config.memory_cap)};
   Disk disk{config.data / "store", config.disk_budget, config.secret};
-  BlobStore blobs{
-      self,
-      disk,
-      server,
-      client,
-      [this] { return ledger_service.voters(); },
-      [this] { return archive::seem_pledged(ledger_service.ledger(), ledger_service.voters()); }};
+  BlobStore blobs{self,
+                  disk,
+                  server,
+                  client,
+                  [this] { return ledger_service.voters(); },
+                  [this] { return archive::seem_pledged(ledger_service.ledger()); }};
   CaptureStore captures{self, disk, server, client};
   const NodeParts shared{.ledger = ledger_service.ledger(),
                          .server = server,

@@ -15,13 +15,13 @@
 namespace harrow::archive {
 
 void Archivist::tend(const std::stop_token& stop) {
-  const auto began = Clock::now();
   const Reads reads =
       parts_.ledger.get_all({kRestoredKey, kRestoringKey, kVolumes + Subject(kLastSubject)});
   announce_restored(revision_of(reads[0]), stop);
   if (const auto& restoring = reads[1]) return end_restoration(*restoring);
   require_durable(parts_.ledger);
-  tend_pledge(parts_, writer_.voters(), stop);
+  writer_.tend_pledge(stop);
+  const auto began = Clock::now();
   // The ledger is new, rebuilt, or older than the archive. All that it holds is in this range.
   if (!reads[2]) writer_.write_volume(kLastSubject, stop);
   secure_overdue(began, stop);
@@ -61,7 +61,7 @@ void Archivist::end_restoration(const Entry& restoring) {
   const std::string missing = describe_missing(parts_.ledger, earlier);
   unguarded_.commit_or_throw({.conditions = {unchanged(kRestoringKey, restoring)},
                               .puts = {{kMissingKey, missing}},
-                              .deletes = {kRestoringKey},
+                              .deletes = {kRestoringKey, kPledgeKey},
                               .prefix_deletes = {kHeard}});
   spdlog::info("the ledger is restored from the disks of {} nodes", heard.size());
   if (!missing.empty()) spdlog::error("the recovery has not found at least {}", missing);

@@ -21,7 +21,21 @@ constexpr std::size_t kVoters = 5, kNodes = 8;
 
 class Archive : public Care {
  protected:
-  Archive() { ledger_.commit({.puts = {{kFormatKey, encode(own_version())}}}); }
+  Archive() : Care(false) {
+    Roster roster;
+    for (std::size_t node = 0; node < kNodes; ++node) {
+      own_parts_.push_back(parts_of(node, nodes_[node].server));
+      keepers_.emplace_back(own_parts_.back(), Trustee{nodes_[node].peer.id});
+      nodes_[node].server.start();
+      roster.contacts.push_back(nodes_[node].peer.address);
+      if (node < kVoters) roster.members.push_back({{node + 1}, nodes_[node].peer.address});
+    }
+    ledger_.commit({.puts = {{kFormatKey, encode(own_version())}, {kRosterKey, encode(roster)}}});
+  }
+
+  ~Archive() override {
+    for (std::size_t node = 0; node < kNodes; ++node) nodes_[node].kill();
+  }
 
   JobId finish_job(Content result = {.bytes = std::string(KiB, 'x')}) {
     const JobId job = create_job(ledger_, {.record = {.id = new_job_id(ledger_), .owner = "ann"}});
@@ -57,48 +71,47 @@ class Archive : public Care {
   void review_on(std::size_t node) {
     HttpServer unstarted{{{"127.0.0.1", 0}, "secret"}};
     const NodeParts parts = parts_of(node, unstarted);
-    Holdings(parts, ledger_, voters_).review({});
+    Holdings(parts, ledger_, live_[node].profile, voters_).review({});
   }
 
   void review_beyond_voters() {
     for (std::size_t node = kVoters; node < kNodes; ++node) review_on(node);
   }
 
-  // For a moment the last node is back, under that id. It serves from another port, since its own
-  // server takes no more routes.
-  void lose_the_others_but_briefly(const NodeId& id, const std::function<void()>& meanwhile) {
-    for (std::size_t node = kVoters; node < kNodes; ++node) evict(ledger_, live_[node]);
-    HttpServer server{{{"127.0.0.1", 0}, "secret"}};
-    const NodeParts parts = parts_of(kNodes - 1, server);
-    TestimonyKeeper keeper(parts);
-    server.start();
-    NodeProfile profile = live_.back().profile;
-    profile.id = id;
-    profile.address = server.address().text();
-    const LiveNode last =
-        register_node(ledger_, profile, ledger_.grant_lease(std::chrono::hours{1}));
-    meanwhile();
-    evict(ledger_, last);
-    server.stop();
+  void lose_nodes(std::initializer_list<std::size_t> nodes) {
+    for (const std::size_t node : nodes) evict(ledger_, live_[node]);
+    writer_.tend_pledge();
+  }
+
+  void bring_back(std::initializer_list<std::size_t> nodes) {
+    for (const std::size_t node : nodes) {
+      live_[node] =
+          register_node(ledger_, live_[node].profile, ledger_.grant_lease(std::chrono::hours{1}));
+    }
   }
 
   void release_voters_and_lose_the_others() {
-    lose_the_others_but_briefly(live_.back().profile.id, [&] {
-      while (release_is_due(ledger_, voters_())) tend_pledge(parts_, voters_(), {});
-    });
+    lose_nodes({5, 6});
+    lose_nodes({7});
   }
 
-  TestimonyKeeper::Note note_of_last_node() {
-    return decode<TestimonyKeeper::Note>(read_file(nodes_[kNodes - 1].disk.folder() / "testimony"));
+  // What a recovery that hears only this node knows.
+  Quorum noted_on(std::size_t node) {
+    return call(parts_.client, nodes_[node].peer.address, AskForTestimony{}).note.quorum;
   }
 
-  bool has_noted_release() { return note_of_last_node() == TestimonyKeeper::Note::kReleased; }
+  // A note may be written after its sender has gone on.
+  bool comes_to_note(std::size_t node, std::size_t copies) {
+    return eventually([&] { return noted_on(node).copies == copies; });
+  }
 
   void add_node() {
-    const Peer further = nodes_.add().peer;
-    register_node(ledger_,
-                  {.id = further.id, .host = further.host, .address = further.address.text()},
-                  ledger_.grant_lease(std::chrono::hours{1}));
+    StoreNode& node = nodes_.add();
+    node.server.start();
+    const Peer& further = node.peer;
+    live_.push_back(register_node(
+        ledger_, {.id = further.id, .host = further.host, .address = further.address.text()},
+        ledger_.grant_lease(std::chrono::hours{1})));
   }
 
   BlobEntry last_volume() {
@@ -107,11 +120,34 @@ class Archive : public Care {
 
   void lose_ledger() { ledger_.commit({.prefix_deletes = {"jobs/", "users/", "archive/"}}); }
 
+  JobId end_twice_while_holders_are_off() {
+    const JobId job = create_job(ledger_, {.record = {.id = new_job_id(ledger_), .owner = "ann"}});
+    settle();
+    Transaction old_disks;
+    for (const char* prefix : {"jobs/", "archive/"}) {
+      ledger_.scan(prefix, [&](const Entry& entry) {
+        old_disks.puts.push_back({entry.key, entry.value});
+      });
+    }
+    cancel_job(ledger_, job);
+    writer_.secure(subject_of(job));
+    for (std::size_t node = kVoters; node < kNodes; ++node) evict(ledger_, live_[node]);
+    lose_ledger();
+    ledger_.commit(old_disks);
+
+    ledger_.commit(ending(
+        job,
+        {.state = JobState::kDone, .ended_at = wall_now() + Seconds{1}, .result = JobResult{}}));
+    return job;
+  }
+
   const std::function<std::vector<Address>()> voters_{[this] {
     std::vector<Address> voters;
     for (std::size_t i = 0; i < kVoters; ++i) voters.push_back(nodes_[i].peer.address);
     return voters;
   }};
+  std::deque<NodeParts> own_parts_;
+  std::deque<TestimonyKeeper> keepers_;
   const Writer writer_{parts_, voters_};
   Archivist archivist_{parts_, ledger_, writer_, Seconds{0}};
 };
@@ -258,7 +294,7 @@ TEST_F(Archive, TheVotersConfirmNothingAloneAfterLosingThreeOtherNodesAtOnce) {
   settle();
   for (std::size_t node = kVoters; node < kNodes; ++node) evict(ledger_, live_[node]);
   const Subject job = subject_of(finish_job());
-  tend_pledge(parts_, voters_(), {});
+  writer_.tend_pledge();
   EXPECT_THROW(writer_.secure(job), Unavailable);
   EXPECT_THROW(writer_.secure_quickly(ledger_, job, {}), Unavailable);
   EXPECT_THROW(writer_.write_volume(job), Unavailable);
@@ -269,87 +305,120 @@ TEST_F(Archive, TheVotersConfirmNothingAloneAfterLosingThreeOtherNodesAtOnce) {
 
 TEST_F(Archive, TheVotersGoOnAloneOnceAnotherNodeHasNotedThatOnItsDisk) {
   settle();
-  evict(ledger_, live_[kVoters]);
-  tend_pledge(parts_, voters_(), {});
-  EXPECT_TRUE(release_is_due(ledger_, voters_())) << "no node has answered";
+  mark_as_draining(ledger_, live_[5].profile.id);
+  EXPECT_TRUE(release_is_due(ledger_, voters_()));
   release_voters_and_lose_the_others();
+  EXPECT_FALSE(release_is_due(ledger_, voters_()));
   writer_.secure(subject_of(finish_job()));
-  EXPECT_TRUE(has_noted_release());
+  EXPECT_TRUE(comes_to_note(7, 0));
 
-  for (LiveNode& node : std::span(live_).subspan(kVoters)) {
-    node = register_node(ledger_, node.profile, ledger_.grant_lease(std::chrono::hours{1}));
-  }
-  review_beyond_voters();
-  EXPECT_TRUE(has_noted_release());
+  mark_as_staying(ledger_, live_[5].profile.id);
+  bring_back({5, 6, 7});
+  writer_.tend_pledge();
+  EXPECT_EQ(noted_on(7).copies, 0) << "that job is still on the voters alone";
   settle();
-  review_beyond_voters();
-  EXPECT_FALSE(has_noted_release());
+  writer_.tend_pledge();
+  EXPECT_TRUE(comes_to_note(7, 1));
 }
 
-TEST_F(Archive, ANewNodeCannotReleaseTheVotersButTheOperatorCan) {
+TEST_F(Archive, ANewNodeCountsOnlyOnceAnOlderOneKnowsOfIt) {
   settle();
-  lose_the_others_but_briefly({"new"}, [&] { tend_pledge(parts_, voters_(), {}); });
-  for (const LiveNode& node : std::span(live_).subspan(kVoters)) {
-    EXPECT_THROW(while_released(ledger_, voters_()), Unavailable);
-    mark_as_draining(ledger_, node.profile.id);
-    tend_pledge(parts_, voters_(), {});
-  }
-  EXPECT_NO_THROW(while_released(ledger_, voters_()));
+  lose_nodes({5, 6, 7});
+  for (int i = 0; i < 3; ++i) add_node();
+  const Subject job = subject_of(finish_job());
+  EXPECT_THROW(writer_.secure(job), Unavailable);
+  bring_back({7});
+  writer_.tend_pledge();
+  writer_.secure(job);
+  EXPECT_TRUE(noted_on(7).has(live_.back().profile));
 }
 
-TEST_F(Archive, ANodeNotesThatItsClusterIsTooSmallForAPledgeUntilItHasOne) {
-  evict(ledger_, live_[kVoters]);
-  review_on(kNodes - 1);
-  EXPECT_EQ(note_of_last_node(), TestimonyKeeper::Note::kTooFewForPledge);
-  register_node(ledger_, live_[kVoters].profile, ledger_.grant_lease(std::chrono::hours{1}));
+TEST_F(Archive, TheVotersGoOnOnceARecoveryWouldMissARetiredNode) {
   settle();
-  review_on(kNodes - 1);
-  EXPECT_EQ(note_of_last_node(), TestimonyKeeper::Note::kNone);
+  lose_nodes({5, 6, 7});
+  const Subject job = subject_of(finish_job());
+  EXPECT_THROW(writer_.secure(job), Unavailable);
+  mark_as_draining(ledger_, live_[5].profile.id);
+  writer_.secure(job);
+}
+
+TEST_F(Archive, OrADiskThatHasBeenReplaced) {
+  settle();
+  lose_nodes({5, 6, 7});
+  live_[5].profile.disk = "new";
+  bring_back({5});
+  lose_nodes({5});
+  EXPECT_FALSE(seem_pledged(ledger_));
+}
+
+TEST_F(Archive, AmongFiveOtherNodesAChangeNeedsTwoUntilTwoHaveAgreedToLess) {
+  for (int i = 0; i < 2; ++i) add_node();
+  settle();
+  EXPECT_TRUE(comes_to_note(5, 2));
+  lose_nodes({5, 6, 8, 9});
+  const Subject job = subject_of(finish_job());
+  EXPECT_THROW(writer_.secure(job), Unavailable);
+  EXPECT_THROW(writer_.secure_quickly(ledger_, job, {}), Unavailable);
+  bring_back({6});
+  writer_.tend_pledge();
+  lose_nodes({6});
+  writer_.secure(job);
+}
+
+TEST_F(Archive, AnEasingThatHasNotComeAboutIsTakenBack) {
+  add_node();
+  settle();
+  lose_nodes({5, 6, 8});
+  EXPECT_TRUE(comes_to_note(7, 0));
+  bring_back({5, 6, 8});
+  writer_.tend_pledge();
+  EXPECT_TRUE(comes_to_note(7, 2));
+}
+
+TEST_F(Archive, AWriterHeedsAPledgeThatWasGivenAfterItLastLooked) {
+  release_voters_and_lose_the_others();
+  const Writer other(parts_, voters_);
+  other.secure_quickly(ledger_, subject_of(finish_job()), {});
+  bring_back({5, 6, 7});
+  writer_.tend_pledge();
+  other.secure_quickly(ledger_, subject_of(finish_job()), {});
+  EXPECT_EQ(nodes_[5].blobs.list_archive().size(), 1);
+}
+
+TEST_F(Archive, AWriterThatHasNotHeardOfNewVotersMeetsThePledge) {
+  settle();
+  const Writer behind(parts_, [] { return std::vector<Address>(); });
+  for (int i = 0; i < 30; ++i) behind.secure(subject_of(finish_job()));
+  EXPECT_EQ(nodes_[5].blobs.list_archive().size(), 30);
+}
+
+TEST_F(Archive, APledgeThatHasGoneBackOvertakesItsNotes) {
+  settle();
+  const Entry old = ledger_.get(kPledgeKey).value();
+  add_node();
+  settle();
+  ledger_.commit({.puts = {{old.key, old.value}}});
+  lose_nodes({5, 8});
+  EXPECT_FALSE(seem_pledged(ledger_));
+  EXPECT_TRUE(comes_to_note(7, 0));
 }
 
 TEST_F(Archive, NoPledgeCountsOnANodeThatHasCrashedButIsStillListed) {
   nodes_[kVoters].kill();
-  tend_pledge(parts_, voters_(), {});
-  EXPECT_NO_THROW(while_released(ledger_, voters_()));
+  writer_.tend_pledge();
+  EXPECT_FALSE(seem_pledged(ledger_));
 }
 
-TEST_F(Archive, APledgeLapsesWhenAnotherNodeGetsAVote) {
-  settle();
-  std::vector<Address> voters = voters_();
-  EXPECT_THROW(while_released(ledger_, voters), Unavailable);
-  voters.front() = nodes_[kVoters].peer.address;
-  EXPECT_NO_THROW(while_released(ledger_, voters));
-}
-
-// A known issue: if that node is destroyed with the voters, no survivor misses it.
-TEST_F(Archive, ButAChangeIsConfirmedWithANewNodeOfWhichThePledgedOnesKnowNothing) {
-  settle();
-  for (std::size_t node = kVoters; node < kNodes; ++node) evict(ledger_, live_[node]);
+TEST_F(Archive, NoSecondEndIsConfirmedIfTheLedgerGoesBackWhileAllOtherNodesAreOff) {
+  const JobId job = end_twice_while_holders_are_off();
   add_node();
-  const Subject job = subject_of(finish_job());
-  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(writer_.secure(job), Unavailable), "nothing");
+  EXPECT_THROW(writer_.secure(subject_of(job)), Unavailable);
 }
 
 // A known issue: no node that is on knows of the first end.
 TEST_F(Archive, ButAJobEndsTwiceIfTheLedgerGoesBackWhileAllItsHoldersAreOff) {
-  const JobId job = create_job(ledger_, {.record = {.id = new_job_id(ledger_), .owner = "ann"}});
-  settle();
-  Transaction old_disks;
-  for (const char* prefix : {"jobs/", "archive/"}) {
-    ledger_.scan(prefix, [&](const Entry& entry) {
-      old_disks.puts.push_back({entry.key, entry.value});
-    });
-  }
-  cancel_job(ledger_, job);
-  writer_.secure(subject_of(job));
-  for (std::size_t node = kVoters; node < kNodes; ++node) evict(ledger_, live_[node]);
-  lose_ledger();
-  ledger_.commit(old_disks);
-
-  ledger_.commit(ending(
-      job, {.state = JobState::kDone, .ended_at = wall_now() + Seconds{1}, .result = JobResult{}}));
-  EXPECT_THROW(writer_.secure(subject_of(job)), Unavailable) << "it takes a further node";
-  add_node();
+  const JobId job = end_twice_while_holders_are_off();
+  mark_as_draining(ledger_, live_[7].profile.id);
   EXPECT_NONFATAL_FAILURE(EXPECT_THROW(writer_.secure(subject_of(job)), Unavailable), "nothing");
   review_on(kVoters);
   EXPECT_EQ(read_job_status(ledger_, job).value().state, JobState::kCancelled);

@@ -9,7 +9,6 @@
 #include "ledger/jobs/keys.h"
 #include "ledger/read_ahead.h"
 #include "node/archive/lost_files.h"
-#include "node/archive/outsiders.h"
 #include "node/archive/tunables.h"
 #include "node/archive/writer.h"
 #include "node/care/known_results.h"
@@ -48,12 +47,12 @@ void in_batches(const std::vector<Item>& items, Visit visit) {
 
 }  // namespace
 
-Holdings::Holdings(const NodeParts& parts, Ledger& unguarded,
+Holdings::Holdings(const NodeParts& parts, Ledger& unguarded, const NodeProfile& self,
                    std::function<std::vector<Address>()> voters)
     : parts_(parts),
       unguarded_(unguarded),
       voters_(std::move(voters)),
-      testimony_(parts),
+      testimony_(parts, {self.id, self.disk}),
       counts_file_(parts.disk.folder() / "counts") {
   try {
     counts_ = encode(decode<Counts>(read_file(counts_file_)));
@@ -115,13 +114,11 @@ void Holdings::review_all(const LiveNode& self, const std::stop_token& stop) {
   if (before[0] || before[1]) must_claim_ = true;
 }
 
-// A restoration needs that from before the recovery. The counts go first: once the note of a
-// release is taken back, only they tell of what the voters have confirmed alone.
+// A restoration needs that from before the recovery.
 void Holdings::keep_evidence() {
-  const Reads reads = parts_.ledger.glance({kRestoringKey, kCountsKey, kPledgeKey});
+  const Reads reads = parts_.ledger.glance({kRestoringKey, kCountsKey});
   if (reads[0]) return;
   if (const auto& counts = reads[1]; counts && counts->value != counts_) keep_counts(counts->value);
-  testimony_.follow(reads[2], voters_());
 }
 
 // Older counts show that the ledger has gone back, even to a time when this node had the same

@@ -32,7 +32,8 @@ class Holdings {
  public:
   // Adds its routes, so before server.start(). `unguarded` takes writes while the ledger is
   // growing, too, which is safe because the files stay until it has grown.
-  Holdings(const NodeParts& parts, Ledger& unguarded, std::function<std::vector<Address>()> voters);
+  Holdings(const NodeParts& parts, Ledger& unguarded, const NodeProfile& self,
+           std::function<std::vector<Address>()> voters);
 
   // Looks at all files if this node has registered anew, and otherwise at those whose turn it is.
   // Call it every second or so, from one thread. Throws Unavailable.

@@ -6,15 +6,16 @@
 #include <mutex>
 
 #include "ledger/voters/calls.h"
+#include "node/archive/quorum.h"
 #include "schedule/node_parts.h"
 
 namespace harrow::archive {
 
 struct Testimony {
-  bool has_served = false;           // The disk is not one that was emptied since.
-  bool voters_are_released = false;  // They may have confirmed changes alone: see outsiders.h.
-  bool saw_no_pledge = false;        // The cluster was too small to have one.
-  LeaseId reviewed_under;            // With which the node has last put back all that it holds.
+  bool has_served = false;  // The disk is not one that was emptied since.
+  LeaseId reviewed_under;   // With which the node has last put back all that it holds.
+  Trustee self;
+  PledgeNote note;
 };
 
 struct AskForTestimony {
@@ -22,13 +23,20 @@ struct AskForTestimony {
   using Reply = Testimony;
 };
 
-// From the archivist. It is answered once the note is synced.
-struct NoteRelease {
-  static constexpr char kName[] = "note-release";
-  using Reply = Done;
+// From a PledgeKeeper. It is answered once the note is synced.
+struct NotePledge {
+  static constexpr char kName[] = "note-pledge";
+  struct Reply {
+    Trustee self;
+    Era era = 0;  // These two are of the note that it has now.
+    std::uint64_t serial = 0;
+  };
 
-  Revision pledge = 0;  // The one that is about to end.
+  PledgeNote note;
 };
+
+// What these nodes know together of the lost ledger's pledge.
+Quorum pledged_quorum(const VoterReports& reports, const std::map<Address, Testimony>& testimonies);
 
 // Why a confirmed change may be on none of these nodes' disks. Empty if each is on one.
 std::string doubt_from(const VoterReports& reports,
@@ -37,27 +45,22 @@ std::string doubt_from(const VoterReports& reports,
 // This node's. For any number of threads.
 class TestimonyKeeper {
  public:
-  enum class Note { kNone, kTooFewForPledge, kReleased };  // What its file holds.
-
   // Adds its routes, so before server.start().
-  explicit TestimonyKeeper(const NodeParts& parts);
+  TestimonyKeeper(const NodeParts& parts, Trustee self);
 
   // Whenever the node is registered.
   void note_service();
   void note_review(LeaseId lease) { reviewed_under_ = lease; }
-  // Brings the note into line with the ledger, if a glance at kPledgeKey shows that it differs.
-  void follow(const std::optional<Entry>& pledge, const std::vector<Address>& voters);
 
  private:
-  Note note_on(const std::optional<Entry>& pledge, const std::vector<Address>& voters) const;
-  void write(Note note);
+  std::optional<PledgeNote> read_note() const;
+  PledgeNote learn(const PledgeNote& news);
 
   const NodeParts& parts_;
+  const Trustee self_;
   const Path file_;
   std::mutex writing_;
-  std::optional<Revision> ending_;  // Guarded by it. That pledge does not take the note back.
   std::atomic<bool> has_served_ = false;
-  std::atomic<Note> note_ = Note::kNone;
   std::atomic<LeaseId> reviewed_under_;
 };
 

@@ -20,7 +20,20 @@ class Survivors {
       reports[address(i)].roster = roster;
       if (i < 5) reports[address(i)].log = LogSummary{{i + 1}, {2, 20}};
       testimonies[address(i)].has_served = true;
+      testimonies[address(i)].self = trustee(i);
     }
+  }
+
+  static Trustee trustee(std::size_t node) { return {{std::to_string(node)}, "disk"}; }
+
+  // Of so many copies on the nodes from the sixth up to `last`.
+  Survivors& with_note(std::size_t node, std::uint64_t serial, std::size_t copies,
+                       std::size_t last) {
+    PledgeNote note{.serial = serial};
+    note.quorum.copies = copies;
+    for (std::size_t i = 5; i <= last; ++i) note.quorum.trustees[trustee(i)] = address(i);
+    testimonies[address(node)].note.learn(note);
+    return *this;
   }
 
   static Address address(std::size_t node) {
@@ -64,9 +77,9 @@ TEST(Testimony, UnlessTheyAreOlderThanARoster) {
 
 TEST(Testimony, ThreeOtherNodesHaveEveryChangeUnlessOneHasReleasedTheVoters) {
   Survivors survivors(8);
-  EXPECT_EQ(survivors.without({0, 1, 2, 3, 4}).doubt(), "");
-  survivors.testimonies[Survivors::address(7)].voters_are_released = true;
-  EXPECT_THAT(survivors.doubt(), HasSubstr("5 voters that are gone"));
+  EXPECT_EQ(survivors.without({0, 1, 2, 3, 4}).with_note(5, 1, 1, 7).doubt(), "");
+  EXPECT_THAT(survivors.with_note(7, 1, 0, 0).doubt(), HasSubstr("5 voters that are gone"));
+  EXPECT_EQ(survivors.with_note(6, 2, 1, 7).doubt(), "");
 }
 
 TEST(Testimony, TheVotersMayHaveGoneOnWithoutTwoNodesAndNewOnesProveNothing) {
@@ -74,19 +87,21 @@ TEST(Testimony, TheVotersMayHaveGoneOnWithoutTwoNodesAndNewOnesProveNothing) {
               HasSubstr("5 voters that are gone"));
 }
 
-TEST(Testimony, ThreeOtherNodesThatWereNeverThreeAtOnceProveNothing) {
+TEST(Testimony, OtherNodesProveNothingWithoutAPledgeOfTheLostLedger) {
   Survivors survivors(8);
-  survivors.without({0, 1, 2, 3, 4});
-  for (auto& [node, testimony] : survivors.testimonies) {
-    EXPECT_EQ(survivors.doubt(), "");
-    testimony.saw_no_pledge = true;
-  }
+  EXPECT_THAT(survivors.without({0, 1, 2, 3, 4}).doubt(), HasSubstr("5 voters that are gone"));
+  survivors.with_note(5, 1, 1, 7).reports[Survivors::address(6)].roster.value().era = 1;
   EXPECT_THAT(survivors.doubt(), HasSubstr("5 voters that are gone"));
 }
 
-TEST(Testimony, AnyOtherNodeThatIsGoneMayHaveHadTheLastCopy) {
-  EXPECT_THAT(Survivors(9).without({0, 1, 2, 3, 4, 8}).doubt(), HasSubstr(":7008"));
-  EXPECT_THAT(Survivors(9).emptied({0, 1, 2, 3, 8}).doubt(), HasSubstr(":7008"));
+TEST(Testimony, FewerTrusteesMayBeMissingThanEachChangeHasCopies) {
+  Survivors survivors(10);
+  EXPECT_EQ(survivors.with_note(5, 1, 2, 9).without({0, 1, 2, 3, 4, 9}).doubt(), "");
+  EXPECT_THAT(Survivors(survivors).without({8}).doubt(), HasSubstr(":7008"));
+  EXPECT_THAT(Survivors(survivors).emptied({8}).doubt(), HasSubstr(":7008"));
+  EXPECT_THAT(Survivors(survivors).with_note(6, 1, 2, 10).doubt(), HasSubstr(":7010"));
+  survivors.testimonies[Survivors::address(8)].self.disk = "another";
+  EXPECT_THAT(survivors.doubt(), HasSubstr(":7008"));
 }
 
 }  // namespace

@@ -27,6 +27,12 @@ inline constexpr std::size_t kManyDue = 16;
 // The archivist shares its thread with the node's other chores.
 inline constexpr Seconds kArchivistsTurn{1};
 
+// So few trustees could fall below their quorum within a lease, by failures that are each repaired
+// at once. So their roll is called in each turn.
+inline constexpr std::size_t kFewTrustees = 8;
+// The pledge is eased, tightened and noted in three steps. Another node may win each of them.
+inline constexpr std::size_t kMostPledgeSteps = 8;
+
 // A restoration ends when no node has joined for this long. A node that is on may just have begun
 // to wait for the former voters, and then rests and asks its peers for a roster. One that is later
 // still puts back what it holds.

@@ -99,8 +99,8 @@ void Writer::secure_quickly(Ledger& ledger, const Subject& subject,
   if (!holders || Clock::now() - holders->chosen_at > kUsualHoldersTime ||
       holders->voters != voters) {
     holders = {.voters = voters, .stay = unchanged(kDrainsKey, parts_.ledger.get(kDrainsKey))};
-    holders->first_choice = holders->others = staying(sample_peers(parts_.ledger));
-    std::erase_if(holders->first_choice, votes);
+    holders->others = staying(sample_peers(parts_.ledger));
+    holders->first_choice = pledge_.first_choice_among(holders->others);
     if (holders->first_choice.size() >= kAmpleHolders) holders->others = holders->first_choice;
   }
 
@@ -115,11 +115,15 @@ void Writer::secure_quickly(Ledger& ledger, const Subject& subject,
   }
   const std::vector<Peer> outsiders = without_voters(holders->others);
   if (!is_off_the_voters(stored, outsiders, holders->others)) return secure(subject, stop);
+  const auto pledge_is_met = pledge_.while_met_by(stored.holders, outsiders.size(), {}, stop);
+  if (!pledge_is_met) return secure(subject, stop);
   Transaction naming = securing(subject);
-  naming.conditions = {modified_at(file.guard, file.guard_revision), holders->stay};
-  heed_pledge(stored, outsiders, naming);
+  naming.conditions = {modified_at(file.guard, file.guard_revision), holders->stay, *pledge_is_met};
   naming.puts.push_back({blob_key(name), encode(record_of(stored))});
-  if (!ledger.commit_or_throw(naming).committed()) return secure(subject, stop);
+  if (!ledger.commit_or_throw(naming).committed()) {
+    pledge_.forget();
+    return secure(subject, stop);
+  }
 
   if (std::ranges::none_of(holders->others, votes)) {
     holders->first_choice = holders->others;
@@ -165,18 +169,6 @@ std::vector<Peer> Writer::without_voters(std::vector<Peer> peers) const {
   return outsiders_among(std::move(peers), voters_());
 }
 
-// A holder that is not among `outsiders` counts as a voter.
-void Writer::heed_pledge(const StoredBlob& stored, const std::vector<Peer>& outsiders,
-                         Transaction& naming) const {
-  // A new cluster's first change may come before the archivist's first turn.
-  if (outsiders.size() > kSpareParts && !has_tended_pledge_) {
-    tend_pledge(parts_, voters_(), {});
-    has_tended_pledge_ = true;
-  }
-  if (lacking(stored, outsiders).size() < outsiders.size()) return;
-  naming.conditions.push_back(while_released(parts_.ledger, voters_()));
-}
-
 // The files of a job that the ledger does not know look like those of a refused submission. A
 // holder that does not answer is one of the failures that three copies allow for.
 void Writer::tell_holders_of_inputs(std::span<const Standing> standings,
@@ -201,7 +193,7 @@ void Writer::tell_holders_of_inputs(std::span<const Standing> standings,
   parts_.client.send_all(peers.size(), tell, stop);
 }
 
-// False if the file's guard has changed, or one of its holders is being drained.
+// False if the file's guard or the pledge has changed, or one of its holders is being drained.
 bool Writer::publish(const JobId& name, const ArchiveFile& file, Transaction with,
                      const std::stop_token& stop) const {
   Ledger& ledger = parts_.ledger;
@@ -210,23 +202,28 @@ bool Writer::publish(const JobId& name, const ArchiveFile& file, Transaction wit
     with.deletes.push_back(blob_key(name));
     return ledger.commit_or_throw(with).committed();
   }
+  const Revision pledged_at = pledge_.revision();
   const std::vector<Peer> sample = staying(sample_peers(ledger));
-  const std::vector<Peer> first_choice = without_voters(sample);
+  const std::vector<Peer> first_choice = pledge_.first_choice_among(sample);
+  const std::vector<Peer> outsiders = without_voters(sample);
   const auto anybody = [&] { return staying(peers_of(read_live_nodes(ledger))); };
   const StoredBlob stored = parts_.blobs.put_bytes(name, encode(file), first_choice, anybody, stop);
-  if (!is_off_the_voters(stored, first_choice, sample)) {
+  if (!is_off_the_voters(stored, outsiders, sample)) {
     throw Unavailable(
         "the archive needs disks outside the ledger, but over {} of the {} nodes that do not vote "
         "took no copy; see whether their disks are full",
-        kSpareParts, first_choice.size());
+        kSpareParts, outsiders.size());
   }
-  heed_pledge(stored, first_choice, with);
+  const auto pledge_is_met =
+      pledge_.while_met_by(stored.holders, outsiders.size(), pledged_at, stop);
   const auto holders_stay =
       while_none_is_drained(ledger, {stored.holders.begin(), stored.holders.end()});
-  if (!holders_stay) return false;
-  with.conditions.push_back(*holders_stay);
+  if (!holders_stay || !pledge_is_met) return false;
+  with.conditions.insert(with.conditions.end(), {*holders_stay, *pledge_is_met});
   with.puts.push_back({blob_key(name), encode(record_of(stored))});
-  return ledger.commit_or_throw(with).committed();
+  if (ledger.commit_or_throw(with).committed()) return true;
+  pledge_.forget();
+  return false;
 }
 
 // A subject that has changed since it was packed keeps its marks, and its single file.

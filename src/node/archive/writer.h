@@ -5,10 +5,10 @@
 // *volume* for its range of subjects, so that a million jobs are not a million files.
 #pragma once
 
-#include <atomic>
 #include <mutex>
 
 #include "ledger/archive/snapshot.h"
+#include "node/archive/pledge_keeper.h"
 #include "schedule/node_parts.h"
 #include "wire/call.h"
 
@@ -49,7 +49,7 @@ class Writer {
   // Whether one of these votes, while a node that does not vote has no copy.
   bool is_misplaced(const std::vector<Peer>& holders) const;
 
-  std::vector<Address> voters() const { return voters_(); }
+  void tend_pledge(const std::stop_token& stop = {}) const { pledge_.tend(stop); }
 
   // Of the volume that ends with `last`.
   static JobId volume_name(const Subject& last);
@@ -64,8 +64,6 @@ class Writer {
   };
 
   std::vector<Peer> without_voters(std::vector<Peer> peers) const;
-  void heed_pledge(const StoredBlob& stored, const std::vector<Peer>& outsiders,
-                   Transaction& naming) const;
   void tell_holders_of_inputs(std::span<const Standing> standings,
                               const std::stop_token& stop) const;
   bool publish(const JobId& name, const ArchiveFile& file, Transaction with,
@@ -74,7 +72,7 @@ class Writer {
 
   const NodeParts& parts_;
   const std::function<std::vector<Address>()> voters_;
-  mutable std::atomic<bool> has_tended_pledge_ = false;
+  mutable PledgeKeeper pledge_{parts_, voters_};
   mutable std::mutex mutex_;
   mutable std::optional<Holders> usual_;  // Guarded by it.
 };

@@ -45,7 +45,7 @@ void add_vote_and_offices(Ledger& ledger, const NodeProfile& node, Duties& dutie
     std::vector<Address> voters;
     for (const Member& member : roster.members) voters.push_back(member.node);
     if (archive::release_is_due(ledger, voters)) {
-      duties.push_back("the voters may not yet go on alone; start or drain any absent nodes");
+      duties.push_back("the voters may not yet go on without it; start or drain any absent nodes");
     }
   }
   for (const Tenure& tenure : read_tenures(ledger)) {

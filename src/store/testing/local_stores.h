@@ -15,9 +15,9 @@
 namespace harrow {
 
 struct StoreNode {
-  StoreNode(const std::string& name, const std::string& host, Bytes budget)
+  StoreNode(const std::string& name, const std::string& host, Bytes budget, bool started = true)
       : peer{NodeId{name}, host, server.address()}, disk(folder.path() / "store", budget) {
-    server.start();
+    if (started) server.start();
   }
   ~StoreNode() { server.stop(); }
 
@@ -62,12 +62,13 @@ struct StoreNode {
 
 class LocalStores {
  public:
-  explicit LocalStores(std::size_t count) {
+  // A test that adds routes starts the servers itself.
+  explicit LocalStores(std::size_t count, bool started = true) : started_(started) {
     while (nodes_.size() < count) add();
   }
 
   StoreNode& add(const std::string& host = "host", Bytes budget = 100 * GiB) {
-    return nodes_.emplace_back(fmt::format("n{}", nodes_.size()), host, budget);
+    return nodes_.emplace_back(fmt::format("n{}", nodes_.size()), host, budget, started_);
   }
 
   StoreNode& operator[](std::size_t index) { return nodes_[index]; }
@@ -87,6 +88,7 @@ class LocalStores {
   }
 
  private:
+  const bool started_;
   std::deque<StoreNode> nodes_;
 };
 

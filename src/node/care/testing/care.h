@@ -62,7 +62,7 @@ class UnreadableFolder {
 
 class Care : public testing::Test {
  protected:
-  Care() {
+  explicit Care(bool started = true) : nodes_(8, started) {
     for (const Peer& peer : nodes_.peers()) {
       const NodeProfile profile{.id = peer.id, .host = peer.host, .address = peer.address.text()};
       live_.push_back(register_node(ledger_, profile, ledger_.grant_lease(std::chrono::hours{1})));
@@ -106,7 +106,7 @@ class Care : public testing::Test {
     });
   }
 
-  LocalStores nodes_{8};
+  LocalStores nodes_;
   InterruptedLedger ledger_;
   std::vector<LiveNode> live_;
   std::size_t results_ = 0;
