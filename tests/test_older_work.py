@@ -1,5 +1,6 @@
 """No job that format 7 planned or began wrongly ends with its wrong number."""
 
+import contextlib
 import json
 import tarfile
 from collections.abc import Iterator
@@ -11,6 +12,7 @@ import pytest
 import harrow
 from bench.workloads.problem import Scaled
 
+from .releases.record_faults import COLD_SAMPLES, LOG_OF_COLD_SAMPLE
 from .releases.record_norms import real_forms
 from .support import PATIENCE_SECONDS, run_command
 from .test_shortcuts import assert_agrees, without_shortcuts
@@ -23,12 +25,15 @@ def restored(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Restored]:
     folder = tmp_path_factory.mktemp("norms")
     with tarfile.open(Path(__file__).parent / "releases/norms-7.tar.xz") as archive:
         archive.extractall(folder)
+    with tarfile.open(Path(__file__).parent / "releases/faults-7.tar.xz") as archive:
+        archive.extractall(folder / "faults")
     values = {
         name: Scaled(np.array(complex(value["mantissa"])), value["exp2"])
         for name, value in json.loads((folder / "expected.json").read_text()).items()
     }
     with harrow.LocalCluster(6, "128MiB", instant_flops=0) as cluster:
-        assert run_command("restore", "--dir", cluster.directory, folder / "backup").returncode == 0
+        for backup in folder / "backup", folder / "faults/backup":
+            assert run_command("restore", "--dir", cluster.directory, backup).returncode == 0
         yield cluster.client(), values
 
 
@@ -65,3 +70,21 @@ def test_a_sum_whose_error_has_grown_is_computed_again(restored: Restored) -> No
 def test_a_first_check_that_may_have_sampled_its_care_does_not_count(restored: Restored) -> None:
     client, _ = restored
     assert client.job("checked once").result(PATIENCE_SECONDS).stats.runs == 3
+
+
+def test_samples_whose_leaves_lost_their_small_entries_are_computed_again(
+    restored: Restored,
+) -> None:
+    client, _ = restored
+    results = client.job("samples").result(PATIENCE_SECONDS)
+    for sample in COLD_SAMPLES:
+        with contextlib.suppress(harrow.Inexact):
+            assert abs(results[sample].log() - LOG_OF_COLD_SAMPLE) < 1e-10
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see N1430")
+def test_a_wrong_result_that_older_nodes_have_reported_is_withdrawn(restored: Restored) -> None:
+    client, values = restored
+    job = client.job("ended")
+    with contextlib.suppress(harrow.HarrowError):
+        assert_agrees(job.result(PATIENCE_SECONDS), values["imaginary weight"])

@@ -17,17 +17,17 @@ Copying one entry over the other was not built: it would leave the imaginary par
 No layout changes, so stored plans get the fix. Their checkpoints were kept at first, and an independent test of the upgrade then got 1.8e789 for 6.4e777: the error had grown before it was saved.
 So a mirrored plan's captures have a format of their own, and older ones are computed again. A gang with an older member keeps the older format.
 
-A member of format 7 does not take the mean. Until the cluster's format is 8, a job is therefore planned without the mirror, unless it is checked and fits only with it (`search_for_format`).
+A member of format 7 does not take the mean. Until the cluster's format is 8, a job is therefore planned without the mirror, unless it fits only with it (`search_for_format`).
 
-A sum says whether all its gang's members were upgraded (`stable_mirror`). If not, it is computed again, unless the job's check passes it.
+A sum says whether all its gang's members were upgraded (`vouched_for`). If not, it is computed again, unless the job's check passes it.
 An older coordinator cannot have that done, and may let an older node add up. So under one, an upgraded node fails an unchecked job rather than work beside older members.
 
-**What is left:** a job that older nodes alone compute, or that one adds up, is as that release would give it ([N1430](N1430-what-older-nodes-add-up.md)).
+**What is left:** a job that older nodes alone compute, or that they coordinate and add up, is as that release would give it ([N1430](N1430-what-older-nodes-add-up.md)).
 
 ## Tests
 
-`SectorsTest.AMirroredPlanTakesNoCheckpointOfTheOlderFormat`, `OlderNodes.SumsThatTheAssemblyDoesNotTrustAreComputedAgain`, and `test_a_sum_whose_error_has_grown_is_computed_again` on a backup of format 7.
-`test_the_mirror_lets_no_rounding_error_grow_in_a_gang` and `_in_one_process`, whose five complex cases failed before; `OlderMirrors.BesideOlderNodesOnlyACheckedJobThatNeedsTheMirrorGetsIt`.
+`SectorsTest.AMirroredPlanTakesNoCheckpointOfTheOlderFormat`, `OlderNodes.SumsThatTheAssemblyDoesNotTrustAreComputedAgainWithoutThem`, and `test_a_sum_whose_error_has_grown_is_computed_again` on a backup of format 7.
+`test_the_mirror_lets_no_rounding_error_grow_in_a_gang` and `_in_one_process`, whose five complex cases failed before; `OlderMirrors.BesideOlderNodesOnlyAJobThatNeedsTheMirrorGetsIt`.
 
 ## Cost
 

@@ -26,14 +26,14 @@ The answers that were probed are still audited, so a member that miscalculates i
 A stored plan with a probe still makes its first two runs, since its tasks are numbered by them and a gang may have members of format 7. Neither decides anything: its third run is the answer, and its fourth the check.
 The first is marked as unbalanced, so that an older node that adds up the job makes no use of it either.
 With six nodes rolled one by one under 24 such jobs, every result was right, and no gang broke but for the restarts.
-An upgraded coordinator takes no result of such a job before its third run, whoever has added it up.
+An upgraded coordinator lets no older node add up ([N1430](N1430-what-older-nodes-add-up.md)).
 
 In a plan that older nodes can run, the first check of a complex job may have sampled its care. It decides nothing either, so such a job takes three runs (`disregard_sampled_check`). Jobs of samples are left as they were.
 
 ## Tests
 
 In `tests/test_one_way_roundings.py`, `test_the_first_check_sees_all_that_the_answer_drops_in_a_few_rows` and `test_the_way_of_checking_changes_no_bit_of_the_answer`. Both failed before.
-`AStoredPlanWithAProbeGetsAPlainAnswerAndACheckInDoubles` covers old plans, with `OlderNodes.AResultThatOnlyAProbeHasPassedIsNotTaken` and `test_a_first_check_that_may_have_sampled_its_care_does_not_count`.
+`AStoredPlanWithAProbeGetsAPlainAnswerAndACheckInDoubles` covers old plans, with `test_a_first_check_that_may_have_sampled_its_care_does_not_count`.
 
 The 500 tuned networks now have no estimate below its error. In 1,100 ordinary accuracy trials, all 211 errors above the tolerance were caught, with 7 false alarms, as before. So were all 349 in 484 hard ones.
 

@@ -1,20 +1,50 @@
-# N1430. A result that an older node adds up keeps that release's faults
+# N1430. A result that an older node adds up keeps that release's faults (open where older nodes also plan and coordinate)
 
-**Open, and without a cure where older nodes do all the work.** Found in a cluster of three upgraded nodes and five of format 7. An unchecked mirrored norm was ended by an older node, off by 4e16 ([A11](A11-mirror-let-rounding-grow.md)).
+Found in a cluster of three upgraded nodes and five of format 7. An unchecked mirrored norm was ended by an older node, off by 4e16 ([A11](A11-mirror-let-rounding-grow.md)).
+In an independent test of the upgrade, an upgraded coordinator also ended a sound mirrored norm as inexact.
+Another such test got 19 of 256 cold samples as `0, bounded`, from a job that had been 7% done when the format rose.
+
+Jobs that were sent to an upgraded node had faults of their own: [N1670](N1670-an-older-node-planned-for-an-upgraded-one.md) and [N1671](N1671-plans-that-older-members-get-wrong.md). This entry is about those that format 7 planned.
 
 ## Cause
 
-No upgraded node sees such a job before it is done. Its plan and its leaves are then deleted, and nothing in its record says that it used the mirror. It is like a result from before the upgrade, which must not change.
+An upgraded coordinator added up on its own node only if that was still lent to the job. Otherwise it took an older node's word.
+And nothing looked at the sums that older members had made of samples ([A2](A2-rules-of-accuracy-three-times.md)).
+
+## Fix
+
+- **An upgraded coordinator has only upgraded nodes add up.** While all sums are there, its demand excludes the older nodes, which an allocator of either release heeds.
+- Sums that such a node does not trust are computed again on upgraded nodes alone. Before, the same older member could get them again and again.
+- That now includes checked samples in lanes, or with a turned check. Under an older coordinator they fail if a leaf's entries span over 2^1000, and are otherwise kept.
+- An upgraded allocator places a coordinator on an upgraded node, if the job has one.
+- Under an older coordinator, an upgraded member fails a job whose faults no check would show, unless its gang is all upgraded and has the only task. An upgraded node that adds up fails it too, and no longer blames the input for an inexact mirrored norm.
 
 ## Attempts
 
-- An upgraded member fails a job with the fault of [A1](A1-imaginary-weights-in-the-mirror.md), and an unchecked mirrored one in a mixed gang under an older coordinator.
-- An upgraded coordinator adds up on its own node while the cluster may have older ones. It cannot if that node is no longer lent to the job.
-- Excluding older nodes until the job is lent an upgraded one was not built. It would count against their health, for every job of the upgrade.
+Excluding older nodes had been rejected, since it would count against their health. But an allocator accuses the excluded nodes only of a demand that has no suspects. So the demand names a suspect that does not exist.
 
-Of 25 jobs in mixed and rolling clusters, that one was wrong. Six failed with their reason, and the others were right.
-In an independent test's slower roll, three jobs under older coordinators were wrong. An upgraded one ended a checked mirrored norm as inexact, probably on an older node's word. It cannot see the plan, so to repeat such sums would repeat every truly inexact job too.
+Adding up on the coordinator's node without a loan would break another job's gang. Making an upgraded member's sums unreadable to older nodes would strand the job if the upgrade were taken back.
 
-## Test
+## What stays open
 
-`OlderNodes.BesideThemTheCoordinatorsOwnNodeAddsUp`. What is left has none, since it needs the older program.
+With three of six nodes upgraded, 40 jobs were sent to an older one, and 18 of them were of the kinds that format 7 can get wrong. Of all, 29 were right, 3 failed with their reason, 2 were inexact and 6 wrong. Only older nodes had coordinated those last eight.
+
+| who had a part | what is left |
+|---|---|
+| An upgraded coordinator at the end, or an upgraded node that adds up | Only what is in the plan. A leaky real form ([N1200](N1200-real-form-leaks-between-sectors.md), [N1201](N1201-parted-form-in-a-diagonal-gauge.md)) has replaced the user's tensors, so it is inexact, or with `verify=False` goes unnoticed. A large bounded job has no second run against a faulty processor ([N1521](N1521-audits-miss-a-fault-in-a-small-entry.md)). |
+| Upgraded members, beside older ones and under an older coordinator | A checked mirrored norm may be inexact. A complex job's first check may have sampled its care, which by arithmetic lets up to 0.6% of tuned errors pass. Tiny samples may have too low an estimate. A member can only fail a job, and would have to fail all of those kinds. |
+| Only older nodes | That release's faults. |
+
+**The last row has no cure.** No new program runs before such a job's result is confirmed, and clients may read it from an older node at once. Nor can it be found afterwards.
+The job's end deletes its plan and its leaves. A fermionic norm with the weights (1, i) then has the same value, shape and kind of estimate as one with (1, 0), for which that value is right. Withdrawing both would break the promise that a result never changes.
+
+## Tests
+
+`OlderNodes.*` and `test_samples_whose_leaves_lost_their_small_entries_are_computed_again`.
+`test_a_wrong_result_that_older_nodes_have_reported_is_withdrawn` restores such a result from a backup of format 7, and is expected to fail.
+
+`OlderNodes.AResultThatOnlyAProbeHasPassedIsNotTaken` has gone with its rule, since no older node's result is taken now.
+
+## Cost
+
+During an upgrade, a job that is lent no upgraded node waits for one at its end, and may preempt another job for it. If its coordinator is replaced just then, the successor takes the older nodes for suspects for a while.

@@ -39,7 +39,7 @@ struct Content {
   std::string bytes;
   std::optional<BlobRecord> blob;
   std::uint64_t fingerprint = 0;  // Of a sum, as it left memory: see execute/range_sum.h.
-  bool stable_mirror = false;  // Of a mirrored plan's sum: no member of format 7 had a part in it.
+  bool vouched_for = false;  // Of a sum that format 7 could get wrong: no such node had a part.
 };
 
 // How large a part of a job's blocks a node has memory for: see schedule/rooms.h.

@@ -144,6 +144,7 @@ PlannedJob JobPlanner::prepare_in(PlanningMemory& memory, const Task& task) {
   make_room_to_plan(given, submission.plan, census, memory);
 
   const auto began = Clock::now();
+  const std::uint32_t format = active_format();
   const Planning planning{
       .search =
           [&](const Network& network, const PlanRequest& request) {
@@ -156,8 +157,7 @@ PlannedJob JobPlanner::prepare_in(PlanningMemory& memory, const Task& task) {
             const auto search = [&](PlanOptions with) {
               return plan_job(network, std::move(with), submission, census, memory);
             };
-            Plan plan = search_for_format(active_format(), std::move(options),
-                                          submission.accuracy.verify != false, search);
+            Plan plan = search_for_format(format, std::move(options), search);
             memory.allow(time_for_leaves(leaves));
             return plan;
           },
@@ -170,7 +170,8 @@ PlannedJob JobPlanner::prepare_in(PlanningMemory& memory, const Task& task) {
       .share = share,
       .stop = memory.stop(),
       .disks = census.disks,
-      .spans_hosts = census.rates.known() && !census.rates.is_one_host()};
+      .spans_hosts = census.rates.known() && !census.rates.is_one_host(),
+      .has_older_nodes = format < 8};
   const PreparedJob prepared = prepare_job(std::move(given), leaf_file, submission, planning);
   JobRecord common = record_of(submission, upload);
   common.id = task.id;

@@ -158,7 +158,7 @@ json samples_json(const SampleVerdicts& samples) {
 }
 
 json stored_result_json(const JobStatus& job) {
-  const auto& [bytes, blob, fingerprint, stable_mirror] = job.result->mantissa;
+  const auto& [bytes, blob, fingerprint, vouched_for] = job.result->mantissa;
   json result = result_json(job);
   result["bytes"] = blob ? blob->size : bytes.size();
   result["sha256"] = (blob ? blob->digest : digest(bytes_of(bytes))).hex();

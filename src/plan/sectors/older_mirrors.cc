@@ -18,7 +18,7 @@ bool has_signed_mirror(const Plan& plan) {
 
 }  // namespace
 
-Plan search_for_format(std::uint32_t format, PlanOptions options, bool is_checked,
+Plan search_for_format(std::uint32_t format, PlanOptions options,
                        const std::function<Plan(PlanOptions)>& search) {
   constexpr std::uint32_t kFormatOfStableMirror = 8;
   if (format < kFormatOfStableMirror && options.symmetry && !options.symmetry->conjugates.empty()) {
@@ -33,7 +33,7 @@ Plan search_for_format(std::uint32_t format, PlanOptions options, bool is_checke
     } catch (const TooLarge&) {
       throw;
     } catch (const Refused&) {
-      if (!is_checked) throw;
+      return search(std::move(options));  // Such a job waits for upgraded nodes.
     }
   }
   return search(std::move(options));

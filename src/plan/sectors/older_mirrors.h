@@ -8,9 +8,9 @@
 namespace harrow {
 
 // A member of format 7 lets the rounding errors of a mirrored plan grow. So while the cluster may
-// have one, `search` is offered no mirror, unless the job fits only with it and `is_checked`.
-// The mirror alone is refused, since such a job has a real form to fall back on.
-Plan search_for_format(std::uint32_t format, PlanOptions options, bool is_checked,
+// have one, `search` is offered no mirror, unless the job fits only with it. The mirror alone is
+// refused, since such a job has a real form to fall back on.
+Plan search_for_format(std::uint32_t format, PlanOptions options,
                        const std::function<Plan(PlanOptions)>& search);
 
 // Marks a real form as this release's, in a way that nodes of format 7 can read.

@@ -7,8 +7,7 @@
 namespace harrow {
 namespace {
 
-bool gets_mirror(std::uint32_t format, bool is_checked, bool fits_without,
-                 std::vector<std::uint32_t> orders = {2}) {
+bool gets_mirror(std::uint32_t format, bool fits_without, std::vector<std::uint32_t> orders = {2}) {
   PlanOptions options;
   options.symmetry.emplace().charges.group.orders = std::move(orders);
   options.symmetry->conjugates = options.symmetry->charges.images = {1, 0};
@@ -18,19 +17,18 @@ bool gets_mirror(std::uint32_t format, bool is_checked, bool fits_without,
     if (!fits_without && !plan.program.is_mirrored()) throw Refused("it does not fit");
     return plan;
   };
-  return search_for_format(format, options, is_checked, search).program.is_mirrored();
+  return search_for_format(format, options, search).program.is_mirrored();
 }
 
-TEST(OlderMirrors, BesideOlderNodesOnlyACheckedJobThatNeedsTheMirrorGetsIt) {
-  EXPECT_TRUE(gets_mirror(8, false, true));
-  EXPECT_FALSE(gets_mirror(7, true, true));
-  EXPECT_TRUE(gets_mirror(7, true, false));
-  EXPECT_THROW(gets_mirror(7, false, false), Refused);
+TEST(OlderMirrors, BesideOlderNodesOnlyAJobThatNeedsTheMirrorGetsIt) {
+  EXPECT_TRUE(gets_mirror(8, true));
+  EXPECT_FALSE(gets_mirror(7, true));
+  EXPECT_TRUE(gets_mirror(7, false));
 }
 
 TEST(OlderMirrors, BesideOlderNodesNoJobGetsTheMirrorAlone) {
-  EXPECT_TRUE(gets_mirror(8, true, false, {}));
-  EXPECT_THROW(gets_mirror(7, true, false, {}), Refused);
+  EXPECT_TRUE(gets_mirror(8, false, {}));
+  EXPECT_THROW(gets_mirror(7, false, {}), Refused);
 }
 
 TEST(OlderMirrors, AStoredPlanThatHalvesAnImaginaryFactorIsNotRun) {

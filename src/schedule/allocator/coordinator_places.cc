@@ -17,7 +17,8 @@ void depose_coordinator(Loan& loan) {
 
 // On one of the job's own nodes if possible: that spreads coordinators, and a failure that strikes
 // one would have stopped a gang of the job anyway. A job with no nodes needs a coordinator only to
-// stop excluding nodes, or resting, in due time.
+// stop excluding nodes, or resting, in due time. The newest release is preferred, since it can
+// mend the work of an older one.
 void place_coordinators(std::vector<Applicant>& jobs, const Capacity& capacity,
                         const NodeId& allocator) {
   std::map<NodeId, std::size_t> duties;
@@ -42,7 +43,8 @@ void place_coordinators(std::vector<Applicant>& jobs, const Capacity& capacity,
     job.loan.coordinator = std::ranges::min(candidates, {}, [&](const NodeRef& node) {
       // A coordinator may have excluded every other node before it fell silent.
       return std::tuple(deposed_at(node), job.excludes(node), capacity.doubt(job, node),
-                        node.id == allocator, duties[node.id]);
+                        ~capacity.nodes().at(node.id).profile.format, node.id == allocator,
+                        duties[node.id]);
     });
     job.loan.placement = job.loan.number + 1;
     ++duties[job.loan.coordinator->id];

@@ -24,12 +24,15 @@ void SubmissionQueue::observe(const Nodes& nodes, const Queue& jobs, const Loans
     }
   }
   planners_.clear();
+  newest_format_ = 0;
   for (const auto& [id, node] : nodes) {
     if (node.profile.draining) continue;
     Planner& planner = planners_.emplace_back(busy.contains(id) ? busy.at(id) : Planner{});
     planner.id = id;
     planner.address = node.profile.address;
     planner.cap = node.profile.memory_cap;
+    planner.format = node.profile.format;
+    newest_format_ = std::max(newest_format_, planner.format);
     planner.full_disk = full.contains(id);
   }
   end_those([&](const Entry& entry) { return now - entry.heard_at > kSilenceLimit; }, now);
@@ -200,7 +203,12 @@ std::optional<NodeId> SubmissionQueue::node_to_recall(
   return (*std::ranges::min_element(suitable, {}, cost))->id;
 }
 
-bool SubmissionQueue::could_serve(const Planner& planner, const Entry& entry) {
+bool SubmissionQueue::could_serve(const Planner& planner, const Entry& entry) const {
+  if (planner.format < newest_format_) {
+    const auto holder = std::ranges::lower_bound(planners_, entry.holder, {}, &Planner::id);
+    if (holder != planners_.end() && holder->id == entry.holder && planner.format < holder->format)
+      return false;
+  }
   return planner.cap >= entry.ticket.needs.least_cap &&
          (!planner.full_disk || planner.id == entry.holder);
 }

@@ -72,6 +72,17 @@ class Submissions : public ::testing::Test {
   Seconds now_{100};
 };
 
+TEST_F(Submissions, NoneIsPlannedByAnOlderReleaseThanItWasSentTo) {
+  start(8);
+  nodes_[node(0)].profile.format = nodes_[node(5)].profile.format = 8;
+  pass(Seconds{0});
+  const std::uint64_t first = submit("a"), second = submit("b"), third = submit("c");
+  EXPECT_EQ(turn(second).value().planner, node(5));
+  EXPECT_FALSE(turn(third));
+  end(first);
+  EXPECT_EQ(turn(third).value().planner, node(0));
+}
+
 TEST_F(Submissions, ThoseSentToOneNodeArePlannedThereAndThenOnIdleNodes) {
   start(4);
   lend("job", {0, 1, 2}, 1);

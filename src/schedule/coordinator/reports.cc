@@ -235,24 +235,21 @@ void Coordinator::note_finished(Gang& gang, const Finished& finished) {
 }
 
 void Coordinator::note_assembled(Epoch gang, const Finished& finished) {
-  // A node of format 7 lets a probe in single precision decide, unless the plain run has been made.
-  constexpr std::uint32_t kPlainRunAfterProbe = 2;
-  const bool is_only_probed = job_.settings.has_older_nodes && job_.shape.check_work < 1 &&
-                              job_.progress.further_runs.empty();
-  if (finished.result && finished.sums_to_repeat.empty() && !is_only_probed) {
+  if (finished.result && finished.sums_to_repeat.empty()) {
     if (fallback_ && finished.result->accuracy.any_inexactness() != Inexactness::kNone)
       return fall_back();
     return end_job(JobState::kDone, "", finished.result);
   }
   disband(gang);
   if (!finished.sums_to_repeat.empty()) return repeat_sums(finished.sums_to_repeat);
-  add_run(finished.result ? kPlainRunAfterProbe : finished.next_run);
+  add_run(finished.next_run);
 }
 
 // They stay in the ledger until they are replaced, so a successor is told of the same ones.
 void Coordinator::repeat_sums(const std::vector<std::uint64_t>& tasks) {
   spdlog::warn("job {}: {} of its sums are computed again, since older nodes had a part in them",
                job_.id, tasks.size());
+  repeats_sums_ = true;
   for (const std::uint64_t task : tasks) reopen_task(task);
   write_within({});
   staff();

@@ -12,7 +12,7 @@ namespace harrow::schedule {
 void Coordinator::staff() {
   if (over_ || has_concluded() || demand_.resigned_placement == job_.loan.placement) return;
   end_duplicates_in_the_way();
-  const std::vector<Borrowed> idle = job_.idle_nodes();
+  const std::vector<Borrowed> idle = usable_idle_nodes();
   std::span<const Borrowed> left = idle;
   const auto trusted = [&](std::span<const Borrowed> nodes) {
     return nodes.first(std::ranges::count_if(
@@ -35,10 +35,7 @@ void Coordinator::staff() {
   }
   left = form_duplicates(left);
   if (!job_.resting() && all_committed() && job_.gangs.empty() && !left.empty()) {
-    const std::span<const Borrowed> fit = trusted(left);
-    const auto self = std::ranges::find(fit, job_.settings.self, &Borrowed::node);
-    const bool adds_up_here = job_.settings.has_older_nodes && self != fit.end();
-    assign(form_gang(left.subspan(adds_up_here ? self - fit.begin() : 0, 1)));
+    assign(form_gang(left.first(1)));
   }
   mark_retiring(trusted(left));
   update_demand();
@@ -215,6 +212,7 @@ void Coordinator::update_demand() {
   });
   if (job_.held_up_since || !next.restoring) next.held_up_since = job_.held_up_since;
   next.suspects = job_.faults.excluded().suspects();
+  exclude_older_nodes(next);
   // In a larger gang, only rank 0 writes the sum.
   next.least_disk = all_committed()             ? 2 * job_.shape.result_bytes
                     : job_.shape.gang_size == 1 ? job_.shape.sum_bytes

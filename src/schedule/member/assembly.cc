@@ -6,6 +6,7 @@
 #include "execute/samples/assembly.h"
 #include "execute/samples/records.h"
 #include "ledger/jobs/keys.h"
+#include "schedule/member/older_work.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
@@ -54,18 +55,19 @@ class CommittedSums {
   std::size_t next_ = 0;
 };
 
-// The first of the tasks whose rounding errors a member of format 7 may have let grow.
-std::vector<std::uint64_t> unstable_sums(const Plan& plan, const Assignment& assignment,
-                                         CommittedSums& committed) {
+// The first of the tasks that a member of format 7 may have got wrong.
+std::vector<std::uint64_t> older_sums(const Plan& plan, const Assignment& assignment,
+                                      CommittedSums& committed) {
   constexpr std::size_t kMostInAReport = 4096;
   std::vector<std::uint64_t> tasks;
-  if (!plan.program.is_mirrored()) return tasks;
-  for (std::uint32_t run = 0; run < plan.checks.runs.size(); ++run) {
+  if (!is_unsafe_on_older_nodes(plan)) return tasks;
+  const std::size_t runs = plan.has_whole_samples() ? 1 : plan.checks.runs.size();
+  for (std::uint32_t run = 0; run < runs; ++run) {
     if (run >= plan.checks.first_runs && std::ranges::count(assignment.further_runs, run) == 0)
       continue;
-    for (std::uint64_t range = 0; range < plan.ranges() && tasks.size() < kMostInAReport; ++range) {
-      const std::uint64_t task = plan.task_of(run, 0, range);
-      if (!committed.record_of(task).stable_mirror) tasks.push_back(task);
+    for (std::uint64_t task = run * plan.tasks_per_run();
+         plan.run_of(task) == run && tasks.size() < kMostInAReport; ++task) {
+      if (!committed.record_of(task).vouched_for) tasks.push_back(task);
     }
   }
   return tasks;
@@ -74,12 +76,15 @@ std::vector<std::uint64_t> unstable_sums(const Plan& plan, const Assignment& ass
 }  // namespace
 
 Finished assemble(const NodeParts& parts, JobFiles& files, const JobId& job,
-                  const Digest& plan_hash, const Plan& plan, const Assignment& assignment) try {
+                  const Digest& plan_hash, const Plan& plan, const Assignment& assignment,
+                  Release coordinator) try {
   CommittedSums committed(parts, files, job);
-  // A check shows whether an error has grown, so a checked job repeats nothing unless it fails.
-  if (plan.checks.assurance == Assurance::kUnchecked) {
-    if (auto tasks = unstable_sums(plan, assignment, committed); !tasks.empty())
-      return {.serial = assignment.serial, .sums_to_repeat = std::move(tasks)};
+  // If a check would show their faults, they are repeated only when it fails.
+  std::vector<std::uint64_t> older = older_sums(plan, assignment, committed);
+  const auto leaf_file = [&] { return files.fetch_inputs(plan_hash).leaf_file; };
+  if (!older.empty() && ((coordinator == Release::kUpgraded && has_weakly_checked_samples(plan)) ||
+                         may_hide_older_faults(plan, leaf_file))) {
+    return {.serial = assignment.serial, .sums_to_repeat = std::move(older)};
   }
   const RunSums sums = [&](std::uint32_t run) -> SumFiles {
     return [&, run](std::uint64_t range) { return committed.file_of(run * plan.ranges() + range); };
@@ -110,7 +115,7 @@ Finished assemble(const NodeParts& parts, JobFiles& files, const JobId& job,
                           files.keep(mantissa, check, BlobKind::kResult), summary.element,
                           summary.environments.size(), number}};
   if (finished.result->accuracy.any_inexactness() != Inexactness::kNone)
-    finished.sums_to_repeat = unstable_sums(plan, assignment, committed);
+    finished.sums_to_repeat = std::move(older);
   return finished;
 } catch (const RunWasSkipped& skipped) {
   throw SumsOutOfReach(skipped.what(), skipped.tasks);

@@ -118,24 +118,29 @@ class GangWork {
       require_sound_mirror(plan, files_.fetch_inputs(setup_.plan).leaf_file);
     disregard_sampled_check(plan);
     step_back_to(Priority::kComputing);
-    Finished finished = assemble(parts_, files_, join_request_.job, setup_.plan, plan, assignment);
-    if (finished.sums_to_repeat.empty() || has_upgraded_coordinator()) return finished;
-    if (!finished.result) refuse_unstable_mirror();
-    return finished;  // That coordinator sees only the result, which is inexact.
+    const Release coordinator = has_upgraded_coordinator() ? Release::kUpgraded : Release::kOlder;
+    Finished finished =
+        assemble(parts_, files_, join_request_.job, setup_.plan, plan, assignment, coordinator);
+    if (!finished.sums_to_repeat.empty() && coordinator == Release::kOlder) refuse_older_sums();
+    return finished;
   }
 
   bool has_upgraded_coordinator() const {
     return are_upgraded(parts_.ledger, {join_request_.coordinator});
   }
 
-  // If the coordinator is older too, an older node may add up the sums and ask no questions.
-  bool is_mirror_stable(const Plan& plan) const {
+  // Under an older coordinator, older nodes may compute any other task, and add up the sums with
+  // no questions asked.
+  bool can_vouch_for_sums(const Plan& plan) const {
+    if (!is_unsafe_on_older_nodes(plan)) return true;
     std::vector<NodeRef> nodes(setup_.members.size());
     std::ranges::transform(setup_.members, nodes.begin(), &Borrowed::node);
-    if (are_upgraded(parts_.ledger, nodes)) return true;
-    if (plan.checks.assurance == Assurance::kUnchecked && !has_upgraded_coordinator())
-      refuse_unstable_mirror();
-    return false;
+    const bool is_upgraded = are_upgraded(parts_.ledger, nodes);
+    if ((!is_upgraded || plan.tasks_per_run() > 1) && !has_upgraded_coordinator() &&
+        may_hide_older_faults(plan, [&] { return inputs_->leaf_file; })) {
+      refuse_older_sums();
+    }
+    return is_upgraded;
   }
 
   Finished run_task(const Assignment& assignment) {
@@ -159,7 +164,7 @@ class GangWork {
     };
     if (join_request_.rank == 0) finished.sum = files_.keep(sum, check);
     finished.sum.fingerprint = fingerprint;
-    finished.sum.stable_mirror = stable_mirror_;
+    finished.sum.vouched_for = vouches_ && is_unsafe_on_older_nodes(plan);
     return finished;
   }
 
@@ -192,7 +197,7 @@ class GangWork {
     }
     take_memory(needed);
     require_sound_mirror(plan, inputs_->leaf_file);
-    stable_mirror_ = plan.program.is_mirrored() && is_mirror_stable(plan);
+    vouches_ = can_vouch_for_sums(plan);
     supervisor_.emplace(parts_, join_request_, setup_, plan, mailbox_, service_, stop_);
     const ExecutorSetup setup{plan,         inputs_->leaf_file,    link_ ? &*link_ : nullptr,
                               *supervisor_, self->profile.threads, setup_.weights};
@@ -229,7 +234,7 @@ class GangWork {
         .snapshot_file = snapshot_file,
         .strict_audits = assignment.strict_audits,
         .sample = plan.sample_of(assignment.task),
-        .stable_mirror = stable_mirror_,
+        .stable_mirror = vouches_,
     });
   }
 
@@ -241,7 +246,7 @@ class GangWork {
   JobFiles files_;
   std::optional<GangLink> link_;
   std::optional<JobFiles::Inputs> inputs_;
-  bool stable_mirror_ = false;
+  bool vouches_ = false;
   PriorityKeeper service_;
   std::optional<MemberSupervisor> supervisor_;
   std::optional<Executor> executor_;
