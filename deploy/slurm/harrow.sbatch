@@ -309,10 +309,11 @@ export -f $(compgen -A function)
 
 ### In the script
 
+# What srun says is shown, but not the shell's word that it was killed: see `detach_tasks`.
 in_each_task() {
   srun --job-name "$1" --export ALL --overlap --no-kill --kill-on-bad-exit=0 --wait 0 \
-    --cpu-bind none bash -c "$1"
-}
+    --cpu-bind none bash -c "$1" 2>&3 3>&-
+} 3>&2 2> /dev/null
 
 list_tasks() {
   in_each_task introduce | sort -n > "$folder/tasks"
@@ -388,6 +389,23 @@ wait_for_nodes() {
   done
 }
 
+# Kills each srun below that process, children first. Fails if there is none.
+end_srun_below() {
+  local child status=1
+  for child in $(pgrep -P "$1"); do
+    ! end_srun_below "$child" || status=0
+    [[ /proc/$child/exe -ef $(command -v srun) ]] && kill -KILL "$child" && status=0
+  done
+  return $status
+}
+
+# srun kills all tasks if it gets SIGTERM, as when its host shuts down, and its child does so if it
+# is killed. Nobody could then make a backup. The tasks need neither once they have started, and
+# from then on only their notes tell of them.
+detach_tasks() {
+  ! end_srun_below "$step" || step=$$
+}
+
 start_cluster() {
   export contacts=
   if [[ -e $folder/unsaved ]]; then
@@ -408,6 +426,7 @@ start_cluster() {
     echo "$(live_nodes) of $task_count nodes have started; see $folder/logs" >&2
     (( $(live_nodes) >= 5 )) || exit 1
   fi
+  detach_tasks
 }
 
 # Clients of the last allocation may still be trying. They get 503 until the cluster is opened.
@@ -467,15 +486,18 @@ finish() {
 # A start that Slurm's notice has interrupted is tried again. One that Slurm has cancelled is not.
 at_exit() {
   if (( $? != 143 )) && is signalled; then goes_on=1; finish; else take_down; fi
+  [[ -z $earlier_code ]] || exit "$earlier_code"
 }
 
-if [[ -e $folder/ended ]]; then
-  exit_code=$(< "$folder/ended")
-  rm "$folder/ended"
-  if (( ${SLURM_RESTART_COUNT:-0} > 0 )); then
-    echo "The command has ended in the last allocation"
-    exit "$exit_code"
-  fi
+# If a command has ended but its backup has not, this allocation only makes that.
+earlier_code=
+if [[ -e $folder/ended ]] && (( ${SLURM_RESTART_COUNT:-0} > 0 )); then
+  echo "The command has ended in the last allocation"
+  earlier_code=$(< "$folder/ended")
+fi
+if [[ -z $earlier_code || ! -e $folder/unsaved ]]; then
+  rm -f "$folder/ended"
+  [[ -z $earlier_code ]] || exit "$earlier_code"
 fi
 
 step= command_pid= served= warned= closing= cancelled= goes_on= exit_code=
@@ -505,6 +527,12 @@ fill_cluster
 trap 'cancelled=1; declare_that signalled' TERM
 mark_as_unsaved
 served=1
+if [[ $earlier_code ]]; then
+  kill "$alarm" 2> /dev/null
+  exit_code=$earlier_code
+  back_up
+  finish
+fi
 "$HARROW_PROGRAM" reopen > /dev/null || exit
 cat > "$folder/env" <<END
 export HARROW_ADDRESS=$HARROW_ADDRESS

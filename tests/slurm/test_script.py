@@ -128,6 +128,19 @@ def test_a_command_that_ends_during_the_backup_is_not_run_again(batch):
     assert not batch.calls("scontrol") and not batch.node_folders()
 
 
+def test_a_backup_that_was_cut_short_after_the_commands_end_is_made_in_the_next_allocation(batch):
+    before_each("backup", batch, "[[ -e begun ]] || { touch begun; exec sleep 1000; }")
+    command = "bash", "-c", "echo >> runs; until [[ -e enough ]]; do sleep 0.1; done; exit 9"
+    job = submit_one(batch.serve(*command))
+    (batch.top / "enough").touch()
+    eventually((batch.top / "begun").exists)
+    batch.kill()
+    batch.allocate(*command)
+    assert batch.exit_code() == 9 and (batch.top / "runs").read_text() == "\n"
+    assert not batch.node_folders() and not batch.calls("scontrol")
+    assert ids_of_jobs(batch.serve(hosts=range(11, 16))) == {job}
+
+
 def test_the_data_of_a_failed_command_stays_if_it_cannot_be_backed_up(batch):
     batch.environment["HARROW_BACKUP"] = str(batch.top / "limit/under-a-file")
     batch.allocate("sh", "-c", "exit 9")

@@ -163,17 +163,55 @@ def test_the_last_task_of_an_array_leaves_its_sibling_alone(tmp_path):
     assert "done: 1" in output and "sibling: RUNNING 1" in output
 
 
+FIND_FIRST_HOSTS_PROCESSES = """
+tasks=$(grep -lzs '^SLURMD_NODENAME=host1$' /proc/[0-9]*/environ | cut -d/ -f3)
+parents=$(ps -o ppid= -p "$(echo $tasks)" | awk '$1 > 1')
+"""
+AFTER_THE_FIRST_HOST = """
+rm -r scratch/*host1*
+until grep -q Requeuing slurmctld.log; do sleep 0.2; done
+slurmd -N host1; scontrol update NodeName=host1 State=RESUME
+start_again 1; ready 2; count_jobs; scancel 1"""
+
+
 def test_the_other_hosts_back_up_and_requeue_when_the_first_fails(tmp_path):
     output = try_out(
         tmp_path,
         f"""{HELPERS}
         sbatch {SERVE}; ready 1; solve
-        tasks=$(grep -lzs '^SLURMD_NODENAME=host1$' /proc/[0-9]*/environ | cut -d/ -f3)
-        parents=$(ps -o ppid= -p "$(echo $tasks)" | awk '$1 > 1')
+        {FIND_FIRST_HOSTS_PROCESSES}
         kill -KILL $(< /run/slurm/host1.pid) $parents $tasks
-        rm -r scratch/*host1*
-        until grep -q Requeuing slurmctld.log; do sleep 0.2; done
-        slurmd -N host1; scontrol update NodeName=host1 State=RESUME
-        start_again 1; ready 2; count_jobs; scancel 1""",
+        {AFTER_THE_FIRST_HOST}""",
     )
     assert "done: 1" in output and "Added from" in output
+
+
+def test_the_other_hosts_outlive_a_first_whose_processes_die_one_by_one(tmp_path):
+    output = try_out(
+        tmp_path,
+        f"""{HELPERS}
+        sbatch {SERVE}; ready 1; solve
+        {FIND_FIRST_HOSTS_PROCESSES}
+        for each in $(< /run/slurm/host1.pid) $parents $tasks; do kill -KILL $each; sleep 0.01; done
+        {AFTER_THE_FIRST_HOST}""",
+    )
+    assert "done: 1" in output and "Added from" in output
+
+
+@pytest.mark.parametrize(
+    "event",
+    ["kill -TERM $tasks", "scancel --full --signal TERM 1", "kill -KILL $(pgrep -ox slurm_script)"],
+    ids=["first_host_shuts_down", "sigterm_to_all", "script_is_killed"],
+)
+def test_a_job_that_a_signal_ends_leaves_a_backup(tmp_path, event):
+    output = try_out(
+        tmp_path,
+        f"""{HELPERS}
+        sbatch {SERVE}; ready 1; solve
+        {FIND_FIRST_HOSTS_PROCESSES}
+        {event}
+        while [[ $(squeue --noheader) ]]; do sleep 0.2; done
+        [[ ! -e harrow-1/logs/take-over ]] || rm -r harrow-1/certificates
+        grep -s . harrow-1/logs/take-over""",
+    )
+    assert "backup: 1 job" in output
