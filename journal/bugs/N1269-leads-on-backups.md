@@ -11,3 +11,8 @@ Found by reading the code. None was seen to happen. `node/backup/backup.test.cc`
 | NFS may remember a name as absent. | The folder is opened again before a file is called missing. This was not tried on NFS. |
 | Two clusters could write to one folder at once, and delete each other's files. | A backup commits only if the head is unchanged, and all its files are there. That left [N1402](N1402-two-clusters-damaged-a-backup.md). |
 | A backup could read a ledger that was being put back from the archive. | It commits only if nothing was put back meanwhile. |
+
+## Two leads on options that needed no change
+
+- **`--max-flops` turns instant jobs off.** It is meant to make a small job last, and [its description](../../docs/command-line.md) says so. `--instant-flops` turns them on again.
+- **`harrow node --secret-file` serves plain HTTP.** Such a node has no certificates, and is refused on any address but loopback. [The guide](../../docs/security.md) lists it as a way to ask for that, and released configurations rely on it.

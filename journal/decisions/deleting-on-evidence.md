@@ -57,6 +57,7 @@ The lists below were made by searching the sources for every call that removes a
 | what | evidence |
 |---|---|
 | **`harrow down` removes a cluster** | Its archive shows no unfinished job, and each result is noted as delivered. It has as many jobs as the nodes have counted, and fewer than three nodes lie outside the folder. Or the user says `--discard`. |
+| `harrow up` removes a cluster that has failed to start | This command has made its folder, and has told nobody of it. A kept cluster is only stopped. |
 | `LocalCluster` removes its cluster | Its owner has closed it or ended, as documented. The folder still holds that very cluster. |
 | `harrow run` and the library remove their scratch folders | They hold nothing but intermediates. |
 
@@ -66,14 +67,18 @@ The lists below were made by searching the sources for every call that removes a
 |---|---|---|
 | `harrow.sbatch`, `stop_node` | A node's folder | The note `disposable`. It is written when `backup --close` has exited with 0, or if the cluster began empty and was never opened to clients: every start of a node has `--closed` ([N1400](../bugs/N1400-a-notice-opened-a-cluster-before-its-restore.md)). |
 | `take_down` | The certificates | `kept-data` lists no folder, and the job is not requeued. A backup needs none. |
+| `release_data` | Lines of `kept-data` | As for `disposable`. Those of earlier allocations stay. |
+| **The file `ended`** | Ends a requeued job without starting its nodes | There is no `unsaved` ([N1690](../bugs/N1690-an-ended-command-skipped-its-backup.md)). |
+| `mark_as_unsaved` | The mark `.outdated-by`, if another job has replaced the backup | The mark names this job, which has not served since its last backup. |
 | **`try_backup`** | The marks `unsaved` and `.outdated-by`, after which an allocation may start from the backup | `backup --close` has exited with 0. One that lacks a file is not enough ([N1270](../bugs/N1270-went-on-from-a-partial-backup.md)). |
 | **`take_over`** | Makes a backup in the script's place | `unsaved` shows that the cluster has served, and so was restored ([N1271](../bugs/N1271-an-empty-cluster-was-backed-up.md)). |
 | **`require_all_that_was_confirmed`** | Lets an allocation serve | It has the folders that `unsaved` lists. Or there is no such mark, of this job or another, and the backup that was made is there. Only the operator gives data up ([N1272](../bugs/N1272-an-older-backup-after-a-kill.md)). |
 | `start_cluster`, `revive_ledger` | Go on after `recover` | At most two folders, or those of one host in three, are missing, and it reports no doubt. |
 | `backup::Writer::write` | Confirms a backup | Every file and the head are synced, as are the folders made for it. Nothing was put back from the archive meanwhile. Each job that it lacks something of is named. With `--close`, the turn and the closure have stood since before the first read. |
 | `Writer::commit` | Replaces the head, and deletes the files that it does not name | A fresh listing has every file of the new head. The old head is the one that was compared with the cluster, and whatever it had more of is carried over. The turn stands, and so does the claim on the folder. |
+| **`carry_over`** | Lets an item or a checkpoint of the folder go | The new item has come as far, or a read has shown damage. Checkpoints also go with their plan ([N1692](../bugs/N1692-a-second-backup-dropped-checkpoints.md)). |
 | `Writer::discard_leftovers`, `Claim` | The files of failed tries | No head names them, and the turn and the claim stand. Of a damaged backup only drafts go. |
 | `SavedWork::answer` | Confirms a save to a backup | The ledger has a checkpoint at or beyond the step that each gang had when it was asked, and no save has failed. |
-| `Adder::try_to_add`, `replace_lost_blobs` | Confirms a restored job or file | Every holder of its inputs or result is live in the incarnation that took them, and none is draining, which the transaction checks. A file of its work may have lost one holder. The answer waits for the archive. |
+| **`Adder::try_to_add`, `replace_lost_blobs`** | Confirms a restored job or file | Every holder of its inputs or result is live in the incarnation that took them, and none is draining, which the transaction checks. A file of its work may have lost one holder. The answer waits for the archive, also of what an earlier try has added ([N1694](../bugs/N1694-the-second-try-of-a-restore.md)). |
 | `Adder::drop_staged_work` | Staged sums and checkpoints | Their job does not exist, and the turn stands. The backup has them. |
 | `remove_strangers` | Registrations in a new ledger | It has no roster, so it has confirmed nothing. |

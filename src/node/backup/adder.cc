@@ -150,11 +150,17 @@ void Adder::replace_lost_blobs(const Item& item, const archive::Snapshot& presen
   for (const auto& blob : item.blobs()) {
     const std::string& key = blob.first;
     const auto here = archive::record_at<BlobRecord>(present, key);
-    if (!here || here->digest != blob.second.digest || item.lost.contains(here->digest)) continue;
+    if (!here || item.lost.contains(blob.second.digest)) continue;
     const JobId job = item.job().value();
     const std::vector<Peer> live =
         peers_of(find_live_nodes(ledger_, {here->holders.begin(), here->holders.end()}));
     if (!parts_.blobs.ask_holders(stored_blob(job, *here), live, stop_).confirmed.empty()) continue;
+    if (here->digest != blob.second.digest) {
+      throw HttpError(409,
+                      "no live node has its result, and a result never changes, but the backup's "
+                      "was computed elsewhere and has other bits; restore into another cluster to "
+                      "read that");
+    }
     keep_trying([&] {
       const Revision began = now();
       const std::vector<NodeId> holders =

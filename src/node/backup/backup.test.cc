@@ -7,6 +7,7 @@
 #include "ledger/roster.h"
 #include "node/backup/claim.h"
 #include "node/backup/service.h"
+#include "node/backup/tunables.h"
 #include "node/care/testing/care.h"
 
 namespace harrow::backup {
@@ -141,6 +142,42 @@ TEST_F(Backups, ARestoreThatHasLostItsTurnAddsNoFinishedJob) {
   second_.ledger.before_writing(job_keys::record(job), [&] { second_.lose_turn(); });
   EXPECT_THROW(second_.restore(folder_), Unavailable);
   EXPECT_FALSE(second_.ledger.get(job_keys::record(job)));
+}
+
+TEST_F(Backups, ASecondRestoreArchivesWhatAnInterruptedOneHasAdded) {
+  const JobId job = first_.finish_job();
+  first_.back_up(folder_);
+  const Volume items = folder_.read<Volume>(folder_.read_head(own_version().format).volumes.at(0));
+  archive::put_back(second_.ledger, items.at(0).snapshot);
+  second_.restore(folder_);
+  EXPECT_FALSE(second_.ledger.get(archive::kDue + archive::subject_of(job)));
+}
+
+TEST_F(Backups, TheJobsOfAnInterruptedRestoreKeepTheirOrder) {
+  const JobId oldest = first_.finish_job();
+  JobId newest;
+  for (std::size_t i = 0; i < kItemsAtOnce; ++i) newest = first_.finish_job();
+  first_.back_up(folder_);
+  second_.ledger.before_writing(job_keys::record(newest), [&] { second_.lose_turn(); });
+  EXPECT_THROW(second_.restore(folder_), Unavailable);
+  EXPECT_EQ(second_.restore(folder_).jobs, 1);
+  const auto origin_of = [&](const JobId& job) {
+    return decode<JobRecord>(second_.ledger.get(job_keys::record(job)).value().value).origin;
+  };
+  EXPECT_EQ(origin_of(oldest), origin_of(newest));
+}
+
+TEST_F(Backups, ALostResultThatTheBackupHasWithOtherBitsIsNamed) {
+  const JobId job = first_.finish_job();
+  const auto give_result = [&](const Piece& file) {
+    first_.ledger.commit(
+        {.puts = {{job_keys::result_blob(job), encode(BlobRecord{file.digest, file.size})}}});
+  };
+  folder_.prepare();
+  give_result(folder_.write_records(job, "bits"));
+  ASSERT_EQ(first_.back_up(folder_).lost_files, 0);
+  give_result(folder_.write_records(job, "other bits"));
+  EXPECT_EQ(first_.restore(folder_).left_out, 1);
 }
 
 TEST_F(Backups, TwoJobsThatHaveHadOneKeyAreRestoredAgainAndAgain) {

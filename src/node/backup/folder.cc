@@ -54,6 +54,10 @@ std::optional<JobId> Item::job() const {
   return JobId{snapshot.subject.substr(kind.size())};
 }
 
+std::string Item::plan() const {
+  return is_unfinished_job() ? snapshot.entries.at(job_keys::plan_hash(job().value())) : "";
+}
+
 std::map<std::string, BlobRecord> Item::blobs() const {
   std::map<std::string, BlobRecord> found;
   for (const auto& [key, value] : snapshot.entries) {
@@ -134,8 +138,8 @@ Head Folder::read_head(std::uint32_t of_cluster) const {
   return head;
 }
 
-Refused Folder::damaged(const Path& file, std::string_view how) const {
-  return Refused("the backup in {} is damaged: {} {}; copy the whole folder again, byte for byte",
+Damaged Folder::damaged(const Path& file, std::string_view how) const {
+  return Damaged("the backup in {} is damaged: {} {}; copy the whole folder again, byte for byte",
                  path_.string(), file.lexically_relative(path_).string(), how);
 }
 

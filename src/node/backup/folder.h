@@ -36,6 +36,7 @@ struct Item {
 
   std::optional<JobId> job() const;
   bool is_unfinished_job() const { return job() && snapshot.stage == archive::kCreated; }
+  std::string plan() const;  // Its hash. Empty unless it is an unfinished job.
   // Its leaves and plans, or its result, by their keys in the ledger.
   std::map<std::string, BlobRecord> blobs() const;
 };
@@ -46,6 +47,12 @@ struct Head {
   std::uint32_t format = 0;
   WallTime begun_at{};
   std::vector<Piece> volumes;
+};
+
+// A file is missing, or is not as it was written. Other refusals say nothing of its content.
+class Damaged : public Refused {
+ public:
+  using Refused::Refused;
 };
 
 // What is wrong with the backup throws Refused. A failure of this node's access throws Unavailable.
@@ -67,7 +74,7 @@ class Folder {
   std::size_t visit_files(const Item& item, const std::function<void(const Piece&)>& visit) const;
   // Only that it is there, with its size.
   void require(const Piece& piece) const;
-  Refused damaged(const Path& file, std::string_view how) const;
+  Damaged damaged(const Path& file, std::string_view how) const;
 
   // Makes the folder, closed to other users.
   void prepare() const;

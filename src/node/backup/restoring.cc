@@ -27,6 +27,8 @@ namespace {
 
 using archive::Snapshot;
 
+// The time of the backup that was restored while the cluster had no jobs.
+constexpr char kFirstKey[] = "backup/first";
 constexpr std::size_t kChecksAtOnce = 1024;
 constexpr std::size_t kMostReasons = 10;
 
@@ -48,11 +50,8 @@ class Restorer {
     require_room_in_ledger(ledger_);
 
     adder_.drop_staged_work();
-    // Ids tell the jobs' order, unless the cluster has accepted some of its own before this.
     if (!newest_job_.value.empty()) keep_new_ids_above(ledger_, newest_job_);
-    if (ledger_.read_page({.prefix = job_keys::kRecords, .limit = 1}).total > 0) {
-      origin_ = static_cast<std::uint64_t>(head_.begun_at / std::chrono::milliseconds(1));
-    }
+    origin_ = choose_origin();
     for (const auto& [size, volumes] : by_size_) {
       for (const auto& [number, places] : volumes) add(head_.volumes[number], places);
     }
@@ -68,6 +67,7 @@ class Restorer {
     for (std::size_t i = 0; i < volume.size(); ++i) {
       require_no_conflict(volume[i].snapshot, present[i]);
       newest_job_ = std::max(newest_job_, volume[i].job().value_or(JobId{}));
+      subjects_.push_back(checksum(bytes_of(present[i].subject)));
       Bytes size = 0;
       folder_.visit_files(volume[i], [&](const Piece& file) {
         size += file.size;
@@ -95,6 +95,15 @@ class Restorer {
   } catch (const Corrupt& error) {
     throw folder_.damaged(folder_.path_of(head_.volumes[number]),
                           fmt::format("makes no sense ({})", error.what()));
+  }
+
+  // Ids tell the jobs' order, unless the cluster had jobs before the first try to add these.
+  std::uint64_t choose_origin() const {
+    const auto time = static_cast<std::uint64_t>(head_.begun_at / std::chrono::milliseconds(1));
+    if (ledger_.read_page({.prefix = job_keys::kRecords, .limit = 1}).total == 0) {
+      turn_.commit({.puts = {{kFirstKey, encode(time)}}});
+    }
+    return decode_entry<std::uint64_t>(ledger_.get(kFirstKey)) == time ? 0 : time;
   }
 
   bool is_in_backup(const JobId& job) const {
@@ -231,17 +240,18 @@ class Restorer {
     shape.peak_node_bytes = fitted->peak_node_bytes;
   }
 
-  // Nothing is confirmed before it has its second home: docs/archive.md.
-  void archive_all() const {
-    const Revision added_by = ledger_.read_page({.prefix = archive::kDue, .limit = 1}).revision;
+  // Nothing is confirmed before it has its second home (docs/archive.md), whichever try added it.
+  void archive_all() {
+    std::ranges::sort(subjects_);
     for (std::string from;;) {
       const Page page = ledger_.read_page({archive::kDue, from, 1});
       if (page.entries.empty()) return;
-      const Entry& mark = page.entries.front();
-      if (mark.modified > added_by || mark.modified < turn_.began()) {
-        from = mark.key + '\0';
+      const std::string& mark = page.entries.front().key;
+      const archive::Subject subject = mark.substr(std::string_view(archive::kDue).size());
+      if (std::ranges::binary_search(subjects_, checksum(bytes_of(subject)))) {
+        archive_.write_volume(subject, stop_);
       } else {
-        archive_.write_volume(mark.key.substr(std::string_view(archive::kDue).size()), stop_);
+        from = mark + '\0';
       }
       if (stop_.stop_requested()) throw Unavailable("the restore was stopped");
     }
@@ -259,6 +269,7 @@ class Restorer {
   std::map<Digest, std::optional<JobShape>> shapes_;  // On those nodes, by plan.
   std::set<JobId> unfitted_;
   Head head_;
+  std::vector<Checksum> subjects_;
   JobId newest_job_;
   std::uint64_t origin_ = 0;  // See JobRecord.
   // The items' places, by the binary logarithm of their files' size and by volume. The smaller are

@@ -10,6 +10,7 @@
 #include "ledger/jobs/keys.h"
 #include "node/archive/tunables.h"
 #include "node/backup/backup.h"
+#include "node/backup/carrying.h"
 #include "node/backup/claim.h"
 #include "node/backup/errands.h"
 #include "node/backup/merging.h"
@@ -27,12 +28,6 @@ using schedule::SaveRequest;
 
 constexpr std::uint32_t kFirstFormatThatCloses = 8;
 constexpr std::size_t kSubjectsPerPage = 2 * archive::kSubjectsPerRead;
-
-std::string plan_of(const Item& item) {
-  const std::optional<JobId> job = item.job();
-  if (!job || item.snapshot.stage != archive::kCreated) return "";
-  return item.snapshot.entries.at(job_keys::plan_hash(*job));
-}
 
 class Writer {
  public:
@@ -183,7 +178,7 @@ class Writer {
     }
     save_blobs(items);
     for (Item& item : items) {
-      if (!item.lost.empty() || !plan_of(item).empty()) follow(item);
+      if (!item.lost.empty() || !item.plan().empty()) follow(item);
       add(std::move(item));
     }
   }
@@ -209,10 +204,9 @@ class Writer {
   void follow(Item& item) {
     const JobId job = item.job().value();
     for (unsigned failures = 0;;) {
-      const bool has_work = plan_of(item).empty() || save_work(job, item.work);
+      const bool has_work = item.plan().empty() || save_work(job, item.work);
       Item now{read_snapshots(parts_.ledger, std::span(&item.snapshot.subject, 1)).front()};
-      const bool is_same =
-          now.snapshot.stage == item.snapshot.stage && plan_of(now) == plan_of(item);
+      const bool is_same = now.snapshot.stage == item.snapshot.stage && now.plan() == item.plan();
       if (is_same && ((has_work && item.lost.empty()) || ++failures > schedule::kAttempts)) {
         if (!has_work) {
           summary_.lost_files += options_.closes;
@@ -303,17 +297,17 @@ class Writer {
     if (item.snapshot.stage == archive::kUnknown) return;
     if (!item.lost.empty()) {
       summary_.lost_files += item.lost.size();
-      summary_.warn(item.job().value(), plan_of(item).empty()
+      summary_.warn(item.job().value(), item.plan().empty()
                                             ? "no live node has its result"
                                             : "no live node has its network or its plan");
     }
-    if (auto earlier = take_earlier(item.snapshot.subject); earlier && has_more(*earlier, item)) {
+    const std::optional<Item> earlier = take_earlier(item.snapshot.subject);
+    if (earlier && carry_over(folder_, *earlier, item, std::bind_front(&Writer::are_sound, this))) {
       summary_.warn(item.job().value(),
-                    earlier->snapshot.stage == archive::kDeleted ||
-                            worth_of(*earlier).kind == Worth::Kind::kCancellation
+                    item.snapshot.stage == archive::kDeleted ||
+                            worth_of(item).kind == Worth::Kind::kCancellation
                         ? "the folder has it as cancelled or deleted, and keeps that"
                         : "the folder had more of it, and keeps that");
-      item = std::move(*earlier);
     }
     summary_.count(item.snapshot);
     summary_.checkpoints += folder_.visit_files(item, [&](const Piece& piece) { keep(piece); });
@@ -339,26 +333,10 @@ class Writer {
     return std::nullopt;
   }
 
-  Worth with_work(const Item& item) const {
-    Worth worth = worth_of(item);
-    for (const Piece& piece : item.work) {
-      const auto work = folder_.read<Work>(piece);
-      worth.sums += work.sums.size();
-      if (const auto& saved = work.checkpoint) {
-        worth.checkpoint_steps += static_cast<double>(saved->step) + saved->steps_within;
-      }
-    }
-    return worth;
-  }
-
-  // One that is damaged would spoil the whole backup.
-  bool has_more(const Item& earlier, const Item& now) try {
-    if (!outlasts(with_work(earlier), with_work(now))) return false;
+  bool are_sound(const std::vector<Piece>& files) const try {
     std::vector<Errand::Task> checks;
-    folder_.visit_files(earlier, [&](const Piece& piece) {
-      folder_.require(piece);
-      checks.emplace_back(Errand::Check{piece});
-    });
+    checks.reserve(files.size());
+    for (const Piece& file : files) checks.emplace_back(Errand::Check{file});
     Dispatcher(parts_, folder_, stop_).run(checks);
     return true;
   } catch (const Refused&) {
