@@ -66,6 +66,13 @@ def test_on_one_exponent_only_the_temperatures_that_underflow_raise(where, sign,
     assert str(z).count("inexact") == 2
 
 
+@pytest.mark.parametrize("sign", [1, 1j])
+def test_problems_that_each_underflow_on_the_way_get_their_own_exponents(where, sign):
+    weights = [sign * np.array(pair) for pair in [(1e200, 1e-200), (3e-200, 2e200)]]
+    z = harrow.contract(weights, ["T", "T"], "T", **where)
+    assert z.value == pytest.approx(sign**2 * np.array([3, 2]), rel=1e-14)
+
+
 def test_a_power_may_spread_a_sweep_beyond_one_exponent():
     z = harrow.contract(*rings(1000))
     assert z.stats.runs == 1 and np.allclose(z.log(), log_z(1000), rtol=0, atol=1e-9)

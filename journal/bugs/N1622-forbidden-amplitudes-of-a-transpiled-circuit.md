@@ -13,6 +13,7 @@ A transpiler rounds every angle, so a forbidden amplitude is up to 3e-14.
 The limit is 1e-13 of the largest. None of the 600 raises now. Such an amplitude still raises when it is taken out, or in a logarithm.
 
 Dropping the limit would be wrong: an amplitude of 5e-13 with four right digits can be within its estimate of 0, and must raise.
+So a batch still needs an `atol` if the transpiler's synthesis has left more: one of ten number-conserving circuits had 2e-13.
 
 ## Test
 

@@ -19,7 +19,7 @@ import numpy as np
 from . import command, library
 from .client.client import Client
 from .environments import element_type, read_environments
-from .errors import Refused
+from .errors import Inexact, Refused
 from .network import Labels, Network, as_network, as_structure, is_from_quimb
 from .options import PLAN_OPTIONS, check_job_keywords, check_keywords, engine_options
 from .records import from_json
@@ -132,14 +132,26 @@ def contract_problems(
     **options: Any,
 ) -> Result:
     """If some are lost beside the largest, a second job gives each its own exponent."""
-    result: Result = _run(network, optimize, client, progress, options)
-    problems = result._problems
-    if problems and problems.want_own_exponents and (apart := problems_as_samples(network)):
-        if key := options.get("idempotency_key"):
-            options["idempotency_key"] = f"{key}/apart"
-        with contextlib.suppress(Refused):  # It may fit only in a form that samples do not have.
-            result = _run(apart, optimize, client, progress, options)
-    return result
+
+    def run_apart() -> Result | None:
+        if apart := problems_as_samples(network):
+            if key := options.get("idempotency_key"):
+                options["idempotency_key"] = f"{key}/apart"
+            with contextlib.suppress(Refused):  # It may fit only in a form that samples lack.
+                result: Result = _run(apart, optimize, client, progress, options)
+                return result
+        return None
+
+    try:
+        first: Result = _run(network, optimize, client, progress, options)
+    except Inexact as alarm:  # Each may have been lost on the way, beside another.
+        if alarm.cause != "underflow" or (second := run_apart()) is None:
+            raise
+        if second._apart().inexact.all():
+            raise
+        return second
+    second = run_apart() if first._problems and first._problems.want_own_exponents else None
+    return first if second is None else second
 
 
 def contract_many(

@@ -14,7 +14,7 @@ from .entrywise import Entries
 from .scaled import shifted
 
 # Relative to the largest entry. One below either cannot be told from zero. The rounded angles of a
-# transpiled circuit leave up to 3e-14 of it, and an estimate is usually 1,024 times the noise.
+# transpiled circuit leave about 1e-14 of it, and an estimate is usually 1,024 times the noise.
 _LEAST_NOISE, _NOISE_PER_ESTIMATE = 2.0**-43, 2.0**-7
 _LOG2_ERROR_OF_ZEROS = math.log2(1e-10)  # Likewise: the default tolerance.
 _LOG2_FAINT = -900  # A problem whose very error is so far below the largest is out of its range.
