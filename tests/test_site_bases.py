@@ -32,7 +32,6 @@ def sites(*charges: list[Any]) -> dict[Any, Sizes]:
         (sites([1, 3], [-3, -1, 1, 3]), sites(*[[-3, -1, 1, 3]] * 2)),
         (sites([UP], [UP, DOWN, BOTH], HUBBARD), sites(*[HUBBARD] * 3)),
         (sites([-1, 1], [-2, 0, 2]), None),
-        (sites([-1, 1], [-3, -1, 1, 3]), None),
         (sites(*[[EMPTY, UP, DOWN]] * 2), None),
         (sites(*[[(0, 0), (1, -1), (1, 1), (2, 0)]] * 2), None),
         (sites(*[[(0, 0), (1, 0), (1, 1), (2, 1)]] * 2), None),
@@ -53,6 +52,8 @@ def test_a_sites_basis_is_that_of_its_kind(listed: Any, whole: Any) -> None:
         sites([UP, DOWN], [EMPTY, UP, DOWN, BOTH]),
         sites([-1, 1], [-1, 0, 1]),
         sites([0, 1], [-1, 0, 1]),
+        sites([-1, 1], [-1, 1, 3]),
+        sites([-1, 1], [-3, -1, 1, 3]),
         sites([EMPTY, BOTH], HUBBARD),
         sites([UP], [UP, DOWN], HUBBARD),
         sites([UP], [DOWN]),
@@ -151,6 +152,7 @@ def assert_numbered_in(bases: list[Any], state: Any) -> None:
     "group, bases, charges, fermionic",
     [
         ("U1U1", [[UP, DOWN]] * 2, [UP, DOWN], False),
+        ("U1", [[-1, 1], [-3, -1, 1, 3]], [1, -1], False),
         ("Z4", [[1, 3]] * 2, [1, 3], False),
         ("Z2", [[0, 1], [0]], [0, 0], False),
         ("U1", [[0, 1], [-1, 0]], [1, -1], False),
@@ -212,6 +214,16 @@ def test_the_unused_charges_that_a_truncation_leaves_are_no_sign_of_that() -> No
 
 
 SPIN = [-3, -1, 1, 3]
+
+
+def test_a_spin_that_some_sites_have_in_part_is_not_taken_for_a_smaller_one() -> None:
+    compressed = chain("U1", [SPIN] * 4, [0, 1, -1, 0], [-1, 1], False)
+    compressed.compress()
+    projected = evolved("U1", [SPIN] * 4, [1, -1] * 2, 3, False)
+    project(projected, 1, SPIN, [-1, 1])
+    for state in compressed, projected:
+        with pytest.raises(harrow.Refused, match=r"lists the charges \[-1, 1\]"):
+            harrow.sample(state, 1)
 
 
 def without_outer_charges(basis: list[int]) -> Any:

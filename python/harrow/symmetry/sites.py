@@ -16,7 +16,9 @@ from ..errors import Refused
 
 Sizes = dict[Any, int]  # By charge.
 _Sectors = frozenset[tuple[Any, int]]  # Charges with their sizes.
+_Kinds = dict[_Sectors, list[Hashable]]  # The sites that list each.
 
+_LEAST_SUBLATTICE = 0.3  # Of the sites. A Lieb lattice's smaller one has a third.
 _IN_DOUBT: _Sectors = frozenset()
 _UP_OR_DOWN: _Sectors = frozenset({((0, 1), 1), ((1, 0), 1)})
 
@@ -33,13 +35,13 @@ class Evidence:
 
 def whole_bases(listed: Mapping[Hashable, Sizes], evidence: Evidence) -> dict[Hashable, Sizes]:
     """By site. Sites that list the same charges get the same basis."""
-    kinds: dict[_Sectors, list[Hashable]] = {}
+    kinds: _Kinds = {}
     for site, sizes in listed.items():
         if sizes:
             kinds.setdefault(frozenset(sizes.items()), []).append(site)
     if _are_staggered(kinds, evidence):
         return dict(listed)
-    found = {own: _undisputed_basis(own, list(kinds), evidence) for own in kinds}
+    found = {own: _undisputed_basis(own, kinds, evidence) for own in kinds}
     for own, sites in kinds.items():
         # A single charge may be the work of `select_charge`, which leaves no trace.
         if not found[own] and len(own) > 1 and any(map(evidence.is_as_built, sites)):
@@ -57,7 +59,7 @@ def whole_bases(listed: Mapping[Hashable, Sizes], evidence: Evidence) -> dict[Ha
     return bases
 
 
-def _undisputed_basis(own: _Sectors, kinds: list[_Sectors], evidence: Evidence) -> _Sectors:
+def _undisputed_basis(own: _Sectors, kinds: _Kinds, evidence: Evidence) -> _Sectors:
     """A whole one, if each basis that the state suggests for such a site gives the same numbers."""
     shown, together = [kind for kind in kinds if len(kind) > 1], own.union(*kinds)
     if len(together) > 1 and _fit(together) and np.min(_charges(together)) >= 0:
@@ -66,7 +68,7 @@ def _undisputed_basis(own: _Sectors, kinds: list[_Sectors], evidence: Evidence) 
     if _begins_its_group(own, evidence.modulus):
         return max([own, *rivals], key=sorted)
     if len(own) > 1:
-        rivals = [own, *(one for one in rivals if not _is_smaller_spin(own, one))]
+        rivals = [own, *(one for one in rivals if not _is_smaller_spin(own, one, kinds, evidence))]
         whole = rivals
     else:
         spins = [kind for kind in kinds if _is_spin(kind, evidence.modulus)]
@@ -97,7 +99,7 @@ def _may_be_another_site(sectors: _Sectors, modulus: int) -> bool:
     return _is_spin(sectors, modulus) or is_half_integer or is_pair
 
 
-def _are_staggered(kinds: Mapping[_Sectors, list[Hashable]], evidence: Evidence) -> bool:
+def _are_staggered(kinds: _Kinds, evidence: Evidence) -> bool:
     """Whether the sites have one basis with several offsets, which their bonds did not impose."""
     shapes, charges = set(), {charge for kind in kinds for charge, _ in kind}
     for kind, sites in kinds.items():
@@ -122,7 +124,15 @@ def _is_whole(sectors: _Sectors, evidence: Evidence) -> bool:
     """Fermions that are only up or down may be a Hubbard state after a Gutzwiller projection."""
     if sectors == _UP_OR_DOWN:
         return not evidence.fermionic
-    return _is_spin(sectors, evidence.modulus) or not _skips_an_occupation(sectors)
+    is_partial = _skips_an_occupation(sectors) or _is_upper_part_of_a_spin(sectors)
+    return _is_spin(sectors, evidence.modulus) or not is_partial
+
+
+def _is_upper_part_of_a_spin(sectors: _Sectors) -> bool:
+    """Whether they read as twice its Sz, and reach further up than down."""
+    charges = np.array(_charges(sectors))
+    is_doubled = charges.shape[1] == 1 and not np.any(np.diff(charges, axis=0) % 2)
+    return bool(is_doubled and charges.max() > -charges.min())
 
 
 def _skips_an_occupation(sectors: _Sectors) -> bool:
@@ -137,9 +147,15 @@ def _skips_an_occupation(sectors: _Sectors) -> bool:
     return bool(charges[0].any() or not follows_another.all())
 
 
-def _is_smaller_spin(sectors: _Sectors, larger: _Sectors) -> bool:
-    between = {one for one in larger if min(sectors) <= one <= max(sectors)}
-    return between == sectors and _are_balanced(sectors)
+def _is_smaller_spin(own: _Sectors, larger: _Sectors, kinds: _Kinds, evidence: Evidence) -> bool:
+    """Whether it is that of a sublattice, whose bonds would allow the larger one's charges."""
+    sites, between = kinds[own], {one for one in larger if min(own) <= one <= max(own)}
+    is_sublattice = len(sites) > 1 and len(sites) >= _LEAST_SUBLATTICE * sum(
+        map(len, kinds.values())
+    )
+    return (between == own and _are_balanced(own) and is_sublattice) and any(
+        evidence.has_room_for(site, charge) for site in sites for charge, _ in larger - own
+    )
 
 
 def _fit(sectors: _Sectors) -> bool:
