@@ -112,6 +112,11 @@ def test_fermions_are_sampled_at_the_cost_of_their_norm():
     assert not np.any(samples.sum(1) % 2) and np.abs(samples.mean(0) - filling).max() < 0.15
 
 
+def test_their_amplitudes_take_a_few_tensors_for_each_site():
+    state = sr.PEPS_fermionic_rand("Z2", 30, 3, bond_dim=2, phys_dim=2, seed=1)
+    assert len(harrow.amplitudes_network(state, np.ones((2, 90), int)).arrays) < 4 * 90
+
+
 def test_a_product_below_the_range_of_doubles_is_no_exact_zero():
     state = qtn.MPS_product_state([np.array([1e-30, 1])] * 6)
     found = harrow.expectations(state, {tuple(range(6)): [np.diag([1.0, 0])] * 6})

@@ -43,6 +43,15 @@ def with_fixed_indices(tensors: list[Tensor], values: Mapping[Hashable, Array]) 
     return fixed
 
 
+def _fixed_signs(signs: list[Tensor], values: Mapping[Hashable, Array]) -> list[Tensor]:
+    """Fermions have one for most pairs of sites. Those left with equal labels become one."""
+    products: dict[tuple[Hashable, ...], Array] = {}
+    for sign in signs:
+        [(array, labels)] = with_fixed_indices([sign], values)
+        products[labels] = products.get(labels, 1) * array
+    return [(array, labels) for labels, array in products.items()]
+
+
 def network_of_amplitudes(state: Any, configurations: Any) -> Network:
     """Entry i of its value is <configurations[i]|state>."""
     plain = state_vector(state)
@@ -50,7 +59,9 @@ def network_of_amplitudes(state: Any, configurations: Any) -> Network:
     if loose := plain.traced - set(indices):
         raise Refused(f"the state has the open index {min(map(str, loose))!r}, which is no site's")
     table = _read_configurations(configurations, plain.dimensions)
-    tensors = with_fixed_indices(plain.tensors, dict(zip(indices, table.T, strict=True)))
+    values, own = dict(zip(indices, table.T, strict=True)), state.num_tensors
+    tensors = with_fixed_indices(plain.tensors[:own], values)
+    tensors += _fixed_signs(plain.tensors[own:], values)
     if sum(CONFIGURATION in labels for _, labels in tensors) < 2:  # Or they would be one problem.
         tensors.append((np.ones(len(table)), (CONFIGURATION,)))
     arrays, inputs = zip(*tensors, strict=True)
