@@ -46,6 +46,14 @@ def test_qasm2_is_read_as_qiskit_reads_it(body):
     assert_state(text, state_of(circuit))
 
 
+def test_qiskits_delays_may_have_several_lengths():
+    circuit = QuantumCircuit(2)
+    circuit.h(0)
+    for length in 100, 200, 300:
+        circuit.delay(length, 0)
+    assert_state(qiskit.qasm2.dumps(circuit), state_of(circuit))
+
+
 def test_every_gate_of_qelib1_has_qiskits_matrix():
     rng, text = np.random.default_rng(0), TWO + "qreg q[5];\nopaque delay(t) a;\n"
     for gate in qiskit.qasm2.LEGACY_CUSTOM_INSTRUCTIONS:

@@ -17,6 +17,7 @@ from .qasm_numbers import NUMBER_TYPES, Number, cast_to, whole
 _STANDARD_FILES = ("qelib1.inc", "stdgates.inc")
 _CONSTANTS = {"pi": math.pi, "π": math.pi, "tau": math.tau, "τ": math.tau, "euler": math.e}
 _MODIFIERS = ("ctrl", "negctrl", "inv", "pow")
+_QISKITS_DELAY = re.compile(r"delay(_\d+)?")  # It numbers those of further lengths.
 _AERS_SAVE = re.compile(  # These only look at the state.
     "save_(amplitudes|clifford|density_matrix|expval|matrix_product_state|probabilities"
     "|stabilizer|state|statevector|superop|unitary)(_dict|_sq|_var)?"
@@ -331,7 +332,7 @@ class _Reader:
         arguments = tokens.list_of(tokens.name, ";")
 
         def expand(angles: list[float], qubits: list[int]) -> Iterator[Gate]:
-            is_wait = (name, len(angles), len(qubits)) == ("delay", 1, 1)  # As qiskit writes one.
+            is_wait = _QISKITS_DELAY.fullmatch(name) and len(angles) == len(qubits) == 1
             if not is_wait and not _AERS_SAVE.fullmatch(name):
                 raise Refused(f"'{name}' is opaque, so its matrix is not known")
             return iter([])
