@@ -22,17 +22,42 @@
 namespace harrow {
 namespace {
 
-void add_ranges(const Plan& plan, const SumLayout& layout, const SumFiles& sums, RangeSum& total) {
-  for (std::uint64_t number = 0; number < plan.ranges(); ++number) {
+// Returns how many ranges `total` then has. It makes `total` in any case.
+std::uint64_t begin_total(const Plan& plan, const SumLayout& layout, TotalKeeper* keeper,
+                          const Path& file, std::optional<RangeSum>& total) {
+  const SliceRange all{0, plan.slices};
+  total.emplace(layout, all, File::create(file));
+  const std::optional<PartialTotal> kept = keeper ? keeper->find() : std::nullopt;
+  if (!kept) return 0;
+  try {
+    RangeSum saved(layout, all, File::open(kept->file.path));
+    const std::uint64_t chunks = layout.chunks_before(plan.range(kept->ranges - 1).end);
+    for (std::uint64_t chunk = 0; chunk < chunks; ++chunk) total->restore(chunk, saved.read(chunk));
+    if (total->fingerprint() != kept->file.fingerprint) throw Corrupt("it is another total");
+    return kept->ranges;
+  } catch (const Corrupt&) {
+    return begin_total(plan, layout, nullptr, file, total);
+  }
+}
+
+RangeSum add_ranges(const Plan& plan, const SumLayout& layout, const SumFiles& sums,
+                    const Path& total_file) {
+  std::optional<RangeSum> total;
+  for (auto number = begin_total(plan, layout, sums.keeper.get(), total_file, total);
+       number < plan.ranges(); ++number) {
     const SliceRange range = plan.range(number);
     const DitherScope of_range(plan.slices + number);
-    const SumFile file = sums(number);
+    const SumFile file = sums.of_range(number);
     RangeSum sum(layout, range, File::open(file.path));
     for (auto chunk = sum.first_chunk(); chunk < layout.chunks_before(range.end); ++chunk) {
-      total.add(chunk, layout.element, sum.read(chunk));
+      total->add(chunk, layout.element, sum.read(chunk));
     }
     if (file.fingerprint) sum.confirm_reads(*file.fingerprint);
+    if (!sums.keeper || !sums.keeper->wants(number + 1)) continue;
+    total->flush();
+    sums.keeper->keep({number + 1, {total_file, total->fingerprint()}});
   }
+  return *std::move(total);
 }
 
 // The last modes of the result, as far as they are contiguous in its file.
@@ -328,12 +353,11 @@ std::optional<Complex> read_number(const ResultSummary& summary, const Path& res
 ResultSummary assemble_result(const Plan& plan, const SumFiles& sums, const Path& result_file) {
   const SumLayout layout(plan);
   if (plan.ranges() == 1 && !layout.has_environments() && !layout.outer.empty()) {
-    return write_result(plan, layout, sums(0), result_file);
+    return write_result(plan, layout, sums.of_range(0), result_file);
   }
   const TemporaryFolder scratch(std::filesystem::absolute(result_file).parent_path());
   const Path total_file = scratch.path() / "total";
-  RangeSum total(layout, {0, plan.slices}, File::create(total_file));
-  add_ranges(plan, layout, sums, total);
+  RangeSum total = add_ranges(plan, layout, sums, total_file);
 
   if (layout.has_environments()) {
     File result = File::create(result_file);

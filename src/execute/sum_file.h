@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -58,9 +59,33 @@ void visit_elements(const ResultSummary& output, const File& file,
 // The mantissa, if the shape is empty. Throws Corrupt unless it is as it was written.
 std::optional<Complex> read_number(const ResultSummary& summary, const Path& result_file);
 
-// The content of each range's sum file, by range number. Each is asked for once, in order, and
-// need last only until the next call.
-using SumFiles = std::function<SumFile(std::uint64_t range)>;
+// The total of a run's first ranges, as a sum file of all slices that ends with their last chunk.
+struct PartialTotal {
+  std::uint64_t ranges = 0;
+  SumFile file;
+};
+
+// Saves a run's total as it grows, so that the adding can go on from there after a failure.
+class TotalKeeper {
+ public:
+  virtual ~TotalKeeper() = default;
+
+  // Its file need last only until a sum is asked for. One that is damaged is disregarded.
+  virtual std::optional<PartialTotal> find() = 0;
+  // Is asked after each range.
+  virtual bool wants(std::uint64_t ranges) = 0;
+  virtual void keep(const PartialTotal& total) = 0;
+};
+
+// The content of each range's sum file, by range number. Each is asked for at most once, in order,
+// and need last only until the next call.
+struct SumFiles {
+  template <std::invocable<std::uint64_t> OfRange>
+  SumFiles(OfRange function) : of_range(std::move(function)) {}  // NOLINT(*-explicit-constructor)
+
+  std::function<SumFile(std::uint64_t range)> of_range;
+  std::shared_ptr<TotalKeeper> keeper;  // It changes no bit of the result.
+};
 
 // Adds the ranges in their fixed order, and writes the mantissa to `result_file` as row-major
 // doubles, real or complex as the network is. Holds about 2 MiB, and uses the folder of

@@ -8,14 +8,17 @@ namespace {
 // It reads only the runs that the sample asks for, in the order in which it asks.
 Conclusion conclude_sample(const Plan& plan, std::uint64_t sample, const TaskSums& sums,
                            const WasMade& made, const Path& folder,
-                           std::vector<std::uint32_t>& further_runs) {
+                           std::vector<std::uint32_t>& further_runs,
+                           const KeeperFrom& keeper_from = {}) {
   const RunSums own = [&](std::uint32_t run) -> SumFiles {
-    return [&, run](std::uint64_t range) {
+    SumFiles files = [&, run](std::uint64_t range) {
       SumFile sum = sums(plan.task_of(run, sample, range));
       if (run >= plan.checks.first_runs && sum.fingerprint == 0)
         throw RunWasSkipped(plan, run, sample);
       return sum;
     };
+    if (keeper_from) files.keeper = keeper_from(plan.task_of(run, sample, 0));
+    return files;
   };
   while (true) {
     Conclusion conclusion =
@@ -43,7 +46,7 @@ bool is_in_doubt(const Plan& plan, std::uint64_t sample, const TaskSums& sums, c
 }
 
 Conclusion conclude_samples(const Plan& plan, const TaskSums& sums, const WasMade& made,
-                            const Path& result_file) {
+                            const Path& result_file, const KeeperFrom& keeper_from) {
   const std::uint64_t count = plan.sampling.value().samples.count();
   RecordFile records(plan, {0, count}, File::create(result_file));
   Checksum fingerprint = 0;
@@ -58,7 +61,8 @@ Conclusion conclude_samples(const Plan& plan, const TaskSums& sums, const WasMad
   const TemporaryFolder scratch(result_file.parent_path());
   for (std::uint64_t sample = 0; sample < count; ++sample) {
     std::vector<std::uint32_t> further_runs;
-    Conclusion own = conclude_sample(plan, sample, sums, made, scratch.path(), further_runs);
+    Conclusion own =
+        conclude_sample(plan, sample, sums, made, scratch.path(), further_runs, keeper_from);
     const auto* accuracy = std::get_if<Accuracy>(&own.verdict);
     if (!accuracy) return own;
     fingerprint +=

@@ -9,6 +9,8 @@ namespace harrow {
 using TaskSums = std::function<SumFile(std::uint64_t task)>;
 // Whether the tasks of one of the plan's further runs have been done.
 using WasMade = std::function<bool(std::uint32_t run)>;
+// For the run of a sample that begins with this task.
+using KeeperFrom = std::function<std::shared_ptr<TotalKeeper>(std::uint64_t task)>;
 
 // For a spread sample. A further run's tasks compute it only if the other runs leave it in doubt,
 // and have empty sums otherwise. Scratch files go into `folder`.
@@ -27,6 +29,6 @@ class RunWasSkipped : public Unavailable {
 
 // As conclude(), for a plan with samples. It asks for a further run if any sample does.
 Conclusion conclude_samples(const Plan& plan, const TaskSums& sums, const WasMade& made,
-                            const Path& result_file);
+                            const Path& result_file, const KeeperFrom& keeper_from = {});
 
 }  // namespace harrow

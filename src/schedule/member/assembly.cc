@@ -5,55 +5,11 @@
 #include "execute/accuracy/accuracy.h"
 #include "execute/samples/assembly.h"
 #include "execute/samples/records.h"
-#include "ledger/jobs/keys.h"
 #include "schedule/member/older_work.h"
-#include "schedule/tunables.h"
+#include "schedule/member/saved_totals.h"
 
 namespace harrow::schedule {
 namespace {
-
-// Hands out the sums of each run in their order, holding one page of the ledger at a time.
-class CommittedSums {
- public:
-  CommittedSums(const NodeParts& parts, JobFiles& files, const JobId& job)
-      : ledger_(parts.ledger),
-        files_(files),
-        job_(job),
-        scratch_(parts.disk, kInlineBytes),
-        fetched_(parts.disk, 0) {}
-
-  Content record_of(std::uint64_t task) {
-    const std::string key = job_keys::sum(job_, task);
-    if (next_ == page_.size() || page_[next_].key != key) {
-      page_ = ledger_.read_page({job_keys::sums(job_), key, kSumsPerPage}).entries;
-      next_ = 0;
-    }
-    if (next_ == page_.size() || page_[next_].key != key) {
-      throw Unavailable("the sum of task {} is not in the ledger: job {} has ended", task, job_);
-    }
-    return decode<Content>(page_[next_++].value);
-  }
-
-  SumFile file_of(std::uint64_t task) {
-    const Content sum = record_of(task);
-    if (sum.blob) return {files_.fetch_sum(task, *sum.blob, fetched_), sum.fingerprint};
-    // One file serves all: making 65,536 would take longer than adding them.
-    if (!inline_file_) inline_file_ = File::create(scratch_.path());
-    inline_file_->write(0, bytes_of(sum.bytes));
-    inline_file_->resize(sum.bytes.size());
-    return {scratch_.path(), sum.fingerprint};
-  }
-
- private:
-  Ledger& ledger_;
-  JobFiles& files_;
-  const JobId& job_;
-  ScratchFile scratch_;
-  ScratchFile fetched_;  // A download takes its own room.
-  std::optional<File> inline_file_;
-  std::vector<Entry> page_;
-  std::size_t next_ = 0;
-};
 
 // The first of the tasks that a member of format 7 may have got wrong.
 std::vector<std::uint64_t> older_sums(const Plan& plan, const Assignment& assignment,
@@ -73,12 +29,9 @@ std::vector<std::uint64_t> older_sums(const Plan& plan, const Assignment& assign
   return tasks;
 }
 
-}  // namespace
-
-Finished assemble(const NodeParts& parts, JobFiles& files, const JobId& job,
-                  const Digest& plan_hash, const Plan& plan, const Assignment& assignment,
-                  Release coordinator) try {
-  CommittedSums committed(parts, files, job);
+Finished judge_sums(const NodeParts& parts, JobFiles& files, const JobId& job,
+                    const Digest& plan_hash, const Plan& plan, const Assignment& assignment,
+                    Release coordinator, CommittedSums& committed, SavedTotals& totals) {
   // If a check would show their faults, they are repeated only when it fails.
   std::vector<std::uint64_t> older = older_sums(plan, assignment, committed);
   const auto leaf_file = [&] { return files.fetch_inputs(plan_hash).leaf_file; };
@@ -87,7 +40,11 @@ Finished assemble(const NodeParts& parts, JobFiles& files, const JobId& job,
     return {.serial = assignment.serial, .sums_to_repeat = std::move(older)};
   }
   const RunSums sums = [&](std::uint32_t run) -> SumFiles {
-    return [&, run](std::uint64_t range) { return committed.file_of(run * plan.ranges() + range); };
+    SumFiles own = [&, run](std::uint64_t range) {
+      return committed.file_of(run * plan.ranges() + range);
+    };
+    own.keeper = totals.keeper_from(run * plan.ranges());
+    return own;
   };
   const Bytes size = result_file_size(plan);
   const ScratchFile mantissa(parts.disk, 2 * size);  // With the total that it is made from.
@@ -98,10 +55,11 @@ Finished assemble(const NodeParts& parts, JobFiles& files, const JobId& job,
   const WasMade made = [&](std::uint32_t run) {
     return std::ranges::count(assignment.further_runs, run) > 0;
   };
-  const Conclusion conclusion = plan.sampling
-                                    ? conclude_samples(plan, by_task, made, mantissa.path())
-                                    : conclude(plan, assignment.further_runs, sums, leaves,
-                                               mantissa.path(), other_run.path());
+  const Conclusion conclusion =
+      plan.sampling ? conclude_samples(plan, by_task, made, mantissa.path(),
+                                       std::bind_front(&SavedTotals::keeper_from, &totals))
+                    : conclude(plan, assignment.further_runs, sums, leaves, mantissa.path(),
+                               other_run.path());
   if (const auto* next = std::get_if<NextRun>(&conclusion.verdict)) {
     if (!next->doubt.empty()) spdlog::info("job {}: needs a further run: {}", job, next->doubt);
     return {.serial = assignment.serial, .next_run = next->run};
@@ -117,8 +75,26 @@ Finished assemble(const NodeParts& parts, JobFiles& files, const JobId& job,
   if (finished.result->accuracy.any_inexactness() != Inexactness::kNone)
     finished.sums_to_repeat = std::move(older);
   return finished;
-} catch (const RunWasSkipped& skipped) {
-  throw SumsOutOfReach(skipped.what(), skipped.tasks);
+}
+
+}  // namespace
+
+Finished assemble(const NodeParts& parts, JobFiles& files, const JobId& job,
+                  const Digest& plan_hash, const Plan& plan, const Assignment& assignment,
+                  Release coordinator) {
+  CommittedSums committed(parts, files, job);
+  SavedTotals totals(parts, files, committed, job, plan_hash, plan);
+  try {
+    return judge_sums(parts, files, job, plan_hash, plan, assignment, coordinator, committed,
+                      totals);
+  } catch (const RunWasSkipped& skipped) {
+    throw SumsOutOfReach(skipped.what(), skipped.tasks);
+  } catch (const SumsOutOfReach&) {
+    throw;
+  } catch (const Unavailable&) {
+    totals.note_failure();
+    throw;
+  }
 }
 
 bool is_settled(const NodeParts& parts, JobFiles& files, const JobId& job, const Plan& plan,

@@ -1,6 +1,5 @@
 #include "schedule/member/gang_work.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <fstream>
@@ -9,6 +8,7 @@
 #include "ledger/jobs/keys.h"
 #include "ledger/memory_ledger.h"
 #include "schedule/member/assembly.h"
+#include "schedule/member/saved_totals.h"
 #include "store/testing/local_stores.h"
 
 namespace harrow::schedule {
@@ -25,7 +25,7 @@ Bytes bytes_read() {
 // Dismisses the gang when its assembly asks for the sums.
 struct DismissingLedger : MemoryLedger {
   Page read_page(const PageRequest& request) override {
-    if (dismissal.request_stop()) read_by_then = bytes_read();
+    if (request.prefix.ends_with("/sum/") && dismissal.request_stop()) read_by_then = bytes_read();
     return MemoryLedger::read_page(request);
   }
 
@@ -49,6 +49,11 @@ struct Adding {
     plan.slices_per_range = 1;
     plan_blob = put(encode_plan(plan));
     ledger.commit({.puts = {{job_keys::plan_blob(job, plan_blob.digest), encode(plan_blob)}}});
+    ledger.commit({.puts = {{job_keys::plan_hash(job), plan_blob.digest.hex()}}});
+    for (const Peer& peer : nodes.peers()) {
+      register_node(ledger, {.id = peer.id, .host = peer.host, .address = peer.address.text()},
+                    ledger.grant_lease(std::chrono::hours(1)));
+    }
     parts.self = [] { return std::nullopt; };
   }
 
@@ -64,6 +69,15 @@ struct Adding {
     ledger.commit({.puts = {{job_keys::sum(job, range), encode(Content{"", sum, fingerprint})},
                             {job_keys::sum_blob(job, range), encode(sum)}}});
     return sum;
+  }
+
+  // On that node, which saves as often as it may.
+  JobResult add_up(std::size_t adder) {
+    StoreNode& own = nodes[adder];
+    NodeParts its{ledger, own.server, own.client, port, memory, own.disk, own.blobs, own.captures};
+    its.checkpoint_interval = Seconds{};
+    JobFiles files(its, job, {}, {});
+    return assemble(its, files, job, plan_blob.digest, plan, {}).result.value();
   }
 
   const JobId job{"job"};
@@ -98,21 +112,72 @@ TEST(GangWork, AnAssemblyThatIsDismissedReadsNoMoreOfItsSums) {
       << "it was not taken for damaged";
 }
 
-// A known issue: see N961. Each attempt ends at the last sum, which is not there.
-TEST(GangWork, AnAssemblyThatWasCutShortDoesNotYetGoOnWhereItWas) {
-  constexpr std::uint64_t kSums = 8;
-  Adding adding(kSums);
-  for (std::uint64_t range = 0; range + 1 < kSums; ++range) adding.commit_sum(range);
-  const auto read_by_an_attempt = [&] {
-    const Bytes before = bytes_read();
-    JobFiles files(adding.parts, adding.job, {}, {});
-    EXPECT_THROW(
-        assemble(adding.parts, files, adding.job, adding.plan_blob.digest, adding.plan, {}),
-        Unavailable);
-    return bytes_read() - before;
-  };
-  const Bytes first = read_by_an_attempt(), second = read_by_an_attempt();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(second, first / 2), "second");
+// Its first assembly has saved the total of eight sums, and ended at the tenth, which came late.
+class CutShortAssembly : public testing::Test, protected Adding {
+ protected:
+  CutShortAssembly() : Adding(10) {
+    while (sums_.size() < 9) sums_.push_back(commit_sum(sums_.size()));
+    EXPECT_THROW(add_up(0), Unavailable);
+    saved_ = decode<SavedTotal>(ledger.get(key_).value().value);
+    EXPECT_EQ(saved_.ranges, 8u);
+  }
+
+  std::string result_on(std::size_t adder) {
+    JobResult result = add_up(adder);
+    result.mantissa.blob.value().holders.clear();
+    return encode(result);
+  }
+
+  // It leaves the saved total as it was.
+  std::string result_from_the_start() {
+    commit_sum(9);
+    ledger.commit({.deletes = {key_}});
+    std::string result = result_on(0);
+    ledger.commit({.puts = {{key_, encode(saved_)}}});
+    return result;
+  }
+
+  void lose(const BlobRecord& blob) {
+    for (const NodeId& holder : blob.holders)
+      nodes[holder].blobs.remove(stored_blob(job, blob).blob);
+  }
+
+  const std::string key_ = job_keys::totals(job) + "0";
+  std::vector<BlobRecord> sums_;
+  SavedTotal saved_;
+};
+
+TEST_F(CutShortAssembly, GoesOnWhereItWasOnAnotherNodeAndGivesTheSameBits) {
+  const std::string expected = result_from_the_start();
+  for (std::size_t range = 0; range < saved_.ranges; ++range) lose(sums_[range]);
+  EXPECT_EQ(result_on(1), expected);
+}
+
+TEST_F(CutShortAssembly, BeginsAgainIfItsTotalIsLostOrDamaged) {
+  const std::string expected = result_from_the_start();
+  lose(saved_.content.blob.value());
+  EXPECT_EQ(result_on(1), expected);
+
+  std::string bytes =
+      read_file(node.blobs.find(stored_blob(job, *saved_.content.blob).blob).value());
+  bytes[bytes.size() / 2] ^= 1;
+  saved_.content.blob = put(bytes);
+  ledger.commit({.puts = {{key_, encode(saved_)}}});
+  EXPECT_EQ(result_on(1), expected);
+}
+
+TEST_F(CutShortAssembly, TakesNoTotalOfASumThatHasBeenReplaced) {
+  commit_sum(9);
+  ledger.commit({.puts = {{job_keys::sum(job, 3), encode(Content{"", sums_[3], 1})}}});
+  EXPECT_THROW(add_up(1), Corrupt) << "it reads that sum, whose fingerprint is not 1";
+}
+
+TEST_F(CutShortAssembly, SavesNoMoreOnceItHasFailedTwiceSinceRoomMayBeWhatItLacks) {
+  EXPECT_THROW(add_up(1), Unavailable);
+  ledger.commit({.deletes = {key_}});
+  commit_sum(9);
+  add_up(2);
+  EXPECT_FALSE(ledger.get(key_));
 }
 
 }  // namespace

@@ -167,7 +167,21 @@ Plan read_plan(const Path& file, const Digest& expected) {
   return decode_checked_plan(bytes);
 }
 
+struct DropBlob {
+  static constexpr char kName[] = "drop-blob";
+  using Reply = Done;
+
+  Blob blob;
+};
+
 }  // namespace
+
+void answer_drops(const NodeParts& parts) {
+  serve<DropBlob>(parts.server, Lane::kSlow, [&blobs = parts.blobs](const DropBlob& request) {
+    blobs.remove(request.blob);
+    return Done{};
+  });
+}
 
 ScratchFile::~ScratchFile() {
   std::error_code ignored;
@@ -238,6 +252,17 @@ Path JobFiles::fetch_sum(std::uint64_t task, const BlobRecord& committed,
       throw SumsOutOfReach(error.what(), sums_lost_with(task, record));
     }
   }
+}
+
+Path JobFiles::fetch_unlisted(const BlobRecord& blob, const ScratchFile& scratch) {
+  return parts_.blobs.fetch_once(stored_blob(job_, blob).blob, quickest_first(blob.holders),
+                                 scratch.path(), stop_);
+}
+
+void JobFiles::drop_unlisted(const BlobRecord& blob) {
+  std::vector<Address> holders;
+  for (const Peer& peer : quickest_first(blob.holders)) holders.push_back(peer.address);
+  call_all(parts_.client, holders, DropBlob{stored_blob(job_, blob).blob}, {kCallTimeout, stop_});
 }
 
 // Of those that can be reached. One that has not been tried counts as quick.

@@ -64,6 +64,9 @@ class InputMissing : public Unavailable {
 // Is told, on any thread, how many bytes of a checkpoint have been read; and none between readers.
 using OnRestored = std::function<void(std::optional<Bytes>)>;
 
+// Serves JobFiles::drop_unlisted, so call it before the server starts.
+void answer_drops(const NodeParts& parts);
+
 class JobFiles {
  public:
   JobFiles(const NodeParts& parts, JobId job, std::span<const Borrowed> gang, std::stop_token stop);
@@ -79,6 +82,11 @@ class JobFiles {
   // A sum that is kept as a blob. Unless this node holds it, it is put in `scratch`, so that
   // reading all of a job's sums takes the room of one. May throw SumsOutOfReach.
   Path fetch_sum(std::uint64_t task, const BlobRecord& committed, const ScratchFile& scratch);
+  // The same for a blob that the ledger does not list, and that repair therefore leaves alone.
+  Path fetch_unlisted(const BlobRecord& blob, const ScratchFile& scratch);
+  // Asks the holders of such a blob to remove it. Any that does not keeps it until the job ends.
+  void drop_unlisted(const BlobRecord& blob);
+  bool is_stopped() const { return stop_.stop_requested(); }
 
   // Reads through the local copies of the job's blobs, and removes damaged ones. False if any was.
   bool verify_copies();

@@ -9,6 +9,7 @@
 #include "schedule/eviction.h"
 #include "schedule/link_test.h"
 #include "schedule/member/gang_work.h"
+#include "schedule/member/job_files.h"
 #include "schedule/silence.h"
 #include "schedule/tunables.h"
 
@@ -34,6 +35,7 @@ Member::Member(const NodeParts& parts)
     return Done{};
   });
   answer_link_tests(parts);
+  answer_drops(parts);
 }
 
 void Member::note_leaving() {
