@@ -17,13 +17,16 @@ And nothing looked at the sums that older members had made of samples ([A2](A2-r
 - Sums that such a node does not trust are computed again on upgraded nodes alone. Before, the same older member could get them again and again.
 - That now includes checked samples in lanes, or with a turned check. Under an older coordinator they fail if a leaf's entries span over 2^1000, and are otherwise kept.
 - An upgraded allocator places a coordinator on an upgraded node, if the job has one.
-- Under an older coordinator, an upgraded member fails a job whose faults no check would show, unless its gang is all upgraded and has the only task. An upgraded node that adds up fails it too, and no longer blames the input for an inexact mirrored norm.
+- Under an older coordinator, an upgraded member keeps older nodes from adding up a job whose faults no check would show: it gives its sum a false fingerprint. If its gang's first member is older, it can only fail the job.
+- An upgraded node that adds up for an older coordinator fails such a job too, and no longer blames the input for an inexact mirrored norm.
 
 ## Attempts
 
 Excluding older nodes had been rejected, since it would count against their health. But an allocator accuses the excluded nodes only of a demand that has no suspects. So the demand names a suspect that does not exist.
 
-Adding up on the coordinator's node without a loan would break another job's gang. Making an upgraded member's sums unreadable to older nodes would strand the job if the upgrade were taken back.
+Adding up on the coordinator's node without a loan would break another job's gang.
+
+At first every upgraded member failed such a job under an older coordinator. That ended a long job of samples at 2%, which an upgraded coordinator would soon have mended.
 
 ## What stays open
 
@@ -40,7 +43,7 @@ The job's end deletes its plan and its leaves. A fermionic norm with the weights
 
 ## Tests
 
-`OlderNodes.*` and `test_samples_whose_leaves_lost_their_small_entries_are_computed_again`.
+`OlderNodes.*`, `GangWork.UnderAnOlderCoordinator*` and `test_samples_whose_leaves_lost_their_small_entries_are_computed_again`.
 `test_a_wrong_result_that_older_nodes_have_reported_is_withdrawn` restores such a result from a backup of format 7, and is expected to fail.
 
 `OlderNodes.AResultThatOnlyAProbeHasPassedIsNotTaken` has gone with its rule, since no older node's result is taken now.
@@ -48,3 +51,5 @@ The job's end deletes its plan and its leaves. A fermionic norm with the weights
 ## Cost
 
 During an upgrade, a job that is lent no upgraded node waits for one at its end, and may preempt another job for it. If its coordinator is replaced just then, the successor takes the older nodes for suspects for a while.
+
+A job with a false fingerprint is paused, and blames the disks, until an upgraded node adds it up. If the upgrade is taken back it must be cancelled.

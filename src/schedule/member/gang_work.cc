@@ -130,17 +130,16 @@ class GangWork {
   }
 
   // Under an older coordinator, older nodes may compute any other task, and add up the sums with
-  // no questions asked.
-  bool can_vouch_for_sums(const Plan& plan) const {
-    if (!is_unsafe_on_older_nodes(plan)) return true;
+  // no questions asked. An upgraded rank 0 prevents that by giving its sums a false fingerprint.
+  // They are not vouched for, so no upgraded node ever reads them.
+  void guard_against_older_nodes(const Plan& plan) {
+    if (!is_unsafe_on_older_nodes(plan)) return;
     std::vector<NodeRef> nodes(setup_.members.size());
     std::ranges::transform(setup_.members, nodes.begin(), &Borrowed::node);
-    const bool is_upgraded = are_upgraded(parts_.ledger, nodes);
-    if ((!is_upgraded || plan.tasks_per_run() > 1) && !has_upgraded_coordinator() &&
-        may_hide_older_faults(plan, [&] { return inputs_->leaf_file; })) {
-      refuse_older_sums();
-    }
-    return is_upgraded;
+    vouches_ = are_upgraded(parts_.ledger, nodes);
+    spoils_sums_ = (!vouches_ || plan.tasks_per_run() > 1) && !has_upgraded_coordinator() &&
+                   may_hide_older_faults(plan, [&] { return inputs_->leaf_file; });
+    if (spoils_sums_ && !are_upgraded(parts_.ledger, {nodes.front()})) refuse_older_sums();
   }
 
   Finished run_task(const Assignment& assignment) {
@@ -163,8 +162,8 @@ class GangWork {
       if (!skipped) check_sum_file(plan, slices, {file.path(), fingerprint});
     };
     if (join_request_.rank == 0) finished.sum = files_.keep(sum, check);
-    finished.sum.fingerprint = fingerprint;
-    finished.sum.vouched_for = vouches_ && is_unsafe_on_older_nodes(plan);
+    finished.sum.fingerprint = spoils_sums_ ? ~fingerprint : fingerprint;
+    finished.sum.vouched_for = vouches_ && !spoils_sums_ && is_unsafe_on_older_nodes(plan);
     return finished;
   }
 
@@ -197,7 +196,7 @@ class GangWork {
     }
     take_memory(needed);
     require_sound_mirror(plan, inputs_->leaf_file);
-    vouches_ = can_vouch_for_sums(plan);
+    guard_against_older_nodes(plan);
     supervisor_.emplace(parts_, join_request_, setup_, plan, mailbox_, service_, stop_);
     const ExecutorSetup setup{plan,         inputs_->leaf_file,    link_ ? &*link_ : nullptr,
                               *supervisor_, self->profile.threads, setup_.weights};
@@ -246,7 +245,8 @@ class GangWork {
   JobFiles files_;
   std::optional<GangLink> link_;
   std::optional<JobFiles::Inputs> inputs_;
-  bool vouches_ = false;
+  bool vouches_ = true;
+  bool spoils_sums_ = false;
   PriorityKeeper service_;
   std::optional<MemberSupervisor> supervisor_;
   std::optional<Executor> executor_;
