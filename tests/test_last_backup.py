@@ -10,7 +10,15 @@ import pytest
 import harrow
 from harrow.command import find_program
 
-from .support import environment_for, eventually, request, run_command, submit_endless_job
+from .support import (
+    PATIENCE_SECONDS,
+    environment_for,
+    eventually,
+    request,
+    run_command,
+    submit_endless_job,
+)
+from .test_archive import destroy
 from .test_backup import has_product, multiply, refusal, succeed
 from .test_preemption import Children
 
@@ -21,8 +29,8 @@ def cluster() -> Iterator[harrow.LocalCluster]:
         yield cluster
 
 
-def is_closed(cluster: harrow.LocalCluster) -> bool:
-    reply = request(cluster, "PUT", "/v1/quotas/alice?jobs=3")
+def is_closed(cluster: harrow.LocalCluster, node: int = 0) -> bool:
+    reply = request(cluster, "PUT", "/v1/quotas/alice?jobs=3", node=node)
     return reply.status_code == 503 and "closed" in reply.text
 
 
@@ -100,3 +108,18 @@ def test_a_closed_cluster_stops_cleanly_and_blames_no_coordinator(tmp_path):
         run_command("reopen", "--dir", cluster.directory).check_returncode()
         eventually(lambda: job.status().steps_done > closed["steps_done"])
         assert not any("committed nothing" in nodes.log(name) for name in nodes.nodes)
+
+
+def test_a_closed_cluster_stays_so_through_a_recovery(tmp_path):
+    with harrow.LocalCluster(nodes=10, memory="64MiB") as cluster:
+        cluster.client().issue_token("alice")
+        run_command("backup", tmp_path, "--close", "--dir", cluster.directory).check_returncode()
+        destroy([node for node in cluster.layout["nodes"] if node["voter"]])
+        run_command("recover", "--dir", cluster.directory, "--accept-the-risk")
+        client = cluster.client(patience=PATIENCE_SECONDS)
+        assert client.tokens("alice")
+        # At first it has too few voters for any change.
+        eventually(lambda: is_closed(cluster, node=-1) or client.quota("alice").jobs == 3)
+        assert client.quota("alice").jobs != 3
+        run_command("reopen", "--dir", cluster.directory).check_returncode()
+        client.issue_token("bob")

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "ledger/archive/keys.h"
+#include "ledger/archive/closure.h"
 #include "ledger/entries.h"
 #include "ledger/jobs/keys.h"
 #include "ledger/roster.h"
@@ -24,8 +24,10 @@ constexpr char kClosedNotice[] =
 
 bool shows_to_clients(const Transaction& transaction) {
   const std::string progress = job_keys::progress({});
+  const std::string closure = archive::due_mark(archive::kClosure).key;
   return std::ranges::any_of(transaction.puts, [&](const Put& put) {
-    return put.key.starts_with(archive::kDue) || put.key.starts_with(progress);
+    return (put.key.starts_with(archive::kDue) && put.key != closure) ||
+           put.key.starts_with(progress);
   });
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "ledger/archive/closure.h"
 #include "ledger/calls.h"
 #include "ledger/jobs/keys.h"
 #include "ledger/users/quotas.h"
@@ -16,6 +17,7 @@ std::optional<std::string> name_in(const Subject& subject, std::string_view kind
 }
 
 std::vector<std::string> keys_of(const Subject& subject) {
+  if (subject == kClosure) return {kClosureStageKey};
   if (const auto user = name_in(subject, kQuotaKind)) {
     return {quota_key(*user), quota_version_key(*user), kCalls + subject};
   }
@@ -33,6 +35,7 @@ std::vector<std::string> keys_of(const Subject& subject) {
 Stage stage_of(const Snapshot& snapshot) {
   const auto has = [&](const std::string& key) { return snapshot.entries.contains(key); };
   if (snapshot.entries.empty()) return kUnknown;
+  if (snapshot.subject == kClosure) return decode<Stage>(snapshot.entries.begin()->second);
   if (const auto user = name_in(snapshot.subject, kQuotaKind)) {
     return record_at<Stage>(snapshot, quota_version_key(*user)).value_or(kCreated);
   }
@@ -174,6 +177,7 @@ Transaction putting_back(Ledger& ledger, std::span<const Snapshot> snapshots) {
                     [&](const Condition& one) { return one.key == job_keys::progress({*job}); });
       merge(change, surroundings_of({*job}, key_holder, present, wanted));
     }
+    if (wanted.subject == kClosure) merge(change, closure_at(wanted.stage));
     for (auto& [key, value] : wanted.entries) change.puts.push_back({key, std::move(value)});
     merge(all, change);
   }
@@ -218,7 +222,8 @@ std::vector<Standing> read_standings(Ledger& ledger, const std::vector<Subject>&
 
 std::vector<Subject> list_subjects(Ledger& ledger, const Subject& after, std::size_t limit) {
   // Deleted jobs follow the others, so that one which is deleted meanwhile is not missed.
-  const std::vector<std::pair<std::string, std::string>> sources{{kJobKind, job_keys::kRecords},
+  const std::vector<std::pair<std::string, std::string>> sources{{kClosure, kClosureStageKey},
+                                                                 {kJobKind, job_keys::kRecords},
                                                                  {kJobKind, job_keys::deleted({})},
                                                                  {kQuotaKind, quota_key("")},
                                                                  {kTokenKind, token_key({})}};
@@ -279,6 +284,7 @@ void check_snapshot(const Snapshot& snapshot) {
     if (!holds) throw Corrupt("the record of {:.80} is malformed", snapshot.subject);
   };
   const std::vector<std::string> keys = keys_of(snapshot.subject);
+  require(snapshot.subject != kClosure);
   require(!keys.empty() && snapshot.stage != kUnknown && stage_of(snapshot) == snapshot.stage);
   if (job) require(is_job_id({*job}));
   if (job && snapshot.stage != kDeleted) {

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "ledger/archive/closure.h"
 #include "ledger/calls.h"
-#include "ledger/durable_ledger.h"
 #include "node/archive/tunables.h"
 #include "node/backup/tunables.h"
 #include "node/backup/turn.h"
@@ -43,7 +43,7 @@ std::vector<std::string> Summary::warnings() const {
 void reopen(Ledger& ledger, const std::string& call, const std::stop_token& stop) {
   const Turn turn(ledger, stop);
   if (!was_served(ledger, call))
-    turn.commit(claiming(call, {.puts = {{kOpenedKey, ""}}, .deletes = {kClosedKey}}));
+    turn.commit(claiming(call, archive::changing_closure(ledger, false)));
 }
 
 std::vector<archive::Snapshot> read_snapshots(Ledger& ledger,

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "ledger/archive/closure.h"
 #include "ledger/durable_ledger.h"
 #include "ledger/entries.h"
 #include "node/api/adopted_tokens.h"
@@ -41,13 +42,23 @@ Options options_in(const HttpRequest& request) {
           close == "true"};
 }
 
+// The archivist does it later if need be. A whole backup must not fail for it, least of all the
+// last one of a cluster that is losing its nodes.
+void try_to_archive_closure(const archive::Writer& archive, const std::stop_token& stop) try {
+  archive.secure(archive::kClosure, stop);
+} catch (const Unavailable& error) {
+  spdlog::warn("the cluster's closure is not yet archived: {}", error.what());
+}
+
 }  // namespace
 
 Service::Service(const NodeParts& parts, const archive::Writer& archive) : parts_(parts) {
   add_route("backup", [&](const HttpRequest& request) -> Operation {
     const Folder folder(request.parameter("folder"));
-    return [&parts, folder, options = options_in(request)](const std::stop_token& stop) {
-      return report("backup", folder, write_backup(parts, folder, options, stop));
+    return [&parts, &archive, folder, options = options_in(request)](const std::stop_token& stop) {
+      const Summary summary = write_backup(parts, folder, options, stop);
+      if (summary.closed) try_to_archive_closure(archive, stop);
+      return report("backup", folder, summary);
     };
   });
   add_route("restore", [&](const HttpRequest& request) -> Operation {
@@ -64,8 +75,10 @@ Service::Service(const NodeParts& parts, const archive::Writer& archive) : parts
     };
   });
   add_route("reopen", [&](const HttpRequest& request) -> Operation {
-    return [&parts, call = header_or_empty(request, "harrow-call")](const std::stop_token& stop) {
+    return [&parts, &archive,
+            call = header_or_empty(request, "harrow-call")](const std::stop_token& stop) {
       reopen(parts.ledger, call, stop);
+      try_to_archive_closure(archive, stop);
       return json_response(nlohmann::json::object());
     };
   });

@@ -4,6 +4,7 @@
 #include "base/random.h"
 #include "base/rest.h"
 #include "base/version.h"
+#include "ledger/archive/closure.h"
 #include "ledger/durable_ledger.h"
 #include "ledger/entries.h"
 #include "ledger/format_key.h"
@@ -57,7 +58,11 @@ class Writer {
     }
     end_volume();
     commit(claim);
-    if (options_.closes) turn_.commit({.conditions = throughout_, .puts = {{kClosedKey, ""}}});
+    if (options_.closes) {
+      Transaction closing = archive::changing_closure(parts_.ledger, true);
+      closing.conditions = throughout_;
+      turn_.commit(closing);
+    }
     summary_.closed = options_.closes;
     return summary_;
   }
@@ -294,7 +299,8 @@ class Writer {
 
   void add(Item item) {
     if (stop_.stop_requested()) throw Unavailable("the backup was stopped");
-    if (item.snapshot.stage == archive::kUnknown) return;
+    if (item.snapshot.stage == archive::kUnknown || item.snapshot.subject == archive::kClosure)
+      return;
     if (!item.lost.empty()) {
       summary_.lost_files += item.lost.size();
       summary_.warn(item.job().value(), item.plan().empty()
