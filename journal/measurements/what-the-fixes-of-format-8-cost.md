@@ -12,3 +12,18 @@
 The medians' ratio is 0.78. The bytes point to [the probe's removal](../bugs/A3-probe-misses-sampled-care.md), since the check now runs in doubles. No fix was timed by itself.
 
 The last run made 36 TFlop where the others made 23 to 25, and 95% of its jobs took under 25 s of its 73. So one or two jobs had a poor plan or further runs. We did not find out which.
+
+## At 45265069
+
+On the same kind of machine, a Zen 3. Every job was right.
+
+| `bench/run ...` | seeds | 92f3e52a | 45265069 | ratio of the medians |
+|---|---|---|---|---|
+| `night --small` | 97011, three times | 3,397, 3,941, 3,689 | 2,917, 3,322, 3,311 | 0.90 |
+| `night` | 101001 to 101003 | 715, 792, 803 | 635, 558, 669 | 0.80 |
+| `night --plain` | the same | not run | 772, 872, 877 | |
+| `night --symmetric` | the same | not run | 1,327, 1,477, 1,483 | |
+
+The full nights made the same number of runs in both releases, and sent a third more bytes in the later one. [Format 7's own timings](final-timings-of-format-7.md) of the last two were 1,337 and 2,162, on a day when its `night` gave 883. So they have lost about a quarter.
+
+Beside the peers, a checked lattice or circuit took 1.45 to 1.60 times an unchecked one in format 7, on an Ice Lake. It now takes [1.7 to 1.9 times](../../docs/performance.md#beside-the-peers).
