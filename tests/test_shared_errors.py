@@ -269,3 +269,15 @@ def test_equal_long_sums_of_equal_terms_are_covered():
         return error < estimate
 
     assert all(for_each_seed(is_covered, range(40), CORES))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see N1627")
+def test_an_underflow_is_named_as_the_cause_with_environments_too():
+    bonds = []
+    for y, x in np.ndindex(12, 4):
+        bonds += [((x, y), ((x + 1) % 4, y))] + [((x, y), (x, y + 1))] * (y < 11)
+    path = [(0, 1), *((len(bonds) + step, step + 2) for step in range(len(bonds) - 2))]
+    for seed in 0, 56, 75:
+        couplings = np.random.default_rng(seed).normal(size=len(bonds))
+        weights = list(np.exp((150 + 0.1j) * np.multiply.outer(couplings, [[1, -1], [-1, 1]])))
+        assert outcome(weights, bonds, optimize=path, environments=True)[1] != "cancellation"

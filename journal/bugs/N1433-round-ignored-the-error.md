@@ -17,3 +17,6 @@ They also need an error below one half, by the rule that `einsum` has for intege
 ## Cost
 
 A count from about 1e13 on raises `OverflowError` even if it happens to be exact. `round(float(result))` gives it as before, and `einsum` of integers proves it.
+
+An independent test met that with the independent sets of a 9 × 9 grid. A result does not know whether its inputs were whole numbers, nor whether a split made fractions of them. Trusting every `bounded` result would give wrong counts for weights that are square roots.
+`test_round_gives_a_large_count_that_einsum_proves_exact` shows it, and is expected to fail.
