@@ -154,6 +154,19 @@ std::vector<Peer> places_beside(const std::set<NodeId>& kept, const std::vector<
   return first.size() < wanted ? std::vector<Peer>() : store::in_random_order(places, first);
 }
 
+// If a rack or a host has more of these holders than may be lost: the others. Otherwise none, and
+// also if those are too few for any code.
+std::vector<Peer> uncrowded_holders(const std::vector<NodeId>& holders,
+                                    const std::vector<Peer>& candidates) {
+  std::vector<Peer> places = candidates;
+  std::erase_if(places,
+                [&](const Peer& peer) { return std::ranges::count(holders, peer.id) == 0; });
+  if (std::ranges::any_of(places, &Peer::draining)) return {};
+  places = PlacementLimit(candidates).places_beside({}, places, places.size());
+  if (places.size() == holders.size() || places.size() <= kParityShards) places.clear();
+  return places;
+}
+
 std::vector<std::size_t> all_shards(const store::ShardCode& code) {
   std::vector<std::size_t> shards(code.shards());
   std::iota(shards.begin(), shards.end(), 0);
@@ -337,7 +350,22 @@ CapturePlacement CaptureStore::spread_capture(const CheckpointId& checkpoint, Ra
         round == kRounds ? SIZE_MAX : std::max(1 + kParityShards, code.shards() - kParityShards);
     store::SpreadResult result =
         send_shards(client_, capture, code, all_shards(code), candidates, enough, stop);
-    if (!result.holders.empty()) return {code.capture_size(), std::move(result.holders)};
+    if (!result.holders.empty()) {
+      CapturePlacement placement{code.capture_size(), std::move(result.holders)};
+      // A node that stands in for a full or silent one may have crowded its rack or its host.
+      const std::vector<Peer> apart = uncrowded_holders(placement.holders, candidates);
+      if (apart.empty()) return placement;
+      const store::ShardCode narrower(checkpoint, rank, capture.size, apart.size());
+      result = send_shards(client_, capture, narrower, all_shards(narrower), apart, SIZE_MAX, stop);
+      if (result.holders.empty()) return placement;
+      std::erase_if(candidates, [&](const Peer& peer) {
+        return std::ranges::count(placement.holders, peer.id) == 0;
+      });
+      placement.holders = std::move(result.holders);
+      // In a repair, the manifest still names shards of the wider code.
+      if (most_shards == SIZE_MAX) remove_wider(candidates, checkpoint, rank, placement);
+      return placement;
+    }
     std::erase_if(candidates, [&](const Peer& peer) { return result.failed.contains(peer.id); });
     if (candidates.size() <= kParityShards || round == kRounds) {
       throw Unavailable("cannot spread a capture of {} over {} nodes ({})",

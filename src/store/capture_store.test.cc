@@ -345,6 +345,16 @@ TEST(Captures, NoRackHoldsMoreShardsThanMayBeLostEvenAfterARepair) {
   expect_two_in_each_rack(store.mend(kCheckpoint, 0, first, states, nodes.peers()));
 }
 
+TEST(Captures, ANodeWithAFullDiskNarrowsTheCodeRatherThanCrowdAnotherHost) {
+  LocalStores nodes(0);
+  for (const char* host : {"a", "a", "a", "b", "b", "c"}) nodes.add(host);
+  nodes.add("c", 10 * KiB);
+  const CapturePlacement placement = protect(nodes);
+  EXPECT_EQ(placement.holders.size(), 5);
+  for (std::size_t node = 0; node < 3; ++node) nodes[node].wipe();
+  EXPECT_TRUE(read_all(nodes, placement) == kContent);
+}
+
 TEST(Captures, ProtectingCanBeStoppedWhileAHolderIsPaused) {
   LocalStores nodes(3);
   nodes[2].pause();
