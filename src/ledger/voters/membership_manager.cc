@@ -150,6 +150,23 @@ Seconds MembershipManager::make_round(std::stop_token stop) {
   return kVoterInterval;
 }
 
+// A place only breaks ties, so the ledger is asked for it once at most.
+void MembershipManager::locate(Views& views) {
+  for (MemberView& view : views) {
+    const bool is_new = !places_.contains(view.member.id);
+    Peer& place = places_[view.member.id];
+    if (!view.host.empty()) {
+      place = {.host = view.host, .rack = view.rack};
+    } else if (is_new) {
+      context_.ledger.scan(kKnownPrefix, [&](const Entry& entry) {
+        const auto node = decode<NodeProfile>(entry.value);
+        if (node.address == view.member.node.text()) place = {.host = node.host, .rack = node.rack};
+      });
+    }
+    view.last_place = place;
+  }
+}
+
 MembershipManager::Views MembershipManager::examine(const Members& members, const Nodes& nodes,
                                                     std::stop_token stop) {
   Views views = health_check_.examine(members);
@@ -279,6 +296,7 @@ void MembershipManager::change_members(Move move, Views views, const Members& me
   // Read through our own member, whose list of members is then at least as new.
   const std::optional<Entry> entry = own_.entry(kRemovalKey);
   if (own_.members() != members) return;
+  locate(views);
   const std::size_t wanted = context_.full_set();
   Removal removal = decode_entry<Removal>(entry).value_or(Removal{});
   move = next_move(views, candidates(nodes), wanted, removal);

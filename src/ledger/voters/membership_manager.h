@@ -33,6 +33,7 @@ class MembershipManager {
 
   Seconds make_round(std::stop_token stop);
   Views examine(const Members& members, const Nodes& nodes, std::stop_token stop);
+  void locate(Views& views);
   std::set<MemberId> audit(Views& views, std::stop_token stop);
   void ask_nodes(Views& views, MemberId own, std::stop_token stop);
   bool gives_up(const Views& views);
@@ -70,6 +71,7 @@ class MembershipManager {
   std::map<Incarnation, Clock::time_point> excluded_;       // Since when.
   std::optional<std::vector<Address>> failed_candidates_;   // As in the ledger, once read.
   std::map<MemberId, Clock::time_point> unregistered_since_;
+  std::map<MemberId, Peer> places_;
   SilentNodes silent_nodes_;
   std::set<MemberId> rotten_;
   std::optional<Clock::time_point> failing_since_;  // To make a repair that is needed.

@@ -45,6 +45,16 @@ Crowding crowding_at(const Peer& place, const Views& voters, const MemberView* l
   return crowding_of(place, others, voters.size());
 }
 
+// By all that would vote beside it, since its predecessor counts toward the quorum until it is
+// removed. Six voters do not survive the loss of three.
+Crowding crowding_on_joining(const Candidate& candidate, const Views& voters) {
+  std::vector<const Peer*> others;
+  for (const MemberView& view : voters) {
+    if (view.member.node != candidate.node) others.push_back(&view.last_place);
+  }
+  return crowding_of(place_of(candidate), others, voters.size());
+}
+
 Views voters_in(Views members) {
   std::erase_if(members, [](auto& view) { return view.member.learner; });
   return members;
@@ -89,9 +99,12 @@ const Candidate* best_candidate(const std::vector<Candidate>& candidates, const 
   const bool needs_any = voters.size() < std::min(wanted, kDurableVoters);
   const auto cost = [&](const Candidate& each) {
     const MemberView* own = view_at(each.node, voters);
+    const Crowding later = crowding_at(place_of(each), voters);
+    const Crowding at_first = crowding_on_joining(each, voters);
     // A member that has diverged casts doubt on its node's disk.
-    return std::tuple(each.failure, own && !own->ended, each.draining,
-                      crowding_at(place_of(each), voters), !own, !each.founder);
+    return std::tuple(each.failure, own && !own->ended, each.draining, later.in_rack,
+                      at_first.in_rack >= kSpareParts, later.on_host,
+                      at_first.on_host >= kSpareParts, !own, !each.founder);
   };
   const Candidate* best = nullptr;
   for (const Candidate& candidate : candidates) {

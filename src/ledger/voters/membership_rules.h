@@ -34,6 +34,7 @@ struct MemberView {
   bool absent = false;    // Its node has failed, whether or not the member has.
   bool rotten = false;    // It runs, but could not be started again from its disk.
   std::string rack;
+  Peer last_place;  // Of its node, live or not. It has only a host and a rack.
 };
 
 inline bool must_go(const MemberView& view) {

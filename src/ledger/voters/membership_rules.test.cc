@@ -1,6 +1,7 @@
 #include "ledger/voters/membership_rules.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <algorithm>
 #include <random>
@@ -21,6 +22,19 @@ class MembershipRulesTest : public testing::Test {
   }
 
   Move next() const { return next_move(views_, candidates_, 5, decided_); }
+
+  // One letter for each voter, and then for each candidate.
+  void place_in(std::string_view racks) {
+    for (std::size_t i = 0; i < racks.size(); ++i) {
+      const Peer place{.host = std::to_string(i), .rack = {racks[i]}};
+      if (i < 5) {
+        views_[i].rack = place.rack;
+        views_[i].last_place = place;
+      } else {
+        candidates_.push_back({.node = node(i), .host = place.host, .rack = place.rack});
+      }
+    }
+  }
 
   static void end(MemberView& view) {
     view.health = Health::kLost;
@@ -144,6 +158,23 @@ TEST_F(MembershipRulesTest, VotersThatBeganInOneRackComeToRestWithTwoAtMostInEac
   for (const char* rack : {"a", "b", "c"}) {
     EXPECT_LE(std::ranges::count(views_, rack, &MemberView::rack), 2);
   }
+}
+
+TEST_F(MembershipRulesTest, ASuccessorDoesNotMakeAThirdVoteInTheRackOfItsPredecessor) {
+  place_in("aabbcac");
+  views_[1].draining = true;
+  EXPECT_EQ(next().add, node(6));
+  end(views_[1]);
+  views_[1].host = views_[1].rack = "";
+  EXPECT_EQ(next().add, node(6));
+}
+
+// A known issue: with one node in the third rack, no four or six voters survive each rack's loss.
+TEST_F(MembershipRulesTest, ButItDoesIfNoOtherRackHasRoom) {
+  place_in("aabbcab");
+  views_[1].draining = true;
+  make(next());
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(next().promote), "promote");
 }
 
 TEST_F(MembershipRulesTest, ADrainingLeaderHandsOverAndGoesOnlyOnceItsSuccessorVotes) {
