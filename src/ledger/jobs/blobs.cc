@@ -53,7 +53,8 @@ std::vector<BlobNeed> read_blob_needs(Ledger& ledger, const std::vector<JobId>& 
                      .result = decode_entry<BlobRecord>(parts[kResultBlob]),
                      .result_was_deleted = parts[kDeletedResult].has_value(),
                      .has_ended = parts[kEnd].has_value(),
-                     .is_unfinished = parts[kPlanHash].has_value()});
+                     .is_unfinished = parts[kPlanHash].has_value(),
+                     .is_due = parts[kDue].has_value()});
   }
   return needs;
 }

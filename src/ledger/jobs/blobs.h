@@ -28,6 +28,7 @@ struct BlobNeed {
   bool result_was_deleted = false;
   bool has_ended = false;      // And has not been deleted.
   bool is_unfinished = false;  // And has been accepted.
+  bool is_due = false;         // Its last change is not yet archived.
 };
 
 // For jobs of which some blob has been seen, in their order and in one read.

@@ -12,6 +12,7 @@
 #include "node/archive/holdings.h"
 #include "node/archive/lost_files.h"
 #include "node/archive/outsiders.h"
+#include "node/care/collector.h"
 #include "node/care/testing/care.h"
 
 namespace harrow::archive {
@@ -230,6 +231,22 @@ TEST_F(Archive, ARestoredJobWhoseResultWasOnlyOnTheVotersIsFoundOut) {
   const LostFiles found = find_lost_files(parts_, "");
   EXPECT_THAT(found.jobs, testing::ElementsAre(lost.blob.job));
   EXPECT_EQ(find_lost_files(parts_, found.last_key).last_key, "");
+}
+
+TEST_F(Archive, AJobWhoseFilesWentBeforeItsDeletionWasArchivedDoesNotComeBack) {
+  const JobId job = finish_job();
+  settle();
+  const Path file = nodes_[0].write_scratch("a result");
+  const Blob result = nodes_[0].blobs.put(job, file, nodes_.peers()).blob;
+  const Path copy = nodes_[0].blobs.find(result).value();
+  std::filesystem::last_write_time(copy, last_write_time(copy) - std::chrono::hours{1});
+  delete_job(ledger_, job);
+  Collector(parts_, nodes_[0].peer.id).collect();
+  EXPECT_FALSE(nodes_[0].blobs.find(result));
+  lose_ledger();
+  review_on(kVoters);
+  review_on(0);
+  EXPECT_FALSE(read_job_status(ledger_, job));
 }
 
 TEST_F(Archive, ARestorationWaitsForEveryLiveNode) {

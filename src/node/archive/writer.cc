@@ -1,5 +1,7 @@
 #include "node/archive/writer.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "ledger/jobs/keys.h"
@@ -71,6 +73,18 @@ bool is_unconfirmed(Ledger& ledger, const JobId& job) {
   const std::optional<Entry>& due = reads[1];
   return record && due && due->created == record->created &&
          revision_of(reads[2]) < record->created;
+}
+
+bool keep_deletion(const NodeParts& parts, const JobId& job) {
+  const Standing now = read_standings(parts.ledger, {subject_of(job)}).front();
+  try {
+    if (now.due != 0)
+      parts.blobs.keep_bytes(single_name(subject_of(job)), encode(single_file(now)));
+    return true;
+  } catch (const std::exception& error) {
+    spdlog::debug("job {}: this disk takes no record of its deletion: {}", job, error.what());
+    return false;
+  }
 }
 
 JobId Writer::volume_name(const Subject& last) {

@@ -20,6 +20,11 @@ std::string blob_key(const JobId& name);
 // Whether no client can have been told of this job, since it has never been archived.
 bool is_unconfirmed(Ledger& ledger, const JobId& job);
 
+// For a node that is about to remove the files of a job whose deletion is not archived yet. A
+// recovery that hears this node then deletes the job too. False if the disk does not take that.
+// Throws Unavailable.
+bool keep_deletion(const NodeParts& parts, const JobId& job);
+
 // To the holders of their inputs, which then keep those even if the ledger loses the jobs.
 struct JobsWereAccepted {
   static constexpr char kName[] = "jobs-were-accepted";

@@ -7,6 +7,7 @@
 #include "ledger/entries.h"
 #include "ledger/jobs/keys.h"
 #include "ledger/tunables.h"
+#include "node/archive/writer.h"
 #include "node/care/policy.h"
 #include "node/tunables.h"
 #include "schedule/scheduler.h"
@@ -109,7 +110,13 @@ void Collector::ask_about(const Copies& due) {
 
 void Collector::remove_unneeded(const JobId& job, const std::vector<LocalBlob>& copies,
                                 const BlobNeed& need) {
-  if (!need.all && !need.result) return parts_.blobs.remove_job(job);
+  if (!need.all && !need.result) {
+    const bool lacks_room =
+        need.result_was_deleted && need.is_due && !archive::keep_deletion(parts_, job);
+    parts_.blobs.remove_job(job);
+    if (lacks_room) archive::keep_deletion(parts_, job);
+    return;
+  }
   if (need.result) {
     const Blob result = stored_blob(job, *need.result).blob;
     if (!need.all) parts_.blobs.remove_damaged_except(result);
