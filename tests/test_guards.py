@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import signal
 import socket
 import threading
@@ -25,10 +26,13 @@ from .support import (
     eventually,
     for_each_seed,
     https_client,
+    processes_naming,
     request,
     run_command,
+    submit_endless_job,
 )
-from .test_archive import destroy, product
+from .test_archive import destroy, product, recover_from, split_by_vote
+from .test_care import kill
 from .test_greedy_users import scratch_of, status_of, upload
 from .test_users import REVOCATION_SECONDS
 
@@ -90,6 +94,37 @@ def test_reads_that_a_recovery_overtakes_deny_no_job_and_no_token() -> None:
         for each in polls:
             each.result()
         assert statuses <= {200, 503}
+
+
+def test_a_wait_that_spans_a_recovery_does_not_deny_its_job() -> None:
+    """Its node is paused, and then finds the new ledger at the old voters' addresses."""
+    with harrow.LocalCluster(8, memory="64MiB") as cluster, contextlib.ExitStack() as held:
+        voters, others = split_by_vote(cluster)
+        path, waits = f"/v1/jobs/{submit_endless_job(cluster.client()).id}", []
+        head = f"Host: x\r\nAuthorization: Bearer {cluster.token}\r\n\r\n"
+        for node in others:
+            host, port = node["address"].split(":")
+            waits.append(
+                held.enter_context(socket.create_connection((host, int(port)), PATIENCE_SECONDS))
+            )
+            tls.verify_without_tls(waits[-1], cluster.token, PATIENCE_SECONDS)
+            waits[-1].sendall(f"GET {path}?wait=60 HTTP/1.1\r\n{head}".encode())
+        for node in others:  # By then it has admitted the earlier request.
+            request(cluster, "GET", f"{path}?wait=0.3", node=cluster.layout["nodes"].index(node))
+
+        with contextlib.ExitStack() as paused:
+            for node in others:
+                pid = int(Path(node["pid_file"]).read_text())
+                os.kill(pid, signal.SIGSTOP)
+                paused.callback(os.kill, pid, signal.SIGCONT)
+            for node in voters:
+                kill(node)
+            for node in voters:
+                eventually(lambda node=node: not processes_naming(Path(node["data"])))
+                shutil.rmtree(Path(node["data"], "ledger", "member"))
+            done = recover_from(cluster, voters)
+            assert "has been rebuilt" in done.stdout, done.stderr
+        assert {status_of(each) for each in waits} <= {200, 503}
 
 
 def final_status_of_hello(address: str, token: str) -> int | None:

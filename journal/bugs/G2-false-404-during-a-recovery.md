@@ -15,7 +15,8 @@ could be short, and a deleted job could show. The read that identifies a caller 
 Asking the node's own roster again, after the read, would not do: a node can reach the new ledger before it has heard of it.
 
 ## Test
-`AnAnswer.IsNotTakenFromALedgerThatWasRecoveredUnderItsRequest`, `WhoIsAsking.ALedgerThatIsBeingRestoredDeniesNobody`, and `test_reads_that_a_recovery_overtakes_deny_no_job_and_no_token` in `tests/test_guards.py`. The last meets the race only by chance: without the fix it passed two runs of two.
+`AnAnswer.IsNotTakenFromALedgerThatWasRecoveredUnderItsRequest`, `WhoIsAsking.ALedgerThatIsBeingRestoredDeniesNobody`, and `test_reads_that_a_recovery_overtakes_deny_no_job_and_no_token` in `tests/test_guards.py`. That one meets the race only by chance: without the fix it passed two runs of two.
+`test_a_wait_that_spans_a_recovery_does_not_deny_its_job` pauses the nodes that hold the requests, and has the new ledger begin at the old addresses. Without the check, all its requests got 404, in two runs of two.
 
 ## Cost
 Two more keys in that read.

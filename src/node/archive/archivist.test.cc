@@ -441,6 +441,18 @@ TEST_F(Archive, ButAJobEndsTwiceIfTheLedgerGoesBackWhileAllItsHoldersAreOff) {
   EXPECT_EQ(read_job_status(ledger_, job).value().state, JobState::kCancelled);
 }
 
+// A known issue: so it is once full file systems have used up their spare room.
+TEST_F(Archive, ButARevocationIsNotConfirmedWhileNoOtherDiskTakesAFile) {
+  for (std::size_t node = kVoters; node < kNodes; ++node) {
+    File::create(nodes_[node].disk.folder() / "archive");
+  }
+  const TokenRecord token{.user = "ann"};
+  add_token(ledger_, token);
+  revoke_token(ledger_, token.id());
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(writer_.secure(kTokenKind + token.id().value)),
+                          "took no copy");
+}
+
 TEST_F(Archive, TheCountsShowALostRevocationAndALostQuota) {
   const TokenRecord token{.user = "ann"};
   add_token(ledger_, token);
