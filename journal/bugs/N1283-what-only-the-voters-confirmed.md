@@ -24,7 +24,7 @@ The three nodes of eight that do not vote, the *outsiders*, were killed. Ten job
 | Let any outsider release the voters. | An independent test started a new node for a few seconds. The three that returned had never heard of it. |
 | Take three disks without a note for proof of a pledge. | The same test brought back a replaced node of a cluster of seven. |
 | Give the pledge by the list of live nodes alone. | Crashed voters that were quickly replaced stay on it until their leases end. Five voters could so pledge themselves to dead nodes. A node whose port refuses does not count. |
-| Pledge one copy, and doubt whenever any outsider of the roster is gone. | That raised an alarm on whole recoveries, as with ten nodes that lost the voters and one other. And a roster names only 16 nodes, so in a larger cluster it proved nothing. |
+| Pledge one copy, and doubt whenever any outsider of the roster is gone. | That raised an alarm on whole recoveries, as with ten nodes that lost the voters and one other. And a roster names only 16 nodes, so in a larger cluster it proved nothing. An independent test also lost a job on three nodes that had joined since the survivors read theirs. |
 | Let a copy on any outsider count. | Nodes that first joined while all others were away were unknown to those, and so were not missed. |
 | Take the lack of a release for a pledge. | An independent test lost five jobs with exit code 0 during an upgrade, when there is neither. Only a note of a pledge counts. |
 | Only ask the trustees, and recover among the nodes that a roster names. | A node's roster may be 30 s old. The others then did not find the new ledger, in one run of two. All trustees that answer now take part. |
