@@ -214,7 +214,7 @@ paths:
                   tokens: {type: integer}
                   quotas: {type: integer}
                   bytes: {type: integer}
-                  lost_files: {type: integer, description: Inputs and results that no node could give to the backup. With `close` also the jobs whose saved work is left out.}
+                  lost_files: {type: integer, description: Inputs and results that no node could give to the backup. With `close` also the jobs whose saved work is left out and one for what a recovery has missed.}
                   closed: {type: boolean, description: "Whether this backup has closed the cluster. A node of format 7 ignores `close`, and leaves this out."}
                   warnings: {type: array, items: {type: string}}
         "400": {$ref: "#/components/responses/Refused"}

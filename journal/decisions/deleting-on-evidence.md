@@ -74,7 +74,7 @@ The lists below were made by searching the sources for every call that removes a
 | **`take_over`** | Makes a backup in the script's place | `unsaved` shows that the cluster has served, and so was restored ([N1271](../bugs/N1271-an-empty-cluster-was-backed-up.md)). |
 | **`require_all_that_was_confirmed`** | Lets an allocation serve | It has the folders that `unsaved` lists. Or there is no such mark, of this job or another, and the backup that was made is there. Only the operator gives data up ([N1272](../bugs/N1272-an-older-backup-after-a-kill.md)). |
 | `start_cluster`, `revive_ledger` | Go on after `recover` | At most two folders, or those of one host in three, are missing, and it reports no doubt. |
-| `backup::Writer::write` | Confirms a backup | Every file and the head are synced, as are the folders made for it. Nothing was put back from the archive meanwhile. Each job that it lacks something of is named. With `--close`, the turn and the closure have stood since before the first read. |
+| **`backup::Writer::write`** | Confirms a backup | Every file and the head are synced, as are the folders made for it. Nothing was put back from the archive meanwhile. Each job that it lacks something of is named, as is what the last recovery counted as missing ([N1696](../bugs/N1696-a-last-backup-ignored-missing-jobs.md)). With `--close`, the turn and the closure have stood since before the first read. |
 | `Writer::commit` | Replaces the head, and deletes the files that it does not name | A fresh listing has every file of the new head. The old head is the one that was compared with the cluster, and whatever it had more of is carried over. The turn stands, and so does the claim on the folder. |
 | **`carry_over`** | Lets an item or a checkpoint of the folder go | The new item has come as far, or a read has shown damage. Checkpoints also go with their plan ([N1692](../bugs/N1692-a-second-backup-dropped-checkpoints.md)). |
 | `Writer::discard_leftovers`, `Claim` | The files of failed tries | No head names them, and the turn and the claim stand. Of a damaged backup only drafts go. |

@@ -13,6 +13,8 @@ namespace harrow::archive {
 inline constexpr char kCountsKey[] = "archive/counts";
 // What the last recovery did not find, in words. Empty if it found all.
 inline constexpr char kMissingKey[] = "archive/missing";
+// The list of Counts by which it was judged. Nodes that start later may put more back.
+inline constexpr char kExpectedKey[] = "archive/expected";
 
 struct Numbers {
   std::uint64_t jobs = 0;

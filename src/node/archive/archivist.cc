@@ -60,7 +60,7 @@ void Archivist::end_restoration(const Entry& restoring) {
   for (const std::string& each : counts) earlier.push_back(decode<Counts>(each));
   const std::string missing = describe_missing(parts_.ledger, earlier);
   unguarded_.commit_or_throw({.conditions = {unchanged(kRestoringKey, restoring)},
-                              .puts = {{kMissingKey, missing}},
+                              .puts = {{kMissingKey, missing}, {kExpectedKey, encode(earlier)}},
                               .deletes = {kRestoringKey, kPledgeKey},
                               .prefix_deletes = {kHeard}});
   spdlog::info("the ledger is restored from the disks of {} nodes", heard.size());

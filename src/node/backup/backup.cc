@@ -36,6 +36,12 @@ std::vector<std::string> Summary::warnings() const {
     lines.push_back(fmt::format("{} {}{}: {}", concerned.jobs > 1 ? "each of the jobs" : "job",
                                 concerned.names, concerned.unnamed > 0 ? rest : "", trouble));
   }
+  if (!unrecovered.empty()) {
+    lines.push_back(
+        fmt::format("the backup lacks at least {}, which the last recovery did not find; start any "
+                    "nodes that have been off since, and run it again",
+                    unrecovered));
+  }
   return lines;
 }
 

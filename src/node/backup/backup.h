@@ -20,11 +20,13 @@ struct Summary {
   std::uint64_t quotas = 0;
   Bytes bytes = 0;
   // Inputs and results that no node could give to the backup. One that closes the cluster also
-  // counts each job whose saved work it lacks, since the nodes' disks then have more than it.
+  // counts each job whose saved work it lacks, and one for `unrecovered`, since the nodes' disks
+  // then have more than it.
   std::uint64_t lost_files = 0;
   std::uint64_t left_out = 0;  // Jobs that a restore could not add.
 
   bool closed = false;
+  std::string unrecovered;  // What the ledger has lacked since its last recovery, in words.
 
   struct Concerned {
     std::string names;  // As many as fit kMostNameBytes.

@@ -2,6 +2,7 @@
 #include "node/backup/backup.h"
 
 #include "base/version.h"
+#include "ledger/archive/counts.h"
 #include "ledger/format_key.h"
 #include "ledger/jobs/lifecycle.h"
 #include "ledger/roster.h"
@@ -126,6 +127,19 @@ TEST_F(Backups, NoneIsMadeOfALedgerThatIsBeingPutBack) {
   EXPECT_THROW(first_.back_up(folder_), Unavailable);
   EXPECT_FALSE(folder_.has_head());
   EXPECT_EQ(first_.back_up(folder_).jobs, 1);
+}
+
+TEST_F(Backups, TheLastIsNotWholeUntilWhatARecoveryMissedIsBack) {
+  const JobId job = second_.finish_job();
+  const std::vector<archive::Counts> counts{{new_job_id(second_.ledger), {.jobs = 1}}};
+  first_.ledger.commit({.puts = {{archive::kExpectedKey, encode(counts)}}});
+  const auto close = [&] { return write_backup(first_.parts, folder_, {.closes = true}, {}); };
+  EXPECT_THAT(first_.back_up(folder_).warnings(),
+              testing::ElementsAre(testing::HasSubstr("at least 1 job")));
+  EXPECT_EQ(close().lost_files, 1);
+  archive::put_back(first_.ledger,
+                    read_snapshots(second_.ledger, std::vector{archive::subject_of(job)}).at(0));
+  EXPECT_EQ(close().lost_files, 0);
 }
 
 TEST_F(Backups, OneOfALaterFormatThanTheClustersIsNeitherRestoredNorReplaced) {

@@ -5,6 +5,7 @@
 #include "base/rest.h"
 #include "base/version.h"
 #include "ledger/archive/closure.h"
+#include "ledger/archive/counts.h"
 #include "ledger/durable_ledger.h"
 #include "ledger/entries.h"
 #include "ledger/format_key.h"
@@ -57,6 +58,7 @@ class Writer {
       after = subjects.back();
     }
     end_volume();
+    note_what_the_ledger_lacks();
     commit(claim);
     if (options_.closes) {
       Transaction closing = archive::changing_closure(parts_.ledger, true);
@@ -134,6 +136,14 @@ class Writer {
             folder_.path().string(), present[i].subject);
       }
     }
+  }
+
+  // That may be on the disks of nodes which have been off since a recovery.
+  void note_what_the_ledger_lacks() {
+    const auto expected =
+        decode_entry<std::vector<archive::Counts>>(parts_.ledger.get(archive::kExpectedKey));
+    if (expected) summary_.unrecovered = archive::describe_missing(parts_.ledger, *expected);
+    summary_.lost_files += options_.closes && !summary_.unrecovered.empty();
   }
 
   std::optional<Address> coordinator_in(const std::optional<Entry>& loan) const {
