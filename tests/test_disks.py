@@ -16,7 +16,9 @@ import pytest
 import harrow
 from bench.workloads.disguise import gaussian
 
-from .support import PATIENCE_SECONDS, assert_right, request, strip, submit
+from .support import PATIENCE_SECONDS, assert_right, eventually, request, strip, submit
+from .test_care import restart
+from .test_identity import newcomer
 
 LARGE_FILE_BYTES = 1 << 20
 SIDE = 1500  # Of a result large enough to be caught while it is written.
@@ -164,3 +166,22 @@ def test_a_node_whose_disk_takes_nothing_lists_all_jobs_in_shorter_pages():
             scratch.touch()
         assert request(own, "GET", "/v1/jobs").status_code == 503
         assert [job.id for job in client.jobs()] == ids
+
+
+def test_what_only_the_planners_disk_holds_keeps_no_job_waiting():
+    settings = {"disk": "64MiB", "max_flops": 1e6, "instant_flops": 0}
+    with harrow.LocalCluster(nodes=5, memory="64MiB", **settings) as cluster:
+        node = newcomer(cluster, "large", 1, id="large", disk="256MiB")
+        restart(node)
+        eventually(lambda: sum(one.alive for one in cluster.client().nodes()) == 6)
+        with Path(node["data"], "store", "other-files").open("wb") as file:
+            file.truncate(100 << 20)
+        client = harrow.connect([node["address"]], cluster.token, pinned=True)
+
+        long, vector = strip(8, 100), np.arange(1000.0)
+        arrays, inputs = [*long.arrays, vector], [*long.inputs, ["open"]]
+        first = client.submit(arrays, inputs, ["open"], gang_size=1, planning_seconds=0.1)
+        eventually(lambda: first.status().gangs)
+        second = client.submit([vector], ["a"], "a")
+        eventually(lambda: (status := second.status()).ended or "for disk" in status.reason)
+        assert second.status().state == "done"

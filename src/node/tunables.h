@@ -111,6 +111,8 @@ inline constexpr double kDoubtOfRoughTimes = 2;
 inline constexpr Seconds kLeastTimeToLayOutForms{5};
 // The leaves may take this share of a disk, since every member of the job holds them.
 inline constexpr double kLeafShareOfDisk = 0.1;
+// Fifty jobs whose sums take this share of the disks can run at once, so it need not be exact.
+inline constexpr double kSmallShareOfDisks = 0.01;
 // The snapshots of a backward sweep may take this share. The rest is for checkpoints and other
 // jobs.
 inline constexpr double kSnapshotShareOfDisk = 0.5;

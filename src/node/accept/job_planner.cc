@@ -9,6 +9,7 @@
 #include "execute/samples/records.h"
 #include "ledger/users/quotas.h"
 #include "network/network_file.h"
+#include "node/accept/disk_share.h"
 #include "node/accept/prepare_job.h"
 #include "node/accept/profile.h"
 #include "node/tunables.h"
@@ -72,19 +73,16 @@ void require_sound(const Plan& plan) try { check_plan(plan); } catch (const Corr
   throw Bug("the planner broke a rule: {}", error.what());
 }
 
-// Files are spread evenly, so what this node's disk holds is taken to be on each of the others too.
-double share_of_disks(const Plan& plan, const ClusterCensus& census, Bytes used) {
-  if (result_file_size(plan) <= schedule::kInlineBytes) return 0;
-  return share_of_room(plan, census.disk_sizes.for_sums(used));
-}
-
 StoredPlan write_plan(const Plan& plan, const Path& file, JobRecord record,
-                      const ClusterCensus& census, Bytes disk_used) {
+                      const ClusterCensus& census, const NodeParts& parts) {
   require_sound(plan);
   const std::string encoded = encode_plan(plan);
   File::create(file).write(0, bytes_of(encoded));
   record.shape = shape_on(plan, census.live, census.known);
-  record.shape.share_of_disks = share_of_disks(plan, census, disk_used);
+  {
+    const Confined shared_with_others(nullptr);
+    record.shape.share_of_disks = share_of_disks(plan, census.disk_sizes, parts);
+  }
   record.disk_warning = plan.prediction.disk_warning;
   if (census.rates.known()) record.predicted_time = plan.prediction.time;
   return {.record = std::move(record), .plan = {digest(bytes_of(encoded))}};
@@ -176,8 +174,7 @@ PlannedJob JobPlanner::prepare_in(PlanningMemory& memory, const Task& task) {
   JobRecord common = record_of(submission, upload);
   common.id = task.id;
   common.planning_time = Clock::now() - began;
-  const Bytes disk_used = used_disk();
-  StoredPlan first = write_plan(prepared.plan, folder / kPlanFile, common, census, disk_used);
+  StoredPlan first = write_plan(prepared.plan, folder / kPlanFile, common, census, parts_);
   NewJob job{.record = std::move(first.record),
              .plan = first.plan,
              .idempotency_key = upload.idempotency_key,
@@ -189,7 +186,7 @@ PlannedJob JobPlanner::prepare_in(PlanningMemory& memory, const Task& task) {
       size(folder / kPlanFile) + result_file_size(prepared.plan);
   if (prepared.fallback) {
     job.fallback =
-        write_plan(*prepared.fallback, folder / kFallbackPlanFile, common, census, disk_used);
+        write_plan(*prepared.fallback, folder / kFallbackPlanFile, common, census, parts_);
     job.storage += storage_of_leaves(size(fallback_leaves(folder / kLeafFile)), *prepared.fallback,
                                      job.fallback->record.shape, census) +
                    size(folder / kFallbackPlanFile);
@@ -233,12 +230,6 @@ Network JobPlanner::unpack(const Upload& upload, const LeafFile& leaf_file,
       if (std::exchange(refused, true)) throw;
     }
   }
-}
-
-Bytes JobPlanner::used_disk() const {
-  const Confined shared_with_others(nullptr);
-  const Bytes size = parts_.self().value_or(LiveNode{}).profile.disk_size;
-  return size - std::min(size, free_disk());
 }
 
 Bytes JobPlanner::free_disk() const {

@@ -54,7 +54,6 @@ class JobPlanner {
 
   void with_memory(const Upload& upload, std::stop_token stop, const Work& work) const;
   PlannedJob prepare_in(PlanningMemory& memory, const Task& task);
-  Bytes used_disk() const;
   Bytes free_disk() const;
   Network unpack(const Upload& upload, const LeafFile& leaf_file, const ClusterCensus& census,
                  PlanningMemory& memory) const;

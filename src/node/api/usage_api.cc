@@ -6,20 +6,10 @@
 #include "base/counters.h"
 #include "node/api/json_forms.h"
 #include "node/tunables.h"
-#include "wire/call.h"
+#include "schedule/usage.h"
 
 namespace harrow {
 namespace {
-
-struct Usage {
-  Bytes memory_used = 0;
-  Bytes disk_free = 0;
-};
-
-struct ReadUsage {
-  static constexpr char kName[] = "read-usage";
-  using Reply = Usage;
-};
 
 std::set<NodeId> nodes_named(std::string_view list) {
   std::set<NodeId> ids;
