@@ -10,13 +10,19 @@ Found by running the simulator's full clusters with lasting faults on 1,000 furt
 | 329, 581 | A job with one suspect was lent the others too. It went from one bad node to the next, or kept a slow one, though other jobs could have made way. | Only a job that the sound nodes cannot hold is lent further suspects, or keeps a bad link. |
 | 607 | A new job tried a suspect in vain, counted as struck, and preempted an older one for good. | Such a job is on trial. One that is preempted during its trial stays so. |
 | 743 | A job whose coordinator was deposed while it made way was not owed a resume. | It is. |
+| 430, 2414 | A coordinator that lost two nodes took them for innocent, and blamed itself. So did each successor, until the job suspected every node and had no sound ones to wait for. | One that has inherited two suspects passes all on. |
 
 A preempted job was also handed the very node that had just failed its preemptor. It now leaves a quarantined node alone while another job excludes it.
 And a job that kept losing one node moved its coordinator every 12 s, and accused each. A successor that loses the same node now stays for five minutes.
 
 ## What is left
 
-Two of seeds 0 to 1,249 still break the rule that jobs come to rest: 430 and 969. They passed before. In 430 a job on trial moves its coordinator while it makes way, which counts as a failure, and so it preempts another. In 969 a job whose trials had long failed takes its turn, on an innocent suspect, only after its rest.
+Four of seeds 0 to 3,999 still break the rule that jobs come to rest: 969, 1554, 2719 and 3466. The first two were traced. A job whose trials had long failed tries a suspect again, and stops the last job in the order for that.
+The trial fails, and a third job that was waiting gets the freed nodes until the stopped one is due again.
+
+[N1460](N1460-a-suspect-kept-a-job-from-its-turn.md) needs those trials, since nothing else shows that a fault has passed. A cure would need a test of a suspect that takes no sound nodes.
+
+For seed 430 it did not help to stop counting a lost coordinator as a failure of a job on trial.
 
 ## Cost
 
@@ -24,4 +30,4 @@ A job for which only a node with a slow link is left waits for its turn, where i
 
 ## Tests
 
-`Simulation.FullClustersSettleThoughBlameFallsOnSoundNodes` has the seven seeds. `Simulation.SomeFullClustersDoNotYetSettleInTime` is skipped for as long as one of the other two fails.
+`Simulation.FullClustersSettleThoughBlameFallsOnSoundNodes` has the nine seeds. `Simulation.SomeFullClustersDoNotYetSettleInTime` is skipped for as long as one of the other four fails.

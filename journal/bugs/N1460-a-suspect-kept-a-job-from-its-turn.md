@@ -28,9 +28,13 @@ Each row has 1,250 clusters whose faults never pass. Seven of them broke a rule 
 | And trials that are not drawn out | 11. In those that were traced, a job on trial kept a trickling node. |
 | With the fixes of [N1012](N1012-full-clusters-that-settle-late.md) | 2 |
 
-## What is left
+## The wrong one of two suspects
 
-One of 2,000 clusters still breaks the rule. In seed 967 a preempted job waits 30 s, tries the one of two suspects that is still bad, and waits 30 s more. `Simulation.AJobWhoseFirstTrialFails…` is skipped for as long as that is so.
+In seed 967 a preempted job waited 30 s, tried the suspect that was still bad, and waited 30 s more. It had blamed the other itself, and so put it last, though another job had since acquitted it. Such a node is now tried first.
+`Simulation.AJobTriesItsOwnSuspectFirstIfThatHasBeenAcquitted` has that seed.
+
+With [N1652](N1652-lost-time-made-a-job-seem-long.md) and [N1653](N1653-a-known-bad-link-was-kept.md), none of seeds 0 to 6,999 breaks the rule, where ten did. The fixes were made from the first 3,000.
+Seed 2619 may pass only by chance: a job that needed every node stopped another every 16 s, each time before that had found its own slow link.
 
 ## Tests
 

@@ -42,6 +42,8 @@ void assess(Applicant& job, const Capacity& capacity) {
   loan.paused = !job.running() && capacity.usable_by(job) < job.need();
   // A pause for want of live nodes is no failed try, however long it is.
   const bool tries = job.recovering() && capacity.with_memory_for(job) >= job.need();
+  const bool has_lost_nodes = loan.running_since && !job.running() && !loan.displaced;
+  if (has_lost_nodes || (tries && !loan.recovering_since)) job.forget_lost_time();
   loan.recovering_since =
       tries ? loan.recovering_since.value_or(job.now) : std::optional<WallTime>();
 }
@@ -61,9 +63,9 @@ void start_admitted(std::vector<Applicant>& jobs, NodePool& pool, const Nodes& l
       job.recall_down_to(0);
       continue;
     }
-    // Those that it got may be smaller than those that it was admitted with.
+    // Those that it got may be smaller or larger than those that it was admitted with.
     job.enough_nodes = job.held();
-    job.target = std::max(job.target, job.need());
+    job.target = std::clamp(job.target, job.need(), job.most());
   }
 }
 

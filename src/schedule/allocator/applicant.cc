@@ -92,6 +92,11 @@ void Applicant::lend(const LiveNode& node) {
   loan.nodes.push_back({ref_of(node), its.host, its.address, its.memory_cap, its.rack});
 }
 
+void Applicant::forget_lost_time() {
+  if (demand().remaining_work >= kRemainingWorkStep * entry->shape.work)
+    loan.ran_for = -running_for();
+}
+
 void Applicant::note_stop() {
   if (!loan.running_since) return;
   loan.ran_for += running_for();

@@ -103,6 +103,8 @@ struct Applicant {
   void recall(const NodeRef& node);
   void lend(const LiveNode& node);
   void note_stop();
+  // At a failure. If that has left it with next to nothing done, its time so far is not its pace.
+  void forget_lost_time();
 };
 
 }  // namespace harrow::schedule

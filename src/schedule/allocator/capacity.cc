@@ -68,7 +68,10 @@ bool Capacity::waits_for_processors(const Applicant& job) const {
 std::size_t Capacity::doubt(const Applicant& job, const NodeRef& node) const {
   const std::vector<NodeRef>& own = job.demand().suspects;
   const auto place = std::ranges::find(own, node);
-  return place == own.end() ? verdicts_.count(node) : place - own.begin() + 2;
+  if (place == own.end()) return 2 * verdicts_.count(node);
+  // So few accusations are all heard, and one without a verdict has been refuted since.
+  if (own.size() <= kFaultyNodes && !verdicts_.contains(node)) return 1;
+  return place - own.begin() + 3;
 }
 
 std::size_t Capacity::with_memory_for(const Applicant& job) const {

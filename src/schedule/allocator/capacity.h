@@ -42,8 +42,8 @@ class Capacity {
   // Whether it is a suspect whose fault still shows: it is unreachable, or a job excludes it, or
   // has yet to get on with it after a failed trial.
   bool is_failing(const NodeRef& node) const { return failing_.contains(node); }
-  // Zero for a sound node, and one for the cluster's suspects. It is more for those that have
-  // failed this very job, and the most for the latest.
+  // Zero for a sound node. Then come those that have failed this job but were acquitted since, the
+  // cluster's suspects, and the others that have failed this job, of which the latest is last.
   std::size_t doubt(const Applicant& job, const NodeRef& node) const;
   bool has_suspect(const Applicant& job) const {
     return std::ranges::any_of(job.loan.nodes,

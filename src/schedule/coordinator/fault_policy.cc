@@ -145,14 +145,16 @@ bool FaultPolicy::could_blame(std::size_t more_nodes) const {
   return troubled_.size() + more_nodes <= kFaultyNodes;
 }
 
-// If it has blamed more nodes than can be faulty, they are innocent.
+// If it has blamed more nodes than can be faulty, they are innocent. Unless predecessors have
+// already taken the blame, or coordinator after coordinator would for the same two nodes.
 std::vector<NodeRef> FaultPolicy::suspects_for_successor() const {
   std::vector<NodeRef> nodes = excluded_.suspects();
   std::erase(nodes, self_);
   const auto is_new = [&](const NodeRef& one) {
     return std::ranges::count(inherited_suspects_, one) == 0;
   };
-  if (std::cmp_greater_equal(std::ranges::count_if(nodes, is_new), kFaultyNodes))
+  if (inherited_suspects_.size() < kFaultyNodes &&
+      std::cmp_greater_equal(std::ranges::count_if(nodes, is_new), kFaultyNodes))
     std::erase_if(nodes, is_new);
   nodes.push_back(self_);
   return nodes;

@@ -52,7 +52,13 @@ void excuse_starved_hosts(Gang& gang, const NodeRef& self, Seconds now, Seconds 
 bool GangMonitor::has_failed(Gang& gang) {
   if (has_silent_member(gang)) return true;
   const bool awaits_test = gang.health.testing_since && gang.health.vain_tests == 0;
-  if (gang.stalled(job_.faults.stall_limit()) && !awaits_test) return true;
+  if (gang.stalled(job_.faults.stall_limit()) && !awaits_test) {
+    // The gang was to put up with these, but it is lost in any case.
+    for (GangMember& member : gang.members) {
+      if (member.has_bad_link()) blame(member, member.bad_link);
+    }
+    return true;
+  }
   if (gang.broken_at) return job_.now - *gang.broken_at >= kMemberReportInterval;
   take_pace(gang);
   return has_bad_link(gang) || has_holdout(gang) || has_overrunner(gang) ||

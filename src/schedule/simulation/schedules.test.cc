@@ -93,12 +93,13 @@ TEST_F(Simulation, InFullClustersWithTwoFaultsNoStruckJobIsLate) {
 }
 
 TEST_F(Simulation, FullClustersSettleThoughBlameFallsOnSoundNodes) {
-  for (const std::uint64_t seed : {329, 581, 607, 743, 778, 945, 1040})
+  for (const std::uint64_t seed : {329, 430, 581, 607, 743, 778, 945, 1040, 2414})
     EXPECT_NO_THROW(run_full_cluster_with_lasting_faults(seed)) << seed;
 }
 
 TEST_F(Simulation, SomeFullClustersDoNotYetSettleInTime) try {
-  for (const std::uint64_t seed : {430, 969}) run_full_cluster_with_lasting_faults(seed);
+  for (const std::uint64_t seed : {969, 1554, 2719, 3466})
+    run_full_cluster_with_lasting_faults(seed);
 } catch (const Bug& late) {
   GTEST_SKIP() << "a known issue, N1012: " << late.what();
 }
@@ -107,10 +108,17 @@ TEST_F(Simulation, AJobThatFitsAndWhoseTurnItIsAdvancesWithinAMinute) {
   for_each_seed(200, run_busy_cluster_with_passing_faults);
 }
 
-TEST_F(Simulation, AJobWhoseFirstTrialFailsDoesNotYetAlwaysAdvanceInTime) try {
-  run_busy_cluster_with_passing_faults(967);
-} catch (const Bug& late) {
-  GTEST_SKIP() << "a known issue, N1460: " << late.what();
+TEST_F(Simulation, AJobTriesItsOwnSuspectFirstIfThatHasBeenAcquitted) {
+  EXPECT_NO_THROW(run_busy_cluster_with_passing_faults(967));
+}
+
+TEST_F(Simulation, TimeLostToAFailureDoesNotMakeAJobSeemLong) {
+  for (const std::uint64_t seed : {601, 1621, 2684})
+    EXPECT_NO_THROW(run_busy_cluster_with_passing_faults(seed)) << seed;
+}
+
+TEST_F(Simulation, AGangThatStallsOnAKnownBadLinkIsNotFormedWithItAgain) {
+  EXPECT_NO_THROW(run_busy_cluster_with_passing_faults(2745));
 }
 
 TEST_F(Simulation, ASeedReplaysExactly) {
