@@ -660,6 +660,7 @@ components:
             listed: {type: array, items: {type: integer}, description: "The first 2,048 of those. If there are more, doubt all after the last that do not exceed `largest_unlisted`."}
             largest_unlisted: {type: [number, "null"], description: "No inexact problem beyond those listed has a larger entry in the mantissa. Null if it is infinite."}
             error_of_inexact: {type: [number, "null"], description: "The worst of those, relative to itself. Null if it is infinite."}
+            least_error_of_inexact: {type: [number, "null"], description: "The best of those, relative to itself. Null if it is infinite, or an older release made the result."}
             log2_error_of_inexact: {type: [number, "null"], description: Their largest absolute error.}
             error_of_others: {type: [number, "null"], description: The worst relative error of the problems that pass.}
         samples:

@@ -136,6 +136,20 @@ def test_so_is_one_that_the_rounded_angles_of_many_gates_allow():
         found[1]
 
 
+@pytest.mark.parametrize("left", [0, 1e-10])
+def test_a_zero_does_not_excuse_a_smaller_problem_that_is_no_zero(where, left):
+    a, b = np.random.default_rng(0).normal(size=(2, 3, 6))
+    for problem, value in (1, left), (2, 0):
+        b[problem] -= a[problem] * (a[problem] @ b[problem] - value) / (a[problem] @ a[problem])
+    a[1] *= 2.0**-20
+    sums = harrow.contract([a, b], ["ti", "ti"], "t", **where)
+    if left:
+        with pytest.raises(harrow.Inexact):
+            _ = sums.value
+    else:
+        assert sums.value == pytest.approx([a[0] @ b[0], 0, 0], abs=1e-14)
+
+
 def test_open_qubits_and_density_matrices_are_one_problem():
     circuit = qtn.Circuit(2, gate_contract=False)
     circuit.apply_gates([("H", 0), ("H", 1), ("H", 0), ("CZ", 0, 1), ("T", 0)])

@@ -192,6 +192,10 @@ def _are_zeros(summary: dict[str, Any], mantissa: NDArray[Any], inexact: NDArray
     log2_error = summary["problems"]["log2_error_of_inexact"]
     if summary["inexact_cause"] != "cancellation" or log2_error is None:
         return False
+    # Of n zeros, one may by luck have an estimate that is n times smaller than usual.
+    least_error = summary["problems"].get("least_error_of_inexact")
+    if least_error is not None and 4 * least_error * summary["problems"]["inexact"] < 1:
+        return False
     with np.errstate(divide="ignore"):
         log2_size = np.log2(np.abs(mantissa[inexact]).max()) + summary["exp2"]
     noise = is_noise(mantissa, summary["error_estimate"] or 0)

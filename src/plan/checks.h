@@ -107,6 +107,7 @@ struct Problems {
   double log2_error_of_inexact = -std::numeric_limits<double>::infinity();
   // No inexact problem that is not listed has a larger element in the mantissa.
   std::optional<double> largest_unlisted;
+  std::optional<double> least_error_of_inexact;  // Over that problem's own largest element.
 };
 
 // What a job of samples says of them together. Each has its own verdict in the result's file.

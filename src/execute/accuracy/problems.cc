@@ -160,6 +160,8 @@ AccuracyVerdict ProblemEvidence::weigh_each(const Evidence& of_whole, Accuracy w
     }
     found.cause = std::max(found.cause, accuracy.inexactness);
     found.error_of_inexact = std::max(found.error_of_inexact, accuracy.error_estimate);
+    found.least_error_of_inexact =
+        std::min(found.least_error_of_inexact.value_or(INFINITY), accuracy.error_estimate);
     found.log2_error_of_inexact = std::max(found.log2_error_of_inexact, accuracy.log2_error);
   }
   whole.problems = std::move(found);

@@ -149,6 +149,7 @@ json problems_json(const Problems& problems, const JobStatus& job) {
                                    ? problems.largest_unlisted.value_or(beyond_doubt)
                                    : 0},
           {"error_of_inexact", problems.error_of_inexact},
+          {"least_error_of_inexact", problems.least_error_of_inexact.value_or(INFINITY)},
           {"log2_error_of_inexact", problems.log2_error_of_inexact},
           {"error_of_others", problems.error_of_others}};
 }
