@@ -93,22 +93,29 @@ bool read_into(std::vector<Standing>& standings, Ledger& ledger, KeysOf wanted) 
   return whole;
 }
 
+JobId turn_of(const JobId& job, const std::optional<KeyOfJob>& key) {
+  return key ? std::max(job, key->turn) : job;
+}
+
 // A key is free again once its job is deleted, so of two jobs that have had it, the later keeps it.
 // False if that is not `job`.
-bool reclaim_key(const std::string& key, const std::optional<Entry>& holder, const JobId& job,
-                 Transaction& change) {
-  if (holder && holder->value > job.value) return false;
-  change.conditions.push_back(unchanged(key, holder));
-  change.puts.push_back({key, job.value});
+bool reclaim_key(Ledger& ledger, const KeyOfJob& key, const std::optional<Entry>& holder,
+                 const JobId& job, Transaction& change) {
   if (holder && holder->value != job.value) {
-    change.deletes.push_back(job_keys::idempotency_of({holder->value}));
+    const JobId rival{holder->value};
+    const auto as_held = decode_entry<KeyOfJob>(ledger.get(job_keys::idempotency_of(rival)));
+    if (turn_of(rival, as_held) > turn_of(job, key)) return false;
+    change.deletes.push_back(job_keys::idempotency_of(rival));
   }
+  change.conditions.push_back(unchanged(key.key, holder));
+  change.puts.push_back({key.key, job.value});
   return true;
 }
 
 // All that a job needs besides the entries of its snapshot.
-Transaction surroundings_of(const JobId& job, const std::optional<Entry>& key_holder,
-                            const Snapshot& present, Snapshot& wanted) {
+Transaction surroundings_of(Ledger& ledger, const JobId& job,
+                            const std::optional<Entry>& key_holder, const Snapshot& present,
+                            Snapshot& wanted) {
   Transaction change = wanted.stage == kCreated ? Transaction{} : dropping_work(job);
   const auto record = record_at<JobRecord>(wanted, job_keys::record(job));
   if (!record) {
@@ -129,7 +136,7 @@ Transaction surroundings_of(const JobId& job, const std::optional<Entry>& key_ho
   change.puts.push_back({job_keys::jobs_of(record->owner) + job.value, ""});
   change.puts.push_back(recounting_storage(record->owner));
   const auto key = record_at<KeyOfJob>(wanted, job_keys::idempotency_of(job));
-  if (key && !reclaim_key(key->key, key_holder, job, change)) {
+  if (key && !reclaim_key(ledger, *key, key_holder, job, change)) {
     wanted.entries.erase(job_keys::idempotency_of(job));
   }
   return change;
@@ -171,11 +178,12 @@ Transaction putting_back(Ledger& ledger, std::span<const Snapshot> snapshots) {
     if (!is_ahead(wanted, present)) continue;
     for (auto& [key, value] : claims_in(wanted)) change.puts.push_back({key, value});
     if (const auto job = name_in(wanted.subject, kJobKind)) {
-      newest_job = std::max(newest_job, *job);
+      const auto key = record_at<KeyOfJob>(wanted, job_keys::idempotency_of({*job}));
+      newest_job = std::max(newest_job, turn_of({*job}, key).value);
       // A running job writes its progress all the time, and that decides nothing here.
       std::erase_if(change.conditions,
                     [&](const Condition& one) { return one.key == job_keys::progress({*job}); });
-      merge(change, surroundings_of({*job}, key_holder, present, wanted));
+      merge(change, surroundings_of(ledger, {*job}, key_holder, present, wanted));
     }
     if (wanted.subject == kClosure) merge(change, closure_at(wanted.stage));
     for (auto& [key, value] : wanted.entries) change.puts.push_back({key, std::move(value)});
@@ -286,7 +294,10 @@ void check_snapshot(const Snapshot& snapshot) {
   const std::vector<std::string> keys = keys_of(snapshot.subject);
   require(snapshot.subject != kClosure);
   require(!keys.empty() && snapshot.stage != kUnknown && stage_of(snapshot) == snapshot.stage);
-  if (job) require(is_job_id({*job}));
+  if (job) {
+    const auto key = record_at<KeyOfJob>(snapshot, job_keys::idempotency_of({*job}));
+    require(is_job_id({*job}) && is_job_id(turn_of({*job}, key)));
+  }
   if (job && snapshot.stage != kDeleted) {
     require(
         record_at<JobRecord>(snapshot, job_keys::record({*job})).value_or(JobRecord{}).id.value ==

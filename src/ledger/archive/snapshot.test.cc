@@ -24,7 +24,8 @@ JobId accept(Ledger& ledger, const std::string& key = {}) {
 std::map<std::string, std::string> content_of(Ledger& ledger) {
   std::map<std::string, std::string> content;
   ledger.scan("", [&](const Entry& entry) { content[entry.key] = entry.value; });
-  for (const char* prefix : {"archive/", "jobs/id-offset", "users/fence/", "users/storage/"}) {
+  for (const char* prefix :
+       {"archive/", "jobs/id-offset", "jobs/key-freed/", "users/fence/", "users/storage/"}) {
     std::erase_if(content, [&](const auto& entry) { return entry.first.starts_with(prefix); });
   }
   return content;
@@ -93,6 +94,37 @@ TEST(Snapshots, AJobKeepsItsInputsUntilItsEndIsArchived) {
 
 Snapshot snapshot_of(Ledger& ledger, const Subject& subject) {
   return read_standings(ledger, {subject}).front().snapshot;
+}
+
+struct OvertakenLedger : MemoryLedger {
+  Outcome commit(const Transaction& transaction) override {
+    if (!transaction.only_reads() && before_next_change) std::exchange(before_next_change, {})();
+    return MemoryLedger::commit(transaction);
+  }
+
+  std::function<void()> before_next_change;
+};
+
+TEST(Snapshots, AKeyReturnsToItsLastHolderThoughThatDrewItsIdFirst) {
+  OvertakenLedger ledger;
+  const NewJob slow{.record = {.id = new_job_id(ledger), .owner = "ann"}, .idempotency_key = "key"};
+  std::vector<Snapshot> snapshots;
+  ledger.before_next_change = [&] {
+    accept(ledger);
+    const JobId quick = accept(ledger, "key");
+    snapshots.push_back(snapshot_of(ledger, subject_of(quick)));
+    cancel_job(ledger, quick);
+    delete_job(ledger, quick);
+    snapshots.push_back(snapshot_of(ledger, subject_of(quick)));
+  };
+  ASSERT_EQ(create_job(ledger, slow), slow.record.id);
+  snapshots.push_back(snapshot_of(ledger, subject_of(slow.record.id)));
+  std::array order{0, 1, 2};
+  do {
+    MemoryLedger restored;
+    for (const int next : order) put_back(restored, snapshots.at(next));
+    EXPECT_EQ(find_job_by_key(restored, "ann", "key"), slow.record.id);
+  } while (std::ranges::next_permutation(order).found);
 }
 
 TEST(Snapshots, ALateCallNeitherMakesADeletedJobAgainNorUndoesAQuota) {

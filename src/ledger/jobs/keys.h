@@ -61,6 +61,11 @@ inline std::string idempotency(const std::string& owner, const std::string& key)
   return "jobs/key/" + digest(bytes_of(encode(std::pair(owner, key)))).hex();
 }
 
+// Written whenever that key of the ledger is freed. Keys share 256 of these.
+inline std::string freeing_of(const std::string& key) {
+  return "jobs/key-freed/" + key.substr(key.size() - 2);
+}
+
 inline std::string idempotency_of(const JobId& job) {
   return "jobs/key-of/" + job.value;
 }

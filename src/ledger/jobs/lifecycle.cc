@@ -63,6 +63,23 @@ void add_work(const NewJob& job, Transaction& transaction) {
   }
 }
 
+// Commits a job's creation together with its `key`, and gives that its turn.
+Outcome commit_in_turn(Ledger& ledger, const Transaction& creation, const JobId& job,
+                       KeyOfJob key) {
+  const std::string freeing = job_keys::freeing_of(key.key);
+  std::optional<Entry> freed = ledger.get(freeing);
+  while (true) {
+    key.turn = new_job_id(ledger);
+    Transaction whole = creation;
+    whole.conditions.push_back(unchanged(freeing, freed));
+    whole.puts.push_back({job_keys::idempotency_of(job), encode(key)});
+    Outcome outcome = ledger.commit_or_throw(whole);
+    if (outcome.committed()) return outcome;
+    const std::optional<Entry> seen = std::exchange(freed, ledger.get(freeing));
+    if (freed == seen) return outcome;
+  }
+}
+
 }  // namespace
 
 JobId new_job_id(Ledger& ledger) {
@@ -112,14 +129,12 @@ std::optional<JobId> try_to_create_job(Ledger& ledger, const NewJob& job, Transa
     claim(job_keys::call(job.record.owner, job.call));
     archive_claim(archive::subject_of(id), std::nullopt, transaction);
   }
-  if (!job.idempotency_key.empty()) {
-    const std::string key = job_keys::idempotency(job.record.owner, job.idempotency_key);
-    claim(key);
-    transaction.puts.push_back(
-        {job_keys::idempotency_of(id), encode(KeyOfJob{key, job.fingerprints})});
-  }
+  const bool has_key = !job.idempotency_key.empty();
+  const std::string key = job_keys::idempotency(job.record.owner, job.idempotency_key);
+  if (has_key) claim(key);
 
-  const auto outcome = ledger.commit_or_throw(transaction);
+  const auto outcome = has_key ? commit_in_turn(ledger, transaction, id, {key, job.fingerprints})
+                               : ledger.commit_or_throw(transaction);
   if (outcome.reads.empty()) return std::nullopt;
   if (outcome.reads.front()) return id;
   for (const std::optional<Entry>& claimed : outcome.reads) {
@@ -174,12 +189,14 @@ bool delete_job(Ledger& ledger, const JobId& job) {
   const auto entries =
       ledger.get_all({job_keys::end(job), job_keys::idempotency_of(job), job_keys::record(job)});
   if (!entries[0]) return false;
-  ledger.commit_or_throw(
-      {.conditions = {created_at(entries[0]->key, entries[0]->created)},
-       .puts = {{job_keys::deleted(job), ""}, archive::due_mark(archive::subject_of(job))},
-       .deletes =
-           lasting_keys_of(job, decode_entry<JobRecord>(entries[2]).value_or(JobRecord{}).owner,
-                           decode_entry<KeyOfJob>(entries[1]))});
+  const auto key = decode_entry<KeyOfJob>(entries[1]);
+  const std::string owner = decode_entry<JobRecord>(entries[2]).value_or(JobRecord{}).owner;
+  Transaction deletion{
+      .conditions = {created_at(entries[0]->key, entries[0]->created)},
+      .puts = {{job_keys::deleted(job), ""}, archive::due_mark(archive::subject_of(job))},
+      .deletes = lasting_keys_of(job, owner, key)};
+  if (key) deletion.puts.push_back({job_keys::freeing_of(key->key), ""});
+  ledger.commit_or_throw(deletion);
   return true;
 }
 

@@ -21,8 +21,13 @@ struct Fingerprints {
 };
 
 struct KeyOfJob {
+  static constexpr std::size_t kFirstFields = 2;
+
   std::string key;  // In the ledger.
   Fingerprints fingerprints;
+  // An id that was drawn after the key was last freed, as the job's own need not have been. Of the
+  // jobs that have had the key, the last has the greatest. Empty in format 7.
+  JobId turn;
 };
 
 struct JobFinish {

@@ -78,7 +78,8 @@ TEST_F(JobLifecycle, AJobEndsOnceAndThenNeedsOnlyItsResult) {
   EXPECT_TRUE(delete_job(ledger_, job));
   std::vector<std::string> left;
   ledger_.scan("jobs/", [&](Entry entry) { left.push_back(entry.key + entry.value); });
-  EXPECT_EQ(left, std::vector{job_keys::deleted(job)});
+  const std::string shared = job_keys::freeing_of(job_keys::idempotency("ann", "key"));
+  EXPECT_EQ(left, (std::vector{job_keys::deleted(job), shared}));
 }
 
 TEST_F(JobLifecycle, AGangIsShownOnlyWhileTheJobHasAllItsMembers) {
