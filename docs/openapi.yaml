@@ -686,6 +686,7 @@ components:
         host: {type: string}
         rack: {type: [string, "null"]}
         pid: {type: integer}
+        format: {type: integer, description: "That of its release. A node of format 7 lists none."}
         alive: {type: boolean}
         draining: {type: boolean}
         quarantined: {type: boolean, description: "It has failed its peers, and gets work and files only at need."}

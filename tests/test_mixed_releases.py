@@ -56,7 +56,7 @@ def test_what_is_sent_to_an_upgraded_node_is_planned_by_no_older_one() -> None:
         upgraded = min(cluster.layout["nodes"], key=lambda node: node["id"] in voting)
         restart(cluster, upgraded, NEXT_FORMAT)
         token = Path(cluster.layout["token_file"]).read_text().strip()
-        client = harrow.connect([upgraded["address"]], token, pinned=True)
+        client = harrow.connect([upgraded["address"]], token)
         with ThreadPoolExecutor(len(problems)) as threads:
             jobs = list(threads.map(lambda problem: submit(client, problem), problems))
         for problem, job in zip(problems, jobs, strict=True):

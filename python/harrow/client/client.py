@@ -59,6 +59,7 @@ class Client:
         ca_file: str | Path | None = None,
     ):
         self._connection = Connection(addresses, token, patience, ca_file)
+        self._older_nodes: set[str] = set()  # During an upgrade. They may plan a job wrongly.
         self._pinned = pinned
         # Packing gives up the interpreter's lock several times a tensor. Threads that pack at
         # once spend most of their time passing it around, and all finish late.
@@ -249,6 +250,12 @@ class Client:
     def _learn_from(self, listing: dict[str, Any]) -> None:
         self._connection.keep_to(listing.get("cluster"))
         self._connection.learn({node["address"]: node["alive"] for node in listing["nodes"]})
+        # A node of format 7 lists no formats.
+        if live := [node for node in listing["nodes"] if node["alive"] and "format" in node]:
+            newest = max(node["format"] for node in live)
+            self._older_nodes = {
+                node["address"] for node in listing["nodes"] if node["format"] < newest
+            }
 
     def _jobs_and_parts(self, **filters: Any) -> list[Any]:
         jobs = list(self._list_jobs(**filters))
@@ -306,7 +313,7 @@ class Client:
             )
 
         with planning_notice() as sent:
-            return dict(self._connection.on_any_node(attempt).json())
+            return dict(self._connection.on_any_node(attempt, last=self._older_nodes).json())
 
 
 def connect(

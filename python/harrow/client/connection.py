@@ -16,7 +16,7 @@ import sys
 import threading
 import time
 import uuid
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -172,8 +172,11 @@ class Connection:
         attempt: Callable[[str, float], Answer],
         patience: float | None = None,
         habit: Habit | None = None,
+        last: Collection[str] = (),
     ) -> Answer:
         """Calls `attempt(address, timeout)` until it does not raise Unavailable.
+
+        The addresses in `last` are tried only while all others have failed lately.
 
         Patience runs from the first failure, since a submission may rightly have taken long before
         its node failed. For the same reason it stands still while a later node is at work. Only the
@@ -190,7 +193,7 @@ class Connection:
             attempts += 1
             if self._cluster == _UNDECIDED:
                 self._keep_to_cluster_of_most(timeout)
-            address = habit.address = self._choose(habit.address if attempts == 1 else None)
+            address = habit.address = self._choose(habit.address if attempts == 1 else None, last)
             began = time.monotonic()
             try:
                 return attempt(address, timeout)
@@ -307,13 +310,14 @@ class Connection:
         names_node = kind in (Unavailable, _Busy, HarrowError)
         raise kind(f"{address}: {sentence}" if names_node else sentence)
 
-    def _choose(self, usual: str | None) -> str:
+    def _choose(self, usual: str | None, last: Collection[str]) -> str:
         """A node that has not failed lately, the usual one first; else the first to be let back."""
         now = time.monotonic()
         with self._lock.get():
             if usual and self._backoff_until[usual] <= now:
                 return usual
             trusted = [address for address, until in self._backoff_until.items() if until <= now]
+            trusted = [address for address in trusted if address not in last] or trusted
             if trusted:
                 return _RANDOM.choice(self._on_sound_hosts(trusted, now))
             return min(self._backoff_until, key=self._backoff_until.__getitem__)

@@ -54,7 +54,8 @@ TEST(PrepareJob, ASymmetricNetworkThatIsRefusedIsSearchedOnce) {
 }
 
 // The trace of three complex matrices, in each of so many samples.
-Plan plan_of_ring(std::uint64_t size, std::uint64_t samples, bool has_older_nodes) {
+Plan plan_of_ring(std::uint64_t size, std::uint64_t samples, bool has_older_nodes,
+                  const std::vector<IndexId>& images = {}) {
   Network ring;
   ring.sizes = {size, size, size};
   ring.labels = {"a", "b", "c"};
@@ -74,8 +75,10 @@ Plan plan_of_ring(std::uint64_t size, std::uint64_t samples, bool has_older_node
     writer.end_tensor();
   }
   writer.finish();
-  const auto search = [](const Network& network, const PlanRequest& request) {
-    return make_plan(network, {}, plan_options(request, network));
+  const auto search = [&](const Network& network, const PlanRequest& request) {
+    Plan plan = make_plan(network, {}, plan_options(request, network));
+    plan.program.charges.images = images;
+    return plan;
   };
   const Planning planning{.search = search,
                           .profile_for = [](Rank) { return ClusterProfile(); },
@@ -88,6 +91,11 @@ TEST(PrepareJob, OlderNodesGetNoCheckWhoseCareTheyWouldSample) {
   const Checks checks = plan_of_ring(150, 1, true).checks;
   EXPECT_FALSE(checks.turned);
   EXPECT_EQ(checks.seed, 0u) << "they can run it";
+}
+
+// The seed is a field that they do not know, and they refuse a plan that has one.
+TEST(PrepareJob, OlderNodesGetNoMirroredPlanThatTheyCanRead) {
+  EXPECT_NE(plan_of_ring(2, 1, true, {1, 0, 2}).checks.seed, 0u);
 }
 
 TEST(PrepareJob, OlderNodesGetNoCheckedSamplesInLanes) {

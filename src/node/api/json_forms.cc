@@ -226,6 +226,7 @@ json node_json(const NodeStatus& node, const Rates& rates, const NodeLoad& load)
           {"host", profile.host},
           {"rack", profile.rack.empty() ? json() : json(profile.rack)},
           {"pid", profile.pid},
+          {"format", profile.format},
           {"alive", node.alive},
           {"draining", profile.draining},
           {"quarantined", node.alive && profile.standing >= Standing::kQuarantined},
