@@ -150,6 +150,17 @@ def test_a_zero_does_not_excuse_a_smaller_problem_that_is_no_zero(where, left):
         assert sums.value == pytest.approx([a[0] @ b[0], 0, 0], abs=1e-14)
 
 
+def test_a_zero_that_a_weight_has_enlarged_is_withheld():
+    rows = np.array([[1, 2, 3], [0.7, 0.4, -1.1]])
+    z = harrow.contract([rows, np.full((2, 3), 0.3)], ["ti", "ti"], "t")
+    for harmless in z * [1, 100], z * [0, 1], (z - [1.8, 0]) * [1, 2], z / z[0]:
+        assert abs(harmless.value[1]) < 1e-13
+    for enlarged in z * [1, 1e16], np.array([1e-16, 1]) * z, z / [1, 1e-16]:
+        assert enlarged[0].value
+        with pytest.raises(harrow.Inexact):
+            _ = enlarged.value
+
+
 def test_open_qubits_and_density_matrices_are_one_problem():
     circuit = qtn.Circuit(2, gate_contract=False)
     circuit.apply_gates([("H", 0), ("H", 1), ("H", 0), ("CZ", 0, 1), ("T", 0)])

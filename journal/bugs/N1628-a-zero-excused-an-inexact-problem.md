@@ -11,11 +11,13 @@ The client knew only the worst absolute error of the inexact problems. So the ze
 The engine also reports the best relative error among them, in an added field. A zero's estimate is usually 1,024 times itself, and of n zeros one may be n times lower by luck.
 So the batch is withheld if any estimate is below 1 / 4n of its problem.
 
+A weight could also enlarge a zero's noise to any size, in `(z * weights).value`. A product or quotient that lifts it above 1e-10 of the other problems is now withheld.
+
 **What is left:** among thousands of zeros, a problem below 1e-13 of the largest can pass with four right digits. It still raises when it is taken out. A result of format 7 is judged as before.
 
 ## Test
 
-`test_a_zero_does_not_excuse_a_smaller_problem_that_is_no_zero`.
+`test_a_zero_does_not_excuse_a_smaller_problem_that_is_no_zero` and `test_a_zero_that_a_weight_has_enlarged_is_withheld`.
 
 ## Cost
 

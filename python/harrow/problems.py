@@ -59,6 +59,18 @@ class OwnExponents:
     def are_usable(self) -> bool:
         return self.are_zeros or not self.inexact.any()
 
+    def has_large_zeros(self) -> bool:
+        """Whether an inexact problem counts beside the largest of the others."""
+        if not self.inexact.any():
+            return False
+        with np.errstate(divide="ignore"):
+            log2_sizes = np.log2(np.abs(self.mantissa)) + self.exp2
+        zeros, others = (
+            np.max(log2_sizes, initial=-math.inf, where=own)
+            for own in (self.inexact, ~self.inexact)
+        )
+        return bool(-math.inf < others + _LOG2_ERROR_OF_ZEROS < zeros)
+
     def entries(self) -> Entries:
         return entrywise.normalised(self.mantissa, self.exp2, self.log2_errors - self.exp2)
 

@@ -300,12 +300,12 @@ class Result:
         return self._combine(other, lambda rules, a, b: rules.subtract(b, a))
 
     def __mul__(self, other: Any) -> "Result":
-        return self._combine(other, lambda rules, a, b: rules.multiply(a, b))
+        return self._weighted(other, lambda rules, a, b: rules.multiply(a, b))
 
     __rmul__ = __mul__
 
     def __truediv__(self, other: Any) -> "Result":
-        return self._combine(other, lambda rules, a, b: rules.divide(a, b))
+        return self._weighted(other, lambda rules, a, b: rules.divide(a, b))
 
     def __rtruediv__(self, other: Any) -> "Result":
         return self._combine(other, lambda rules, a, b: rules.divide(b, a))
@@ -516,6 +516,14 @@ class Result:
             return _of_entries(value, weakest, labels, self, other)
         return _derived(value, weakest, labels)
 
+    def _weighted(self, other: Any, operation: Callable[[Any, Any, Any], Any]) -> "Result":
+        """A problem that cancelled to nothing is no longer a zero once a weight has enlarged it."""
+        result = self._combine(other, operation)
+        if not _has_large_zeros(result) or any(map(_has_large_zeros, (self, other))):
+            return result
+        own = replace(result._apart(), are_zeros=False)
+        return of_problems(own, result.assurance, result.labels)._guarded()
+
     def _gives_problems_with(self, other: Any) -> bool:
         """The results in a sequence are problems, and so is what an array makes of one number."""
         if isinstance(other, Result):
@@ -592,6 +600,12 @@ def _of_entries(
         if isinstance(one, Result) and one._problems and one._problems.inexact.any()
     ]
     return of_problems(OwnExponents.calculated(entries, sources), assurance, labels)._guarded()
+
+
+def _has_large_zeros(operand: Any) -> bool:
+    return bool(
+        isinstance(operand, Result) and operand._problems and operand._apart().has_large_zeros()
+    )
 
 
 def weakest_assurance(assurances: Iterable[str]) -> str:
