@@ -31,6 +31,7 @@ MIXED_SIZES = [
 VOTERS = 5
 SAMPLE_SECONDS = 0.02
 STOP_SECONDS = 60
+GRACE_SECONDS: float | None = None  # The nodes' default.
 _PRIVATE_MEMORY = re.compile(rb"Rss(?:Anon|Shmem):\s+(\d+) kB")
 
 
@@ -196,6 +197,7 @@ class Cluster:
             memory=cap,
             threads=threads,
             checkpoint_seconds=CHECKPOINT_SECONDS,
+            grace_seconds=GRACE_SECONDS,
             certificates=self.certificates,
         )
         return Node(name, self.network.inside(name, [find_program(), "node", *options]), disk, log)
