@@ -16,3 +16,7 @@ Found by reading the code. None was seen to happen. `node/backup/backup.test.cc`
 
 - **`--max-flops` turns instant jobs off.** It is meant to make a small job last, and [its description](../../docs/command-line.md) says so. `--instant-flops` turns them on again.
 - **`harrow node --secret-file` serves plain HTTP.** Such a node has no certificates, and is refused on any address but loopback. [The guide](../../docs/security.md) lists it as a way to ask for that, and released configurations rely on it.
+
+## Faults that were tried, and did no harm
+
+Each once, on seven nodes with up to 100 results. The node in charge of a second backup was killed while it copied, and the folder still passed a restore's checks. It was paused there, and woke after another node had made the backup. The node in charge of a restore was paused once it had added the jobs, and woke after another had ended it. Every result was then right.
