@@ -16,7 +16,7 @@ A job that an older release planned keeps its single run.
 
 ## Test
 
-`AuditedSum.ALargeJobKeepsItsBoundAndItsAuditButGetsASecondRun` and `Verdict.AProofCountsOnlyWhileTheSecondRunOfALargeJobAgrees`.
+`AuditedSum.ALargeJobKeepsItsBoundAndItsAuditButGetsASecondRun` and `Verdict.AProofCountsOnlyWhileTheSecondRunOfALargeJobAgrees`. Both fail with the fix taken out.
 
 ## Cost
 
