@@ -713,7 +713,7 @@ N marks one that was found while the others were being fixed, and F one that was
 | [N1404](bugs/N1404-a-newer-backup-in-an-older-cluster.md) | An upgraded node restored a backup of format 8 into a cluster of format 7 |
 | [N1405](bugs/N1405-a-refused-job-failed-the-list.md) | On full disks, a job that was never confirmed failed the list of all jobs |
 | [N1406](bugs/N1406-no-backup-after-a-failed-host.md) | With a failed voter, Slurm's notice was followed by no backup |
-| [N1407](bugs/N1407-a-closed-cluster-takes-its-jobs-for-stalled.md) | A closed cluster takes its running jobs for stalled (open) |
+| [N1407](bugs/N1407-a-closed-cluster-takes-its-jobs-for-stalled.md) | A closed cluster took its running jobs for stalled |
 | [N1408](bugs/N1408-two-jobs-started-from-one-backup.md) | Two Slurm jobs that started together both went on from one backup |
 | [N1409](bugs/N1409-an-interrupted-resumption-never-started.md) | After an interrupted resumption, an allocation on the listed hosts did not start |
 | [N1430](bugs/N1430-what-older-nodes-add-up.md) | A result that an older node adds up keeps that release's faults (open) |
@@ -744,7 +744,35 @@ N marks one that was found while the others were being fixed, and F one that was
 | [N1524](bugs/N1524-a-failed-read-of-a-neighbour.md) | Every failed read of a neighbour's memory was reported as a member that had left |
 | [N1525](bugs/N1525-a-submission-that-races-a-deletion.md) | A new network was taken for the job whose deletion freed its key |
 | [N1526](bugs/N1526-a-port-that-a-dying-node-still-holds.md) | A node that was started on a new folder, just after a kill, exited |
-| [N1527](bugs/N1527-a-notice-during-a-save.md) | A gang that gets notice during a save stops on that save (open) |
+| [N1527](bugs/N1527-a-notice-during-a-save.md) | A gang that got notice during a save stopped on that save |
+| [N1600](bugs/N1600-a-full-disk-crowded-a-rack-with-shards.md) | Beside one full disk, a rack got three shards, and its loss cost the checkpoint |
+| [N1601](bugs/N1601-three-of-six-votes-in-a-rack.md) | While a voter was replaced, one rack of three had three of six votes |
+| [N1602](bugs/N1602-files-went-before-their-deletion-was-archived.md) | A recovery could bring back a job whose files were collected |
+| [N1620](bugs/N1620-a-subnormal-problem-in-einsum.md) | `einsum` gave a problem of a batch with most of its digits lost |
+| [N1621](bugs/N1621-options-that-are-not-json.md) | An array as `atol` raised an error about JSON |
+| [N1622](bugs/N1622-forbidden-amplitudes-of-a-transpiled-circuit.md) | Forbidden amplitudes of a transpiled circuit withheld the whole batch |
+| [N1623](bugs/N1623-a-sweep-whose-problems-all-underflow.md) | A sweep raised `Inexact` if all its problems underflowed on the way |
+| [N1624](bugs/N1624-one-site-drops-its-outer-charges.md) | One site that had dropped its outer charges was numbered as a smaller spin |
+| [N1625](bugs/N1625-fermionic-amplitudes-took-too-many-tensors.md) | `amplitudes` of a long fermionic strip was refused |
+| [N1626](bugs/N1626-delays-of-several-lengths.md) | qiskit's OpenQASM 2 of a scheduled circuit was refused |
+| [N1627](bugs/N1627-an-underflow-blamed-on-cancellation.md) | With environments, an underflow can be reported as a cancellation (open) |
+| [N1628](bugs/N1628-a-zero-excused-an-inexact-problem.md) | One zero in a batch excused a smaller problem that had lost digits |
+| [N1650](bugs/N1650-a-bad-link-after-a-slow-spell.md) | After a slow spell of the whole network, a bad link was left up to two minutes late |
+| [N1651](bugs/N1651-one-disk-stood-for-all.md) | A result of 5 KiB claimed all disks, if its planner's was larger and partly used |
+| [N1652](bugs/N1652-lost-time-made-a-job-seem-long.md) | Time lost to a failure made a job seem ten times longer |
+| [N1653](bugs/N1653-a-known-bad-link-was-kept.md) | Gang after gang stalled on a member whose links were known to be dead |
+| [N1654](bugs/N1654-a-job-was-lent-too-many-nodes.md) | On nodes of unequal memory, the allocator could fail its own check |
+| [N1670](bugs/N1670-an-older-node-planned-for-an-upgraded-one.md) | An older node planned what was sent to an upgraded one |
+| [N1671](bugs/N1671-plans-that-older-members-get-wrong.md) | An upgraded node made plans that older members get wrong |
+| [N1672](bugs/N1672-the-client-submitted-to-older-nodes.md) | The Python client submitted to older nodes, though it was given an upgraded one |
+| [N1690](bugs/N1690-an-ended-command-skipped-its-backup.md) | After its command had ended, a requeued Slurm job skipped the backup that it owed |
+| [N1691](bugs/N1691-srun-took-all-nodes-with-it.md) | When `srun` was ended, it killed all nodes, and no backup was made |
+| [N1692](bugs/N1692-a-second-backup-dropped-checkpoints.md) | A second backup dropped checkpoints that only the folder had |
+| [N1693](bugs/N1693-a-restore-was-silent-about-a-lost-result.md) | A restore exited with 0, and left a result lost that the backup had |
+| [N1694](bugs/N1694-the-second-try-of-a-restore.md) | The second try of a restore took the first one's jobs for the cluster's own |
+| [N1695](bugs/N1695-a-recovery-opened-a-closed-cluster.md) | A recovery opened a cluster that its last backup had closed |
+| [N1696](bugs/N1696-a-last-backup-ignored-missing-jobs.md) | A last backup exited with 0, without jobs that a recovery had missed |
+| [N1720](bugs/N1720-a-recovery-dropped-a-key.md) | A recovery took a live job's idempotency key away |
 
 ## Older names
 
