@@ -28,6 +28,9 @@ The three nodes of eight that do not vote, the *outsiders*, were killed. Ten job
 | Let a copy on any outsider count. | Nodes that first joined while all others were away were unknown to those, and so were not missed. |
 | Take the lack of a release for a pledge. | An independent test lost five jobs with exit code 0 during an upgrade, when there is neither. Only a note of a pledge counts. |
 | Only ask the trustees, and recover among the nodes that a roster names. | A node's roster may be 30 s old. The others then did not find the new ledger, in one run of two. All trustees that answer now take part. |
+| End the pledge with each recovery. | An independent test recovered from four logs while all trustees were off. The voters then went on alone, and a second recovery believed the old notes. A log's pledge now stays. |
+| Keep the note in the store, and replace a damaged one by an empty one. | The same test had the only trustee that knew of an easing forget it. The note now lies with the disk's identity, and a node whose note is damaged counts as missing. |
+| Write the note like any file. | A trustee with a full disk could not consent, so two later crashes stopped submissions. Each node holds 256 KiB for it, which only `SpareRoom`'s own test covers. |
 | Take k as the outsiders less two. | On paper: ten nodes would then stop when three fail at once. A running cluster matters more than the exit code after the loss of seven of ten. |
 | Refuse while three known nodes are absent. | On paper: a cluster of five that has had three nodes replaced would stop for good. |
 

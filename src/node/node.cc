@@ -136,10 +136,10 @@ void attempt(std::string_view chore, const std::function<void()>& work) {
 }
 
 struct Archive {
-  Archive(const NodeParts& parts, LedgerService& ledger)
+  Archive(const NodeParts& parts, LedgerService& ledger, const Path& ledger_folder)
       : writer(parts, [&ledger] { return ledger.voters(); }),
         archivist(parts, ledger.unguarded_ledger(), writer),
-        holdings(parts, ledger.unguarded_ledger(), ledger.profile(),
+        holdings(parts, ledger.unguarded_ledger(), ledger.profile(), ledger_folder,
                  [&ledger] { return ledger.voters(); }) {}
 
   archive::Writer writer;
@@ -247,7 +247,7 @@ struct Node::Parts {
                          .ailment = [this] { return hang_watch.ailment(); }};
   Scheduler scheduler{shared};
   survey::Probes probes{config, shared};
-  Archive archive{shared, ledger_service};
+  Archive archive{shared, ledger_service, config.data / "ledger"};
   ClientApi api{config, shared, ledger_service, callers, archive.writer};
   backup::Service backups{shared, archive.writer};
   HandOver hand_over{shared, self, ledger_service.unguarded_ledger(),

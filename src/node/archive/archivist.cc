@@ -61,7 +61,7 @@ void Archivist::end_restoration(const Entry& restoring) {
   const std::string missing = describe_missing(parts_.ledger, earlier);
   unguarded_.commit_or_throw({.conditions = {unchanged(kRestoringKey, restoring)},
                               .puts = {{kMissingKey, missing}, {kExpectedKey, encode(earlier)}},
-                              .deletes = {kRestoringKey, kPledgeKey},
+                              .deletes = {kRestoringKey},
                               .prefix_deletes = {kHeard}});
   spdlog::info("the ledger is restored from the disks of {} nodes", heard.size());
   if (!missing.empty()) spdlog::error("the recovery has not found at least {}", missing);

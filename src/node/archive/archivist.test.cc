@@ -26,7 +26,8 @@ class Archive : public Care {
     Roster roster;
     for (std::size_t node = 0; node < kNodes; ++node) {
       own_parts_.push_back(parts_of(node, nodes_[node].server));
-      keepers_.emplace_back(own_parts_.back(), Trustee{nodes_[node].peer.id});
+      keepers_.emplace_back(own_parts_.back(), Trustee{nodes_[node].peer.id},
+                            nodes_[node].folder.path());
       nodes_[node].server.start();
       roster.contacts.push_back(nodes_[node].peer.address);
       if (node < kVoters) roster.members.push_back({{node + 1}, nodes_[node].peer.address});
@@ -72,7 +73,7 @@ class Archive : public Care {
   void review_on(std::size_t node) {
     HttpServer unstarted{{{"127.0.0.1", 0}, "secret"}};
     const NodeParts parts = parts_of(node, unstarted);
-    Holdings(parts, ledger_, live_[node].profile, voters_).review({});
+    Holdings(parts, ledger_, live_[node].profile, nodes_[node].folder.path(), voters_).review({});
   }
 
   void review_beyond_voters() {
@@ -418,6 +419,37 @@ TEST_F(Archive, APledgeThatHasGoneBackOvertakesItsNotes) {
   lose_nodes({5, 8});
   EXPECT_FALSE(seem_pledged(ledger_));
   EXPECT_TRUE(comes_to_note(7, 0));
+}
+
+TEST_F(Archive, ThePledgeOfARecoveredLogStillBinds) {
+  settle();
+  lose_nodes({5, 6, 7});
+  ledger_.commit({.puts = {{kRestoringKey, ""}}});
+  review_on(0);
+  archivist_.tend({});
+  ASSERT_FALSE(ledger_.get(kRestoringKey));
+  EXPECT_THROW(writer_.secure(subject_of(finish_job())), Unavailable);
+}
+
+TEST_F(Archive, ANoteOutlastsTheStoreAndADamagedOneGivesNoTestimony) {
+  settle();
+  ASSERT_TRUE(comes_to_note(7, 1));
+  nodes_[7].wipe();
+  EXPECT_EQ(noted_on(7).copies, 1);
+  release_voters_and_lose_the_others();
+  write_file_durably(nodes_[7].folder.path() / "pledge", "damaged");
+  review_on(7);
+  EXPECT_THROW(noted_on(7), Error);
+}
+
+// A known issue: a recovery that hears it and the other two takes the old pledge for the last.
+TEST_F(Archive, ButANodeThatWasRetiredWhileItWasOffStillTestifies) {
+  settle();
+  ASSERT_TRUE(comes_to_note(5, 1));
+  lose_nodes({5, 6, 7});
+  mark_as_draining(ledger_, live_[5].profile.id);
+  writer_.secure(subject_of(finish_job()));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(noted_on(5).copies, 0), "copies");
 }
 
 TEST_F(Archive, NoPledgeCountsOnANodeThatHasCrashedButIsStillListed) {

@@ -48,11 +48,11 @@ void in_batches(const std::vector<Item>& items, Visit visit) {
 }  // namespace
 
 Holdings::Holdings(const NodeParts& parts, Ledger& unguarded, const NodeProfile& self,
-                   std::function<std::vector<Address>()> voters)
+                   const Path& ledger_folder, std::function<std::vector<Address>()> voters)
     : parts_(parts),
       unguarded_(unguarded),
       voters_(std::move(voters)),
-      testimony_(parts, {self.id, self.disk}),
+      testimony_(parts, {self.id, self.disk}, ledger_folder),
       counts_file_(parts.disk.folder() / "counts") {
   try {
     counts_ = encode(decode<Counts>(read_file(counts_file_)));

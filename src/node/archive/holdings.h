@@ -33,7 +33,7 @@ class Holdings {
   // Adds its routes, so before server.start(). `unguarded` takes writes while the ledger is
   // growing, too, which is safe because the files stay until it has grown.
   Holdings(const NodeParts& parts, Ledger& unguarded, const NodeProfile& self,
-           std::function<std::vector<Address>()> voters);
+           const Path& ledger_folder, std::function<std::vector<Address>()> voters);
 
   // Looks at all files if this node has registered anew, and otherwise at those whose turn it is.
   // Call it every second or so, from one thread. Throws Unavailable.

@@ -7,7 +7,7 @@
 
 namespace harrow::archive {
 
-// Absent until the cluster has had three outsiders, and after a recovery.
+// Absent until the cluster has had three outsiders, and after a recovery with no log.
 inline constexpr char kPledgeKey[] = "archive/trustees";
 
 struct Pledge {

@@ -92,15 +92,19 @@ std::string doubt_from(const VoterReports& reports,
       voters_gone);
 }
 
-TestimonyKeeper::TestimonyKeeper(const NodeParts& parts, Trustee self)
-    : parts_(parts), self_(std::move(self)), file_(parts.disk.folder() / "pledge") {
+TestimonyKeeper::TestimonyKeeper(const NodeParts& parts, Trustee self, const Path& folder)
+    : parts_(parts),
+      self_(std::move(self)),
+      file_(folder / "pledge"),
+      mark_of_service_(parts.disk.folder() / "testimony"),
+      spare_(folder) {
   serve<AskForTestimony>(parts.server, Lane::kDisk, [this](const AskForTestimony&) {
-    // A disk that cannot be read makes this fail.
+    // A disk that cannot be read, or a damaged note, makes this fail.
     const bool has_files = !parts_.blobs.list_archive().empty() || !parts_.blobs.jobs().empty();
     const std::optional<PledgeNote> note = read_note();
     Testimony testimony;
-    // An earlier release has written no note, nor has a node in its first second.
-    testimony.has_served = note || has_files;
+    // An earlier release has written no mark, nor has a node in its first second.
+    testimony.has_served = has_files || file_exists(mark_of_service_);
     testimony.reviewed_under = reviewed_under_;
     testimony.self = self_;
     if (note) testimony.note = *note;
@@ -113,7 +117,7 @@ TestimonyKeeper::TestimonyKeeper(const NodeParts& parts, Trustee self)
 }
 
 void TestimonyKeeper::note_service() try {
-  if (!has_served_.exchange(true)) learn({});
+  if (!has_served_.exchange(true)) write_file_durably(mark_of_service_, encode(true));
 } catch (const std::exception& error) {
   spdlog::debug("this disk takes no testimony: {}", error.what());
 }
@@ -133,7 +137,10 @@ PledgeNote TestimonyKeeper::learn(const PledgeNote& news) {
   }
   PledgeNote note = before.value_or(PledgeNote{});
   note.learn(news);
-  if (note != before) write_file_durably(file_, encode(note));
+  if (note == before) return note;
+  const std::string bytes = encode(note);
+  spare_.make_room_for(bytes.size());
+  write_file_durably(file_, bytes);
   return note;
 }
 

@@ -8,6 +8,7 @@
 #include "ledger/voters/calls.h"
 #include "node/archive/quorum.h"
 #include "schedule/node_parts.h"
+#include "store/spare_room.h"
 
 namespace harrow::archive {
 
@@ -45,8 +46,9 @@ std::string doubt_from(const VoterReports& reports,
 // This node's. For any number of threads.
 class TestimonyKeeper {
  public:
-  // Adds its routes, so before server.start().
-  TestimonyKeeper(const NodeParts& parts, Trustee self);
+  // Adds its routes, so before server.start(). The note lies in `folder`, which has the disk's
+  // identity too, so that a node that loses it is another trustee.
+  TestimonyKeeper(const NodeParts& parts, Trustee self, const Path& folder);
 
   // Whenever the node is registered.
   void note_service();
@@ -59,6 +61,8 @@ class TestimonyKeeper {
   const NodeParts& parts_;
   const Trustee self_;
   const Path file_;
+  const Path mark_of_service_;
+  store::SpareRoom spare_;  // A trustee with a full disk must still be able to consent.
   std::mutex writing_;
   std::atomic<bool> has_served_ = false;
   std::atomic<LeaseId> reviewed_under_;
