@@ -10,7 +10,7 @@ Found by an independent test of the core. The disks of the four nodes that do no
 |---|---|
 | Storing a file, also from a backup | If only voters have room in their budgets, another node takes it beyond its own (`store/transfer/off_voters.h`). It still leaves the file system's reserve. If none can, the job is refused or paused with that node's figures. |
 | Repair | A file that only voters hold, as after its other holder got a vote, goes beyond a budget at the second try. |
-| A drain or a notice | The last copy off the voters goes to no voter, while another node that does not vote stays. |
+| A drain or a notice | The last copy off the voters goes to no voter, with the exception below. Without that, an independent test held up a drain among seven nodes with one full disk. |
 | Collection | A surplus copy stays while it is the only one off the voters. |
 | `recover` | It asks the holders of every result, network and plan, names the jobs that have no copy, and exits with 1. At first it did not if three logs had survived, and an independent test then destroyed two voters and one other node. |
 
@@ -23,4 +23,4 @@ Evicting checkpoints was rejected on paper: they leave a reserve of the budget a
 For `recover`, `Archive.ARestoredJobWhoseResultWasOnlyOnTheVotersIsFoundOut` and `test_voters_go_on_alone_after_a_node_has_noted_that_and_recover_then_says_so`.
 
 **Cost.** The nodes that do not vote may exceed their budgets, together by about half of what the voters hold. With equal budgets that happens only under eight nodes: one of six may hold 2.5 times its budget.
-A file that only voters take costs a glance at the ledger, also in a cluster of five. A drain waits if the file systems of all other such nodes are full. `recover` makes one call for each 128 files, and takes 10 s more if one is lost.
+A file that only voters take costs a glance at the ledger, also in a cluster of five. A drain waits if the file systems of all other such nodes are full, and they are three or more that share no host or rack. `recover` makes one call for each 128 files, and takes 10 s more if one is lost.

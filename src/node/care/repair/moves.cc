@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <random>
+#include <ranges>
 
 #include "ledger/jobs/keys.h"
 #include "node/care/repair/tunables.h"
@@ -77,9 +78,16 @@ struct Planner::Target {
 };
 
 Planner::Planner(Health health) : health_(std::move(health)) {
+  std::vector<Peer> staying;
+  for (const auto& [id, node] : health_) {
+    if (node.peer.draining || node.fitness == Fitness::kUnfit) continue;
+    staying.push_back(node.peer);
+    if (!node.peer.voter) outsiders_.push_back(node.peer);
+  }
+  outsiders_may_all_fail_ = may_fail_together(outsiders_, staying);
+
   std::map<std::pair<std::string, bool>, std::map<std::string, std::size_t>> hosts_by_kind;
   for (const auto& [id, node] : health_) {
-    has_outsiders_ |= !node.peer.voter && !node.peer.draining && node.fitness != Fitness::kUnfit;
     if (!takes_copies(node)) continue;
     auto& hosts = hosts_by_kind[{node.peer.rack, node.peer.voter}];
     if (hosts.size() > kBlobCopies && !hosts.contains(node.peer.host)) continue;
@@ -89,6 +97,16 @@ Planner::Planner(Health health) : health_(std::move(health)) {
 
 Need Planner::need_of(const FileState& file) const {
   return want_of(file).need;
+}
+
+// As in store/transfer/off_voters.h, voters stand in for failures that the cluster must survive.
+// The first try does not count, since it kept to the budget.
+bool Planner::waits_for_outsider(const FileState& file) const {
+  const auto is_untried = [&](const Peer& node) {
+    return std::ranges::count(file.failed_on | std::views::drop(1), node.id) == 0;
+  };
+  return !outsiders_may_all_fail_ ||
+         (file.failures < kRememberedFailures && std::ranges::any_of(outsiders_, is_untried));
 }
 
 Planner::Want Planner::want_of(const FileState& file) const {
@@ -105,7 +123,7 @@ Planner::Want Planner::want_of(const FileState& file) const {
   const auto without = [&](const Peer* holder, Need need) {
     Want want{&file, need, good, holder};
     std::erase(want.kept, holder);
-    want.bars_voters = has_outsiders_ && !holder->voter && want.needs_outsider();
+    want.bars_voters = !holder->voter && want.needs_outsider() && waits_for_outsider(file);
     return want;
   };
   for (const Peer* holder : good) {

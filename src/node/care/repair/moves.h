@@ -75,13 +75,15 @@ class Planner {
   struct Target;
 
   Want want_of(const FileState& file) const;
+  bool waits_for_outsider(const FileState& file) const;
   static Target* choose_target(const Want& want, std::vector<Target>& targets);
   std::vector<Peer> sources_for(const Want& want, std::uint64_t seed) const;
 
   Health health_;
   // A few nodes of each rack and host. If any node is a better place for a copy, one of these is.
   std::vector<Peer> typical_places_;
-  bool has_outsiders_ = false;  // Some node that does not vote is staying, and is not unfit.
+  std::vector<Peer> outsiders_;  // They do not vote, are staying, and are not unfit.
+  bool outsiders_may_all_fail_ = false;
 };
 
 }  // namespace harrow::repair

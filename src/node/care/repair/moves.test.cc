@@ -82,11 +82,22 @@ TEST(Moves, ADrainGivesTheLastCopyOffTheVotersToNoVoterWhileAnotherNodeStays) {
   health[{"a4x"}].peer.draining = true;
   FileState file = file_on({"a1V", "a2V", "a4x"});
   EXPECT_FALSE(Planner(health).plan({&file}, {}, 0).at(0).at(0).beyond_budget);
-  file.failures = 10;
+  file.failures = 1;
   file.failed_on = {{"a5x"}};
   EXPECT_THAT(next_holders(health, file), ElementsAre("a1V", "a2V", "a5x"));
   EXPECT_TRUE(Planner(health).plan({&file}, {}, 0).at(0).at(0).beyond_budget);
   health.erase({"a5x"});
+  EXPECT_THAT(next_holders(health, file), ElementsAre("a1V", "a2V", "a3V"));
+}
+
+TEST(Moves, VotersRelieveADrainedNodeIfTwoOthersCannotButNotIfThreeCannot) {
+  Health health = fit({"a1V", "a2V", "a3V", "a4x", "a5x", "a6x", "a7x"});
+  health[{"a4x"}].peer.draining = true;
+  FileState file = file_on({"a1V", "a2V", "a4x"});
+  file.failed_on = {{"a5x"}, {"a6x"}, {"a7x"}, {"a5x"}};
+  file.failures = 4;
+  EXPECT_THAT(next_holders(health, file), ElementsAre("a1V", "a2V", testing::EndsWith("x")));
+  health.erase({"a7x"});
   EXPECT_THAT(next_holders(health, file), ElementsAre("a1V", "a2V", "a3V"));
 }
 
