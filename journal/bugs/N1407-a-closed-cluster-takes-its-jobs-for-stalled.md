@@ -10,6 +10,9 @@ A job's status reads the same key, so it has the reason at once.
 
 Taking the nodes back at once would be simpler. But a backup that fails opens the cluster again, and a job that could not save for it would have lost its work for nothing.
 
+At first a closure was read only every 2 s. An independent test showed that a notice just after `harrow reopen` then stopped gangs unsaved, so it is now read in every round while it lasts.
+
 **Tests.** `ClosedCluster` in the simulator. In `tests/test_last_backup.py`, `test_a_job_that_a_closed_cluster_holds_up_says_so` and `test_a_closed_cluster_stops_cleanly_and_blames_no_coordinator`.
 
 **Cost.** One more key in each read of a status, and one read every 2 s while there are jobs. A job that was stopped so counts one recovery when the cluster is reopened.
+A second `harrow backup --close` within those 20 s waits until they are over, for a save that cannot be committed.

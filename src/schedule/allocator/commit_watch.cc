@@ -12,7 +12,8 @@ constexpr std::size_t kJobsPerRead = 64;
 }  // namespace
 
 std::set<JobId> CommitWatch::look(Ledger& ledger, const Loans& loans, Seconds now) {
-  if (!read_at_ || now - *read_at_ >= kLookAtCommitsInterval) {
+  // Gangs are stopped unsaved for a closure, so it must not be taken to last.
+  if (closed_ || !read_at_ || now - *read_at_ >= kLookAtCommitsInterval) {
     // After a longer gap, the ledger or this node has stood still.
     read(ledger, loans, std::min(now - read_at_.value_or(now), 2 * kLookAtCommitsInterval));
     read_at_ = now;

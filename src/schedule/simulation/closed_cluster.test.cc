@@ -71,5 +71,13 @@ TEST_F(ClosedCluster, KeepsNoLeavingNodeWaitingForASave) {
   EXPECT_FALSE(loan().coordinator);
 }
 
+TEST_F(ClosedCluster, LetsAGangSaveAtANoticeJustAfterItHasOpened) {
+  pass(Seconds{4.5});
+  cluster_.ledger().commit({.deletes = {kClosedKey}});
+  mark_as_leaving(cluster_.ledger(), status().gangs.at(0).members.back());
+  pass(Seconds{10});
+  EXPECT_EQ(status().progress.recoveries, 0u);
+}
+
 }  // namespace
 }  // namespace harrow::simulation
