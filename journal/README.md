@@ -773,6 +773,10 @@ N marks one that was found while the others were being fixed, and F one that was
 | [N1695](bugs/N1695-a-recovery-opened-a-closed-cluster.md) | A recovery opened a cluster that its last backup had closed |
 | [N1696](bugs/N1696-a-last-backup-ignored-missing-jobs.md) | A last backup exited with 0, without jobs that a recovery had missed |
 | [N1720](bugs/N1720-a-recovery-dropped-a-key.md) | A recovery took a live job's idempotency key away |
+| [N1721](bugs/N1721-failed-totals-filled-a-disk.md) | Totals whose save had failed filled a disk |
+| [N1722](bugs/N1722-a-holder-refuses-its-own-copy.md) | A node refuses a file that it has, for want of room (open) |
+| [N1723](bugs/N1723-one-search-blocks-the-upgraded-node.md) | During an upgrade, a long search keeps others from submitting (open) |
+| [N1724](bugs/N1724-a-mask-lets-an-enlarged-zero-pass.md) | A mask lets an enlarged zero of a batch pass (open) |
 
 ## Older names
 

@@ -29,7 +29,7 @@ which needs its network as it was given, and a rule for when absent nodes are go
 Beginning anew also discards the job's checkpoints while their nodes may be merely away, which was [L3](L3-checkpoint-of-absent-holders.md).
 
 Keeping the rejected layout as the job's fallback was built. The allocator takes it once the nodes have stayed away for five minutes, and for as long as it would take. On seven real nodes, an 11 x 13 strip lost two, began again after 304 s, and was right.
-It is not merged, since the tests of memory caps, repair and backups had not been run with it. It would not help samples or rounded splits.
+It is commit 17c854bf, and is not in use: it gives up confirmed checkpoints, and the tests of memory caps, repair and backups had not been run with it. It would not help samples or rounded splits.
 
 A whole new search for the fewer nodes, in place of the same order, does not help either. It gave 5.2 s and 2.9 times the flops for the first strip. The last got 239 s without one node, and 329 s without two.
 

@@ -82,6 +82,18 @@ TEST(Blobs, PutFailsWithTheReasonRatherThanSettleForTwo) {
   EXPECT_THAT([&] { put(nodes); }, testing::ThrowsMessage<Unavailable>(HasSubstr("no room")));
 }
 
+TEST(Blobs, ButANodeWithRoomForOneCopyRefusesTheOneThatItHas) {
+  LocalStores nodes(2);
+  nodes.add("host", 3 * MiB / 2);
+  put(nodes);
+  try {
+    put(nodes);
+  } catch (const Unavailable& error) {
+    GTEST_SKIP() << "a known issue, N1722: " << error.what();
+  }
+  FAIL() << "N1722 is fixed, so make this a plain test";
+}
+
 TEST(Blobs, ANodeAtAnothersAddressDoesNotCountAsIt) {
   LocalStores nodes(3);
   std::vector<Peer> live = nodes.peers();

@@ -169,6 +169,15 @@ TEST(GangWork, UnderAnOlderCoordinatorNoOlderNodeCanAddUpAJobThatItMayHaveGotWro
   EXPECT_NE(spoilt.fingerprint, sound.fingerprint);
 }
 
+TEST(GangWork, ATotalThatCannotBeSavedLeavesNoCopies) {
+  Adding adding(10);
+  for (std::uint64_t task = 0; task < 5; ++task) adding.commit_sum(task);
+  const std::size_t before = adding.node.blobs.list(adding.job).size();
+  adding.nodes[2].kill();
+  EXPECT_THROW(adding.add_up(0), Unavailable);
+  EXPECT_EQ(adding.node.blobs.list(adding.job).size(), before);
+}
+
 // Its first assembly has saved the total of eight sums, and ended at the tenth, which came late.
 class CutShortAssembly : public testing::Test, protected Adding {
  protected:

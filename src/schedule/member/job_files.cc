@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/file_chunks.h"
 #include "base/hang_detection/watched_thread.h"
 #include "base/rest.h"
 #include "execute/leaf_share.h"
@@ -263,6 +264,20 @@ void JobFiles::drop_unlisted(const BlobRecord& blob) {
   std::vector<Address> holders;
   for (const Peer& peer : quickest_first(blob.holders)) holders.push_back(peer.address);
   call_all(parts_.client, holders, DropBlob{stored_blob(job_, blob).blob}, {kCallTimeout, stop_});
+}
+
+Content JobFiles::keep_unlisted(const ScratchFile& file) {
+  const File content = File::open(file.path());
+  const Blob blob{job_, digest_of(content), content.size()};
+  try {
+    return keep(file, [](const File&) {});  // Its reader checks it.
+  } catch (const Unavailable&) {
+    parts_.blobs.remove(blob);
+    std::vector<Address> offered;
+    for (const Peer& peer : all_staying_peers()) offered.push_back(peer.address);
+    call_all(parts_.client, offered, DropBlob{blob}, {kCallTimeout, stop_});
+    throw;
+  }
 }
 
 // Of those that can be reached. One that has not been tried counts as quick.

@@ -86,6 +86,8 @@ class JobFiles {
   Path fetch_unlisted(const BlobRecord& blob, const ScratchFile& scratch);
   // Asks the holders of such a blob to remove it. Any that does not keeps it until the job ends.
   void drop_unlisted(const BlobRecord& blob);
+  // As keep(), for such a blob. If that fails, it takes back the copies that it has made.
+  Content keep_unlisted(const ScratchFile& file);
   bool is_stopped() const { return stop_.stop_requested(); }
 
   // Reads through the local copies of the job's blobs, and removes damaged ones. False if any was.

@@ -71,7 +71,7 @@ class SavedTotals::Keeper : public TotalKeeper {
                            kMovesOfASave * sum_file_size(plan_, {0, plan_.slices}));
     duplicate_file(total.file.path, copy.path());
     SavedTotal saved{total.ranges, sources_of(total.ranges)};
-    saved.content = all_.files_.keep(copy, [](const File&) {});  // Its reader checks it.
+    saved.content = all_.files_.keep_unlisted(copy);
     saved.content.fingerprint = total.file.fingerprint.value();
     all_.record(std::to_string(first_task_), encode(saved));
     spdlog::info("job {}: its total is saved up to task {}", all_.job_, first_task_ + total.ranges);
