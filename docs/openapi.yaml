@@ -549,7 +549,7 @@ components:
         started_at: {type: [number, "null"]}
         ended_at: {type: [number, "null"]}
         slices_done: {type: integer, description: "Never goes back, whichever nodes you ask."}
-        slices_total: {type: integer, description: "It grows if a job with split gates falls back to whole tensors (accuracy.md), which also changes its `plan`."}
+        slices_total: {type: integer, description: "It grows if a job with split gates falls back to whole tensors (accuracy.md), or a job to a plan for fewer nodes (planner.md). That also changes its `plan`."}
         steps_done: {type: integer, description: Never goes back either.}
         steps_total: {type: integer, description: "Of all its runs. It grows if a doubt about the accuracy adds one."}
         coordinator: {type: [string, "null"], description: Its node.}

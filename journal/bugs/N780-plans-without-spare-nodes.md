@@ -9,14 +9,14 @@ which ran the same network when it was submitted again. The same happened to an 
 
 ## Cause
 
-A job has one plan for life, and spare nodes were only a mild preference among layouts of one slicing. On unequal nodes the planner did not know of them at all.
+A job had one plan for life, and spare nodes were only a mild preference among layouts of one slicing. On unequal nodes the planner did not know of them at all.
 
 ## Fix
 
 If the live nodes cannot hold a plan without their two largest, `with_nodes_to_spare` lays the same order out for the others. That plan is taken if it has at most twice
 the flops and four times the time. This cures the first case. Otherwise the reply to the submission warns, and a paused job's reason says that it may be submitted anew.
 
-**What stays open.** Where memory is what needs the nodes, fewer of them need slices, and those are dear. Predicted for nodes of 64 MiB:
+Where memory is what needs the nodes, fewer of them need slices, and those are dear. Predicted for nodes of 64 MiB:
 
 | strip | on all nodes | without two |
 |---|---|---|
@@ -24,20 +24,25 @@ the flops and four times the time. This cures the first case. Otherwise the repl
 | 11 x 13, 7 nodes | 1.8 s | 7.2 s, 3.3 times the flops |
 | 11 x 20, 7 nodes | 2.7 s | 137 s, 32 times the flops |
 
-Every such job would pay that, for a failure that few meet, so always taking the second plan was rejected. The full cure is to plan a paused job again and begin it anew,
-which needs its network as it was given, and a rule for when absent nodes are gone for good.
-Beginning anew also discards the job's checkpoints while their nodes may be merely away, which was [L3](L3-checkpoint-of-absent-holders.md).
+Every such job would pay that, for a failure that few meet, so always taking the second plan was rejected.
 
-Keeping the rejected layout as the job's fallback was built. The allocator takes it once the nodes have stayed away for five minutes, and for as long as it would take. On seven real nodes, an 11 x 13 strip lost two, began again after 304 s, and was right.
-It is not merged, since the tests of memory caps, repair and backups had not been run with it. It would not help samples or rounded splits.
+It is now kept as the job's fallback, with the same leaves. The allocator has the job begin again with it, once the live nodes have been enough for it, but not for the first plan, for five minutes and for as long as it would take.
+Beginning again discards checkpoints whose nodes may be merely away, which was [L3](L3-checkpoint-of-absent-holders.md). So the wait outlasts a host's reboot, and starts anew while a cluster comes back from a power cut.
 
 A whole new search for the fewer nodes, in place of the same order, does not help either. It gave 5.2 s and 2.9 times the flops for the first strip. The last got 239 s without one node, and 329 s without two.
 
+On seven real nodes of 64 MiB, an 11 x 13 strip lost two. It began again after 304 s, in 9 slices on five nodes, and was right. So were the environments of a strip, with the wait shortened.
+
+## What stays open
+
+Such a job is paused, with its reason, for far longer than 60 s. A job has only one fallback, so one whose gates were split with rounding gets no plan for fewer nodes. Nor does a job of samples.
+
 ## Test
 
-`Pooling.AJobDoesWithoutTheOneLargeNodeIfThatCostsLittle`, `Pooling.AJobKeepsAllNodesWithAWarningIfFewerWouldCostFarMore` and `tests/test_spare_nodes.py`, whose second test is expected to fail.
+`Pooling.AJobDoesWithoutTheOneLargeNodeIfThatCostsLittle`, `Pooling.AJobKeepsAllNodesWithAWarningIfFewerWouldCostFarMore`, `SmallerPlan.*` and `tests/test_spare_nodes.py`, whose test of samples is expected to fail.
 
 ## Cost
 
 Jobs that leave no two nodes to spare are laid out once more, and may take up to four times as long. Other plans are unchanged. Each acceptance reads the summary of the nodes once more.
 The warning is in no record, so later statuses do not repeat it.
+A job with a plan for fewer nodes sends whole doubles, since narrow exchanges need the fallback too. Once it has begun again it shows 90% done, and its `runs` count the first plan's.

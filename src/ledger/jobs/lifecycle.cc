@@ -59,7 +59,8 @@ void add_work(const NewJob& job, Transaction& transaction) {
   if (const auto& second = job.fallback) {
     put_blobs(second->leaves, second->plan);
     transaction.puts.push_back(
-        {job_keys::fallback(id), encode(Fallback{second->record, second->plan.digest})});
+        {job_keys::fallback(id),
+         encode(Fallback{second->record, second->plan.digest, second->for_fewer_nodes})});
   }
 }
 
@@ -210,6 +211,15 @@ Transaction falling_back(const Fallback& fallback) {
           .deletes = {job_keys::fallback(job), job_keys::done_tasks(job), job_keys::gangs(job)},
           .prefix_deletes = {job_keys::sums(job), job_keys::sum_blobs(job),
                              job_keys::checkpoints(job)}};
+}
+
+Progress carried_over(Progress progress, const JobShape& first, const JobShape& second) {
+  progress.first_attempt = {first.runs, first.tasks(), first.slices, first.steps()};
+  progress.further_runs.clear();
+  progress.work_left = second.work_of_runs();
+  progress.costs.work = second.work_of_runs() * (first.work / second.work);
+  progress.unsaved.clear();
+  return progress;
 }
 
 Transaction ending(const JobId& job, const JobEnd& end) {

@@ -12,6 +12,7 @@ struct StoredPlan {
   JobRecord record;
   BlobRecord leaves;  // Both are already synced on their holders.
   BlobRecord plan;
+  bool for_fewer_nodes = false;  // As in a Fallback. It has the leaves of the first plan.
 };
 
 // What a job was submitted as. It is kept with the job's idempotency key.
@@ -85,6 +86,9 @@ bool delete_job(Ledger& ledger, const JobId& job);
 // conditions, and leaves the job's progress to the caller. No coordinator of the first plan can
 // write after this.
 Transaction falling_back(const Fallback& fallback);
+
+// The progress of a job that is through with `first`, and begins again with `second`.
+Progress carried_over(Progress progress, const JobShape& first, const JobShape& second);
 
 // Ends a job that has not ended, and drops all that only served to run it. No coordinator can
 // write after this.

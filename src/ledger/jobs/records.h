@@ -117,8 +117,11 @@ struct JobRecord {
 
 // What a job goes on with if its first plan leaves the accuracy in doubt: see prepare_job().
 struct Fallback {
+  static constexpr std::size_t kFirstFields = 2;
+
   JobRecord record;  // Differs only in what it says of the plan.
   Digest plan;
+  bool for_fewer_nodes = false;  // And not for a doubt: see schedule/allocator/smaller_plans.h.
 };
 
 // What a job had done when it fell back. Its progress and its totals go on from there.

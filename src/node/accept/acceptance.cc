@@ -245,21 +245,26 @@ JobId Acceptance::store_and_commit(PlannedJob planned, const Caller& caller, con
   const std::vector<Peer> live = files.sample_staying_peers();
 
   const AcceptanceMark mark(marks_, id, parts_.self());
-  const auto store = [&](const LeafFile& leaf_file, BlobRecord& leaves, const Path& plan_file,
-                         BlobRecord& plan) {
-    const auto check_leaves = [&](const File& file) {
+  const auto store_leaves = [&](const LeafFile& leaf_file) {
+    const auto check = [&](const File& file) {
       LeafReader({file.path(), leaf_file.identity}).read_through();
     };
-    const auto check_plan = [&](const File& file) {
-      if (digest_of(file) != plan.digest) throw Corrupt("this node's disk has damaged the plan");
-    };
-    leaves = record_of(files.put(leaf_file.path, live, check_leaves));
-    plan = record_of(files.put(plan_file, live, check_plan));
+    return record_of(files.put(leaf_file.path, live, check));
   };
-  store({folder / kLeafFile, planned.leaf_identity}, job.leaves, folder / kPlanFile, job.plan);
-  if (job.fallback) {
-    store({fallback_leaves(folder / kLeafFile), planned.fallback_leaf_identity},
-          job.fallback->leaves, folder / kFallbackPlanFile, job.fallback->plan);
+  const auto store_plan = [&](const Path& plan_file, const Digest& expected) {
+    const auto check = [&](const File& file) {
+      if (digest_of(file) != expected) throw Corrupt("this node's disk has damaged the plan");
+    };
+    return record_of(files.put(plan_file, live, check));
+  };
+  job.leaves = store_leaves({folder / kLeafFile, planned.leaf_identity});
+  job.plan = store_plan(folder / kPlanFile, job.plan.digest);
+  if (auto& second = job.fallback) {
+    second->leaves =
+        second->for_fewer_nodes
+            ? job.leaves
+            : store_leaves({fallback_leaves(folder / kLeafFile), planned.fallback_leaf_identity});
+    second->plan = store_plan(folder / kFallbackPlanFile, second->plan.digest);
   }
   std::vector<BlobRecord*> blobs{&job.leaves, &job.plan};
   if (job.fallback) blobs.insert(blobs.end(), {&job.fallback->leaves, &job.fallback->plan});
@@ -283,6 +288,10 @@ JobId Acceptance::store_and_commit(PlannedJob planned, const Caller& caller, con
     spdlog::info("job {}: accepted from {}, planned in {:.2f} s: {} slices, gangs of {} to {}", id,
                  job.record.owner, job.record.planning_time.count(), job.record.shape.slices,
                  job.record.shape.min_nodes, job.record.shape.gang_size);
+    if (job.fallback && job.fallback->for_fewer_nodes) {
+      spdlog::info("job {}: it has a slower plan for {}", id,
+                   format_count(job.fallback->record.shape.min_nodes, "node"));
+    }
   }
   return accepted;
 }

@@ -88,6 +88,13 @@ StoredPlan write_plan(const Plan& plan, const Path& file, JobRecord record,
   return {.record = std::move(record), .plan = {digest(bytes_of(encoded))}};
 }
 
+// The smaller plan takes the place of a fallback, so the job must do without narrow exchanges.
+bool make_way_for_smaller_plan(PreparedJob& job) {
+  if (job.plan.sampling || job.plan.checks.runs.back() == Rounding::kShifted) return false;
+  if (job.plan.checks.narrow) job.plan = std::exchange(job.fallback, std::nullopt).value();
+  return !job.fallback;
+}
+
 }  // namespace
 
 JobPlanner::JobPlanner(const NodeConfig& config, const NodeParts& parts)
@@ -142,6 +149,7 @@ PlannedJob JobPlanner::prepare_in(PlanningMemory& memory, const Task& task) {
   make_room_to_plan(given, submission.plan, census, memory);
 
   const auto began = Clock::now();
+  const Path smaller_file = folder / "plan-smaller";
   const std::uint32_t format = active_format();
   const Planning planning{
       .search =
@@ -153,7 +161,7 @@ PlannedJob JobPlanner::prepare_in(PlanningMemory& memory, const Task& task) {
             }
             memory.allow(kMostStageTime + kMostSearchesOfAJob * options.budget.value_or(Seconds()));
             const auto search = [&](PlanOptions with) {
-              return plan_job(network, std::move(with), submission, census, memory);
+              return plan_job(network, std::move(with), submission, census, memory, smaller_file);
             };
             Plan plan = search_for_format(format, std::move(options), search);
             memory.allow(time_for_leaves(leaves));
@@ -170,7 +178,9 @@ PlannedJob JobPlanner::prepare_in(PlanningMemory& memory, const Task& task) {
       .disks = census.disks,
       .spans_hosts = census.rates.known() && !census.rates.is_one_host(),
       .has_older_nodes = format < 8};
-  const PreparedJob prepared = prepare_job(std::move(given), leaf_file, submission, planning);
+  PreparedJob prepared = prepare_job(std::move(given), leaf_file, submission, planning);
+  const bool has_smaller_plan =
+      !planning.has_older_nodes && file_exists(smaller_file) && make_way_for_smaller_plan(prepared);
   JobRecord common = record_of(submission, upload);
   common.id = task.id;
   common.planning_time = Clock::now() - began;
@@ -190,6 +200,19 @@ PlannedJob JobPlanner::prepare_in(PlanningMemory& memory, const Task& task) {
     job.storage += storage_of_leaves(size(fallback_leaves(folder / kLeafFile)), *prepared.fallback,
                                      job.fallback->record.shape, census) +
                    size(folder / kFallbackPlanFile);
+  }
+  if (has_smaller_plan) {
+    try {
+      prepared.plan.program = {};  // To leave the other its memory.
+      const Plan smaller = prepare_other_layout(
+          decode_plan(read_file(smaller_file)), prepared.plan,
+          leaf_file.with_identity(prepared.plan.leaf_identity), submission, planning);
+      job.fallback = write_plan(smaller, folder / kFallbackPlanFile, common, census, parts_);
+      job.fallback->for_fewer_nodes = true;
+      job.storage += size(folder / kFallbackPlanFile);
+    } catch (const Refused&) {
+      job.fallback.reset();  // It then waits for its nodes, however long.
+    }
   }
   return {.job = std::move(job),
           .capacity = census.blob_capacity,
@@ -260,11 +283,23 @@ void JobPlanner::make_room_to_plan(const Network& network, const PlanRequest& re
 }
 
 // A plan for the live nodes runs now. Failing that, one for all known nodes waits for the others.
+// If it leaves none to spare, `smaller_file` gets a slower one that does.
 Plan JobPlanner::plan_job(const Network& network, PlanOptions options, const Submission& submission,
-                          const ClusterCensus& census, const PlanningMemory& memory) {
+                          const ClusterCensus& census, const PlanningMemory& memory,
+                          const Path& smaller_file) {
   const Digest key = key_for(submission.owner, network, census.live, options);
+  const Digest smaller_key = digest(bytes_of(key.hex()));
+  const auto set_aside = [&](const Plan& smaller) {
+    File::create(smaller_file).write(0, bytes_of(encode_plan(smaller)));
+  };
+  std::filesystem::remove(smaller_file);
   if (submission.reuse_plan) {
-    if (std::optional<Plan> plan = plans_.find(key, memory.size())) return std::move(*plan);
+    if (std::optional<Plan> plan = plans_.find(key, memory.size())) {
+      if (!options.gang_size && !has_nodes_to_spare(*plan, census.live)) {
+        if (const auto smaller = plans_.find(smaller_key, memory.size() / 2)) set_aside(*smaller);
+      }
+      return std::move(*plan);
+    }
   }
   // A whole gang waits for its slowest member, so planning takes only one core from it.
   options.search_threads = parts_.gang_memory.has_gang() ? 1 : config_.threads;
@@ -280,7 +315,11 @@ Plan JobPlanner::plan_job(const Network& network, PlanOptions options, const Sub
   };
   try {
     Plan plan = plan_for(census.live, options, plan_for_profile);
-    plan = with_nodes_to_spare(std::move(plan), census.live, options, make);
+    plan =
+        with_nodes_to_spare(std::move(plan), census.live, options, make, [&](const Plan& smaller) {
+          set_aside(smaller);
+          plans_.keep(smaller_key, smaller, memory.size());
+        });
     plans_.keep(key, plan, memory.size());
     return plan;
   } catch (const Refused&) {

@@ -60,7 +60,8 @@ class JobPlanner {
   void make_room_to_plan(const Network& network, const PlanRequest& request,
                          const ClusterCensus& census, PlanningMemory& memory) const;
   Plan plan_job(const Network& network, PlanOptions options, const Submission& submission,
-                const ClusterCensus& census, const PlanningMemory& memory);
+                const ClusterCensus& census, const PlanningMemory& memory,
+                const Path& smaller_file);
 
   const NodeConfig& config_;
   const NodeParts& parts_;

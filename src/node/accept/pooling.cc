@@ -133,13 +133,16 @@ Plan plan_for(const ClusterView& cluster, const PlanOptions& options,
   return decode_plan(even);
 }
 
-Plan with_nodes_to_spare(Plan plan, const ClusterView& cluster, PlanOptions options,
-                         const PlanWith& make) {
+bool has_nodes_to_spare(const Plan& plan, const ClusterView& cluster) {
   const std::vector<Bytes> rest = without_largest(cluster.caps);
-  if (options.gang_size || rest.empty()) return plan;
+  if (rest.empty()) return true;
   const bool equal = cluster.caps.front() == cluster.caps.back();
-  if (equal ? plan.min_nodes <= rest.size() : holds(rest, shape_of(plan, cluster.caps)))
-    return plan;
+  return equal ? plan.min_nodes <= rest.size() : holds(rest, shape_of(plan, cluster.caps));
+}
+
+Plan with_nodes_to_spare(Plan plan, const ClusterView& cluster, PlanOptions options,
+                         const PlanWith& make, const std::function<void(const Plan&)>& set_aside) {
+  if (options.gang_size || has_nodes_to_spare(plan, cluster)) return plan;
 
   const double flops = plan.prediction.flops;
   const Seconds time = plan.prediction.time;
@@ -148,11 +151,12 @@ Plan with_nodes_to_spare(Plan plan, const ClusterView& cluster, PlanOptions opti
   const std::string first =
       encode_plan(std::exchange(plan, {}));  // To leave the planner its memory.
   try {
-    Plan second = make(profile_of_part(cluster, rest), options);
+    Plan second = make(profile_of_part(cluster, without_largest(cluster.caps)), options);
     if (second.prediction.flops <= kMostFlopsForSpares * flops &&
         second.prediction.time <= kMostTimeForSpares * time) {
       return second;
     }
+    set_aside(second);
   } catch (const Refused&) {
     // The first plan still runs, and its acceptance warns.
   }
@@ -164,7 +168,8 @@ std::optional<std::string> spare_nodes_warning(const JobShape& shape, std::vecto
   if (holds(without_largest(caps), shape)) return std::nullopt;
   return fmt::format(
       "it needs {} with up to {} of memory for computing, so {} live nodes may not hold it after "
-      "two failures; it would then pause until nodes return or are added, or you submit it anew",
+      "two failures; it would then pause until nodes return or are added, or it begins again with "
+      "a slower plan if it has one",
       format_count(shape.min_nodes, "node"), format_bytes(shape.member_bytes), caps.size());
 }
 

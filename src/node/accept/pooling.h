@@ -26,11 +26,16 @@ using PlanFor = std::function<Plan(const ClusterProfile&)>;
 Plan plan_for(const ClusterView& cluster, const PlanOptions& options,
               const PlanFor& plan_for_profile);
 
-// A job has one plan for life. If the cluster could not hold `plan` without its two largest nodes,
-// this lays the same order out for the others, and takes that unless it costs far more.
+// Whether the cluster could hold it without its two largest nodes, or has no others.
+bool has_nodes_to_spare(const Plan& plan, const ClusterView& cluster);
+
+// If the cluster could not hold `plan` without its two largest nodes,
+// this lays the same order out for the others, and takes that unless it costs far more. In that
+// case it is only `set_aside`.
 using PlanWith = std::function<Plan(const ClusterProfile&, const PlanOptions&)>;
-Plan with_nodes_to_spare(Plan plan, const ClusterView& cluster, PlanOptions options,
-                         const PlanWith& make);
+Plan with_nodes_to_spare(
+    Plan plan, const ClusterView& cluster, PlanOptions options, const PlanWith& make,
+    const std::function<void(const Plan&)>& set_aside = [](const Plan&) {});
 
 // None if nodes with these caps could hold the job after any two failures.
 std::optional<std::string> spare_nodes_warning(const JobShape& shape, std::vector<Bytes> caps);

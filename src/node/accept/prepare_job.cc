@@ -368,4 +368,20 @@ PreparedJob prepare_job(Network network, std::optional<LeafFile> leaf_file,
   return job;
 }
 
+Plan prepare_other_layout(Plan layout, const Plan& first, const LeafFile& leaf_file,
+                          const Submission& submission, const Planning& planning) {
+  layout.network.labels = first.network.labels;
+  if (encode(layout.network) != encode(first.network)) throw Refused("it is of another form");
+  layout.complex_result = first.complex_result;
+  layout.given_network = first.given_network;
+  layout.leaf_identity = first.leaf_identity;
+  const auto checks_for = [&](const Plan& plan) {
+    return choose_checks(plan, leaf_file, first.checks.goal);
+  };
+  Plan plan = finish(std::move(layout), checks_for, submission, planning);
+  plan.checks.problem_axes = first.checks.problem_axes;
+  randomize_checks(plan, leaf_file, planning);
+  return plan;
+}
+
 }  // namespace harrow

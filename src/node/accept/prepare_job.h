@@ -54,4 +54,10 @@ Path fallback_leaves(const Path& leaf_file);
 PreparedJob prepare_job(Network network, std::optional<LeafFile> leaf_file,
                         const Submission& submission, const Planning& planning);
 
+// Makes `layout` stand for the same job as `first`, from which it takes all but the program. Both
+// are for the same leaves, which are neither shifted nor samples. Throws Refused if its sums do not
+// fit.
+Plan prepare_other_layout(Plan layout, const Plan& first, const LeafFile& leaf_file,
+                          const Submission& submission, const Planning& planning);
+
 }  // namespace harrow

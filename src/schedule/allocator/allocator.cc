@@ -11,6 +11,7 @@
 #include "schedule/allocator/commit_watch.h"
 #include "schedule/allocator/health.h"
 #include "schedule/allocator/loan_book.h"
+#include "schedule/allocator/smaller_plans.h"
 #include "schedule/allocator/voters_hosts.h"
 #include "schedule/allocator/wanted_nodes.h"
 #include "schedule/follower.h"
@@ -135,6 +136,7 @@ void Allocator::serve(std::stop_token stop) {
   Inputs inputs(ledger_);
   CommitWatch commits;
   HealthJudge health;
+  SmallerPlans smaller_plans;
   const DiskUse disk_used = [this, used = Bytes{}, until = Clock::time_point{}]() mutable {
     if (Clock::now() < until) return used;
     used = disk_used_();
@@ -171,8 +173,9 @@ void Allocator::serve(std::stop_token stop) {
     }
     try {
       publish(verdicts, *nodes, ledger_);
+      smaller_plans.look(ledger_, *queue, loans, *nodes, Clock::now().time_since_epoch());
     } catch (const Unavailable& error) {
-      spdlog::debug("publishing the nodes' health: {}", error.what());
+      spdlog::debug("publishing the nodes' health, or changing a plan: {}", error.what());
     }
     const std::lock_guard lock(mutex_);
     if (!submissions_) submissions_.emplace();

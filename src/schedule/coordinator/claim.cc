@@ -40,6 +40,7 @@ std::optional<Claim> claim_job(Ledger& ledger, const JobId& job, const Condition
               .entry = decode<QueueEntry>(reads[kQueue]->value),
               .done = decode_entry<TaskSet>(reads[kDone]).value_or(TaskSet{}),
               .fallback = decode_entry<Fallback>(reads[kFallback])};
+  if (claim.fallback && claim.fallback->for_fewer_nodes) claim.fallback.reset();
   if (reads[kProgress]) {
     claim.progress = decode<Progress>(reads[kProgress]->value);
     claim.progress_revision = reads[kProgress]->modified;

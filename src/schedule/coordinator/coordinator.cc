@@ -7,23 +7,11 @@
 #include <ranges>
 
 #include "base/counters.h"
+#include "ledger/jobs/lifecycle.h"
 #include "ledger/tunables.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
-namespace {
-
-// The progress of a job that has made all runs of `first`, and begins again with `second`.
-Progress carried_over(Progress progress, const JobShape& first, const JobShape& second) {
-  progress.first_attempt = {first.runs, first.tasks(), first.slices, first.steps()};
-  progress.further_runs.clear();
-  progress.work_left = second.work_of_runs();
-  progress.costs.work = second.work_of_runs() * (first.work / second.work);
-  progress.unsaved.clear();
-  return progress;
-}
-
-}  // namespace
 
 Coordinator::Coordinator(const Claim& claim, CoordinatorSettings settings, Seconds now)
     : job_(claim, std::move(settings), now),
