@@ -161,6 +161,14 @@ def test_a_zero_that_a_weight_has_enlarged_is_withheld():
             _ = enlarged.value
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a known issue: see N1724")
+def test_an_enlarged_zero_is_withheld_though_the_other_weights_are_0():
+    rows = np.array([[1, 2, 3], [0.7, 0.4, -1.1]])
+    z = harrow.contract([rows, np.full((2, 3), 0.3)], ["ti", "ti"], "t")
+    with pytest.raises(harrow.Inexact):
+        _ = (z * [1, 0] + z * [0, 1e16]).value
+
+
 def test_open_qubits_and_density_matrices_are_one_problem():
     circuit = qtn.Circuit(2, gate_contract=False)
     circuit.apply_gates([("H", 0), ("H", 1), ("H", 0), ("CZ", 0, 1), ("T", 0)])

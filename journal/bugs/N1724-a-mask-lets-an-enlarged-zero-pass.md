@@ -6,4 +6,4 @@ Found by an independent test of [N1628](N1628-a-zero-excused-an-inexact-problem.
 
 **Attempts.** None yet.
 
-**Test.** None.
+**Test.** `test_an_enlarged_zero_is_withheld_though_the_other_weights_are_0` is expected to fail.
