@@ -27,3 +27,15 @@ On the same kind of machine, a Zen 3. Every job was right.
 The full nights made the same number of runs in both releases, and sent a third more bytes in the later one. [Format 7's own timings](final-timings-of-format-7.md) of the last two were 1,337 and 2,162, on a day when its `night` gave 883. So they have lost about a quarter.
 
 Beside the peers, a checked lattice or circuit took 1.45 to 1.60 times an unchecked one in format 7, on an Ice Lake. It now takes [1.7 to 1.9 times](../../docs/performance.md#beside-the-peers).
+
+## At c19dec3e
+
+`night --small` again, with every job right:
+
+| seed | 92f3e52a | c19dec3e | ratio | TFlop, before and after |
+|---|---|---|---|---|
+| 101001 | 4,482 | 3,786 | 0.84 | 22, 22 |
+| 101002 | 3,968 | 3,341 | 0.84 | 24, 22 |
+| 101003 | 3,749 | 1,761 | 0.47 | 26, 35 |
+
+So the last seed's further flops are no accident of one run. Their cause is still unknown.
