@@ -1,6 +1,7 @@
 """Problems that share a result, through an open index on several tensors, are judged one by one."""
 
 import json
+import math
 import pickle
 import subprocess
 from fractions import Fraction
@@ -161,12 +162,53 @@ def test_a_zero_that_a_weight_has_enlarged_is_withheld():
             _ = enlarged.value
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a known issue: see N1724")
-def test_an_enlarged_zero_is_withheld_though_the_other_weights_are_0():
-    rows = np.array([[1, 2, 3], [0.7, 0.4, -1.1]])
-    z = harrow.contract([rows, np.full((2, 3), 0.3)], ["ti", "ti"], "t")
-    with pytest.raises(harrow.Inexact):
-        _ = (z * [1, 0] + z * [0, 1e16]).value
+def batch_with_a_zero(terms=(0.7, 0.4, -1.1), **options):
+    rows = np.array([[1, 2, 3], terms])
+    return harrow.contract([rows, np.full((2, 3), 0.3)], ["ti", "ti"], "t", **options)
+
+
+ENLARGEMENTS = {
+    "weight": lambda z: z * [1, 1e16],
+    "mask": lambda z: z * [0, 1e16],
+    "sum of masks": lambda z: z * [1, 0] + z * [0, 1e16],
+    "masked last": lambda z: z * [1, 0] + (z * 1e16) * [0, 1],
+    "masked first": lambda z: z * [0, 1] * 1e16,
+    "in small steps": lambda z: math.prod([[0, 10]] * 16, start=z),
+    "after a difference": lambda z: (z - [1.8, 0]) * [1, 1e16] + [1, 0],
+    "after a sum": lambda z: (z * np.eye(2)).sum(1) * [1, 1e16],
+    "after a pickle": lambda z: pickle.loads(pickle.dumps((z * [0, 1]).T)) * 1e16,
+    "total": lambda z: (z * [0, 1]).sum() * 1e16,
+    "reciprocal": lambda z: 1 / (z * [0, 1] + [0, 1e-30]).sum(),
+    "root": lambda z: abs(z) ** 0.01,
+}
+ZEROS = {
+    "noise": {},
+    "0.0": {"terms": (1, 1e-17, -1)},
+    "loose": {"terms": (7e5 / 3, 4e5 / 3, -11e5 / 3), "tolerance": 1e-4},
+}
+
+
+@pytest.mark.parametrize("zero", ZEROS)
+@pytest.mark.parametrize("way", ENLARGEMENTS)
+def test_a_zero_is_withheld_however_it_was_enlarged(way, zero):
+    z = batch_with_a_zero(**ZEROS[zero])
+    assert z.value == pytest.approx([1.8, 0], abs=1e-9)
+    with pytest.raises(harrow.Inexact, match="cancellation") as alarm:
+        _ = ENLARGEMENTS[way](z).value
+    assert np.isfinite((2 * alarm.value.result).value).all()
+
+
+@pytest.mark.parametrize("zero", ZEROS)
+@pytest.mark.parametrize("scale", [1, 1e-100, 1e100])
+def test_arithmetic_that_enlarges_no_zero_raises_no_alarm(scale, zero):
+    z = batch_with_a_zero(**ZEROS[zero]) * scale
+    masked, residual = z * [0, 1], z - z.value
+    small = [masked, 3 * masked, masked - masked.value, masked.sum(), (z * np.eye(2)).sum(1)[1]]
+    small += [residual, residual * [1, 2], z.imag, masked + z * [1, 0] - z]
+    small += [(abs(one) ** 2).sum() ** 0.5 for one in (masked, residual)]
+    for one in [*small, abs(masked * masked.conj()) ** 0.5]:
+        assert np.all(abs(one.value) < 1e-9 * scale) and np.all(abs(one) < 1e-9 * scale)
+    assert (masked < 1e-30 * scale)[0] and (z**0).value.tolist() == [1, 1]
 
 
 def test_open_qubits_and_density_matrices_are_one_problem():

@@ -12,11 +12,11 @@ from numpy.typing import NDArray
 from . import entrywise
 from .entrywise import Entries
 from .scaled import shifted
+from .zeros import LOG2_TOLERANCE, NOISE_PER_ESTIMATE, Yardstick
 
-# Relative to the largest entry. One below either cannot be told from zero. The rounded angles of a
-# transpiled circuit leave about 1e-14 of it, and an estimate is usually 1,024 times the noise.
-_LEAST_NOISE, _NOISE_PER_ESTIMATE = 2.0**-43, 2.0**-7
-_LOG2_ERROR_OF_ZEROS = math.log2(1e-10)  # Likewise: the default tolerance.
+# Relative to the largest entry. One below it cannot be told from zero. The rounded angles of a
+# transpiled circuit leave about 1e-14 of it.
+_LEAST_NOISE = 2.0**-43
 _LOG2_FAINT = -900  # A problem whose very error is so far below the largest is out of its range.
 _LOG2_LEAST_DOUBLE = -1074
 _TOO_FAR_APART = (
@@ -36,40 +36,36 @@ class OwnExponents:
     cause: str = ""
     reason: str = ""
     are_zeros: bool = False  # The inexact ones are already known to cancel to nothing.
+    yardstick: Yardstick | None = None  # If it was calculated from a batch with zeros.
 
     @classmethod
     def calculated(cls, entries: Entries, operands: list["OwnExponents"]) -> "OwnExponents":
         """A problem that cancelled to nothing stays inexact while it cannot be told from zero."""
         inexact = np.zeros(entries.mantissa.shape, bool)
         log2_errors = np.asarray(entries.log2_errors + entries.exp2)
-        own = cls(entries.mantissa, entries.exp2, log2_errors, inexact, inexact.size)
         for operand in operands:
-            if operand.inexact.any():
-                inexact = np.asarray(inexact | (operand.inexact & entrywise.may_be_zero(entries)))
-                own = replace(
-                    own,
-                    inexact=inexact,
-                    cause=operand.cause,
-                    reason=operand.reason,
-                    are_zeros=bool(np.all(log2_errors < math.inf, where=inexact)),
-                )
-        return own
+            inexact = np.asarray(inexact | (operand.inexact & entrywise.may_be_zero(entries)))
+        return cls(entries.mantissa, entries.exp2, log2_errors, inexact, inexact.size)
+
+    def judged(self, yardstick: Yardstick, source: "OwnExponents") -> "OwnExponents":
+        """Its zeros, which stem from `source`, are given only while all are negligible."""
+        entries = self.entries()
+        yardstick = yardstick.fitted(entries, self.inexact)
+        if not yardstick.has_zeros(self.log2_errors):
+            return self
+        enlarged = yardstick.enlarged(entries)
+        return replace(
+            self,
+            inexact=np.asarray(self.inexact | enlarged),
+            cause=source.cause,
+            reason=source.reason,
+            are_zeros=not enlarged.any(),
+            yardstick=yardstick,
+        )
 
     @property
     def are_usable(self) -> bool:
         return self.are_zeros or not self.inexact.any()
-
-    def has_large_zeros(self) -> bool:
-        """Whether an inexact problem counts beside the largest of the others."""
-        if not self.inexact.any():
-            return False
-        with np.errstate(divide="ignore"):
-            log2_sizes = np.log2(np.abs(self.mantissa)) + self.exp2
-        zeros, others = (
-            np.max(log2_sizes, initial=-math.inf, where=own)
-            for own in (self.inexact, ~self.inexact)
-        )
-        return bool(-math.inf < others + _LOG2_ERROR_OF_ZEROS < zeros)
 
     def entries(self) -> Entries:
         return entrywise.normalised(self.mantissa, self.exp2, self.log2_errors - self.exp2)
@@ -77,7 +73,15 @@ class OwnExponents:
     def taken(self, select: Callable[[NDArray[Any]], Any]) -> "OwnExponents":
         arrays = self.mantissa, self.exp2, self.log2_errors, self.inexact
         mantissa, exp2, log2_errors, inexact = (np.asarray(select(one)) for one in arrays)
-        return replace(self, mantissa=mantissa, exp2=exp2, log2_errors=log2_errors, inexact=inexact)
+        yardstick = self.yardstick.taken(select) if self.yardstick else None
+        return replace(
+            self,
+            mantissa=mantissa,
+            exp2=exp2,
+            log2_errors=log2_errors,
+            inexact=inexact,
+            yardstick=yardstick if yardstick and yardstick.has_zeros(log2_errors) else None,
+        )
 
     def value(self) -> NDArray[Any]:
         entries, lost = self._over(0)
@@ -99,22 +103,24 @@ class OwnExponents:
             and self.cause == "cancellation"
             and not (any_lost or self.inexact.all())
             and bool(np.all((errors >= 1 / 4) & is_noise(entries, 0), where=self.inexact))
-            and np.max(self.log2_errors, initial=-math.inf) < log2_largest + _LOG2_ERROR_OF_ZEROS
+            and np.max(self.log2_errors, initial=-math.inf) < log2_largest + LOG2_TOLERANCE
         )
         log2_errors = self.log2_errors
         if any_lost:
             with_loss = np.logaddexp2(log2_errors, exp2 + _LOG2_LEAST_DOUBLE)
             log2_errors = np.where(lost, with_loss, log2_errors)
+        keeps_cause = any_failed or (self.yardstick and not any_lost)
         problems = Problems(
             np.asarray(self.inexact | lost),
             log2_errors,
             self.count,
             math.inf if any_lost else float(np.max(errors, initial=0, where=self.inexact)),
-            self.cause if any_failed else "underflow",
-            self.reason if any_failed else _TOO_FAR_APART,
+            self.cause if keeps_cause else "underflow",
+            self.reason if keeps_cause else _TOO_FAR_APART,
             are_zeros=are_zeros and not any_lost,
             own=self if any_lost else None,
             log2_error_of_inexact=np.max(self.log2_errors, initial=-math.inf, where=self.inexact),
+            yardstick=self.yardstick,
         )
         return entries, exp2, problems
 
@@ -161,6 +167,7 @@ class Problems:
     want_own_exponents: bool = False  # Contracting them apart may cure the inexact ones.
     own: OwnExponents | None = None  # If some are too far apart to share the result's exponent.
     log2_error_of_inexact: float = math.inf  # The worst, absolute.
+    yardstick: Yardstick | None = None  # If it was calculated from a batch with zeros.
 
     @classmethod
     def sound(cls, shape: tuple[int, ...]) -> "Problems":
@@ -189,12 +196,13 @@ class Problems:
             self.cause,
             self.reason,
             self.are_zeros,
+            self.yardstick,
         )
 
 
 def is_noise(mantissa: NDArray[Any], error_estimate: float) -> NDArray[np.bool_]:
     """Which entries are zero, to within the rounding of the largest."""
-    sizes, noise = np.abs(mantissa), max(_LEAST_NOISE, error_estimate * _NOISE_PER_ESTIMATE)
+    sizes, noise = np.abs(mantissa), max(_LEAST_NOISE, error_estimate * NOISE_PER_ESTIMATE)
     with np.errstate(invalid="ignore"):
         return np.asarray(~(sizes > noise * sizes.max(initial=0)))
 

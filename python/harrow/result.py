@@ -17,6 +17,7 @@ from .errors import Inexact
 from .network import has_masked_entries
 from .problems import OwnExponents, Problems, read_problems
 from .scaled import Scaled
+from .zeros import Yardstick
 
 _WIDE_DECIMALS = decimal.Context(prec=20, Emax=decimal.MAX_EMAX, Emin=decimal.MIN_EMIN)
 ASSURANCES_WEAKEST_FIRST = ("unchecked", "measured", "bounded")
@@ -208,7 +209,10 @@ class Result:
             label for place, label in enumerate(self.labels) if place not in summed
         )
         if self._problems:
-            total = _of_entries(entrywise.total(self._entries(), axis), self.assurance, labels)
+            own = OwnExponents.calculated(entrywise.total(self._entries(), axis), [])
+            if _has_zeros(self):
+                own = own.judged(_yardstick_of(self).total(axis), self._apart())
+            total = of_problems(own, self.assurance, labels)._guarded()
         else:
             total = _derived(scaled.total(self._scaled(), axis), self.assurance, labels)
         if not keepdims:
@@ -286,7 +290,7 @@ class Result:
         return self
 
     def __abs__(self) -> "Result":
-        return self._calculated(scaled.magnitude, entrywise.magnitude)
+        return self._calculated(lambda rules, a: rules.magnitude(a))
 
     def __add__(self, other: Any) -> "Result":
         return self._combine(other, lambda rules, a, b: rules.add(a, b))
@@ -300,12 +304,12 @@ class Result:
         return self._combine(other, lambda rules, a, b: rules.subtract(b, a))
 
     def __mul__(self, other: Any) -> "Result":
-        return self._weighted(other, lambda rules, a, b: rules.multiply(a, b))
+        return self._combine(other, lambda rules, a, b: rules.multiply(a, b))
 
     __rmul__ = __mul__
 
     def __truediv__(self, other: Any) -> "Result":
-        return self._weighted(other, lambda rules, a, b: rules.divide(a, b))
+        return self._combine(other, lambda rules, a, b: rules.divide(a, b))
 
     def __rtruediv__(self, other: Any) -> "Result":
         return self._combine(other, lambda rules, a, b: rules.divide(b, a))
@@ -317,7 +321,7 @@ class Result:
         ratio = Fraction(exponent if isinstance(exponent, int | Fraction) else float(exponent))
         if ratio % 1 and np.any(self._as_real()._signs_against(0).real < 0):
             raise ValueError(f"{self} is negative, so it has no real power {exponent}")
-        return self._calculated(scaled.power, entrywise.power, ratio)
+        return self._calculated(lambda rules, a: rules.power(a, ratio))
 
     def __eq__(self, other: Any) -> Any:
         signs = self._signs_against(other)
@@ -402,16 +406,15 @@ class Result:
             raise self._alarm()
         return own.entries()
 
-    def _calculated(
-        self, of_tensor: Callable[..., Scaled], of_entries: Callable[..., Entries], *arguments: Any
-    ) -> "Result":
+    def _calculated(self, operation: Callable[[Any, Any], Any]) -> "Result":
+        """`operation` gets `scaled`, `entrywise` or `Yardstick`, and this result in that form."""
         if self._problems:
-            entries = of_entries(self._entries(), *arguments)
-            return _of_entries(entries, self.assurance, self.labels, self)
-        return _derived(of_tensor(self._scaled(), *arguments), self.assurance, self.labels)
+            entries = operation(entrywise, self._entries())
+            return _of_entries(entries, self.assurance, self.labels, operation, self)
+        return _derived(operation(scaled, self._scaled()), self.assurance, self.labels)
 
     def _part(self, take: Callable[[np.ndarray], Any]) -> "Result":
-        return self._calculated(scaled.part, entrywise.part, take)
+        return self._calculated(lambda rules, a: rules.part(a, take))
 
     def _taken(self, select: Selection, labels: tuple[Hashable, ...] | None) -> "Result":
         """The selected entries with their own error, whether or not they are inexact."""
@@ -435,7 +438,9 @@ class Result:
     def _alarm(self) -> Inexact:
         """For its inexact problems. The result that it carries gives out all its numbers."""
         assert self._problems
-        accepted = replace(self._problems, inexact=np.broadcast_to(False, self.shape), own=None)
+        accepted = replace(
+            self._problems, inexact=np.broadcast_to(False, self.shape), own=None, yardstick=None
+        )
         return Inexact(replace(self._whole, _problems=accepted), accepted.cause, accepted.reason)
 
     def _guarded(self) -> "Result":
@@ -468,7 +473,11 @@ class Result:
 
     def _compared_with(self, other: Any) -> np.ndarray:
         """The sign of each difference. Raises TypeError unless those are real."""
-        (self - other)._as_real()
+        difference = (self - other)._whole
+        if _has_zeros(difference):  # It is not given out, so they need not be negligible in it.
+            own = OwnExponents.calculated(difference._apart().entries(), [])
+            difference = of_problems(own, self.assurance, None)._guarded()
+        difference._as_real()
         return self._signs_against(other).real
 
     def _signs_against(self, other: Any) -> np.ndarray:
@@ -502,7 +511,7 @@ class Result:
         return other, _MovedLabels(labels) if any_moved else labels
 
     def _combine(self, other: Any, operation: Callable[[Any, Any, Any], Any]) -> "Result":
-        """`operation` gets `scaled` or `entrywise`, and both operands in that module's form."""
+        """`operation` gets `scaled`, `entrywise` or `Yardstick`, and both operands in that form."""
         other, labels = self._matched(other)
         results = [self, *_results_in(other)]
         weakest = weakest_assurance(one.assurance for one in results)
@@ -513,16 +522,8 @@ class Result:
         value = operation(rules, own, operand)
         labels = labels if len(labels) == value.mantissa.ndim else None
         if are_problems:
-            return _of_entries(value, weakest, labels, self, other)
+            return _of_entries(value, weakest, labels, operation, self, other)
         return _derived(value, weakest, labels)
-
-    def _weighted(self, other: Any, operation: Callable[[Any, Any, Any], Any]) -> "Result":
-        """A problem that cancelled to nothing is no longer a zero once a weight has enlarged it."""
-        result = self._combine(other, operation)
-        if not _has_large_zeros(result) or any(map(_has_large_zeros, (self, other))):
-            return result
-        own = replace(result._apart(), are_zeros=False)
-        return of_problems(own, result.assurance, result.labels)._guarded()
 
     def _gives_problems_with(self, other: Any) -> bool:
         """The results in a sequence are problems, and so is what an array makes of one number."""
@@ -591,21 +592,34 @@ def of_problems(own: OwnExponents, assurance: str, labels: tuple[Hashable, ...] 
 
 
 def _of_entries(
-    entries: Entries, assurance: str, labels: tuple[Hashable, ...] | None, *operands: Any
+    entries: Entries,
+    assurance: str,
+    labels: tuple[Hashable, ...] | None,
+    operation: Callable[..., Any],
+    *operands: Any,
 ) -> Result:
-    """Each is a problem, which was calculated from the same place in the operands."""
-    sources = [
-        one._apart()
-        for one in operands
-        if isinstance(one, Result) and one._problems and one._problems.inexact.any()
-    ]
-    return of_problems(OwnExponents.calculated(entries, sources), assurance, labels)._guarded()
+    """Each is a problem, which `operation` calculated from the same place in the operands."""
+    sources = [one._apart() for one in operands if _has_zeros(one)]
+    own = OwnExponents.calculated(entries, sources)
+    if sources:
+        own = own.judged(operation(Yardstick, *map(_yardstick_of, operands)), sources[-1])
+    return of_problems(own, assurance, labels)._guarded()
 
 
-def _has_large_zeros(operand: Any) -> bool:
-    return bool(
-        isinstance(operand, Result) and operand._problems and operand._apart().has_large_zeros()
-    )
+def _has_zeros(operand: Any) -> bool:
+    """Arithmetic takes no other inexact problems than zeros."""
+    if not isinstance(operand, Result) or not (problems := operand._problems):
+        return False
+    return bool(problems.yardstick or (problems.own or problems).inexact.any())
+
+
+def _yardstick_of(operand: Any) -> Yardstick:
+    if _has_zeros(operand):
+        own = operand._apart()
+        return own.yardstick or Yardstick.of_job(own.entries(), own.inexact)
+    entries = _entries_of(operand)
+    assert entries
+    return Yardstick.of_sound(entries)
 
 
 def weakest_assurance(assurances: Iterable[str]) -> str:
