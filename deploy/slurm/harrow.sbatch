@@ -62,6 +62,8 @@ export outdated=.outdated-by
 #     signalled    Slurm has sent SIGTERM, so it is ending the allocation
 #     disposable   the nodes' data may be deleted
 #     over         the nodes are to stop
+#     answered     some task is still there; the script keeps taking this back
+#     deserted     no task answers any more
 declare_that() { echo yes > "$notes/$1"; }
 is() { read -r _ 2> /dev/null < "$notes/$1"; }
 
@@ -189,7 +191,7 @@ all_have() {
   (( ${#lines[@]} >= ${#tasks[@]} ))
 }
 
-nodes_are_gone() { is over || all_have died; }
+nodes_are_gone() { is over || is deserted || all_have died; }
 
 # A command that Slurm has ended has not done its work. Nor has one that failed while its cluster
 # was being taken away.
@@ -282,6 +284,7 @@ run_node() {
   node=$!
   until is over || [[ $stopped ]]; do
     sleep 1
+    is answered || declare_that answered
     if [[ $node ]] && ! runs "$node"; then
       node=
       sleep 0.2  # Slurm signals one process after another.
@@ -389,21 +392,35 @@ wait_for_nodes() {
   done
 }
 
-# Kills each srun below that process, children first. Fails if there is none.
+# Kills all below that process but the tasks, children first: srun, and any wrapper of the site's.
 end_srun_below() {
-  local child status=1
-  for child in $(pgrep -P "$1"); do
-    ! end_srun_below "$child" || status=0
-    [[ /proc/$child/exe -ef $(command -v srun) ]] && kill -KILL "$child" && status=0
+  local child
+  for child in $(pgrep -P "$1" | grep -vxFf <(pgrep -P "$1" -fx 'bash -c run_node')); do
+    end_srun_below "$child"
+    kill -KILL "$child" 2> /dev/null
   done
-  return $status
+}
+
+# A task that is killed leaves no note of it.
+watch_tasks() {
+  (
+    trap '' TERM
+    for ((silence = 0; silence < 30; ++silence)); do
+      sleep 1
+      runs $$ && ! is over || exit
+      if is answered; then silence=0 && : > "$notes/answered"; fi
+    done
+    declare_that deserted
+  ) &> /dev/null &
 }
 
 # srun kills all tasks if it gets SIGTERM, as when its host shuts down, and its child does so if it
 # is killed. Nobody could then make a backup. The tasks need neither once they have started, and
 # from then on only their notes tell of them.
 detach_tasks() {
-  ! end_srun_below "$step" || step=$$
+  end_srun_below "$step"
+  step=$$
+  watch_tasks
 }
 
 start_cluster() {
@@ -467,13 +484,21 @@ take_down() {
   done
   [[ -e $folder/kept-data || $goes_on && -z $cancelled ]] || slurm_has_requeued ||
     rm -rf "$folder/certificates"
-  is signalled || rm -f "$folder/ended"  # Or else Slurm may requeue the job.
+  # Or else Slurm may requeue the job, or its owner may, for the backup.
+  is signalled || [[ $earlier_code && -e $folder/unsaved ]] || rm -f "$folder/ended"
   kill "$alarm" 2> /dev/null
+}
+
+# A job whose results are only on scratch disks has not succeeded, though its command has.
+exit_as_command() {
+  [[ $1 == 0 && -e $folder/unsaved ]] || exit "$1"
+  echo "The command has succeeded, but no backup has its jobs: see $folder/kept-data" >&2
+  exit 1
 }
 
 finish() {
   take_down
-  [[ -z $exit_code ]] || exit "$exit_code"
+  [[ -z $exit_code ]] || exit_as_command "$exit_code"
   [[ -z $cancelled ]] || exit 143
   if [[ $goes_on ]] && { requeue || [[ $cancelled ]]; }; then
     echo "Job $job is requeued"
@@ -486,7 +511,7 @@ finish() {
 # A start that Slurm's notice has interrupted is tried again. One that Slurm has cancelled is not.
 at_exit() {
   if (( $? != 143 )) && is signalled; then goes_on=1; finish; else take_down; fi
-  [[ -z $earlier_code ]] || exit "$earlier_code"
+  [[ -z $earlier_code ]] || exit_as_command "$earlier_code"
 }
 
 # If a command has ended but its backup has not, this allocation only makes that.
@@ -503,7 +528,7 @@ fi
 step= command_pid= served= warned= closing= cancelled= goes_on= exit_code=
 start_alarm
 mkdir -p "$folder/logs" && notes=$(mktemp -d "$folder/notes.XXXXXX") || exit
-touch "$notes"/{signalled,disposable,over,pulse,died,restarted,finished} || exit
+touch "$notes"/{signalled,disposable,over,answered,deserted,pulse,died,restarted,finished} || exit
 export notes
 trap at_exit EXIT
 trap 'exit 143' TERM

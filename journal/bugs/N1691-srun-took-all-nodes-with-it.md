@@ -23,4 +23,5 @@ Not chosen: starting the tasks again. That needs the script and its host.
 
 **Cost.** What a task's shell prints from then on does not reach the job's output. The nodes have their logs.
 
-**Limit.** Where `srun` on the PATH is a site's wrapper script, nothing is killed, and these faults still leave only the nodes' folders.
+**Wrappers.** At first the script killed only processes whose program was the `srun` on the PATH, and so none if that was a site's wrapper script. It now kills all that its `srun` command has started, children first, but for the tasks' shells.
+`test_sigterm_is_followed_by_a_backup_though_srun_is_a_wrapper` shows that on the stand-ins. A wrapper no longer gets to do what it would after `srun`.

@@ -47,8 +47,7 @@ class BatchJob:
         self.allocations = 0
         (top / "bin").mkdir()
         for name, text in COMMANDS.items():
-            (top / "bin" / name).write_text(f"#!/bin/bash\n{text}\n")
-            (top / "bin" / name).chmod(0o755)
+            self.add_command(name, text)
         draw = random.SystemRandom().randrange
         self.environment = os.environ | {
             "PATH": f"{top / 'bin'}:{os.environ['PATH']}",
@@ -62,6 +61,10 @@ class BatchJob:
             "HARROW_INTERFACE": "lo",
             "HARROW_PORT": str(draw(10000, 28000)),
         }
+
+    def add_command(self, name: str, text: str) -> None:
+        (self.top / "bin" / name).write_text(f"#!/bin/bash\n{text}\n")
+        (self.top / "bin" / name).chmod(0o755)
 
     def allocate(self, *command: str, hosts: Iterable[int] = range(1, 7)) -> None:
         for name in "tasks", "calls":

@@ -1,6 +1,7 @@
 """How deploy/slurm/harrow.sbatch ends an allocation, and goes on in the next."""
 
 import contextlib
+import shutil
 import signal
 from collections.abc import Iterator
 from typing import Any
@@ -11,7 +12,7 @@ import pytest
 import harrow
 
 from ..support import eventually
-from .mock import BatchJob, signal_groups
+from .mock import COMMANDS, BatchJob, signal_groups
 
 
 def submit_one(client: harrow.Client) -> str:
@@ -141,10 +142,43 @@ def test_a_backup_that_was_cut_short_after_the_commands_end_is_made_in_the_next_
     assert ids_of_jobs(batch.serve(hosts=range(11, 16))) == {job}
 
 
-def test_the_data_of_a_failed_command_stays_if_it_cannot_be_backed_up(batch):
+def test_a_job_fails_for_as_long_as_it_cannot_make_the_backup_that_it_owes(batch):
+    before_each("backup", batch, "[[ -e begun ]] || { touch begun; exec sleep 1000; }")
+    command = "bash", "-c", "echo >> runs"
+    batch.allocate(*command)
+    eventually((batch.top / "begun").exists)
+    batch.kill()
+    assert "cannot reach its nodes' data" in batch.refusal(*command, hosts=range(11, 16))
+    batch.allocate(*command)
+    assert batch.exit_code() == 0 and (batch.folder / "backup/harrow-backup").exists()
+    assert (batch.top / "runs").read_text() == "\n"
+
+
+def test_it_requeues_if_all_tasks_are_killed(batch):
+    batch.add_command("sleep", f'[[ ! -e hurry ]] || set 0.01; exec {shutil.which("sleep")} "$1"')
+    before_each("backup", batch, "exit 1")  # As it would, once its patience has run out.
+    batch.serve()
+    signal_groups(batch.tasks(), signal.SIGKILL)
+    (batch.top / "hurry").touch()
+    assert batch.exit_code() == 75 and batch.calls("scontrol") == ["requeue 7"]
+    assert len(batch.node_folders()) == 6
+
+
+def test_sigterm_is_followed_by_a_backup_though_srun_is_a_wrapper(batch):
+    # Slurm's own kills all tasks at SIGTERM.
+    on_term = """trap 'kill -KILL -- $(sed s/^/-/ "$MOCK/tasks")' TERM"""
+    batch.add_command("srun.real", f"{on_term}\n{COMMANDS['srun']}")
+    batch.add_command("srun", 'srun.real "$@"; exit')
+    batch.serve("sleep", "1000")
+    batch.signal_all(signal.SIGTERM)
+    assert batch.exit_code() == 143 and (batch.folder / "backup/harrow-backup").exists()
+
+
+@pytest.mark.parametrize("code", [0, 9])
+def test_a_job_fails_and_its_data_stays_if_it_cannot_be_backed_up(batch, code):
     batch.environment["HARROW_BACKUP"] = str(batch.top / "limit/under-a-file")
-    batch.allocate("sh", "-c", "exit 9")
-    assert batch.exit_code() == 9 and not batch.calls("scontrol")
+    batch.allocate("sh", "-c", f"exit {code}")
+    assert batch.exit_code() == (code or 1) and not batch.calls("scontrol")
     listed = (batch.folder / "kept-data").read_text()
     assert len(batch.node_folders()) == 6
     assert all(str(folder) in listed for folder in batch.node_folders())
