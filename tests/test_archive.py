@@ -159,6 +159,14 @@ def test_the_archive_keeps_to_full_disks_off_the_voters_and_recover_fails_if_it_
             shutil.rmtree(Path(node["data"], "store", "archive"))
         done = run_command("recover", "--dir", cluster.directory, "--accept-the-risk")
         assert done.returncode == 1 and "could not be restored" in done.stderr
+        doctor = "doctor", "--dir", cluster.directory
+        eventually(lambda: "fault    recovery" in run_command(*doctor).stdout)
+
+
+def test_recover_is_not_refused_just_after_three_voters_have_died(cluster):
+    cluster.client().issue_token("alice")
+    destroy(split_by_vote(cluster)[0][:3])
+    assert "add --accept-the-risk" in run_command("recover", "--dir", cluster.directory).stderr
 
 
 def test_inputs_and_results_outlast_the_voters_though_no_other_disk_has_room_in_its_budget():

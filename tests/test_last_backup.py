@@ -73,6 +73,17 @@ def test_a_job_that_a_closed_cluster_holds_up_says_so(cluster, tmp_path):
     assert reason.startswith("the cluster is closed")
 
 
+def test_a_backup_of_a_closed_cluster_waits_for_no_save(cluster, tmp_path):
+    job = submit_endless_job(cluster.client())
+    eventually(lambda: job.status().steps_done)
+    close = "backup", tmp_path, "--close", "--dir", cluster.directory
+    run_command(*close).check_returncode()
+    again = run_command(*close, "--save-seconds", "1")
+    run_command("reopen", "--dir", cluster.directory).check_returncode()
+    job.delete()
+    assert again.returncode == 0 and "did not save in time" not in again.stderr
+
+
 def test_a_cluster_opens_again_if_the_node_that_makes_its_last_backup_dies(cluster, tmp_path):
     job = multiply(cluster.client())
     succeed("backup", tmp_path, cluster)

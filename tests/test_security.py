@@ -166,6 +166,8 @@ def test_a_node_refuses_to_listen_beyond_loopback_without_sound_certificates(tmp
         assert refusal.returncode == 2 and "harrow certificates" in refusal.stderr
     (other / "ca.pem").replace(ours / "ca.pem")
     assert "was not made from" in node_command("192.0.2.1", tmp_path, "--certificates", ours).stderr
+    refusal = run_command("certificates", ours)
+    assert refusal.returncode == 2 and "was not made from" in refusal.stderr
     (ours / "cluster.secret").chmod(0o644)
     assert "chmod 600" in node_command("192.0.2.1", tmp_path, "--certificates", ours).stderr
 

@@ -15,4 +15,5 @@ At first a closure was read only every 2 s. An independent test showed that a no
 **Tests.** `ClosedCluster` in the simulator. In `tests/test_last_backup.py`, `test_a_job_that_a_closed_cluster_holds_up_says_so` and `test_a_closed_cluster_stops_cleanly_and_blames_no_coordinator`.
 
 **Cost.** One more key in each read of a status, and one read every 2 s while there are jobs. A job that was stopped so counts one recovery when the cluster is reopened.
-A second `harrow backup --close` within those 20 s waits until they are over, for a save that cannot be committed.
+
+**A second backup** within those 20 s at first waited until they were over, for a save that could not be committed. A backup of a closed cluster now waits for none: `test_a_backup_of_a_closed_cluster_waits_for_no_save`.

@@ -6,7 +6,7 @@ Found by an independent test of backups. After `harrow backup --close`, the five
 
 **Fix.** It is a subject of the archive, whose stage counts closings and reopenings.
 
-Neither command fails if the archive cannot be written at that moment; the archivist then does it when it can. Otherwise a cluster that is losing its nodes could get no last backup.
+The backup does not fail if the archive cannot be written at that moment, though [`reopen` does](N1883-reopen-was-confirmed-unarchived.md); the archivist then does it when it can. Otherwise a cluster that is losing its nodes could get no last backup.
 
 **Tests.** `Closure.ItsLatestChangeComesBackFromTheArchive` and `test_a_closed_cluster_stays_so_through_a_recovery`.
 

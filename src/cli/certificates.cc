@@ -71,6 +71,13 @@ ExitCode CertificatesCommand::run() const {
   made.make_secrets();
   made.make_authority(Reach::kAnywhere);
   made.check_privacy();
+  const Credentials trial = http_credentials(read_secret(made.secret_file()), "127.0.0.1");
+  if (!read_trust(made.authority_file())->vouches_for(trial)) {
+    throw Refused(
+        "{} was not made from {}; copy the cluster's whole folder again, or for a new cluster, "
+        "remove ca.pem and repeat this",
+        made.authority_file().string(), made.secret_file().string());
+  }
   fmt::print(
       "Give each host this folder, now or when it joins, and start its nodes with\n"
       "  --certificates {}\n"

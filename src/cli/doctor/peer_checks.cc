@@ -7,6 +7,7 @@
 #include "cli/doctor/protection_checks.h"
 #include "cli/tunables.h"
 #include "ledger/voters/calls.h"
+#include "node/backup/backup.h"
 #include "node/config.h"
 
 namespace harrow::doctor {
@@ -18,13 +19,31 @@ struct Listing {
   Findings protection;
 };
 
+// Nothing if the ledger lacks nothing, or the node is of a release that cannot tell.
+std::optional<Finding> check_recovery(HttpClient& client, const Address& node) try {
+  const std::string missing = call(client, node, backup::AskWhatIsUnrecovered{});
+  if (missing.empty()) return std::nullopt;
+  return Finding{"recovery", Health::kFault,
+                 fmt::format("the ledger has lacked at least {} since it was recovered", missing),
+                 "start the nodes that have been off since; if they are gone for good, only a new "
+                 "cluster with a backup of this one is rid of this fault"};
+} catch (const Error& error) {
+  if (is_unknown_call(error.what())) return std::nullopt;
+  return Finding{
+      "recovery", Health::kWarning,
+      fmt::format("{} does not say if the ledger is whole: {}", node.text(), error.what()),
+      "run the doctor again"};
+}
+
 // Throws Unavailable with a node's own account of the trouble, if any gave one.
 Listing list_nodes(HttpClient& client, const std::vector<Address>& known) {
   std::string trouble = "no node could be asked about it";
   const auto ask = [&](std::size_t i) {
     return HttpCall{.to = known[i], .target = "/v1/nodes", .timeout = kPeerProbeTimeout};
   };
-  for (const HttpResult& result : client.send_all(known.size(), ask)) {
+  const auto results = client.send_all(known.size(), ask);
+  for (std::size_t i = 0; i < known.size(); ++i) {
+    const HttpResult& result = results[i];
     if (result.status == 503 && !is_cluster_complaint(result.error_message())) {
       trouble = result.error_message();
     }
@@ -37,6 +56,7 @@ Listing list_nodes(HttpClient& client, const std::vector<Address>& known) {
       if (node.at("voter") == true) listing.voters.push_back(address);
     }
     listing.protection = check_protection(reply);
+    if (const auto lack = check_recovery(client, known[i])) listing.protection.push_back(*lack);
     return listing;
   }
   throw Unavailable("{}", trouble);

@@ -16,10 +16,26 @@ class Interrupted : public Unavailable {
       : Unavailable("the recovery was interrupted: {}", why) {}
 };
 
+// A member says that it serves for a while after its quorum has gone.
+bool may_have_just_lost_quorum(const VoterReports& reports) {
+  const std::optional<Roster> roster = newest_roster(reports);
+  if (!has_quorum(reports) || !roster || roster->era != newest_era(reports)) return false;
+  const Members voters = voters_among(roster->members);
+  const std::size_t running = std::ranges::count_if(voters, [&](const Member& voter) {
+    return reports.contains(voter.node) &&
+           reports.at(voter.node).state != VoterReport::State::kStopped;
+  });
+  return 2 * running <= voters.size();
+}
+
 VoterReports survey_without_quorum(HttpClient& client, const std::vector<std::string>& addresses) {
   std::set<Address> nodes;
   for (const std::string& address : addresses) nodes.insert(Address::parse(address));
   VoterReports reports = survey(client, nodes);
+  if (may_have_just_lost_quorum(reports)) {
+    rest(kProofLifetime, {});
+    reports = survey(client, nodes);
+  }
   if (has_quorum(reports)) throw Refused("the ledger has a quorum, so there is nothing to recover");
   return reports;
 }

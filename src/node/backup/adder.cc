@@ -13,6 +13,8 @@
 namespace harrow::backup {
 namespace {
 
+constexpr char kWasLost[] = "a file of it was lost before the backup";
+
 BlobRecord record_in(const Errand::Reply& reply) {
   return {reply.piece.digest, reply.piece.size, reply.holders};
 }
@@ -63,8 +65,7 @@ void Adder::add(std::span<Item> items, const Guard& guard) {
   for (const Item& item : items) {
     summary_.count(item.snapshot);
     summary_.lost_files += item.lost.size();
-    if (!item.lost.empty())
-      summary_.warn(item.job().value(), "a file of it was lost before the backup");
+    if (!item.lost.empty()) summary_.warn(item.job().value(), kWasLost);
   }
 }
 
@@ -147,14 +148,20 @@ std::set<NodeId> Adder::load_blobs(std::span<Item> items) {
 }
 
 void Adder::replace_lost_blobs(const Item& item, const archive::Snapshot& present) {
+  bool is_named = false;
   for (const auto& blob : item.blobs()) {
     const std::string& key = blob.first;
     const auto here = archive::record_at<BlobRecord>(present, key);
-    if (!here || item.lost.contains(blob.second.digest)) continue;
+    if (!here) continue;
     const JobId job = item.job().value();
     const std::vector<Peer> live =
         peers_of(find_live_nodes(ledger_, {here->holders.begin(), here->holders.end()}));
     if (!parts_.blobs.ask_holders(stored_blob(job, *here), live, stop_).confirmed.empty()) continue;
+    if (item.lost.contains(blob.second.digest)) {
+      ++summary_.lost_files;
+      if (!std::exchange(is_named, true)) summary_.warn(job, kWasLost);
+      continue;
+    }
     if (here->digest != blob.second.digest) {
       throw HttpError(409,
                       "no live node has its result, and a result never changes, but the backup's "

@@ -32,7 +32,8 @@ class Adder {
   // Adds all or none, and throws HttpError if none. An unfinished job comes alone.
   void add(std::span<Item> items, const Guard& guard);
 
-  // Those of jobs that the cluster still has, of which no holder has a copy.
+  // Those of jobs that the cluster still has, of which no holder has a copy. It names the job if
+  // the backup has none either.
   void replace_lost_blobs(const Item& item, const archive::Snapshot& present);
 
   // That of a restore which was cut short, or of a job that could not be added.

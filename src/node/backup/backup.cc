@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "ledger/archive/closure.h"
+#include "ledger/archive/counts.h"
 #include "ledger/calls.h"
+#include "ledger/entries.h"
 #include "node/archive/tunables.h"
 #include "node/backup/tunables.h"
 #include "node/backup/turn.h"
@@ -50,6 +52,12 @@ void reopen(Ledger& ledger, const std::string& call, const std::stop_token& stop
   const Turn turn(ledger, stop);
   if (!was_served(ledger, call))
     turn.commit(claiming(call, archive::changing_closure(ledger, false)));
+}
+
+std::string describe_unrecovered(Ledger& ledger) {
+  const auto expected =
+      decode_entry<std::vector<archive::Counts>>(ledger.get(archive::kExpectedKey));
+  return expected ? archive::describe_missing(ledger, *expected) : "";
 }
 
 std::vector<archive::Snapshot> read_snapshots(Ledger& ledger,

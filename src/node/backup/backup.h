@@ -61,6 +61,15 @@ void reopen(Ledger& ledger, const std::string& call, const std::stop_token& stop
 Summary restore_backup(const NodeParts& parts, const archive::Writer& archive, const Folder& folder,
                        const std::stop_token& stop);
 
+// What the last recovery counted as missing, and no node has put back since. Empty if nothing.
+std::string describe_unrecovered(Ledger& ledger);
+
+// From `harrow doctor`.
+struct AskWhatIsUnrecovered {
+  static constexpr char kName[] = "ask-what-is-unrecovered";
+  using Reply = std::string;
+};
+
 // The ledger's snapshot of each of these.
 std::vector<archive::Snapshot> read_snapshots(Ledger& ledger,
                                               std::span<const archive::Subject> subjects);

@@ -2,6 +2,7 @@
 #include "node/backup/backup.h"
 
 #include "base/version.h"
+#include "ledger/archive/closure.h"
 #include "ledger/archive/counts.h"
 #include "ledger/format_key.h"
 #include "ledger/jobs/lifecycle.h"
@@ -47,6 +48,14 @@ struct Cluster {
   void lose_turn() { ledger.revoke_lease(ledger.get(kTurnKey).value().lease); }
   Summary back_up(const Folder& folder) const { return write_backup(parts, folder, {}, {}); }
   Summary restore(const Folder& folder) const { return restore_backup(parts, writer, folder, {}); }
+
+  HttpResult post(const std::string& target) const {
+    return HttpClient({.token = token})
+        .send({.to = server.address(),
+               .method = "POST",
+               .target = target,
+               .timeout = std::chrono::minutes(3)});
+  }
 
   // It writes all its files, but no head.
   void fail_to_back_up(const Folder& folder) {
@@ -194,6 +203,34 @@ TEST_F(Backups, ALostResultThatTheBackupHasWithOtherBitsIsNamed) {
   EXPECT_EQ(first_.restore(folder_).left_out, 1);
 }
 
+TEST_F(Backups, EveryRestoreNamesAJobWhoseResultIsNeitherHereNorInTheBackup) {
+  const JobId job = first_.finish_job();
+  const BlobRecord lost{digest(bytes_of(job.value)), job.value.size()};
+  Item item{read_snapshots(first_.ledger, std::vector{archive::subject_of(job)}).at(0)};
+  item.snapshot.entries[job_keys::result_blob(job)] = encode(lost);
+  item.lost = {lost.digest};
+  const Claim claim(folder_);
+  Head head{own_version().format};
+  head.volumes = {folder_.write_records({}, encode(Volume{item}))};
+  claim.commit(folder_.draft_head(head));
+  for (int tries = 0; tries < 2; ++tries) {
+    const Summary summary = second_.restore(folder_);
+    EXPECT_EQ(summary.lost_files, 1);
+    EXPECT_THAT(summary.warnings(), testing::ElementsAre(testing::HasSubstr(job.value)));
+  }
+}
+
+TEST_F(Backups, AReopeningIsConfirmedOnlyOnceItIsArchived) {
+  write_backup(first_.parts, folder_, {.closes = true}, {});
+  for (const LiveNode& node : read_live_nodes(first_.ledger)) {
+    if (node.profile.id != first_.self.profile.id) first_.ledger.revoke_lease(node.lease);
+  }
+  EXPECT_THAT(first_.post("/v1/reopen").body, testing::HasSubstr("not yet archived"));
+  for (const Peer& peer : first_.stores.peers()) first_.join(peer.id, peer.address);
+  EXPECT_EQ(first_.post("/v1/reopen").status, 200);
+  EXPECT_FALSE(first_.ledger.get(archive::kDue + archive::Subject(archive::kClosure)));
+}
+
 TEST_F(Backups, TwoJobsThatHaveHadOneKeyAreRestoredAgainAndAgain) {
   const JobId earlier = first_.finish_job("key");
   const Entry key_of_job = first_.ledger.get(job_keys::idempotency_of(earlier)).value();
@@ -213,12 +250,8 @@ TEST_F(Backups, ARestoreThatARecoveryHasOvertakenIsNotConfirmed) {
   second_.ledger.before_writing(job_keys::record(job), [&] {
     second_.ledger.commit({.puts = {{kRosterKey, encode(Roster{.era = 1})}}});
   });
-  HttpClient client({.token = second_.token});
-  const HttpCall call{.to = second_.server.address(),
-                      .method = "POST",
-                      .target = "/v1/restore?folder=" + url_escape(folder_.path().string()),
-                      .timeout = std::chrono::minutes(3)};
-  EXPECT_THAT(client.send(call).body, testing::HasSubstr("was recovered"));
+  EXPECT_THAT(second_.post("/v1/restore?folder=" + url_escape(folder_.path().string())).body,
+              testing::HasSubstr("was recovered"));
 }
 
 }  // namespace

@@ -50,6 +50,13 @@ void try_to_archive_closure(const archive::Writer& archive, const std::stop_toke
   spdlog::warn("the cluster's closure is not yet archived: {}", error.what());
 }
 
+// Until then a recovery would close the cluster again.
+void archive_reopening(const archive::Writer& archive, const std::stop_token& stop) try {
+  archive.secure(archive::kClosure, stop);
+} catch (const Unavailable& error) {
+  throw Unavailable("the cluster is open, but that is not yet archived: {}", error.what());
+}
+
 }  // namespace
 
 Service::Service(const NodeParts& parts, const archive::Writer& archive) : parts_(parts) {
@@ -78,7 +85,7 @@ Service::Service(const NodeParts& parts, const archive::Writer& archive) : parts
     return [&parts, &archive,
             call = header_or_empty(request, "harrow-call")](const std::stop_token& stop) {
       reopen(parts.ledger, call, stop);
-      try_to_archive_closure(archive, stop);
+      archive_reopening(archive, stop);
       return json_response(nlohmann::json::object());
     };
   });
@@ -92,6 +99,9 @@ Service::Service(const NodeParts& parts, const archive::Writer& archive) : parts
     });
   };
   serve_deferred<Errand>(parts.server, Lane::kQuick, take);
+  serve<AskWhatIsUnrecovered>(parts.server, Lane::kSlow, [this](const AskWhatIsUnrecovered&) {
+    return describe_unrecovered(parts_.ledger);
+  });
 }
 
 void Service::add_route(const std::string& name,

@@ -5,7 +5,6 @@
 #include "base/rest.h"
 #include "base/version.h"
 #include "ledger/archive/closure.h"
-#include "ledger/archive/counts.h"
 #include "ledger/durable_ledger.h"
 #include "ledger/entries.h"
 #include "ledger/format_key.h"
@@ -45,7 +44,8 @@ class Writer {
     require_no_loss();
     const Claim claim(folder_);
     discard_leftovers(claim);
-    await_saves(options_.time_to_save);
+    // A closed cluster commits no save.
+    if (!parts_.ledger.get(kClosedKey)) await_saves(options_.time_to_save);
     // Under the turn's lease, it ends with a backup that fails. An earlier backup's closure stays.
     if (options_.closes) {
       if (!parts_.ledger.get(kClosedKey)) turn_.commit({.puts = {{kClosedKey, "", turn_.lease()}}});
@@ -140,9 +140,7 @@ class Writer {
 
   // That may be on the disks of nodes which have been off since a recovery.
   void note_what_the_ledger_lacks() {
-    const auto expected =
-        decode_entry<std::vector<archive::Counts>>(parts_.ledger.get(archive::kExpectedKey));
-    if (expected) summary_.unrecovered = archive::describe_missing(parts_.ledger, *expected);
+    summary_.unrecovered = describe_unrecovered(parts_.ledger);
     summary_.lost_files += options_.closes && !summary_.unrecovered.empty();
   }
 
