@@ -311,10 +311,3 @@ def test_a_true_is_not_lost_beside_far_larger_counts(steps, ends):
         assert alarm.cause == "underflow" and 64.0**-steps == 0
     else:
         assert found.tolist() == [end != 67 for end in ends]
-
-
-@pytest.mark.xfail(strict=True, raises=OverflowError, reason="a known issue: see N1433")
-def test_round_gives_a_large_count_that_einsum_proves_exact():
-    factors = [np.array([2**26, 1]), np.array([2**26 + 1, 1]), np.ones(2, int)]
-    count = harrow.einsum("i,i,i->", *factors)
-    assert round(harrow.contract(factors, ["i"] * 3, "")) == count

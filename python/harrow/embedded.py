@@ -18,6 +18,7 @@ import numpy as np
 
 from . import command, library
 from .client.client import Client
+from .counts import Counting, may_be_exact_count
 from .environments import element_type, read_environments
 from .errors import Inexact, Refused
 from .network import Labels, Network, as_network, as_structure, is_from_quimb
@@ -193,11 +194,13 @@ def _run(
     options = engine_options(network.structure, optimize, options, len(network.factors))
     summary, content = _run_here(network, options)
     if network.structure.sample_index:
-        return read_samples(summary, content.tobytes(), network.structure)
+        return read_samples(summary, content.tobytes(), network.structure, Counting.of(network))
     if options.get("environments"):
         return read_environments(summary, content.tobytes(), network.structure)
     mantissa = content.view(element_type(summary))[: math.prod(summary["shape"])]
-    return checked_result(summary, mantissa.reshape(summary["shape"]), network.structure.output)
+    result = checked_result(summary, mantissa.reshape(summary["shape"]), network.structure.output)
+    counting = Counting.of(network) if may_be_exact_count(result) else None
+    return counting.proved(result) if counting else result
 
 
 def _run_here(network: Network, options: dict[str, Any]) -> tuple[Any, np.ndarray]:

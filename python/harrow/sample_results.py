@@ -9,6 +9,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from .counts import Counting
 from .environments import as_given, element_type
 from .errors import Inexact
 from .network import Structure
@@ -36,6 +37,7 @@ class Results(Sequence[Result]):
     _axes: list[int]  # Of a sample's result: those that run over such problems.
     _structure: Structure | None
     stats: Stats  #: Of the whole job.
+    _counting: Counting | None = None
 
     def __len__(self) -> int:
         return len(self._records)
@@ -111,9 +113,8 @@ class Results(Sequence[Result]):
         if self._axes:
             assurance = ASSURANCES_WEAKEST_FIRST[record["assurance"].min()]
             whole = of_problems(_entries(record, self._axes), assurance, labels)
-            return replace(
-                whole, stats=Stats(self.stats, runs=int(record["runs"].max()))
-            )._guarded()
+            stats = Stats(self.stats, runs=int(record["runs"].max()))
+            return self._proved(replace(whole, stats=stats)._guarded())
 
         level, cause, _, runs, value, *environments = record.item()
         assurance = ASSURANCES_WEAKEST_FIRST[level]
@@ -123,7 +124,10 @@ class Results(Sequence[Result]):
             result = replace(result, environments=as_given(outputs, self._structure))
         if cause:
             raise Inexact(result, _CAUSES[cause], _reason(f"{name} has", _CAUSES[cause]))
-        return result
+        return self._proved(result)
+
+    def _proved(self, result: Result) -> Result:
+        return self._counting.proved(result) if self._counting else result
 
 
 def no_results(shape: Sequence[Any]) -> Results:
@@ -132,7 +136,10 @@ def no_results(shape: Sequence[Any]) -> Results:
 
 
 def read_samples(
-    summary: dict[str, Any], content: Any, structure: Structure | None
+    summary: dict[str, Any],
+    content: Any,
+    structure: Structure | None,
+    counting: Counting | None = None,
 ) -> Results | Result:
     """One Result if all the samples' indices are axes of the output."""
     words = np.frombuffer(content, "<i8")
@@ -141,7 +148,7 @@ def read_samples(
         shapes.append([next(table) for _ in range(axes)])
     shape, axes = summary["samples"]["shape"], summary["samples"]["axes"]
     records = np.frombuffer(content, _record_type(element_type(summary), shapes), math.prod(shape))
-    results = Results(records.reshape(shape), axes, structure, Stats(summary["stats"]))
+    results = Results(records.reshape(shape), axes, structure, Stats(summary["stats"]), counting)
     return results._result_of(results._records, "") if len(axes) == len(shape) else results
 
 

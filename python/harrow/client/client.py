@@ -20,6 +20,7 @@ from urllib.parse import quote
 
 import httpx
 
+from ..counts import Counting
 from ..errors import HarrowError, NotFound, Refused
 from ..network import Labels, as_network
 from ..options import SUBMIT_OPTIONS, check_keywords, engine_options, options_json
@@ -148,7 +149,14 @@ class Client:
                 raise
         if warning := job["plan"]["warning"]:
             warnings.warn(f"job {job['id']}: {warning}", stacklevel=2)
-        return Job(self._connection, job["id"], job["name"], network.structure, job["result"])
+        return Job(
+            self._connection,
+            job["id"],
+            job["name"],
+            network.structure,
+            job["result"],
+            Counting.of(network),
+        )
 
     def submit_many(
         self,
