@@ -483,3 +483,22 @@ def test_the_phase_of_a_complex_exponent_is_not_dropped():
         harrow.contract(state)
     with pytest.raises(harrow.Refused, match="exponent"):
         harrow.amplitude(qtn.Circuit(psi0=state), "000")
+
+
+def test_the_refusal_of_a_box_gives_advice_that_works():
+    circuit = QuantumCircuit(1)
+    with circuit.box():
+        circuit.x(0)
+    with pytest.raises(harrow.Refused, match="`compose` its `body`"):
+        harrow.amplitude(circuit, "1")
+    assert harrow.amplitude(QuantumCircuit(1).compose(circuit[0].operation.body), "1").value == 1
+
+
+def test_so_does_that_of_a_sparse_observable():
+    circuit, observable = QuantumCircuit(2), SparseObservable("Z1")
+    circuit.x(0)
+    for terms in observable, {(0, 1): observable}:
+        with pytest.raises(harrow.Refused, match="from_sparse_observable"):
+            harrow.expectations(circuit, terms)
+    paulis = SparsePauliOp.from_sparse_observable(observable)
+    assert complex(harrow.expectations(circuit, paulis)) == pytest.approx(1)

@@ -137,6 +137,14 @@ def test_so_is_one_that_the_rounded_angles_of_many_gates_allow():
         found[1]
 
 
+@pytest.mark.xfail(strict=True, raises=harrow.Inexact, reason="a known issue: see N1622")
+def test_and_one_that_a_rougher_synthesis_allows():
+    circuit = qtn.Circuit(1, gate_contract=False)
+    for angle in (0.7, 0.4, -1.1) * 100:
+        circuit.ry(angle + 2**-49, 0)
+    assert harrow.amplitudes(circuit, ["0", "1"]).value == pytest.approx([1, 0], abs=1e-12)
+
+
 @pytest.mark.parametrize("left", [0, 1e-10])
 def test_a_zero_does_not_excuse_a_smaller_problem_that_is_no_zero(where, left):
     a, b = np.random.default_rng(0).normal(size=(2, 3, 6))

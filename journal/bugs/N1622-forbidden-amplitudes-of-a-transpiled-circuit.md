@@ -17,7 +17,7 @@ So a batch still needs an `atol` if the transpiler's synthesis has left more: on
 
 ## Test
 
-`test_so_is_one_that_the_rounded_angles_of_many_gates_allow`.
+`test_so_is_one_that_the_rounded_angles_of_many_gates_allow`. `test_and_one_that_a_rougher_synthesis_allows` shows what is left, and is expected to fail.
 
 ## Cost
 

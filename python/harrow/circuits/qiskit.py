@@ -213,6 +213,10 @@ def _is_reversed(gate: Any) -> bool:
 
 
 def _not_a_gate(gate: Any) -> Refused:
+    if isinstance(gate, getattr(qiskit, "BoxOp", ())):
+        return Refused(
+            "Harrow does not read a 'box'; `compose` its `body` into the circuit instead"
+        )
     return Refused(f"'{gate.name}' is not a gate, so it has no amplitudes")
 
 

@@ -68,6 +68,7 @@ def read_terms(
     terms: Any, dimensions: Dimensions, symmetric: SymmetricState | None = None
 ) -> tuple[list[Term], Array | None]:
     """With their coefficients if they are a Pauli sum, whose total is wanted."""
+    _refuse_sparse_observable(terms)
     if isinstance(getattr(terms, "terms", None), Mapping):  # One of quimb's local Hamiltonians.
         terms = terms.terms
     if (strings := _pauli_sum(terms)) is not None:
@@ -86,6 +87,7 @@ def read_terms(
 
 def read_matrix(operator: Any, dimension: int, what: str) -> Array:
     """From a dense or a sparse array, or the letter of a Pauli matrix."""
+    _refuse_sparse_observable(operator)
     if isinstance(operator, str):
         if operator.upper() not in PAULIS:
             raise Refused(f"{what} has {operator!r:.20}, but Pauli matrices are I, X, Y and Z")
@@ -183,6 +185,14 @@ def _is_product(operator: Any, sites: Sites) -> bool:
     if isinstance(operator, list | tuple) and len(operator) == len(sites):
         return all(isinstance(one, str) or np.ndim(one) == 2 for one in operator)
     return isinstance(operator, str)
+
+
+def _refuse_sparse_observable(operator: Any) -> None:
+    if type(operator).__name__ == "SparseObservable":
+        raise Refused(
+            "Harrow does not read a SparseObservable; "
+            "give `SparsePauliOp.from_sparse_observable` of it"
+        )
 
 
 def _from_qiskit(pauli: Any, coefficient: Any) -> tuple[str, Any]:
