@@ -135,6 +135,8 @@ void CheckpointCare::survey(const Manifest& manifest, Record& record, std::vecto
     if (urgent && worn && size >= kLeastCheckpointToHandOut &&
         watch.failed_rebuilds < schedule::kAttempts &&
         hand_out({0, manifest.id, rank, capture, misplaced}, states[rank], missing, *live)) {
+      // A shard may be rebuilt on the node that lost it, and then there is nothing to commit.
+      record.mended |= missing > 0;
       continue;
     }
     if (urgent || watch.due <= Clock::now()) {

@@ -306,6 +306,17 @@ TEST_F(CareOfLargeCheckpoints, OneThatMustNarrowLeavesNoOldShards) {
   }
 }
 
+// The manifest need not change for it.
+TEST_F(CareOfLargeCheckpoints, ARebuildOntoTheWipedHolderItselfIsReported) {
+  commit(save_large({0}));
+  for (const std::size_t node : {4, 5, 6, 7}) kill(node);
+  nodes_[3].wipe();
+  LiveNodes four(ledger_);
+  const CheckpointCare care(parts_, four);
+  EXPECT_TRUE(eventually([&] { return logged("is protected again"); }));
+  EXPECT_TRUE(is_whole(0));
+}
+
 TEST_F(CareOfLargeCheckpoints, DamageIsMendedInEveryCapture) {
   commit(save_large({1, 2, 4}));
   nodes_[3].corrupt();
