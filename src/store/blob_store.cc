@@ -39,6 +39,16 @@ struct LookForCopies {
   std::vector<std::pair<Blob, bool>> blobs;  // Each with whether its scrub is due.
 };
 
+// Has the effect of an upload on a node that has a good copy already, and fails on any other.
+struct KeepCopy {
+  static constexpr char kName[] = "keep-copy";
+  using Reply = Done;
+
+  NodeId node;
+  Blob blob;
+  bool is_result = false;
+};
+
 std::optional<Digest> digest_if_readable(const File& file) {
   try {
     return digest_of(file);
@@ -118,6 +128,11 @@ std::vector<NodeId> BlobStore::make_copies(const Blob& blob, BlobKind kind, cons
   store::SpreadTask task{kBlobCopies, with_votes(store::in_random_order(live, confirmed)), request,
                          store::kBlobPatience + usually, store::kGiveUpAfter + at_most};
   task.is_in_archive = is_in_archive(blob.job);
+  // What fills its disk may be the copy that an earlier attempt has left.
+  task.after_refusal = [&](const Peer& peer) {
+    return make_call(peer.address, KeepCopy{peer.id, blob, kind == BlobKind::kResult},
+                     store::kLongestTransfer);
+  };
   if (all_live) task.all_candidates = [&] { return with_votes(all_live()); };
   store::SpreadResult result = store::spread(client_, task, stop);
   if (result.holders.empty()) {
@@ -194,6 +209,12 @@ void BlobStore::add_routes(HttpServer& server) {
   serve<store::ConfirmBlob>(server, Lane::kDisk, [this](const store::ConfirmBlob& request) {
     store::check_addressee(request.node, self_.id);
     return confirm(request.blob);
+  });
+  serve<KeepCopy>(server, Lane::kDisk, [this](const KeepCopy& request) {
+    store::check_addressee(request.node, self_.id);
+    if (!confirm(request.blob)) throw Unavailable("it has no good copy");
+    if (request.is_result) note_result(request.blob.job);
+    return Done{};
   });
   serve<LookForCopies>(server, Lane::kDisk, [this](const LookForCopies& request) {
     store::check_addressee(request.node, self_.id);

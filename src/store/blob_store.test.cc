@@ -82,16 +82,13 @@ TEST(Blobs, PutFailsWithTheReasonRatherThanSettleForTwo) {
   EXPECT_THAT([&] { put(nodes); }, testing::ThrowsMessage<Unavailable>(HasSubstr("no room")));
 }
 
-TEST(Blobs, ButANodeWithRoomForOneCopyRefusesTheOneThatItHas) {
+TEST(Blobs, ANodeWithRoomForOneCopyCountsByTheOneThatItHasIfThatIsGood) {
   LocalStores nodes(2);
   nodes.add("host", 3 * MiB / 2);
-  put(nodes);
-  try {
-    put(nodes);
-  } catch (const Unavailable& error) {
-    GTEST_SKIP() << "a known issue, N1722: " << error.what();
-  }
-  FAIL() << "N1722 is fixed, so make this a plain test";
+  const StoredBlob first = put(nodes);
+  EXPECT_THAT(put(nodes).holders, testing::UnorderedElementsAreArray(first.holders));
+  nodes[2].corrupt();
+  EXPECT_THAT([&] { put(nodes); }, testing::ThrowsMessage<Unavailable>(HasSubstr("no room")));
 }
 
 TEST(Blobs, ANodeAtAnothersAddressDoesNotCountAsIt) {

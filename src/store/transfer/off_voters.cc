@@ -48,8 +48,9 @@ std::vector<NodeId> with_one_off_voters(HttpClient& client, const SpreadTask& ta
     std::erase_if(outsiders, [&](const Peer& peer) { return !done.failed.contains(peer.id); });
   }
   const auto request = [&](std::size_t, const Peer& peer) { return beyond_budget(peer); };
-  const SpreadResult further =
-      spread(client, {1, outsiders, request, task.patience, task.give_up_after}, std::move(stop));
+  SpreadTask last_resort{1, outsiders, request, task.patience, task.give_up_after};
+  last_resort.after_refusal = task.after_refusal;
+  const SpreadResult further = spread(client, last_resort, std::move(stop));
   if (!further.holders.empty()) return with_newcomer(done.holders, further.holders.front(), all);
   if (!is_needed) return done.holders;
   throw Unavailable(

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 #include <random>
 #include <ranges>
 
@@ -109,8 +110,13 @@ class Spreader {
   void start(Part& part, Candidate candidate) {
     std::optional<HttpCall> call = task_.request(&part - parts_.data(), peer(candidate));
     if (!call) return award(part, candidate);
-    call->timeout = kLongestTransfer;
-    batch_.start(candidate, std::move(*call));
+    refusals_.erase(candidate);
+    send(part, candidate, std::move(*call));
+  }
+
+  void send(Part& part, Candidate candidate, HttpCall call) {
+    call.timeout = kLongestTransfer;
+    batch_.start(candidate, std::move(call));
     part.trying.push_back(candidate);
   }
 
@@ -128,7 +134,12 @@ class Spreader {
     for (Part& part : parts_) {
       if (std::erase(part.trying, finished.tag) == 0) continue;
       if (finished.result.ok()) return award(part, finished.tag);
-      note_failure(finished.tag, finished.result.error_message());
+      const auto [refusal, is_first] =
+          refusals_.try_emplace(finished.tag, finished.result.error_message());
+      if (is_first && task_.after_refusal && !finished.result.failure) {
+        return send(part, finished.tag, task_.after_refusal(peer(finished.tag)));
+      }
+      note_failure(finished.tag, refusal->second);
     }
   }
 
@@ -182,6 +193,7 @@ class Spreader {
   Absences absences_;
   std::vector<Part> parts_;
   std::vector<Candidate> unused_;
+  std::map<Candidate, std::string> refusals_;  // Why each did not take its part.
   std::vector<const Peer*> silent_;  // Each has been given a rival.
   const Clock::time_point began_ = Clock::now();
   std::size_t awarded_ = 0;

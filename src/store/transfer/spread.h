@@ -24,6 +24,8 @@ struct SpreadTask {
   // try.
   std::function<std::vector<Peer>()> all_candidates = {};
   bool is_in_archive = false;
+  // For a node that has refused its part: a request that succeeds if it holds the part anyway.
+  std::function<HttpCall(const Peer& peer)> after_refusal = {};
 };
 
 struct SpreadResult {
