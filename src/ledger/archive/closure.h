@@ -1,5 +1,5 @@
 // Whether the cluster is closed (docs/backup.md) is a subject of the archive, so that a recovery
-// neither opens it nor closes it. Its stage counts the changes, and is odd while it is closed.
+// neither opens it nor closes it. Its stage grows with each change, and is odd while closed.
 // Only a cluster of format 8 has it, and no backup does.
 #pragma once
 
@@ -7,6 +7,7 @@
 
 namespace harrow::archive {
 
+inline constexpr std::uint32_t kFirstFormatThatCloses = 8;
 inline constexpr char kClosure[] = "closure/";
 inline constexpr char kClosureStageKey[] = "backup/closure-stage";
 

@@ -2,9 +2,12 @@
 
 #include <gtest/gtest.h>
 
+#include "base/version.h"
 #include "ledger/durable_ledger.h"
+#include "ledger/format_key.h"
 #include "ledger/jobs/lifecycle.h"
 #include "ledger/memory_ledger.h"
+#include "ledger/roster.h"
 
 namespace harrow::archive {
 namespace {
@@ -29,6 +32,19 @@ TEST(Closure, ItsLatestChangeComesBackFromTheArchive) {
   put_back(recovered, snapshot_of(kClosure));
   put_back(recovered, closed);
   EXPECT_FALSE(recovered.get(kClosedKey));
+}
+
+TEST(Closure, NoChangeThatARecoveryHasMissedUndoesALaterOne) {
+  for (const bool closed : {false, true}) {
+    MemoryLedger lost, recovered;
+    for (const bool each : {true, false, !closed})
+      lost.commit_or_throw(changing_closure(lost, each));
+    recovered.commit_or_throw(
+        {.puts = {{kFormatKey, encode(own_version())}, {kRosterKey, encode(Roster{.era = 1})}}});
+    recovered.commit_or_throw(changing_closure(recovered, closed));
+    put_back(recovered, read_standings(lost, {kClosure}).front().snapshot);
+    EXPECT_EQ(recovered.get(kClosedKey).has_value(), closed);
+  }
 }
 
 }  // namespace

@@ -27,7 +27,6 @@ using archive::Snapshot;
 using schedule::Manifest;
 using schedule::SaveRequest;
 
-constexpr std::uint32_t kFirstFormatThatCloses = 8;
 constexpr std::size_t kSubjectsPerPage = 2 * archive::kSubjectsPerRead;
 
 class Writer {
@@ -37,7 +36,7 @@ class Writer {
       : parts_(parts), folder_(folder), options_(options), stop_(stop), turn_(parts.ledger, stop) {}
 
   Summary write() {
-    if (options_.closes && head_.format < kFirstFormatThatCloses) {
+    if (options_.closes && head_.format < archive::kFirstFormatThatCloses) {
       throw Refused("some nodes are too old to heed --close; finish the upgrade first");
     }
     std::ranges::copy(replaced_.volumes, std::back_inserter(earlier_volumes_));
