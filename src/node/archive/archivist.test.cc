@@ -431,6 +431,15 @@ TEST_F(Archive, ThePledgeOfARecoveredLogStillBinds) {
   EXPECT_THROW(writer_.secure(subject_of(finish_job())), Unavailable);
 }
 
+// A known issue: a second recovery that hears those three takes the old pledge for the last.
+TEST_F(Archive, ButALedgerThatWasRebuiltWithNoLogGoesOnWithoutItsTrustees) {
+  settle();
+  lose_nodes({5, 6, 7});
+  ledger_.commit({.deletes = {kPledgeKey}});
+  const Subject subject = subject_of(finish_job());
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(writer_.secure(subject), Unavailable), "nothing");
+}
+
 TEST_F(Archive, ANoteOutlastsTheStoreAndADamagedOneGivesNoTestimony) {
   settle();
   ASSERT_TRUE(comes_to_note(7, 1));
