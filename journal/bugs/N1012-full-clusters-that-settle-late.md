@@ -30,4 +30,4 @@ A job for which only a node with a slow link is left waits for its turn, where i
 
 ## Tests
 
-`Simulation.FullClustersSettleThoughBlameFallsOnSoundNodes` has the nine seeds. `Simulation.SomeFullClustersDoNotYetSettleInTime` is skipped for as long as one of the other four fails.
+`Simulation.FullClustersSettleThoughBlameFallsOnSoundNodes` has the nine seeds. `Simulation.ButSomeFullClustersSettleLate` expects each of the other four to fail.

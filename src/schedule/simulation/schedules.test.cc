@@ -97,11 +97,13 @@ TEST_F(Simulation, FullClustersSettleThoughBlameFallsOnSoundNodes) {
     EXPECT_NO_THROW(run_full_cluster_with_lasting_faults(seed)) << seed;
 }
 
-TEST_F(Simulation, SomeFullClustersDoNotYetSettleInTime) try {
-  for (const std::uint64_t seed : {969, 1554, 2719, 3466})
-    run_full_cluster_with_lasting_faults(seed);
-} catch (const Bug& late) {
-  GTEST_SKIP() << "a known issue, N1012: " << late.what();
+// Expected to fail: see journal/bugs/N1012-full-clusters-that-settle-late.md.
+TEST_F(Simulation, ButSomeFullClustersSettleLate) {
+  for (const std::uint64_t seed : {969, 1554, 2719, 3466}) {
+    EXPECT_THAT([seed] { run_full_cluster_with_lasting_faults(seed); },
+                testing::ThrowsMessage<Bug>(HasSubstr("takes turns")))
+        << seed;
+  }
 }
 
 TEST_F(Simulation, AJobThatFitsAndWhoseTurnItIsAdvancesWithinAMinute) {
