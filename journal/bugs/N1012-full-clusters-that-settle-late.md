@@ -22,6 +22,8 @@ The trial fails, and a third job that was waiting gets the freed nodes until the
 
 [N1460](N1460-a-suspect-kept-a-job-from-its-turn.md) needs those trials, since nothing else shows that a fault has passed. A cure would need a test of a suspect that takes no sound nodes.
 
+In seeds 2719 and 3466, a job tries both bad nodes about every 45 s. It takes sound nodes from another job only after five minutes, probably when its own suspicions lapse.
+
 For seed 430 it did not help to stop counting a lost coordinator as a failure of a job on trial.
 
 ## Cost

@@ -44,3 +44,4 @@ Slicing in the planner was only reasoned about: it multiplies the work of a chai
 With five nodes on one hardware thread, at a load of 60, that product still went 17 and 21 s unsaved, where 16 are allowed. The stages are no longer the cause: each save of 1.7 GB took 13 to 17 s, and the next began within a second.
 Two thirds of those bytes are the operands, which do not change. Only checkpoints that refer to an earlier one's shards would spare them, and the first would still take 15 s. That was not built.
 A later run, on a core that it shared with other tests at a load of 50 to 85, went 11 s unsaved.
+Another, at a load of 14, went 15 s unsaved.

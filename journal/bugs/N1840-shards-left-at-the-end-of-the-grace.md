@@ -1,0 +1,16 @@
+# N1840. A leaving node still held a checkpoint's shard when its grace ended (open)
+
+Found by the soak, with seed 184001, in *rolling_upgrade*. Seven nodes shared three cores, at a host's load of 39.
+
+## How it showed
+
+The first node to get SIGTERM exited with 3 after 25 s, and logged `shards of checkpoints on it: 1`. It had handed over everything else. The other six exited with 0, after 11 to 22 s.
+That was the only violation in 26 faults and 315 jobs, so no job, result or answer was lost.
+
+## Cause
+
+Not found. The other nodes' times suggest that repair was only too slow on these cores, but a shard that repair passes over has not been ruled out. No fix has been tried.
+
+## Test
+
+Only the soak's `nodes_stop_cleanly`. It was seen once.
