@@ -365,6 +365,7 @@ paths:
                 required: [node, time, user, administrator]
                 properties:
                   node: {type: string}
+                  format: {type: integer, description: Of its release. A node of format 7 gives none.}
                   time: {type: number, description: By its clock.}
                   user: {type: string}
                   administrator: {type: boolean}

@@ -21,7 +21,7 @@ from urllib.parse import quote
 import httpx
 
 from ..counts import Counting
-from ..errors import HarrowError, NotFound, Refused
+from ..errors import HarrowError, NotFound, Refused, Unavailable
 from ..network import Labels, as_network
 from ..options import SUBMIT_OPTIONS, check_keywords, engine_options, options_json
 from ..parts import name_of_part
@@ -31,6 +31,7 @@ from ..samples import as_samples, count_samples, sweep_as_samples
 from .connection import Connection, when_there_is_room
 from .job import Job
 from .transport import PerProcess
+from .upgrade import Upgrade
 
 DEFAULT_PORT = 7411
 # Long enough for a cluster to get over the loss of two voters several times.
@@ -60,7 +61,7 @@ class Client:
         ca_file: str | Path | None = None,
     ):
         self._connection = Connection(addresses, token, patience, ca_file)
-        self._older_nodes: set[str] = set()  # During an upgrade. They may plan a job wrongly.
+        self._upgrade = Upgrade(self._connection)
         self._pinned = pinned
         # Packing gives up the interpreter's lock several times a tensor. Threads that pack at
         # once spend most of their time passing it around, and all finish late.
@@ -258,12 +259,7 @@ class Client:
     def _learn_from(self, listing: dict[str, Any]) -> None:
         self._connection.keep_to(listing.get("cluster"))
         self._connection.learn({node["address"]: node["alive"] for node in listing["nodes"]})
-        # A node of format 7 lists no formats.
-        if live := [node for node in listing["nodes"] if node["alive"] and "format" in node]:
-            newest = max(node["format"] for node in live)
-            self._older_nodes = {
-                node["address"] for node in listing["nodes"] if node["format"] < newest
-            }
+        self._upgrade.learn(listing["nodes"])
 
     def _jobs_and_parts(self, **filters: Any) -> list[Any]:
         jobs = list(self._list_jobs(**filters))
@@ -321,7 +317,16 @@ class Client:
             )
 
         with planning_notice() as sent:
-            return dict(self._connection.on_any_node(attempt, last=self._older_nodes).json())
+            try:
+                among = self._upgrade.addresses_for_submission
+                return dict(self._connection.on_any_node(attempt, among=among).json())
+            except Unavailable as error:
+                if not self._upgrade.is_under_way():
+                    raise
+                raise Unavailable(
+                    f"{error}; during an upgrade only upgraded nodes get submissions, so start "
+                    "those, or upgrade another"
+                ) from None
 
 
 def connect(

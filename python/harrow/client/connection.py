@@ -16,7 +16,7 @@ import sys
 import threading
 import time
 import uuid
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Iterator
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -48,6 +48,8 @@ PROBE_SECONDS = 2
 LONG_ATTEMPTS = 3
 # Of several addresses that we are given, so many are first asked which cluster they are of.
 NODES_ASKED_FOR_THEIR_CLUSTER = 7
+# A question to all nodes takes so many threads.
+NODES_ASKED_AT_ONCE = 16
 
 # Every node declines a request for this cluster, even without the ledger, and names its own.
 _UNDECIDED = "none"
@@ -172,11 +174,11 @@ class Connection:
         attempt: Callable[[str, float], Answer],
         patience: float | None = None,
         habit: Habit | None = None,
-        last: Collection[str] = (),
+        among: Callable[[], Collection[str]] = tuple,
     ) -> Answer:
         """Calls `attempt(address, timeout)` until it does not raise Unavailable.
 
-        The addresses in `last` are tried only while all others have failed lately.
+        Each attempt goes to one of the addresses that `among` then gives, if we know any of them.
 
         Patience runs from the first failure, since a submission may rightly have taken long before
         its node failed. For the same reason it stands still while a later node is at work. Only the
@@ -193,7 +195,8 @@ class Connection:
             attempts += 1
             if self._cluster == _UNDECIDED:
                 self._keep_to_cluster_of_most(timeout)
-            address = habit.address = self._choose(habit.address if attempts == 1 else None, last)
+            usual = habit.address if attempts == 1 else None
+            address = habit.address = self._choose(usual, among())
             began = time.monotonic()
             try:
                 return attempt(address, timeout)
@@ -244,10 +247,7 @@ class Connection:
 
         with contextlib.closing(transport):
             # Not an executor's thread: one that is still connecting must not delay our exit.
-            try:
-                threading.Thread(target=run, daemon=True).start()
-            except RuntimeError:  # No thread starts while Python is ending.
-                run()
+            _start(run)
             while not concurrent.futures.wait([future], PROBE_SECONDS).done:
                 moved_at = transport.moved_at()
                 if time.monotonic() - moved_at < PROBE_SECONDS / 2:
@@ -260,6 +260,35 @@ class Connection:
                     if not future.done() and transport.moved_at() == moved_at:
                         raise
             return future.result()
+
+    def ask_all(self, path: str, first: Collection[str]) -> Iterator[tuple[str, Any]]:
+        """Gives the address and the JSON of each node that answers soon, as they come."""
+        deadline = time.monotonic() + FIRST_TIMEOUT_SECONDS
+        with self._lock.get():
+            known = self._backoff_until
+            shuffled = _RANDOM.sample(list(known), len(known))
+            left = collections.deque(sorted(shuffled, key=lambda one: one not in first))
+        count = len(left)
+        replies: queue.SimpleQueue[tuple[str, Any]] = queue.SimpleQueue()
+
+        def ask() -> None:
+            with contextlib.suppress(IndexError):  # None is left.
+                while time.monotonic() < deadline:
+                    address, reply = left.popleft(), None
+                    with contextlib.suppress(Exception):  # Also that we were closed meanwhile.
+                        reply = self.send("GET", address, path, timeout=PROBE_SECONDS).json()
+                    replies.put((address, reply))
+
+        for _ in range(min(count, NODES_ASKED_AT_ONCE)):
+            _start(ask)
+        try:
+            with contextlib.suppress(queue.Empty):
+                for _ in range(count):
+                    address, reply = replies.get(timeout=max(deadline - time.monotonic(), 0))
+                    if reply is not None:
+                        yield address, reply
+        finally:
+            left.clear()
 
     def _keep_to_cluster_of_most(self, timeout: float) -> None:
         """One of the given hosts may have gone on to another. Undecided if none answers."""
@@ -277,10 +306,7 @@ class Connection:
             names.put(name)
 
         for address in asked:
-            try:
-                threading.Thread(target=ask, args=(address,), daemon=True).start()
-            except RuntimeError:  # No thread starts while Python is ending.
-                ask(address)
+            _start(ask, address)
         votes: collections.Counter[str] = collections.Counter()
         for _ in asked:
             if name := names.get():
@@ -310,17 +336,17 @@ class Connection:
         names_node = kind in (Unavailable, _Busy, HarrowError)
         raise kind(f"{address}: {sentence}" if names_node else sentence)
 
-    def _choose(self, usual: str | None, last: Collection[str]) -> str:
+    def _choose(self, usual: str | None, among: Collection[str]) -> str:
         """A node that has not failed lately, the usual one first; else the first to be let back."""
         now = time.monotonic()
         with self._lock.get():
             if usual and self._backoff_until[usual] <= now:
                 return usual
-            trusted = [address for address, until in self._backoff_until.items() if until <= now]
-            trusted = [address for address in trusted if address not in last] or trusted
-            if trusted:
+            known = self._backoff_until
+            allowed = [address for address in among if address in known] or list(known)
+            if trusted := [address for address in allowed if known[address] <= now]:
                 return _RANDOM.choice(self._on_sound_hosts(trusted, now))
-            return min(self._backoff_until, key=self._backoff_until.__getitem__)
+            return min(allowed, key=known.__getitem__)
 
     def _url_of(self, address: str) -> str:
         return address if "://" in address else f"{self._scheme}://{address}"
@@ -344,6 +370,13 @@ def when_there_is_room(submit: Callable[[], Answer]) -> Answer:
                 sys.stderr.write(f"harrow: waiting for room: {printable(str(lack))}\n")
         # A large upload rests for as long as it took.
         time.sleep(pause * _RANDOM.uniform(0.5, 1) + time.monotonic() - began)
+
+
+def _start(work: Callable[..., None], *arguments: Any) -> None:
+    try:
+        threading.Thread(target=work, args=arguments, daemon=True).start()
+    except RuntimeError:  # No thread starts while Python is ending.
+        work(*arguments)
 
 
 def _time_worked(error: Unavailable, duration: float, timeout: float) -> float:

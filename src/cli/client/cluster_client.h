@@ -21,8 +21,8 @@ class ClusterClient {
   // Throws Refused if `access` names no cluster.
   explicit ClusterClient(const ClusterAccess& access);
 
-  // Adds the cluster's other nodes to those that we were told of.
-  void discover_nodes();
+  // Adds the cluster's other nodes to those that we were told of. Returns the list of all.
+  nlohmann::json discover_nodes();
   // Again, if the list is old: nodes are replaced during a long wait.
   void rediscover_nodes();
 
@@ -33,6 +33,10 @@ class ClusterClient {
   // Corrupt. Throws Refused or HttpError for a node's verdict, and Unavailable when none gave one.
   HttpResult send(const std::function<HttpCall()>& make_call, Seconds work,
                   const std::function<void()>& check = {});
+
+  // Discovers the nodes, and sends `call` to those of the newest release alone, even if they fail.
+  // A node of format 7 can plan a job wrongly, and nothing shows that afterwards.
+  HttpResult submit(const HttpCall& call, Seconds work);
 
   // Whether a failed attempt at the last request may have been served all the same.
   bool may_have_been_served_before() const { return may_have_been_served_before_; }
@@ -45,6 +49,7 @@ class ClusterClient {
 
   std::string cluster_of_most();
   std::string cluster_of_a_new_node() const;
+  bool turn_to_node_that_tells_formats();
   Attempt send_while_alive(HttpCall call, Seconds longest_silence);
 
   const ClusterAccess access_;

@@ -88,5 +88,73 @@ TEST(ClusterClient, TriesAThirdNodeBeforeItReturnsToOneThatHasFallenSilent) {
   for (auto& answer : answers) EXPECT_EQ(answer.get(), 7);
 }
 
+// Node 0 is upgraded, unless the test says otherwise. A node answers with its number.
+class SubmitDuringUpgrade : public testing::Test {
+ protected:
+  SubmitDuringUpgrade() {
+    write_file_durably(folder_.path() / "token", token_);
+    for (int number = 0; number < 4; ++number) add_node(number);
+    for (HttpServer& server : servers_) server.start();
+  }
+
+  void add_node(int number) {
+    HttpServer& server = servers_.emplace_back(
+        HttpServerOptions{.address = {"127.0.0.1", 0},
+                          .cluster_secret = "secret",
+                          .authenticate = [](auto, auto&) { return std::optional(Caller{"ada"}); },
+                          .tokens_named = [this](auto) { return std::vector{token_}; }});
+    addresses_.push_back(server.address().text());
+    const auto is_upgraded = [this](int node) { return node == 0 && has_upgraded_node_; };
+    server.route({"GET", "/v1/health", Access::kUser}, [=](auto&) {
+      return HttpResponse{.body = is_upgraded(number) ? R"({"format": 8})" : "{}"};
+    });
+    server.route({"GET", "/v1/nodes", Access::kUser}, [=, this](auto&) {
+      nlohmann::json list;
+      for (int other = 0; const std::string& address : addresses_) {
+        list["nodes"].push_back({{"address", address}, {"alive", true}});
+        if (is_upgraded(number)) list["nodes"].back()["format"] = is_upgraded(other++) ? 8 : 7;
+      }
+      return HttpResponse{.body = list.dump()};
+    });
+    server.route({"GET", "/work", Access::kUser}, [=, this](auto&) {
+      if (number == 0 && failures_-- > 0) return HttpResponse::error(503, "not now");
+      return HttpResponse{.body = std::to_string(number)};
+    });
+  }
+
+  ClusterAccess through(int node, double patience = 600) const {
+    return {.addresses = {addresses_[node]},
+            .token_file = folder_.path() / "token",
+            .patience_seconds = patience};
+  }
+
+  const std::string token_ = std::string(64, 'a');
+  const HttpCall work_{.target = "/work"};
+  const TemporaryFolder folder_;
+  std::atomic<bool> has_upgraded_node_ = true;
+  std::atomic<int> failures_ = 0;  // Of node 0.
+  std::vector<std::string> addresses_;
+  std::list<HttpServer> servers_;
+};
+
+TEST_F(SubmitDuringUpgrade, FindsTheUpgradedNodeThroughAnOlderOne) {
+  EXPECT_EQ(ClusterClient(through(2)).submit(work_, {}).body, "0");
+}
+
+TEST_F(SubmitDuringUpgrade, WaitsForItThoughOtherRequestsMoveOn) {
+  ClusterClient client(through(0));
+  failures_ = 2;
+  EXPECT_EQ(client.submit(work_, {}).body, "0");
+  failures_ = 1'000'000;
+  EXPECT_NE(client.request("GET", "/work"), 0);
+  EXPECT_THROW(ClusterClient(through(0, 0.1)).submit(work_, {}), Unavailable);
+}
+
+TEST_F(SubmitDuringUpgrade, TakesAnyNodeBeforeTheFirstIsUpgraded) {
+  has_upgraded_node_ = false;
+  failures_ = 1'000'000;
+  EXPECT_NE(ClusterClient(through(0)).submit(work_, {}).body, "0");
+}
+
 }  // namespace
 }  // namespace harrow

@@ -228,10 +228,9 @@ ExitCode SubmitCommand::run() const {
                                   {"harrow-sha256", digest_of(file, options).hex()}},
                       .source = submission_body(options, file)};
   ClusterClient client(access);
-  client.discover_nodes();
   std::optional<PlanningNotice> notice(std::in_place);
   const Seconds work = kAcceptanceTime + Seconds(submission.plan.planning_seconds.value_or(0));
-  const json job = json::parse(client.send([&] { return call; }, work).body);
+  const json job = json::parse(client.submit(call, work).body);
   notice.reset();
   if (const json& warning = job.at("plan").at("warning"); !warning.is_null()) {
     fmt::print(stderr, "warning: {}\n", warning.get<std::string>());

@@ -5,6 +5,7 @@
 
 #include "base/hang_detection/watched_thread.h"
 #include "base/priority.h"
+#include "base/version.h"
 #include "ledger/cluster_stamp.h"
 #include "ledger/durable_ledger.h"
 #include "ledger/jobs/blobs.h"
@@ -510,6 +511,7 @@ void ClientApi::list_routes(const HttpRequest&, const Reply& reply) {
 
 void ClientApi::health(const HttpRequest& request, const Reply& reply) {
   const nlohmann::json health{{"node", ledger_service_.profile().id.value},
+                              {"format", own_version().format},
                               {"time", wall_now().count()},
                               {"user", request.caller.owner},
                               {"administrator", request.caller.administrator}};
