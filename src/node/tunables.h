@@ -66,7 +66,7 @@ inline constexpr Bytes kDiskPerRoomLeftByUnpacking = 4;
 // Planning that outgrows its memory borrows one part in so many more than it needs.
 inline constexpr Bytes kPlanningGrowthSteps = 4;
 // A longer search waits for a planner that others can spare. On a node that is kept from jobs for
-// it, it is cut to this.
+// it, or is the only upgraded one, it is cut to this.
 inline constexpr Seconds kBriefSearch{45};
 // A node takes no further upload of a user whose waiting ones hold one part in so many of its room.
 inline constexpr Bytes kDiskPerWaitingUploads = 16;

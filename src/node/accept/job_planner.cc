@@ -90,6 +90,11 @@ StoredPlan write_plan(const Plan& plan, const Path& file, JobRecord record,
 
 }  // namespace
 
+bool must_search_briefly(const schedule::PlanningTurn& turn,
+                         const std::optional<Releases>& releases) {
+  return turn.reserved || (releases && releases->upgraded.size() == 1 && !releases->older.empty());
+}
+
 JobPlanner::JobPlanner(const NodeConfig& config, const NodeParts& parts)
     : config_(config),
       parts_(parts),
@@ -105,12 +110,12 @@ PlannedJob JobPlanner::prepare(const Upload& upload, const Submission& submissio
                                    : take_measured_census(parts_, config_.id, stop);
   // A night's jobs may all arrive before the first has been planned.
   const double share = expected_share(count_unfinished_jobs(parts_.ledger) + upload.turn.others);
+  const bool is_cut_short =
+      is_long && must_search_briefly(upload.turn, read_releases(parts_.ledger));
   PlannedJob job;
   with_memory(upload, stop, [&](PlanningMemory& memory) {
     std::optional<Submission> brief;
-    if (is_long && upload.turn.reserved) {
-      brief.emplace(submission).plan.planning_seconds = kBriefSearch.count();
-    }
+    if (is_cut_short) brief.emplace(submission).plan.planning_seconds = kBriefSearch.count();
     job = prepare_in(memory, {id, upload, brief ? *brief : submission, folder, census, share});
   });
   return job;

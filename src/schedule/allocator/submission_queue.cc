@@ -139,24 +139,38 @@ bool SubmissionQueue::give_a_turn(Seconds now) {
   }
   const std::size_t quarter = divide_up(planners_.size(), kNodesPerKeptPlanner);
   const bool only_kept_are_free = !planning.empty() && free.size() <= quarter;
+  const std::vector<const Planner*> unkept = without_kept(free);
 
   std::optional<NodeId> to_recall;
   for (Entry* entry : waiting_in_order()) {
     const Ticket& ticket = entry->ticket;
     const bool has_another = !ticket.user.empty() && users_.at(ticket.user).planning > 0;
-    if (only_kept_are_free && (has_another || ticket.needs.long_search)) continue;
-    if (auto turn = turn_for(*entry, free, now)) {
+    const bool may_use_kept = !has_another && !ticket.needs.long_search;
+    if (only_kept_are_free && !may_use_kept) continue;
+    const std::vector<const Planner*>& allowed = may_use_kept ? free : unkept;
+    if (auto turn = turn_for(*entry, allowed, now)) {
       turn->long_search = ticket.needs.long_search;
       turn->others = entries_.size() - 1;
       begin(*entry, std::move(*turn), now);
       return true;
     }
     if (!to_recall && reserved < quarter && may_reserve(*entry, now)) {
-      to_recall = node_to_recall(*entry, free);
+      to_recall = node_to_recall(*entry, allowed);
     }
   }
   recalled_ = to_recall;
   return false;
+}
+
+// Leaves out the upgraded planners, if only the kept ones of them are free.
+std::vector<const SubmissionQueue::Planner*> SubmissionQueue::without_kept(
+    std::vector<const Planner*> free) const {
+  const std::size_t upgraded = std::ranges::count(planners_, newest_format_, &Planner::format);
+  const std::size_t left = std::ranges::count(free, newest_format_, &Planner::format);
+  if (left < upgraded && left <= divide_up(upgraded, kNodesPerKeptPlanner)) {
+    std::erase_if(free, [&](const Planner* one) { return one->format == newest_format_; });
+  }
+  return free;
 }
 
 std::optional<PlanningTurn> SubmissionQueue::turn_for(const Entry& entry,

@@ -5,6 +5,7 @@
 //   - A node plans one submission at a time. The node that holds the upload is the first choice.
 //   - None is planned by an older release than that of the node that holds it.
 //   - The last quarter of the planners is kept for brief searches of users who have no other.
+//     During an upgrade, so is the last quarter of the upgraded ones.
 //   - One that cannot be planned beside a gang gets an idle node, which is *reserved* for it. If
 //     none is idle, one is recalled from the job that can spare it best (wanted_nodes.h).
 //   - A user has one node reserved at a time, and then none for as long again.
@@ -55,6 +56,7 @@ class SubmissionQueue {
   std::vector<Entry*> waiting_in_order();
   void give_turns(Seconds now);
   bool give_a_turn(Seconds now);
+  std::vector<const Planner*> without_kept(std::vector<const Planner*> free) const;
   std::optional<PlanningTurn> turn_for(const Entry& entry, const std::vector<const Planner*>& free,
                                        Seconds now) const;
   bool may_reserve(const Entry& entry, Seconds now) const;
