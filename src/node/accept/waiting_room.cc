@@ -249,7 +249,10 @@ void WaitingRoom::start(Tag tag, const schedule::PlanningTurn& turn, HttpBatch& 
   submission.ticket.turn = submission.upload.turn =
       without_older_planner(turn, submission.ticket.needs);
   if (is_forwarded(submission)) {
-    return forwarded.start(tag, PlannerService::call_for(submission.upload));
+    // This copy may be served after another has made the job, and its deletion has freed the key.
+    Upload& upload = submission.upload;
+    if (!upload.idempotency_key.empty() && upload.call.empty()) upload.call = random_hex(16);
+    return forwarded.start(tag, PlannerService::call_for(upload));
   }
   planner_.plan(submission.upload, submission.abandoned, [this, tag](HttpResponse response) {
     const std::lock_guard lock(mutex_);
