@@ -226,18 +226,32 @@ def test_a_spin_that_some_sites_have_in_part_is_not_taken_for_a_smaller_one() ->
             harrow.sample(state, 1)
 
 
-def without_outer_charges(basis: list[int]) -> Any:
-    """Its bond allows only -1 and 1 on either site."""
-    state = chain("U1", [basis] * 2, [0, 0], [-1, 1], False)
+LOOK_LIKE_A_SMALL_SPIN = pytest.mark.parametrize(
+    "group, basis, left",
+    [("U1", SPIN, [-1, 1]), ("U1U1", HUBBARD, [UP, DOWN]), ("Z4", [0, 1, 2, 3], [1, 3])],
+    ids=["a larger spin", "two species of bosons", "a clock"],
+)
+
+
+def compressed_to(left: list[Any], group: str, basis: list[Any]) -> Any:
+    """Its bond allows only those charges on either site."""
+    charges = [BOTH, EMPTY] if group == "U1U1" else [0, 0]
+    state = chain(group, [basis] * 2, charges, left, False)
     state.compress()
     return state
 
 
-def test_a_spin_that_has_lost_its_outer_charges_equals_a_smaller_one_in_every_field() -> None:
-    for large, small in zip(*map(without_outer_charges, (SPIN, [-1, 1])), strict=True):
+@LOOK_LIKE_A_SMALL_SPIN
+def test_a_state_that_has_lost_charges_can_equal_a_small_spins_in_every_field(
+    group: str, basis: list[Any], left: list[Any]
+) -> None:
+    pruned, spins = (compressed_to(left, group, one) for one in (basis, left))
+    for large, small in zip(pruned, spins, strict=True):
         assert pickle.dumps(large.data) == pickle.dumps(small.data)
+    assert_numbered_in([left] * 2, spins)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="N1434: the arrays cannot show it")
-def test_a_spin_that_has_lost_its_outer_charges_keeps_its_numbers() -> None:
-    assert_numbered_in([SPIN] * 2, without_outer_charges(SPIN))
+@LOOK_LIKE_A_SMALL_SPIN
+def test_such_a_state_keeps_its_numbers(group: str, basis: list[Any], left: list[Any]) -> None:
+    assert_numbered_in([basis] * 2, compressed_to(left, group, basis))

@@ -26,21 +26,24 @@ Of the 1,500 new states, 600 were refused and now 88 are. Most of the 435 are pr
 
 ## What has no cure
 
-A function of the state cannot give two answers for equal arrays. The tests show two such pairs.
+A function of the state cannot give two answers for equal arrays. The tests show such pairs.
 
 - A pruned Hubbard state equals a Kondo state. Both are in use, so both are refused once a gate or `compress()` has touched them.
 - A spin 3/2 that has lost ±3 equals a spin 1/2, down to its pickled bytes. To refuse it would refuse every spin 1/2, so it keeps the numbers of `to_dense()`.
+- The same holds for two species of bosons that have only (0, 1) and (1, 0) left, and for a Z4 clock with only 1 and 3. Each has the bytes of a spin 1/2 that is written with those charges.
 
 ## Attempts that failed
 
 - An index's `linearmap` is cleared when a charge is dropped. But most new indices have none, and it is built again whenever it is read.
 - An unused charge on *any* bond, as the sign of a new array, renumbered 9 states: a truncation leaves such charges.
 - Equal bonds throughout, or the constructors' labels, had no such error in the trials, but no argument either.
+- Refusing those bosons and clocks where a site's bonds would allow the other charges catches a projected chain, but only until it is compressed. It also refuses a compressed PEPS of true spins, in both groups.
 
 ## Test
 
-`tests/test_site_bases.py`. `test_a_spin_that_has_lost_its_outer_charges_keeps_its_numbers` is expected to fail.
+`tests/test_site_bases.py`. `test_such_a_state_keeps_its_numbers` is expected to fail.
 
 ## Cost
 
-Bosons of two species that have only (0, 1) and (1, 0) left on every site are numbered as spins, and so is a Z4 clock with only 1 and 3.
+Bosons of two species that have only (0, 1) and (1, 0) left on every site are numbered as spins, and so is a Z4 clock with only 1 and 3. That includes Z2 x Z2.
+The first fix refused them, and those spins too. Of the 1,940 ways in which up to four kinds of site can list parts of such a basis, these are the only four that are numbered wrongly. None that the first fix numbered rightly has changed.
