@@ -13,6 +13,7 @@ import harrow
 from bench.workloads.problem import Scaled
 
 from .releases.record_faults import COLD_SAMPLES, LOG_OF_COLD_SAMPLE
+from .releases.record_leaks import STATES
 from .releases.record_norms import real_forms
 from .support import PATIENCE_SECONDS, run_command
 from .test_shortcuts import assert_agrees, without_shortcuts
@@ -25,14 +26,15 @@ def restored(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Restored]:
     folder = tmp_path_factory.mktemp("norms")
     with tarfile.open(Path(__file__).parent / "releases/norms-7.tar.xz") as archive:
         archive.extractall(folder)
-    with tarfile.open(Path(__file__).parent / "releases/faults-7.tar.xz") as archive:
-        archive.extractall(folder / "faults")
+    for name in "faults", "leaks":
+        with tarfile.open(Path(__file__).parent / f"releases/{name}-7.tar.xz") as archive:
+            archive.extractall(folder / name)
     values = {
         name: Scaled(np.array(complex(value["mantissa"])), value["exp2"])
         for name, value in json.loads((folder / "expected.json").read_text()).items()
     }
     with harrow.LocalCluster(6, "128MiB", instant_flops=0) as cluster:
-        for backup in folder / "backup", folder / "faults/backup":
+        for backup in folder / "backup", folder / "faults/backup", folder / "leaks/backup":
             assert run_command("restore", "--dir", cluster.directory, backup).returncode == 0
         yield cluster.client(), values
 
@@ -60,6 +62,18 @@ def test_so_does_one_that_this_release_has_made(restored: Restored) -> None:
     job = client.submit(network, output=(), gang_size=1, planning_seconds=0.1, verify=False)
     assert harrow.plan(network, output=(), threads=1, gang_size=1).form == "real"
     assert_agrees(job.result(PATIENCE_SECONDS), without_shortcuts(network, output=()))
+
+
+def test_an_unchecked_real_form_that_loses_digits_is_found_out(restored: Restored) -> None:
+    with pytest.raises(harrow.Inexact):
+        restored[0].job("diagonal gauge").result(PATIENCE_SECONDS)
+
+
+@pytest.mark.parametrize("name", ["leading sector", "environments"])
+def test_one_that_does_not_is_answered(restored: Restored, name: str) -> None:
+    result = restored[0].job(name).result(PATIENCE_SECONDS)
+    assert result.assurance == "measured"
+    assert_agrees(result, without_shortcuts(*STATES[name].norm()))
 
 
 def test_a_sum_whose_error_has_grown_is_computed_again(restored: Restored) -> None:

@@ -36,6 +36,8 @@ Nor is there a mirror for environments, for operators that are not Hermitian, or
 
 A job that is still refused gets the real form, and is always checked. **That job can still raise `Inexact` where complex doubles on more memory would be right.**
 
+For the real forms that format 7 planned, see [N1430](N1430-what-older-nodes-add-up.md).
+
 ## Test
 
 `test_no_real_form_seeds_a_sector_that_outgrows_the_right_one` and `test_a_job_that_fits_only_in_a_leaky_real_form_gets_it_with_a_check`.

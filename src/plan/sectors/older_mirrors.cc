@@ -44,6 +44,10 @@ void vouch_for_real_form(Plan& plan) {
   plan.network.labels = {"hermitian"};
 }
 
+bool may_have_leaky_form(const Plan& plan) {
+  return plan.complex_result != ComplexResult::kNone && plan.network.labels.empty();
+}
+
 bool may_have_unsound_mirror(const Plan& plan) {
   return is_older_real_form(plan) || has_signed_mirror(plan);
 }

@@ -16,6 +16,10 @@ Plan search_for_format(std::uint32_t format, PlanOptions options,
 // Marks a real form as this release's, in a way that nodes of format 7 can read.
 void vouch_for_real_form(Plan& plan);
 
+// Whether it is a real form without that mark. Its planner did not test the premises in
+// network/norms/mixing.h, so only a check shows whether it loses digits.
+bool may_have_leaky_form(const Plan& plan);
+
 // A planner of format 7 could halve a symmetric network that is no norm, or make it real, and no
 // later run would show it. The second throws Refused for such a plan, and reads the leaves only if
 // the first holds.

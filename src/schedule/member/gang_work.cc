@@ -9,6 +9,7 @@
 #include "base/hang_detection/watched_thread.h"
 #include "base/priority.h"
 #include "base/seats/seat.h"
+#include "base/version.h"
 #include "execute/accuracy/auditing.h"
 #include "execute/capture.h"
 #include "execute/samples/sample_runner.h"
@@ -117,6 +118,8 @@ class GangWork {
     if (may_have_unsound_mirror(plan))
       require_sound_mirror(plan, files_.fetch_inputs(setup_.plan).leaf_file);
     disregard_sampled_check(plan);
+    // A further run shows that another node has seen the format rise.
+    if (active_format() >= 8 || !assignment.further_runs.empty()) require_check_of_older_form(plan);
     step_back_to(Priority::kComputing);
     const Release coordinator = has_upgraded_coordinator() ? Release::kUpgraded : Release::kOlder;
     Finished finished =
@@ -197,6 +200,7 @@ class GangWork {
     take_memory(needed);
     require_sound_mirror(plan, inputs_->leaf_file);
     guard_against_older_nodes(plan);
+    allow_check_of_older_form(inputs_->plan);
     supervisor_.emplace(parts_, join_request_, setup_, plan, mailbox_, service_, stop_);
     const ExecutorSetup setup{plan,         inputs_->leaf_file,    link_ ? &*link_ : nullptr,
                               *supervisor_, self->profile.threads, setup_.weights};

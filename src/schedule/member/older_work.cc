@@ -1,7 +1,9 @@
 #include "schedule/member/older_work.h"
 
 #include "base/hang_detection/tick.h"
+#include "execute/accuracy/verdict.h"
 #include "ledger/nodes/releases.h"
+#include "plan/sectors/older_mirrors.h"
 
 namespace harrow::schedule {
 namespace {
@@ -27,6 +29,11 @@ bool has_wide_leaf(const LeafFile& leaf_file) {
 
 bool runs_in_lanes(const Plan& plan) {
   return plan.has_whole_samples() && plan.sampling->lane_bytes > 0;
+}
+
+bool is_unchecked_older_form(const Plan& plan) {
+  return plan.checks.assurance == Assurance::kUnchecked && plan.checks.runs.size() == 1 &&
+         !plan.sampling && may_have_leaky_form(plan);
 }
 
 }  // namespace
@@ -56,6 +63,16 @@ void disregard_sampled_check(Plan& plan) {
   if (checks.seed != 0 || !checks.turned || plan.sampling) return;
   if (checks.runs.size() > 2 && checks.runs[1] == Rounding::kPerturbed)
     checks.runs[1] = Rounding::kSingle;
+}
+
+void allow_check_of_older_form(Plan& plan) {
+  if (is_unchecked_older_form(plan)) add_measuring_runs(plan.checks);
+}
+
+void require_check_of_older_form(Plan& plan) {
+  if (!is_unchecked_older_form(plan)) return;
+  add_measuring_runs(plan.checks);
+  plan.checks.assurance = Assurance::kMeasured;
 }
 
 void refuse_older_sums() {

@@ -24,6 +24,11 @@ bool has_weakly_checked_samples(const Plan& plan);
 // gets a further run in its place.
 void disregard_sampled_check(Plan& plan);
 
+// An unchecked real form that such nodes planned gets the runs of a check, which they could not
+// make. The first lets a member make them, and the second has the assembly ask for them.
+void allow_check_of_older_form(Plan& plan);
+void require_check_of_older_form(Plan& plan);
+
 // For a job whose coordinator cannot have such nodes' sums computed again.
 [[noreturn]] void refuse_older_sums();
 
