@@ -194,7 +194,7 @@ class Spreader {
   std::vector<Part> parts_;
   std::vector<Candidate> unused_;
   std::map<Candidate, std::string> refusals_;  // Why each did not take its part.
-  std::vector<const Peer*> silent_;  // Each has been given a rival.
+  std::vector<const Peer*> silent_;            // Each has been given a rival.
   const Clock::time_point began_ = Clock::now();
   std::size_t awarded_ = 0;
   Seconds awarded_after_{};  // The last of those.
