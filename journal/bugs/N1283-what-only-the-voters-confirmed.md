@@ -44,3 +44,5 @@ Each second the archivist reads up to 64 nodes' records and the pledge, of some 
 
 - **Six or seven nodes.** The cluster must go on when its one or two outsiders are cut off, since those are two failures. Let the voters then confirm a change, and be destroyed. The outsiders have seen exactly what they would have if the voters had been destroyed at the cut. So an exit code of 0 in the second case would be a lie in the first.
 - **A trustee that denies its fate.** One that was drained while it was off, and returns with its disk, is taken for a witness to the end. So is one whose disk is rolled back. A cluster that can ever go on without its lost trustees must take somebody's word that they stay lost, since it cannot reach their disks. The refusal says to empty them, and the counts still show all but the last seconds if any later node survives.
+
+  No rule tells the two histories apart. In the first, three trustees go off and the voters are destroyed. In the second, one is drained in between, and the voters confirm a change. The three disks are the same in both, byte for byte, and they are all that `recover` can read. A rollback to the moment of going off gives the same bytes again. So `recover` would have to doubt every recovery without a log, or the voters never go on without lost trustees. The table above has both.

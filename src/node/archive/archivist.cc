@@ -8,6 +8,7 @@
 #include "ledger/durable_ledger.h"
 #include "ledger/entries.h"
 #include "ledger/jobs/blobs.h"
+#include "ledger/jobs/lifecycle.h"
 #include "node/archive/holdings.h"
 #include "node/archive/outsiders.h"
 #include "node/care/policy.h"
@@ -58,6 +59,10 @@ void Archivist::end_restoration(const Entry& restoring) {
   if (!all_heard || heard.empty() || Clock::now() - joined_at_ < quiet_) return;
   std::vector<Counts> earlier;
   for (const std::string& each : counts) earlier.push_back(decode<Counts>(each));
+  // Or new jobs would be counted in place of the missing ones.
+  for (const Counts& each : earlier) {
+    if (is_job_id(each.below)) keep_new_ids_above(unguarded_, each.below);
+  }
   const std::string missing = describe_missing(parts_.ledger, earlier);
   unguarded_.commit_or_throw({.conditions = {unchanged(kRestoringKey, restoring)},
                               .puts = {{kMissingKey, missing}, {kExpectedKey, encode(earlier)}},

@@ -531,5 +531,29 @@ TEST_F(Archive, TheCountsShowWhatIsLostEvenIfNewerJobsAreFound) {
   EXPECT_EQ(describe_missing(ledger_, {{}, counts}), "3 jobs, 3 job outcomes, 1 deletion");
 }
 
+TEST_F(Archive, JobsAfterARecoveryDoNotCountForThoseThatItMissed) {
+  MemoryLedger lost;
+  keep_new_ids_above(lost, new_job_id(ledger_));  // It had come further than the rebuilt one.
+  const Counts counts{new_job_id(lost), {.jobs = 1}};
+  write_file_durably(nodes_[0].disk.folder() / "counts", encode(counts));
+  ledger_.commit({.puts = {{kRestoringKey, ""}}});
+  review_on(0);
+  archivist_.tend({});
+  ASSERT_FALSE(ledger_.get(kRestoringKey));
+  finish_job();
+  EXPECT_EQ(describe_missing(ledger_, {counts}), "1 job");
+}
+
+// A known issue: these counts are plain totals.
+TEST_F(Archive, ButALaterRevocationCountsForALostOne) {
+  const Counts counts{.at_least = {.revocations = 1}};
+  const TokenRecord other{.user = "bob"};
+  add_token(ledger_, other);
+  ASSERT_EQ(describe_missing(ledger_, {counts}), "1 revocation");
+  revoke_token(ledger_, other.id());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(describe_missing(ledger_, {counts}), "1 revocation"),
+                          "1 revocation");
+}
+
 }  // namespace
 }  // namespace harrow::archive
