@@ -94,6 +94,31 @@ def test_recover_rebuilds_all_that_was_confirmed_after_the_five_voters_are_destr
     assert product(client, "").id > unfinished.id
 
 
+def test_a_revocation_or_a_quota_is_not_shown_until_it_is_archived(cluster):
+    def block(folder: Path) -> bool:
+        """With a file in its place, the node takes no upload. The node may remake it first."""
+        shutil.rmtree(folder, ignore_errors=True)
+        folder.touch()
+        return folder.is_file()
+
+    token, nodes = cluster.client().issue_token("alice"), cluster.layout["nodes"]
+    eventually(lambda: logging(cluster, "on 2 of 5 other nodes"))
+    voter = next(i for i, node in enumerate(nodes) if node["voter"])
+    ask = functools.partial(request, cluster, node=voter)
+    scratches = [Path(node["data"], "store", "scratch") for node in nodes if not node["voter"]]
+    for scratch in scratches:
+        eventually(functools.partial(block, scratch))
+    assert ask("DELETE", f"/v1/tokens/{token.id}").status_code == 503
+    assert ask("PUT", "/v1/quotas/alice?jobs=7").status_code == 503
+    assert ask("GET", "/v1/tokens").status_code == 503
+    assert ask("GET", "/v1/quotas/alice").status_code == 503
+    assert ask("GET", "/v1/tokens?user=bob").status_code == 200
+    for scratch in scratches:
+        scratch.unlink()
+    eventually(lambda: ask("GET", "/v1/tokens").status_code == 200)
+    eventually(lambda: ask("GET", "/v1/quotas/alice").json().get("jobs") == 7)
+
+
 def test_voters_that_are_all_restored_from_backups_get_the_rest_from_the_others(cluster, tmp_path):
     client, nodes = cluster.client(), cluster.layout["nodes"]
     voters = [node for node in nodes if node["voter"]]

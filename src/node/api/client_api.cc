@@ -176,7 +176,7 @@ void ClientApi::add_routes(Bytes largest_upload) {
     add({method, "/v1/nodes/{id}/drain"}, &ClientApi::at_once<answer_drain_request>);
   }
   add({"POST", "/v1/tokens"}, &ClientApi::archived<answer_issue_token>);
-  add({"GET", "/v1/tokens"}, &ClientApi::at_once<answer_list_tokens>);
+  add({"GET", "/v1/tokens"}, &ClientApi::archived<answer_list_tokens>);
   add({"DELETE", "/v1/tokens/{id}"}, &ClientApi::archived<answer_revoke_token>);
   add({"GET", "/v1/quotas/{user}"}, &ClientApi::archived<answer_quota_request>);
   add({"PUT", "/v1/quotas/{user}"}, &ClientApi::archived<answer_quota_request>);

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "ledger/durable_ledger.h"
+#include "ledger/entries.h"
 #include "node/api/callers.h"
 #include "node/api/json_forms.h"
 #include "node/api/json_list.h"
@@ -33,6 +35,13 @@ Quota set_quota(Ledger& ledger, const std::string& user, const HttpRequest& requ
   spdlog::info("{} may now have {} unfinished jobs, of {} each", user, quota.jobs,
                format_bytes(quota.upload_bytes));
   return quota;
+}
+
+// To show a change is to confirm it, so this follows the read. A growing ledger takes no writes.
+void secure_if_durable(Ledger& ledger, const archive::Writer& archive,
+                       const archive::Subject& subject) {
+  const Reads marks = ledger.get_all({archive::kDue + subject, kGrowingKey});
+  if (marks[0] && !marks[1]) archive.secure(subject);
 }
 
 }  // namespace
@@ -69,12 +78,22 @@ HttpResponse answer_revoke_token(const NodeParts& parts, const archive::Writer& 
   return json_response(token_json(*token));
 }
 
-HttpResponse answer_list_tokens(const NodeParts& parts, const HttpRequest& request) {
+HttpResponse answer_list_tokens(const NodeParts& parts, const archive::Writer& archive,
+                                const HttpRequest& request) {
   require_administrator(request.caller, "list tokens");
   const std::string user = parameter_or_empty(request, "user");
   JsonList list("tokens", parts.disk);
   list_tokens(parts.ledger, [&](const TokenRecord& token) {
     if (user.empty() || token.user == user) list.add(to_text(token_json(token)));
+  });
+  // Only revocations: nobody has been given a token whose issue is not archived.
+  const std::string due = archive::kDue + archive::Subject(archive::kTokenKind);
+  parts.ledger.scan(due, [&](const Entry& mark) {
+    const TokenId id{mark.key.substr(due.size())};
+    const auto token = decode_entry<TokenRecord>(parts.ledger.get(token_key(id)));
+    if (token && token->revoked_at && (user.empty() || token->user == user)) {
+      secure_if_durable(parts.ledger, archive, archive::kTokenKind + id.value);
+    }
   });
   return list.finish();
 }
@@ -88,7 +107,11 @@ HttpResponse answer_quota_request(const NodeParts& parts, const archive::Writer&
   check_user_name(user);
   const Quota quota =
       sets ? set_quota(parts.ledger, user, request) : read_quota(parts.ledger, user);
-  if (sets) archive.secure(archive::kQuotaKind + user);
+  if (sets) {
+    archive.secure(archive::kQuotaKind + user);
+  } else {
+    secure_if_durable(parts.ledger, archive, archive::kQuotaKind + user);
+  }
   return json_response({{"user", user},
                         {"upload_bytes", quota.upload_bytes},
                         {"jobs", quota.jobs},

@@ -12,7 +12,8 @@ HttpResponse answer_issue_token(const NodeParts& parts, const archive::Writer& a
                                 const HttpRequest& request);
 HttpResponse answer_revoke_token(const NodeParts& parts, const archive::Writer& archive,
                                  const HttpRequest& request);
-HttpResponse answer_list_tokens(const NodeParts& parts, const HttpRequest& request);
+HttpResponse answer_list_tokens(const NodeParts& parts, const archive::Writer& archive,
+                                const HttpRequest& request);
 
 // Users may read their own.
 HttpResponse answer_quota_request(const NodeParts& parts, const archive::Writer& archive,
