@@ -10,7 +10,7 @@ A job's status reads the same key, so it has the reason at once.
 
 Taking the nodes back at once would be simpler. But a backup that fails opens the cluster again, and a job that could not save for it would have lost its work for nothing.
 
-At first a closure was read only every 2 s. An independent test showed that a notice just after `harrow reopen` then stopped gangs unsaved, so it is now read in every round while it lasts.
+At first a closure was read only every 2 s. An independent test showed that a notice just after `harrow reopen` then stopped gangs unsaved, so it is now read in every round while it lasts. The first test of that passed without the fix too; `ClosedCluster.IsSeenToBeOpenInTheVeryNextRound` does not.
 
 **Tests.** `ClosedCluster` in the simulator. In `tests/test_last_backup.py`, `test_a_job_that_a_closed_cluster_holds_up_says_so` and `test_a_closed_cluster_stops_cleanly_and_blames_no_coordinator`.
 

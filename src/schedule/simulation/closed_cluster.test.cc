@@ -3,6 +3,7 @@
 
 #include "ledger/durable_ledger.h"
 #include "ledger/jobs/status.h"
+#include "schedule/allocator/commit_watch.h"
 #include "schedule/simulation/schedules.h"
 
 namespace harrow::simulation {
@@ -77,6 +78,16 @@ TEST_F(ClosedCluster, LetsAGangSaveAtANoticeJustAfterItHasOpened) {
   mark_as_leaving(cluster_.ledger(), status().gangs.at(0).members.back());
   pass(Seconds{10});
   EXPECT_EQ(status().progress.recoveries, 0u);
+}
+
+TEST_F(ClosedCluster, IsSeenToBeOpenInTheVeryNextRound) {
+  schedule::CommitWatch watch;
+  const schedule::Loans loans{{job_, loan()}};
+  watch.look(cluster_.ledger(), loans, Seconds{0});
+  ASSERT_TRUE(watch.cluster_is_closed());
+  cluster_.ledger().commit({.deletes = {kClosedKey}});
+  watch.look(cluster_.ledger(), loans, Seconds{0.01});
+  EXPECT_FALSE(watch.cluster_is_closed());
 }
 
 }  // namespace
