@@ -774,9 +774,24 @@ N marks one that was found while the others were being fixed, and F one that was
 | [N1696](bugs/N1696-a-last-backup-ignored-missing-jobs.md) | A last backup exited with 0, without jobs that a recovery had missed |
 | [N1720](bugs/N1720-a-recovery-dropped-a-key.md) | A recovery took a live job's idempotency key away |
 | [N1721](bugs/N1721-failed-totals-filled-a-disk.md) | Totals whose save had failed filled a disk |
-| [N1722](bugs/N1722-a-holder-refuses-its-own-copy.md) | A node refuses a file that it has, for want of room (open) |
-| [N1723](bugs/N1723-one-search-blocks-the-upgraded-node.md) | During an upgrade, a long search keeps others from submitting (open) |
-| [N1724](bugs/N1724-a-mask-lets-an-enlarged-zero-pass.md) | A mask lets an enlarged zero of a batch pass (open) |
+| [N1722](bugs/N1722-a-holder-refuses-its-own-copy.md) | A node refused a file that it had, for want of room |
+| [N1723](bugs/N1723-one-search-blocks-the-upgraded-node.md) | During an upgrade, a long search keeps others from submitting (open in part) |
+| [N1724](bugs/N1724-a-mask-lets-an-enlarged-zero-pass.md) | A mask let an enlarged zero of a batch pass |
+| [N1800](bugs/N1800-refusals-of-newer-qiskit-objects.md) | The refusals of qiskit's `box` and `SparseObservable` did not say why |
+| [N1820](bugs/N1820-a-repair-that-was-not-reported.md) | A checkpoint was repaired, but the log never said so |
+| [N1821](bugs/N1821-later-changes-hid-missing-ones.md) | Later changes hid what a recovery had missed (partly open) |
+| [N1822](bugs/N1822-reads-showed-unarchived-changes.md) | A revocation and a quota were shown before they were archived |
+| [N1840](bugs/N1840-shards-left-at-the-end-of-the-grace.md) | A leaving node still held a checkpoint's shard when its grace ended (open) |
+| [N1860](bugs/N1860-a-forwarded-copy-could-revive-a-job.md) | A copy that a node had forwarded could bring a deleted job back |
+| [N1880](bugs/N1880-a-slurm-job-succeeded-without-its-backup.md) | A Slurm job exited with 0, though it had made no backup |
+| [N1881](bugs/N1881-the-slurm-script-idled-without-tasks.md) | The Slurm script idled after all its tasks were killed |
+| [N1882](bugs/N1882-a-second-restore-was-silent-about-a-lost-file.md) | A second restore said nothing of a result that the backup lacks |
+| [N1883](bugs/N1883-reopen-was-confirmed-unarchived.md) | `harrow reopen` succeeded though the reopening was not archived |
+| [N1884](bugs/N1884-recover-believed-a-quorum-that-had-just-gone.md) | `harrow recover` was refused for a quorum that had just gone |
+| [N1885](bugs/N1885-the-doctor-overlooked-what-a-recovery-missed.md) | The doctor found no fault in a ledger that lacked confirmed jobs |
+| [N1886](bugs/N1886-certificates-passed-a-foreign-authority.md) | `harrow certificates` passed a folder whose `ca.pem` was of another secret |
+| [N1887](bugs/N1887-an-old-reopening-opened-a-closed-cluster.md) | An old reopening opened a cluster after its last backup |
+| [N1888](bugs/N1888-a-second-recovery-believes-old-notes.md) | After a recovery with no log, a second one can exit with 0 without confirmed jobs |
 
 ## Older names
 

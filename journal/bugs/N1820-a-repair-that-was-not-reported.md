@@ -11,3 +11,5 @@ The first guess was that the rebuild had gone to the node with the slow link. Th
 **Test.** `CareOfLargeCheckpoints.ARebuildOntoTheWipedHolderItselfIsReported`.
 
 **Cost.** The line also appears if a holder comes back with its shard before the rebuild ends.
+
+**Not settled.** The only run of that case with this fix still waited in vain for a repair, and its logs were not kept. The wiped node may have held only a stray shard.

@@ -14,3 +14,5 @@ Not found. The other nodes' times suggest that repair was only too slow on these
 ## Test
 
 Only the soak's `nodes_stop_cleanly`. It was seen once.
+
+**Leads.** One job's checkpoint was repaired three times, last at a newer step and after the grace, so a gang may go on placing shards on a leaving node. Also, `JobFiles::keep` looks for leaving holders once, before the commit. Whether a drain that begins in between can end without that file has not been tried.

@@ -38,4 +38,10 @@ Beside the peers, a checked lattice or circuit took 1.45 to 1.60 times an unchec
 | 101002 | 3,968 | 3,341 | 0.84 | 24, 22 |
 | 101003 | 3,749 | 1,761 | 0.47 | 26, 35 |
 
-So the last seed's further flops are no accident of one run. Their cause is still unknown.
+So the last seed's further flops are no accident of one run.
+
+## At a191f612
+
+Seed 101003, three times each in alternation, gave 1,905, 1,949 and 1,966 jobs an hour, against 3,882, 4,133 and 4,107. Every job was right.
+
+One job makes the difference. `lattice-00` takes 19 TFlop and sends 240 GB, against 8 and 45, in two runs either way and with no recovery. So no alarm is to blame, but its plan. The other 39 jobs end within 29 s. We did not find which change chose that plan.
