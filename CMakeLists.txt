@@ -1,4 +1,7 @@
 cmake_minimum_required(VERSION 3.25)
+if(SKBUILD)
+  include(deploy/wheel/Prerequisites.cmake)
+endif()
 project(harrow VERSION 0.1.0 LANGUAGES C CXX)
 
 # Raise it in each release that adds to what nodes store or send: docs/formats/versions.md.

@@ -25,8 +25,7 @@ build: build/build.ninja .venv/package.stamp
 wheel: .venv/wheel.stamp
 	rm -rf build-wheel/plain dist/harrow_tn-*.whl
 	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) .venv/bin/pip wheel . --no-deps --verbose \
-	  --wheel-dir build-wheel/plain --config-settings wheel.cmake=true \
-	  --config-settings build-dir=build-wheel/cmake
+	  --wheel-dir build-wheel/plain --config-settings build-dir=build-wheel/cmake
 	.venv/bin/python deploy/wheel/finish.py build-wheel/plain/*.whl dist
 
 test: build .venv/tools.stamp
