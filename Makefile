@@ -66,7 +66,7 @@ deployment: build wheel .venv/tools.stamp
 	@tools/install-packages debootstrap munge prometheus slurm-client slurmctld slurmd \
 	  systemd-container
 	.venv/bin/pytest tests/systemd/trial.py tests/slurm/trial.py tests/wheel/trial.py \
-	  tests/test_metrics.py
+	  tests/wheel/pip_trial.py tests/test_metrics.py
 
 demo: build
 	.venv/bin/python -m bench.demo

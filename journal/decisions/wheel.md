@@ -19,6 +19,19 @@ libraries (36 of them), and adds every licence. The wheel has 30 MB, and 88 MB o
 etcd is a Go program, linked statically with 57 other packages whose licences are not installed with it. `deploy/wheel/finish.py`
 reads their names from Debian's record of the build, and takes each licence from its package.
 
+## pip now builds the engine
+
+The second row above was a wrong choice. A newcomer's first command is `pip install git+URL`. It succeeded, and `harrow.contract` then failed for want of the program.
+Both of that row's reasons could be met in other ways: an editable install, which is what `make build` does, skips CMake, and so do systems other than Linux and `HARROW_CLIENT_ONLY=1`.
+
+| if packages are missing | why not, or why |
+|---|---|
+| Install the client alone, with a warning | pip hides a build's output when it succeeds, so this is the old fault again. |
+| Let CMake fail | It names one library at a time, by CMake's name and not Debian's. |
+| **Fail before CMake looks for a compiler, with the whole list and the way to the client alone** | The list is the one that `make` installs from. A Debian system with those libraries from elsewhere is refused too; `make wheel` there would also install the packages. |
+
+`tests/wheel/pip_trial.py` tries both outcomes. The full one compiles everything, so it belongs to `make deployment`.
+
 ## One symbol stood between us and RHEL 9
 
 We expected Debian 12's C++ runtime to rule out glibc 2.34, since that runtime itself needs 2.36. But a wheel does not carry the
