@@ -72,9 +72,12 @@ def test_so_has_an_environment_also_if_the_job_is_picked_up(states, client):
 
 def test_configurations_keep_their_numbers(states):
     full, pruned = states
-    samples = harrow.sample(full, 20, seed=1)
-    assert samples[:, 0].all() and np.array_equal(harrow.sample(pruned, 20, seed=1), samples)
-    assert_close(harrow.amplitudes(pruned, samples).value, harrow.amplitudes(full, samples).value)
+    basis = [(0, 0), (1, 0)]
+    samples = harrow.sample(full, 20, seed=1, basis=basis)
+    assert samples[:, 0].all() and np.array_equal(
+        harrow.sample(pruned, 20, seed=1, basis=basis), samples
+    )
+    assert_close(*(harrow.amplitudes(one, samples, basis=basis).value for one in (pruned, full)))
 
 
 @pytest.mark.parametrize("fermionic", [False, True])

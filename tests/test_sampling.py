@@ -35,6 +35,16 @@ def vector_of(state):
     return in_full(whole, state) if hasattr(whole.data, "blocks") else whole.data
 
 
+def basis_of(state):
+    """For symmray's, the states that each site lists."""
+    if isinstance(state, QuantumCircuit) or not hasattr(state.arrays[0], "blocks"):
+        return None
+    return {
+        site: state[site].data.indices[state[site].inds.index(state.site_ind(site))].linearmap
+        for site in state.sites
+    }
+
+
 def in_small_blocks():
     return mock.patch.multiple(sampling, _MOST_ENTRIES_OF_STATE=16, _MOST_ENTRIES_OF_CIRCUIT=16)
 
@@ -44,7 +54,8 @@ def test_amplitudes_of_a_state_are_entries_of_its_vector(name):
     state = STATES[name]()
     vector = vector_of(state)
     configurations = np.random.default_rng(0).integers(vector.shape, size=(40, vector.ndim))
-    assert_close(harrow.amplitudes(state, configurations).value, vector[tuple(configurations.T)])
+    found = harrow.amplitudes(state, configurations, basis=basis_of(state))
+    assert_close(found.value, vector[tuple(configurations.T)])
 
 
 def test_configurations_may_be_text_or_dicts_and_the_exponent_counts():
@@ -74,24 +85,24 @@ def test_a_bad_configuration_is_refused(configurations, complaint):
 @pytest.mark.parametrize("name", STATES | CIRCUITS)
 def test_samples_have_the_states_distribution_whatever_the_blocks(name):
     state, count = (STATES | CIRCUITS)[name](), 50_000
-    weights = np.abs(vector_of(state)) ** 2
+    weights, basis = np.abs(vector_of(state)) ** 2, basis_of(state)
     with in_small_blocks():
-        samples = harrow.sample(state, count, seed=1)
+        samples = harrow.sample(state, count, seed=1, basis=basis)
     found = np.bincount(np.ravel_multi_index(samples.T, weights.shape), minlength=weights.size)
     expected = count * weights.ravel() / weights.sum()
     assert not found[expected < 1e-12].any()
     common = expected > 5
     deviation = np.sum((found - expected)[common] ** 2 / expected[common])
     assert 0.001 < scipy.stats.chi2.sf(deviation, common.sum()) < 0.999
-    np.testing.assert_array_equal(harrow.sample(state, 100, seed=1), samples[:100])
-    assert not np.array_equal(harrow.sample(state, 100, seed=2), samples[:100])
+    np.testing.assert_array_equal(harrow.sample(state, 100, seed=1, basis=basis), samples[:100])
+    assert not np.array_equal(harrow.sample(state, 100, seed=2, basis=basis), samples[:100])
 
 
 def test_a_cluster_draws_the_same_samples(client):
     state = STATES["PEPS"]()
     with in_small_blocks():
-        found = harrow.sample(state, 3, client=client)
-    np.testing.assert_array_equal(found, harrow.sample(state, 3))
+        found = harrow.sample(state, 3, seed=0, client=client)
+    np.testing.assert_array_equal(found, harrow.sample(state, 3, seed=0))
 
 
 def test_a_circuit_a_little_too_wide_for_one_job_takes_two():
@@ -100,16 +111,16 @@ def test_a_circuit_a_little_too_wide_for_one_job_takes_two():
         mock.patch.object(sampling, "_MOST_ENTRIES_OF_CIRCUIT", 2**9),
         mock.patch.object(jobs, "contract", wraps=jobs.contract) as contract,
     ):
-        samples = harrow.sample(circuit, 50)
+        samples = harrow.sample(circuit, 50, seed=0)
     assert contract.call_count == 2
-    np.testing.assert_array_equal(samples, harrow.sample(circuit, 50))
+    np.testing.assert_array_equal(samples, harrow.sample(circuit, 50, seed=0))
 
 
 def test_a_circuit_too_wide_for_its_vector_is_sampled():
     circuit = QuantumCircuit(60)
     circuit.h(0)
     circuit.cx(range(59), range(1, 60))
-    samples = harrow.sample(circuit, 200)
+    samples = harrow.sample(circuit, 200, seed=0)
     assert (samples == samples[:, :1]).all()
     assert 70 < samples[:, 0].sum() < 130
 

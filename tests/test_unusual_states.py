@@ -104,9 +104,12 @@ def test_a_key_finds_its_jobs_from_a_processor_that_rounds_otherwise(client, mon
     assert np.array_equal(np.concatenate(call()), np.concatenate(evening))
 
 
+PARITIES = [(0, 0), (1, 0)]
+
+
 def test_fermions_are_sampled_at_the_cost_of_their_norm():
     state = sr.PEPS_fermionic_rand("Z2", 20, 3, bond_dim=2, phys_dim=2, seed=1)
-    samples = harrow.sample(state, 200, memory="256MiB", planning_seconds=0.3)
+    samples = harrow.sample(state, 200, 0, basis=PARITIES, memory="256MiB", planning_seconds=0.3)
     number = sr.fermi_number_operator_spinless_local_array("Z2")
     filling = harrow.expectations(state, {(site,): number for site in state.sites}).value
     assert not np.any(samples.sum(1) % 2) and np.abs(samples.mean(0) - filling).max() < 0.15
@@ -114,7 +117,9 @@ def test_fermions_are_sampled_at_the_cost_of_their_norm():
 
 def test_their_amplitudes_take_a_few_tensors_for_each_site():
     state = sr.PEPS_fermionic_rand("Z2", 30, 3, bond_dim=2, phys_dim=2, seed=1)
-    assert len(harrow.amplitudes_network(state, np.ones((2, 90), int)).arrays) < 4 * 90
+    assert (
+        len(harrow.amplitudes_network(state, np.ones((2, 90), int), basis=PARITIES).arrays) < 4 * 90
+    )
 
 
 def test_a_product_below_the_range_of_doubles_is_no_exact_zero():
@@ -127,7 +132,7 @@ def test_samples_may_differ_in_probability_by_more_than_doubles_span():
     ordered, uniform = (
         qtn.MPS_product_state([one] * 140) for one in (np.eye(256)[0], np.ones(256) / 16)
     )
-    means = harrow.sample(ordered + uniform, 8).mean(1)
+    means = harrow.sample(ordered + uniform, 8, seed=0).mean(1)
     assert set(np.round(means / 127.5)) == {0, 1} and not means[means < 100].any()
 
 
@@ -163,8 +168,8 @@ def test_fermions_on_dual_sites_are_sampled_as_their_dense_vector_is(duals):
     names = {"sites": range(3), "site_tag_id": "I{}", "site_ind_id": "k{}"}
     state = qtn.TensorNetwork(tensors).view_as(qtn.TensorNetworkGenVector, **names)
     dense = state.contract(output_inds=state.site_inds).data.to_dense()
-    right = harrow.sample(qtn.MatrixProductState.from_dense(dense), 100)
-    assert np.array_equal(harrow.sample(state, 100), right)
+    right = harrow.sample(qtn.MatrixProductState.from_dense(dense), 100, seed=0)
+    assert np.array_equal(harrow.sample(state, 100, seed=0, basis=PARITIES), right)
 
 
 @pytest.mark.parametrize(

@@ -12,6 +12,7 @@ import harrow
 from .test_symmray import assert_close
 
 SITES = 8
+BASIS = [(0, 0), (1, 0)]
 BITS = np.indices([2] * SITES).reshape(SITES, -1).T
 
 
@@ -69,10 +70,10 @@ def test_every_call_agrees_with_the_vector(
     chances, number = abs(vector) ** 2 / norm, operator(state, [0, 1])
     pairs = BITS.T * chances @ BITS
 
-    drawn = harrow.sample(state, 20, seed, where)
+    drawn = harrow.sample(state, 20, seed, where, basis=BASIS)
     right = vector[np.ravel_multi_index(tuple(drawn.T), [2] * SITES)]
     assert right.all()
-    assert_close(harrow.amplitudes(state, drawn, where).value, right)
+    assert_close(harrow.amplitudes(state, drawn, where, basis=BASIS).value, right)
     terms = dict.fromkeys(state.sites, number)
     assert_close(harrow.expectations(state, terms, where).value, np.diagonal(pairs))
     assert_close(

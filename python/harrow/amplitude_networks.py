@@ -18,6 +18,7 @@ from .options import check_job_keywords
 from .parts import as_parts
 from .result import Result
 from .samples import sweep_as_samples
+from .symmetry.numbering import refuse_basis
 
 Bits = str | Sequence[int | str]
 
@@ -35,7 +36,12 @@ def amplitude(circuit: Any, bits: Bits, **options: Any) -> Result:
 
 
 def amplitudes(
-    circuit: Any, bitstrings: Iterable[Bits], client: Client | None = None, **options: Any
+    circuit: Any,
+    bitstrings: Iterable[Bits],
+    client: Client | None = None,
+    *,
+    basis: Any = None,
+    **options: Any,
 ) -> Result:
     """Many amplitudes in one job: entry i is <bitstrings[i]|circuit|0...0>.
 
@@ -43,12 +49,14 @@ def amplitudes(
     first sorts the bitstrings into groups, which makes it cheaper than `amplitudes_network`.
 
     In place of the circuit it takes a PEPS or any other quimb state. A configuration then has a
-    number for each of `state.sites`, as a row of `harrow.sample` does, or is a dict by site.
+    number for each of `state.sites`, as a row of `harrow.sample` does, or is a dict by site. A
+    state of symmray's needs `basis`, as for `harrow.sample`.
     """
     options["client"] = client
     if is_state(circuit):
-        network = network_of_amplitudes(circuit, bitstrings)
+        network = network_of_amplitudes(circuit, bitstrings, basis)
         return _contract_all(sweep_as_samples(network, options, may_be_norm=False), options)
+    refuse_basis(basis)
     circuit = as_circuit(circuit)
     columns, output, count = _read_bitstrings(bitstrings, circuit.qubits)
     # An order that the user gives is for `amplitudes_network`, which has no groups.
@@ -96,7 +104,7 @@ def amplitude_network(circuit: Any, bits: Bits) -> Network:
     return _with_open_qubits(_selected(circuit, fixed), [], output)
 
 
-def amplitudes_network(circuit: Any, bitstrings: Iterable[Bits]) -> Network:
+def amplitudes_network(circuit: Any, bitstrings: Iterable[Bits], *, basis: Any = None) -> Network:
     """A network for the same result as `amplitudes`, for `Client.submit`.
 
     All bitstrings must leave the same qubits open.
@@ -109,7 +117,8 @@ def amplitudes_network(circuit: Any, bitstrings: Iterable[Bits]) -> Network:
     be [[1, 0], [1, 0], [0, 1]].
     """
     if is_state(circuit):
-        return network_of_amplitudes(circuit, bitstrings)
+        return network_of_amplitudes(circuit, bitstrings, basis)
+    refuse_basis(basis)
     circuit = as_circuit(circuit)
     columns, output, count = _read_bitstrings(bitstrings, circuit.qubits)
     return _closed_network(circuit, columns, [_BITSTRING], (count,), output)

@@ -14,21 +14,24 @@ from ..network import (
     real_exponent,
 )
 from ..symmetry.arrays import has_charges
+from ..symmetry.numbering import Numbering, refuse_basis
 from ..symmetry.states import SymmetricState
 from .states import Array, State, Tensor
 
 CONFIGURATION = "configuration"  # The label of the axis that runs over many.
 
 
-def state_vector(state: Any) -> State:
+def _state_vector(state: Any, basis: Any) -> tuple[State, dict[Any, Numbering]]:
     """Of a quimb state. Fermions get the signs of their sites' order, as further tensors."""
     plain = State.from_quimb(state)
     if not any(map(has_charges, state.arrays)):
-        return plain
+        refuse_basis(basis)
+        return plain, {}
     output = [index for index in plain.indices.values() if index in state.ind_map]
     output += sorted(set(state.outer_inds()) - set(output))
-    tensors = SymmetricState(state).with_whole_sites().vector(output)
-    return State([(array, tuple(labels)) for array, labels in tensors], plain.indices, plain.traced)
+    whole, numberings = SymmetricState(state).in_basis(basis)
+    tensors = [(array, tuple(labels)) for array, labels in whole.vector(output)]
+    return State(tensors, plain.indices, plain.traced), numberings
 
 
 def with_fixed_indices(tensors: list[Tensor], values: Mapping[Hashable, Array]) -> list[Tensor]:
@@ -52,13 +55,16 @@ def _fixed_signs(signs: list[Tensor], values: Mapping[Hashable, Array]) -> list[
     return [(array, labels) for labels, array in products.items()]
 
 
-def network_of_amplitudes(state: Any, configurations: Any) -> Network:
+def network_of_amplitudes(state: Any, configurations: Any, basis: Any) -> Network:
     """Entry i of its value is <configurations[i]|state>."""
-    plain = state_vector(state)
+    plain, numberings = _state_vector(state, basis)
     indices = [plain.indices[site] for site in plain.dimensions]
     if loose := plain.traced - set(indices):
         raise Refused(f"the state has the open index {min(map(str, loose))!r}, which is no site's")
     table = _read_configurations(configurations, plain.dimensions)
+    for column, site in enumerate(plain.dimensions):
+        if site in numberings:
+            table[:, column] = numberings[site].places[table[:, column]]
     values, own = dict(zip(indices, table.T, strict=True)), state.num_tensors
     tensors = with_fixed_indices(plain.tensors[:own], values)
     tensors += _fixed_signs(plain.tensors[own:], values)

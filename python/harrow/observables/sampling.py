@@ -21,6 +21,7 @@ from ..client.client import Client
 from ..errors import Refused
 from ..network import Network, as_network
 from ..result import Result
+from ..symmetry.numbering import Numbering, refuse_basis
 from ..symmetry.states import SymmetricState
 from .configurations import CONFIGURATION, with_fixed_indices
 from .expectations import read_state
@@ -36,23 +37,30 @@ _FLOPS_PER_TENSOR = 2e7  # What a job costs besides its arithmetic.
 
 
 def sample(
-    state: Any, n: int, seed: Any = 0, client: Client | None = None, **options: Any
+    state: Any,
+    n: int,
+    seed: Any = 0,
+    client: Client | None = None,
+    *,
+    basis: Any = None,
+    **options: Any,
 ) -> Array:
     """`n` independent configurations, each drawn with the probability |<configuration|state>|^2.
 
     Args:
         state, client: As for `expectations`. The state need not be normalised.
         seed: For `numpy.random.default_rng`. The same seed gives the same samples.
+        basis: Needed for a state of symmray's: a site's states in the order of their numbers, each
+            as (charge, offset), such as [(0, 0), (1, 0)]. If the sites differ, a dict of those.
         **options: Those of `contract`. `tolerance` is the absolute error of each conditional
             probability.
 
-    Returns integers, shaped (n, sites), in the order of `state.sites` or of the qubits. The states
-    of a symmray index are numbered by charge, counting any that it dropped (docs/symmetry.md).
+    Returns integers, shaped (n, sites), in the order of `state.sites` or of the qubits.
     Raises Inexact if a probability is in doubt.
     """
     if operator.index(n) < 0:
         raise Refused(f"cannot draw {n} samples")
-    plain, fermions = _read_with_whole_sites(state)
+    plain, fermions, numberings = _read_in_basis(state, basis)
     most = _MOST_ENTRIES_OF_STATE if is_state(state) else _MOST_ENTRIES_OF_CIRCUIT
     chances = np.random.default_rng(seed).random((n, len(plain.dimensions)))
     samples = np.zeros(chances.shape, np.int64)
@@ -69,16 +77,23 @@ def sample(
                 chains += chain.by_weight()
             else:
                 samples[chain.numbers] = chain.samples
+    for column, site in enumerate(plain.dimensions):
+        if site in numberings:
+            samples[:, column] = numberings[site].numbers(samples[:, column])
     return samples
 
 
-def _read_with_whole_sites(state: Any) -> tuple[State, SymmetricState | None]:
+def _read_in_basis(
+    state: Any, basis: Any
+) -> tuple[State, SymmetricState | None, dict[Any, Numbering]]:
     """And again if it is of fermions, whose signs the first lacks."""
     plain, symmetric, _ = read_state(state)
     if not symmetric:
-        return plain, None
-    whole = symmetric.with_whole_sites()
-    return State.from_quimb(whole.with_dense_arrays()), whole if whole.fermionic else None
+        refuse_basis(basis)
+        return plain, None, {}
+    whole, numberings = symmetric.in_basis(basis)
+    fermions = whole if whole.fermionic else None
+    return State.from_quimb(whole.with_dense_arrays()), fermions, numberings
 
 
 class _BlockLength:

@@ -20,6 +20,7 @@ from .arrays import (
 )
 from .drawing import draw
 from .fermions import Leg, exchanges, legs_of, open_legs, with_signs
+from .numbering import require_sorted_output
 
 
 def plain_network(
@@ -33,10 +34,11 @@ def plain_network(
     """The given tensors, in their order, and then any that hold only the signs of fermions.
 
     The first `unchanged` are only made dense. The others may take signs, and further axes for them.
-    `open_sizes` has the sectors of open indices that have more than their tensors list.
+    `open_sizes` has the sectors of open indices whose basis the caller has given.
     """
-    arrays = list(map(in_blocks, arrays))
+    given, arrays = arrays, list(map(in_blocks, arrays))
     bases = find_bases(arrays, inputs)
+    require_sorted_output(given, inputs, set(output) - set(open_sizes or ()))
     for label, sizes in (open_sizes or {}).items():
         bases[label].sizes = sizes
     tensors: list[tuple[Array, Labels]] = []

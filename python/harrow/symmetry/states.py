@@ -25,17 +25,16 @@ from .arrays import (
     own_states,
 )
 from .drawing import draw
-from .evidence import evidence_of
 from .fermions import legs_of, open_legs, permutation_signs
 from .networks import plain_network
-from .sites import whole_bases
+from .numbering import Numbering, read_basis
 
 Sites = tuple[Hashable, ...]
 
 
 class SymmetricState:
     def __init__(self, state: Any):
-        self._state = state.copy()
+        self._given, self._state = state, state.copy()
         tensors = self._state.tensors
         for tensor in tensors:
             tensor.modify(data=in_blocks(tensor.data))
@@ -54,16 +53,17 @@ class SymmetricState:
             for number, tensor in charged.items():
                 legs_of(tensor.data, tensor.inds, f"tensor {number}")
 
-    def with_whole_sites(self) -> "SymmetricState":
-        """The same, but each site has the charges that symmray has dropped, too."""
+    def in_basis(self, basis: Any) -> tuple["SymmetricState", dict[Any, Numbering]]:
+        """The same, but each site has all states of the caller's basis. They stay sorted."""
         whole, state = copy.copy(self), self._state
         sites = tuple(site for site in state.sites if state.site_ind(site) in self._bases)
-        listed = {site: one.sizes for site, one in zip(sites, self._bases_of(sites), strict=True)}
+        listed = dict(zip(sites, self._bases_of(sites), strict=True))
+        numberings = read_basis(basis, self._given, listed)
         whole._bases = self._bases | {
-            state.site_ind(site): Basis(sizes, self._example.symmetry)
-            for site, sizes in whole_bases(listed, evidence_of(state, self._example)).items()
+            state.site_ind(site): Basis(one.sizes, self._example.symmetry)
+            for site, one in numberings.items()
         }
-        return whole
+        return whole, numberings
 
     def vector(self, output: Labels) -> list[tuple[Array, Labels]]:
         """Fermions get the signs of that order of the open indices, as further tensors."""
