@@ -3,9 +3,9 @@
 #
 #     sbatch --nodes 16 --exclusive --mem 240G --time 12:00:00 harrow.sbatch python night.py
 #
-# The command finds the cluster through its environment. Without a command, the cluster serves
-# until the job is cancelled, and others reach it after `source harrow-JOB/env`. It needs five
-# tasks, so on fewer hosts raise --ntasks-per-node.
+# The command gets the job's environment, plus the cluster's address, token and certificate.
+# Without a command, the cluster serves until the job is cancelled, and others reach it after
+# `source harrow-JOB/env`. It needs five tasks, so on fewer hosts raise --ntasks-per-node.
 #
 # However the allocation ends, the cluster is closed and backed up. The nodes' data is deleted only
 # if that succeeds; harrow-JOB/kept-data lists what is not. The next allocation then needs those
@@ -31,7 +31,48 @@
 #SBATCH --open-mode append
 
 # Not -e: Slurm's SIGTERM ends whichever program is running, and the script has to go on.
-set -uo pipefail
+set +aefC -uo pipefail
+export -n SHELLOPTS
+SECONDS=0
+
+### What the job has inherited
+
+# That is for the command alone. It may be from another job, cluster or shell, so the script forgets
+# whatever could steer it: names without capitals, which are the script's own, and the variables of
+# Slurm's commands, but for those that find the controller or that Slurm sets anew for every job.
+unset -v $(compgen -v | grep -v '[[:upper:]]') HARROW_{ADDRESS,TOKEN_FILE,CA_FILE}
+warned=
+trap 'warned=1' USR1
+mapfile -d '' submitted < /proc/$$/environ
+for name in ${!SLURM_@} ${!SRUN_@} ${!SQUEUE_@} ${!SCANCEL_@} ${!SCONTROL_@}; do
+  case ${name#SLURM_} in
+    CONF | CONF_SERVER | JWT | SACK_SOCKET | CLUSTER_NAME | JOB_ID | JOBID) ;;
+    JOB_NODELIST | NODELIST | JOB_NUM_NODES | NNODES | JOB_CPUS_PER_NODE | CPUS_ON_NODE) ;;
+    TASKS_PER_NODE | NTASKS_PER_NODE) ;;
+    *) export -n "$name" ;;
+  esac
+done
+
+# Slurm sets the other variables only where they apply, so only its record tells which are this
+# job's. The id of an array's last task also lists its siblings.
+fields=JobID,ArrayJobID,ArrayTaskID,RestartCnt,NumTasks,cpus-per-task,MinMemory
+until record=$(timeout -s KILL 60 squeue --jobs "$SLURM_JOB_ID" --noheader --Format "$fields"); do
+  (( SECONDS < 300 )) || { echo "Slurm does not describe job $SLURM_JOB_ID" >&2; exit 75; }
+  sleep 2
+done
+read -r _ array array_task restarts ntasks cpus memory < <(grep "^$SLURM_JOB_ID " <<< "$record")
+
+[[ ${SLURM_NTASKS:-} != "$ntasks" ]] || export SLURM_NTASKS
+[[ ${SLURM_CPUS_PER_TASK:-} != "$cpus" ]] || export SLURM_CPUS_PER_TASK
+export restarts mib_per_host=${SLURM_MEM_PER_NODE:-0} mib_per_cpu=${SLURM_MEM_PER_CPU:-0}
+if [[ $memory == 0 ]]; then
+  mib_per_host=0 mib_per_cpu=0
+elif (( mib_per_host && mib_per_cpu )); then  # squeue does not say which of them it shows.
+  record=$(timeout -s KILL 60 scontrol --oneliner show job "$SLURM_JOB_ID") || exit 75
+  if [[ $record == *" MinMemoryCPU="* ]]; then mib_per_host=0; else mib_per_cpu=0; fi
+fi
+
+### Settings
 
 export HARROW_PROGRAM=${HARROW_PROGRAM:-harrow}
 export first_port=${HARROW_PORT:-$((20000 + SLURM_JOB_ID % 10 * 100))}
@@ -47,9 +88,9 @@ export first_port=${HARROW_PORT:-$((20000 + SLURM_JOB_ID % 10 * 100))}
 export folder=$PWD/harrow-$SLURM_JOB_ID
 export backup=${HARROW_BACKUP:-$folder/backup}
 export job=$SLURM_JOB_ID
-if [[ ${SLURM_ARRAY_TASK_ID:-} ]]; then
-  job=${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID  # One task's plain id names the whole array.
-  [[ -z ${HARROW_BACKUP:-} ]] || backup=${HARROW_BACKUP%/}-$SLURM_ARRAY_TASK_ID
+if [[ $array_task == [0-9]* ]]; then
+  job=${array}_$array_task  # One task's plain id names the whole array.
+  [[ -z ${HARROW_BACKUP:-} ]] || backup=${HARROW_BACKUP%/}-$array_task
 fi
 # `unsaved` as other jobs see it: a file in the backup's folder, which names this job's.
 export outdated=.outdated-by
@@ -210,7 +251,7 @@ note_command_end() {
 }
 
 requeue() {
-  (( ${SLURM_RESTART_COUNT:-0} < ${HARROW_REQUEUES:-10} )) &&
+  (( restarts < ${HARROW_REQUEUES:-10} )) &&
     timeout -s KILL 60 scontrol requeue "$job"
 }
 
@@ -243,7 +284,7 @@ introduce() {
 start_node() {
   local tasks mib
   tasks=$(grep -c "^[0-9]* $SLURMD_NODENAME " "$folder/tasks")
-  mib=${SLURM_MEM_PER_NODE:-$((${SLURM_MEM_PER_CPU:-0} * SLURM_CPUS_ON_NODE))}
+  mib=$((mib_per_host + mib_per_cpu * SLURM_CPUS_ON_NODE))
   (( mib > 0 )) || mib=$(awk '/^MemAvailable/ { print int($2 / 1024) }' /proc/meminfo)
   exec "$HARROW_PROGRAM" node ${HARROW_CONFIG:+--config "$HARROW_CONFIG"} "$@" \
     --id "$id" --host "$SLURMD_NODENAME" --address "$address" --data "$data" \
@@ -452,6 +493,22 @@ fill_cluster() {
   [[ ! -e $source/harrow-backup ]] || "$HARROW_PROGRAM" restore "$source" || exit
 }
 
+# Becomes the command. `env` reads each entry from a variable, since all users can see a program's
+# arguments. `nice` only keeps it from taking a command such as h=0.5/run for one more entry.
+exec_command() {
+  local entry name count=0 words='-i --'
+  for name in ADDRESS TOKEN_FILE CA_FILE; do
+    name=HARROW_$name
+    submitted+=("$name=${!name}")
+  done
+  for entry in "${submitted[@]}"; do
+    [[ $entry == *=* ]] || continue
+    export "entry_$((++count))=$entry"
+    words+=" \${entry_$count}"
+  done
+  exec env -S "$words" "$(type -P nice)" -n 0 -- "$@"
+}
+
 # Requeues the job just before its limit, should the script itself hang, as on a shared folder.
 start_alarm() {
   (
@@ -466,7 +523,7 @@ start_alarm() {
 slurm_has_requeued() {
   local count
   count=$(timeout -s KILL 5 squeue --jobs "$job" --noheader --Format RestartCnt)
-  [[ ${count// } == $((${SLURM_RESTART_COUNT:-0} + 1)) ]]
+  [[ ${count// } == $((restarts + 1)) ]]
 }
 
 # Kept data is of use only with its certificates, and clients of the next allocation trust them.
@@ -516,7 +573,7 @@ at_exit() {
 
 # If a command has ended but its backup has not, this allocation only makes that.
 earlier_code=
-if [[ -e $folder/ended ]] && (( ${SLURM_RESTART_COUNT:-0} > 0 )); then
+if [[ -e $folder/ended ]] && (( restarts > 0 )); then
   echo "The command has ended in the last allocation"
   earlier_code=$(< "$folder/ended")
 fi
@@ -525,14 +582,13 @@ if [[ -z $earlier_code || ! -e $folder/unsaved ]]; then
   [[ -z $earlier_code ]] || exit "$earlier_code"
 fi
 
-step= command_pid= served= warned= closing= cancelled= goes_on= exit_code=
+step= command_pid= served= closing= cancelled= goes_on= exit_code=
 start_alarm
 mkdir -p "$folder/logs" && notes=$(mktemp -d "$folder/notes.XXXXXX") || exit
 touch "$notes"/{signalled,disposable,over,answered,deserted,pulse,died,restarted,finished} || exit
 export notes
 trap at_exit EXIT
 trap 'exit 143' TERM
-trap 'warned=1' USR1
 rm -f "$folder/env"
 read_time_left
 "$HARROW_PROGRAM" certificates "$folder/certificates" > /dev/null || exit
@@ -566,7 +622,7 @@ export HARROW_CA_FILE="$HARROW_CA_FILE"
 END
 echo "Harrow is ready: source $folder/env"
 if (( $# )); then
-  "$@" &
+  exec_command "$@" &
   command_pid=$!
 fi
 

@@ -20,14 +20,17 @@ SCRIPT = Path(__file__).parents[2] / "deploy/slurm/harrow.sbatch"
 COMMANDS = {
     "ip": 'echo "lo UP $MOCK_SUBNET.${SLURMD_NODENAME#h}/8"',
     "srun": """set -m
+        compgen -e > "$MOCK/names-for-srun"
         for host in $MOCK_HOSTS; do
-          HARROW_SCRATCH=$MOCK/disks/$host SLURMD_NODENAME=h$host "${@: -3}" &
+          HARROW_SCRATCH=$MOCK/disks/$host SLURMD_NODENAME=h$host SLURM_LOCALID=0 "${@: -3}" &
           [[ ${!#} != run_node ]] || echo $! >> "$MOCK/tasks"
         done
         set +m
         wait""",
-    "squeue": 'echo "squeue $*" >> "$MOCK/calls"; cat "$MOCK/limit"',
-    "scontrol": 'echo "scontrol $*" >> "$MOCK/calls"',
+    "squeue": """[[ $* != *ArrayTaskID* ]] || exec cat "$MOCK/record"
+        echo "squeue $*" >> "$MOCK/calls"; cat "$MOCK/limit" """,
+    "scontrol": """[[ $2 != show ]] || exec echo "JobId=7 MinMemoryNode=80M"
+        echo "scontrol $*" >> "$MOCK/calls" """,
     "scancel": 'echo "scancel $*" >> "$MOCK/calls"',
 }
 
@@ -45,6 +48,7 @@ class BatchJob:
         self.top = top
         self.folder = top / "harrow-7"
         self.allocations = 0
+        self.inherited: dict[str, str] = {}  # Variables of which Slurm's record knows nothing.
         (top / "bin").mkdir()
         for name, text in COMMANDS.items():
             self.add_command(name, text)
@@ -54,7 +58,6 @@ class BatchJob:
             "MOCK": str(top),
             "MOCK_SUBNET": f"127.{draw(1, 255)}.{draw(255)}",
             "SLURM_JOB_ID": "7",
-            "SLURM_LOCALID": "0",
             "SLURM_CPUS_ON_NODE": "1",
             "SLURM_MEM_PER_NODE": "80",
             "HARROW_PROGRAM": str(find_program()),
@@ -74,16 +77,24 @@ class BatchJob:
             "MOCK_HOSTS": " ".join(map(str, hosts)),
             "SLURM_RESTART_COUNT": str(self.allocations),
         }
+        (self.top / "record").write_text(self._record())
+        self.submitted = self.environment | own | self.inherited
         with (self.top / "output").open("w") as output:
             self.script = subprocess.Popen(
                 ["bash", SCRIPT, *command],
                 cwd=self.top,
-                env=self.environment | own,
+                env=self.submitted,
                 stdout=output,
                 stderr=output,
                 start_new_session=True,
             )
         self.allocations += 1
+
+    def _record(self) -> str:
+        own = self.environment
+        job, memory = own["SLURM_JOB_ID"], own["SLURM_MEM_PER_NODE"]
+        array, task = own.get("SLURM_ARRAY_JOB_ID", job), own.get("SLURM_ARRAY_TASK_ID", "N/A")
+        return f"{job} {array} {task} {self.allocations} 6 1 {memory}M\n"
 
     def gets_ready(self, *command: str, **options: Any) -> bool:
         self.allocate(*command, **options)

@@ -1,6 +1,7 @@
 """How deploy/slurm/harrow.sbatch ends an allocation, and goes on in the next."""
 
 import contextlib
+import shlex
 import shutil
 import signal
 from collections.abc import Iterator
@@ -62,6 +63,37 @@ def test_an_array_task_requeues_itself_alone_with_all_that_it_has_confirmed(batc
     with held_before_restore(batch):
         assert_closed(batch)
     assert ids_of_jobs(batch.client()) >= accepted
+
+
+def test_the_command_gets_what_was_submitted_and_the_script_heeds_none_of_it(batch):
+    of_slurm = {
+        "SLURM_ARRAY_JOB_ID": "5",
+        "SLURM_ARRAY_TASK_ID": "4",
+        "SLURM_RESTART_COUNT": "10",
+        "SLURM_MEM_PER_CPU": "1",
+        "SLURM_NTASKS": "1",
+        "SLURM_LABELIO": "1",
+        "SQUEUE_STATES": "PENDING",
+    }
+    batch.inherited = of_slurm | {
+        "step": "0.05",
+        "folder": "two\nlines, ${HOME} and 'quotes' \\_",
+        "stopped": "1",
+        "not.a-name": "",
+        "SHELLOPTS": "errexit:noclobber:noglob",
+        "BASH_FUNC_is%%": "() { echo the users; }",
+        "HARROW_ADDRESS": "127.0.0.1:1",
+    }
+    (command := batch.top / "h=0.5").symlink_to(shutil.which("sh"))
+    batch.serve(str(command), "-c", "cat /proc/$$/environ > seen~; mv seen~ seen; exec sleep 1000")
+    eventually((batch.top / "seen").exists)
+    seen = dict(one.split("=", 1) for one in (batch.top / "seen").read_text().split("\0")[:-1])
+    lines = shlex.split((batch.folder / "env").read_text())
+    of_cluster = dict(line.split("=", 1) for line in lines[1::2])
+    assert len(of_cluster) == 3 and seen == batch.submitted | of_cluster
+    assert of_slurm.keys().isdisjoint((batch.top / "names-for-srun").read_text().split())
+    batch.warn()
+    assert batch.exit_code() == 75 and batch.calls("scontrol") == ["requeue 7"]
 
 
 def test_it_requeues_though_a_host_hangs(batch):

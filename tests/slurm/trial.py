@@ -163,6 +163,22 @@ def test_the_last_task_of_an_array_leaves_its_sibling_alone(tmp_path):
     assert "done: 1" in output and "sibling: RUNNING 1" in output
 
 
+def test_a_job_from_a_step_of_an_arrays_task_is_its_own(tmp_path):
+    output = try_out(
+        tmp_path,
+        f"""{HELPERS}
+        export step=0.05
+        child="sbatch {SERVE} sh -c 'echo step \\$step; exec sleep 600'"
+        echo "SLURM_LABELIO=1 SRUN_CPUS_PER_TASK=9 $child; sleep 600" > parent
+        sbatch --array 4 --mem-per-cpu 10M --requeue -o slurm-1.out --wrap 'srun sh parent'
+        ready 1; scancel --batch --signal USR1 2
+        start_again 2; ready 2
+        echo "parent: $(state 1_4) $(grep -c Submitted slurm-1.out)"
+        cat slurm-2.out; scancel 1 2""",
+    )
+    assert "parent: RUNNING 1" in output and "step 0.05" in output
+
+
 FIND_FIRST_HOSTS_PROCESSES = """
 tasks=$(grep -lzs '^SLURMD_NODENAME=host1$' /proc/[0-9]*/environ | cut -d/ -f3)
 parents=$(ps -o ppid= -p "$(echo $tasks)" | awk '$1 > 1')
