@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from .circuits.formats import as_circuit
-from .circuits.gates import Circuit
+from .circuits.gates import Circuit, on_qubits, used_qubits
 from .client.client import Client
 from .embedded import contract, contract_problems
 from .errors import Inexact, Refused
@@ -27,12 +27,12 @@ _BITSTRING = "bitstring"  # The label of the axis that runs over many.
 _MOST_PADDING = 1.05  # Grouping bitstrings may compute so many times the amplitudes asked for.
 
 
-def amplitude(circuit: Any, bits: Bits, **options: Any) -> Result:
+def amplitude(circuit: Any, bits: Bits, *, by: str | None = None, **options: Any) -> Result:
     """<bits|circuit|0...0>, on this machine or through `client=`.
 
     The arguments are those of `amplitude_network`, and the options those of `contract`.
     """
-    return contract(amplitude_network(circuit, bits), **options)
+    return contract(amplitude_network(circuit, bits, by=by), **options)
 
 
 def amplitudes(
@@ -40,6 +40,7 @@ def amplitudes(
     bitstrings: Iterable[Bits],
     client: Client | None = None,
     *,
+    by: str | None = None,
     basis: Any = None,
     **options: Any,
 ) -> Result:
@@ -57,7 +58,7 @@ def amplitudes(
         network = network_of_amplitudes(circuit, bitstrings, basis)
         return _contract_all(sweep_as_samples(network, options, may_be_norm=False), options)
     refuse_basis(basis)
-    circuit = as_circuit(circuit)
+    circuit = _read_circuit(circuit, by)
     columns, output, count = _read_bitstrings(bitstrings, circuit.qubits)
     # An order that the user gives is for `amplitudes_network`, which has no groups.
     keys = _group_keys(columns, count) if options.get("optimize") is None else []
@@ -85,7 +86,7 @@ def amplitudes(
         raise Inexact(in_order(alarm.result), alarm.cause, alarm.reason) from None
 
 
-def amplitude_network(circuit: Any, bits: Bits) -> Network:
+def amplitude_network(circuit: Any, bits: Bits, *, by: str | None = None) -> Network:
     """The network of <bits|circuit|0...0>, for `Client.submit`.
 
     The circuit is simplified, with no arithmetic, before its bits are fixed, so its amplitudes
@@ -93,18 +94,22 @@ def amplitude_network(circuit: Any, bits: Bits) -> Network:
     contracted (`gate_contract=True`, or a CircuitMPS) is refused.
 
     Args:
-        circuit: A quimb Circuit; a qiskit QuantumCircuit, whose final measurements are ignored; or
-            OpenQASM 2, OpenQASM 3 or qsim, as text or as the path of a file.
+        circuit: A quimb Circuit; a qiskit QuantumCircuit; or OpenQASM 2, OpenQASM 3 or qsim, as
+            text or as the path of a file.
         bits: Such as "0110", qubit 0 first, although qiskit prints qubit 0 last. Each "*" leaves
             its qubit open, as an axis of the result: "01**" gives four amplitudes for little more
             than the cost of one.
+        by: "qubits" ignores the final measurements. With "measurements", `bits` are the classical
+            bits, as in a row of `harrow.sample`. It must be given if the two could be confused.
     """
-    circuit = as_circuit(circuit)
+    circuit = _read_circuit(circuit, by)
     fixed, output = _read_bits(bits, circuit.qubits)
     return _with_open_qubits(_selected(circuit, fixed), [], output)
 
 
-def amplitudes_network(circuit: Any, bitstrings: Iterable[Bits], *, basis: Any = None) -> Network:
+def amplitudes_network(
+    circuit: Any, bitstrings: Iterable[Bits], *, by: str | None = None, basis: Any = None
+) -> Network:
     """A network for the same result as `amplitudes`, for `Client.submit`.
 
     All bitstrings must leave the same qubits open.
@@ -119,9 +124,31 @@ def amplitudes_network(circuit: Any, bitstrings: Iterable[Bits], *, basis: Any =
     if is_state(circuit):
         return network_of_amplitudes(circuit, bitstrings, basis)
     refuse_basis(basis)
-    circuit = as_circuit(circuit)
+    circuit = _read_circuit(circuit, by)
     columns, output, count = _read_bitstrings(bitstrings, circuit.qubits)
     return _closed_network(circuit, columns, [_BITSTRING], (count,), output)
+
+
+def _read_circuit(given: Any, by: str | None) -> Circuit:
+    """With its qubits in the order of the caller's bits."""
+    if by not in (None, "qubits", "measurements"):
+        raise Refused(f'`by` must be "qubits" or "measurements", not {by!r:.60}')
+    circuit = as_circuit(given)
+    if by is None and (moved := circuit.measurements.moved(circuit.qubits)):
+        raise Refused(
+            f"the circuit measures qubit {moved[1]} into bit {moved[0]}, so a bitstring has two "
+            'meanings; add by="measurements" for classical bits, as in samples and counts, or '
+            'by="qubits"'
+        )
+    if by != "measurements" or (columns := circuit.measurements.columns()) is None:
+        return circuit
+    qubits = [qubit for qubit in columns if qubit is not None]
+    if len(set(qubits)) < len(columns) or not used_qubits(circuit.gates) <= set(qubits):
+        raise Refused(
+            "the classical bits have amplitudes only if each has a qubit of its own, and every "
+            'qubit with a gate is measured; use by="qubits"'
+        )
+    return on_qubits(circuit.gates, qubits)
 
 
 def _contract_all(network: Network, options: dict[str, Any]) -> Result:

@@ -12,6 +12,7 @@ import numpy as np
 from ..errors import Refused
 from ..network import as_doubles
 from .exact_zeros import Tensor
+from .measurements import Measurements
 from .state import exact_state
 
 ROUNDING = 2.0**-53  # The relative error of a double.
@@ -33,6 +34,10 @@ class Gate:
     selectors: Sequence[int] = ()
     doubt: np.ndarray | None = None
 
+    @property
+    def all_qubits(self) -> list[int]:
+        return [*self.qubits, *self.controls, *self.selectors]
+
 
 @dataclass(frozen=True)
 class InitialState:
@@ -48,14 +53,14 @@ class Circuit:
         self.qubits = qubits
         self.initial = initial
         self.gates: list[Gate] = []
-        self._measured: set[int] = set()
+        self.measurements = Measurements()
         self._changed: set[int] = set()
 
     def apply(self, name: str, gate: Gate) -> None:
-        used = [*gate.qubits, *gate.controls, *gate.selectors]
+        used = gate.all_qubits
         if len(set(used)) < len(used) or not all(0 <= qubit < self.qubits for qubit in used):
             raise Refused(f"'{name}' needs distinct qubits below {self.qubits}, not {used}")
-        if self._measured.intersection(used):
+        if self.measurements.qubits.intersection(used):
             raise Refused(f"'{name}' follows a measurement, so the circuit has no amplitudes")
         if not np.isfinite(as_doubles(gate.matrix, f"the matrix of '{name}'")).all():
             raise Refused(f"the matrix of '{name}' is not finite")
@@ -70,13 +75,27 @@ class Circuit:
                 "no amplitudes; use a fresh qubit"
             )
 
-    def measure(self, qubits: Iterable[int]) -> None:
-        self._measured.update(qubits)
-
     @functools.cached_property
     def state(self) -> Any:
         """Of the finished circuit: see `exact_state`. Do not change it."""
         return exact_state(self)
+
+
+def used_qubits(gates: Iterable[Gate]) -> set[int]:
+    return {qubit for gate in gates for qubit in gate.all_qubits}
+
+
+def on_qubits(gates: Iterable[Gate], qubits: Sequence[int]) -> Circuit:
+    """The circuit whose qubit i is `qubits[i]`. Those must include all that the gates use."""
+    numbers = {qubit: number for number, qubit in enumerate(qubits)}
+    circuit = Circuit(len(numbers))
+    for gate in gates:
+        targets, controls, selectors = (
+            [numbers[qubit] for qubit in own]
+            for own in (gate.qubits, gate.controls, gate.selectors)
+        )
+        circuit.gates.append(replace(gate, qubits=targets, controls=controls, selectors=selectors))
+    return circuit
 
 
 IDENTITY = np.eye(2)

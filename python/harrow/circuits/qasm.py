@@ -22,6 +22,7 @@ _AERS_SAVE = re.compile(  # These only look at the state.
     "save_(amplitudes|clifford|density_matrix|expval|matrix_product_state|probabilities"
     "|stabilizer|state|statevector|superop|unitary)(_dict|_sq|_var)?"
 )
+_ZEROS = re.compile(r'0|false|"[0_]+"')
 _MIXED_QUBITS = "physical qubits such as $0 cannot stand beside declared ones"
 
 
@@ -41,7 +42,7 @@ class _Reader:
         self._gates = dict(STANDARD_GATES)
         self._declared: set[str] = set()
         self._qubits: dict[str, range | int] = {}
-        self._bits: set[str] = set()
+        self._bits: dict[str, range] = {}
         self._constants: dict[str, Any] = dict(_CONSTANTS)  # All that a gate's body sees.
         self._values: dict[str, Any] = dict(_CONSTANTS)
         self._readers: dict[str, Callable[[], Number]] = {}  # Of the variables' new values.
@@ -73,7 +74,7 @@ class _Reader:
             tokens.list_of(self._operand, ";")
         elif word == "reset":
             for qubits in tokens.list_of(self._operand, ";"):
-                self._circuit.reset(qubits if isinstance(qubits, range) else [qubits])
+                self._circuit.reset(_as_range(qubits))
         elif word == "opaque":
             self._declare_opaque_gate()
         elif (word in _MODIFIERS or self._gate_named(word)) and tokens.next not in ("=", "["):
@@ -97,13 +98,13 @@ class _Reader:
         elif word in ("qreg", "qubit", "creg", "bit"):
             self._declare_register(word)
         elif word == "measure":
-            self._measure()
-            if tokens.accept("->"):
-                self._skip_bit(tokens.name())
+            qubits = _as_range(self._operand())
+            bits = self._bits_of(tokens.name()) if tokens.accept("->") else None
+            self._circuit.measurements.add(qubits, bits)
         elif word in self._bits:
-            self._skip_bit(word)
+            bits = self._bits_of(word)
             tokens.expect("=")
-            self._set_bits()
+            self._set_bits(bits)
         elif word == "input":
             self._reader_of(tokens.name())
             name = self._new_name()
@@ -149,9 +150,9 @@ class _Reader:
         if size is not None and size < 0:
             raise Refused(f"'{name}' cannot have {size} elements")
         if kind in ("creg", "bit"):
-            self._bits.add(name)
+            self._bits[name] = self._circuit.measurements.declare(1 if size is None else size)
             if self._tokens.accept("="):
-                self._set_bits()
+                self._set_bits(self._bits[name])
             return
         if self._circuit.qubits and not self._qubits:
             raise Refused(_MIXED_QUBITS)
@@ -172,10 +173,13 @@ class _Reader:
             return self._physical_qubit()
         if (name := self._tokens.name()) not in self._qubits:
             raise Refused(f"'{name}' is not a qubit")
-        qubits, indices = self._qubits[name], self._index_or_range()
-        if not indices:
-            return qubits
-        register = qubits if isinstance(qubits, range) else range(qubits, qubits + 1)
+        return self._part_of(self._qubits[name], name)
+
+    def _part_of(self, declared: range | int, name: str) -> range | int:
+        """The qubits or bits that a subscript chooses, if one follows."""
+        if not (indices := self._index_or_range()):
+            return declared
+        register = _as_range(declared)
         first, last = (register[position(indices[at], len(register), name)] for at in (0, -1))
         if len(indices) == 1:
             return first
@@ -194,21 +198,18 @@ class _Reader:
         self._tokens.expect("]")
         return numbers
 
-    def _measure(self) -> None:
-        qubits = self._operand()
-        self._circuit.measure(qubits if isinstance(qubits, range) else [qubits])
-
-    def _skip_bit(self, name: str) -> None:
-        """No expression can read a bit, so its value does not matter."""
+    def _bits_of(self, name: str) -> range:
         if name not in self._bits:
             raise Refused(f"'{name}' is not a bit")
-        self._index_or_range()
+        return _as_range(self._part_of(self._bits[name], name))
 
-    def _set_bits(self) -> None:
+    def _set_bits(self, bits: range) -> None:
+        """No expression can read a bit, so only a sample depends on its value."""
+        measurements = self._circuit.measurements
         if self._tokens.accept("measure"):
-            self._measure()
+            measurements.add(_as_range(self._operand()), bits)
         else:
-            self._tokens.take()  # A literal.
+            measurements.assign(bits, is_zero=bool(_ZEROS.fullmatch(self._tokens.take())))
 
     def _reader_of(self, kind: str) -> Callable[[], Number]:
         """Takes the type's width, and gives what takes a value of that type."""
@@ -338,6 +339,10 @@ class _Reader:
             return iter([])
 
         self._gates[name] = Definition(len(parameters), len(arguments), expand)
+
+
+def _as_range(operand: range | int) -> range:
+    return operand if isinstance(operand, range) else range(operand, operand + 1)
 
 
 def _unknown(word: str) -> Refused:

@@ -75,7 +75,8 @@ def from_qiskit(circuit: Any) -> Circuit:
         raise Refused(f"the circuit has parameters with no value: {names:.80}")
     read = Circuit(circuit.num_qubits)
     zeros = set(range(circuit.num_qubits))
-    for name, gate in _Reader(read, zeros).circuit(circuit, range(circuit.num_qubits)):
+    bits = read.measurements.declare(circuit.num_clbits)
+    for name, gate in _Reader(read, zeros).circuit(circuit, range(circuit.num_qubits), bits):
         read.apply(name, gate)
         zeros.difference_update(gate.qubits)
     return read
@@ -91,23 +92,24 @@ class _Reader:
     measured_in: Circuit | None  # None within a gate that is controlled, inverted or repeated.
     zeros: set[int]  # Qubits that are known to be 0 when the next gate is asked for.
 
-    def circuit(self, circuit: Any, wires: Sequence[int]) -> Named:
-        """`wires` says where this circuit's qubits are in the whole one."""
+    def circuit(self, circuit: Any, wires: Sequence[int], bits: Sequence[int] = ()) -> Named:
+        """`wires` and `bits` say where this circuit's qubits and bits are in the whole one."""
         if circuit.parameters:
             raise _Unbound(circuit.name)
         if circuit.global_phase:
             yield "global phase", Gate(gates.global_phase(float(circuit.global_phase)), [])
         for instruction in circuit.data:
             qubits = [wires[circuit.find_bit(qubit).index] for qubit in instruction.qubits]
-            yield from self.operation(instruction.operation, qubits)
+            own = [bits[circuit.find_bit(bit).index] for bit in instruction.clbits] if bits else []
+            yield from self.operation(instruction.operation, qubits, own)
 
-    def operation(self, gate: Any, qubits: list[int]) -> Named:
+    def operation(self, gate: Any, qubits: list[int], bits: Sequence[int] = ()) -> Named:
         if isinstance(gate, qiskit.Barrier | qiskit.Delay) or _is_from(gate, _AERS_SAVES):
             return
         if getattr(gate, "_condition", None) is not None:
             raise _not_a_gate(gate)
         if isinstance(gate, qiskit.Measure) and self.measured_in:
-            self.measured_in.measure(qubits)
+            self.measured_in.measurements.add(qubits, bits)
         elif isinstance(gate, qiskit.Reset) and self.measured_in:
             self.measured_in.reset(qubits)
         elif isinstance(gate, library.Initialize) and self.zeros.issuperset(qubits):
@@ -115,7 +117,7 @@ class _Reader:
         elif (own := self._from_own_numbers(gate, qubits)) is not None:
             yield from ((gate.name, one) for one in own)
         elif getattr(gate, "definition", None) is not None:
-            yield from self.circuit(gate.definition, qubits)
+            yield from self.circuit(gate.definition, qubits, bits)
         else:
             raise _not_a_gate(gate)
 

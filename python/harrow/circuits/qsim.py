@@ -106,7 +106,9 @@ def _read_line(
     name = _OTHER_NAMES.get(written.lower(), written.lower())
     if name == "m" and not controls:
         qubits = _qubits(arguments)
-        circuit.measure(qubits)
+        if not qubits or max(qubits) >= circuit.qubits:
+            raise Refused(f"'m' needs qubits below {circuit.qubits}, not {qubits}")
+        circuit.measurements.add(qubits)
     else:
         matrix, qubits = _read_gate(name, arguments, signs)
         if time is None or written not in _QSIMS_OWN_NAMES:

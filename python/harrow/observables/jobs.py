@@ -69,6 +69,9 @@ class Jobs:
         self._progress = self._options.pop("progress", None)
         self._stats: list[Stats] = []
         self._submitted = 0
+        self.first_id: str | None = (
+            None  # Of a cluster's job. A call that repeats a key has it too.
+        )
         self._unfinished: deque[Job] = deque()
         self.underflow: Inexact | None = None  # The first, of any job.
 
@@ -89,6 +92,7 @@ class Jobs:
                 continue
             options["idempotency_key"] = key_of_part(options["idempotency_key"], self._submitted)
             self._unfinished.append(self._client.submit(network, **options))
+            self.first_id = self.first_id or self._unfinished[-1].id
             self._submitted += 1
             yield from self._collect(leaving=_MOST_AT_ONCE - 1)
         yield from self._collect(leaving=0)

@@ -19,7 +19,7 @@ from typing import Any
 
 import numpy as np
 
-from ..circuits.gates import Circuit, Gate
+from ..circuits.gates import Circuit, Gate, on_qubits, used_qubits
 from .jobs import Estimate, Jobs, Task
 from .overlaps import SHARE_OF_TOLERANCE, Overlaps, accuracy, tensors_of
 from .states import Array, State
@@ -106,18 +106,10 @@ def _reached(paulis: dict[Any, int], gates: list[_Traits]) -> list[bool]:
 
 def _alone(gates: list[Gate], term: Term, tolerance: float) -> Task:
     """The term in the state that these gates make of zeros, without the qubits that stay so."""
-    used: set[Any] = {qubit for g in gates for qubit in (*g.qubits, *g.controls, *g.selectors)}
-    used.update(term.sites)
-    numbers = {qubit: number for number, qubit in enumerate(sorted(used))}
-    part = Circuit(len(numbers))
-    for gate in gates:
-        qubits, controls, selectors = (
-            [numbers[qubit] for qubit in own]
-            for own in (gate.qubits, gate.controls, gate.selectors)
-        )
-        part.gates.append(replace(gate, qubits=qubits, controls=controls, selectors=selectors))
-    state = state_of(part)
-    state = State(state.tensors, {qubit: state.indices[own] for qubit, own in numbers.items()})
+    sites: tuple[Any, ...] = term.sites
+    used = sorted(used_qubits(gates).union(sites))
+    state = state_of(on_qubits(gates, used))
+    state = State(state.tensors, {qubit: state.indices[own] for own, qubit in enumerate(used)})
     return state.around(tensors_of(term, state)), accuracy(tolerance, term.norm)
 
 

@@ -17,6 +17,8 @@ from typing import Any
 
 import numpy as np
 
+from ..circuits.formats import as_circuit
+from ..circuits.gates import Circuit, on_qubits, used_qubits
 from ..client.client import Client
 from ..errors import Refused
 from ..network import Network, as_network
@@ -27,6 +29,7 @@ from .configurations import CONFIGURATION, with_fixed_indices
 from .expectations import read_state
 from .jobs import Jobs, ZeroNorm, jobs_of_call
 from .lattice import Lattice
+from .light_cones import state_of
 from .states import Array, Sites, State, Tensor, is_state
 
 # The most entries of one job's result. A deep circuit costs as much for one entry as for all.
@@ -39,7 +42,7 @@ _FLOPS_PER_TENSOR = 2e7  # What a job costs besides its arithmetic.
 def sample(
     state: Any,
     n: int,
-    seed: Any = 0,
+    seed: Any = None,
     client: Client | None = None,
     *,
     basis: Any = None,
@@ -49,38 +52,71 @@ def sample(
 
     Args:
         state, client: As for `expectations`. The state need not be normalised.
-        seed: For `numpy.random.default_rng`. The same seed gives the same samples.
+        seed: For `numpy.random.default_rng`. The same seed gives the same samples. Without one,
+            calls are independent, unless they find the same jobs by an `idempotency_key`.
         basis: Needed for a state of symmray's: a site's states in the order of their numbers, each
             as (charge, offset), such as [(0, 0), (1, 0)]. If the sites differ, a dict of those.
         **options: Those of `contract`. `tolerance` is the absolute error of each conditional
             probability.
 
-    Returns integers, shaped (n, sites), in the order of `state.sites` or of the qubits.
+    Returns integers, shaped (n, sites), in the order of `state.sites` or of the qubits. For a
+    circuit with final measurements, column j is its classical bit j instead.
     Raises Inexact if a probability is in doubt.
     """
     if operator.index(n) < 0:
         raise Refused(f"cannot draw {n} samples")
+    if not is_state(state):
+        refuse_basis(basis)
+        circuit, columns = _measured_part(as_circuit(state))
+        drawn = _draw(state_of(circuit), None, n, seed, _MOST_ENTRIES_OF_CIRCUIT, client, options)
+        return np.pad(drawn, [(0, 0), (0, 1)]).take(columns, axis=1)
     plain, fermions, numberings = _read_in_basis(state, basis)
-    most = _MOST_ENTRIES_OF_STATE if is_state(state) else _MOST_ENTRIES_OF_CIRCUIT
-    chances = np.random.default_rng(seed).random((n, len(plain.dimensions)))
+    drawn = _draw(plain, fermions, n, seed, _MOST_ENTRIES_OF_STATE, client, options)
+    for column, site in enumerate(plain.dimensions):
+        if site in numberings:
+            drawn[:, column] = numberings[site].numbers(drawn[:, column])
+    return drawn
+
+
+def _draw(
+    state: State,
+    fermions: SymmetricState | None,
+    n: int,
+    seed: Any,
+    most_entries: int,
+    client: Client | None,
+    options: dict[str, Any],
+) -> Array:
+    chances = np.random.default_rng(seed).random((n, len(state.dimensions)))
     samples = np.zeros(chances.shape, np.int64)
-    chains, length = [_Chain(plain, fermions, chances)] if chances.size else [], _BlockLength()
+    chains, length = [_Chain(state, fermions, chances)] if chances.size else [], _BlockLength()
     with jobs_of_call(client, options) as jobs:
         while chains:
             chain = chains.pop()
-            block = chain.next_block(length.sites, most)
+            block = chain.next_block(length.sites, most_entries)
             task = chain.network(block), {"tolerance": jobs.tolerance / 4}
             [result] = jobs.run([task], left=len(chain.rest) // len(block))
+            if seed is None and jobs.first_id:
+                # A call that is repeated with its key must ask for the same later jobs. The first
+                # depends on no random number, and its id has random bits that the cluster keeps.
+                seed = list(jobs.first_id.encode())
+                np.random.default_rng(seed).random(out=chances)
             chain.draw(block, result, jobs)
-            length.learn(len(block), result.stats.flops + _FLOPS_PER_TENSOR * len(plain.tensors))
+            length.learn(len(block), result.stats.flops + _FLOPS_PER_TENSOR * len(state.tensors))
             if chain.rest:
                 chains += chain.by_weight()
             else:
                 samples[chain.numbers] = chain.samples
-    for column, site in enumerate(plain.dimensions):
-        if site in numberings:
-            samples[:, column] = numberings[site].numbers(samples[:, column])
     return samples
+
+
+def _measured_part(circuit: Circuit) -> tuple[Circuit, list[int]]:
+    """Without a device's idle qubits. With each column's qubit, or -1 for a column of zeros."""
+    if (columns := circuit.measurements.columns()) is None:
+        return circuit, list(range(circuit.qubits))
+    qubits = sorted(used_qubits(circuit.gates) | circuit.measurements.qubits)
+    numbers = [-1 if qubit is None else qubits.index(qubit) for qubit in columns]
+    return on_qubits(circuit.gates, qubits), numbers
 
 
 def _read_in_basis(
