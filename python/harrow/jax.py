@@ -257,4 +257,16 @@ def _rounded(result: Result, dtype: np.dtype, what: str) -> np.ndarray:
 
 
 def _call(function: Any, result_types: Any, *values: Any) -> Any:
-    return jax.pure_callback(function, result_types, *values, vmap_method="sequential")
+    @jax.custom_jvp
+    def call(*own: Any) -> Any:
+        return jax.pure_callback(function, result_types, *own, vmap_method="sequential")
+
+    @call.defjvp
+    def refuse(*_: Any) -> Any:
+        """First derivatives have their own rule, so only a second one comes here."""
+        raise Refused(
+            "harrow.jax gives only first derivatives, in reverse mode; for a second derivative, "
+            "take the difference of two gradients at nearby points"
+        )
+
+    return call(*values)

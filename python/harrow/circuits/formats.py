@@ -23,8 +23,17 @@ def as_circuit(circuit: Any) -> Circuit:
         from .qiskit import from_qiskit
 
         return from_qiskit(circuit)
+    if hasattr(circuit, "upper_ind_id"):
+        raise TypeError(
+            f"a {type(circuit).__name__} is an operator, not a state or a circuit; give a mixed "
+            "state A @ A.H as its purification, "
+            "`A.view_as(qtn.TensorNetworkGenVector, site_ind_id=A.upper_ind_id)`"
+        )
     if not hasattr(type(circuit), "psi"):
-        raise TypeError(f"give a quimb or qiskit circuit, QASM text or a file, not {circuit!r:.80}")
+        raise TypeError(
+            "give a quimb or qiskit circuit, QASM text or a file, or where a state will do a quimb "
+            f"network with sites such as a PEPS, not {circuit!r:.80}"
+        )
     return from_quimb(circuit)
 
 

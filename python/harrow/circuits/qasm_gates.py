@@ -90,8 +90,46 @@ for _name in ("U", "u", "u2", "u3"):
     STANDARD_GATES[_name] = replace(STANDARD_GATES[_name], has_disputed_phase=True)
 
 
+def _phase_of_pair(entry: int, angle: float) -> np.ndarray:
+    return np.diag(np.exp(1j * angle * np.eye(4)[entry]))
+
+
+def _exchange(angle: float) -> np.ndarray:
+    matrix = np.eye(4, dtype=complex)
+    matrix[1:3, 1:3] = rotation(gates.X, -angle)
+    return matrix
+
+
+# Amazon Braket's texts use these without defining them. IonQ's gpi, gpi2 and ms are left out, since
+# others measure their angles in turns.
+_BRAKETS_NAMES = {
+    "si": "sdg",
+    "ti": "tdg",
+    "v": "sx",
+    "vi": "sxdg",
+    "cv": "csx",
+    "phaseshift": "p",
+    "cphaseshift": "cp",
+    "xx": "rxx",
+    "zz": "rzz",
+}
+_BRAKETS_GATES = {
+    **{name: STANDARD_GATES[standard] for name, standard in _BRAKETS_NAMES.items()},
+    **{f"cphaseshift{n:02b}": _standard(1, functools.partial(_phase_of_pair, n)) for n in range(3)},
+    "yy": _standard(1, functools.partial(rotation, np.kron(gates.Y, gates.Y))),
+    "xy": _standard(1, _exchange),
+    "pswap": _standard(1, lambda angle: gates.SWAP * np.exp([0, 1j * angle, 1j * angle, 0])),
+    "prx": _standard(2, lambda theta, phi: phase(phi) @ rotation(gates.X, theta) @ phase(-phi)),
+    "ecr": _standard(
+        0, lambda: (np.kron(gates.X, gates.IDENTITY) - np.kron(gates.Y, gates.X)) * math.sqrt(0.5)
+    ),
+}
+
+
 def beyond_the_standard(name: str) -> Definition | None:
-    """quimb's reader takes names in any case, and has more gates."""
+    """quimb's reader takes names in any case, and has more gates. So has Braket's."""
+    if name in _BRAKETS_GATES:
+        return _BRAKETS_GATES[name]
     if name.lower() in STANDARD_GATES:
         return STANDARD_GATES[name.lower()]
     found = gates.quimbs_gate(name)
