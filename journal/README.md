@@ -746,6 +746,7 @@ N marks one that was found while the others were being fixed, and F one that was
 | [N1526](bugs/N1526-a-port-that-a-dying-node-still-holds.md) | A node that was started on a new folder, just after a kill, exited |
 | [N1527](bugs/N1527-a-notice-during-a-save.md) | A gang that got notice during a save stopped on that save |
 | [N1600](bugs/N1600-a-full-disk-crowded-a-rack-with-shards.md) | Beside one full disk, a rack got three shards, and its loss cost the checkpoint |
+| [Y3](bugs/Y3-a-rack-kept-three-votes.md) | One rack kept three of five votes after another had returned |
 | [N1601](bugs/N1601-three-of-six-votes-in-a-rack.md) | While a voter was replaced, one rack of three had three of six votes |
 | [N1602](bugs/N1602-files-went-before-their-deletion-was-archived.md) | A recovery could bring back a job whose files were collected |
 | [N1620](bugs/N1620-a-subnormal-problem-in-einsum.md) | `einsum` gave a problem of a batch with most of its digits lost |

@@ -86,6 +86,20 @@ const MemberView* voter_to_replace(const Views& voters, const Peer& place) {
   return crowded;
 }
 
+// Whether a full set has a vote to give to this node, which has none. One that has failed lately
+// may fail again, so it gets only a vote that must move: a failed one, or the third in one place.
+bool would_help(const Candidate& candidate, const Views& voters) {
+  const MemberView* replaced = voter_to_replace(voters, place_of(candidate));
+  if (!replaced) return false;
+  if (candidate.failure == 0 || must_go(*replaced) || should_leave(*replaced)) return true;
+  const Crowding there = crowding_at(place_of(candidate), voters);
+  return std::ranges::any_of(voters, [&](const MemberView& view) {
+    const Crowding here = crowding_at(place_of(view), voters, &view);
+    return (here.in_rack >= kSpareParts && there.in_rack < kSpareParts) ||
+           (here.on_host >= kSpareParts && there.on_host < kSpareParts && there < here);
+  });
+}
+
 // A node can replace its own member only once that is removed: etcd would hand it the old one's
 // messages. A member that merely seems lost may be voting, so it must have ended, or be stopped.
 const Candidate* best_candidate(const std::vector<Candidate>& candidates, const Views& voters,
@@ -110,6 +124,7 @@ const Candidate* best_candidate(const std::vector<Candidate>& candidates, const 
   for (const Candidate& candidate : candidates) {
     const MemberView* own = view_at(candidate.node, voters);
     if (own ? !can_give_way(*own) : candidate.draining && !needs_any) continue;
+    if (!own && voters.size() >= wanted && !would_help(candidate, voters)) continue;
     if (!best || cost(candidate) < cost(*best)) best = &candidate;
   }
   return best;
@@ -150,7 +165,7 @@ Move change_of_members(const Views& members, const std::vector<Candidate>& candi
     return own->ended ? Move{.remove = own->member.id, .add = candidate->node}
                       : Move{.stop = own->member.id};
   }
-  return voter_to_replace(voters, place_of(*candidate)) ? Move{.add = candidate->node} : Move{};
+  return {.add = candidate->node};
 }
 
 // Finishes the removal that was decided on, before any other. But a member that had ended, and now

@@ -7,6 +7,9 @@
 //
 // The one exception is a node that succeeds its own member, which must be removed first. That
 // member has ended, so its vote is lost already. There are thus four, five or six voters.
+//
+// No rack keeps three votes while all voters are sound and a node in a rack with fewer than two
+// could take one. Earlier failures only order the nodes that would help.
 #pragma once
 
 #include <optional>

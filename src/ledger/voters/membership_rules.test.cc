@@ -236,6 +236,56 @@ TEST_F(MembershipRulesTest, NodesThatHaveFailedToJoinComeLastAndThenInTurn) {
   EXPECT_EQ(next(), Move{.add = node(6)});
 }
 
+TEST_F(MembershipRulesTest, ButOneOfThemTakesARacksThirdVoteIfNoOtherNodeCan) {
+  place_in("aaabbac");
+  candidates_[1].failure = 1;
+  expect_moves({{.add = node(6)}, {.promote = MemberId{100}}, {.remove = MemberId{1}}, {}});
+}
+
+// It may have lost its vote for a bad link, which it would bring back.
+TEST_F(MembershipRulesTest, AndNoneTakesARacksSecondVote) {
+  place_in("aabbcd");
+  candidates_[0].failure = 1;
+  EXPECT_EQ(next(), Move{});
+}
+
+TEST_F(MembershipRulesTest, NoRackKeepsThreeVotesWhileANodeInARackWithUnderTwoCouldTakeOne) {
+  const std::vector<MemberView> sound = views_;
+  for (unsigned seed = 0; seed < 5000; ++seed) {
+    std::mt19937 random(seed);
+    std::string racks(5 + random() % 6, 'a');
+    for (char& rack : racks) rack = "aaabbcd"[random() % 7];
+    views_ = sound;
+    candidates_.clear();
+    place_in(racks);
+    for (Candidate& each : candidates_) {
+      each.failure = random() % 3;
+      each.founder = random() % 2;
+      each.draining = random() % 5 == 0;
+    }
+    MemberView& victim = views_[random() % 5];
+    if (random() % 4 == 0 && !victim.leads) end(victim);
+    victim.draining = random() % 4 == 0;
+
+    for (int moves = 0; next() != Move{}; ++moves) {
+      ASSERT_LT(moves, 30) << "the votes go round and round; seed " << seed;
+      make(next());
+    }
+    const auto votes_in = [&](const std::string& rack) {
+      return std::ranges::count(views_, rack, &MemberView::rack);
+    };
+    const auto could_take_one = [&](const Candidate& each) {
+      return !each.draining && votes_in(each.rack) < 2 &&
+             std::ranges::none_of(views_,
+                                  [&](auto& view) { return view.member.node == each.node; });
+    };
+    for (const MemberView& view : views_) {
+      ASSERT_FALSE(votes_in(view.rack) >= 3 && std::ranges::any_of(candidates_, could_take_one))
+          << "seed " << seed;
+    }
+  }
+}
+
 TEST_F(MembershipRulesTest, ANodeThatIsBeingDrainedTakesNoTurn) {
   candidates_ = {{.node = node(5), .host = "5", .draining = true},
                  {.node = node(6), .host = "6", .failure = 1}};
