@@ -133,6 +133,7 @@ def test_voters_that_are_all_restored_from_backups_get_the_rest_from_the_others(
     cut_power()
     for node in voters:
         shutil.copytree(node["data"], tmp_path / node["id"])
+        (tmp_path / node["id"] / "ledger" / "birthmark").unlink()  # As with a block snapshot.
     for node in nodes:
         restart(node)
     later = product(client, "")

@@ -141,7 +141,9 @@ def test_a_lone_voter_that_is_restored_from_a_backup_denies_nothing(cluster, tmp
         eventually(lambda: client.nodes() and (ledger / "roster").exists())
         os.killpg(founder.pid, signal.SIGSTOP)
         os.waitpid(founder.pid, os.WUNTRACED)
-        shutil.copytree(ledger, tmp_path / "backup", ignore=shutil.ignore_patterns("*.tmp"))
+        # Without its birthmark, the copy stands for a block snapshot, which no node can notice.
+        left_out = shutil.ignore_patterns("*.tmp", "birthmark*")
+        shutil.copytree(ledger, tmp_path / "backup", ignore=left_out)
         os.killpg(founder.pid, signal.SIGCONT)
         with running(commands[1:]):
             eventually(lambda: sum(node.voter for node in client.nodes()) == 5)

@@ -23,3 +23,7 @@ The proof compares two histories. In one, the voters' disks are copied, the job 
 So a cluster that refuses the second end in the first history also finishes no job in the second: after a mere power loss, for as long as any three nodes stay off. Among 512 nodes three always are. Holders that intersect would cure it, but that is a majority of all nodes for each change, or a fixed few, which are a second set of voters that can be rolled back as well.
 
 **Tests.** `Archive.NoSecondEndIsConfirmed…`, `Snapshots.ALateCallNeither…` and `Snapshots.AJobThatEndsAgain…`. `Archive.ButAJobEndsTwiceIfTheLedgerGoesBackWhileAllItsHoldersAreOff` expects the failure that is left.
+
+## Since format 9
+
+A node [notices that its folder is a copy](../decisions/copied-folders.md), so what is left above takes block snapshots, or a copy of the whole cluster.

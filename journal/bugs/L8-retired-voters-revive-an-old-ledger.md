@@ -65,3 +65,7 @@ A node puts its files back only into a ledger that it has joined, and the succes
 
 Left to try: count a serving member only if its ledger has the keys of the newest roster's members, and stop one that lacks them. It was not built, because a revived ledger that has since replaced a voter makes the test fail both ways,
 and its logs may have the later term. Both need a rule for which history wins, and `voters/search.test.cc` to check it.
+
+## Since format 9
+
+A node [notices that its folder is a copy](../decisions/copied-folders.md), so what is left above takes block snapshots, or a copy of the whole cluster.

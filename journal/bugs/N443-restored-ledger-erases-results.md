@@ -53,3 +53,7 @@ That opened a race, found by reading: the holders of a lost, unfinished job's ne
 and keeps its files while the ledger knows nothing of it. The note is not synced, and a job is first seen after 2 s or more, so one that was accepted just before the power cut can still come back without its network. It then pauses, and says so.
 
 The proof still holds for the time before a holder has booted, when the ledger denies what it has lost; and for a cluster of only five whose whole disks are restored.
+
+## Since format 9
+
+A node [notices that its folder is a copy](../decisions/copied-folders.md), so what is left above takes block snapshots, or a copy of the whole cluster.

@@ -47,3 +47,7 @@ The nodes that are on have the same disks and get the same messages in both. The
 The restored voter still grows a ledger of its own on new nodes. But when the others boot and join it, they put back what it lacks ([the archive](../decisions/archive.md)).
 
 On seven real nodes and three new ones: at e27441a8 all ten denied a finished job 75 s after the others had booted. Now all served it after 5 s. One run each. Until those nodes boot, it is denied as before.
+
+## Since format 9
+
+A node [notices that its folder is a copy](../decisions/copied-folders.md), so what is left above takes block snapshots, or a copy of the whole cluster.

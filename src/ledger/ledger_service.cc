@@ -122,7 +122,8 @@ LedgerService::LedgerService(LedgerConfig config, HttpServer& open_server)
   const OwnClusterRoutes server{open_server, parts->stamp};
   serve<AskRoster>(server, Lane::kQuick, [parts](const AskRoster& question) {
     if (question.relocation) parts->relocations.hear(*question.relocation);
-    return RosterReply{parts->rosters.get(), parts->voter.diagnosis()};
+    return RosterReply{parts->rosters.get(), parts->voter.diagnosis(),
+                       parts->local_member.is_in_copy()};
   });
   serve<AskAudit>(server, Lane::kQuick, [parts](const AskAudit&) {
     parts->voter.want_audit();

@@ -337,11 +337,15 @@ void Registration::ask_for_roster(const std::string& failure, std::stop_token st
       if (!answer.reply->diagnosis.empty()) diagnosis = answer.reply->diagnosis;
     }
     // A ledger that has been superseded, but serves, asks nobody. It stops once it is told.
+    // Nor may a voter in a copied folder know whom to ask.
     const auto own = context_.rosters.get();
     std::vector<Address> behind;
     for (std::size_t i = 0; i < asked.size(); ++i) {
       const auto& reply = answers[i].reply;
-      if (reply && reply->roster && own->supersedes(*reply->roster)) behind.push_back(asked[i]);
+      if (!reply || !reply->roster) continue;
+      if (reply->copied ? own->newer_than(*reply->roster) : own->supersedes(*reply->roster)) {
+        behind.push_back(asked[i]);
+      }
     }
     if (!behind.empty()) call_all(context_.peers, behind, TellRoster{*own}, {kProbeTimeout, stop});
   } catch (const Unavailable&) {

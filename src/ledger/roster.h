@@ -31,12 +31,17 @@ inline bool is_present(Era at_start, Era heard, Era read, bool is_growing) {
 }
 
 struct Roster {
+  static constexpr std::size_t kFirstFields = 6;
+
   Era era = 0;
   LogIndex index = 0;  // The log is committed this far, so a roster also exposes logs that are old.
   Members members;
   Address leader;
   std::vector<Address> contacts;  // Some other nodes, who would know of a later roster.
   std::uint64_t term = 0;         // The leader's. A log that ends in an earlier one is old too.
+  // Some nodes beyond the contacts, live or not, that have not been drained. The contacts dwindle
+  // as a cluster is shut down, but these show that it is larger than its voters.
+  std::vector<Address> others;
 
   // Whether it has the four voters that it takes to confirm a change. No later roster of its era
   // has fewer.

@@ -10,6 +10,8 @@
 #include "cli/local/new_nodes.h"
 #include "cli/local/unclaimed_work.h"
 #include "cli/tunables.h"
+#include "ledger/roster.h"
+#include "ledger/voters/birthmark.h"
 #include "node/config.h"
 
 namespace harrow {
@@ -92,6 +94,10 @@ std::vector<LocalNode> reopen_cluster(const UpCommand& up, const ClusterFolder& 
   for (LocalNode& node : nodes) {
     node.command.at(0) = own_program();  // The one that made the folder may have gone.
     std::filesystem::create_directories(Path(node.log).parent_path());
+    // A cluster that is too small to take jobs has none to lose, and would not start from a copy.
+    const Path ledger = Path(node.data) / "ledger";
+    const Roster roster = RosterKeeper(ledger / "roster").get().value_or(Roster{});
+    if (nodes.size() < kLeastNodes && !roster.has_grown()) remove(ledger / kBirthmarkFile);
   }
   return nodes;
 }

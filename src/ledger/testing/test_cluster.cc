@@ -10,6 +10,7 @@
 #include "ledger/etcd/member_client.h"
 #include "ledger/testing/eventually.h"
 #include "ledger/testing/loopback.h"
+#include "ledger/voters/birthmark.h"
 
 namespace harrow {
 namespace {
@@ -95,6 +96,11 @@ void TestCluster::save_disk(std::size_t node) {
 }
 
 void TestCluster::roll_back(std::size_t node) {
+  put_back_copy(node);
+  fs::remove(folder(node) / kBirthmarkFile);
+}
+
+void TestCluster::put_back_copy(std::size_t node) {
   wipe(node);
   fs::rename(folder(node) += ".saved", folder(node));
 }

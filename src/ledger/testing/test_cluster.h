@@ -36,7 +36,8 @@ class TestCluster {
   // Only while the node is down.
   void wipe(std::size_t node);
   void save_disk(std::size_t node);
-  void roll_back(std::size_t node);
+  void roll_back(std::size_t node);  // As a block snapshot does, which the node cannot notice.
+  void put_back_copy(std::size_t node);
 
   Nodes all() const;
   const Address& address(std::size_t node) const { return addresses_[node]; }

@@ -19,6 +19,8 @@ using Ballot = Id<struct BallotTag, std::uint64_t>;
 
 // A node's account of its etcd member, if any.
 struct VoterReport {
+  static constexpr std::size_t kFirstFields = 12;
+
   enum class State {
     kStopped,
     kElecting,   // Running, without a leader.
@@ -40,6 +42,7 @@ struct VoterReport {
   bool convening = false;             // The node is carrying out a restart.
   std::optional<Address> moved_from;  // Where the node was when it last registered, if elsewhere.
   Era claimed_era = 0;  // The latest that a recovery has claimed here. It may never have begun.
+  bool copied = false;  // The node's folder is a copy, of any age: see birthmark.h.
 };
 
 using VoterReports = std::map<Address, VoterReport>;  // Of the nodes that answered.
@@ -125,6 +128,7 @@ struct LogMarks {
 // Starts a member, if the node still holds `ballot`. To found or join, it first gives up its data.
 struct StartMember {
   static constexpr char kName[] = "ledger-start";
+  static constexpr std::size_t kFirstFields = 7;
   using Reply = Done;
   Ballot ballot;
   EtcdLaunch::Mode mode = EtcdLaunch::Mode::kFound;
@@ -134,6 +138,7 @@ struct StartMember {
   LogMarks marks;                // To resume.
   // To recover where no log is left: the cluster for which an empty ledger is begun.
   std::optional<std::uint64_t> anew_for;
+  bool whole_copy = false;  // To resume from a copy: all of the cluster's folders are copies.
 };
 
 // From a recovery, which waits until the nodes have put back what their disks hold.
@@ -179,8 +184,11 @@ struct AskFitness {
 };
 
 struct RosterReply {
+  static constexpr std::size_t kFirstFields = 2;
+
   std::optional<Roster> roster;
   std::string diagnosis;  // From a voter: why the ledger does not serve.
+  bool copied = false;    // As in VoterReport.
 };
 
 // From a node that cannot reach the ledger: who are the voters now, and why do they not serve?

@@ -49,9 +49,10 @@ void compare_disk_with_cache(const Path& file, std::stop_token stop) {
   }
 }
 
-FolderScrub::FolderScrub(const LedgerContext& context, Path folder, std::atomic<MemberId>& rotten)
+FolderScrub::FolderScrub(const LedgerContext& context, LocalMember& local_member,
+                         std::atomic<MemberId>& rotten)
     : context_(context),
-      folder_(std::move(folder)),
+      local_member_(local_member),
       rotten_(rotten),
       thread_([this](std::stop_token stop) { run(stop); }) {}
 
@@ -81,6 +82,7 @@ Seconds FolderScrub::make_round(std::stop_token stop) {
     applied_ = 0;
     fault_.clear();
   }
+  local_member_.renew_birthmark();
   const auto began = Clock::now();
   const std::string earlier = std::exchange(fault_, find_fault(stop));
   if (fault_.empty()) {
@@ -100,7 +102,7 @@ Seconds FolderScrub::make_round(std::stop_token stop) {
 }
 
 std::string FolderScrub::find_fault(std::stop_token stop) const try {
-  const MemberFolder folder(folder_);
+  const MemberFolder folder(local_member_.folder());
   const Path member = folder.data() / "member";
   drop_cached_pages({folder.era_file()});
   drop_cached_pages(files_in(member / "wal", ".wal"));

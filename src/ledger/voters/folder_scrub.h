@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "ledger/context.h"
+#include "ledger/voters/local_member.h"
 
 namespace harrow {
 
@@ -18,8 +19,10 @@ void compare_disk_with_cache(const Path& file, std::stop_token stop = {});
 
 class FolderScrub {
  public:
-  // `rotten` is set to a member whose files have failed.
-  FolderScrub(const LedgerContext& context, Path folder, std::atomic<MemberId>& rotten);
+  // `rotten` is set to a member whose files have failed. Each round also renews the birthmark,
+  // since this thread alone can afford to wait for the disk.
+  FolderScrub(const LedgerContext& context, LocalMember& local_member,
+              std::atomic<MemberId>& rotten);
 
   // Asks it to end, and returns whether it has. Until then the destructor would wait for the disk.
   bool wind_down();
@@ -31,7 +34,7 @@ class FolderScrub {
   std::string find_fault(std::stop_token stop) const;
 
   const LedgerContext& context_;
-  const Path folder_;
+  LocalMember& local_member_;
   std::atomic<MemberId>& rotten_;
   // As of the last round.
   MemberId member_;

@@ -61,9 +61,15 @@ bool is_shortage(const std::exception& error) {
 LocalMember::LocalMember(LocalMemberConfig config, Gateway& gateway, RosterKeeper& rosters)
     : config_(std::move(config)),
       folder_(config_.folder),
+      birthmark_(config_.folder.parent_path()),
       gateway_(gateway),
       rosters_(rosters),
       occupied_(folder_.has_data()) {}
+
+void LocalMember::adopt_folder_if_vacant() {
+  std::lock_guard lock(mutex_);
+  if (!occupied_) birthmark_.adopt();
+}
 
 VoterReport LocalMember::report() {
   std::lock_guard lock(mutex_);
@@ -120,6 +126,7 @@ VoterReport LocalMember::renew_log(const RenewLog& order) {
   // Otherwise a disk on which etcd never starts would fill up with copies.
   renewed_ ? folder_.discard() : folder_.set_aside();
   renewed_ = true;
+  birthmark_.adopt();
   folder_.begin_era(order.era);
   create_empty_log(folder_.data(), order.owner, order.cluster);
   occupied_ = true;
@@ -148,6 +155,10 @@ void LocalMember::start(const StartMember& order) {
       order.mode == Mode::kResume ? make_report().log : std::nullopt;
   if (order.mode == Mode::kResume && !log) {
     throw Unavailable("the node at {} no longer has its log", config_.node.text());
+  }
+  // A convener of format 8 does not know of copies.
+  if (order.mode == Mode::kResume && birthmark_.is_copy() && !order.whole_copy) {
+    throw Unavailable("the node at {} has only a copy of its log", config_.node.text());
   }
   stop();
   if (order.mode == Mode::kFound) folder_.discard();
@@ -208,6 +219,7 @@ std::optional<Serving> LocalMember::observe() {
   allowance_ = config_.election_allowance;
   disk_.reset();
   on_trial_ = renewed_ = false;
+  birthmark_.adopt();
   learner_ = status->learner;
   return Serving{*status, era_, process_->pid(), confirmed};
 }
@@ -294,6 +306,7 @@ void LocalMember::judge_recovery(Ballot ballot, Gateway& trial) {
     return stop();
   }
   folder_.end_trial();
+  birthmark_.adopt();
   recovering_ = false;
   failed_recovery_ = false;
   // The last roster may not name this node, and then it would never find its own member.
@@ -364,6 +377,7 @@ void LocalMember::give_up_data(const Roster& roster, Purpose purpose) {
   rosters_.hear(roster);
   stop();
   disposal == Disposal::kSetAside || may_heal ? folder_.set_aside() : folder_.discard();
+  birthmark_.adopt();
   occupied_ = failed_recovery_ = false;
   failed_at_.reset();
 }
@@ -384,6 +398,7 @@ VoterReport LocalMember::make_report() {
   report.roster = rosters_.get();
   report.failed_recovery = failed_recovery_;
   report.claimed_era = claimed_era_;
+  report.copied = birthmark_.is_copy();
   return report;
 }
 

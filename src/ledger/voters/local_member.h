@@ -12,13 +12,14 @@
 #include "base/priority.h"
 #include "ledger/etcd/member_client.h"
 #include "ledger/tunables.h"
+#include "ledger/voters/birthmark.h"
 #include "ledger/voters/calls.h"
 #include "ledger/voters/member_folder.h"
 
 namespace harrow {
 
 struct LocalMemberConfig {
-  Path folder;  // For this member alone.
+  Path folder;  // For this member alone. The birthmark lies beside it.
   Address node;
   bool may_found = false;
   Seconds election_allowance = kElectionAllowance;
@@ -43,6 +44,10 @@ class LocalMember {
   LocalMember(LocalMemberConfig config, Gateway& gateway, RosterKeeper& rosters);
 
   const Path& folder() const { return config_.folder; }
+  bool is_in_copy() const { return birthmark_.is_copy(); }
+  void renew_birthmark() { birthmark_.renew(); }
+  // For a node that has registered with a ledger. Adopts its folder unless that holds a log.
+  void adopt_folder_if_vacant();
 
   // These throw Unavailable while the disk fails reads for a reason that may pass.
   VoterReport report();
@@ -105,6 +110,7 @@ class LocalMember {
 
   const LocalMemberConfig config_;
   MemberFolder folder_;
+  Birthmark birthmark_;  // Adopted under the mutex.
   Gateway& gateway_;
   RosterKeeper& rosters_;
   PriorityKeeper launcher_;  // etcd would inherit the low priority of the thread that is ordered.

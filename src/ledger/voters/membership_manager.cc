@@ -43,6 +43,23 @@ std::vector<Address> choose_contacts(const LiveNodes::Snapshot& nodes) {
   return contacts;
 }
 
+// The first by name, since any will do.
+std::vector<Address> choose_others(Ledger& ledger, const std::vector<Address>& contacts) {
+  std::vector<Address> others;
+  for (PageRequest request{.prefix = kKnownPrefix, .limit = 4 * kRosterContacts};;) {
+    const Page page = ledger.read_page(request);
+    for (const Entry& entry : page.entries) {
+      const auto node = decode<NodeProfile>(entry.value);
+      const Address address = Address::parse(node.address);
+      const bool is_drained = node.draining && !node.leaving;
+      if (!is_drained && std::ranges::count(contacts, address) == 0) others.push_back(address);
+      if (others.size() == kRosterContacts) return others;
+    }
+    if (!page.more || page.entries.empty()) return others;
+    request.from = page.entries.back().key + '\0';
+  }
+}
+
 // A power cut can come at any time, so this does not wait for the next audit.
 bool needs_other_contacts(const Roster& roster, const LiveNodes::Snapshot& nodes) {
   const std::vector<Address> staying = staying_nodes(nodes);
@@ -447,6 +464,7 @@ Roster MembershipManager::publish_roster(const Nodes& nodes) {
   if (!status || !status->leads()) throw Unavailable("this node's member no longer leads");
   Roster roster{era_,          status->applied,        own_.members(),
                 context_.node, choose_contacts(nodes), status->term};
+  roster.others = choose_others(context_.ledger, roster.contacts);
   const std::uint32_t voters = voters_among(roster.members).size();
   const bool durable = voters >= kDurableVoters && !entries[2];
   if (entry) {

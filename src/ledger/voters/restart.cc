@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/rest.h"
 #include "ledger/tunables.h"
@@ -88,6 +89,9 @@ VoterReports survey(HttpClient& client, std::set<Address> nodes, std::stop_token
     nodes = members_mentioned(reports);
     if (const auto roster = newest_roster(reports); roster && !has_quorum(reports)) {
       nodes.insert(roster->contacts.begin(), roster->contacts.end());
+      if (std::ranges::any_of(std::views::values(reports), &VoterReport::copied)) {
+        nodes.insert(roster->others.begin(), roster->others.end());
+      }
     }
     std::erase_if(nodes, [&](const Address& node) { return asked.contains(node); });
   }
@@ -162,7 +166,8 @@ void carry_out(HttpClient& client, const Restart& restart, VoterReports reports,
   const StartMember order{.ballot = ballot,
                           .mode = EtcdLaunch::Mode::kResume,
                           .era = checked.era,
-                          .marks = checked.marks};
+                          .marks = checked.marks,
+                          .whole_copy = checked.whole_copy};
   order_all(client, checked.starting, order, stop);
 }
 

@@ -558,7 +558,73 @@ TEST_F(RestartTest, ADiskRestoredToWhenItVotedAloneGivesWayThoughItHasRestartedB
   expect_holds("later", "yes");
 }
 
-// A known issue. The disks are those of a power cut at the time of the backups.
+class RestartFromCopies : public RestartTest {
+ protected:
+  // Of all running nodes, which are then off.
+  void copy_folders(const Nodes& nodes, std::size_t contacts) {
+    EXPECT_THAT(writers_->broken_promises(), IsEmpty());
+    writers_.reset();
+    put("earlier", "yes");
+    for (const std::size_t node : voters_) {
+      ASSERT_TRUE(eventually([&] {
+        return cluster_->report(node).roster.value_or(Roster{}).contacts.size() == contacts;
+      }));
+    }
+    cluster_->kill(cluster_->all());
+    for (const std::size_t node : nodes) cluster_->save_disk(node);
+  }
+
+  void put_back(const Nodes& nodes) {
+    cluster_->kill(cluster_->all());
+    for (const std::size_t node : nodes) cluster_->put_back_copy(node);
+  }
+};
+
+TEST_F(RestartFromCopies, TwoVotersComeBackAsNewMembers) {
+  found(5);
+  const Members before = roster().members;
+  copy_folders({0, 1}, 5);
+  put_back({0, 1});
+  cluster_->start(cluster_->all());
+  cluster_->settle();
+  expect_holds("earlier", "yes");
+  for (const std::size_t node : cluster_->all()) {
+    const MemberId id = find_member(before, cluster_->address(node))->id;
+    EXPECT_EQ(find_member(roster().members, id) == nullptr, node < 2);
+    EXPECT_FALSE(cluster_->report(node).copied);
+  }
+}
+
+TEST_F(RestartFromCopies, AllFiveVotersWaitForTheOperatorThoughTheirRosterHasNoOtherContact) {
+  found(6);
+  ASSERT_TRUE(eventually([&] { return roster().contacts.size() == 6; }));
+  cluster_->kill({5});
+  copy_folders(voters_, 5);
+  put_back(voters_);
+  cluster_->start(voters_);
+  ASSERT_TRUE(comes_to_say(0, "whole cluster was copied, start " + cluster_->address(5).text()));
+  cluster_->start({5});
+  ASSERT_TRUE(comes_to_say(0, "put the originals back"));
+  recover({0});
+  cluster_->settle();
+  expect_holds("earlier", "yes");
+  for (const std::size_t node : cluster_->all()) {
+    EXPECT_TRUE(eventually([&] { return !cluster_->report(node).copied; }));
+  }
+}
+
+TEST_F(RestartFromCopies, ANodeThatJoinedSinceShowsThatTheyAreNotTheWholeCluster) {
+  found(6, 1);
+  copy_folders(voters_, 5);
+  cluster_->start(cluster_->all());
+  ASSERT_TRUE(eventually(
+      [&] { return cluster_->report(5).roster.value_or(Roster{}).contacts.size() == 6; }));
+  put_back(voters_);
+  cluster_->start(cluster_->all());
+  ASSERT_TRUE(comes_to_say(0, "later entries were written"));
+}
+
+// A known issue. The disks are those of a power cut at the time of the block snapshots.
 TEST_F(RestartTest, ButAWriteIsLostIfAllFiveDisksGoBackTogether) {
   found(5);
   EXPECT_THAT(writers_->broken_promises(), IsEmpty());

@@ -99,13 +99,37 @@ struct Evidence {
   // there are two sets: before and after.
   std::vector<Members> voter_sets;
   Addresses voters;  // Of either set.
+  bool whole_copy = false;
 };
+
+// Those of `nodes` that have not answered, at those addresses or at new ones.
+Addresses silent_among(const std::vector<Address>& nodes, const VoterReports& reports) {
+  Addresses silent(nodes.begin(), nodes.end());
+  for (const auto& [node, report] : reports) {
+    silent.erase(node);
+    if (report.moved_from) silent.erase(*report.moved_from);
+  }
+  return silent;
+}
+
+Addresses silent_in(const Roster& roster, const VoterReports& reports) {
+  Addresses silent = silent_among(roster.contacts, reports);
+  silent.merge(silent_among(roster.others, reports));
+  return silent;
+}
+
+// A ledger that has not grown is about to, so its roster does not show the whole cluster.
+bool is_whole_copy(const VoterReports& reports, const std::optional<Roster>& roster) {
+  return roster && roster->has_grown() && silent_in(*roster, reports).empty() &&
+         std::ranges::all_of(std::views::values(reports), &VoterReport::copied);
+}
 
 // Every log that can be read counts, whether or not etcd can start on it, unless it is outgrown.
 Evidence weigh(const VoterReports& reports, std::size_t founders) {
   Evidence evidence{
       .era = newest_era(reports), .roster = newest_roster(reports), .founders = founders};
   if (evidence.roster && evidence.roster->era != evidence.era) evidence.roster.reset();
+  evidence.whole_copy = is_whole_copy(reports, evidence.roster);
   LogMarks& marks = evidence.marks;
   if (evidence.roster) marks.committed = evidence.roster->index;
   for (const auto& [node, report] : reports) {
@@ -141,7 +165,7 @@ bool holds_log_of(const Member& voter, const VoterReports& reports, const Eviden
   if (found == reports.end()) return false;
   const VoterReport& report = found->second;
   return report.log && report.era == evidence.era && report.log->owner == voter.id &&
-         !is_outgrown(report, reports);
+         !is_outgrown(report, reports) && (!report.copied || evidence.whole_copy);
 }
 
 // The voters whose own logs are where they belong, the newest first.
@@ -154,17 +178,6 @@ std::vector<Address> usable_disks(const VoterReports& reports, const Evidence& e
   std::ranges::stable_sort(usable, std::greater(),
                            [&](const Address& node) { return reports.at(node).log->end; });
   return usable;
-}
-
-// The nodes that the roster names, and that have not answered.
-Addresses silent_contacts(const VoterReports& reports, const Evidence& evidence) {
-  if (!evidence.roster) return {};
-  Addresses silent(evidence.roster->contacts.begin(), evidence.roster->contacts.end());
-  for (const auto& [node, report] : reports) {
-    silent.erase(node);
-    if (report.moved_from) silent.erase(*report.moved_from);
-  }
-  return silent;
 }
 
 // Whether some disk has plainly lost what it held.
@@ -215,6 +228,19 @@ Addresses safe_to_start(const std::vector<Address>& usable, const VoterReports& 
   return starting;
 }
 
+Restart too_many_copies(const VoterReports& reports, const Evidence& evidence, std::size_t copies) {
+  const bool all_are = std::ranges::all_of(std::views::values(reports), &VoterReport::copied);
+  const std::string missing =
+      all_are && evidence.roster ? unheard(silent_in(*evidence.roster, reports), reports) : "";
+  return wait_because(
+      "the folders of {} of the ledger's {} voters are copies, which may lack newer jobs; {}{}",
+      copies, evidence.voters.size(),
+      missing.empty()
+          ? "put the originals back, or start all nodes, and then "
+          : fmt::format("if the whole cluster was copied, start {}; otherwise ", missing),
+      kWayOut);
+}
+
 Restart too_few_disks(const VoterReports& reports, const Evidence& evidence, std::size_t usable) {
   for (const auto& [node, report] : reports) {
     if (!report.log || !has_moved(node, *report.log)) continue;
@@ -223,6 +249,9 @@ Restart too_few_disks(const VoterReports& reports, const Evidence& evidence, std
         "addresses again, or {}",
         node.text(), find_member(report.log->latest, report.log->owner)->node.text(), kWayOut);
   }
+  const std::size_t copies = std::ranges::count_if(
+      evidence.voters, [&](const Address& node) { return reports.at(node).copied; });
+  if (copies > 0 && !evidence.whole_copy) return too_many_copies(reports, evidence, copies);
   return wait_because("only {} of the ledger's {} voters have a usable disk, and {} are needed; {}",
                       usable, evidence.voters.size(), quorum_of(evidence.voters.size()), kWayOut);
 }
@@ -307,7 +336,8 @@ Restart choose_members(const VoterReports& reports, const Evidence& evidence) {
                   .era = evidence.era,
                   .stopping = evidence.voters,
                   .source = evidence.source,
-                  .marks = evidence.marks};
+                  .marks = evidence.marks,
+                  .whole_copy = evidence.whole_copy};
   restart.stopping.insert(evidence.source);
   // A learner's node does not notice that a restart is due.
   std::ranges::copy_if(usable, std::back_inserter(restart.conveners), [&](const Address& node) {
@@ -375,10 +405,14 @@ Restart decide_restart(const VoterReports& reports, const std::vector<Address>& 
         "writes; missing: {}; if they are gone for good, {}",
         evidence.voters.size(), missing, kWayOut);
   }
+  Restart restart = choose_members(reports, evidence);
+  const bool has_copies = std::ranges::any_of(std::views::values(reports), &VoterReport::copied);
+  if (has_copies && restart.kind == Restart::Kind::kWait) return restart;
   // These voters may have been replaced long ago, and have failed one by one with disks that no
   // longer tell. Three of their successors would know better. Nodes that answer prove nothing, for
   // they may have been off all that time.
-  const Addresses silent = silent_contacts(reports, evidence);
+  const Addresses silent =
+      evidence.roster ? silent_among(evidence.roster->contacts, reports) : Addresses{};
   const bool may_hide = silent.size() >= quorum_of(kFullSet);
   if (may_hide && (silent.size() >= kFullSet || shows_loss(reports, evidence))) {
     return wait_because(
@@ -386,12 +420,12 @@ Restart decide_restart(const VoterReports& reports, const std::vector<Address>& 
         "replaced them since; missing: {}; if they are gone for good, {}",
         unheard(silent, reports), kWayOut);
   }
-  Restart restart = choose_members(reports, evidence);
   // Three or four nodes that are late after a plain power cut must not keep the ledger down.
   // A ledger that has not grown may know of no other node, and yet have been left behind.
   // Those that know tell it as they boot. With so few, only reads have to wait.
   const bool is_lonely = reports.size() < kDurableVoters;
-  if (may_hide || is_lonely) restart.grace = kLateNodeGrace;
+  // A whole copy, too, hears of nodes that joined after it was made only when those call.
+  if (may_hide || is_lonely || evidence.whole_copy) restart.grace = kLateNodeGrace;
   return restart;
 }
 

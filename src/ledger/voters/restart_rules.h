@@ -10,6 +10,10 @@
 // last four could elect a leader among themselves, and write 100 would be lost. So D and E are
 // first given entries 96 to 100. Now any three voters include one with the write, even if A never
 // starts.
+//
+// A log in a copied folder (birthmark.h) may be of any age, so it is read but never started. If
+// that leaves no quorum, the operator decides. The exception is a *whole copy*: every node that the
+// roster names has answered, and all that answered are copies, so none holds anything newer.
 #pragma once
 
 #include <set>
@@ -37,6 +41,7 @@ struct Restart {
   // Those that cannot start until some have been given the source's entries, the newest first.
   std::vector<Address> copying;
   std::set<Address> starting;  // Those that can start as the logs are. Empty if they are no quorum.
+  bool whole_copy = false;
 };
 
 Restart decide_restart(const VoterReports& reports, const std::vector<Address>& founders);

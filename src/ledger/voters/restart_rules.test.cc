@@ -147,8 +147,46 @@ TEST_F(RestartRulesTest, ANodeAtANewAddressAnswersForItsOldOne) {
   EXPECT_EQ(decide().grace, Seconds::zero());
 }
 
-// A known issue. Voters 6 to 10 have taken over, and are off. These reports are also those of a
-// cluster of five after a plain power cut, which must restart.
+TEST_F(RestartRulesTest, ACopiedLogIsReadButNeverStarted) {
+  at(4).copied = at(5).copied = true;
+  EXPECT_EQ(decide().source, node(5));
+  EXPECT_THAT(decide().copying, ElementsAre(node(3), node(2), node(1)));
+  for (std::uint16_t i = 1; i <= 3; ++i) at(i).log->end = at(5).log->end;
+  EXPECT_THAT(decide().starting, ElementsAre(node(1), node(2), node(3)));
+}
+
+// Voters 1 and 2 died, and the others were replaced later, and restored.
+TEST_F(RestartRulesTest, RetiredVotersInCopiedFoldersWaitForSuccessorsThatTheyNeverHeardOf) {
+  at(1).roster = {.index = 50, .members = five_, .contacts = founders_};
+  at(3).copied = at(4).copied = at(5).copied = true;
+  expect_wait("the folders of 3 of the ledger's 5 voters are copies");
+  at(3) = at(4) = {};
+  expect_wait("harrow recover");
+}
+
+TEST_F(RestartRulesTest, ACopiedLogThatNeverHadFourVotersWaitsForTheOperator) {
+  const Members alone = voters({1});
+  reports_ = {{node(1), {.log = LogSummary{{1}, {2, 50}, 50, alone, alone}, .copied = true}}};
+  at(1).roster = {.index = 40, .members = alone, .contacts = {node(1)}};
+  expect_wait("are copies");
+}
+
+TEST_F(RestartRulesTest, CopiesStartOnlyIfEveryNodeThatTheyKnowAnswersAndIsACopy) {
+  for (auto& [address, report] : reports_) report.copied = true;
+  at(1).roster = {.index = 50, .members = five_, .contacts = {node(6)}, .others = {node(7)}};
+  expect_wait("whole cluster was copied, start 10.0.0.1:6, 10.0.0.1:7;");
+  at(6).copied = true;
+  expect_wait("whole cluster was copied, start 10.0.0.1:7;");
+  at(7).roster = at(1).roster;
+  expect_wait("put the originals back");
+  at(7).copied = true;
+  EXPECT_THAT(decide().starting, ElementsAre(node(3), node(4), node(5)));
+  EXPECT_TRUE(decide().whole_copy);
+  EXPECT_GT(decide().grace, Seconds{});
+}
+
+// A known issue, of block snapshots. Voters 6 to 10 have taken over, and are off. These reports are
+// also those of a cluster of five after a plain power cut, which must restart.
 TEST_F(RestartRulesTest, RetiredVotersDoNotWaitForSuccessorsThatTheyNeverHeardOf) {
   at(1).roster = {.index = 50, .members = five_, .contacts = founders_};
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(decide().kind, Kind::kWait), "Kind::kWait");
@@ -360,8 +398,8 @@ TEST_F(RestartRulesTest, ARecoveredVoterThatIsAloneGivesOtherNodesTimeToBoot) {
   EXPECT_GT(decide().grace, Seconds::zero());
 }
 
-// A known issue. Its disk is from a backup, and the nodes that it grew to are off. This is also the
-// report of a cluster of one after a plain power cut.
+// A known issue. Its disk is from a block snapshot, and the nodes that it grew to are off. This is
+// also the report of a cluster of one after a plain power cut.
 TEST_F(RestartRulesTest, ButItDoesNotWaitForGoodForNodesThatItNeverHeardOf) {
   reports_ = {{node(1), {.log = LogSummary{{1}, {2, 50}, 50, voters({1}), voters({1})}}}};
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(decide().kind, Kind::kWait), "Kind::kWait");

@@ -43,7 +43,7 @@ Seconds Voter::attend(std::stop_token stop) {
     scrub_is_over_ = scrub_.has_value();
   } else {
     if (!watchdog_) watchdog_.emplace(context_, local_member_, registration_);
-    if (!scrub_) scrub_.emplace(context_, local_member_.folder(), rotten_);
+    if (!scrub_) scrub_.emplace(context_, local_member_, rotten_);
   }
   // A read that hangs may be why the member has gone, and the node may be needed as a voter again.
   if (scrub_is_over_ && scrub_->wind_down()) {
@@ -83,6 +83,7 @@ Seconds Voter::attend(std::stop_token stop) {
   }
   set_diagnosis("");
   set_mark(std::nullopt);
+  if (registration_.self()) local_member_.adopt_folder_if_vacant();
   local_member_.occupied(kBystanderInterval, stop);
   return kBusyVoterInterval;
 }
@@ -99,6 +100,7 @@ void Voter::seek_quorum(std::stop_token stop) {
   std::set<Address> nodes(context_.founders.begin(), context_.founders.end());
   nodes.insert(context_.node);
   if (own.roster) nodes.merge(context_.relocations.new_addresses(own.roster->contacts));
+  if (own.roster && own.copied) nodes.merge(context_.relocations.new_addresses(own.roster->others));
   VoterReports reports;
   try {
     reports = survey(context_.peers, nodes, stop);

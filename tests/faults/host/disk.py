@@ -52,6 +52,8 @@ class Disk:
     def roll_back(self) -> None:
         self.wipe()
         run("cp", "-a", "--sparse=always", f"{self._old_copy}/.", self.data)
+        # As after a block snapshot, nothing tells the node that its disk is old.
+        (self.data / "ledger" / "birthmark").unlink(missing_ok=True)
 
     def wipe(self) -> None:
         for entry in [*self.data.iterdir(), *self.store.iterdir()]:

@@ -1,0 +1,46 @@
+"""Voters whose folders are put back from copies deny nothing, and cost nothing."""
+
+import shutil
+from pathlib import Path
+
+import harrow
+
+from .support import PATIENCE_SECONDS, eventually, request, run_command
+from .test_archive import VECTOR, product, status_for
+from .test_care import restart
+from .test_destroying_last import stop
+
+
+def test_restored_voters_wait_for_a_recovery_that_brings_back_the_newer_work(
+    tmp_path: Path,
+) -> None:
+    with harrow.LocalCluster(nodes=8, memory="64MiB") as cluster:
+        client, nodes = cluster.client(), cluster.layout["nodes"]
+        voters = [node for node in nodes if node["voter"]]
+        revoked = client.issue_token("bob")
+        stop(cluster)
+        for node in voters:
+            shutil.copytree(node["data"], tmp_path / node["id"])
+        for node in nodes:
+            restart(node)
+        later = product(client, "ab")
+        later.result(PATIENCE_SECONDS)
+        client.revoke_token(revoked.id)
+        stop(cluster)
+        for node in voters:
+            shutil.rmtree(node["data"])
+            shutil.move(tmp_path / node["id"], node["data"])
+            restart(node)
+
+        first, path = nodes.index(voters[0]), f"/v1/jobs/{later.id}"
+        eventually(lambda: status_for(cluster, cluster.token, path, first))
+        eventually(lambda: "are copies" in request(cluster, "GET", path, node=first).text)
+        assert status_for(cluster, cluster.token, path, first) == 503
+        for node in nodes:
+            if not node["voter"]:
+                restart(node)
+        eventually(lambda: all(status_for(cluster, cluster.token, node=i) for i in range(8)))
+        recovery = run_command("recover", "--dir", cluster.directory, "--accept-the-risk")
+        assert "continues from the log" in recovery.stdout, recovery.stderr
+        assert (later.result(PATIENCE_SECONDS).value == VECTOR[:, None] * VECTOR).all()
+        assert status_for(cluster, revoked.token) == 401
