@@ -1,5 +1,7 @@
 # N1434. A charge that every site had dropped renumbered the states
 
+The inference below has since been replaced by [a basis from the caller](../decisions/basis-from-the-caller.md).
+
 Left over from [A4](A4-charges-that-symmray-drops.md). A Hubbard state with one electron on each site was sampled as 1 and 2, and as 0 and 1 once symmray had dropped the unused charges.
 The first fix then refused valid states, as an independent test showed: Kondo lattices, staggered charges, and spins written as (0, 1) and (1, 0), or as 1 and 3 of Z4.
 
