@@ -23,7 +23,8 @@ from .status import StatusWatch
 from .sweep import Sweep
 from .throttle import throttled
 from .workloads.crowd import with_a_crowd
-from .workloads.standard import NAMES, Workload, all_at_once, made_plain, standard_workload
+from .workloads.physical.night import physical_night
+from .workloads.standard import NAMES, Workload, all_at_once, made_plain, only, standard_workload
 from .workloads.symmetric.night import symmetric_night
 
 
@@ -47,6 +48,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--plain", action="store_true", help="as a physicist would write it")
     parser.add_argument("--real", action="store_true", help="plain, and with every lattice real")
     parser.add_argument("--symmetric", action="store_true", help="a night with conserved charges")
+    parser.add_argument("--physical", action="store_true", help="a night of physical states")
+    parser.add_argument("--job", action="append", help="only the job of this name; repeatable")
     parser.add_argument(
         "--crowd", action="store_true", help="add quick jobs and a sweep to a night"
     )
@@ -86,8 +89,10 @@ def parse_arguments() -> argparse.Namespace:
     running.add_argument("--address", help="HOST:PORT[,...]")
     running.add_argument("--token-file", type=Path, help="the administrator's, with --address")
     arguments = parser.parse_args()
-    if arguments.name != "night" and (arguments.symmetric or arguments.crowd):
-        parser.error("--symmetric and --crowd are forms of the night")
+    if arguments.name != "night" and (arguments.symmetric or arguments.physical or arguments.crowd):
+        parser.error("--symmetric, --physical and --crowd are forms of the night")
+    if arguments.physical and (arguments.symmetric or arguments.plain or arguments.real):
+        parser.error("--physical has its own values, so it takes no --symmetric, --plain or --real")
     if arguments.lose_rack and (arguments.dir or arguments.address or (arguments.racks or 0) < 3):
         parser.error("--lose-rack needs a new cluster with three --racks or more")
     return arguments
@@ -142,8 +147,12 @@ def chosen_workload(arguments: argparse.Namespace) -> Workload:
     workload = standard_workload(arguments.name, arguments.seed, arguments.small)
     if arguments.symmetric:
         workload = symmetric_night(arguments.seed, arguments.small)
+    if arguments.physical:
+        workload = physical_night(arguments.seed, arguments.small)
     if arguments.plain or arguments.real:
         workload = made_plain(workload, all_real=arguments.real)
+    if arguments.job:
+        workload = only(workload, arguments.job)
     workload = multiplied(workload, arguments.times)
     if arguments.crowd:
         workload = with_a_crowd(workload, arguments.seed, arguments.small)
@@ -160,7 +169,10 @@ def job_options(arguments: argparse.Namespace) -> dict[str, bool]:
 
 def main() -> int:
     arguments = parse_arguments()
-    workload = chosen_workload(arguments)
+    try:
+        workload = chosen_workload(arguments)
+    except ValueError as error:
+        sys.exit(f"bench/run: {error}")
     entries = generate(workload, arguments.seed)
     sweep = Sweep(workload.samples, arguments.seed) if workload.samples else None
     limit = Limit(arguments.limit * 1e9) if arguments.limit else zgemm_limit()
@@ -188,6 +200,8 @@ def main() -> int:
         "plain": arguments.plain or arguments.real,
         "real": arguments.real,
         "symmetric": arguments.symmetric,
+        "physical": arguments.physical,
+        "only_jobs": arguments.job,
         "crowd": arguments.crowd,
         "verify": arguments.verify,
         "at_once": arguments.at_once,

@@ -6,6 +6,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
+from .physical.night import physical_night
 from .standard import NAMES, Recipe, standard_workload
 
 
@@ -26,10 +27,15 @@ def main() -> None:
     # A tenth of the work, for a quick trial. Off because published figures are for the whole
     # workload (journal/measurements/baseline.md).
     parser.add_argument("--small", action="store_true")
+    parser.add_argument("--physical", action="store_true", help="the night of physical states")
     arguments = parser.parse_args()
+    if arguments.physical and arguments.name != "night":
+        parser.error("--physical is a form of the night")
 
     arguments.folder.mkdir(parents=True, exist_ok=True)
     workload = standard_workload(arguments.name, arguments.seed, arguments.small)
+    if arguments.physical:
+        workload = physical_night(arguments.seed, arguments.small)
     suffix = "-small" if arguments.small else ""
     write_one = partial(write, seed=arguments.seed, folder=arguments.folder, suffix=suffix)
     with ProcessPoolExecutor() as pool:

@@ -6,6 +6,7 @@ the norm is exactly 1, however entangled the state is.
 """
 
 import math
+from collections.abc import Hashable
 from dataclasses import replace
 from functools import partial
 
@@ -152,9 +153,16 @@ def sweep_cost(lattice: Lattice, physical_size: int = PHYSICAL_SIZE) -> Cost:
         for site in lattice.sites
     }
     merged = {site: [ket ^ bra] for site, (ket, bra) in apart.items()}
+    return best_sweep(lattice, sizes, [apart, merged])
+
+
+def best_sweep(
+    lattice: Lattice, sizes: dict[Hashable, int], forms: list[dict[Site, list[Indices]]]
+) -> Cost:
+    """Each form gives the tensors of every site."""
     costs = [
         _sweep(lattice, tensors, Tally(sizes), end_rows)
-        for tensors in (apart, merged)
+        for tensors in forms
         for end_rows in range(min(lattice.width, lattice.length) // 2 + 1)
     ]
     cheapest = min(costs, key=lambda cost: cost.flops)

@@ -9,12 +9,15 @@ from .circuit import Grid, best_cost, circuit_amplitude, plain_circuit_amplitude
 from .disguise import pad, shuffle
 from .lattice import Lattice
 from .peps import peps_norm, plain_peps_norm, sweep_cost
+from .physical.cells import VALUES_FILE as PHYSICAL_VALUES
+from .physical.circuits import Evolution, return_amplitude
+from .physical.strips import Strip, strip_problem
 from .problem import Cost, Problem
 from .symmetric.circuits import HalfFilled, half_filled_amplitude
 from .symmetric.instance import recorded_value
 from .symmetric.states import SymmetricState, symmetric_norm
 
-Shape = Lattice | Grid | Chain | SymmetricState | HalfFilled
+Shape = Lattice | Grid | Chain | SymmetricState | HalfFilled | Strip | Evolution
 
 
 @dataclass(frozen=True)
@@ -64,6 +67,12 @@ class Recipe:
             case HalfFilled() as circuit:
                 value = recorded_value(circuit.name())
                 problem = half_filled_amplitude(circuit, value, rng, self.tensors)
+            case Strip() as strip:
+                value = recorded_value(strip.name(self.opened), PHYSICAL_VALUES)
+                problem = strip_problem(strip, strip.cells(), value, rng, self.opened, self.tensors)
+            case Evolution() as circuit:  # Padding would add gates that no physicist wrote.
+                value = recorded_value(circuit.name(self.opened), PHYSICAL_VALUES)
+                return shuffle(return_amplitude(circuit, value, self.opened), rng)
         return shuffle(pad(problem, self.tensors, rng), rng)
 
 
@@ -211,3 +220,12 @@ def made_plain(workload: Workload, all_real: bool = False) -> Workload:
 
 def all_at_once(workload: Workload) -> Workload:
     return replace(workload, recipes=[replace(r, arrival_seconds=0) for r in workload.recipes])
+
+
+def only(workload: Workload, names: list[str]) -> Workload:
+    """The jobs of those names, submitted at once, and with no kills."""
+    recipes = {recipe.name: recipe for recipe in workload.recipes}
+    for name in names:
+        if name not in recipes:
+            raise ValueError(f"no job is named {name!r}; the jobs are {', '.join(recipes)}")
+    return all_at_once(replace(workload, recipes=[recipes[name] for name in names], kill_at=()))

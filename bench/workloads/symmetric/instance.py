@@ -17,9 +17,9 @@ def fixed_uniform(name: str, *shape: int) -> np.ndarray:
     return ((bits >> 11) / 2.0**52 - 1).reshape(shape)
 
 
-def recorded_value(name: str) -> Scaled:
-    values = json.loads(VALUES_FILE.read_text())
+def recorded_value(name: str, file: Path = VALUES_FILE) -> Scaled:
+    values = json.loads(file.read_text())
     if name not in values:
-        raise ValueError(f"no value is recorded for {name!r}; run python -m bench.record_values")
+        raise ValueError(f"no value is recorded for {name!r} in {file}; see bench/README.md")
     value = values[name]
     return Scaled(np.asarray(np.array(value["real"]) + 1j * np.array(value["imag"])), value["exp2"])
