@@ -47,6 +47,30 @@ Nothing was added to get these. The SVD leaves rounding where U(1) forbids an en
   Finer blocks weigh less, so this night is a weaker test of lost blocks than the standard one.
 - The first list had only 19 long jobs at 8 times a node's memory, against the standard night's 23. Three circuits gained a qubit, for 22.
 
+## Against the engine
+
+With this folder copied over a5aaf695, `night --physical --small --at-once --nodes 128 --times 0.25` gave 10 right answers of 10 through three kills, to 1.1e-14.
+Fourteen jobs were also run at full size, checked, on one thread without a cluster. None raised `Inexact`. The times are processor seconds on a busy host.
+
+| job | error | the engine's estimate | TFlop in all runs | seconds |
+|---|---|---|---|---|
+| `ground-d2-honeycomb` | 2.2e-14 | 1.9e-11 | 0.21 | 30 |
+| `ground-d5` | 2.7e-14 | 9.3e-12 | 1.07 | 211 |
+| `quench-d3-honeycomb` | 9.9e-15 | 3.9e-12 | 0.33 | 38 |
+| `overlap-d3` | 8.6e-14 | 1.3e-11 | 1.06 | 213 |
+| `ipeps-d2` | 7.8e-14 | 6.0e-12 | 0.42 | 22 |
+| `ising-critical` | 9.0e-15 | 5.4e-12 | 0.58 | 38 |
+| `ising-ordered` | 4.6e-16 | 4.4e-12 | 0.07 | 8 |
+| `potts-critical` | 8.3e-14 | 5.7e-12 | 1.19 | 51 |
+| `kicked-chaotic` | 1.4e-14 | 2.7e-11 | 0.48 | 15 |
+| `kicked-grid` | 2.4e-15 | 1.9e-11 | 1.03 | 50 |
+| `kicked-xx` | 1.6e-14 | 2.2e-11 | 0.16 | 12 |
+| `trotter-grid` | 7.1e-15 | 3.2e-12 | 0.46 | 25 |
+| `trotter-xx` | 2.7e-14 | 1.0e-11 | 0.17 | 15 |
+| `trotter-heisenberg` | 3.1e-14 | 1.4e-11 | 0.17 | 15 |
+
+`ground-d5` and `overlap-d3` ran at 5 GFlop/s, a quarter of the pace of `ipeps-d2` or the Potts model. They were not profiled.
+
 ## The plans of a5aaf695
 
 `harrow.plan` accepts every job for 512 nodes of 64 MiB. These are TFlop of one run, with one search thread on a busy host. The count takes every job as complex and dense.
