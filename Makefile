@@ -4,8 +4,9 @@
 JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ { fit = int($$2 / 2097152); \
           print (fit < 1 ? 1 : fit < cores ? fit : cores) }' /proc/meminfo)
 # Tests mostly wait, for leases and timeouts, so several clusters can run side by side.
-TESTS_AT_ONCE = $(shell echo $$(( ($(JOBS) + 6) / 7 )))
-PROGRAMS_AT_ONCE = $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+TESTS_AT_ONCE = $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+# The C++ tests run beside those. Sanitized tests need more of the processor.
+PROGRAMS_AT_ONCE = $(shell echo $$(( ($(JOBS) + 6) / 7 )))
 CXX_FILES = $(shell find src -name '*.cc' -o -name '*.h')
 
 FUZZ_SECONDS ?= 60
@@ -15,7 +16,8 @@ SANITIZERS_thread = thread
 SANITIZED_TESTS = $(patsubst %,tests/test_%.py,restarting_nodes jobs care bad_input hostile_input \
                     command_line) -k 'not intermediates_larger_than_a_node'
 
-.PHONY: build wheel test deployment soak mutants sanitize fuzz demo lint format packages clean
+.PHONY: build wheel test test-programs test-python deployment soak mutants sanitize fuzz demo lint \
+  format packages clean
 
 build: build/build.ninja .venv/package.stamp
 	ninja -C build -j$(JOBS) harrow
@@ -31,8 +33,14 @@ wheel: .venv/wheel.stamp
 test: build .venv/tools.stamp
 	@tools/install-packages chromium chromium-driver
 	ninja -C build -j$(JOBS)
-	ctest --test-dir build --output-on-failure --no-tests=error -j$(PROGRAMS_AT_ONCE)
-	.venv/bin/pytest --numprocesses $(TESTS_AT_ONCE) --dist loadfile
+	@$(MAKE) --no-print-directory --keep-going --jobs=2 test-programs test-python
+
+test-programs:
+	ctest --test-dir build --output-on-failure --no-tests=error -j$(PROGRAMS_AT_ONCE) \
+	  > build/ctest.log; code=$$?; echo; cat build/ctest.log; exit $$code
+
+test-python:
+	.venv/bin/pytest --numprocesses $(TESTS_AT_ONCE) --dist loadfile --no-loadscope-reorder
 
 # At least 500 faults under load; SOAK="--seed 7 --clusters 2" passes options.
 soak: build .venv/tools.stamp
@@ -49,8 +57,8 @@ sanitize: sanitize-address sanitize-thread build
 sanitize-%: .venv/tools.stamp
 	cmake -S . -B build-$* -G Ninja -DHARROW_SANITIZE=$(SANITIZERS_$*)
 	ninja -C build-$* -j$(JOBS) harrow test_programs fuzz_programs
-	tools/sanitize build-$* ctest --test-dir build-$* --output-on-failure -j$(TESTS_AT_ONCE)
-	tools/sanitize build-$* .venv/bin/pytest --numprocesses $(TESTS_AT_ONCE) --dist loadfile \
+	tools/sanitize build-$* ctest --test-dir build-$* --output-on-failure -j$(PROGRAMS_AT_ONCE)
+	tools/sanitize build-$* .venv/bin/pytest --numprocesses $(PROGRAMS_AT_ONCE) --dist loadfile \
 	  $(SANITIZED_TESTS)
 
 # Debian's default clang, 14, cannot compile libstdc++'s ranges.

@@ -20,6 +20,31 @@ os.environ.setdefault("HARROW_MAX_FLOPS", "35e9")
 # or on the shared cluster by the mark `queued`.
 os.environ.setdefault("HARROW_INSTANT_FLOPS", "1e9")
 
+# The files that take over a minute and a half, longest first. They start first, so that no worker
+# is still busy with one when the others have finished.
+LONGEST_FILES = [
+    "test_hangs",
+    "test_archive",
+    "test_standstills",
+    "test_script",
+    "test_care",
+    "test_uneven_nodes",
+    "test_promises",
+    "test_shortcuts",
+    "test_cliffs",
+    "test_memory_bound",
+    "test_failing_nodes",
+    "test_operating",
+    "test_crowded_host",
+    "test_restore",
+    "test_preemption",
+]
+
+
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    place = {name: number for number, name in enumerate(LONGEST_FILES)}
+    items.sort(key=lambda item: place.get(item.path.stem, len(place)))
+
 
 def shared_cluster(**options: Any) -> Iterator[harrow.LocalCluster]:
     """None of its nodes may die, lose its lease or exceed its cap."""
