@@ -3,22 +3,16 @@
 import os
 import shutil
 import signal
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import harrow
 
 from .support import (
-    PATIENCE_SECONDS,
-    assert_right,
     eventually,
     processes_naming,
     run_command,
-    strip,
-    submit,
 )
 from .test_backup import has_product, multiply, succeed
-from .test_lost_replies import NETWORK, through
 from .test_upgrade import NEXT_FORMAT, find_program, needs_next_format, restart, stop
 
 
@@ -47,24 +41,3 @@ def test_an_upgrade_is_taken_back_after_a_new_disk_a_backup_and_a_recovery(tmp_p
         assert run_command("restore", tmp_path, *access).returncode == 0
         succeed("backup", tmp_path, cluster)
         assert has_product(cluster.client(), job.id)
-
-
-@needs_next_format
-def test_what_is_sent_to_an_upgraded_node_is_planned_by_no_older_one(tmp_path: Path) -> None:
-    problems = [strip(4, length) for length in range(10, 18)]
-    with harrow.LocalCluster(nodes=6, memory="64MiB", instant_flops=0) as cluster:
-        voting = {node.id for node in cluster.client().nodes() if node.voter}
-        upgraded = min(cluster.layout["nodes"], key=lambda node: node["id"] in voting)
-        restart(cluster, upgraded, NEXT_FORMAT)
-        token = Path(cluster.layout["token_file"]).read_text().strip()
-        client = harrow.connect([upgraded["address"]], token)
-        with ThreadPoolExecutor(len(problems)) as threads:
-            jobs = list(threads.map(lambda problem: submit(client, problem), problems))
-        for problem, job in zip(problems, jobs, strict=True):
-            assert_right(problem, job.result(PATIENCE_SECONDS))
-        with open(tmp_path / "network.npz", "wb") as file:
-            NETWORK.write(file)
-        for address in cluster.addresses:
-            assert through(address, cluster, "submit", file.name).returncode == 0
-        for node in cluster.layout["nodes"]:
-            assert ("accepted from" in Path(node["log"]).read_text()) == (node == upgraded)

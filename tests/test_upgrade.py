@@ -31,7 +31,7 @@ from .support import (
     submit_endless_job,
 )
 
-RELEASES = [Path(__file__).parent / f"releases/format-{number}.tar.xz" for number in (6, 7)]
+RELEASES = [Path(__file__).parent / f"releases/format-{number}.tar.xz" for number in (6, 7, 8)]
 NEXT_FORMAT = Path(find_program()).resolve().parent / "harrow_next"
 needs_next_format = pytest.mark.skipif(not NEXT_FORMAT.exists(), reason="`make test` builds it")
 
@@ -68,12 +68,13 @@ def assert_as_recorded(result, recorded):
 
 def test_unfinished_jobs_go_on_from_their_checkpoints(upgraded):
     connect, expected = upgraded
-    for recorded in expected["unfinished"].values():
+    for name, recorded in expected["unfinished"].items():
         job = connect().job(recorded["id"])
         assert job.status().steps_done >= recorded["steps_done"]
         result = job.result(PATIENCE_SECONDS)
         assert_as_recorded(result, recorded)
         assert result.assurance == "measured"
+        assert name != "fallback" or result.stats.runs >= 3 + 2
     logs = "".join(Path(node["log"]).read_text() for node in expected["nodes"])
     job = expected["unfinished"]["distributed"]["id"]
     assert re.search(rf"job {job}: gang \d+ has resumed from step [1-9]", logs)
@@ -100,8 +101,9 @@ def test_tokens_revocations_and_quotas_are_kept(upgraded):
         connect(expected["revoked_token"]).jobs()
 
 
-def test_a_released_backup_restores_whole(tmp_path):
-    with tarfile.open(Path(__file__).parent / "releases/backup-7.tar.xz") as archive:
+@pytest.mark.parametrize("release", [7, 8])
+def test_a_released_backup_restores_whole(tmp_path, release):
+    with tarfile.open(Path(__file__).parent / f"releases/backup-{release}.tar.xz") as archive:
         archive.extractall(tmp_path)
     expected = json.loads((tmp_path / "expected.json").read_text())
     with harrow.LocalCluster(nodes=7, memory="128MiB") as cluster:

@@ -99,7 +99,6 @@ struct RangeTask {
   Path snapshot_file;
   bool strict_audits = false;  // See accuracy/auditing.h.
   std::uint64_t sample = 0;
-  bool stable_mirror = true;  // False if the gang may have a member of format 7.
 };
 
 class Executor {

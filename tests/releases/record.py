@@ -18,6 +18,8 @@ from pathlib import Path
 import numpy as np
 
 import harrow
+from bench.workloads import low_rank
+from bench.workloads.lossy import Field
 from harrow import command
 
 
@@ -101,17 +103,23 @@ def has_saved(job, beyond=0.0):
 
 
 def record_unfinished_work(admin):
-    """One job is in the run that checks its answer, and the other in its first."""
+    """One job is in the run that checks its answer, and one in its first.
+
+    The third waits behind them. Its first plan will leave a doubt, so it needs its fallback.
+    """
     unfinished, jobs = {}, []
     for name, (network, value), options in [
         ("distributed", brickwork(21, 400, particles=2), {"gang_size": 2}),
         ("checking", brickwork(12, 250, particles=2), {"min_slices": 1024, "gang_size": 1}),
     ]:
-        options |= {"name": name, "owner": "ising", "planning_seconds": 0.1}
+        options |= {"name": name, "owner": "ising", "planning_seconds": 0.1, "priority": 1}
         jobs.append(admin.submit(*network, **options))
         unfinished[name] = describe(jobs[-1], value)
-    while not (has_saved(jobs[0]) and has_saved(jobs[1], beyond=0.55)):
-        time.sleep(0.02)
+    field = Field("real", np.random.default_rng(0))
+    doubtful = low_rank.with_ballast(low_rank.doubtful_only_if_split(field, 11))
+    jobs.append(admin.submit(doubtful.arrays, doubtful.inputs, (), name="fallback", owner="ising"))
+    value = doubtful.reference.mantissa * 2.0**doubtful.reference.exp2
+    unfinished["fallback"] = describe(jobs[-1], value)
     for job in jobs:
         status = job.status()
         assert not status.ended, f"{job.name} ended too soon"
@@ -136,7 +144,7 @@ def main():
             admin = harrow.connect(layout["addresses"][0], token, pinned=True)
             expected = record_ended_work(admin) | {"unfinished": record_unfinished_work(admin)}
             if wants_backup := "--backup" in sys.argv[2:]:
-                command.run("backup", "--dir", folder, folder.parent / "backup")
+                command.run("backup", "--dir", folder, "--save-seconds=0", folder.parent / "backup")
         finally:
             for node in layout["nodes"]:  # All at once, or the jobs would go on meanwhile.
                 os.kill(int(Path(node["pid_file"]).read_text()), signal.SIGTERM)

@@ -13,8 +13,6 @@ struct RequestFingerprint {
   Checksum of_format_7 = 0;
   Checksum whole = 0;
 
-  // The one that every node of the cluster can compare.
-  Checksum to_store() const;
   bool matches(Checksum stored) const { return stored == whole || stored == of_format_7; }
 };
 

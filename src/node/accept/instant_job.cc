@@ -112,7 +112,7 @@ std::optional<NewJob> contract_instantly(const NodeConfig& config, const NodePar
         upload, leaves,
         {.memory = memory.size(), .value_bytes = room, .quota_bytes = upload.caller.upload_quota});
     if (network.sample_index) throw Refused("it has samples");
-    job.fingerprints = {upload.checksum, fingerprint_of(network, leaves, submission).to_store()};
+    job.fingerprints = {upload.checksum, fingerprint_of(network, leaves, submission).whole};
     prepared = prepare_job(std::move(network), leaves, submission, planning);
     require_instant(prepared);
   });

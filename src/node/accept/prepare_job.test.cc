@@ -53,56 +53,6 @@ TEST(PrepareJob, ASymmetricNetworkThatIsRefusedIsSearchedOnce) {
   EXPECT_EQ(searches, 1);
 }
 
-// The trace of three complex matrices, in each of so many samples.
-Plan plan_of_ring(std::uint64_t size, std::uint64_t samples, bool has_older_nodes,
-                  const std::vector<IndexId>& images = {}) {
-  Network ring;
-  ring.sizes = {size, size, size};
-  ring.labels = {"a", "b", "c"};
-  ring.inputs = {{0, 1}, {1, 2}, {2, 0}};
-  if (samples > 1) {
-    ring.sizes.push_back(samples);
-    ring.labels.emplace_back("sample");
-    ring.inputs.front() = {3, 0, 1};
-    ring.output = {3};
-    ring.sample_index = 3;
-  }
-  const TemporaryFolder folder;
-  const LeafFile leaves = LeafFile::fresh(folder.path() / "leaves");
-  LeafWriter writer(leaves);
-  for (const Indices& axes : ring.inputs) {
-    writer.append(std::vector<Complex>(count_elements(ring, axes), {1, 2}));
-    writer.end_tensor();
-  }
-  writer.finish();
-  const auto search = [&](const Network& network, const PlanRequest& request) {
-    Plan plan = make_plan(network, {}, plan_options(request, network));
-    plan.program.charges.images = images;
-    return plan;
-  };
-  const Planning planning{.search = search,
-                          .profile_for = [](Rank) { return ClusterProfile(); },
-                          .has_older_nodes = has_older_nodes};
-  return prepare_job(ring, leaves, {}, planning).plan;
-}
-
-TEST(PrepareJob, OlderNodesGetNoCheckWhoseCareTheyWouldSample) {
-  EXPECT_TRUE(plan_of_ring(150, 1, false).checks.turned);
-  const Checks checks = plan_of_ring(150, 1, true).checks;
-  EXPECT_FALSE(checks.turned);
-  EXPECT_EQ(checks.seed, 0u) << "they can run it";
-}
-
-// The seed is a field that they do not know, and they refuse a plan that has one.
-TEST(PrepareJob, OlderNodesGetNoMirroredPlanThatTheyCanRead) {
-  EXPECT_NE(plan_of_ring(2, 1, true, {1, 0, 2}).checks.seed, 0u);
-}
-
-TEST(PrepareJob, OlderNodesGetNoCheckedSamplesInLanes) {
-  EXPECT_GT(plan_of_ring(2, 100, false).sampling.value().lane_bytes, 0u);
-  EXPECT_EQ(plan_of_ring(2, 100, true).sampling.value().lane_bytes, 0u);
-}
-
 // A ring of matrices, whose file the disk comes to read as that of another ring.
 class SwappedLeaves : public testing::Test {
  protected:

@@ -26,12 +26,11 @@ struct Way {
   Bytes lane_bytes = 0;
 };
 
-Way best_way(const Plan& plan, const ClusterProfile& profile, LaneUse use = LaneUse::kIfFaster) {
+Way best_way(const Plan& plan, const ClusterProfile& profile) {
   const double runs = plan.checks.first_runs;
   const Seconds set_up = plan.program.operations.size() * kOperationSetUpTime;
   const Way one_by_one{plan.prediction.work * plan.program.threads +
                        runs * (kJudgingTime + set_up)};
-  if (use == LaneUse::kNever) return one_by_one;
   const Bytes allowance = allowance_of(profile);
   const auto lanes = compile_lanes(plan.network, plan.path, plan.program.environments,
                                    allowance - std::min(allowance, fixed_overhead(1)));
@@ -102,7 +101,7 @@ Seconds work_of_sample(const Plan& plan, const ClusterProfile& profile) {
   return must_spread(plan, profile) ? plan.prediction.work : best_way(plan, profile).work;
 }
 
-void schedule_samples(Plan& plan, const ClusterProfile& profile, LaneUse use) {
+void schedule_samples(Plan& plan, const ClusterProfile& profile) {
   Sampling& sampling = plan.sampling.value();
   Prediction& prediction = plan.prediction;
   const std::uint64_t count = sampling.samples.count();
@@ -112,7 +111,7 @@ void schedule_samples(Plan& plan, const ClusterProfile& profile, LaneUse use) {
     prediction.time = kJobTime + rounds * plan.slices_per_range * prediction.slice_time;
     prediction.work *= count;
   } else {
-    const Way way = best_way(plan, profile, use);
+    const Way way = best_way(plan, profile);
     sampling.lane_bytes = way.lane_bytes;
     give_threads_to_samples(plan, profile);
     // See execute/samples/repeating.h.

@@ -16,11 +16,9 @@ void choose_ranges_of_sample(Plan& plan, const ClusterProfile& profile);
 // The time for which one sample keeps a thread computing, in the faster of the two ways.
 Seconds work_of_sample(const Plan& plan, const ClusterProfile& profile);
 
-enum class LaneUse { kIfFaster, kNever };
-
 // Completes `plan.sampling`. The plan has its checks, and the prediction for one sample, which
 // becomes that for all.
-void schedule_samples(Plan& plan, const ClusterProfile& profile, LaneUse use = LaneUse::kIfFaster);
+void schedule_samples(Plan& plan, const ClusterProfile& profile);
 
 // Has as many threads work on samples of their own as the memory allows.
 void give_threads_to_samples(Plan& plan, const ClusterProfile& profile);

@@ -18,28 +18,6 @@ bool has_signed_mirror(const Plan& plan) {
 
 }  // namespace
 
-Plan search_for_format(std::uint32_t format, PlanOptions options,
-                       const std::function<Plan(PlanOptions)>& search) {
-  constexpr std::uint32_t kFormatOfStableMirror = 8;
-  if (format < kFormatOfStableMirror && options.symmetry && !options.symmetry->conjugates.empty()) {
-    if (options.symmetry->charges.group.orders.empty())
-      throw Refused("a norm without a symmetry gets the mirror only once all nodes are upgraded");
-    options.ceiling /= 2;  // It may be planned twice.
-    PlanOptions whole = options;
-    whole.symmetry->charges.images = whole.symmetry->conjugates = {};
-    whole.symmetry->signs = {};
-    try {
-      return search(std::move(whole));
-    } catch (const TooLarge&) {
-      throw;
-    } catch (const Refused&) {
-      return search(std::move(options));  // Such a job waits for upgraded nodes.
-    }
-  }
-  return search(std::move(options));
-}
-
-// They refuse a plan with an added field, but never look at its labels.
 void vouch_for_real_form(Plan& plan) {
   plan.network.labels = {"hermitian"};
 }

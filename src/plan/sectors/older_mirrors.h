@@ -1,19 +1,11 @@
-// The mirror beside nodes and plans of format 7, which had two faults: journal/bugs has A1 and A11.
+// The mirror in stored plans of format 7, which had two faults: journal/bugs has A1 and A11.
 #pragma once
-
-#include <functional>
 
 #include "plan/plan.h"
 
 namespace harrow {
 
-// A member of format 7 lets the rounding errors of a mirrored plan grow. So while the cluster may
-// have one, `search` is offered no mirror, unless the job fits only with it. The mirror alone is
-// refused, since such a job has a real form to fall back on.
-Plan search_for_format(std::uint32_t format, PlanOptions options,
-                       const std::function<Plan(PlanOptions)>& search);
-
-// Marks a real form as this release's, in a way that nodes of format 7 can read.
+// Tells a real form from those of format 7.
 void vouch_for_real_form(Plan& plan);
 
 // Whether it is a real form without that mark. Its planner did not test the premises in

@@ -7,30 +7,6 @@
 namespace harrow {
 namespace {
 
-bool gets_mirror(std::uint32_t format, bool fits_without, std::vector<std::uint32_t> orders = {2}) {
-  PlanOptions options;
-  options.symmetry.emplace().charges.group.orders = std::move(orders);
-  options.symmetry->conjugates = options.symmetry->charges.images = {1, 0};
-  const auto search = [&](const PlanOptions& with) {
-    Plan plan;
-    plan.program.charges = with.symmetry->charges;
-    if (!fits_without && !plan.program.is_mirrored()) throw Refused("it does not fit");
-    return plan;
-  };
-  return search_for_format(format, options, search).program.is_mirrored();
-}
-
-TEST(OlderMirrors, BesideOlderNodesOnlyAJobThatNeedsTheMirrorGetsIt) {
-  EXPECT_TRUE(gets_mirror(8, true));
-  EXPECT_FALSE(gets_mirror(7, true));
-  EXPECT_TRUE(gets_mirror(7, false));
-}
-
-TEST(OlderMirrors, BesideOlderNodesNoJobGetsTheMirrorAlone) {
-  EXPECT_TRUE(gets_mirror(8, false, {}));
-  EXPECT_THROW(gets_mirror(7, false, {}), Refused);
-}
-
 TEST(OlderMirrors, AStoredPlanThatHalvesAnImaginaryFactorIsNotRun) {
   Plan plan;
   plan.network.inputs = {

@@ -72,39 +72,6 @@ class Submissions : public ::testing::Test {
   Seconds now_{100};
 };
 
-TEST_F(Submissions, NoneIsPlannedByAnOlderReleaseThanItWasSentTo) {
-  start(8);
-  nodes_[node(0)].profile.format = nodes_[node(5)].profile.format = 8;
-  pass(Seconds{0});
-  const std::uint64_t first = submit("a"), second = submit("b"), third = submit("c");
-  EXPECT_EQ(turn(second).value().planner, node(5));
-  EXPECT_FALSE(turn(third));
-  end(first);
-  EXPECT_EQ(turn(third).value().planner, node(0));
-}
-
-TEST_F(Submissions, LongSearchesLeaveAnUpgradedPlannerToBriefOnes) {
-  start(8);
-  nodes_[node(0)].profile.format = nodes_[node(5)].profile.format = 8;
-  pass(Seconds{0});
-  const std::uint64_t first = submit("a", {.long_search = true});
-  const std::uint64_t second = submit("b", {.long_search = true}), brief = submit("c");
-  EXPECT_FALSE(turn(second));
-  EXPECT_TRUE(turn(brief));
-  end(first);
-  end(brief);
-  EXPECT_TRUE(turn(second));
-}
-
-// A known issue: see N1723.
-TEST_F(Submissions, ButOthersWaitForASearchOnTheOnlyUpgradedPlanner) {
-  start(8);
-  nodes_[node(0)].profile.format = 8;
-  pass(Seconds{0});
-  EXPECT_TRUE(turn(submit("a", {.long_search = true})));
-  EXPECT_FALSE(turn(submit("b")));
-}
-
 TEST_F(Submissions, ThoseSentToOneNodeArePlannedThereAndThenOnIdleNodes) {
   start(4);
   lend("job", {0, 1, 2}, 1);

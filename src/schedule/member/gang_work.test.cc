@@ -8,7 +8,6 @@
 #include "execute/testing/executor_test.h"
 #include "ledger/jobs/keys.h"
 #include "ledger/memory_ledger.h"
-#include "plan/samples/schedule.h"
 #include "schedule/member/assembly.h"
 #include "schedule/member/saved_totals.h"
 #include "store/testing/local_stores.h"
@@ -112,61 +111,6 @@ TEST(GangWork, AnAssemblyThatIsDismissedReadsNoMoreOfItsSums) {
   EXPECT_EQ(mailbox.outgoing().failure.value().kind, Failure::Kind::kGangBroken);
   EXPECT_TRUE(adding.node.blobs.verify(stored_blob(adding.job, sum).blob))
       << "it was not taken for damaged";
-}
-
-// The sum of the first of two tasks of samples, whose entries span 2^1200, from an upgraded member.
-Content sum_of_wide_samples(std::uint32_t format_of_coordinator) {
-  Adding on(1);
-  Network network;
-  network.element = ElementType::kFloat64;
-  network.sizes = {2, 2};
-  network.labels = {"sample", "spin"};
-  network.inputs = {{0, 1}, {1}};
-  network.output = {0};
-  network.sample_index = 0;
-  const Samples samples = take_samples(network, {});
-  Plan plan = make_plan(network, {}, {});
-  plan.checks = choose_checks(plan, {}, {});
-  plan.sampling = {.samples = samples};
-  plan.sampling->samples.sorted = true;
-  schedule_samples(plan, {});
-  plan.sampling->per_range = 1;
-  const LeafFile given(on.problem.folder.path() / "given"),
-      sorted(on.problem.folder.path() / "sorted");
-  LeafWriter writer(given);
-  for (const auto& leaf : {std::vector<Complex>{0x1p600, 0x1p-600, 1, 1}, {1, 1}})
-    writer.append(leaf), writer.end_tensor();
-  writer.finish();
-  sort_by_sample(network, plan.sampling->samples, given, sorted, MiB);
-  const BlobRecord stored = on.put(encode_plan(plan));
-  on.ledger.commit({.puts = {{job_keys::plan_blob(on.job, stored.digest), encode(stored)},
-                             {job_keys::leaves_blob(on.job, stored.digest),
-                              encode(on.put(read_file(sorted.path)))}}});
-
-  const auto join = [&](const std::string& name, std::uint32_t format) {
-    const NodeProfile profile{.id = {name}, .memory_cap = GiB, .threads = 1, .format = format};
-    return register_node(on.ledger, profile, on.ledger.grant_lease(std::chrono::hours(1)));
-  };
-  const LiveNode member = join("member", 8);
-  on.parts.self = [&] { return std::optional(member); };
-  const JoinRequest request{.job = on.job,
-                            .coordinator = ref_of(join("coordinator", format_of_coordinator))};
-  Mailbox mailbox(request);
-  mailbox.delivered({}, {.assignment = Assignment{1, Assignment::Kind::kTask}});
-  const std::jthread work([&](std::stop_token stop) {
-    work_in_gang(on.parts, request, {stored.digest, {{ref_of(member)}}, {1}}, mailbox, stop);
-  });
-  while (!mailbox.outgoing().finished && !mailbox.outgoing().failure)
-    mailbox.wait_to_report(Seconds{0.01}, {});
-  EXPECT_EQ(mailbox.outgoing().failure.value_or(Failure()).message, "");
-  return mailbox.outgoing().finished.value().sum;
-}
-
-TEST(GangWork, UnderAnOlderCoordinatorNoOlderNodeCanAddUpAJobThatItMayHaveGotWrong) {
-  const Content sound = sum_of_wide_samples(8), spoilt = sum_of_wide_samples(7);
-  EXPECT_TRUE(sound.vouched_for);
-  EXPECT_EQ(spoilt.bytes, sound.bytes);
-  EXPECT_NE(spoilt.fingerprint, sound.fingerprint);
 }
 
 TEST(GangWork, ATotalThatCannotBeSavedLeavesNoCopies) {

@@ -2,7 +2,6 @@
 
 #include "base/hang_detection/tick.h"
 #include "execute/accuracy/verdict.h"
-#include "ledger/nodes/releases.h"
 #include "plan/sectors/older_mirrors.h"
 
 namespace harrow::schedule {
@@ -38,10 +37,6 @@ bool is_unchecked_older_form(const Plan& plan) {
 
 }  // namespace
 
-bool are_upgraded(Ledger& ledger, const std::vector<NodeRef>& nodes) {
-  return have_format(ledger, nodes, 8);
-}
-
 bool is_unsafe_on_older_nodes(const Plan& plan) {
   return plan.checks.seed == 0 && (plan.program.is_mirrored() || has_weakly_checked_samples(plan));
 }
@@ -73,12 +68,6 @@ void require_check_of_older_form(Plan& plan) {
   if (!is_unchecked_older_form(plan)) return;
   add_measuring_runs(plan.checks);
   plan.checks.assurance = Assurance::kMeasured;
-}
-
-void refuse_older_sums() {
-  throw Refused(
-      "nodes of an earlier release work on this job, and can get a symmetric norm wrong, or a "
-      "sample whose entries span over 300 decades; submit it again to an upgraded node");
 }
 
 }  // namespace harrow::schedule
