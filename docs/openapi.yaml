@@ -215,7 +215,7 @@ paths:
                   quotas: {type: integer}
                   bytes: {type: integer}
                   lost_files: {type: integer, description: Inputs and results that no node could give to the backup. With `close` also the jobs whose saved work is left out and one for what a recovery has missed.}
-                  closed: {type: boolean, description: "Whether this backup has closed the cluster. A node of format 7 ignores `close`, and leaves this out."}
+                  closed: {type: boolean, description: "Whether this backup has closed the cluster."}
                   warnings: {type: array, items: {type: string}}
         "400": {$ref: "#/components/responses/Refused"}
         "401": {$ref: "#/components/responses/Unknown"}
@@ -365,7 +365,7 @@ paths:
                 required: [node, time, user, administrator]
                 properties:
                   node: {type: string}
-                  format: {type: integer, description: Of its release. A node of format 7 gives none.}
+                  format: {type: integer, description: Of its release.}
                   time: {type: number, description: By its clock.}
                   user: {type: string}
                   administrator: {type: boolean}
@@ -687,7 +687,7 @@ components:
         host: {type: string}
         rack: {type: [string, "null"]}
         pid: {type: integer}
-        format: {type: integer, description: "That of its release. A node of format 7 lists none."}
+        format: {type: integer, description: "That of its release."}
         alive: {type: boolean}
         draining: {type: boolean}
         quarantined: {type: boolean, description: "It has failed its peers, and gets work and files only at need."}

@@ -717,7 +717,7 @@ N marks one that was found while the others were being fixed, and F one that was
 | [N1407](bugs/N1407-a-closed-cluster-takes-its-jobs-for-stalled.md) | A closed cluster took its running jobs for stalled |
 | [N1408](bugs/N1408-two-jobs-started-from-one-backup.md) | Two Slurm jobs that started together both went on from one backup |
 | [N1409](bugs/N1409-an-interrupted-resumption-never-started.md) | After an interrupted resumption, an allocation on the listed hosts did not start |
-| [N1430](bugs/N1430-what-older-nodes-add-up.md) | A result that an older node adds up keeps that release's faults (open) |
+| [N1430](bugs/N1430-what-older-nodes-add-up.md) | A result that an older node adds up keeps that release's faults |
 | [N1431](bugs/N1431-gradient-of-a-sweep.md) | `harrow.jax` gave a wrong gradient for a sweep |
 | [N1432](bugs/N1432-einsum-flushed-a-problem.md) | `einsum` gave 0 for a problem below the range of float32 |
 | [N1433](bugs/N1433-round-ignored-the-error.md) | `round(result)` ignored the error |
@@ -777,7 +777,7 @@ N marks one that was found while the others were being fixed, and F one that was
 | [N1720](bugs/N1720-a-recovery-dropped-a-key.md) | A recovery took a live job's idempotency key away |
 | [N1721](bugs/N1721-failed-totals-filled-a-disk.md) | Totals whose save had failed filled a disk |
 | [N1722](bugs/N1722-a-holder-refuses-its-own-copy.md) | A node refused a file that it had, for want of room |
-| [N1723](bugs/N1723-one-search-blocks-the-upgraded-node.md) | During an upgrade, a long search keeps others from submitting (open in part) |
+| [N1723](bugs/N1723-one-search-blocks-the-upgraded-node.md) | During an upgrade, a long search keeps others from submitting |
 | [N1724](bugs/N1724-a-mask-lets-an-enlarged-zero-pass.md) | A mask let an enlarged zero of a batch pass |
 | [N1800](bugs/N1800-refusals-of-newer-qiskit-objects.md) | The refusals of qiskit's `box` and `SparseObservable` did not say why |
 | [N1820](bugs/N1820-a-repair-that-was-not-reported.md) | A checkpoint was repaired, but the log never said so |

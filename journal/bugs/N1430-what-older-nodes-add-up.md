@@ -1,4 +1,4 @@
-# N1430. A result that an older node adds up keeps that release's faults (open where older nodes also plan and coordinate)
+# N1430. A result that an older node adds up keeps that release's faults
 
 Found in a cluster of three upgraded nodes and five of format 7. An unchecked mirrored norm was ended by an older node, off by 4e16 ([A11](A11-mirror-let-rounding-grow.md)).
 In an independent test of the upgrade, an upgraded coordinator also ended a sound mirrored norm as inexact.
@@ -64,3 +64,9 @@ During an upgrade, a job that is lent no upgraded node waits for one at its end,
 A job with a false fingerprint is paused, and blames the disks, until an upgraded node adds it up. If the upgrade is taken back it must be cancelled.
 
 An unchecked real form that outlasts the upgrade takes at least a second run, and its sums need room that was not planned for.
+
+## How it ended
+
+Format 9 runs beside format 8 only, so no node of format 7 can plan, coordinate or add up for it. The code that kept work from such nodes was deleted, in the client, the command, the queue of submissions and the coordinator, and its tests with it.
+
+A result that format 7 has already reported stays as it is, since a stored result never changes. The changelog of format 8 says which to submit again.

@@ -26,3 +26,7 @@ We also ran five nodes of format 7 beside one upgraded. That one accepted all 17
 
 During an upgrade, uploads go to fewer nodes. **While all upgraded nodes are down, or cannot plan a job, its submission waits, and raises `Unavailable` after the client's patience.**
 A client that submits lists the nodes up to once a second. In a cluster of format 7, a silent node delays each command's submission by 2 s, and the client's by up to 3 s a minute.
+
+## How it ended
+
+Format 9 runs beside format 8 only, so no node of format 7 can plan, coordinate or add up for it. The code that kept work from such nodes was deleted, in the client, the command, the queue of submissions and the coordinator, and its tests with it.

@@ -1,4 +1,4 @@
-# N1723. During an upgrade, a long search keeps others from submitting (open in part)
+# N1723. During an upgrade, a long search keeps others from submitting
 
 Found by an independent test of [N1670](N1670-an-older-node-planned-for-an-upgraded-one.md)'s fix. With one node of six upgraded, a tiny job waited 30 s for another user's search. A search may take an hour.
 
@@ -23,3 +23,7 @@ Cutting every search during an upgrade would cure that, but give worse plans for
 ## Cost
 
 While only one node is upgraded, `planning_seconds` counts only up to 45. A job may get a slower plan for that, or be refused if no order that fits is found so soon.
+
+## How it ended
+
+Format 9 runs beside format 8 only, so no node of format 7 can plan, coordinate or add up for it. The code that kept work from such nodes was deleted, in the client, the command, the queue of submissions and the coordinator, and its tests with it.
