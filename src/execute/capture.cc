@@ -84,9 +84,7 @@ class Contents {
   Contents(const CaptureScope& scope, const Position& position)
       : program_(scope.context.program), element_(scope.context.values.element()) {
     const SliceRange range = position.invariant() ? SliceRange{} : scope.task.slices;
-    const std::uint64_t format = program_.is_mirrored()
-                                     ? kMirroredCaptureFormat
-                                     : kCaptureFormat;
+    const std::uint64_t format = program_.is_mirrored() ? kMirroredCaptureFormat : kCaptureFormat;
     seed_ = checksum(bytes_of(encode(CaptureIdentity{format, position, range, scope.task.run,
                                                      scope.context.plan.leaf_identity})));
     std::vector<ValueId> used_up;

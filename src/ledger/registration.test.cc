@@ -84,16 +84,17 @@ LiveNode enter(Ledger& ledger, const std::string& name, std::uint32_t format,
 }
 
 TEST(Registration, ALedgerOfFormat6Or7IsTakenOverOnlyOnceItsNodesHaveStopped) {
-for (const std::uint32_t format : {6, 7}) {
-  MemoryLedger ledger;
-  ledger.commit_or_throw({.puts = {{kFormatKey, encode(Version{format, "old"})}, {kRosterKey, "?"}}});
-  const LiveNode old = enter(ledger, "old", format);
-  EXPECT_THROW(agree_on_format(ledger), Unavailable);
-  EXPECT_EQ(decode<Version>(ledger.get(kFormatKey)->value).format, format);
-  evict(ledger, old);
-  agree_on_format(ledger);
-  EXPECT_EQ(ledger.get(kFormatKey)->value, encode(own_version()));
-}
+  for (const std::uint32_t format : {6, 7}) {
+    MemoryLedger ledger;
+    ledger.commit_or_throw(
+        {.puts = {{kFormatKey, encode(Version{format, "old"})}, {kRosterKey, "?"}}});
+    const LiveNode old = enter(ledger, "old", format);
+    EXPECT_THROW(agree_on_format(ledger), Unavailable);
+    EXPECT_EQ(decode<Version>(ledger.get(kFormatKey)->value).format, format);
+    evict(ledger, old);
+    agree_on_format(ledger);
+    EXPECT_EQ(ledger.get(kFormatKey)->value, encode(own_version()));
+  }
 }
 
 TEST(Registration, TheFormatStaysWhileARecoveredLedgerMayNotKnowAllNodes) {

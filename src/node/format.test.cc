@@ -51,13 +51,13 @@ std::string layout_of() {
   }
 }
 
-// Whether they are the same, but for further kinds at the ends of variants.
-bool extends(std::string_view layout, std::string_view released) {
+// Whether they are the same, but for more just before each of the `ends`: by default, of variants.
+bool extends(std::string_view layout, std::string_view released, std::string_view ends = "}") {
   std::size_t at = 0;
   for (const char expected : released) {
-    for (int depth = 0; expected == '}' && at < layout.size(); ++at) {
-      if (layout[at] == '{') ++depth;
-      if (layout[at] == '}' && depth-- == 0) break;
+    for (int depth = 0; ends.find(expected) != ends.npos && at < layout.size(); ++at) {
+      if (layout[at] == '{' || layout[at] == '(') ++depth;
+      if ((layout[at] == '}' || layout[at] == ')') && depth-- == 0) break;
     }
     if (at == layout.size() || layout[at++] != expected) return false;
   }
@@ -69,6 +69,14 @@ void expect_to_read(std::string_view released) {
   EXPECT_TRUE(extends(layout_of<T>(), released))
       << testing::internal::GetTypeName<T>() << " is now " << layout_of<T>()
       << "\nStored data would no longer open. Add fields as base/codec.h says.";
+}
+
+template <typename T>
+void expect_to_read_added(std::string_view released) {
+  const std::string layout = layout_of<T, true>();
+  EXPECT_TRUE(extends(layout, released, "})"))
+      << testing::internal::GetTypeName<T>() << " is now " << layout
+      << "\nA field that was added and released must keep its place.";
 }
 
 TEST(Format, OnlyAVariantsEndMayDiffer) {
@@ -108,6 +116,62 @@ TEST(Format, ReadsTheRecordsOfFormat6) {
   expect_to_read<Era>("n");
   expect_to_read<schedule::TaskSet>("(*<nn>)");
   expect_to_read<schedule::Manifest>("(([32]n)((s)(n)n)(?nn(nn*n))n*(n*(s))n*nr8?n)");
+}
+
+// Nor these. They have its messages too, since its nodes may run beside ours.
+TEST(Format, ReadsTheRecordsAndMessagesOfFormat8) {
+  expect_to_read<KeyOfJob>("(s(nn))");
+  expect_to_read<VoterReport>(
+      "((n)nn?((n)(nn)n*((n)(sn)nnn)*((n)(sn)nnn)nnnn)nnn?(nn*((n)(sn)nnn)(sn)*(sn)n)nn?(sn)n)");
+  expect_to_read<Freeze>("((n))");
+  expect_to_read<StartMember>("((n)nn*((n)(sn)nnn)?(nn*((n)(sn)nnn)(sn)*(sn)n)((nn)nn)?n)");
+  expect_to_read<TellRoster>("((nn*((n)(sn)nnn)(sn)*(sn)n))");
+  expect_to_read<RosterReply>("(?(nn*((n)(sn)nnn)(sn)*(sn)n)s)");
+  expect_to_read<Condemn>("((n))");
+  expect_to_read<Fitness>("(n(n)(n)s)");
+  expect_to_read<ReadLog>("((n)nn)");
+  expect_to_read<ExtendLog>("((n)(nsnn))");
+  expect_to_read<CloseLog>("((n)((nn)?((n)(sn)nnn)))");
+  expect_to_read<RenewLog>("((n)n(n)n)");
+  expect_to_read<ClaimEra>("((n)n)");
+  expect_to_read<LogEntries>("(n*s)");
+  expect_to_read<AskRoster>("(?((sn)(sn)))");
+  expect_to_read<schedule::JoinRequest>("(n(s)(n)nn((s)(n))s)");
+  expect_to_read<schedule::Assignment>(
+      "(nnn*n?(([32]n)((s)(n)n)(?nn(nn*n))n*(n*(s))n*nr8?n)?nnnn)");
+  expect_to_read<schedule::Order>(
+      "(n?(([32]n)*(((s)(n))ssn)*n?(((s)(n))ssn)n)?(nnn*n?(([32]n)((s)(n)n)(?nn(nn*n))n*(n*(s))"
+      "n*nr8?n)?nnnn)r8r8nn*n*nn)");
+  expect_to_read<schedule::Report>(
+      "((s)(n)nnnnnr8*n(r8nnnr8r8r8r8)(r4r4nr4)(r8r8r8)?(nn(?nn(nn*n))n*(n*(s))r8r8nsr8)?(n(s?("
+      "([32]n)n*(s))n)?(*nn(nr8r8n)(s?(([32]n)n*(s))n)nn?r16)*(r8nnnr8r8r8r8)n)?(ns*n*nsn)n?(nr"
+      "8r8)?(n*((s)(s)r8n))r8n?n)");
+  expect_to_read_added<Plan>(
+      "((**n*n*n*sn*n*n?n)*<nn>(*(nn)*(nn)*(nn)*(*(nn)*(nn)nnn)*({(nnn)(n*(nn)*(nn)*(n*(nn)n)nn"
+      ")(nnnnn)(n)((n*(nn)*(nn)*(n*(nn)n)nn)?n*n)(nn)(nn)}nnnr4)nn**nnnnnnn((*n)**n*n*(nn))*<n("
+      "((*(nn)n)(*(nn)n)(*(nn)n)(*(nn)n)*(*(*(nnnn)n*(nn))*n*n)?*n?*n*(nn))(nr8r8r8)nnn*n)>*<n("
+      "((*(nn)n)(*(nn)n)(*(nn)n)(*(nn)n)*(*(*(nnnn)n*(nn))*n*n)?*n?*n*(nn))(nr8r8r8)nnn*n)>n)nn"
+      "nn(r8r8r8nr8nnr8r8r8r8r8r8sr8r8)((?nr8r8n?n)n*nnr8*nnnnn)ns?n?((*n*n*nn)nnnn))");
+  expect_to_read_added<JobRecord>("((s)ssnr8(nnnnnnnnr8nnr8r8r8r8r8(nn*<nn>)*nnn)r8r8r8?r8sn)");
+  expect_to_read_added<JobEnd>(
+      "(nsr8?(*nn(nr8r8n?(*nn*nnr8r8r8?r8?r8)?(*n*nnn))(s?(([32]n)n*(s))nn)nn?r16))");
+  expect_to_read_added<QueueEntry>(
+      "(snr8(nnnnnnnnr8nnr8r8r8r8r8(nn*<nn>)*nnn)(nr8nnn*(s)*((s)(n))?n*((s)(n))*((s)(n))?r8n?r"
+      "8nn))");
+  expect_to_read_added<Loan>(
+      "(n?((s)(n))n*(((s)(n))ssns)*((s)(n))ns?r8?r8r8n?(s)?(s)n*((s)(n))nnn?r8?r8n*<((s)(n))n>r"
+      "8)");
+  expect_to_read_added<KeyOfJob>("(s(nn)(s))");
+  expect_to_read_added<Content>("(s?(([32]n)n*(s))nn)");
+  expect_to_read_added<NodeProfile>("((s)sssnnnnn(r8r8r8r8r8r8r8)n(nnn)nsnnn)");
+  expect_to_read_added<TokenRecord>("(([32]n)ssr8?r8n)");
+  expect_to_read_added<schedule::Order>(
+      "(n?(([32]n)*(((s)(n))ssns)*n?(((s)(n))ssns)n)?(nnn*n?(([32]n)((s)(n)n)(?nn(nn*n))n*(n*(s"
+      "))n*nr8?n)?nnnn)r8r8nn*n*nn)");
+  expect_to_read_added<schedule::Report>(
+      "((s)(n)nnnnnr8*n(r8nnnr8r8r8r8)(r4r4nr4)(r8r8r8)?(nn(?nn(nn*n))n*(n*(s))r8r8nsr8)?(n(s?("
+      "([32]n)n*(s))nn)?(*nn(nr8r8n?(*nn*nnr8r8r8?r8?r8)?(*n*nnn))(s?(([32]n)n*(s))nn)nn?r16)*("
+      "r8nnnr8r8r8r8)n*n)?(ns*n*nsn)n?(nr8r8)?(n*((s)(s)r8n))r8n?n)");
 }
 
 template <typename... Types>

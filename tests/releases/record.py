@@ -103,18 +103,20 @@ def has_saved(job, beyond=0.0):
 
 
 def record_unfinished_work(admin):
-    """One job is in the run that checks its answer, and one in its first.
+    """Two jobs have checkpoints, and one of them has sums too.
 
     The third waits behind them. Its first plan will leave a doubt, so it needs its fallback.
     """
     unfinished, jobs = {}, []
     for name, (network, value), options in [
         ("distributed", brickwork(21, 400, particles=2), {"gang_size": 2}),
-        ("checking", brickwork(12, 250, particles=2), {"min_slices": 1024, "gang_size": 1}),
+        ("checking", brickwork(12, 250, particles=2), {"min_slices": 4096, "gang_size": 1}),
     ]:
         options |= {"name": name, "owner": "ising", "planning_seconds": 0.1, "priority": 1}
         jobs.append(admin.submit(*network, **options))
         unfinished[name] = describe(jobs[-1], value)
+        while not has_saved(jobs[-1], beyond=0.3 * (name == "checking")):
+            time.sleep(0.02)
     field = Field("real", np.random.default_rng(0))
     doubtful = low_rank.with_ballast(low_rank.doubtful_only_if_split(field, 11))
     jobs.append(admin.submit(doubtful.arrays, doubtful.inputs, (), name="fallback", owner="ising"))
