@@ -104,4 +104,4 @@ def test_the_signs_of_fermions_make_no_problems_of_a_state_vector(states):
     output = list(state.site_inds)
     found = harrow.contract(state, output=output)
     assert_close(found.value, state.contract(output_inds=output, optimize="greedy").data.to_dense())
-    assert found._problems is None
+    assert not found._are_problems

@@ -40,8 +40,9 @@ def test_any_pair_of_tensors_is_within_its_proved_error():
 def assert_each_problem_is_within_its_error(result, exact, own_axes):
     errors, sizes = np.abs(result.value - exact), np.abs(exact)
     assert errors.max() <= result.error_estimate * sizes.max()
-    if result._problems:
-        claimed = np.exp2(result._problems.log2_errors_of_entries())
+    if result._are_problems:
+        entries = result._entries()
+        claimed = np.exp2(entries.log2_errors + entries.exp2)
         assert np.all(errors <= claimed)
         assert np.all(claimed <= 1.001e-10 * sizes.max(own_axes, keepdims=True))
 
@@ -60,7 +61,7 @@ def test_any_few_tensors_with_batches_sums_and_diagonals_are_within_their_proved
         exact = np.einsum(*itertools.chain(*pairs), output)
         own = [k for k, label in enumerate(output) if sum(label in one for one in terms) == 1]
         assert_each_problem_is_within_its_error(result, exact, tuple(own))
-        assert bool(result._problems) == (exact.size > math.prod(exact.shape[k] for k in own))
+        assert result._are_problems == (exact.size > math.prod(exact.shape[k] for k in own))
         bounded += result.assurance == "bounded"
     assert bounded == seeds
 

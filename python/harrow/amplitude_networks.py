@@ -8,6 +8,7 @@ import numpy as np
 
 from .circuits.formats import as_circuit
 from .circuits.gates import Circuit, on_qubits, used_qubits
+from .circuits.state import exact_state
 from .client.client import Client
 from .embedded import contract, contract_problems
 from .errors import Inexact, Refused
@@ -16,6 +17,7 @@ from .observables.configurations import network_of_amplitudes
 from .observables.states import is_state
 from .options import check_job_keywords
 from .parts import as_parts
+from .problems import sorted_problems
 from .result import Result
 from .samples import sweep_as_samples
 from .symmetry.numbering import refuse_basis
@@ -74,8 +76,8 @@ def amplitudes(
 
     def in_order(result: Result) -> Result:
         shape = (len(members), *result.shape[len(keys) :])
-        return result._rearranged(
-            lambda entries: entries.reshape(shape)[groups, slots], (_BITSTRING, *output)
+        return sorted_problems(
+            result, lambda entries: entries.reshape(shape)[groups, slots], (_BITSTRING, *output)
         )
 
     is_part = keys and client is not None
@@ -158,7 +160,7 @@ def _contract_all(network: Network, options: dict[str, Any]) -> Result:
 
 def _selected(circuit: Circuit, bits: dict[str, int]) -> Any:
     """With arrays of its own: the state's serve later calls, and the user may change these."""
-    network = circuit.state.isel(bits)
+    network = exact_state(circuit).isel(bits)
     network.apply_to_arrays(np.array)
     return network
 

@@ -13,11 +13,12 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from . import entrywise
 from .errors import Inexact
 from .network import Labels
-from .problems import OwnExponents
 from .result import Result, of_problems
+from .values import arithmetic
+from .values.doubles import widened
+from .values.entries import Entries, normalised
 
 Array = NDArray[Any]
 Job = Callable[[list[Array]], Result]  # Contracts those tensors, with their environments.
@@ -39,13 +40,11 @@ class ClosedSweep:
         if not self.problems:
             return dict(enumerate(self._of_one_job(wanted, job, tolerance)))
         return {
-            number: of_problems(OwnExponents.calculated(entries, []), "unchecked", None)
+            number: of_problems(entries, "unchecked", None)
             for number, entries in self._entries(wanted, job, tolerance).items()
         }
 
-    def _entries(
-        self, wanted: list[int], job: Job, tolerance: float
-    ) -> dict[int, entrywise.Entries]:
+    def _entries(self, wanted: list[int], job: Job, tolerance: float) -> dict[int, Entries]:
         sizes = dict(zip(self.inputs[-1], self.value.shape, strict=True))
         longest = max(self.problems, key=sizes.__getitem__)
         half = sizes[longest] // 2
@@ -67,7 +66,7 @@ class ClosedSweep:
         shows = _summed((weights != 0) & (self.value != 0), labels, self.problems)
         if np.array_equal(counts, shows):
             return False
-        sizes = (np.log2(abs(_wide(one[one != 0]))) for one in self.arrays if one.any())
+        sizes = (np.log2(abs(widened(one[one != 0]))) for one in self.arrays if one.any())
         return bool(sum(np.ptp(own) + np.log2(own.size) for own in sizes) > _SAFE_LOG2_SPAN)
 
     def _of_one_job(self, wanted: list[int], job: Job, tolerance: float) -> Sequence[Result]:
@@ -79,14 +78,14 @@ class ClosedSweep:
             return job(self.arrays).environments or ()
         except Inexact as alarm:
             found: Sequence[Result] = alarm.result.environments or ()
-            terms = abs(_wide(self.value) * self.arrays[-1]).sum()
+            terms = abs(widened(self.value) * self.arrays[-1]).sum()
             doubted = [number for number in wanted if not found[number].error_estimate <= tolerance]
             if doubted and doubted == wanted:
                 raise
             for number in doubted:
-                own, size = found[number]._scaled(), abs(self.arrays[number]).max()
+                size = abs(self.arrays[number]).max()
                 with np.errstate(over="ignore", under="ignore"):
-                    error = np.ldexp(np.longdouble(own.error), own.exp2)
+                    error = np.exp2(np.longdouble(found[number]._log2_error))
                 if not (size and error * size <= tolerance * terms):
                     raise
             return found
@@ -96,15 +95,15 @@ class ClosedSweep:
         kept = [label for label in self.problems if label in labels]
         with np.errstate(all="ignore"):
             scale = np.ldexp(np.longdouble(1), environment.exp2)
-            ours = _wide(environment.mantissa) * self.arrays[number] * scale
-            theirs = _wide(self.value) * self.arrays[-1]
+            ours = widened(environment.mantissa) * self.arrays[number] * scale
+            theirs = widened(self.value) * self.arrays[-1]
             both = (ours, labels), (-theirs, self.inputs[-1])
             difference = sum(_summed(terms, own, kept) for terms, own in both)
             size = sum(_summed(abs(terms), own, kept) for terms, own in both)
             allowed = max(tolerance, 4 * float(np.finfo(self.value.dtype).eps)) * size
         return bool(np.all(np.isfinite(size) & (abs(difference) <= allowed)))
 
-    def _without_noise(self, number: int, environment: Result) -> entrywise.Entries:
+    def _without_noise(self, number: int, environment: Result) -> Entries:
         """Its errors say what may become zero: an entry below the last digit of its problem's
         largest, and a problem that only the last tensor has made too small for the value's type."""
         labels, exp2 = self.inputs[number], environment.exp2
@@ -120,7 +119,7 @@ class ClosedSweep:
         with np.errstate(divide="ignore"):
             floor = np.where(np.log2(largest) >= least + np.log2(weights), least, -np.inf)
             log2_noise = np.maximum(np.log2(largest) - np.finfo(float).nmant, floor) - 2
-        return entrywise.normalised(environment.mantissa, environment.exp2, log2_noise)
+        return normalised(environment.mantissa, environment.exp2, log2_noise)
 
     def _part(self, index: Hashable, part: slice) -> "ClosedSweep":
         def cut(array: Array, labels: Labels) -> Array:
@@ -130,31 +129,24 @@ class ClosedSweep:
         return replace(self, arrays=arrays, value=cut(self.value, self.inputs[-1]))
 
 
-def _wide(array: Array) -> Array:
-    """Products of doubles stay within its range."""
-    return np.asarray(array, np.result_type(array, np.longdouble))
-
-
 def _summed(terms: Array, labels: Labels, kept: list[Hashable]) -> Any:
     return np.einsum(terms, list(map(labels.index, labels)), list(map(labels.index, kept)))
 
 
-def _joined(
-    first: entrywise.Entries, second: entrywise.Entries, labels: Labels, index: Hashable
-) -> entrywise.Entries:
+def _joined(first: Entries, second: Entries, labels: Labels, index: Hashable) -> Entries:
     """The sum of two environments, each of which is zero at the other's values of `index`."""
 
-    def padded(own: entrywise.Entries, other: entrywise.Entries, side: int) -> entrywise.Entries:
+    def padded(own: Entries, other: Entries, side: int) -> Entries:
         if index not in labels:
             return own
         widths = [
             (0, size * (label == index))[::side]
             for label, size in zip(labels, other.mantissa.shape, strict=True)
         ]
-        return entrywise.Entries(
+        return Entries(
             np.pad(own.mantissa, widths),
             np.pad(own.exp2, widths),
             np.pad(own.log2_errors, widths, constant_values=-np.inf),
         )
 
-    return entrywise.add(padded(first, second, 1), padded(second, first, -1))
+    return arithmetic.add(padded(first, second, 1), padded(second, first, -1))

@@ -7,15 +7,15 @@ reaches the total fits a double. So nothing was rounded, in whatever order they 
 import itertools
 import math
 from collections.abc import Iterator
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from . import scaled
 from .network import Network
 from .result import Result
+from .values.doubles import largest, shifted
 
 # The engine splits no other tensors: see src/network/split_tensors.cc.
 _LEAST_AXES_OF_A_HALF, _LARGEST_SPLIT_TENSOR = 2, 81
@@ -44,7 +44,7 @@ class Counting:
     def proved(self, result: Result) -> Result:
         """The network's result, with no error if it is sure to have none."""
         if may_be_exact_count(result) and all(map(_splits_into_whole_terms, self.splittable)):
-            return replace(result, error_estimate=0.0, _log2_error=None)
+            return result._as_exact()
         return result
 
 
@@ -52,11 +52,11 @@ def may_be_exact_count(result: Result) -> bool:
     """Whether it is worth reading the network. For most results this takes no time."""
     return bool(
         result.assurance == "bounded"
-        and result._log2_error is not None
         and -2 < result._log2_error < 53
         and result.stats.runs <= _MOST_RUNS_WITHOUT_UNDERFLOW
-        and result._whole is result
-        and scaled.shifted(scaled.largest(result.mantissa), result.exp2) < 2**53
+        and result._inexact() is None
+        and result._shares_an_exponent
+        and shifted(largest(result.mantissa), result.exp2) < 2**53
     )
 
 

@@ -6,6 +6,7 @@ Nothing is left behind however Python ends: no file has a name, and a child ends
 
 import bisect
 import contextlib
+import itertools
 import json
 import math
 import os
@@ -21,10 +22,13 @@ from .client.client import Client
 from .counts import Counting, may_be_exact_count
 from .environments import element_type, read_environments
 from .errors import Inexact, Refused
+from .inherited_errors import InheritedErrors
 from .network import Labels, Network, as_network, as_structure, is_from_quimb
 from .options import PLAN_OPTIONS, check_job_keywords, check_keywords, engine_options
+from .parts import as_parts, key_of_part
+from .problems import checked_result
 from .records import from_json
-from .result import Result, Stats, checked_result
+from .result import Result, Stats
 from .sample_results import Results, no_results, read_samples
 from .samples import as_samples, count_samples, problems_as_samples, sweep_as_samples
 from .symmetry.paths import path_without_signs
@@ -96,13 +100,26 @@ def contract(
 
     The arguments are those of `Client.submit` and `Job.result`. On this machine there is no
     progress bar, and `memory` (such as "2GiB") and `threads` limit what is used; by default that
-    is most of it. Raises Refused or Inexact.
+    is most of it. A tensor may be a Result: a second job then carries its error along.
+    Raises Refused or Inexact.
     """
     check_job_keywords("contract", options | {"client": client})
     if client is None and options.get("memory") is None:
         arrays = library.readable_in_place(arrays)
-    network = as_network(arrays, inputs, output, optimize, options.get("environments"))
-    return contract_network(network, network is arrays, optimize, client, progress, **options)
+    errors = InheritedErrors()
+    network = as_network(arrays, inputs, output, optimize, options.get("environments"), errors.read)
+    if not errors.found:
+        return contract_network(network, network is arrays, optimize, client, progress, **options)
+
+    numbers = itertools.count()
+
+    def job(part: Network, own: dict[str, Any]) -> Result:
+        if client is not None:
+            own = own | {"idempotency_key": key_of_part(own["idempotency_key"], next(numbers))}
+        return contract_network(part, False, optimize, client, progress, **own)
+
+    with contextlib.nullcontext(options) if client is None else as_parts(options) as own:
+        return errors.contract(network, own, job)
 
 
 def contract_network(
@@ -148,10 +165,10 @@ def contract_problems(
     except Inexact as alarm:  # Each may have been lost on the way, beside another.
         if alarm.cause != "underflow" or (second := run_apart()) is None:
             raise
-        if second._apart().inexact.all():
+        if (lost := second._inexact()) is not None and lost.all():
             raise
         return second
-    second = run_apart() if first._problems and first._problems.want_own_exponents else None
+    second = run_apart() if first._losses and first._losses.want_own_exponents else None
     return first if second is None else second
 
 
@@ -247,11 +264,13 @@ def plan(
     """
     check_keywords("plan", options, PLAN_OPTIONS)
     environments = options.get("environments")
+    read = InheritedErrors().read  # A plan does not depend on the errors of results.
     if _are_arrays(inputs) and not isinstance(size_dict, Mapping):
-        inputs = as_network(inputs, output, size_dict, environments=environments)
+        inputs = as_network(inputs, output, size_dict, environments=environments, read=read)
         output = size_dict = None
     elif is_from_quimb(inputs) and size_dict is None:
-        inputs, output = as_network(inputs, None, output, environments=environments), None
+        inputs = as_network(inputs, None, output, environments=environments, read=read)
+        output = None
     structure = as_structure(inputs, output, size_dict)
     if nodes is None and not any(options.get(name) for name in ("address", "config", "dir")):
         nodes = 1  # And not the cluster that the environment may name.

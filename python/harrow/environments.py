@@ -1,6 +1,5 @@
 """Reads the result of a job with `environments=True` (docs/formats/environments.md)."""
 
-import dataclasses
 import math
 from collections.abc import Hashable, Iterator, Mapping
 from typing import Any
@@ -8,7 +7,8 @@ from typing import Any
 import numpy as np
 
 from .network import Labels, Structure
-from .result import Result, Stats, unless_inexact
+from .problems import unless_inexact
+from .result import Result, Stats
 
 
 def element_type(summary: dict[str, Any]) -> np.dtype:
@@ -21,9 +21,7 @@ def read_environments(
     """`structure` has the user's labels, if they are known. Raises Inexact."""
     value, *environments = _outputs(summary, content)
     given = as_given(environments, structure)
-    result = dataclasses.replace(
-        value, stats=Stats(summary["stats"]), labels=(), environments=given
-    )
+    result = value._with(stats=Stats(summary["stats"]), labels=(), environments=given)
     return unless_inexact(summary, result)
 
 
@@ -37,10 +35,14 @@ def as_given(environments: list[Result], structure: Structure | None) -> tuple[R
 
 def _with_labels(environment: Result, axes: Labels, sizes: Mapping[Hashable, int]) -> Result:
     """With its tensor's labels. The engine took an axis of size 0 for one of size 1."""
-    return dataclasses.replace(
-        environment,
-        mantissa=environment.mantissa[(*(slice(sizes[label]) for label in axes), ...)],
+    return Result(
+        environment.mantissa[(*(slice(sizes[label]) for label in axes), ...)],
+        environment.exp2,
+        environment.error_estimate,
+        environment.stats,
+        environment.assurance,
         labels=tuple(axes) if len(set(axes)) == len(axes) else None,
+        _log2_error=environment._shared.log2_error,
     )
 
 

@@ -4,13 +4,11 @@ import contextlib
 import numbers
 from collections import Counter
 from collections.abc import Callable, Hashable
-from dataclasses import replace
 from functools import partial
 from typing import Any, Literal
 
 import numpy as np
 
-from . import entrywise, scaled
 from .client.client import Client
 from .embedded import contract
 from .errors import Refused
@@ -18,6 +16,8 @@ from .options import DEFAULT_TOLERANCE
 from .parts import as_parts
 from .result import Result
 from .symmetry.arrays import is_symmray
+from .values.doubles import largest, shifted
+from .values.entries import may_be_zero
 
 Term = list[Hashable]  # Labels, and at most one Ellipsis.
 
@@ -86,7 +86,7 @@ def einsum(
     # Nobody else will see this mantissa, so a large one is not copied.
     value = (
         result.mantissa[()]
-        if result.exp2 == 0 and result._is_plain() and not client
+        if result.exp2 == 0 and not result._own and not client
         else _in_doubles(result)
     )
     if any(np.iscomplexobj(array) for array in arrays):
@@ -115,10 +115,10 @@ def _in_doubles(result: Result) -> Any:
     try:
         return result.value
     except OverflowError:
-        if result._problems:
+        if result._are_problems:
             raise
-        value, limits = scaled.shifted(result.mantissa, result.exp2), np.finfo(float)
-        if not limits.tiny <= scaled.largest(value) <= limits.max:
+        value, limits = shifted(result.mantissa, result.exp2), np.finfo(float)
+        if not limits.tiny <= largest(value) <= limits.max:
             raise
         return value
 
@@ -142,8 +142,8 @@ def _truths(
     truths, open_ = np.zeros(counts.shape, bool), np.ones(counts.shape, bool)
     is_recount = False
     while True:
-        entries = counts._entries()
-        are_true = (entries.mantissa != 0) & ~entrywise.may_be_zero(entries)
+        entries = counts._released(with_zeros=True)._entries()
+        are_true = (entries.mantissa != 0) & ~may_be_zero(entries)
         are_known = are_true | (entries.log2_errors + entries.exp2 < _LOG2_ERROR_OF_A_FALSE)
         if is_recount and not are_known[open_].any():
             raise OverflowError(f"doubles do not show which of the counts {counts!r} are 0")
@@ -162,18 +162,17 @@ def _allowing_for_chance(result: Result, arrays: Any, tolerance: float | None) -
     and so may miss the tolerance. Its error is still within the tolerance of that median.
     Sums of whole numbers are often exactly zero.
     """
-    if (problems := result._problems) and problems.inexact.any() and not result._apart().are_usable:
+    if (losses := result._losses) and result._withheld is not None:
         alarm = result._alarm()
         tolerance = DEFAULT_TOLERANCE if tolerance is None else tolerance
         sizes = np.abs(alarm.result.mantissa)
         usual = np.median(sizes)
-        is_chance = 100 * problems.count * sizes[problems.inexact].min() >= usual > 0
-        is_chance &= 2 ** (problems.log2_error_of_inexact - alarm.result.exp2) <= tolerance * usual
-        most = min(tolerance * problems.count, tolerance**0.5)
-        if is_chance and problems.error_of_inexact <= most:
+        is_chance = 100 * losses.problems * sizes[result._withheld].min() >= usual > 0
+        is_chance &= 2 ** (losses.log2_error - alarm.result.exp2) <= tolerance * usual
+        most = min(tolerance * losses.problems, tolerance**0.5)
+        if is_chance and losses.error <= most:
             return alarm.result
-        own = alarm.result._scaled()
-        if scaled.shifted(own.error, own.exp2) < 0.5 and all(map(_has_whole_entries, arrays)):
+        if result._has_last_unit() and all(map(_has_whole_entries, arrays)):
             return alarm.result
         raise alarm
     return result
@@ -196,16 +195,16 @@ def _exact_if_small(
         return result
     plain = again(arrays, **options | {"whole_tensors": True, "verify": True})
     plain = _allowing_for_chance(plain, arrays, options.get("tolerance"))
-    return replace(plain, error_estimate=0.0, _log2_error=None)
+    return plain._as_exact()
 
 
 def _fits(value: Any, part: Callable[[Any], Any], target: np.dtype) -> bool:
     """Whether the cast only rounds that part, judged by the largest entry."""
     limits = np.finfo(target)
-    largest = max(scaled.largest(np.real(value)), scaled.largest(np.imag(value)))
+    most = max(largest(np.real(value)), largest(np.imag(value)))
     with np.errstate(over="ignore", under="ignore"):
         change = np.asarray(part(value)).astype(limits.dtype).astype(float) - part(value)
-    return scaled.largest(change) <= float(limits.eps) * largest
+    return largest(change) <= float(limits.eps) * most
 
 
 def _flushes_a_problem(value: Any, result: Result, inputs: list[Term], target: np.dtype) -> bool:
@@ -213,14 +212,14 @@ def _flushes_a_problem(value: Any, result: Result, inputs: list[Term], target: n
 
     The range of float16 is so short that ordinary batches lose some by chance, as they do in numpy.
     """
-    if not result._problems or target == np.float16:
+    if not result._are_problems or target == np.float16:
         return False
     sizes = np.abs(value)
     if not np.any((sizes > 0) & (sizes < (limits := np.finfo(target)).tiny)):
         return False
     holders = Counter(label for term in inputs for label in set(term))
     own = tuple(axis for axis, label in enumerate(result.labels or ()) if holders[label] == 1)
-    is_known = (sizes > 0) & ~entrywise.may_be_zero(result._entries())
+    is_known = (sizes > 0) & ~may_be_zero(result._entries())
     with np.errstate(under="ignore"):
         change = np.abs(value.astype(target) - value)
     return bool(np.any(is_known.any(own) & (change.max(own) > float(limits.eps) * sizes.max(own))))
@@ -246,7 +245,7 @@ def _require_held(whole: Any, result: Result, target: np.dtype) -> None:
 
 
 def _require_last_unit(whole: Any, result: Result) -> None:
-    if scaled.largest(whole) >= 2**53 or not result._has_last_unit():
+    if largest(whole) >= 2**53 or not result._has_last_unit():
         raise OverflowError(f"doubles do not give {result!r} to the last unit; ask for dtype=float")
 
 

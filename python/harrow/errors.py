@@ -1,10 +1,8 @@
 """What can go wrong, by what the caller can do about it."""
 
-from typing import TYPE_CHECKING
+from typing import Any
 
-if TYPE_CHECKING:
-    from .records import JobStatus
-    from .result import Result
+from .records import JobStatus
 
 
 def printable(text: str) -> str:
@@ -35,7 +33,7 @@ class Unavailable(HarrowError, ConnectionError):
 class JobFailed(HarrowError):
     """The job failed or was cancelled, and so has no result. `status` says which, and why."""
 
-    def __init__(self, status: "JobStatus"):
+    def __init__(self, status: JobStatus):
         super().__init__(status)
         self.status = status
 
@@ -46,12 +44,12 @@ class JobFailed(HarrowError):
 
 
 class Inexact(HarrowError, ArithmeticError):
-    """Rounding may have spoilt the result by more than the tolerance. It is in `result`.
+    """Rounding may have spoilt the result by more than the tolerance. The Result is in `result`.
 
     `cause` is "cancellation" or "underflow".
     """
 
-    def __init__(self, result: "Result", cause: str, reason: str):
+    def __init__(self, result: Any, cause: str, reason: str):
         super().__init__(result, cause, reason)
         self.result, self.cause, self.reason = result, cause, reason
 

@@ -16,7 +16,6 @@ import numpy as np
 
 from . import embedded
 from .closed_sweeps import ClosedSweep
-from .entrywise import may_be_zero
 from .errors import Refused
 from .network import (
     Labels,
@@ -33,7 +32,8 @@ from .options import DEFAULT_TOLERANCE, check_job_keywords, given_order, ssa_pai
 from .parts import advising, as_parts
 from .result import Result
 from .samples import problem_indices
-from .scaled import largest, shifted
+from .values.doubles import largest, shifted
+from .values.entries import may_be_zero
 
 
 def contract(
@@ -85,7 +85,7 @@ def _logarithm(result: Result, dtype: np.dtype) -> Result:
         raise ValueError(f"the network's value is {result}, which has no logarithm in {dtype}")
     environments = result.environments and tuple(one / result for one in result.environments)
     value = np.log(complex(result.mantissa)) + result.exp2 * math.log(2)
-    return replace(result, mantissa=np.asarray(value), exp2=0, environments=environments)
+    return Result(value, 0, result.error_estimate, result.stats, environments=environments)
 
 
 def _read(
@@ -240,10 +240,10 @@ def _with_one_more_tensor(structure: Structure, options: dict[str, Any]) -> dict
 def _rounded(result: Result, dtype: np.dtype, what: str) -> np.ndarray:
     """Raises OverflowError rather than give infinity, or 0 for more than rounding error."""
     part = result if jnp.issubdtype(dtype, jnp.complexfloating) else result.real
-    entries = part._entries()
+    entries = part._released(with_zeros=True)._entries()
     with np.errstate(all="ignore"):
         value = shifted(entries.mantissa, entries.exp2).astype(dtype)
-    if result._problems:  # Each of those counts by itself, however small beside the others.
+    if result._are_problems:  # Each of those counts by itself, however small beside the others.
         matters = (entries.mantissa != 0) & ~may_be_zero(entries)
     else:
         matters = np.abs(part.mantissa) > math.ulp(1) * largest(part.mantissa)

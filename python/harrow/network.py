@@ -8,7 +8,7 @@ import json
 import operator
 import string
 from collections import Counter
-from collections.abc import Hashable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import IO, Any
 
@@ -18,6 +18,8 @@ from numpy.typing import ArrayLike
 from .errors import Refused
 from .symmetry.arrays import is_symmray
 from .symmetry.networks import in_own_shapes, plain_network
+from .values.numbers import Numbers
+from .values.operands import has_masked_entries, instances_in
 
 Labels = Sequence[Hashable]
 
@@ -106,11 +108,13 @@ def as_network(
     output: Labels | None,
     optimize: Any = None,
     environments: bool | None = False,
+    read: Callable[[Any, int], np.ndarray] | None = None,
 ) -> Network:
     """From arrays with their labels, or from a quimb TensorNetwork.
 
     If `optimize` is a cotengra tree, it supplies whichever of `inputs` and `output` is missing.
     With `environments`, no sign of fermions is multiplied into a tensor of the user's.
+    `read` takes the place of `as_doubles`, and gets each array with its number.
     """
     if isinstance(arrays, Network):
         if inputs is not None or output is not None:
@@ -136,6 +140,8 @@ def as_network(
     if output is None and is_tree(optimize):
         output = output_from_tree(optimize, inputs, from_quimb)
     if any(is_symmray(array) for array in arrays if type(array) is not np.ndarray):
+        for number, array in enumerate(arrays):
+            _refuse_errors(array, f"tensor {number}")
         output = Structure(inputs, output, {}).output
         unchanged = given if environments else 0
         tensors = plain_network(arrays, inputs, output, tags or [()] * given, unchanged)
@@ -144,7 +150,8 @@ def as_network(
         arrays, signed = map(list, zip(*tensors, strict=True))
     else:
         signed = inputs
-    arrays = [as_doubles(array, f"tensor {number}") for number, array in enumerate(arrays)]
+    read = read or (lambda array, number: as_doubles(array, f"tensor {number}"))
+    arrays = [read(array, number) for number, array in enumerate(arrays)]
     structure = Structure(signed, output, _sizes(arrays, signed), inputs)
     if signed is not inputs:  # An open index that only signs have spread runs over no problems.
         spread = set(Structure(inputs, None, {}).output) - set(Structure(signed, None, {}).output)
@@ -230,6 +237,7 @@ def as_doubles(values: ArrayLike, what: str) -> np.ndarray:
             f"{what} is a symmray array, where only a plain one will do. Beware that `to_dense()` "
             "sorts the states by charge, and drops the signs that fermions have between tensors"
         )
+    _refuse_errors(values, what)
     try:
         if has_masked_entries(values):
             raise ValueError("some entries are masked")
@@ -250,16 +258,17 @@ def as_doubles(values: ArrayLike, what: str) -> np.ndarray:
     return doubles
 
 
-def has_masked_entries(values: Any) -> bool:
-    """At any depth. `np.asarray` would take whatever lies under the mask."""
-    if isinstance(values, np.ndarray):
-        if np.ma.is_masked(values):
-            return True
-        return values.dtype == object and has_masked_entries(values.ravel().tolist())
-    if isinstance(values, str | bytes | memoryview) or not isinstance(values, Sequence):
-        return False
-    nests = any(issubclass(kind, np.ndarray | Sequence) for kind in set(map(type, values)))
-    return nests and any(map(has_masked_entries, values))
+def _refuse_errors(values: Any, what: str) -> None:
+    try:
+        has_error = any(one.error_estimate for one in instances_in(values, Numbers))
+    except RecursionError:  # It is no array, and is refused for that.
+        return
+    if has_error:
+        raise Refused(
+            f"{what} is a Result, or holds one, whose error this call cannot carry. Operators "
+            "can, and so can `contract` and `einsum` of plain tensors; or give its `.value` to "
+            "count it as exact"
+        )
 
 
 def _changed_entries(array: np.ndarray, doubles: np.ndarray) -> np.ndarray:

@@ -12,11 +12,11 @@ from typing import Any
 
 import numpy as np
 
-from .entrywise import may_be_zero
 from .errors import Refused
 from .network import Labels, Structure, is_tree, labels_from_tree
 from .result import Result
 from .symmetry.paths import path_with_signs
+from .values.entries import may_be_zero
 
 DEFAULT_TOLERANCE = 1e-10
 
@@ -78,8 +78,8 @@ def engine_options(
     options = {name: plain_scalar(value) for name, value in options.items() if value is not None}
     if isinstance(options.get("atol"), Result):
         atol = options["atol"]
-        if atol._problems:  # A job has one allowance, which must not exceed that of any problem.
-            entries = atol._entries()
+        if atol._are_problems:  # A job has one allowance, which must not exceed any problem's.
+            entries = atol._released(with_zeros=True)._entries()
             are_zero = (entries.mantissa == 0) | may_be_zero(entries)
             least = np.lexsort(
                 [one.ravel() for one in (abs(entries.mantissa), entries.exp2, are_zero)]

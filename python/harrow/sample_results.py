@@ -13,14 +13,16 @@ from .counts import Counting
 from .environments import as_given, element_type
 from .errors import Inexact
 from .network import Structure
-from .problems import OwnExponents
+from .problems import reason_of_loss, which_problems
 from .result import ASSURANCES_WEAKEST_FIRST, Result, Stats, of_problems
+from .values import plain_calls
+from .values.entries import log2_of, normalised, quiet
+from .values.numbers import Losses
+from .values.rule import with_failures
+from .zeros import are_zeros_of_samples
 
 _CAUSES = ("", "cancellation", "underflow")
-_REMEDIES = {
-    "cancellation": "if it should be zero or tiny, pass an `atol`, and otherwise raise `tolerance`",
-    "underflow": "rescale the bonds or spread the weights more evenly over the tensors",
-}
+_STRONGEST = len(ASSURANCES_WEAKEST_FIRST) - 1
 _HEAD = [("assurance", "u1"), ("inexact", "u1"), ("unused", "<u2"), ("runs", "<u4")]
 _OUTPUT_HEAD = [("exp2", "<i8"), ("error_estimate", "<f8"), ("log2_error", "<f8")]
 
@@ -53,23 +55,26 @@ class Results(Sequence[Result]):
     def __repr__(self) -> str:
         return f"Results({len(self)} samples, {np.count_nonzero(self.inexact)} inexact)"
 
+    def __array_function__(self, function: Any, types: Any, arguments: Any, options: Any) -> Any:
+        return plain_calls.call(function, arguments, options)
+
     def __eq__(self, other: Any) -> Any:
-        return self._as_problems() == other
+        return self._together() == other
 
     def __ne__(self, other: Any) -> Any:
-        return self._as_problems() != other
+        return self._together() != other
 
     def __lt__(self, other: Any) -> Any:
-        return self._as_problems() < other
+        return self._together() < other
 
     def __le__(self, other: Any) -> Any:
-        return self._as_problems() <= other
+        return self._together() <= other
 
     def __gt__(self, other: Any) -> Any:
-        return self._as_problems() > other
+        return self._together() > other
 
     def __ge__(self, other: Any) -> Any:
-        return self._as_problems() >= other
+        return self._together() >= other
 
     @property
     def inexact(self) -> NDArray[np.bool_]:
@@ -89,41 +94,38 @@ class Results(Sequence[Result]):
     @property
     def value(self) -> NDArray[Any]:
         """All samples in doubles, along the first axis. Raises Inexact or OverflowError."""
-        return self._together().value()
+        return np.asarray(self._together().value)
 
     def log(self) -> NDArray[np.complex128]:
         """The complex natural logarithm of each, however large or small. Raises Inexact."""
-        own = self._together()
-        with np.errstate(divide="ignore"):
-            return np.asarray(np.log(own.mantissa + 0j) + own.exp2 * math.log(2))
+        return np.asarray(self._together().log())
 
     def _worst(self, figures: NDArray[Any]) -> NDArray[Any]:
         return np.asarray(figures.max(tuple(range(1, figures.ndim))))
 
-    def _together(self) -> OwnExponents:
+    def _together(self) -> Result:
         for sample in np.flatnonzero(self.inexact)[:1]:
             self[sample].log()  # It raises.
-        return _entries(self._records, [0, *(axis + 1 for axis in self._axes)])
-
-    def _as_problems(self) -> Result:
-        return of_problems(self._together(), ASSURANCES_WEAKEST_FIRST[0], None)._guarded()
+        return _as_problems(self._records, [0, *(axis + 1 for axis in self._axes)], None)
 
     def _result_of(self, record: Any, name: str) -> Result:
         labels = self._structure.output if self._structure else None
         if self._axes:
-            assurance = ASSURANCES_WEAKEST_FIRST[record["assurance"].min()]
-            whole = of_problems(_entries(record, self._axes), assurance, labels)
+            whole = _as_problems(record, self._axes, labels)
             stats = Stats(self.stats, runs=int(record["runs"].max()))
-            return self._proved(replace(whole, stats=stats)._guarded())
+            return self._proved(whole._with(stats=stats))
 
         level, cause, _, runs, value, *environments = record.item()
         assurance = ASSURANCES_WEAKEST_FIRST[level]
         result = _output(value, assurance, Stats(self.stats, runs=runs), labels)
         if environments:
             outputs = [_output(one, assurance, Stats(), None) for one in environments]
-            result = replace(result, environments=as_given(outputs, self._structure))
+            result = result._with(environments=as_given(outputs, self._structure))
         if cause:
-            raise Inexact(result, _CAUSES[cause], _reason(f"{name} has", _CAUSES[cause]))
+            reason = reason_of_loss(
+                f"{name} has lost digits", _CAUSES[cause], result.error_estimate
+            )
+            raise Inexact(result, _CAUSES[cause], reason)
         return self._proved(result)
 
     def _proved(self, result: Result) -> Result:
@@ -167,11 +169,8 @@ def _output(fields: Any, assurance: str, stats: Stats, labels: Any) -> Result:
     )
 
 
-def _reason(subject: str, cause: str) -> str:
-    return f"{subject} lost digits because of {cause}; {_REMEDIES[cause]}"
-
-
-def _entries(records: NDArray[np.void], axes: list[int]) -> OwnExponents:
+@quiet
+def _as_problems(records: NDArray[np.void], axes: list[int], labels: Any) -> Result:
     """The values as one tensor, in which the records' axes have these places."""
     values = records["0"]
     shape = values["mantissa"].shape
@@ -180,15 +179,16 @@ def _entries(records: NDArray[np.void], axes: list[int]) -> OwnExponents:
         figures = figures.reshape(figures.shape + (1,) * (len(shape) - figures.ndim))
         return np.moveaxis(np.broadcast_to(figures, shape), range(len(axes)), axes)
 
-    cause = _CAUSES[records["inexact"].max(initial=1)]
-    failed = np.flatnonzero(records["inexact"])
-    which = f"of the problems along the result's axes {axes}, {failed.size}"
-    return OwnExponents(
-        spread(values["mantissa"]),
-        spread(values["exp2"]),
-        spread(values["log2_error"]),
-        spread(records["inexact"] > 0),
-        records.size,
-        cause,
-        _reason(f"{which}, of which the first is at place {failed[:1].sum()}, have", cause),
-    )
+    exp2, log2_errors = spread(values["exp2"]), spread(values["log2_error"])
+    entries = normalised(spread(values["mantissa"]), exp2, log2_errors - exp2)
+    assurance = ASSURANCES_WEAKEST_FIRST[records["assurance"].min(initial=_STRONGEST)]
+    if not (lost := records["inexact"] > 0).any():
+        return of_problems(entries, assurance, labels)
+
+    failed, cause = spread(lost), _CAUSES[records["inexact"].max()]
+    are_zeros = cause == "cancellation" and are_zeros_of_samples(entries, failed)
+    worst = np.exp2(np.max((entries.log2_errors - log2_of(entries.mantissa))[failed]))
+    reason = reason_of_loss(which_problems(lost, axes), cause, worst)
+    losses = Losses(records.size, float(worst), float(log2_errors[failed].max()))
+    entries = with_failures(entries, failed, cause, reason, are_zeros)
+    return of_problems(entries, assurance, labels)._with(_losses=losses)

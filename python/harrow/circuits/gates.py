@@ -1,11 +1,9 @@
 """What every form of circuit is read into: a list of matrices with their qubits."""
 
 import cmath
-import functools
 import math
 from collections.abc import Callable, Hashable, Iterable, Sequence
 from dataclasses import dataclass, replace
-from typing import Any
 
 import numpy as np
 
@@ -13,7 +11,6 @@ from ..errors import Refused
 from ..network import as_doubles
 from .exact_zeros import Tensor
 from .measurements import Measurements
-from .state import exact_state
 
 ROUNDING = 2.0**-53  # The relative error of a double.
 
@@ -74,11 +71,6 @@ class Circuit:
                 f"'reset' is not a gate, and qubit {min(changed)} has had one, so the circuit has "
                 "no amplitudes; use a fresh qubit"
             )
-
-    @functools.cached_property
-    def state(self) -> Any:
-        """Of the finished circuit: see `exact_state`. Do not change it."""
-        return exact_state(self)
 
 
 def used_qubits(gates: Iterable[Gate]) -> set[int]:

@@ -10,23 +10,32 @@ so measures what errors of that size do to the result, on whatever machine the n
 """
 
 import itertools
+import weakref
 from collections.abc import Hashable, Iterator
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import numpy as np
 
 from .exact_zeros import Tensor, simplified
-
-if TYPE_CHECKING:
-    from .gates import Circuit, Gate
+from .gates import Circuit, Gate
 
 _ZERO = np.array([1.0, 0])
 _AND = np.array([[[1, 0], [1, 0]], [[1, 0], [0, 1]]], float)
 _ONE_AND_NOTHING = np.array([[1.0, 0], [1, -1]])  # The sums of its rows.
+_states: weakref.WeakKeyDictionary[Circuit, Any] = weakref.WeakKeyDictionary()
 
 
-def exact_state(circuit: "Circuit") -> Any:
-    """A quimb TensorNetwork, in which qubit 3 has the open index "k3"."""
+def exact_state(circuit: Circuit) -> Any:
+    """A quimb TensorNetwork, in which qubit 3 has the open index "k3".
+
+    It is kept with the finished circuit, so do not change it.
+    """
+    if (state := _states.get(circuit)) is None:
+        state = _states[circuit] = _built(circuit)
+    return state
+
+
+def _built(circuit: Circuit) -> Any:
     import quimb.tensor as qtn
 
     fresh = (("wire", number) for number in itertools.count())
@@ -51,7 +60,7 @@ def exact_state(circuit: "Circuit") -> Any:
     return state
 
 
-def _tensors_of(gate: "Gate", wires: list[Hashable], fresh: Iterator[Hashable]) -> list[Tensor]:
+def _tensors_of(gate: Gate, wires: list[Hashable], fresh: Iterator[Hashable]) -> list[Tensor]:
     """Moves `wires`, each qubit's index, on to after the gate."""
     matrix, inputs = gate.matrix, [wires[qubit] for qubit in gate.qubits]
     rows, columns = matrix.shape[-2:]

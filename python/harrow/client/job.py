@@ -16,9 +16,9 @@ from ..environments import element_type, read_environments
 from ..errors import HarrowError, JobFailed, NotFound, Unavailable, printable
 from ..network import Structure
 from ..parts import awaiting_parts
+from ..problems import checked_result
 from ..progress import ProgressBar, describe
 from ..records import JobStatus
-from ..result import checked_result
 from ..sample_results import read_samples
 from .connection import PROBE_SECONDS, Connection, Habit
 

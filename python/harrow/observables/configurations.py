@@ -8,14 +8,15 @@ import numpy as np
 from ..errors import Refused
 from ..network import (
     Network,
+    as_doubles,
     as_network,
     factors_of_power_of_ten,
-    has_masked_entries,
     real_exponent,
 )
 from ..symmetry.arrays import has_charges
 from ..symmetry.numbering import Numbering, refuse_basis
 from ..symmetry.states import SymmetricState
+from ..values.operands import has_masked_entries
 from .states import Array, State, Tensor
 
 CONFIGURATION = "configuration"  # The label of the axis that runs over many.
@@ -40,7 +41,9 @@ def with_fixed_indices(tensors: list[Tensor], values: Mapping[Hashable, Array]) 
     for array, labels in tensors:
         if axes := [axis for axis, label in enumerate(labels) if label in values]:
             rows = tuple(values[labels[axis]] for axis in axes)
-            array = np.moveaxis(np.asarray(array), axes, range(len(axes)))[rows]
+            array = np.moveaxis(as_doubles(array, "a tensor of the state"), axes, range(len(axes)))[
+                rows
+            ]
             labels = (CONFIGURATION, *(label for label in labels if label not in values))
         fixed.append((array, labels))
     return fixed

@@ -9,9 +9,9 @@ import numpy as np
 
 from ..errors import Refused
 from ..result import Result
-from ..scaled import largest
 from ..symmetry.fermions import permutation_signs
 from ..symmetry.states import SymmetricState
+from ..values.doubles import largest
 from .jobs import ROUNDING, Estimate, Jobs, ZeroNorm
 from .states import Array, Sites, State, Tensor
 from .sweeps import Neighbours, Sweep, plan_sweeps

@@ -2,7 +2,6 @@
 
 import itertools
 import math
-from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -79,7 +78,7 @@ def read_state(state: Any) -> tuple[State, SymmetricState | None, SymmetricState
 
 
 def judged_number(found: Result, scale: Result | float, jobs: Jobs) -> Result:
-    result = replace(found, stats=jobs.stats())
+    result = found._with(stats=jobs.stats())
     if not is_within(result, scale, jobs.tolerance):
         reason = f"the value may be off by {result.error_estimate:.1e} of itself"
         raise jobs.alarm(result, reason)

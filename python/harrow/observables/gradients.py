@@ -10,7 +10,6 @@ import functools
 import itertools
 import operator
 from collections.abc import Callable, Hashable, Iterable
-from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -90,15 +89,15 @@ def energy_and_gradient(
         bra = 2 * (numbers[site] - len(numbers)) + 1  # Counted from the end.
         _, labels = plain.tensors[numbers[site]]
         of_norm, *of_parts = (
-            replace((result.environments or ())[bra], labels=labels) for result in (norm, *parts)
+            (result.environments or ())[bra]._with(labels=labels) for result in (norm, *parts)
         )
         found: Result = (functools.reduce(operator.add, of_parts) - total * of_norm) / norm
         largest = np.unravel_index(np.argmax(np.abs(of_norm.mantissa)), of_norm.shape)
         if not is_within(found, abs(of_norm[largest] / norm) * scale, jobs.tolerance):
             raise jobs.alarm(energy, f"the derivative on site {site!r} is in doubt")
         if signs:
-            found = replace(found, mantissa=found.mantissa * signs[numbers[site]])
-        return replace(found[entries[numbers[site]]], labels=labels) if entries else found
+            found = found * signs[numbers[site]]
+        return found[entries[numbers[site]]]._with(labels=labels) if entries else found
 
     return energy, {site: derivative(site) for site in numbers}
 

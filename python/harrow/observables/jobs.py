@@ -18,7 +18,7 @@ from ..options import DEFAULT_TOLERANCE, plain_scalar
 from ..parts import as_parts, key_of_part
 from ..progress import CallBar, one_bar
 from ..result import Result, Stats, weakest_assurance
-from ..scaled import largest, shifted
+from ..values.doubles import largest, shifted
 from .states import Tensor
 
 ROUNDING = 2.0**-50  # Of the small sums that are taken outside the engine.
@@ -41,19 +41,18 @@ class Estimate:
     @classmethod
     def of(cls, result: Result) -> "Estimate":
         """For a result that is no larger than an operator. What underflows joins the error."""
-        own = result._scaled()
-        lost = 2 * math.ulp(0) if own.error or own.mantissa.any() else 0
-        error = float(shifted(own.error, own.exp2)) + lost
-        return cls(shifted(own.mantissa, own.exp2)[()], error, result.assurance)
+        lost = 2 * math.ulp(0) if result.error_estimate or result.mantissa.any() else 0
+        with np.errstate(over="ignore", under="ignore"):
+            error = float(np.exp2(result._log2_error)) + lost
+        return cls(shifted(result.mantissa, result.exp2)[()], error, result.assurance)
 
 
 def is_within(result: Result, scale: Result | float, tolerance: float) -> bool:
     """Whether its error is within `tolerance` of its largest entry, or of `scale`."""
     if result.error_estimate <= tolerance:
         return True
-    own = result._scaled()
     with np.errstate(divide="ignore"):
-        return bool(np.log2(own.error) + own.exp2 <= np.log2(scale) + np.log2(tolerance))
+        return bool(result._log2_error <= np.log2(scale) + np.log2(tolerance))
 
 
 class Jobs:
@@ -122,9 +121,7 @@ class Jobs:
             self._unfinished.pop().cancel()
 
     def stats(self) -> Stats:
-        total = Stats({name: sum(one[name] for one in self._stats) for name in self._stats[0]})
-        total["peak_node_bytes"] = max(one.peak_node_bytes for one in self._stats)
-        return total
+        return Stats.total(self._stats)
 
     def _collect(self, leaving: int) -> Iterator[Result]:
         while len(self._unfinished) > leaving:

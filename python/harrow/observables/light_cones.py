@@ -20,6 +20,7 @@ from typing import Any
 import numpy as np
 
 from ..circuits.gates import Circuit, Gate, on_qubits, used_qubits
+from ..circuits.state import exact_state
 from .jobs import Estimate, Jobs, Task
 from .overlaps import SHARE_OF_TOLERANCE, Overlaps, accuracy, tensors_of
 from .states import Array, State
@@ -39,7 +40,7 @@ class _Traits:
 
 
 def state_of(circuit: Circuit) -> State:
-    tensors = [(tensor.data, tensor.inds) for tensor in circuit.state]
+    tensors = [(tensor.data, tensor.inds) for tensor in exact_state(circuit)]
     return State(tensors, {qubit: f"k{qubit}" for qubit in range(circuit.qubits)})
 
 

@@ -20,8 +20,8 @@ from typing import Any
 import numpy as np
 
 from ..result import Result
-from ..scaled import largest
 from ..symmetry.states import SymmetricState
+from ..values.doubles import largest
 from .jobs import ROUNDING, Estimate, Jobs, Task, ZeroNorm
 from .states import Array
 from .terms import Pair, norm_of

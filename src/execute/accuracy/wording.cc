@@ -5,6 +5,13 @@
 #include <cmath>
 
 namespace harrow {
+namespace {
+
+// Relative. Roundings that only add up reach this along a strip of two million rows. So a smaller
+// error does not show that anything has cancelled, and the result is plainly no zero.
+constexpr double kMostErrorOfManySteps = 1e-6;
+
+}  // namespace
 
 std::string_view name_of(Assurance assurance) {
   if (assurance == Assurance::kUnchecked) return "unchecked";
@@ -45,6 +52,12 @@ std::string explain_inexact(const Accuracy& accuracy) {
         "the result may {}, because of underflow: an intermediate tensor had entries too far below "
         "its largest to keep; rescale the bonds or spread the weights more evenly over the tensors",
         size);
+  }
+  if (accuracy.error_estimate > 0 && accuracy.error_estimate < kMostErrorOfManySteps) {
+    return fmt::format(
+        "the result may {}, because of rounding, which grows with the number of steps, and where "
+        "terms are larger than their sum; raise `tolerance` (1e{:+.0f} would do)",
+        size, std::floor(std::log10(accuracy.error_estimate)) + 1);
   }
   if (std::isinf(accuracy.log2_error)) {
     return "the result may have no right digit, because of cancellation between its terms; choose "

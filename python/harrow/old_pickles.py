@@ -1,0 +1,34 @@
+"""Reads the numbers of a Result that was pickled in format 7 or 8."""
+
+from typing import Any
+
+import numpy as np
+
+from .values.entries import Entries, normalised, quiet
+from .values.rule import with_failures
+from .values.shared import Shared
+
+
+class Stored:
+    """Takes the attributes of an object whose class is gone."""
+
+
+@quiet
+def numbers_of(state: dict[str, Any]) -> tuple[Shared | None, Entries | None]:
+    """In one form or the other. The entries are problems."""
+    whole = [state[name] for name in ("mantissa", "exp2", "error_estimate")]
+    shared = Shared(whole[0], whole[1], whole[2], state.get("_log2_error"))
+    if not (problems := state.get("_problems")):
+        return shared, None
+
+    if own := getattr(problems, "own", None):
+        problems, entries = own, normalised(own.mantissa, own.exp2, own.log2_errors - own.exp2)
+    elif isinstance(of := problems.log2_errors, Stored):
+        axes, error = vars(of)["other_axes"], vars(of)["relative_error"]
+        entries = Shared(whole[0], whole[1], whole[2], shared.log2_error, axes, error).entries()
+    else:
+        noise = np.minimum(problems.log2_errors - shared.exp2, shared.log2_noise)
+        entries = normalised(shared.mantissa, shared.exp2, noise)
+
+    failed, are_zeros = np.asarray(problems.inexact), getattr(problems, "are_zeros", False)
+    return None, with_failures(entries, failed, problems.cause, problems.reason, are_zeros)

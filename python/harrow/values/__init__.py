@@ -1,0 +1,1 @@
+"""What a Result is made of: its numbers, their arithmetic, and the rule that lets them out."""

@@ -1,0 +1,69 @@
+"""Prints entries of any size as floats would be printed."""
+
+import decimal
+import math
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+
+from .doubles import TINY, shifted
+from .entries import Entries, Mask, Selection
+
+# Relative to its entry. However poor a result is, printing it hides no more than this.
+LARGEST_HIDDEN_PART = 1e-10
+_WIDE_DECIMALS = decimal.Context(prec=20, Emax=decimal.MAX_EMAX, Emin=decimal.MIN_EMIN)
+_MOST_SHOWN, _EDGE = 16, 2
+
+
+def array_text(
+    shape: tuple[int, ...],
+    take: Callable[[Selection], Entries],
+    withheld: Mask | None,
+    spec: str,
+    prefix: str,
+) -> str:
+    """Of a large array it takes only the edges. A `withheld` entry is shown as "inexact"."""
+    is_abridged = math.prod(shape) > _MOST_SHOWN
+    # numpy puts its dots in place of the middle one.
+    edges = [*range(_EDGE + 1), *range(-_EDGE, 0)]
+    index = np.ix_(*(edges if is_abridged and n > len(edges) else range(n) for n in shape))
+    shown = take(lambda array: array[index])
+    hidden = np.zeros(shown.mantissa.shape, bool) if withheld is None else withheld[index]
+
+    def text(place: Any) -> str:
+        if hidden.flat[place]:
+            return "inexact"
+        return _entry_text(shown.taken(lambda array: array.flat[place]), spec)
+
+    return np.array2string(
+        np.arange(hidden.size).reshape(hidden.shape),
+        formatter={"all": text},
+        separator=", ",
+        prefix=prefix,
+        threshold=0 if is_abridged else _MOST_SHOWN,
+        edgeitems=_EDGE,
+    )
+
+
+def _entry_text(entry: Entries, spec: str) -> str:
+    """Leaves out a real or imaginary part that is only the other's rounding error."""
+    number, exp2 = complex(entry.mantissa), int(entry.exp2)
+    noise = min(abs(number) * LARGEST_HIDDEN_PART, 2 ** min(float(entry.log2_errors), 0))
+    if not math.isfinite(abs(number)):
+        noise = 0
+    with decimal.localcontext(_WIDE_DECIMALS):
+        real, imag = (
+            "" if abs(part) <= noise else format(_decimal(part, exp2), spec)
+            for part in (number.real, number.imag)
+        )
+    if not imag:
+        return real or format(0.0, spec)
+    imag = imag.lstrip()
+    return f"{real}{'+' if real and imag[0] not in '+-' else ''}{imag}j"
+
+
+def _decimal(part: float, exp2: int) -> decimal.Decimal:
+    if TINY <= abs(plain := float(shifted(part, exp2))) < math.inf:
+        return +decimal.Decimal(plain)
+    return decimal.Decimal(part) * decimal.Decimal(2) ** exp2

@@ -1,0 +1,269 @@
+"""Every way by which a number leaves a Result, and every call that takes one as a tensor."""
+
+import copy
+import math
+import pickle
+from pathlib import Path
+
+import numpy as np
+import pytest
+import quimb.tensor as qtn
+
+import harrow
+import harrow.jax
+
+from .releases.record_results import batch, results
+
+ONES = np.ones(2)
+
+
+@pytest.fixture(scope="module")
+def zero():
+    """1.8, and a zero that is known to about 1e-13."""
+    return batch([0.7, 0.4, -1.1])
+
+
+@pytest.fixture(scope="module", params=["lost", "enlarged zero", "scan"])
+def inexact(request):
+    """Entry 0 is sound, and entry 1 is not."""
+    return results()[request.param]
+
+
+OF_ARRAYS = {
+    "value": lambda z: z.value,
+    "mantissa": lambda z: z.mantissa,
+    "log": lambda z: z.log(),
+    "log10": lambda z: z.log10(),
+    "asarray": np.asarray,
+    "in a list": lambda z: np.array([z, z]),
+    "assigned": lambda z: np.zeros(z.shape).__setitem__(..., z),
+    "np.log": np.log,
+    "np.exp": np.exp,
+    "np.abs": np.abs,
+    "np.sqrt": np.sqrt,
+    "in place": lambda z: np.ones(z.shape).__imul__(z),
+    "reduce": np.maximum.reduce,
+    "np.sum": lambda z: np.sum(z, dtype=float),
+    "np.mean": np.mean,
+    "np.linalg.norm": np.linalg.norm,
+    "np.stack": lambda z: np.stack([z, z]),
+    "np.dot": lambda z: np.dot(z, z),
+    "np.allclose": lambda z: np.allclose(z, 0),
+    "index": lambda z: z[...],
+    "pickle": lambda z: pickle.loads(pickle.dumps(z)).value,
+    "copy": lambda z: copy.deepcopy(z).value,
+    "arithmetic": lambda z: abs(3 * z.T.conj() / 2).value,
+    "atol": lambda z: harrow.contract([ONES, ONES], "ii", "", atol=z),
+    "contract": lambda z: harrow.contract([z], ["i"[: z.ndim]]),
+    "einsum": lambda z: harrow.einsum("...", z),
+    "equals": lambda z: z == z._accepted().value,
+    "less": lambda z: z < z._accepted().value,
+    "np.greater": lambda z: np.greater(z._accepted().value, z),
+    "jax": lambda z: harrow.jax.contract([z], ["i"[: z.ndim]]),
+}
+OF_NUMBERS = [float, complex, int, round, math.floor, math.ceil, math.exp, np.float64]
+OF_NUMBERS += [lambda z: round(z, 3), lambda z: "%g" % z, lambda z: bool(z - z._accepted().value)]  # noqa: UP031
+
+
+@pytest.mark.parametrize("way", OF_ARRAYS)
+def test_an_inexact_entry_does_not_leave(inexact, way):
+    for one in inexact, (inexact * [0, 1]).sum():
+        with pytest.raises(harrow.Inexact):
+            OF_ARRAYS[way](one)
+
+
+@pytest.mark.parametrize("way", OF_NUMBERS)
+def test_nor_as_a_number(inexact, zero, way):
+    for one in inexact, zero:
+        with pytest.raises(harrow.Inexact):
+            way((one * [0, 1]).sum())
+
+
+def test_nor_by_iteration_or_as_text_while_the_others_do(inexact):
+    entries = iter(inexact)
+    assert float(next(entries)) == pytest.approx(1.8) == float((inexact * [1, 0]).sum())
+    with pytest.raises(harrow.Inexact):
+        next(entries)
+    assert f"{inexact:.1f}" == "[1.8, inexact]" and ", inexact]" in repr(inexact)
+    assert f"{(inexact * [0, 1]).sum():.3e}" == "inexact"
+
+
+def test_a_comparison_that_the_error_cannot_change_is_given(zero):
+    assert (abs(zero) > 1e-9).tolist() == [True, False] and (zero != 5).all()
+    with pytest.raises(harrow.Inexact):
+        _ = zero > 0
+
+
+WEIGHINGS = {
+    "matmul": lambda w, z: w @ z,
+    "dot": lambda w, z: np.dot(list(w), z),
+    "vdot": np.vdot,
+    "inner": np.inner,
+    "tensordot": lambda w, z: np.tensordot(w, z, 1),
+    "np.einsum": lambda w, z: np.einsum("i,i", w, z),
+    "average": lambda w, z: np.average(z, weights=w) * w.sum(),
+    "operators": lambda w, z: (w * z).sum(),
+    "contract": lambda w, z: harrow.contract([w, z], "ii"),
+    "einsum": lambda w, z: harrow.einsum("i,i", w, z),
+    "quimb": lambda w, z: harrow.contract(qtn.Tensor(w, ["i"]) & qtn.Tensor(z, ["i"])),
+}
+
+
+@pytest.mark.parametrize("way", WEIGHINGS)
+def test_a_weighted_sum_is_given_unless_it_needs_the_digits_of_a_zero(zero, way):
+    assert float(WEIGHINGS[way](np.array([2.0, 3]), zero)) == pytest.approx(3.6)
+    with pytest.raises(harrow.Inexact):
+        float(WEIGHINGS[way](np.array([1e-30, 3]), zero))
+
+
+def test_numpy_gets_the_zeros_of_a_batch_only_where_they_stay_small(zero):
+    assert np.allclose(zero, [1.8, 0]) and np.argmax(zero) == 0
+    assert np.linalg.norm(zero) == pytest.approx(1.8) == 2 * np.mean(zero)
+    assert np.sqrt(abs(zero) ** 2) == pytest.approx([1.8, 0])
+    for enlarges in np.reciprocal, np.sign, np.angle, np.prod, np.min, np.sqrt:
+        with pytest.raises(harrow.Inexact):
+            enlarges(zero)
+
+
+@pytest.mark.parametrize("scale", [1e-300, 1e-200, 1e-161, 1e200])
+def test_numpy_gives_what_fits_a_float_though_its_steps_do_not(scale):
+    vector = harrow.contract([np.array([3.0, 4]) * scale], ["i"])
+    assert np.linalg.norm(vector) == pytest.approx(5 * scale, rel=1e-15, abs=0)
+    samples = harrow.contract_many([vector.value], [()])
+    assert np.linalg.norm(samples) == pytest.approx(5 * scale, rel=1e-15, abs=0)
+    assert np.std(vector) == pytest.approx(scale / 2, rel=1e-14, abs=0)
+    rows = np.linalg.norm(vector * [[1], [1 / scale]], axis=1)
+    assert rows == pytest.approx([5 * scale, 5], rel=1e-14, abs=0)
+    for square in np.vdot, np.matmul, np.outer, lambda a, b: np.einsum("i,i", a, b):
+        with pytest.raises(OverflowError):
+            square(vector, vector)
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+def test_a_count_just_short_of_a_whole_number_is_that_number(sign):
+    count = sign * harrow.contract([np.full(49, 1 / 49)], ["i"], "") * (12 - 2.0**-48)
+    assert abs(float(count)) < 12
+    assert int(count) == math.floor(count) == math.ceil(count) == 12 * sign
+    assert int(count * 0.99) == 11 * sign and math.ceil(abs(count) * 0.99) == 12
+
+
+def poor(values, exp2=0):
+    return harrow.Result(np.array(values), exp2, 1e-12, harrow.Stats(), "measured")
+
+
+@pytest.fixture(params=["embedded", "cluster"])
+def where(request):
+    return {"client": request.getfixturevalue("client")} if request.param == "cluster" else {}
+
+
+def test_a_result_keeps_its_error_and_its_scale_as_a_tensor(where):
+    matrix, vector = np.array([[1.0, 2], [3, 1]]), poor([0.5, 0.25], 5000)
+    for tensor in vector, list(vector):
+        found = harrow.contract([matrix, tensor, poor(0.5, -3999)], ["ij", "j", ""], **where)
+        assert found.value == pytest.approx(2.0**1000 * np.array([1, 1.75]), rel=1e-14)
+        assert 2e-12 < found.error_estimate < 1e-11 and found.assurance == "measured"
+        assert found.labels == ("i",)
+    assert harrow.plan([matrix, vector], ["ij", "j"]).flops > 0
+
+
+def test_that_error_counts_against_the_tolerance(where):
+    network = [poor([0.5, 0.5]), np.array([1, 1e-4 - 1])], "ii"
+    with pytest.raises(harrow.Inexact, match="results among its tensors") as alarm:
+        harrow.contract(*network, **where)
+    assert alarm.value.result.error_estimate >= 1e-12 / 0.5e-4
+    for allowance in {"tolerance": 1e-6}, {"atol": 1e-10}:
+        assert harrow.contract(*network, **allowance, **where).value == pytest.approx(0.5e-4)
+
+
+def test_and_against_each_problem_by_itself():
+    weights = np.array([[1, 1], [1, 1e-4 - 1]])
+    sums = harrow.contract([poor(np.full((2, 2), 0.5)), weights], ["ti", "ti"], "t")
+    assert sums[0].value == 1 and sums[0].error_estimate >= 1e-12
+    with pytest.raises(harrow.Inexact, match="results among its tensors"):
+        sums[1]
+
+
+def state_with(site):
+    state = qtn.MPS_product_state([ONES, ONES])
+    state[0].modify(data=site)
+    return state
+
+
+def circuit_with(matrix):
+    circuit = qtn.Circuit(1, gate_contract=False)
+    circuit.apply_gate_raw(matrix, [0])
+    return circuit
+
+
+MATRIX, SITE = poor(np.eye(2)), poor([[0.6, 0.8]])
+CALLS_THAT_CANNOT = {
+    "environments": lambda: harrow.contract([MATRIX], ["ii"], "", environments=True),
+    "contract_many": lambda: harrow.contract_many([MATRIX], ["i"], ""),
+    "a list of samples": lambda: harrow.contract_many([list(MATRIX)], ["i"], ""),
+    "jax": lambda: harrow.jax.contract([MATRIX], ["ii"], ""),
+    "an operator": lambda: harrow.expectations(state_with(SITE.value), {0: MATRIX}),
+    "correlations": lambda: harrow.correlations(state_with(SITE.value), MATRIX, "Z"),
+    "a state's terms": lambda: harrow.expectations(state_with(SITE), {0: "Z"}),
+    "its gradient": lambda: harrow.energy_and_gradient(state_with(SITE), {0: "Z"}),
+    "its amplitudes": lambda: harrow.amplitudes(state_with(SITE), ["00", "10"]),
+    "its samples": lambda: harrow.sample(state_with(SITE), 2),
+    "a gate": lambda: harrow.amplitude(circuit_with(MATRIX), "0"),
+}
+
+
+@pytest.mark.parametrize("call", CALLS_THAT_CANNOT)
+def test_a_call_that_cannot_carry_the_error_says_so(call):
+    with pytest.raises(harrow.Refused, match=r"is a Result.*cannot carry.*`\.value`"):
+        CALLS_THAT_CANNOT[call]()
+
+
+def test_so_does_a_submission(client):
+    for submit in client.submit, client.submit_many:
+        with pytest.raises(harrow.Refused, match="cannot carry"):
+            submit([MATRIX], ["ij" if submit == client.submit else "i"], "")
+
+
+def test_an_alarm_of_amplitudes_names_a_place_among_the_bitstrings():
+    circuit = qtn.Circuit(4, gate_contract=False)
+    circuit.apply_gates([("H", qubit) for qubit in range(1, 4)])
+    circuit.apply_gates([("RY", angle, 0) for angle in (0.7, 0.4, -1.1)])
+    bits = sorted(np.ndindex(2, 2, 2, 2), key=lambda own: own != (0, 1, 1, 1))
+    with pytest.raises(harrow.Inexact, match=r"axes \[0\], 8 lost digits, the first at place 8,"):
+        harrow.amplitudes(circuit, bits).log()
+
+
+def test_roundings_that_only_add_up_are_not_blamed_on_cancellation():
+    arrays = np.random.default_rng(0).uniform(1, 2, (300, 2, 2, 2))
+    inputs = [(site, site + 1) for site in range(300)]
+    for call in (
+        lambda: harrow.contract(arrays[:, 0], inputs, (), tolerance=1e-17),
+        lambda: harrow.contract_many(arrays, inputs, (), tolerance=1e-17).value,
+    ):
+        with pytest.raises(harrow.Inexact, match="because of rounding") as alarm:
+            call()
+        assert "cancel" not in str(alarm.value) and "atol" not in str(alarm.value)
+
+
+def test_results_that_format_8_pickled_keep_their_numbers_errors_and_verdicts():
+    old = pickle.loads((Path(__file__).parent / "releases/results-8.pickle").read_bytes())
+    for found in old, pickle.loads(pickle.dumps(old)):
+        for name, new in results().items():
+            if name != "scan":  # That release passed it.
+                assert str(found[name]).count("inexact") == str(new).count("inexact"), name
+        assert found["scan"][1].error_estimate > 1
+        tensor = found["tensor"]
+        assert tensor.value.tolist() == [[7, 10], [15, 22]] and tensor.labels == (0, 1)
+        assert tensor.stats.runs and tensor.assurance == "bounded" and tensor.error_estimate > 0
+        assert (tensor - found["moved"]).value.tolist() == [[0, -5], [5, 0]]
+        with pytest.raises(ValueError, match="labels or positions"):
+            tensor + found["numbered"]
+        assert found["environments"].environments[0].value.tolist() == [[1, 2], [3, 4]]
+        assert found["sound"][1].error_estimate < 1e-12
+        assert found["far apart"][1].log10() == pytest.approx(10 * math.log10(1.8e-50))
+        assert found["doubled zero"].value == pytest.approx(2 * found["zero"].value)
+        assert found["samples"].inexact.tolist() == [False, True]
+        assert abs(found["alarm"].result.value) < 1e-15
+        for name in "lost", "zero", "doubled zero", "enlarged zero":
+            assert found[name][0].value
+            with pytest.raises(harrow.Inexact):
+                found[name][1]
