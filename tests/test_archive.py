@@ -142,8 +142,8 @@ def test_voters_that_are_all_restored_from_backups_get_the_rest_from_the_others(
     deleted.delete()
     accepted = submit_endless_job(client)
     cut_power()
-    # Without these, its inputs would pass for those of a refused submission, and be collected.
-    assert len(list(cluster.directory.glob(f"nodes/**/store/accepted/{accepted.id}"))) >= 3
+    inputs = list(cluster.directory.glob(f"nodes/*/data/store/blobs/{accepted.id}/*"))
+    inputs = [file for file in inputs if not any(file.is_relative_to(v["data"]) for v in voters)]
     for node in voters:
         shutil.rmtree(node["data"])
         shutil.move(tmp_path / node["id"], node["data"])
@@ -158,6 +158,7 @@ def test_voters_that_are_all_restored_from_backups_get_the_rest_from_the_others(
     eventually(lambda: status_for(cluster, cluster.token, f"/v1/jobs/{deleted.id}") == 404)
     eventually(lambda: status_for(cluster, revoked.token) == 401)
     assert later.result(PATIENCE_SECONDS).value == VECTOR.sum() ** 2
+    assert inputs and all(map(Path.exists, inputs))
 
 
 def archive_sizes(node: dict) -> list[int]:

@@ -218,6 +218,9 @@ def test_gangs_do_without_a_node_that_lacks_room_until_it_has_some(cluster, clie
 
 
 def test_a_paused_job_keeps_its_checkpoint_through_two_more_losses_and_no_other(cluster, client):
+    gone = submit(client, strip(2, 2))
+    gone.result(PATIENCE_SECONDS)
+    gone.delete()
     problem = strip(11, 40)  # Unsliced, it needs the memory of seven nodes.
     job = submit(client, problem, gang_size=7)
     assert job.status().plan.min_nodes == 7, "one loss would not pause it"
@@ -229,8 +232,8 @@ def test_a_paused_job_keeps_its_checkpoint_through_two_more_losses_and_no_other(
     for checkpoint in checkpoints_of(others[0]) + checkpoints_of(others[1]):
         shutil.rmtree(checkpoint, ignore_errors=True)
 
-    # One of an earlier coordinator, and one of a job that nobody knows. All are due for collection.
-    orphans = [Path(others[2]["data"], "store", "shards", f"{id}.1.1") for id in (job.id, "gone")]
+    # One of an earlier coordinator, and one of a deleted job. All are due for collection.
+    orphans = [Path(others[2]["data"], "store", "shards", f"{j.id}.1.1") for j in (job, gone)]
     for orphan in orphans:
         orphan.mkdir()
     for checkpoint in checkpoints_of(others[2]):

@@ -70,12 +70,11 @@ def test_the_results_of_jobs_that_a_recovery_forgets_stay_on_their_disks(cluster
     for node in nodes:
         restart(node)
     eventually(lambda: recover(cluster))
-    lists = [Path(node["data"], "store", "forgotten") for node in nodes]
-    eventually(lambda: all(map(Path.exists, lists)) or not all(map(Path.exists, results)))
+    warning = f"job {forgotten.id}: the ledger does not know it"
+    eventually(lambda: len(logging(cluster, warning)) >= 3 or not all(map(Path.exists, results)))
     remembered.delete()
     eventually(lambda: not files_of(cluster, remembered))
     assert len(results) >= 3 and all(map(Path.exists, results))
-    assert logging(cluster, f"job {forgotten.id}: the recovered ledger does not know it")
 
 
 def test_a_store_in_a_new_folder_is_refused_by_another_node_and_keeps_its_cluster(cluster):

@@ -22,3 +22,5 @@ Each store records the roster under which its files were last looked at. Before 
 
 One more read for each batch of jobs that a collector asks about, and for each checkpoint that it removes. One more file, `store/lineage`.
 A node that has followed the old ledger through a change of its voters collects nothing under the true one, until the operator removes that file.
+
+The collector's guard and its tests have since been replaced: [a file goes only on a record](../decisions/collecting-on-records.md).

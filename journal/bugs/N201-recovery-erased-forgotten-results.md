@@ -17,3 +17,5 @@ The era is read after the answer that would allow a removal, from the ledger and
 
 ## Cost
 The operator removes those files. They include those of jobs that were deleted shortly before or after the recovery, or while the node was off. One more read of the ledger in a round that removes something.
+
+The collector's guard and its tests have since been replaced: [a file goes only on a record](../decisions/collecting-on-records.md).

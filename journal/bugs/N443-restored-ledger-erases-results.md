@@ -57,3 +57,5 @@ The proof still holds for the time before a holder has booted, when the ledger d
 ## Since format 9
 
 A node [notices that its folder is a copy](../decisions/copied-folders.md), so what is left above takes block snapshots, or a copy of the whole cluster.
+
+The collector's guard and its tests have since been replaced: [a file goes only on a record](../decisions/collecting-on-records.md).

@@ -21,3 +21,5 @@ That of [N443](N443-restored-ledger-erases-results.md). The holders' logs name t
 ## Cost
 
 As for N443.
+
+The collector's guard and its tests have since been replaced: [a file goes only on a record](../decisions/collecting-on-records.md).

@@ -5,8 +5,8 @@
 #include "base/codec.h"
 #include "ledger/archive/keys.h"
 #include "ledger/jobs/keys.h"
-#include "ledger/lineage.h"
 #include "ledger/memory_ledger.h"
+#include "ledger/roster.h"
 
 namespace harrow {
 namespace {
@@ -61,16 +61,6 @@ TEST(DurableLedger, TooFewFoundersTakeNoWriteBeforeTheirFirstRoster) {
   EXPECT_EQ(ledger.commit(kWrite).verdict, Verdict::kNotSent);
   members.commit({.puts = {{kRosterKey, encode(Roster{})}}});
   EXPECT_TRUE(ledger.commit(kWrite).committed());
-}
-
-TEST(DurableLedger, NoFileIsDeletedOnTheWordOfALedgerThatIsGrowing) {
-  MemoryLedger ledger;
-  const TemporaryFolder folder;
-  Lineage lineage(folder.path() / "lineage");
-  ledger.commit(kRecovery);
-  EXPECT_THROW(lineage.check(ledger), Unavailable);
-  ledger.commit(kFourthVoter);
-  EXPECT_NO_THROW(lineage.check(ledger));
 }
 
 }  // namespace

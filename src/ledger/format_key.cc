@@ -7,6 +7,8 @@
 #include "base/version.h"
 #include "ledger/durable_ledger.h"
 #include "ledger/entries.h"
+#include "ledger/jobs/keys.h"
+#include "ledger/jobs/lifecycle.h"
 #include "ledger/nodes/keys.h"
 #include "ledger/roster.h"
 
@@ -48,9 +50,12 @@ bool remove_strangers(Ledger& ledger) {
 // Whether it committed. `arrival` was read before the nodes were.
 bool raise_format(Ledger& ledger, const Entry& format, const std::optional<Entry>& arrival,
                   const Version& to) {
-  const Outcome outcome = ledger.commit_or_throw(
-      {.conditions = {unchanged(kFormatKey, format), unchanged(kArrivalKey, arrival)},
-       .puts = {{kFormatKey, encode(to)}}});
+  Transaction rise{.conditions = {unchanged(kFormatKey, format), unchanged(kArrivalKey, arrival)},
+                   .puts = {{kFormatKey, encode(to)}}};
+  if (format_of(format) < 9 && to.format >= 9) {
+    rise.puts.push_back({job_keys::kRecordedFrom, new_job_id(ledger).value});
+  }
+  const Outcome outcome = ledger.commit_or_throw(rise);
   if (outcome.committed()) spdlog::info("the cluster has been upgraded to Harrow {}", to.text());
   return outcome.committed();
 }

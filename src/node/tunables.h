@@ -276,6 +276,9 @@ inline constexpr Seconds kLongestCollectionGap{128};
 // A node's rounds are this far apart for each node of the cluster, so that however large that is,
 // the ledger sees at most 33 rounds a second.
 inline constexpr Seconds kCollectionGapPerNode{0.03};
+// The ledger keeps the records of so many abandoned submissions, at about 100 bytes each. A node
+// that is off while more than these are abandoned keeps the files that it has of the earlier ones.
+inline constexpr std::size_t kAbandonedJobsKept = 100'000;
 // A round asks about this many jobs in one read, which costs the ledger little more than one.
 inline constexpr std::size_t kJobsPerCollectionRead = 32;
 

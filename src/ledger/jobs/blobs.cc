@@ -2,6 +2,7 @@
 
 #include "ledger/archive/keys.h"
 #include "ledger/jobs/keys.h"
+#include "ledger/tunables.h"
 
 namespace harrow {
 namespace {
@@ -39,24 +40,59 @@ std::vector<BlobEntry> read_blobs_of(Ledger& ledger, const JobId& job) {
 }
 
 std::vector<BlobNeed> read_blob_needs(Ledger& ledger, const std::vector<JobId>& jobs) {
-  enum Part { kAccepting, kPlanHash, kResultBlob, kDeletedResult, kEnd, kDue, kParts };
+  enum Part {
+    kAccepting,
+    kPlanHash,
+    kResultBlob,
+    kDeletedResult,
+    kEnd,
+    kDue,
+    kUnfinished,
+    kUnaccepted,
+    kParts
+  };
   std::vector<std::string> keys;
   for (const JobId& job : jobs) {
     keys.insert(keys.end(), {job_keys::accepting(job), job_keys::plan_hash(job),
                              job_keys::result_blob(job), job_keys::deleted(job), job_keys::end(job),
-                             archive::kDue + archive::subject_of(job)});
+                             archive::kDue + archive::subject_of(job), job_keys::unfinished(job),
+                             job_keys::unaccepted(job)});
   }
   const auto entries = ledger.get_all(std::move(keys));
   std::vector<BlobNeed> needs;
   for (auto parts = entries.begin(); parts != entries.end(); parts += kParts) {
-    needs.push_back({.all = parts[kAccepting] || parts[kPlanHash] || (parts[kEnd] && parts[kDue]),
+    needs.push_back({.all = parts[kAccepting] || parts[kPlanHash] || parts[kUnfinished] ||
+                            (parts[kEnd] && parts[kDue]),
                      .result = decode_entry<BlobRecord>(parts[kResultBlob]),
                      .result_was_deleted = parts[kDeletedResult].has_value(),
                      .has_ended = parts[kEnd].has_value(),
                      .is_unfinished = parts[kPlanHash].has_value(),
-                     .is_due = parts[kDue].has_value()});
+                     .is_due = parts[kDue].has_value(),
+                     .was_abandoned = parts[kUnaccepted] && !parts[kAccepting]});
   }
   return needs;
+}
+
+void trim_abandoned_jobs(Ledger& ledger, std::size_t most) {
+  while (true) {
+    const std::size_t total = ledger.read_page({.prefix = job_keys::kUnaccepted, .limit = 1}).total;
+    if (total <= most) return;
+    const std::size_t excess = std::min(total - most, kMaxOperations / 4);
+    Transaction trim;
+    for (Entry& entry :
+         ledger.read_page({.prefix = job_keys::kUnaccepted, .limit = excess}).entries) {
+      trim.deletes.push_back(std::move(entry.key));
+    }
+    ledger.commit_or_throw(trim);
+  }
+}
+
+std::vector<std::string> records_of_jobs_being_accepted(Ledger& ledger) {
+  std::vector<std::string> keys;
+  ledger.scan(job_keys::kAccepting, [&](const Entry& mark) {
+    keys.push_back(job_keys::unaccepted(job_keys::job_in(mark.key, job_keys::kAccepting)));
+  });
+  return keys;
 }
 
 bool replace_holders(Ledger& ledger, const BlobEntry& entry, std::vector<NodeId> holders,

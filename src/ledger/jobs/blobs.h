@@ -29,10 +29,23 @@ struct BlobNeed {
   bool has_ended = false;      // And has not been deleted.
   bool is_unfinished = false;  // And has been accepted.
   bool is_due = false;         // Its last change is not yet archived.
+  bool was_abandoned = false;  // Its files were stored, but it was never accepted.
+
+  // The ledger has no record of the job. It may have lost it, so this says nothing about the files.
+  bool is_unknown() const {
+    return !all && !result && !result_was_deleted && !has_ended && !was_abandoned;
+  }
 };
 
 // For jobs of which some blob has been seen, in their order and in one read.
 std::vector<BlobNeed> read_blob_needs(Ledger& ledger, const std::vector<JobId>& jobs);
+
+// Keeps the records of the `most` newest abandoned jobs.
+void trim_abandoned_jobs(Ledger& ledger, std::size_t most);
+
+// The keys that a recovery must delete. Its log ends while these jobs were being accepted, so they
+// may have been, and must not come to look abandoned.
+std::vector<std::string> records_of_jobs_being_accepted(Ledger& ledger);
 
 // False, with nothing changed, if the entry has changed or gone since it was read, or if one of the
 // `fences` does not hold: copies that a repair made before a long pause may have been collected.

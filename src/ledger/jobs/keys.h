@@ -11,6 +11,7 @@
 namespace harrow::job_keys {
 
 inline const std::string kAccepting = "jobs/accepting/";
+inline const std::string kUnaccepted = "jobs/unaccepted/";
 inline const std::string kRecords = "jobs/record/";
 inline const std::string kEnds = "jobs/end/";
 inline const std::string kQueue = "jobs/queue/";
@@ -23,6 +24,16 @@ inline const std::string kBlobs = "jobs/blob/";
 inline std::string accepting(const JobId& job) {
   return kAccepting + job.value;
 }
+
+// Written with that mark, but under no lease, and deleted once the job exists. So without the mark
+// it says that the job was abandoned, and that its files may go.
+inline std::string unaccepted(const JobId& job) {
+  return kUnaccepted + job.value;
+}
+
+// In a cluster that began before format 9: the first id for which that record is sure to be
+// written.
+inline const std::string kRecordedFrom = "jobs/recorded-from";
 
 // See node/accept/marks.h.
 inline std::string marks_fence(const NodeId& node) {

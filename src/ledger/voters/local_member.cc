@@ -8,6 +8,7 @@
 #include "base/rest.h"
 #include "ledger/durable_ledger.h"
 #include "ledger/etcd/etcd_ledger.h"
+#include "ledger/jobs/blobs.h"
 #include "ledger/tunables.h"
 #include "ledger/voters/membership_rules.h"
 #include "ledger/voters/restart_rules.h"
@@ -31,13 +32,14 @@ void check_records(MemberClient member) {
 // No order from before the recovery can arrive, and one against the survivor would take it from
 // four voters back to three. So the last removal is forgotten.
 void mark_as_growing(Gateway& gateway, const Address& node, const std::optional<MemberStatus>& own,
-                     bool has_archive) {
+                     bool has_archive, const std::vector<std::string>& doubtful) {
   if (own && own->out_of_space) {
     MemberClient member(gateway, node);
     member.defragment();
     member.end_space_alarms();
   }
   Transaction mark{.puts = {{kGrowingKey, encode<std::uint32_t>(1)}}, .deletes = {kRemovalKey}};
+  mark.deletes.insert(mark.deletes.end(), doubtful.begin(), doubtful.end());
   if (has_archive) mark.puts.push_back({kRestoringKey, ""});
   // A slow write must not condemn the disk.
   for (const auto deadline = Clock::now() + kRecoveryCheckTime;; rest(kRetryInterval, {})) {
@@ -293,8 +295,11 @@ void LocalMember::judge_recovery(Ballot ballot, Gateway& trial) {
   std::optional<Members> members;
   try {
     member.entry(kRosterKey);
+    // First, since the marks end with their leases.
+    EtcdLedger ledger(trial, {config_.node});
+    const std::vector<std::string> doubtful = records_of_jobs_being_accepted(ledger);
     if (strict) check_records(member);
-    mark_as_growing(trial, config_.node, status, config_.has_archive);
+    mark_as_growing(trial, config_.node, status, config_.has_archive, doubtful);
     members = member.members();
   } catch (const Error& error) {
     spdlog::error("the ledger cannot be recovered from this disk: {}", error.what());

@@ -81,14 +81,15 @@ JobId create_for(const Caller& caller, Ledger& ledger, const PlannedJob& planned
   throw HttpError(401, "the token has been revoked");
 }
 
-// Keeps a job's blobs from being collected until the job is in the ledger, or never will be.
+// Keeps a job's blobs from being collected until the job is in the ledger, or never will be. In
+// that case it leaves the record by which they are collected.
 class AcceptanceMark {
  public:
   AcceptanceMark(Marks& marks, const JobId& job, const std::optional<LiveNode>& self)
       : marks_(marks), key_(job_keys::accepting(job)) {
     if (self) {
       self_ = self->profile.id;
-      if (marks.set(*self, key_, "")) return;
+      if (marks.set(*self, key_, "", {{job_keys::unaccepted(job), ""}})) return;
       marks.remove(self_, key_);
     }
     throw Unavailable("this node has lost touch with the cluster; try another");
@@ -276,8 +277,9 @@ JobId Acceptance::store_and_commit(PlannedJob planned, const Caller& caller, con
   if (!holders_stay) throw Unavailable("a node was drained while it took the job's files");
   job.record.accepted_at = wall_now();
   if (job.fallback) job.fallback->record.accepted_at = job.record.accepted_at;
-  const JobId accepted =
-      create_for(caller, parts_.ledger, planned, {.conditions = {mark.stands(), *holders_stay}});
+  const JobId accepted = create_for(
+      caller, parts_.ledger, planned,
+      {.conditions = {mark.stands(), *holders_stay}, .deletes = {job_keys::unaccepted(id)}});
   if (accepted == id) {
     counters.jobs_accepted += 1;
     spdlog::info("job {}: accepted from {}, planned in {:.2f} s: {} slices, gangs of {} to {}", id,

@@ -9,12 +9,14 @@ namespace harrow {
 
 Marks::Marks(Ledger& ledger) : ledger_(ledger) {}
 
-bool Marks::set(const LiveNode& self, const std::string& key, const std::string& value) {
+bool Marks::set(const LiveNode& self, const std::string& key, const std::string& value,
+                std::vector<Put> lasting) {
+  std::vector<Put> puts = std::move(lasting);
+  puts.push_back({key, value, self.lease});
   const std::string fence = job_keys::marks_fence(self.profile.id);
   while (true) {
-    const Outcome outcome = ledger_.commit({.conditions = {modified_at(fence, fence_)},
-                                            .puts = {{key, value, self.lease}},
-                                            .reads = {fence}});
+    const Outcome outcome = ledger_.commit(
+        {.conditions = {modified_at(fence, fence_)}, .puts = puts, .reads = {fence}});
     if (outcome.committed()) return true;
     if (outcome.reads.empty()) return false;
     const Revision seen = revision_of(outcome.reads.front());

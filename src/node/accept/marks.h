@@ -24,7 +24,9 @@ class Marks {
   Ledger& ledger() const { return ledger_; }
 
   // False if the lease has ended, or the ledger did not confirm it. Remove it in either case.
-  bool set(const LiveNode& self, const std::string& key, const std::string& value);
+  // `lasting` is written with it, and stays.
+  bool set(const LiveNode& self, const std::string& key, const std::string& value,
+           std::vector<Put> lasting = {});
 
   // Tries once, and goes on in the background if need be.
   void remove(const NodeId& self, const std::string& key);

@@ -43,13 +43,16 @@ void drop_staged_work_while(Ledger& ledger, const Condition& condition) {
 }
 
 void Adder::add(std::span<Item> items, const Guard& guard) {
-  Transaction marking, unmarking;
+  Transaction marking, unmarking, accepting;
   for (const Item& item : items) {
     if (item.blobs().empty()) continue;
     // It keeps the files from being collected until the ledger names them.
     const std::string mark = job_keys::accepting(item.job().value());
     marking.puts.push_back({mark, "", turn_.lease()});
     unmarking.deletes.push_back(mark);
+    const std::string record = job_keys::unaccepted(item.job().value());
+    marking.puts.push_back({record, ""});
+    accepting.deletes.insert(accepting.deletes.end(), {mark, record});
   }
   turn_.commit(marking);
   try {
@@ -59,7 +62,7 @@ void Adder::add(std::span<Item> items, const Guard& guard) {
     turn_.commit(unmarking);
     throw;
   }
-  turn_.commit(unmarking);
+  turn_.commit(accepting);
   summary_.checkpoints += std::exchange(staged_checkpoints_, {}).size();
   holders_of_work_.clear();
   for (const Item& item : items) {

@@ -4,25 +4,21 @@
 
 #include <algorithm>
 
+#include "ledger/durable_ledger.h"
 #include "ledger/entries.h"
 #include "ledger/jobs/keys.h"
+#include "ledger/roster.h"
 #include "ledger/tunables.h"
 #include "node/archive/writer.h"
+#include "node/care/older_garbage.h"
 #include "node/care/policy.h"
 #include "node/tunables.h"
 #include "schedule/scheduler.h"
 
 namespace harrow {
 
-Collector::Collector(const NodeParts& parts, NodeId self, std::stop_token stop,
-                     std::function<Era()> heard_era)
-    : parts_(parts),
-      self_(std::move(self)),
-      stop_(std::move(stop)),
-      heard_era_(std::move(heard_era)),
-      forgotten_(parts.ledger, parts.blobs, parts.disk.folder()),
-      results_(parts.blobs, parts.disk.folder()),
-      lineage_(parts.disk.folder() / "lineage") {}
+Collector::Collector(const NodeParts& parts, NodeId self, std::stop_token stop)
+    : parts_(parts), self_(std::move(self)), stop_(std::move(stop)) {}
 
 void Collector::collect() {
   const auto began = Clock::now();
@@ -31,7 +27,6 @@ void Collector::collect() {
   last_try_ = began;
   silent_.clear();
 
-  forgotten_.note_era(heard_era_());
   collect_blobs();
   collect_checkpoints();
   last_round_ = began;
@@ -67,9 +62,11 @@ void Collector::collect_checkpoints() {
   const Seconds least_age =
       kIntervalScaling.stretch(kCheckpointCollectionAge, parts_.cluster_size());
   for (const LocalCheckpoint& checkpoint : parts_.captures.list()) {
+    const JobId& job = checkpoint.id.job;
     if (checkpoint.age >= least_age && is_due(checkpoint.age) &&
-        !checkpoint_is_needed(parts_.ledger, checkpoint.id)) {
-      lineage_.check(parts_.ledger);
+        !checkpoint_is_needed(parts_.ledger, checkpoint.id) &&
+        is_accounted_for(job, read_blob_needs(parts_.ledger, {job}).front())) {
+      require_durable(parts_.ledger);
       parts_.captures.remove(checkpoint.id);
     }
   }
@@ -90,22 +87,35 @@ void Collector::ask_about(const Copies& due) {
   std::vector<JobId> jobs;
   for (const auto& [job, copies] : due) jobs.push_back(job);
   const std::vector<BlobNeed> needs = read_blob_needs(parts_.ledger, jobs);
-  // Also when nothing is to go, so that the lineage is as new as these files.
-  lineage_.check(parts_.ledger);
-  // After that read, so that no answer of a later era passes for one of this. A recovered ledger
-  // may answer before its roster is written, but only to nodes that have heard of that.
-  if (std::ranges::any_of(needs, [](const BlobNeed& need) { return !need.all && !need.result; })) {
-    const auto roster = decode_entry<Roster>(parts_.ledger.get(kRosterKey));
-    forgotten_.note_era(std::max(heard_era_(), roster ? roster->era : 0));
-  }
+  require_durable(parts_.ledger);
   for (std::size_t i = 0; i < jobs.size(); ++i) {
     const std::vector<LocalBlob>& copies = due.at(jobs[i]);
     unfinished_.erase(jobs[i]);
     if (needs[i].is_unfinished) unfinished_.insert(jobs[i]);
-    if (forgotten_.keeps(jobs[i]) || results_.is_lost_from_ledger(jobs[i], copies, needs[i]))
-      continue;
-    remove_unneeded(jobs[i], copies, needs[i]);
+    if (is_accounted_for(jobs[i], needs[i]) && !may_have_lost_its_result(jobs[i], needs[i])) {
+      remove_unneeded(jobs[i], copies, needs[i]);
+    }
   }
+}
+
+bool Collector::is_accounted_for(const JobId& job, const BlobNeed& need) {
+  if (!need.is_unknown()) return true;
+  const Path& store = parts_.disk.folder();
+  if (is_older_garbage(parts_.ledger, parts_.blobs, store, job)) return true;
+  if (reported_.insert(job).second) {
+    spdlog::warn(
+        "job {0}: the ledger does not know it, so its files stay in {1}/*/{0}* until it does, or "
+        "you remove them",
+        job, store.string());
+  }
+  return false;
+}
+
+// A recovery can make a finished job unfinished, and it may then be cancelled before the archive
+// brings back its first end. Its files then stay until it is deleted.
+bool Collector::may_have_lost_its_result(const JobId& job, const BlobNeed& need) {
+  return need.has_ended && !need.all && !need.result && parts_.blobs.was_sent_result(job) &&
+         decode_entry<Roster>(parts_.ledger.get(kRosterKey)).value_or(Roster{}).era > 0;
 }
 
 void Collector::remove_unneeded(const JobId& job, const std::vector<LocalBlob>& copies,
@@ -114,6 +124,7 @@ void Collector::remove_unneeded(const JobId& job, const std::vector<LocalBlob>& 
     const bool lacks_room =
         need.result_was_deleted && need.is_due && !archive::keep_deletion(parts_, job);
     parts_.blobs.remove_job(job);
+    remove_older_notes(parts_.disk.folder(), job);
     if (lacks_room) archive::keep_deletion(parts_, job);
     return;
   }

@@ -4,18 +4,16 @@
 // ledger has said that its job may need it, and a job that has ceased to need a file never needs it
 // again. So "not needed" is final for any file already seen, however long either side pauses.
 //
-// One exception is a surplus or damaged copy of a result, which goes only once three others have
-// been confirmed, and not while it is the only one off the voters. The other is a ledger that has
-// gone back: see forgotten_jobs.h, known_results.h and ledger/lineage.h.
+// A file goes only on a record: its job has ended, was deleted or was abandoned, or has gone on to
+// a later checkpoint. The files of a job that the ledger does not know stay, since a ledger that
+// has gone back may only have lost it. A surplus or damaged copy of a result goes only once three
+// others have been confirmed, and not while it is the only one off the voters.
 #pragma once
 
 #include <map>
 #include <set>
 
 #include "ledger/jobs/blobs.h"
-#include "ledger/lineage.h"
-#include "node/care/forgotten_jobs.h"
-#include "node/care/known_results.h"
 #include "schedule/node_parts.h"
 
 namespace harrow {
@@ -23,10 +21,7 @@ namespace harrow {
 // For one thread.
 class Collector {
  public:
-  // `heard_era` is that of the newest roster that this node has heard of.
-  Collector(
-      const NodeParts& parts, NodeId self, std::stop_token stop = {},
-      std::function<Era()> heard_era = [] { return 0; });
+  Collector(const NodeParts& parts, NodeId self, std::stop_token stop = {});
 
   // Throws Unavailable.
   void collect();
@@ -39,6 +34,8 @@ class Collector {
   void collect_checkpoints();
   bool all_seem_to_go_on(const Copies& due);
   void ask_about(const Copies& due);
+  bool is_accounted_for(const JobId& job, const BlobNeed& need);
+  bool may_have_lost_its_result(const JobId& job, const BlobNeed& need);
   void remove_unneeded(const JobId& job, const std::vector<LocalBlob>& copies,
                        const BlobNeed& need);
   bool holders_confirm(const JobId& job, const BlobRecord& result);
@@ -46,10 +43,7 @@ class Collector {
   const NodeParts& parts_;
   const NodeId self_;
   const std::stop_token stop_;
-  const std::function<Era()> heard_era_;
-  ForgottenJobs forgotten_;
-  KnownResults results_;
-  Lineage lineage_;
+  std::set<JobId> reported_;
   std::set<JobId> unfinished_;  // When it last asked about them.
   std::set<NodeId> silent_;     // In this round, which waits for each only once.
   Clock::time_point last_try_;

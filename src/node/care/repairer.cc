@@ -51,6 +51,10 @@ bool Repairer::do_what_is_due(std::stop_token stop) {
   if (!live) return false;
   keep_census(live);
   note_losses(live);
+  if (Clock::now() >= duties_->next_trimming) {
+    trim_abandoned_jobs(parts_.ledger, kAbandonedJobsKept);
+    duties_->next_trimming = after_rest({}, kLongestCollectionGap);
+  }
   if (duties_->inventory.is_due()) duties_->inventory.take(stop);
   return true;
 }

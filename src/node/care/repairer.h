@@ -39,6 +39,7 @@ class Repairer {
     std::shared_ptr<const LiveNodes::Snapshot> counted;  // In the last census.
     std::shared_ptr<const LiveNodes::Snapshot> seen;     // When it last looked for losses.
     std::optional<Clock::time_point> failing_since;      // Since then no turn has come to its end.
+    Clock::time_point next_trimming;                     // Of the abandoned jobs' records.
   };
 
   bool do_what_is_due(std::stop_token stop);
