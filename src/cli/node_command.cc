@@ -17,6 +17,7 @@
 #include "base/own_folder.h"
 #include "base/version.h"
 #include "cli/certificates.h"
+#include "cli/grace.h"
 #include "cli/tunables.h"
 #include "ledger/etcd/etcd_process.h"
 #include "ledger/etcd/etcd_trial.h"
@@ -253,18 +254,19 @@ void stop_at_once() {
 
 // A second SIGTERM changes nothing, since a batch system and a script may each send one.
 // `failed` is final once the node has ended.
-void hand_over_within(Seconds grace, Node& node, std::atomic<bool>& failed) {
-  spdlog::info("handing over, for up to {} s", grace.count());
-  node.hand_over([&failed](bool succeeded) {
-    failed = !succeeded;
-    stop_at_once();
-  });
+void hand_over_within(std::optional<double> seconds, Node& node, std::atomic<bool>& failed) {
+  const auto grace = std::make_shared<Grace>(seconds, Clock::now());
+  spdlog::info("handing over, for up to {} s", grace->longest().count());
+  node.hand_over([grace] { grace->note_data_moves(Clock::now()); },
+                 [&failed](bool succeeded) {
+                   failed = !succeeded;
+                   stop_at_once();
+                 });
   sigset_t interrupt;
   sigemptyset(&interrupt);
   sigaddset(&interrupt, SIGINT);
   const timespec tick{.tv_nsec = 50'000'000};
-  const auto began = Clock::now();
-  while (Clock::now() - began < grace && sigtimedwait(&interrupt, nullptr, &tick) < 0) {
+  while (!grace->is_over(Clock::now()) && sigtimedwait(&interrupt, nullptr, &tick) < 0) {
   }
 }
 
@@ -305,8 +307,8 @@ ExitCode NodeCommand::run() const {
   std::optional<Node> node(config);
   spdlog::info("started at {} with {} and {} compute threads, as Harrow {}", config.address.text(),
                format_bytes(config.memory_cap), config.threads, own_version().text());
-  if (tend_log_until(stop_signals, log) == SIGTERM && grace_seconds > 0) {
-    hand_over_within(Seconds(grace_seconds), *node, hand_over_failed);
+  if (tend_log_until(stop_signals, log) == SIGTERM && grace_seconds != 0.0) {
+    hand_over_within(grace_seconds, *node, hand_over_failed);
   }
   if (refused.wait_for(Seconds::zero()) == std::future_status::ready) {
     throw Incompatible("{}", refused.get());

@@ -49,8 +49,8 @@ struct NodeCommand {
   // people read text more easily. Its cost was lost in the noise (journal/decisions/operating.md).
   LogFormat log_format = LogFormat::kText;
   Path pid_file;
-  // For handing over after SIGTERM. systemd, Slurm and Kubernetes all kill after 30 s by default.
-  double grace_seconds = 25;
+  // The most time for handing over after SIGTERM. Without it, see grace.h.
+  std::optional<double> grace_seconds;
 
   // Throws what `run` would, for settings or secrets that will not do.
   void check() const;

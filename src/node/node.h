@@ -18,7 +18,8 @@ class Node {
 
   // Begins to hand its work and its files to other nodes (care/hand_over.h), and goes on serving.
   // `done` is called from another thread, at the latest when the node ends, with whether it could.
-  void hand_over(std::function<void(bool)> done);
+  // Until then that thread calls `data_moves` while it waits for a save, or for files to move.
+  void hand_over(std::function<void()> data_moves, std::function<void(bool)> done);
 
  private:
   struct Parts;

@@ -202,6 +202,11 @@ inline constexpr std::size_t kSaversPerHost = 4;
 // However cheap, checkpoints are this far apart, unless that gives fewer than so many to a failure.
 inline constexpr Seconds kLeastDefaultCheckpointInterval{10};
 inline constexpr double kCheapSavesPerFailure = 10;
+// A job's status tells of a checkpoint that is this much later than its interval and cost explain.
+inline constexpr Seconds kOverdueSave{60};
+// By default a leaving node waits at most this long for saves and for its files to move. A save of
+// a full node takes up to 90 s, and a notice may need two. deploy/systemd allows a little more.
+inline constexpr Seconds kLongestGrace{600};
 // A backup that has not renewed its request for this long has ended.
 inline constexpr Seconds kBackupHoldTime{15};
 // After a save that took this long, a gang only computes for so many times as long. But that rest

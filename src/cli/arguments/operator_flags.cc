@@ -118,7 +118,8 @@ void add_node_settings(CLI::App& flags, NodeCommand& node) {
       ->delimiter(',');
   flags
       .add_option("--grace-seconds", node.grace_seconds,
-                  "After SIGTERM, the most time to save and hand over; by default 25")
+                  "After SIGTERM, the most time to save and hand over; by default as long as "
+                  "saving takes, up to 600")
       ->check(CLI::Range(0.0, 86400.0));
   flags.add_option("--log", node.log, "Append the log to this file");
   flags.add_option("--pid-file", node.pid_file, "Write the process id to this file");

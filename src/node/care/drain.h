@@ -15,6 +15,7 @@ inline constexpr char kDutyToVote[] = "it votes";
 struct Drain {
   bool draining = false;
   std::vector<std::string> duties;  // What the node still has or does, in words.
+  bool has_files = false;           // Some of those are shards or copies, which repair moves.
 
   bool safe_to_stop() const { return draining && duties.empty(); }
 };
@@ -24,9 +25,6 @@ void start_drain(Ledger& ledger, const NodeId& node, const std::string& call = {
 
 // Nothing if the node is unknown.
 std::optional<Drain> read_drain(const NodeParts& parts, const NodeId& node);
-
-// Those of its duties that are work for jobs.
-std::vector<std::string> work_of(Ledger& ledger, const NodeId& node);
 
 class DrainedMeanwhile : public Unavailable {
  public:

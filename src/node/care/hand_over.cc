@@ -51,14 +51,8 @@ std::size_t count_staying_voters(Ledger& ledger) {
   });
 }
 
-std::vector<std::string> jobs_with_nodes(Ledger& ledger) {
-  std::vector<std::string> duties;
-  ledger.scan(job_keys::kLoans, [&](const Entry& entry) {
-    if (decode<Loan>(entry.value).nodes_out().empty()) return;
-    duties.push_back(
-        fmt::format("job {} has yet to save", job_keys::job_in(entry.key, job_keys::kLoans)));
-  });
-  return duties;
+std::string yet_to_save(const JobId& job) {
+  return fmt::format("job {} has yet to save", job);
 }
 
 }  // namespace
@@ -91,7 +85,7 @@ std::vector<Address> HandOver::lately_in_service() const {
   return {nodes.begin(), nodes.end()};
 }
 
-bool HandOver::run(const std::stop_token& stop) {
+bool HandOver::run(const std::function<void()>& data_moves, const std::stop_token& stop) {
   follow_roster();
   stage_ = Stage::kLeaving;
   has_unsaved_work_ = parts_.gang_memory.has_gang();
@@ -103,7 +97,9 @@ bool HandOver::run(const std::stop_token& stop) {
     asked_at = Clock::now();
     has_had_lease_ |= parts_.self().has_value();
     try {
+      waits_for_data_ = false;
       left = what_is_left(stop);
+      if (waits_for_data_) data_moves();
       all_stop = stage_ == Stage::kStoppingWithAll;
     } catch (const Error& error) {
       if (stop.stop_requested()) break;
@@ -116,6 +112,8 @@ bool HandOver::run(const std::stop_token& stop) {
            rest(std::min<Seconds>(kHandOverPollPeriod + (Clock::now() - asked_at), kRepairPeriod),
                 stop));
 
+  for (const JobId& job : cost_.jobs_set_back())
+    left.push_back(fmt::format("job {} has lost work that it had not saved", job));
   const double seconds = Seconds(Clock::now() - began).count();
   if (!left.empty()) {
     spdlog::warn("could not hand everything over: {}", fmt::join(left, "; "));
@@ -170,26 +168,50 @@ HandOver::Duties HandOver::what_is_left(const std::stop_token& stop) {
   // A silent voter must not hold up the notice.
   if (std::exchange(has_tried_, true) &&
       !ask(nodes_of(roster_().members), stop).stopping_with_all.empty()) {
+    look_last_at_work();
     if (parts_.may_allocate()) let_all_know(stop);
     stage_ = Stage::kStoppingWithAll;
     return {};
   }
   if (!parts_.self()) throw Unavailable("it has no lease from the ledger");
+  if (!gave_notice_as_) cost_.follow_work(parts_.ledger);  // Before anything acts on the notice.
   give_notice();
   const Roster roster = decode_entry<Roster>(parts_.ledger.get(kRosterKey)).value_or(Roster{});
-  Duties work = work_of(parts_.ledger, self_.id);
-  has_unsaved_work_ = !work.empty();
+  Duties work;
+  std::ranges::transform(cost_.follow_work(parts_.ledger), std::back_inserter(work), yet_to_save);
+  waits_for_data_ = has_unsaved_work_ = !work.empty();
   if (has_unsaved_work_) return work;
   if (find_member(roster.members, self_.address)) {
     return what_a_voter_has_left(roster.members, stop);
   }
-  if (roster.contacts.empty()) return {"no node stays, and the voters have yet to stop"};
-  return read_duties();
+  if (!roster.contacts.empty()) return read_duties();
+  Duties duties = await_all_saves();
+  duties.push_back("no node stays, and the voters have yet to stop");
+  return duties;
 }
 
-HandOver::Duties HandOver::read_duties() const {
+// A voter has seen every job give its nodes back, and the ledger may have stopped since.
+void HandOver::look_last_at_work() try {
+  if (has_unsaved_work_) cost_.follow_work(parts_.ledger);
+} catch (const Unavailable& error) {
+  spdlog::debug("the voters have stopped: {}", error.what());
+}
+
+// For when the ledger is about to stop, and the allocator has therefore recalled all nodes.
+HandOver::Duties HandOver::await_all_saves() {
+  Duties duties;
+  parts_.ledger.scan(job_keys::kLoans, [&](const Entry& entry) {
+    if (decode<Loan>(entry.value).nodes_out().empty()) return;
+    duties.push_back(yet_to_save(job_keys::job_in(entry.key, job_keys::kLoans)));
+  });
+  waits_for_data_ = !duties.empty();
+  return duties;
+}
+
+HandOver::Duties HandOver::read_duties() {
   const Drain drain = read_drain(parts_, self_.id).value_or(Drain{});
   if (!drain.draining) throw Unavailable("its notice has been lost");
+  waits_for_data_ = drain.has_files;
   return drain.duties;
 }
 
@@ -206,6 +228,7 @@ HandOver::Duties HandOver::what_a_voter_has_left(const Members& members,
   if (staying.size() < quorum_of(voters_among(members).size())) {
     duties.push_back(fmt::format("the ledger cannot go on with only {} staying",
                                  format_count(staying.size(), "node")));
+    std::ranges::move(await_all_saves(), std::back_inserter(duties));
   }
   return duties;
 }
@@ -213,7 +236,7 @@ HandOver::Duties HandOver::what_a_voter_has_left(const Members& members,
 // The gangs need the ledger to save. A node that it does not list may be between two leases, or
 // be paused or cut off.
 HandOver::Duties HandOver::stop_with_all(const std::stop_token& stop) {
-  if (Duties jobs = jobs_with_nodes(parts_.ledger); !jobs.empty()) return jobs;
+  if (Duties jobs = await_all_saves(); !jobs.empty()) return jobs;
   std::vector<Address> unmarked;
   parts_.ledger.scan(kKnownPrefix, [&](const Entry& entry) {
     const auto node = decode<NodeProfile>(entry.value);

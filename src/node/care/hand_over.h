@@ -5,6 +5,7 @@
 // It goes on trying until it is stopped, unless it has evidence of one of two things:
 //   - the nodes that stay have all that it held, and are a quorum of the ledger; or
 //   - no node stays, and every gang has saved. The disks then keep what they have.
+// It succeeds only if, besides, no job that it worked for has lost work meanwhile.
 #pragma once
 
 #include <atomic>
@@ -14,6 +15,7 @@
 
 #include "ledger/roster.h"
 #include "schedule/node_parts.h"
+#include "schedule/notice_cost.h"
 
 namespace harrow {
 
@@ -37,7 +39,8 @@ class HandOver {
   void follow_roster();
 
   // False if it was stopped first, or could not save its work. The log then says what is left.
-  bool run(const std::stop_token& stop);
+  // `data_moves` is called about every second while it waits for a save, or for its files to move.
+  bool run(const std::function<void()>& data_moves, const std::stop_token& stop);
 
  private:
   using Duties = std::vector<std::string>;
@@ -53,7 +56,9 @@ class HandOver {
   Duties what_is_left(const std::stop_token& stop);
   Duties what_a_voter_has_left(const Members& members, const std::stop_token& stop);
   Duties stop_with_all(const std::stop_token& stop);
-  Duties read_duties() const;
+  Duties read_duties();
+  Duties await_all_saves();
+  void look_last_at_work();
   void let_all_know(const std::stop_token& stop);
   bool holds_nothing() const;
   bool all_stop_without_ledger(const std::stop_token& stop) const;
@@ -70,6 +75,8 @@ class HandOver {
   bool has_tried_ = false;
   bool has_had_lease_ = false;  // Since the signal.
   bool has_unsaved_work_ = false;
+  bool waits_for_data_ = false;  // As of the last look.
+  schedule::NoticeCost cost_{self_.id};
 };
 
 }  // namespace harrow
