@@ -103,6 +103,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | | what was decided |
 |---|---|
 | **[Ledger and voters](decisions/ledger-and-voters.md)** | Five etcd members that never trust their own disks. After a power loss, only the three newest logs start. |
+| [Shared work](decisions/shared-work.md) | A run gets no more gangs than shorten it noticeably, since each repeats what the slices share. |
 | [Backup and restore](decisions/backup.md) | A backup is the archive's snapshots and their files, and a restore only adds. |
 | [Preemption](decisions/preemption.md) | SIGTERM is a drain that ends with the process. Checkpoints follow the losses that were seen. |
 | [Deleting on evidence](decisions/deleting-on-evidence.md) | Every place that deletes data or confirms a save, with its evidence. |
@@ -784,7 +785,10 @@ N marks one that was found while the others were being fixed, and F one that was
 | [N1820](bugs/N1820-a-repair-that-was-not-reported.md) | A checkpoint was repaired, but the log never said so |
 | [N1821](bugs/N1821-later-changes-hid-missing-ones.md) | Later changes hid what a recovery had missed (partly open) |
 | [N1822](bugs/N1822-reads-showed-unarchived-changes.md) | A revocation and a quota were shown before they were archived |
-| [N1840](bugs/N1840-shards-left-at-the-end-of-the-grace.md) | A leaving node still held a checkpoint's shard when its grace ended (open) |
+| [N1840](bugs/N1840-shards-left-at-the-end-of-the-grace.md) | A leaving node still held a checkpoint's shard when its grace ended (partly open) |
+| [Y1](bugs/Y1-a-surviving-gang-never-saved.md) | A sliced job stopped saving once its first gang was lost |
+| [Y2](bugs/Y2-a-wish-was-a-floor.md) | A job that fitted two nodes stayed paused beside twelve |
+| [Y4](bugs/Y4-blamed-during-a-notice.md) | A notice cost a job all its work, and the node exited with 0 |
 | [N1860](bugs/N1860-a-forwarded-copy-could-revive-a-job.md) | A copy that a node had forwarded could bring a deleted job back |
 | [N1880](bugs/N1880-a-slurm-job-succeeded-without-its-backup.md) | A Slurm job exited with 0, though it had made no backup |
 | [N1881](bugs/N1881-the-slurm-script-idled-without-tasks.md) | The Slurm script idled after all its tasks were killed |

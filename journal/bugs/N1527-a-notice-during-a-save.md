@@ -20,7 +20,7 @@ The save that was under way is committed all the same, in case the grace ends du
 
 Such a gang stops one save later, also for a job that preempts it, within the same limits as before.
 A grace that is too short for both saves now ends with exit code 3, and the node's shards of the first have then not moved.
-That is open, and `ASlowSave.ButTheNextIsAwaitedThoughItCannotEndWithinTheGrace` expects the failure.
+The default grace now [follows the saves](Y4-blamed-during-a-notice.md), so that takes a `grace-seconds` which is set too low.
 
 ## What failed
 

@@ -1,11 +1,14 @@
 #include "schedule/job_shape.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
+#include <ranges>
 
 #include "execute/samples/records.h"
 #include "plan/cost/gang_rates.h"
 #include "plan/geometry.h"
+#include "plan/layout/placement.h"
 #include "plan/liveness.h"
 #include "plan/memory_bound.h"
 #include "plan/samples/schedule.h"
@@ -77,12 +80,13 @@ std::uint64_t most_room(const Plan& plan, std::uint64_t whole) {
   return std::min<double>(whole, slack * (whole / plan.min_nodes));
 }
 
-// `caps` ascend. Those that differ little from a smaller one count as that one.
-Rooms rooms_of(const Plan& plan, Bytes member_bytes, const std::vector<Bytes>& caps) {
+// A member of an even gang of `fewest` needs `member_bytes`. `caps` ascend. Those that differ
+// little from a smaller one count as that one.
+Rooms rooms_of(const Plan& plan, Rank fewest, Bytes member_bytes, const std::vector<Bytes>& caps) {
   Rooms rooms{.blocks = usual_blocks(plan.program)};
-  const std::uint64_t exact = std::lcm<std::uint64_t>(rooms.blocks, plan.min_nodes);
+  const std::uint64_t exact = std::lcm<std::uint64_t>(rooms.blocks, fewest);
   rooms.whole = round_up(rooms.whole, exact);
-  const std::uint64_t even = rooms.whole / plan.min_nodes;
+  const std::uint64_t even = rooms.whole / fewest;
   rooms.by_allowance = {{member_bytes, even}};
   Bytes last = 0;
   for (const Bytes cap : caps) {
@@ -106,7 +110,59 @@ Rank fewest_nodes(JobShape shape, const std::vector<Bytes>& caps) {
   return gang_capacity.holds_job() ? gang_capacity.nodes() : planned;
 }
 
+// The smallest even gang of such nodes that holds the plan, up to the plan's own figure.
+Rank fewest_by_memory(const Plan& plan, Bytes cap) {
+  const auto sizes = std::views::iota(Rank{1}, plan.min_nodes);
+  const auto is_too_small = [&](Rank size) {
+    return member_bytes(plan, {1, size}) > gang_allowance(cap);
+  };
+  return 1 + (std::ranges::partition_point(sizes, is_too_small) - sizes.begin());
+}
+
+// With so many, a run takes at most kNoticeable times as long as its invariant steps alone.
+std::uint64_t gangs_worth_forming(const JobShape& shape) {
+  const double unnoticed = (schedule::kNoticeable - 1) * shape.invariant_work;
+  const double in_slices = 1 - shape.invariant_work;
+  if (in_slices >= unnoticed * shape.ranges()) return 0;
+  return std::max(1.0, std::ceil(in_slices / unnoticed));
+}
+
+// Sets all that depends on the nodes' memory. `caps` ascend.
+void fit_to_caps(JobShape& shape, const Plan& plan, Rank fewest, std::vector<Bytes> caps) {
+  shape.min_nodes = fewest;
+  shape.member_bytes = member_bytes(plan, {1, fewest});
+  // Nodes of one size keep to that bound, whatever their caps would allow.
+  if (plan.has_whole_samples() || (!caps.empty() && caps.front() == caps.back())) caps.clear();
+  shape.rooms = rooms_of(plan, fewest, shape.member_bytes, caps);
+  if (caps.empty()) return;
+  shape.min_nodes = fewest_nodes(shape, caps);
+  // Its fullest member may then hold as much as the largest node has room for.
+  const BlockShare largest{schedule::room_of(shape, caps.back()), shape.rooms.whole};
+  shape.member_bytes = std::max(shape.member_bytes, bound_memory(plan.program, largest).total());
+}
+
+// The plan may ask for more nodes than memory does, to resume in time. That becomes a wish. It
+// stays a floor if it is for the disks, without which snapshots have no place.
+void lower_floor(JobShape& shape, const Plan& plan, const std::vector<Bytes>& caps) {
+  if (caps.empty() || plan.has_whole_samples()) return;
+  const Rank fewest = fewest_by_memory(plan, caps.back());
+  if (fewest >= shape.min_nodes || !resumes_late_on(shape, fewest) ||
+      layout::place_on_disk(plan.program, {1, fewest}).size > 0) {
+    return;
+  }
+  JobShape lowered = shape;
+  fit_to_caps(lowered, plan, fewest, caps);
+  if (!schedule::has_even_room(lowered, caps.back(), fewest)) return;
+  lowered.nodes_to_resume = shape.min_nodes;
+  if (lowered.min_nodes < shape.min_nodes) shape = std::move(lowered);
+}
+
 }  // namespace
+
+bool resumes_late_on(const JobShape& shape, Rank gang_size) {
+  const Seconds restoring = shape.resume_time - kFailureNoticeTime;
+  return kFailureNoticeTime + restoring * shape.usual_nodes() / gang_size > kPromisedResumeTime;
+}
 
 JobShape shape_of(const Plan& plan, std::vector<Bytes> caps) {
   const Program& program = plan.program;
@@ -117,9 +173,7 @@ JobShape shape_of(const Plan& plan, std::vector<Bytes> caps) {
       .invariant_steps = count_steps(program, 0, program.invariant_operations),
       .slice_steps = count_steps(program, program.invariant_operations, program.operations.size()),
       .runs = plan.has_whole_samples() ? 1 : plan.checks.first_runs,
-      .min_nodes = plan.min_nodes,
       .gang_size = gang_size,
-      .member_bytes = member_bytes(plan, {1, plan.min_nodes}),
       .work = plan.prediction.work,
       .checkpoint_bytes = plan.prediction.checkpoint_bytes,
       .peak_node_bytes = plan.prediction.peak_node_bytes,
@@ -130,22 +184,19 @@ JobShape shape_of(const Plan& plan, std::vector<Bytes> caps) {
           plan.checks.first_runs > 1 && !plan.has_whole_samples() ? work_of_run(plan, 1) : 1,
       .sum_bytes = task_sum_size(plan, 0),
       .result_bytes = result_file_size(plan),
+      .nodes_to_resume = 1,
   };
   std::ranges::sort(caps);
-  // Nodes of one size keep to the plan's own bound, whatever their caps would allow.
-  if (plan.has_whole_samples() || (!caps.empty() && caps.front() == caps.back())) caps.clear();
-  shape.rooms = rooms_of(plan, shape.member_bytes, caps);
-  if (caps.empty()) {
+  if (!plan.sampling) shape.gangs_per_run = gangs_worth_forming(shape);
+  fit_to_caps(shape, plan, plan.min_nodes, caps);
+  if (caps.empty() || caps.front() == caps.back() || plan.has_whole_samples()) {
     shape.aligned_sizes = aligned_sizes(program, shape);
-    return shape;
+  } else {
+    shape.gang_size =
+        std::max<Rank>(shape.min_nodes, std::min<std::size_t>(gang_size, caps.size()));
+    if (shape.gang_size != gang_size) shape.peak_node_bytes = shape.member_bytes;
   }
-
-  shape.min_nodes = fewest_nodes(shape, caps);
-  shape.gang_size = std::max<Rank>(shape.min_nodes, std::min<std::size_t>(gang_size, caps.size()));
-  // Its fullest member may then hold as much as the largest node has room for.
-  const BlockShare largest{schedule::room_of(shape, caps.back()), shape.rooms.whole};
-  shape.member_bytes = std::max(shape.member_bytes, bound_memory(program, largest).total());
-  if (shape.gang_size != gang_size) shape.peak_node_bytes = shape.member_bytes;
+  lower_floor(shape, plan, caps);
   return shape;
 }
 

@@ -12,4 +12,8 @@ namespace harrow {
 // of those sizes, and not the plan's equal ones.
 JobShape shape_of(const Plan& plan, std::vector<Bytes> caps = {});
 
+// Whether a gang of this size may miss the promised time to resume, if restoring takes longer in
+// proportion.
+bool resumes_late_on(const JobShape& shape, Rank gang_size);
+
 }  // namespace harrow

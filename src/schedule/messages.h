@@ -79,7 +79,7 @@ struct Assignment {
   std::vector<std::uint32_t> further_runs;  // For the assembly: see Progress.
   std::optional<Manifest> resume_from;
   std::optional<std::uint64_t> resumed_at;  // Its first step, if a failure had cut the task short.
-  bool saves_invariants = false;  // All gangs compute them, but one checkpoint serves a run.
+  bool saves_invariants = false;  // Only format 8 withholds it. Now the Order's interval decides.
   bool holds_invariants = false;  // From its last assignment.
   bool strict_audits = false;     // See FaultPolicy::trusts_audits().
 };

@@ -10,6 +10,7 @@
 #include "plan/cost/resuming.h"
 #include "plan/layout/placement.h"
 #include "plan/memory_bound.h"
+#include "schedule/job_shape.h"
 #include "store/capture_store.h"
 #include "wire/gang.h"
 
@@ -125,12 +126,21 @@ std::string line(std::string_view topic, std::string_view figures) {
   return fmt::format("{:12} {}\n", fmt::format("{}:", topic), figures);
 }
 
-std::string time_and_nodes_text(const Plan& plan, Seconds planning_time) {
-  const Bytes on_fewest = reported_bound(plan, plan.min_nodes).total();
+// As the status of its job would give it. The plan's own figure includes the wish to resume in
+// time.
+Rank fewest_nodes(const Plan& plan, const ClusterProfile& profile) {
+  if (profile.embedded || !profile.memory) return plan.min_nodes;
+  return shape_of(plan, {*profile.memory}).min_nodes;
+}
+
+std::string time_and_nodes_text(const Plan& plan, Rank fewest, Seconds planning_time) {
+  const Bytes on_fewest = reported_bound(plan, fewest).total();
+  const std::string wish =
+      fewest < plan.min_nodes ? fmt::format(", and {} to resume in time", plan.min_nodes) : "";
   return line("time", fmt::format("{:.4g} s predicted, after {:.2g} s of planning",
                                   plan.prediction.time.count(), planning_time.count())) +
-         line("nodes", fmt::format("{} for each slice; at least {}, with {} on each",
-                                   plan.gang_size, plan.min_nodes, format_bytes(on_fewest)));
+         line("nodes", fmt::format("{} for each slice; at least {}, with {} on each{}",
+                                   plan.gang_size, fewest, format_bytes(on_fewest), wish));
 }
 
 std::string symmetry_text(const Plan& plan) {
@@ -225,14 +235,16 @@ std::optional<std::string> warning_of(const PlanReport& report) {
 
 std::string PlanReport::text() const {
   const std::optional<std::string> warning = warning_of(*this);
-  return time_and_nodes_text(plan, planning_time) + (warning ? line("warning", *warning) : "") +
-         work_text(plan, network) + memory_text(plan, profile) + snapshots_text(plan) +
-         recovery_text(*this) + rates_text(profile);
+  return time_and_nodes_text(plan, fewest_nodes(plan, profile), planning_time) +
+         (warning ? line("warning", *warning) : "") + work_text(plan, network) +
+         memory_text(plan, profile) + snapshots_text(plan) + recovery_text(*this) +
+         rates_text(profile);
 }
 
 std::string PlanReport::json() const {
   const Prediction& predicted = plan.prediction;
   const MemoryBound bound = reported_bound(plan, plan.gang_size);
+  const Rank fewest = fewest_nodes(plan, profile);
   const std::optional<std::string> warning = warning_of(*this);
   return to_text({{"form", form_of(plan, network).key},
                   {"symmetry", plan.program.sector_phases.empty()
@@ -246,10 +258,10 @@ std::string PlanReport::json() const {
                   {"width", predicted.width},
                   {"exchanges", predicted.exchanges},
                   {"bytes_sent", predicted.bytes_sent},
-                  {"min_nodes", plan.min_nodes},
+                  {"min_nodes", fewest},
                   {"gang_size", plan.gang_size},
                   {"peak_node_bytes", bound.total()},
-                  {"min_nodes_peak_bytes", reported_bound(plan, plan.min_nodes).total()},
+                  {"min_nodes_peak_bytes", reported_bound(plan, fewest).total()},
                   {"worst_step", worst_step(plan, bound)},
                   {"memory_by_cause", causes_json(causes_of(bound))},
                   {"memory_besides", causes_json(causes_beside(plan, profile))},

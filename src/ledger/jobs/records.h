@@ -54,18 +54,20 @@ struct Rooms {
 
 // All that scheduling knows of a plan. Made by shape_of() in schedule/job_shape.h.
 struct JobShape {
+  static constexpr std::size_t kFirstFields = 20;
+
   std::uint64_t slices = 1;
   std::uint64_t slices_per_range = 1;
   std::uint64_t invariant_steps = 0;
   std::uint64_t slice_steps = 0;
   std::uint32_t runs = 1;  // Of the whole network: the answer, and those that check it.
-  Rank min_nodes = 1;      // Where caps differ, of the largest nodes.
+  Rank min_nodes = 1;      // That hold it. Where caps differ, of the largest nodes.
   Rank gang_size = 1;
   Bytes member_bytes = 0;  // The most that a member of any of its gangs needs.
   Seconds work{};          // Predicted, if one node did all runs.
   Bytes checkpoint_bytes = 0;
   Bytes peak_node_bytes = 0;  // The memory bound for an even gang of `gang_size`.
-  Seconds resume_time{};      // Predicted, for a gang of `min_nodes`.
+  Seconds resume_time{};      // Predicted, for a gang of usual_nodes().
   Seconds remake_time{};      // The part of that which computes snapshots again.
   double invariant_work = 0;  // As a share of one run: see plan/work_scale.h.
   double check_work = 1;      // Of the second run, against each other: less in single precision.
@@ -77,7 +79,15 @@ struct JobShape {
   std::vector<Rank> aligned_sizes;
   Bytes sum_bytes = 0;     // Of the first range, which its gang's rank 0 writes to its disk.
   Bytes result_bytes = 0;  // The node that adds up the sums needs room for it two to four times.
+  // So many resume it within the promised time. It is only a wish, and 1 if `min_nodes` do as well.
+  // Format 8 left it at 0: see schedule/stored_shapes.h.
+  Rank nodes_to_resume = 0;
+  // Each gang of a run repeats its invariant steps, so more than this many would gain next to
+  // nothing. 0 sets no limit.
+  std::uint64_t gangs_per_run = 0;
 
+  // The fewest that it runs on, unless nodes are short.
+  Rank usual_nodes() const { return std::max(min_nodes, nodes_to_resume); }
   std::uint64_t ranges() const { return divide_up(slices, slices_per_range); }
   // A task is one range in one run, and has the number run * ranges() + range. Runs keep their
   // numbers in the plan, so those that were not needed leave gaps.

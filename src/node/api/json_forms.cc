@@ -103,7 +103,7 @@ json plan_json(const JobRecord& job, PeerLinks links) {
   const JobShape& shape = job.shape;
   const Bytes unplanned = unplanned_memory(shape, links);
   const std::optional<std::string> warning =
-      job.disk_warning.empty() ? resume_warning(shape.resume_time, shape.min_nodes)
+      job.disk_warning.empty() ? resume_warning(shape.resume_time, shape.usual_nodes())
                                : job.disk_warning;
   return {{"min_nodes", shape.min_nodes},
           {"gang_size", shape.gang_size},

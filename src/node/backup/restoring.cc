@@ -234,6 +234,7 @@ class Restorer {
     }
     shape.rooms = fitted->rooms;
     shape.min_nodes = fitted->min_nodes;
+    shape.nodes_to_resume = fitted->nodes_to_resume;
     shape.gang_size = fitted->gang_size;
     shape.aligned_sizes = fitted->aligned_sizes;
     shape.member_bytes = fitted->member_bytes;

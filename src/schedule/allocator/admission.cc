@@ -127,7 +127,7 @@ class Admission {
     ++started_;
   }
 
-  // Returns false if it has preempted others.
+  // Returns false if the running jobs have changed, as when it has preempted others.
   bool consider(Applicant& job) {
     if (job.stranded()) {
       job.loan.reason = why_stranded(job, capacity_);
@@ -161,6 +161,13 @@ class Admission {
   }
 
   bool make_room(Applicant& job, const GangCapacity& room) {
+    // To resume now, and to stop nobody, matter more than to resume quickly next time.
+    if (job.wish > 0 && (job.interrupted() || job.long_preempted())) {
+      const std::size_t wished = std::exchange(job.wish, 0);
+      if (!job.running()) return find_room(job);
+      job.wish = std::min(wished, job.held());
+      return false;
+    }
     ++blocked_;
     const Seconds wait = reserve(job, room, &Seat::time_left).starts_in;
     // A node that is wanted for a drain or for planning may soon be back, or be replaced.

@@ -35,11 +35,29 @@ bool has_met_a_failure(const Applicant& job, const Nodes& nodes) {
                              [&](const NodeRef& node) { return job.uses(node) && is_dead(node); });
 }
 
+// Before its loan is pruned. A job that runs on fewer keeps those, and is not stopped for more.
+std::size_t wish_of(const Applicant& job) {
+  std::size_t wish = std::min(job.entry->shape.nodes_to_resume, job.demand().wanted);
+  if (job.held() > 0) wish = std::min(wish, job.held());
+  return wish > job.entry->shape.min_nodes ? wish : 0;
+}
+
+bool can_grant_wish(const Applicant& job, const Capacity& capacity) {
+  return capacity.usable_by(job) >= job.entry->shape.nodes_to_resume &&
+         (job.held() >= job.wish ||
+          !(capacity.needs_full_nodes(job) || capacity.needs_suspects(job)));
+}
+
 void assess(Applicant& job, const Capacity& capacity) {
   Loan& loan = job.loan;
   job.enough_nodes = capacity.enough_for(job);
+  if (job.wish > 0 && !can_grant_wish(job, capacity)) job.wish = 0;
   job.takes_full_nodes = capacity.needs_full_nodes(job);
   loan.paused = !job.running() && capacity.usable_by(job) < job.need();
+  // Only its memory may pause a job.
+  HARROW_CHECK(!loan.paused ||
+               capacity.usable_by(job) <
+                   std::max<std::size_t>(job.entry->shape.min_nodes, job.enough_nodes));
   // A pause for want of live nodes is no failed try, however long it is.
   const bool tries = job.recovering() && capacity.with_memory_for(job) >= job.need();
   const bool has_lost_nodes = loan.running_since && !job.running() && !loan.displaced;
@@ -139,6 +157,7 @@ Loans allocate(const Queue& queue, const Loans& before, const Nodes& listed, con
   for (const auto& [id, entry] : queue) {
     Applicant& job = jobs.emplace_back(Applicant{&id, &entry, loan_before(id), now});
     job.loan.haste = Haste::kNobody;
+    job.wish = wish_of(job);
     const auto verdict = verdicts.find(job.loan.coordinator.value_or(NodeRef{}));
     const bool unreachable = verdict != verdicts.end() && verdict->second == Standing::kUnreachable;
     if (silent.contains(id) || unreachable) depose_coordinator(job.loan);

@@ -4,6 +4,7 @@
 
 #include "base/deadline.h"
 #include "base/hang_detection/watched_thread.h"
+#include "base/version.h"
 #include "ledger/nodes/full_disks.h"
 #include "ledger/nodes/keys.h"
 #include "ledger/nodes/live_nodes.h"
@@ -14,6 +15,7 @@
 #include "schedule/allocator/voters_hosts.h"
 #include "schedule/allocator/wanted_nodes.h"
 #include "schedule/follower.h"
+#include "schedule/stored_shapes.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
@@ -41,6 +43,15 @@ class MarkedNodes {
   Follower<Record, NodeId> follower_;
 };
 
+// Not while a job's coordinator may be of format 8, and would form no gang of the nodes it got.
+std::shared_ptr<const Queue> with_floors_lowered(std::shared_ptr<const Queue> queue) {
+  const auto is_stored = [](const auto& job) { return has_wish_for_a_floor(job.second.shape); };
+  if (!queue || active_format() < 9 || std::ranges::none_of(*queue, is_stored)) return queue;
+  auto lowered = std::make_shared<Queue>(*queue);
+  for (auto& [job, entry] : *lowered) entry.shape = with_floor_lowered(entry.shape);
+  return lowered;
+}
+
 // The queue, the live nodes, the voters and the full disks, as the watches last told of them.
 class Inputs {
  public:
@@ -64,7 +75,7 @@ class Inputs {
     std::unique_lock lock(mutex_);
     signal_.wait_for(lock, stop, kCampaignInterval, [&] { return changed_; });
     changed_ = false;
-    return {queue_, nodes_.snapshot()};
+    return {with_floors_lowered(queue_), nodes_.snapshot()};
   }
 
  private:

@@ -54,7 +54,7 @@ Seconds Applicant::time_left() const {
 // checkpoint's size cannot explain that time, it is not multiplied.
 Seconds Applicant::least_running_time() const {
   const JobShape& shape = entry->shape;
-  const Seconds transfer{shape.checkpoint_bytes / kAssumedCheckpointRate / shape.min_nodes};
+  const Seconds transfer{shape.checkpoint_bytes / kAssumedCheckpointRate / shape.usual_nodes()};
   const Seconds cost = kRegroupTime + 2 * (transfer + shape.remake_time);
   return std::min(kRunningTimePerRestart * restart_time(shape),
                   kRunningTimePerRestart * cost + restart_time(shape));

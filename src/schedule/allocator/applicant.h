@@ -31,6 +31,7 @@ struct Applicant {
   WallTime due{};                 // When it should be running by: see priority.h.
   std::size_t target = 0;         // The nodes that it should have; 0 if it is not admitted.
   std::size_t enough_nodes = 0;   // The fewest of its own and others that can hold it.
+  std::size_t wish = 0;           // The nodes that resume it in time, while it holds out for them.
   bool takes_full_nodes = false;  // It cannot do without those whose disks are full.
   std::string lack_of_disk;       // Why it may not begin; otherwise empty. See sum_shares.h.
   Suspects takes_suspects = Suspects::kNone;  // For want of sound nodes.
@@ -40,11 +41,11 @@ struct Applicant {
   // Adding up its sums takes one node, however large the job.
   bool needs_gang() const { return demand().wanted >= entry->shape.min_nodes; }
   bool is_served_by(const GangCapacity& nodes) const {
-    return needs_gang() ? nodes.holds_job() : nodes.nodes() >= need();
+    return needs_gang() ? nodes.holds_job() && nodes.nodes() >= wish : nodes.nodes() >= need();
   }
-  // The fewest nodes that are of any use to it.
+  // The fewest nodes that it starts on, or is left with.
   std::size_t need() const {
-    return needs_gang() ? std::max<std::size_t>(entry->shape.min_nodes, enough_nodes)
+    return needs_gang() ? std::max<std::size_t>({entry->shape.min_nodes, enough_nodes, wish})
                         : std::max<Rank>(demand().wanted, 1);
   }
   std::size_t most() const { return std::max<std::size_t>(demand().wanted, need()); }

@@ -103,7 +103,7 @@ void sort_by_priority(std::vector<Applicant>& jobs, const Capacity& capacity) {
   for (Place& one : places) {
     std::size_t& nodes = owners[one.job->entry->owner];
     one.turn = nodes;
-    if (could_run(*one.job, capacity)) nodes += one.job->entry->shape.min_nodes;
+    if (could_run(*one.job, capacity)) nodes += one.job->entry->shape.usual_nodes();
   }
   std::ranges::sort(places, {}, [&](const Place& one) {
     return std::tuple(!one.resuming, one.turn, by_age(one));

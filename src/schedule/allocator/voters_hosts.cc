@@ -30,7 +30,7 @@ bool hold_with_ease(const Nodes& nodes, const JobShape& shape) {
   for (const auto& [id, node] : nodes) {
     if (node.profile.draining || room_of(shape, node.profile.memory_cap) == 0) continue;
     if (std::exchange(counts, !counts)) gang_capacity.add(node.profile.memory_cap);
-    if (gang_capacity.holds_job()) return true;
+    if (gang_capacity.holds_job() && gang_capacity.nodes() >= shape.nodes_to_resume) return true;
   }
   return false;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "ledger/jobs/keys.h"
+#include "schedule/stored_shapes.h"
 
 namespace harrow::schedule {
 namespace {
@@ -40,6 +41,7 @@ std::optional<Claim> claim_job(Ledger& ledger, const JobId& job, const Condition
               .entry = decode<QueueEntry>(reads[kQueue]->value),
               .done = decode_entry<TaskSet>(reads[kDone]).value_or(TaskSet{}),
               .fallback = decode_entry<Fallback>(reads[kFallback])};
+  claim.entry.shape = with_floor_lowered(claim.entry.shape);
   if (reads[kProgress]) {
     claim.progress = decode<Progress>(reads[kProgress]->value);
     claim.progress_revision = reads[kProgress]->modified;

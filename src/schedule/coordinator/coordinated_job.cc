@@ -19,6 +19,26 @@ CoordinatedJob::CoordinatedJob(const Claim& claim, CoordinatorSettings given, Se
       faults(claim, settings.self, settings.cluster_size, time),
       held_up_since(claim.entry.demand.held_up_since) {}
 
+TaskSet CoordinatedJob::tasks_to_give(const Gang* finished) const {
+  if (shape.gangs_per_run == 0) return pending;
+  const std::uint64_t ranges = shape.ranges();
+  std::map<std::uint64_t, std::uint64_t> working;  // By run.
+  for (const auto& [epoch, gang] : gangs) {
+    if (gang.has_task() && !gang.duplicate && &gang != finished)
+      ++working[gang.assignment.task / ranges];
+  }
+  TaskSet tasks;
+  for (TaskSet rest = pending; !rest.empty();) {
+    const std::uint64_t task = rest.take_first(), run = task / ranges;
+    if (working[run]++ < shape.gangs_per_run) {
+      tasks.insert(task);
+    } else {
+      rest = rest.from((run + 1) * ranges);
+    }
+  }
+  return tasks;
+}
+
 std::vector<Borrowed> CoordinatedJob::idle_nodes() const {
   std::set<std::string_view> busy;
   for (const auto& [epoch, gang] : gangs) {

@@ -97,9 +97,11 @@ struct Gang {
   Seconds retiring_since{};
   double steps_to_save = 0;  // Before it retires: those it had done when told to, or at a notice.
   std::optional<Seconds> broken_at;
-  Seconds saved_at{};  // Of its last checkpoint, or else when it was given its assignment.
-  Seconds held_up{};   // The longest Capture::held_up of its latest checkpoint.
-  std::optional<Seconds> awaited_since;  // By another job, for its recalled members.
+  Seconds saved_at{};       // Of its last checkpoint, or else when it was given its assignment.
+  Seconds unsaved_since{};  // Its work up to then is saved, or is another gang's to save.
+  bool leaves_saving_to_another = false;  // Of the work that all slices share: see saving.cc.
+  Seconds held_up{};                      // The longest Capture::held_up of its latest checkpoint.
+  std::optional<Seconds> awaited_since;   // By another job, for its recalled members.
   Health health;
 
   Rank size() const { return members.size(); }

@@ -7,6 +7,7 @@
 #include <ranges>
 #include <utility>
 
+#include "plan/tunables.h"
 #include "schedule/coordinator/bad_links.h"
 #include "schedule/rooms.h"
 #include "schedule/silence.h"
@@ -65,7 +66,16 @@ bool GangMonitor::has_failed(Gang& gang) {
          has_slow_restorer(gang) || has_full_disk(gang);
 }
 
+// Such a gang ends with its save in any case. To blame a member for being slow at it would only
+// throw away the work that the notice or the drain is meant to keep.
+bool GangMonitor::saves_for_a_departure(const Gang& gang) const {
+  if (!gang.has_task() || gang.is_starting()) return false;
+  if (!gang.leaving.empty()) return true;  // That node's grace bounds the wait.
+  return gang.retiring && job_.loan.displaced && job_.now - gang.retiring_since < kLongestGrace;
+}
+
 bool GangMonitor::has_failed_for_slow_disk(const Gang& gang, GangMember& member) {
+  if (saves_for_a_departure(gang)) return false;
   std::vector<Borrowed> others = gang.nodes();
   std::erase(others, member.borrowed);
   const bool needed =
@@ -88,7 +98,7 @@ bool GangMonitor::has_silent_member(Gang& gang) const {
 // Its own node finds a thread that spins only by its processor time, of which it may get little.
 bool GangMonitor::has_holdout(Gang& gang) {
   const Seconds limit = kLongestWaitForOne * std::exp2(holdouts_);
-  if (gang.health.still_for < limit - 2 * kPaceWindow) return false;
+  if (gang.health.still_for < limit - 2 * kPaceWindow || saves_for_a_departure(gang)) return false;
   const std::optional<Rank> rank = gang.holdout(limit);
   if (!rank) return false;
   ++holdouts_;
@@ -169,7 +179,7 @@ void GangMonitor::take_pace(Gang& gang) {
   const double traffic = (costs.bytes_sent - health.before_window.bytes_sent) / window.count();
   const bool collapsed = work <= least_pace() * (window * gang.size()).count();
   const bool unsaved =
-      !gang.duplicate &&
+      !gang.duplicate && !gang.leaves_saving_to_another &&
       job_.now - gang.saved_at > saved_.checkpoint_interval(gang) + kMostTimeBetweenPlaces;
   const bool idle =
       collapsed && traffic < store::kTrickleRate && 5 * health.idle_looks >= 4 * health.looks;
@@ -315,6 +325,21 @@ std::string GangMonitor::hindrance() const {
                        gang.step == gang.first_step
                            ? "while reading its inputs or a checkpoint, or in its first step"
                            : "within one step, or while storing its sum");
+  }
+  // The status shows the cause of a save that has failed, unless a hindrance hides it.
+  if (!job_.progress.unsaved.empty() || !job_.progress.breaks.complaint().empty()) return "";
+  for (const auto& [epoch, gang] : job_.gangs) {
+    if (saved_.is_overdue(gang)) {
+      return "a checkpoint is overdue, so a failure would cost more work than usual: the save is "
+             "slow, or the present step has no place for one";
+    }
+    if (gang.has_task() && !gang.duplicate && gang.size() < job_.shape.nodes_to_resume) {
+      return fmt::format(
+          "it runs on {}, since the {} that would resume it within {:.0f} s of a failure are not "
+          "to be had",
+          format_count(gang.size(), "node"), job_.shape.nodes_to_resume,
+          kPromisedResumeTime.count());
+    }
   }
   return "";
 }

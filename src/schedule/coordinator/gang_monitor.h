@@ -28,6 +28,7 @@ class GangMonitor {
   std::string hindrance() const;
 
  private:
+  bool saves_for_a_departure(const Gang& gang) const;
   bool has_silent_member(Gang& gang) const;
   bool has_holdout(Gang& gang);
   bool has_overrunner(Gang& gang);

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "schedule/coordinator/coordinator.h"
 #include "schedule/tunables.h"
@@ -115,19 +114,6 @@ TEST_F(ASlowSave, ThatLacksWorkFromBeforeANoticeIsFollowedByAnother) {
   reach(3, /*leaving=*/true);
   holders_say(CaptureHealth::kWhole);
   expect_one_more_save();
-}
-
-// Expected to fail: see journal/bugs/N1527-a-notice-during-a-save.md.
-TEST_F(ASlowSave, ButTheNextIsAwaitedThoughItCannotEndWithinTheGrace) {
-  constexpr Seconds kDefaultGrace{25}, kSaveTime{20};
-  const Seconds grace_ends = now_ + kDefaultGrace;
-  reach(2.5, /*leaving=*/true);
-  coordinator_.on_loan({.recalled = {node_}}, 2, now_);
-  save(2, kSaveTime);
-  holders_say(CaptureHealth::kWhole);
-  ASSERT_THAT(discarded_, ElementsAre(1));
-  now_ = grace_ends;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_dismissed()), "is_dismissed");
 }
 
 }  // namespace

@@ -21,13 +21,15 @@ enum class SaveState { kSaving, kSaved, kFailed };
 
 class SavedWork {
  public:
-  SavedWork(const CoordinatedJob& job, JobBook& book)
+  SavedWork(CoordinatedJob& job, JobBook& book)
       : job_(job), book_(book), policy_(job.shape, job.settings.checkpoint_interval) {}
 
   // When to save: see saving.cc.
   CheckpointPolicy& policy() { return policy_; }
   const CheckpointPolicy& policy() const { return policy_; }
   Seconds checkpoint_interval(const Gang& gang) const;
+  void choose_savers();  // Whenever the gangs may have changed or advanced.
+  bool is_overdue(const Gang& gang) const;
   void add_saving(const Gang& gang, Order& order) const;
   SaveState answer(const SaveRequest& request);
 
@@ -55,7 +57,7 @@ class SavedWork {
   std::vector<Discard> take_discards();
 
  private:
-  const CoordinatedJob& job_;
+  CoordinatedJob& job_;
   JobBook& book_;
   CheckpointPolicy policy_;
   BackupHold backup_;

@@ -1,5 +1,9 @@
 // When a gang saves: by the clock, to be formed anew, because a member's node is about to stop, or
 // for a backup.
+//
+// Every gang that has unsaved work saves it, with two exceptions. A duplicate's work is its
+// original's. And all gangs of a run compute the same invariant steps, so one checkpoint serves
+// them all: of those that are in these steps, exactly one saves by the clock.
 #include <algorithm>
 #include <ranges>
 
@@ -21,6 +25,39 @@ Seconds SavedWork::checkpoint_interval(const Gang& gang) const {
   return interval + gang.held_up;
 }
 
+// The oldest does, so that the duty seldom moves, unless it lags another by over an interval.
+void SavedWork::choose_savers() {
+  std::map<std::uint64_t, std::vector<Gang*>> sharing;  // By slot, the oldest first.
+  for (auto& [epoch, gang] : job_.gangs) {
+    gang.leaves_saving_to_another = false;
+    if (gang.has_task() && !gang.duplicate && gang.step < job_.shape.invariant_steps)
+      sharing[invariant_slot(gang.assignment.task)].push_back(&gang);
+  }
+  for (const auto& [slot, gangs] : sharing) {
+    const Gang& furthest = *std::ranges::max(gangs, {}, &Gang::step);
+    const auto keeps_up = [&](const Gang* gang) {
+      const Seconds worked = job_.now - furthest.assigned_at;
+      return gang->step == furthest.step ||
+             worked * (furthest.step - gang->step) <=
+                 checkpoint_interval(furthest) * (furthest.step - furthest.first_step);
+    };
+    const auto saver = std::ranges::find_if(gangs, keeps_up);
+    HARROW_CHECK(saver != gangs.end());
+    for (Gang* gang : gangs) gang->leaves_saving_to_another = gang != *saver;
+  }
+  for (auto& [epoch, gang] : job_.gangs) {
+    const bool has_nothing_to_save = !gang.has_task() || gang.duplicate || gang.is_starting() ||
+                                     gang.step < saved_step(gang.assignment.task);
+    if (has_nothing_to_save || gang.leaves_saving_to_another) gang.unsaved_since = job_.now;
+  }
+}
+
+// One that is due may wait a second interval for a narrow place.
+bool SavedWork::is_overdue(const Gang& gang) const {
+  return job_.now - std::max(gang.unsaved_since, gang.saved_at) >
+         2 * checkpoint_interval(gang) + policy_.regroup_time() + kOverdueSave;
+}
+
 void SavedWork::add_saving(const Gang& gang, Order& order) const {
   // One that seems about to end need not save. But steps say little of the time of a long
   // operation.
@@ -28,7 +65,8 @@ void SavedWork::add_saving(const Gang& gang, Order& order) const {
   const bool stops = gang.retiring && until_its_end > policy_.regroup_time();
   const bool is_asked = backup_.awaits(gang, job_.now);
   order.checkpoint_interval = stops ? Seconds{0} : checkpoint_interval(gang);
-  if (gang.duplicate) order.checkpoint_interval = Seconds::max();
+  if (gang.duplicate || (gang.leaves_saving_to_another && !stops))
+    order.checkpoint_interval = Seconds::max();
   if (is_asked) order.checkpoints_wanted = gang.checkpoints + 1;
   order.in_haste = is_asked || (stops && (gang.awaited_since || !gang.leaving.empty()));
   order.without_disk = gang.without_disk;

@@ -15,6 +15,14 @@ bool TaskSet::contains(std::uint64_t task) const {
   return after != runs.begin() && task < std::prev(after)->second;
 }
 
+TaskSet TaskSet::from(std::uint64_t first) const {
+  TaskSet part;
+  for (const auto& [begin, end] : runs) {
+    if (end > first) part.runs[std::max(begin, first)] = end;
+  }
+  return part;
+}
+
 TaskSet TaskSet::complement(std::uint64_t tasks) const {
   TaskSet others;
   std::uint64_t next = 0;

@@ -13,6 +13,7 @@ struct TaskSet {
   bool empty() const { return runs.empty(); }
   std::uint64_t size() const;
   bool contains(std::uint64_t task) const;
+  TaskSet from(std::uint64_t first) const;        // Without those before it.
   TaskSet complement(std::uint64_t tasks) const;  // Among the first so many.
 
   // The task must not be in the set.

@@ -96,6 +96,7 @@ void Cluster::restart(MachineNumber number) {
   Machine& machine = world_.machines[number];
   if (machine.up) return;
   machine.up = true;
+  machine.leaving = false;
   ++machine.generation;
   start(number);
 }

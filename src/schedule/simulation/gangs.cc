@@ -267,7 +267,10 @@ void Members::compute(Gang& gang, Enlistment& leader) {
     member(gang, rank)->report.headway = Headway{task, done, work};
   }
   if (gang.step < last_step_of(shape, task)) {
-    if (nature.saves && world_.now() - gang.saved_at >= leader.order.checkpoint_interval)
+    const Seconds interval = leader.order.checkpoint_interval;
+    const bool ours_to_save = gang.step >= shape.invariant_steps ||
+                              leader.assignment->saves_invariants || interval == Seconds{};
+    if (nature.saves && ours_to_save && world_.now() - gang.saved_at >= interval)
       take_checkpoint(gang, leader);
     return;
   }

@@ -41,6 +41,7 @@ void Members::report(MachineNumber machine) {
   enlistment.report.disk_crawls =
       world_.disk_crawls(machine) &&
       world_.now() - enlistment.joined_at >= hang_detection::kCrawlsAfter;
+  enlistment.report.leaving = world_.machines[machine].leaving;
   const auto since = world_.machines[machine].overruns_since;
   enlistment.report.overrun = since ? (world_.now() - std::max(*since, enlistment.joined_at)) /
                                           hang_detection::kLeastLikelyCpu

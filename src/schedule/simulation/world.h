@@ -32,6 +32,7 @@ struct Machine {
   Seconds disk_crawls_until{};            // Its gang works at a hundredth of the pace.
   Seconds roles_hung_until{};             // Its allocator's and coordinators' loops stand still.
   Seconds commits_lost_until{};           // Its transactions never land, though it keeps its lease.
+  bool leaving = false;                   // Its process has had notice.
   double slowness = 1;                    // Of its computing.
 };
 
