@@ -1,9 +1,11 @@
 """Voters whose folders are put back from copies deny nothing, and cost nothing."""
 
 import shutil
+import subprocess
 from pathlib import Path
 
 import harrow
+from harrow import command
 
 from .support import PATIENCE_SECONDS, eventually, request, run_command
 from .test_archive import VECTOR, product, status_for
@@ -44,3 +46,21 @@ def test_restored_voters_wait_for_a_recovery_that_brings_back_the_newer_work(
         assert "continues from the log" in recovery.stdout, recovery.stderr
         assert (later.result(PATIENCE_SECONDS).value == VECTOR[:, None] * VECTOR).all()
         assert status_for(cluster, revoked.token) == 401
+
+
+def test_up_says_that_restored_voters_wait_and_ends_once_they_are_recovered(tmp_path: Path) -> None:
+    folder = tmp_path / "cluster"
+    try:
+        layout = command.report("up", "--dir", folder, "--nodes", "6", "--memory", "64MiB")
+        run_command("down", "--dir", folder, "--keep-data")
+        for node in layout["nodes"]:
+            if node["voter"]:
+                ledger = Path(node["data"], "ledger")
+                shutil.copytree(ledger.rename(tmp_path / node["id"]), ledger)
+        words = [command.find_program(), "up", "--dir", str(folder)]
+        with subprocess.Popen(words, stderr=subprocess.PIPE, text=True) as up:
+            assert up.stderr and "still waiting" in up.stderr.readline()
+            run_command("recover", "--dir", folder, "--accept-the-risk")
+            assert up.wait() == 0
+    finally:
+        run_command("down", "--dir", folder, "--discard")

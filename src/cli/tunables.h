@@ -14,6 +14,8 @@ inline constexpr std::chrono::seconds kLogCheckInterval{60};
 
 // How long `up` waits for its nodes. Far beyond the usual, since the host may be busy.
 inline constexpr Seconds kStartPatience{180};
+// After this long it says why, if that may take `harrow recover`. Nodes have started by then.
+inline constexpr Seconds kSilentStart{10};
 
 // Then it waits this long at most for the host's rates, which take about a second.
 inline constexpr Seconds kSurveyPatience{10};

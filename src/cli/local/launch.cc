@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "cli/command.h"
 #include "cli/tunables.h"
 #include "node/config.h"
 
@@ -45,7 +46,7 @@ void Launch::wait_for_rates() {
   }
 }
 
-void Launch::retry(const std::string& subject, const std::function<void()>& check) const {
+void Launch::retry(const std::string& subject, const std::function<void()>& check) {
   while (true) {
     try {
       return check();
@@ -54,6 +55,14 @@ void Launch::retry(const std::string& subject, const std::function<void()>& chec
       if (Clock::now() - began_ > kStartPatience) {
         throw Unavailable("{} is not ready after {} s: {}", subject, kStartPatience.count(),
                           error.what());
+      }
+      // The command needs the nodes, which are stopped if this gives up.
+      const bool needs_operator =
+          std::string_view(error.what()).find("harrow recover") != std::string_view::npos;
+      if (needs_operator && Clock::now() - began_ > kSilentStart &&
+          !std::exchange(has_said_why_, true)) {
+        print_failure(
+            fmt::format("still waiting, for up to {} s: {}", kStartPatience.count(), error.what()));
       }
     }
     std::this_thread::sleep_for(kProcessPollPeriod);

@@ -23,7 +23,7 @@ class Launch {
   void wait_for_rates();
 
  private:
-  void retry(const std::string& subject, const std::function<void()>& check) const;
+  void retry(const std::string& subject, const std::function<void()>& check);
   void check_none_ended() const;
   std::string get(const LocalNode& node, const std::string& target);
   void check_voters();
@@ -32,6 +32,7 @@ class Launch {
   HttpClient client_;
   const Clock::time_point began_ = Clock::now();
   std::map<pid_t, LocalNode> started_;
+  bool has_said_why_ = false;
 };
 
 }  // namespace harrow
