@@ -110,6 +110,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [The archive](decisions/archive.md) | Jobs, tokens and quotas are also kept as files on other nodes, so they outlast all five voters. |
 | [Copied folders](decisions/copied-folders.md) | A file's birth time shows that a folder is a copy. Its log does not vote, unless the whole cluster was copied. |
 | [Collecting on records](decisions/collecting-on-records.md) | A file goes only if the ledger says that its job ended, was deleted or was abandoned. That replaced four guards. |
+| [A change of plan](decisions/replanning.md) | The upload is the job. A job that needs another plan waits in the queue of submissions, and one transaction replaces its plan. |
 | [Racks](decisions/racks.md) | Voters, copies and shards each survive two losses, so one rule puts at most two in a rack. |
 | **[Exactly-once commits](decisions/exactly-once.md)** | Each range's sum has a key of its own, which one coordinator writes under four conditions. |
 | **[Scheduling](decisions/scheduling.md)** | One allocator lends nodes through the ledger, least work first, and each job has a coordinator. |

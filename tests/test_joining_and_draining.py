@@ -82,7 +82,7 @@ def test_once_other_hosts_have_joined_the_first_can_be_lost_with_all_its_nodes()
 
         for number, name in enumerate(["a1", "a2", "a3", "b1", "b2", "b3"], start=1):
             join(cluster, name, host=name[0], number=number)
-        eventually(lambda: hosts_of_files(cluster, running) == [set("nab")] * 2)
+        eventually(lambda: hosts_of_files(cluster, running) == [set("nab")] * 3)
         eventually(lambda: set("nab") in hosts_of_files(cluster, done))
 
         def voters_by_host() -> list[int]:

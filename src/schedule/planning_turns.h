@@ -54,4 +54,14 @@ struct AskForPlanners {
   std::vector<Ticket> tickets;
 };
 
+// From the coordinator of a job that needs a plan to its own node, which then holds a ticket for
+// the job as for any submission. Hanging up withdraws that. It is answered once the need has ended.
+struct AskForPlan {
+  static constexpr char kName[] = "ask-for-plan";
+  using Reply = JobId;
+
+  JobId job;
+  std::string owner;
+};
+
 }  // namespace harrow::schedule

@@ -17,7 +17,7 @@ NODES = [f"n{number}" for number in range(7)]
 RESULT = {"sha256": "abc", "exp2": 0, "inexact": False, "error_estimate": 1e-13}
 RESULT |= {"assurance": "measured", "stats": {"runs": 2}}
 ALARM = RESULT | {"inexact": True, "error_estimate": 1e-6}
-THREE_COPIES = {"network": NODES[:3], "plan": NODES[:3]}
+THREE_COPIES = {"upload": NODES[:3], "network": NODES[:3], "plan": NODES[:3]}
 
 
 def gang(epoch: int, step: int, checkpoint: int, resumed_at: int | None = None) -> dict:

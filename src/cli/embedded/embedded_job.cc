@@ -32,32 +32,15 @@ SumDisks disk_of(const ScratchVolume& scratch, Bytes free) {
           .remedy = "choose a larger disk with TMPDIR or --out"};
 }
 
-void end_job(JobStatus& job, const EmbeddedResult& result) {
+void add_result(JobStatus& job, const EmbeddedResult& result) {
+  job.record.shape.runs += result.runs;
+  job.progress.costs.add({.flops = result.stats.flops, .computing = result.stats.computing});
   job.result = {.shape = result.summary.shape,
                 .exp2 = result.summary.exp2,
                 .accuracy = result.accuracy,
                 .element = result.summary.element,
                 .environments = result.summary.environments.size()};
   job.ended_at = wall_now();
-}
-
-JobStatus run_prepared(const PreparedJob& prepared, const ClusterProfile& profile,
-                       const Path& leaves, const Path& mantissa, Supervisor& supervisor) {
-  JobStatus job{.record = {.accepted_at = wall_now()}};
-  job.progress.started_at = job.record.accepted_at;
-  job.record.shape.runs = 0;
-  const auto run = [&](const Plan& plan, const Path& leaf_file) {
-    EmbeddedResult result = run_embedded(plan, profile, leaf_file, mantissa, &supervisor);
-    job.record.shape.runs += result.runs;
-    job.progress.costs.add({.flops = result.stats.flops, .computing = result.stats.computing});
-    return result;
-  };
-  EmbeddedResult result = run(prepared.plan, leaves);
-  if (prepared.fallback && result.accuracy.any_inexactness() != Inexactness::kNone) {
-    result = run(*prepared.fallback, fallback_leaves(leaves));
-  }
-  end_job(job, result);
-  return job;
 }
 
 // None if it is not one, or the user has asked for something that only a plan has.
@@ -75,9 +58,8 @@ std::optional<JobStatus> run_lone_product(const Network& network, const LeafFile
   const std::optional<EmbeddedResult> result =
       multiply_directly(network, leaves, submission.accuracy, mantissa_in(scratch), supervisor);
   if (!result) return std::nullopt;
-  job.record.shape.runs = result->runs;
-  job.progress.costs.add({.flops = result->stats.flops, .computing = result->stats.computing});
-  end_job(job, *result);
+  job.record.shape.runs = 0;
+  add_result(job, *result);
   return job;
 }
 
@@ -98,7 +80,7 @@ JobStatus EmbeddedJob::run(const Unpack& unpack, const ScratchVolume& scratch,
   const SearchResources resources{search.threads, search.memory.value_or(memory.engine / 2)};
 
   const SpareThreads spare(std::clamp<Bytes>(memory.engine / kMemoryPerSpareThread, 1, threads));
-  const LeafFile leaves = LeafFile::fresh(scratch.path() / "leaves");
+  LeafFile leaves = LeafFile::fresh(scratch.path() / "leaves");
   Network given = unpack(leaves, {.value_bytes = scratch.free_bytes()});
   if (auto product = run_lone_product(given, leaves, submission, scratch, supervisor)) {
     return std::move(*product);
@@ -107,26 +89,43 @@ JobStatus EmbeddedJob::run(const Unpack& unpack, const ScratchVolume& scratch,
   // Environments are excepted: their snapshots would take the memory that the threads need.
   ClusterProfile planned_for = profile;
   if (!submission.plan.environments) planned_for.threads = 1;
-  const Bytes free = scratch.free_bytes();
-  Planning planning = planning_for(planned_for, resources, ClusterDisks(free), find_plan);
-  planning.sum_disks = disk_of(scratch, free);
-  planning.room_for_leaves = room_for_leaves_in(scratch);
-  planning.stop = stop;
-  planning.recall_rough = recall_rough;
-  if (!recall_rough)
-    planning.recall_rough = [&](const auto&... all) { return rough_plan(all..., stop); };
-  planning.least_flops_to_time = kLeastFlopsToTime;
-  const auto began = Clock::now();
-  PreparedJob prepared = prepare_job(std::move(given), leaves, submission, planning);
-  if (planned_for.threads < profile.threads && !is_small(prepared.plan)) {
-    share_among_threads(prepared.plan, profile);
-    if (prepared.fallback) share_among_threads(*prepared.fallback, profile);
+  JobStatus job;
+  job.record.shape.runs = 0;
+  const auto prepare = [&](Network network, const LeafFile& leaf_file, const Submission& asked) {
+    const Bytes free = scratch.free_bytes();
+    Planning planning = planning_for(planned_for, resources, ClusterDisks(free), find_plan);
+    planning.sum_disks = disk_of(scratch, free);
+    planning.room_for_leaves = room_for_leaves_in(scratch);
+    planning.stop = stop;
+    planning.recall_rough = recall_rough;
+    if (!recall_rough)
+      planning.recall_rough = [&](const auto&... all) { return rough_plan(all..., stop); };
+    planning.least_flops_to_time = kLeastFlopsToTime;
+    const auto began = Clock::now();
+    PreparedJob prepared = prepare_job(std::move(network), leaf_file, asked, planning);
+    if (planned_for.threads < profile.threads && !is_small(prepared.plan)) {
+      share_among_threads(prepared.plan, profile);
+    }
+    job.record.planning_time += Clock::now() - began;
+    if (memory.scratch == 0) release_free_memory();
+    return prepared;
+  };
+  PreparedJob prepared = prepare(std::move(given), leaves, submission);
+  job.progress.started_at = job.record.accepted_at = wall_now();
+  while (true) {
+    const EmbeddedResult result =
+        run_embedded(prepared.plan, profile, leaves.path, mantissa_in(scratch), &supervisor);
+    add_result(job, result);
+    if (!prepared.if_in_doubt || result.accuracy.any_inexactness() == Inexactness::kNone) break;
+    Submission again = submission;
+    again.constraints = *std::exchange(prepared, {}).if_in_doubt;
+    leaves = LeafFile::fresh(leaves.path.concat("+"));
+    try {
+      prepared = prepare(unpack(leaves, {.value_bytes = scratch.free_bytes()}), leaves, again);
+    } catch (const Refused&) {
+      break;  // The doubt stands.
+    }
   }
-  const Seconds planning_time = Clock::now() - began;
-  if (memory.scratch == 0) release_free_memory();
-
-  JobStatus job = run_prepared(prepared, profile, leaves.path, mantissa_in(scratch), supervisor);
-  job.record.planning_time = planning_time;
   return job;
 }
 

@@ -30,6 +30,7 @@ struct EmbeddedMemory {
 using FindPlan = std::function<Plan(const Network&, const ClusterProfile&, const PlanOptions&)>;
 
 struct EmbeddedJob {
+  // It is called again if the job needs another plan.
   using Unpack = std::function<Network(const LeafFile&, const NetworkLimits&)>;
 
   // Leaves the result's bytes in mantissa_in(scratch), and describes the job as a cluster would.

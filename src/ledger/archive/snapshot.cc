@@ -50,7 +50,7 @@ Claims claims_in(const Snapshot& snapshot) {
   return record_at<Claims>(snapshot, kCalls + snapshot.subject).value_or(Claims{});
 }
 
-// Of an unfinished job's leaves and plans. They are named by its other entries.
+// Of an unfinished job's submission, leaves and plans. They are named by its other entries.
 std::vector<std::string> input_keys_of(const Snapshot& snapshot) {
   const auto name = name_in(snapshot.subject, kJobKind);
   if (!name || snapshot.stage != kCreated) return {};
@@ -60,6 +60,9 @@ std::vector<std::string> input_keys_of(const Snapshot& snapshot) {
     plans.push_back(second->plan);
   }
   std::vector<std::string> keys;
+  if (record_at<JobRecord>(snapshot, job_keys::record(job)).value_or(JobRecord{}).submission) {
+    keys.push_back(job_keys::submission_blob(job));
+  }
   for (const Digest& plan : plans) {
     keys.insert(keys.end(), {job_keys::leaves_blob(job, plan), job_keys::plan_blob(job, plan)});
   }

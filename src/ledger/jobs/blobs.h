@@ -1,5 +1,5 @@
-// Who holds each blob that a job still needs: its leaf file, plan and large sums until it ends,
-// and then its result alone. All throw Unavailable.
+// Who holds each blob that a job still needs: its submission, leaves, plans and large sums until it
+// ends, and then its result alone. All throw Unavailable.
 #pragma once
 
 #include "ledger/jobs/records.h"

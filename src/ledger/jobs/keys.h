@@ -160,7 +160,11 @@ inline std::string work_blobs(const JobId& job) {
   return fmt::format("{}{}/work/", kBlobs, job);
 }
 
-// A job may have two plans, each with its own leaves.
+inline std::string submission_blob(const JobId& job) {
+  return work_blobs(job) + "submission";
+}
+
+// A job may have several plans, each with its own leaves.
 inline std::string leaves_blob(const JobId& job, const Digest& plan) {
   return work_blobs(job) + "leaves-" + plan.hex();
 }

@@ -56,6 +56,9 @@ void add_work(const NewJob& job, Transaction& transaction) {
     transaction.puts.push_back({job_keys::plan_blob(id, plan.digest), encode(plan)});
   };
   put_blobs(job.leaves, job.plan);
+  if (job.record.submission) {
+    transaction.puts.push_back({job_keys::submission_blob(id), encode(job.submission)});
+  }
   if (const auto& second = job.fallback) {
     put_blobs(second->leaves, second->plan);
     transaction.puts.push_back(
@@ -198,18 +201,6 @@ bool delete_job(Ledger& ledger, const JobId& job) {
   if (key) deletion.puts.push_back({job_keys::freeing_of(key->key), ""});
   ledger.commit_or_throw(deletion);
   return true;
-}
-
-Transaction falling_back(const Fallback& fallback) {
-  const JobId& job = fallback.record.id;
-  QueueEntry entry = queue_entry_of(fallback.record);
-  entry.demand.started = true;
-  return {.puts = {{job_keys::record(job), encode(fallback.record)},
-                   {job_keys::queue(job), encode(entry)},
-                   {job_keys::plan_hash(job), fallback.plan.hex()}},
-          .deletes = {job_keys::fallback(job), job_keys::done_tasks(job), job_keys::gangs(job)},
-          .prefix_deletes = {job_keys::sums(job), job_keys::sum_blobs(job),
-                             job_keys::checkpoints(job)}};
 }
 
 Transaction ending(const JobId& job, const JobEnd& end) {

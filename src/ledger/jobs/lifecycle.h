@@ -39,12 +39,13 @@ struct NewJob {
   JobRecord record;
   BlobRecord leaves;  // As in StoredPlan.
   BlobRecord plan;
-  std::optional<StoredPlan> fallback;
-  std::string idempotency_key;  // Empty for none. Each owner has keys of their own.
+  BlobRecord submission;               // If its record has one.
+  std::optional<StoredPlan> fallback;  // Only if it has none.
+  std::string idempotency_key;         // Empty for none. Each owner has keys of their own.
   Fingerprints fingerprints;
   // Empty for none. Shared by the attempts of one call of a client, and never used again.
   std::string call;
-  Bytes storage = 0;  // Of one copy of its leaves, its plans and its result: see users/storage.h.
+  Bytes storage = 0;  // Of one copy of each of its files, and its result: see users/storage.h.
   std::optional<JobFinish> finish;  // If it is done already. It then has no files.
 };
 
@@ -80,11 +81,6 @@ void cancel_job(Ledger& ledger, const JobId& job);
 
 // Forgets a job, its result and its key. False, with nothing changed, unless it has ended.
 bool delete_job(Ledger& ledger, const JobId& job);
-
-// Gives a job its second plan, and drops the sums and checkpoints of the first. It has no
-// conditions, and leaves the job's progress to the caller. No coordinator of the first plan can
-// write after this.
-Transaction falling_back(const Fallback& fallback);
 
 // Ends a job that has not ended, and drops all that only served to run it. No coordinator can
 // write after this.

@@ -14,6 +14,7 @@
 #include "base/units.h"
 #include "ledger/nodes/membership.h"
 #include "plan/checks.h"
+#include "plan/constraints.h"
 
 namespace harrow {
 
@@ -104,7 +105,30 @@ struct JobShape {
   bool operator==(const JobShape&) const = default;
 };
 
-// Written at acceptance, and changed only by a Fallback.
+// The job itself is its upload, which is kept as a blob, byte for byte with its options. Every plan
+// is made from that. This is what a planner needs beside it.
+struct StoredSubmission {
+  Checksum checksum = 0;  // Of the upload as it arrived.
+  bool by_administrator = false;
+  std::uint32_t plans = 1;      // That the job has had, with the present one.
+  PlanConstraints constraints;  // Of the present plan.
+  // Those of the next, if this one leaves the accuracy in doubt. Without them its result is final.
+  std::optional<PlanConstraints> if_in_doubt;
+
+  bool operator==(const StoredSubmission&) const = default;
+};
+
+// A job's request for another plan: see replanning.h.
+struct PlanNeed {
+  enum class Cause { kDoubt };  // All runs were made, and the result would be inexact.
+
+  Cause cause = Cause::kDoubt;
+  PlanConstraints constraints;  // All of them, also those that the present plan has.
+
+  bool operator==(const PlanNeed&) const = default;
+};
+
+// Written at acceptance, and changed only with the job's plan.
 struct JobRecord {
   static constexpr std::size_t kFirstFields = 11;
 
@@ -123,20 +147,25 @@ struct JobRecord {
   // Ids give the order only of jobs with the same origin. A restore into a cluster that has jobs
   // already sets it, to the time of its backup in milliseconds.
   std::uint64_t origin = 0;
+  // None for an instant job, and for one that was accepted before the cluster had format 9.
+  std::optional<StoredSubmission> submission;
 };
 
-// What a job goes on with if its first plan leaves the accuracy in doubt: see prepare_job().
+// What a job that has no StoredSubmission goes on with, if its first plan leaves a doubt.
 struct Fallback {
   JobRecord record;  // Differs only in what it says of the plan.
   Digest plan;
 };
 
-// What a job had done when it fell back. Its progress and its totals go on from there.
+// What a job has done under its earlier plans. Its progress and its totals go on from there.
 struct FirstAttempt {
+  static constexpr std::size_t kFirstFields = 4;
+
   std::uint32_t runs = 0;
   std::uint64_t tasks = 0;
   std::uint64_t slices = 0;
   std::uint64_t steps = 0;
+  double fraction = 0;
 
   bool operator==(const FirstAttempt&) const = default;
 };
@@ -171,8 +200,10 @@ struct Breaks {
   bool operator==(const Breaks&) const = default;
 };
 
-// The high-water marks. Only the job's coordinator writes them.
+// The high-water marks. Only the job's coordinator writes them, and the end of a `need`.
 struct Progress {
+  static constexpr std::size_t kFirstFields = 20;
+
   Epoch epoch;                 // Of that coordinator.
   std::uint64_t sequence = 0;  // Of this write, among that coordinator's.
   std::uint64_t slices_done = 0;
@@ -194,6 +225,7 @@ struct Progress {
   Epoch newest_gang;              // Those up to it that are not listed have ended.
   // The checkpoints that gangs are restoring, each by the gang that took it and its number.
   std::set<std::pair<Epoch, std::uint64_t>> being_read;
+  std::optional<PlanNeed> need;  // While there is one, `trouble` says why it is not yet met.
 
   bool operator==(const Progress&) const = default;
 };

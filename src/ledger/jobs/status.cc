@@ -5,6 +5,7 @@
 #include "ledger/archive/keys.h"
 #include "ledger/durable_ledger.h"
 #include "ledger/jobs/keys.h"
+#include "ledger/jobs/replanning.h"
 
 namespace harrow {
 namespace {
@@ -56,7 +57,11 @@ void describe_unfinished(JobStatus& status, Parts parts) {
   }
 
   const bool started = status.progress.started_at.has_value();
-  if (loan.nodes.empty() && !loan.reason.empty() && !status.gangs.empty()) {
+  if (status.progress.need) {
+    status.state = JobState::kPaused;
+    status.reason = describe_need(status.record, status.progress);
+    if (loan.paused) status.reason += "; " + loan.reason;
+  } else if (loan.nodes.empty() && !loan.reason.empty() && !status.gangs.empty()) {
     status.state = JobState::kRunning;
     status.reason = "it is saving its work, and will then be paused: " + loan.reason;
   } else if (loan.nodes.empty() && !loan.reason.empty()) {

@@ -7,6 +7,7 @@
 #include "base/confinement.h"
 #include "base/counters.h"
 #include "base/file_chunks.h"
+#include "base/version.h"
 #include "ledger/durable_ledger.h"
 #include "ledger/jobs/keys.h"
 #include "ledger/nodes/census.h"
@@ -14,17 +15,17 @@
 #include "ledger/users/ledger_share.h"
 #include "ledger/users/quotas.h"
 #include "ledger/voters/space_keeper.h"
-#include "network/leaf_file.h"
 #include "node/accept/instant_job.h"
-#include "node/accept/prepare_job.h"
+#include "node/accept/new_files.h"
 #include "node/accept/quarantine.h"
 #include "node/tunables.h"
 #include "plan/memory_bound.h"
-#include "schedule/member/job_files.h"
-#include "schedule/peers.h"
 
 namespace harrow {
 namespace {
+
+// An older node would keep no submission in the archive, and let no job wait for a plan.
+constexpr std::uint32_t kFormatOfStoredSubmissions = 9;
 
 // The job that had an upload's key was deleted before the two could be compared.
 struct KeyFreed : std::exception {};
@@ -112,12 +113,37 @@ Acceptance::Acceptance(const NodeConfig& config, const NodeParts& parts)
     : config_(config), parts_(parts), marks_(parts.ledger), planner_(config, parts) {}
 
 JobId Acceptance::accept(const Upload& upload, ReadAhead& ledger, std::stop_token stop) {
+  if (upload.may_be_instant) ledger.fetch(keys_for_instant(upload, config_.id));
+  const auto accept_once = [&](const Upload& rest, const Submission& submission) {
+    if (upload.may_be_instant && admits_instant(ledger, upload.caller, config_.id)) {
+      if (auto job = contract_instantly(config_, parts_, rest, submission, stop)) {
+        return commit_instant(std::move(*job), rest, submission, ledger, stop);
+      }
+    }
+    if (upload.turn.planner.value.empty()) throw Unsuited(Unsuited::Reason::kNotInstant);
+    ledger.forget();
+    return find_or_create(rest, submission, stop);
+  };
+  std::optional<JobId> accepted;
+  with_submission(upload, ledger, stop, [&](const Upload& rest, const Submission& submission) {
+    while (!accepted) {
+      try {
+        accepted = accept_once(rest, submission);
+      } catch (const KeyFreed&) {
+        ledger.forget();
+      }
+    }
+  });
+  return accepted.value();
+}
+
+void Acceptance::with_submission(const Upload& upload, Ledger& ledger, std::stop_token stop,
+                                 const Work& work) {
   // A large upload takes minutes to check.
   {
     const FilesStoppedBy stopper(stop);
     check_as_it_was_sent(upload);
   }
-  if (upload.may_be_instant) ledger.fetch(keys_for_instant(upload, config_.id));
   const Quarantine quarantine(ledger, config_.id, upload);
   const Bytes cap = config_.memory_cap, whole = upload.body->size();
   std::string options;
@@ -138,20 +164,7 @@ JobId Acceptance::accept(const Upload& upload, ReadAhead& ledger, std::stop_toke
     const Submission submission = read_submission(upload, options);
     Upload rest = upload;
     if (upload.body->size() < whole) rest.options = options;
-    while (true) {
-      try {
-        if (upload.may_be_instant && admits_instant(ledger, upload.caller, config_.id)) {
-          if (auto job = contract_instantly(config_, parts_, rest, submission, stop)) {
-            return commit_instant(std::move(*job), rest, submission, ledger, stop);
-          }
-        }
-        if (upload.turn.planner.value.empty()) throw Unsuited(Unsuited::Reason::kNotInstant);
-        ledger.forget();
-        return find_or_create(rest, submission, stop);
-      } catch (const KeyFreed&) {
-        ledger.forget();
-      }
-    }
+    work(rest, submission);
   } catch (const Unsuited&) {
     restore();
     throw;
@@ -201,13 +214,42 @@ JobId Acceptance::find_or_create(const Upload& upload, const Submission& submiss
   if (!upload.caller.administrator) require_share_for_job(parts_.ledger, submission.owner);
   const TemporaryFolder folder(parts_.disk.scratch_path().parent_path());
   PlannedJob planned = planner_.prepare(upload, submission, folder.path(), stop);
+  const auto fallback = provide_for_doubt(planned, upload, submission, stop);
   if (!upload.caller.administrator) {  // To spare the disks. Again the commit decides.
     const auto earlier = require_storage_for_job(parts_.ledger, planned.job, planned.capacity);
     if (earlier) return repeat(*earlier, upload, submission, stop);
   }
   const JobId id = planned.job.record.id;
-  const JobId accepted = store_and_commit(std::move(planned), upload.caller, folder.path(), stop);
+  const JobId accepted = store_and_commit(std::move(planned), fallback, upload, stop);
   return accepted == id ? id : repeat(accepted, upload, submission, stop);
+}
+
+// The job keeps its submission, to be planned again. During the upgrade from format 8 it cannot,
+// so the plan that it may need is made at once, and returned.
+std::optional<PlannedJob> Acceptance::provide_for_doubt(PlannedJob& planned, const Upload& upload,
+                                                        Submission submission,
+                                                        std::stop_token stop) {
+  NewJob& job = planned.job;
+  if (active_format() >= kFormatOfStoredSubmissions) {
+    job.record.submission = {.checksum = upload.checksum,
+                             .by_administrator = upload.caller.administrator,
+                             .if_in_doubt = planned.if_in_doubt};
+    job.storage += upload.options.size() + upload.body->size();
+    return std::nullopt;
+  }
+  if (!planned.if_in_doubt) return std::nullopt;
+  submission.constraints = *planned.if_in_doubt;
+  const Path folder = planned.folder / "fallback";
+  std::filesystem::create_directory(folder);
+  try {
+    PlannedJob second = planner_.prepare(upload, submission, folder, std::move(stop));
+    second.job.record.id = job.record.id;
+    job.fallback = {.record = second.job.record};
+    job.storage += second.storage_of_plan;
+    return second;
+  } catch (const Refused&) {
+    return std::nullopt;
+  }
 }
 
 // Every way of answering with an earlier job leads through here.
@@ -238,48 +280,21 @@ JobId Acceptance::repeat(const JobId& earlier, const Upload& upload, const Submi
   return earlier;
 }
 
-JobId Acceptance::store_and_commit(PlannedJob planned, const Caller& caller, const Path& folder,
-                                   std::stop_token stop) {
+JobId Acceptance::store_and_commit(PlannedJob planned, const std::optional<PlannedJob>& fallback,
+                                   const Upload& upload, std::stop_token stop) {
   NewJob& job = planned.job;
   const JobId id = job.record.id;
-  schedule::JobFiles files(parts_, id, {}, stop);
-  const std::vector<Peer> live = files.sample_staying_peers();
-
+  NewFiles files(parts_, id, std::move(stop));
   const AcceptanceMark mark(marks_, id, parts_.self());
-  const auto store = [&](const LeafFile& leaf_file, BlobRecord& leaves, const Path& plan_file,
-                         BlobRecord& plan) {
-    const auto check_leaves = [&](const File& file) {
-      LeafReader({file.path(), leaf_file.identity}).read_through();
-    };
-    const auto check_plan = [&](const File& file) {
-      if (digest_of(file) != plan.digest) throw Corrupt("this node's disk has damaged the plan");
-    };
-    leaves = record_of(files.put(leaf_file.path, live, check_leaves));
-    plan = record_of(files.put(plan_file, live, check_plan));
-  };
-  store({folder / kLeafFile, planned.leaf_identity}, job.leaves, folder / kPlanFile, job.plan);
-  if (job.fallback) {
-    store({fallback_leaves(folder / kLeafFile), planned.fallback_leaf_identity},
-          job.fallback->leaves, folder / kFallbackPlanFile, job.fallback->plan);
-  }
-  std::vector<BlobRecord*> blobs{&job.leaves, &job.plan};
-  if (job.fallback) blobs.insert(blobs.end(), {&job.fallback->leaves, &job.fallback->plan});
-  const auto all_holders = [&] {
-    std::set<NodeId> holders;
-    for (const BlobRecord* blob : blobs) holders.insert(blob->holders.begin(), blob->holders.end());
-    return holders;
-  };
-  std::optional<Condition> holders_stay = while_none_is_drained(parts_.ledger, all_holders());
-  if (!holders_stay) {
-    for (BlobRecord* blob : blobs) *blob = record_of(files.leave_drained(stored_blob(id, *blob)));
-    holders_stay = while_none_is_drained(parts_.ledger, all_holders());
-  }
-  if (!holders_stay) throw Unavailable("a node was drained while it took the job's files");
+  files.put_plan(planned, job.leaves, job.plan);
+  if (fallback) files.put_plan(*fallback, job.fallback->leaves, job.fallback->plan);
+  if (job.record.submission) files.put_submission(upload, planned.folder, job.submission);
+  const Condition holders_stay = files.holders_stay();
   job.record.accepted_at = wall_now();
   if (job.fallback) job.fallback->record.accepted_at = job.record.accepted_at;
   const JobId accepted = create_for(
-      caller, parts_.ledger, planned,
-      {.conditions = {mark.stands(), *holders_stay}, .deletes = {job_keys::unaccepted(id)}});
+      upload.caller, parts_.ledger, planned,
+      {.conditions = {mark.stands(), holders_stay}, .deletes = {job_keys::unaccepted(id)}});
   if (accepted == id) {
     counters.jobs_accepted += 1;
     spdlog::info("job {}: accepted from {}, planned in {:.2f} s: {} slices, gangs of {} to {}", id,

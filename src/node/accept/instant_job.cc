@@ -41,7 +41,7 @@ Plan plan_briefly(const Network& network, const PlanRequest& request, const Clus
 }
 
 void require_instant(const PreparedJob& job) {
-  if (job.fallback) throw Refused("it may need a second plan");
+  if (job.if_in_doubt) throw Refused("it may need a second plan");
   if (result_file_size(job.plan) > schedule::kInlineBytes) {
     throw Refused("its result is too large for the ledger");
   }

@@ -15,8 +15,8 @@ bool can_narrow(const Plan& plan) {
          plan.program.environments.empty() && plan.program.sector_phases.empty();
 }
 
-// A fallback has its own copy of the leaves, and the narrow runs' sums stay while it runs.
-bool has_room_for_fallback(const Plan& plan, Bytes leaves, const Planning& planning) {
+// A second plan has its own copy of the leaves, and the narrow runs' sums stay while it runs.
+bool has_room_for_second_plan(const Plan& plan, Bytes leaves, const Planning& planning) {
   const std::uint32_t runs = plan.checks.runs.size() + kNarrowRuns;
   return leaves * kLeastTrafficPerLeafByte <= plan.prediction.bytes_sent &&
          2 * leaves <= planning.room_for_leaves(plan.gang_size) &&
@@ -46,9 +46,9 @@ bool is_mostly_phases(const Program& program) {
 }  // namespace
 
 void narrow_if_faster(PreparedJob& job, const Path& leaf_file, const Planning& planning) {
-  if (!planning.spans_hosts || job.fallback || !can_narrow(job.plan) ||
+  if (!planning.spans_hosts || job.if_in_doubt || !can_narrow(job.plan) ||
       !is_mostly_phases(job.plan.program) ||
-      !has_room_for_fallback(job.plan, File::open(leaf_file).size(), planning)) {
+      !has_room_for_second_plan(job.plan, File::open(leaf_file).size(), planning)) {
     return;
   }
   const ClusterProfile profile = planning.profile_for(job.plan.gang_size);
@@ -56,8 +56,7 @@ void narrow_if_faster(PreparedJob& job, const Path& leaf_file, const Planning& p
   retime(job.plan, with_narrow_links(profile));
   if (kLeastGainOfNarrowing * job.plan.prediction.time > whole) return retime(job.plan, profile);
 
-  duplicate_file(leaf_file, fallback_leaves(leaf_file));
-  retime(job.fallback.emplace(job.plan), profile);
+  job.if_in_doubt = {.exact = true};
   job.plan.checks.narrow = true;
   job.plan.checks.runs.resize(kNarrowRuns);
 }

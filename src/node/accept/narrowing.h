@@ -6,8 +6,8 @@
 
 namespace harrow {
 
-// Where the links between hosts bound the job, makes its plan narrow, and keeps the plan in whole
-// doubles as its fallback. Otherwise changes nothing.
+// Where the links between hosts bound the job, makes its plan narrow, and asks for one in whole
+// doubles in case of doubt. Otherwise changes nothing.
 void narrow_if_faster(PreparedJob& job, const Path& leaf_file, const Planning& planning);
 
 }  // namespace harrow

@@ -15,6 +15,8 @@ constexpr char kEnvelopeHeader[] = "harrow-envelope";
 
 // All of an Upload but its body.
 struct Envelope {
+  static constexpr std::size_t kFirstFields = 8;
+
   Checksum checksum = 0;
   Caller caller;
   std::string idempotency_key;
@@ -23,6 +25,7 @@ struct Envelope {
   WallTime arrived_at{};
   schedule::PlanningTurn turn;
   bool may_be_instant = false;
+  std::optional<JobId> job;
 };
 
 Upload upload_in(const HttpRequest& request) {
@@ -35,7 +38,7 @@ Upload upload_in(const HttpRequest& request) {
     throw Corrupt("a submission's envelope arrived damaged");
   }
   const auto envelope = decode<Envelope>(bytes);
-  if (envelope.checksum != request.upload_checksum) {
+  if (!envelope.job && envelope.checksum != request.upload_checksum) {
     throw Corrupt("the upload was damaged on its way to the node that was to plan it");
   }
   return {.body = request.upload,
@@ -46,7 +49,8 @@ Upload upload_in(const HttpRequest& request) {
           .sha256 = envelope.sha256,
           .arrived_at = envelope.arrived_at,
           .turn = envelope.turn,
-          .may_be_instant = envelope.may_be_instant};
+          .may_be_instant = envelope.may_be_instant,
+          .job = envelope.job};
 }
 
 }  // namespace
@@ -80,16 +84,17 @@ void PlannerService::stop() {
 }
 
 HttpCall PlannerService::call_for(const Upload& upload) {
-  const Envelope envelope{upload.checksum, upload.caller,        upload.idempotency_key,
-                          upload.call,     upload.sha256,        upload.arrived_at,
-                          upload.turn,     upload.may_be_instant};
-  return {
+  const Envelope envelope{upload.checksum, upload.caller,         upload.idempotency_key,
+                          upload.call,     upload.sha256,         upload.arrived_at,
+                          upload.turn,     upload.may_be_instant, upload.job};
+  HttpCall call{
       .to = Address::parse(upload.turn.address),
       .method = "POST",
       .target = fmt::format("/cluster/nodes/{}/submissions", url_escape(upload.turn.planner.value)),
       .headers = {{kEnvelopeHeader, boost::algorithm::hex(encode(envelope))}},
-      .source = BodySource::from_file(upload.body->path()),
       .timeout = store::kLongestTransfer};
+  if (!upload.job) call.source = BodySource::from_file(upload.body->path());
+  return call;
 }
 
 void PlannerService::plan(const Upload& upload, std::stop_token abandoned, const HttpReply& reply) {

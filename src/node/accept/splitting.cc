@@ -52,8 +52,11 @@ Network with_diagonals_joined(Network network, const LeafFile& leaf_file,
 
 // A split that rounds makes the error a few times larger, and its estimate about ten times. So it
 // is not for those who ask for more than the usual care.
-SplitRules split_rules(const AccuracyGoal& goal) {
-  if (goal.verify == true || goal.tolerance < AccuracyGoal().tolerance) return {};
+SplitRules split_rules(const Submission& submission) {
+  const AccuracyGoal& goal = submission.accuracy;
+  if (submission.constraints.exact || goal.verify == true ||
+      goal.tolerance < AccuracyGoal().tolerance)
+    return {};
   return {kMostSplitChange, goal.verify == false ? 0 : kShiftedPairs};
 }
 

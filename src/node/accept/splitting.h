@@ -17,7 +17,7 @@ Network with_diagonals_joined(Network network, const LeafFile& leaf_file,
 
 // How much a split may round, given the accuracy that was asked for. A checked job also gets the
 // shifted copies that measure that rounding (network/shifted_halves.h).
-SplitRules split_rules(const AccuracyGoal& goal);
+SplitRules split_rules(const Submission& submission);
 
 // Writes the values to `split_file`. None unless it can be planned in `memory`, and seems cheaper.
 std::optional<SplitNetwork> split_if_cheaper(const Network& network, const LeafFile& leaf_file,

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "plan/constraints.h"
 #include "plan/plan.h"
 
 namespace harrow {
@@ -50,6 +51,7 @@ struct Submission {
   // says so, or to time the network as given.
   bool whole_tensors = false;
   PlanRequest plan;
+  PlanConstraints constraints;  // No user gives these.
 };
 
 // These throw Refused, naming the option at fault.

@@ -25,6 +25,8 @@ struct Upload {
       schedule::PlanningTurn();  // Without a planner, it is only tried as an instant job.
   bool may_be_instant = false;
   std::string_view options;  // Their line, once it has been cut from `body`.
+  std::optional<JobId>
+      job;  // In place of a body: the job whose stored submission is to be planned.
 };
 
 // Throws Corrupt if this node's disk has damaged it. `taken` has been cut from the front of its

@@ -300,6 +300,10 @@ void ClientApi::submit(const HttpRequest& request, const Reply& reply) {
 
 HttpResponse ClientApi::accept(const Upload& upload, std::stop_token stop) {
   require_ledger();
+  if (upload.job) {
+    acceptance_.plan_again(upload, stop);
+    return {.content_type = kBinaryType, .body = encode(*upload.job)};
+  }
   ReadAhead ledger(parts_.ledger);
   const JobId id = acceptance_.accept(upload, ledger, stop);
   const archive::Subject subject = archive::subject_of(id);

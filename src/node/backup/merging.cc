@@ -54,7 +54,9 @@ Worth worth_of(const Item& item) {
     if (end->result) return {kResult};
     return {end->state == JobState::kCancelled ? kCancellation : kFailure};
   }
-  return {kInputs, !item.snapshot.entries.contains(job_keys::fallback(*job))};
+  const auto record = record_at<JobRecord>(item.snapshot, job_keys::record(*job));
+  if (record && record->submission) return {kInputs, record->submission->plans};
+  return {kInputs, item.snapshot.entries.contains(job_keys::fallback(*job)) ? 1u : 2u};
 }
 
 void adapt(Snapshot& saved, std::uint64_t origin) {

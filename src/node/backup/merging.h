@@ -18,7 +18,7 @@ struct Worth {
   enum class Kind { kNothing, kInputs, kFailure, kCancellation, kResult, kDeletion };
 
   Kind kind = Kind::kNothing;
-  bool has_last_plan = false;
+  std::uint32_t plans = 0;  // That it has had.
   std::uint64_t sums = 0;
   double checkpoint_steps = 0;
 

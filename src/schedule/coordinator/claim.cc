@@ -9,7 +9,7 @@ namespace harrow::schedule {
 namespace {
 
 // The order of the reads.
-enum Part { kEpoch, kPlanHash, kQueue, kProgress, kDone, kGangs, kFallback };
+enum Part { kEpoch, kPlanHash, kQueue, kProgress, kDone, kGangs, kFallback, kRecord };
 
 // Names the epoch that it replaces, so that it cannot land late and depose our own next claim.
 Transaction claiming(const JobId& job, const Condition& duty, LeaseId lease, Revision last_epoch) {
@@ -19,7 +19,7 @@ Transaction claiming(const JobId& job, const Condition& duty, LeaseId lease, Rev
       .puts = {{job_keys::epoch(job), ""}, {job_keys::coordinated(job), "", lease}},
       .reads = {job_keys::epoch(job), job_keys::plan_hash(job), job_keys::queue(job),
                 job_keys::progress(job), job_keys::done_tasks(job), job_keys::gangs(job),
-                job_keys::fallback(job)},
+                job_keys::fallback(job), job_keys::record(job)},
   };
 }
 
@@ -42,6 +42,9 @@ std::optional<Claim> claim_job(Ledger& ledger, const JobId& job, const Condition
               .done = decode_entry<TaskSet>(reads[kDone]).value_or(TaskSet{}),
               .fallback = decode_entry<Fallback>(reads[kFallback])};
   claim.entry.shape = with_floor_lowered(claim.entry.shape);
+  if (const auto submission = decode<JobRecord>(reads[kRecord]->value).submission) {
+    claim.if_in_doubt = submission->if_in_doubt;
+  }
   if (reads[kProgress]) {
     claim.progress = decode<Progress>(reads[kProgress]->value);
     claim.progress_revision = reads[kProgress]->modified;

@@ -35,7 +35,9 @@ struct Claim {
   TaskSet done;
   Manifests manifests;
   std::size_t gangs_cut_short = 0;  // Those of the last coordinator.
+  // What follows if its plan leaves a doubt. A job has at most one of the two.
   std::optional<Fallback> fallback;
+  std::optional<PlanConstraints> if_in_doubt;
 };
 
 // `duty` holds while the allocator wants this node to coordinate the job. Returns nothing if it

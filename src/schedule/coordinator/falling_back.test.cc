@@ -1,3 +1,4 @@
+// A job of format 8, whose second plan was made at its acceptance.
 #include <gtest/gtest.h>
 
 #include "ledger/jobs/keys.h"

@@ -1,7 +1,7 @@
 #include "schedule/coordinator/job_book.h"
 
 #include "ledger/jobs/keys.h"
-#include "ledger/jobs/lifecycle.h"
+#include "ledger/jobs/replanning.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {

@@ -9,7 +9,7 @@
 namespace harrow::schedule {
 
 Tally::Tally(CoordinatedJob& job, const Claim& claim)
-    : job_(job), has_fallback_(claim.fallback.has_value()) {
+    : job_(job), may_begin_again_(claim.fallback || claim.if_in_doubt) {
   const std::uint64_t ranges = job.shape.ranges();
   for (const auto& [begin, end] : claim.done.runs) {
     for (auto run = begin / ranges; run * ranges < end; ++run) {
@@ -67,9 +67,9 @@ void Tally::record() const {
   const std::uint64_t steps = progress.first_attempt.steps + static_cast<std::uint64_t>(now.steps);
   progress.steps_done = std::max(progress.steps_done, steps);
   progress.work_left = std::fdim(work, now.work);
-  const double from = progress.first_attempt.runs > 0 ? kFractionOfFirstPlan : 0;
-  const double fraction =
-      std::lerp(from, has_fallback_ ? kFractionOfFirstPlan : 1, 1 - progress.work_left / work);
+  const double from = progress.first_attempt.fraction;
+  const double to = may_begin_again_ ? std::lerp(from, 1, kFractionOfFirstPlan) : 1;
+  const double fraction = std::lerp(from, to, 1 - progress.work_left / work);
   progress.fraction_done =
       std::max(progress.fraction_done, std::min(fraction, kMostFractionBeforeTheEnd));
 }

@@ -25,7 +25,7 @@ class Tally {
   };
 
   CoordinatedJob& job_;
-  const bool has_fallback_;
+  const bool may_begin_again_;
   std::map<std::uint64_t, Run> runs_;
 };
 

@@ -225,6 +225,10 @@ Path JobFiles::fetch_leaves(const Digest& plan) {
   return fetch_all({job_keys::leaves_blob(job_, plan)}).front();
 }
 
+Path JobFiles::fetch_submission() {
+  return fetch_all({job_keys::submission_blob(job_)}).front();
+}
+
 // The ledger is asked where the sum is now only if there is a sign that it has moved.
 Path JobFiles::fetch_sum(std::uint64_t task, const BlobRecord& committed,
                          const ScratchFile& scratch) {
@@ -336,7 +340,8 @@ std::vector<BlobRecord> JobFiles::records_in(const Reads& entries) const {
 
 std::vector<Path> JobFiles::fetch_all(const std::vector<std::string>& keys,
                                       const std::optional<Borrowed>& relay) {
-  // Each key names its plan's digest, so a record that is out of date can only name other holders.
+  // Each key stands for one file for good, so a record that is out of date can only name other
+  // holders.
   const std::vector<BlobRecord> records =
       records_in(with_retries(stop_, [&] { return parts_.ledger.glance_unless_absent(keys); }));
   std::set<NodeId> ids;

@@ -75,10 +75,11 @@ class JobFiles {
     Plan plan;
     LeafFile leaf_file;  // It may read through this object.
   };
-  // The plan must be the one with this hash. These three may throw InputMissing.
+  // The plan must be the one with this hash. These four may throw InputMissing.
   Inputs fetch_inputs(const Digest& plan, const std::optional<Borrowed>& relay = {});
   Plan fetch_plan(const Digest& plan);
   Path fetch_leaves(const Digest& plan);
+  Path fetch_submission();
   // A sum that is kept as a blob. Unless this node holds it, it is put in `scratch`, so that
   // reading all of a job's sums takes the room of one. May throw SumsOutOfReach.
   Path fetch_sum(std::uint64_t task, const BlobRecord& committed, const ScratchFile& scratch);

@@ -56,8 +56,7 @@ void Checker::discarded(const CheckpointId& checkpoint) {
 void Checker::see_put(const Put& put, Revision revision) {
   const JobId id = job_of(put.key);
   if (put.key.starts_with(job_keys::kRecords)) {
-    jobs_[id].shape = decode<JobRecord>(put.value).shape;
-    jobs_[id].first_runs = jobs_[id].shape.runs;
+    see_record(decode<JobRecord>(put.value), revision);
   } else if (put.key.starts_with(job_keys::kLoans)) {
     see_loan(id, decode<Loan>(put.value));
   } else if (put.key == job_keys::gangs(id)) {
@@ -69,6 +68,24 @@ void Checker::see_put(const Put& put, Revision revision) {
   } else if (put.key.starts_with(job_keys::work(id)) || put.key == job_keys::queue(id)) {
     see_work(id, put, revision);
   }
+}
+
+void Checker::see_record(const JobRecord& record, Revision revision) {
+  const bool is_new = !jobs_.contains(record.id);
+  Job& job = jobs_[record.id];
+  require(is_new || (job.progress.need && !job.end), "job {} was changed unasked", record.id);
+  const std::uint32_t plans = record.submission.value_or(StoredSubmission{}).plans;
+  if (plans != job.plans) {
+    require(plans == ++job.plans, "job {} has skipped a plan", record.id);
+    job.planned_at = revision;
+    job.committed = job.lost = {};
+    job.away_until.clear();
+    job.checkpoints.clear();
+    job.slices_committed = 0;
+    job.progress.further_runs.clear();
+  }
+  job.shape = record.shape;
+  job.first_runs = job.shape.runs;
 }
 
 void Checker::see_work(const JobId& id, const Put& put, Revision revision) {
@@ -101,8 +118,10 @@ void Checker::see_sum(const JobId& id, const Put& put) {
 
 void Checker::see_progress(const JobId& id, const Progress& progress) {
   Job& job = jobs_.at(id);
-  require(progress.epoch.value == job.epoch, "job {} took a write from epoch {} in epoch {}", id,
-          progress.epoch, job.epoch);
+  const bool is_by_planner = job.progress.need && !progress.need;
+  require(is_by_planner || progress.epoch.value == job.epoch,
+          "job {} took a write from epoch {} in epoch {}", id, progress.epoch, job.epoch);
+  require(progress.fraction_done >= job.progress.fraction_done, "job {}'s fraction went back", id);
   require(progress.slices_done >= job.progress.slices_done &&
               progress.steps_done >= job.progress.steps_done,
           "job {} went back from {} slices and {} steps to {} and {}", id, job.progress.slices_done,
@@ -119,6 +138,8 @@ void Checker::see_end(const JobId& id, JobEnd end) {
   require(!job.end, "job {} ended twice", id);
   require(end.state != JobState::kDone || job.committed.size() == job.shape.tasks(),
           "job {} is done with {} of {} tasks", id, job.committed.size(), job.shape.tasks());
+  require(!end.result || job.plans == 1 || end.result->accuracy.inexactness == Inexactness::kNone,
+          "job {} ended with the result of an earlier plan", id);
   job.end = std::move(end);
   job.checkpoints.clear();
 }
@@ -153,15 +174,17 @@ void Checker::see_gangs(const JobId& id, const std::vector<GangStatus>& gangs) c
 void Checker::check_totals(const JobId& id) const {
   const Job& job = jobs_.at(id);
   const Progress& progress = job.progress;
-  require(progress.slices_done == std::min(job.shape.slices, job.slices_committed / job.first_runs),
+  const FirstAttempt& earlier = progress.first_attempt;
+  require(progress.slices_done ==
+              earlier.slices + std::min(job.shape.slices, job.slices_committed / job.first_runs),
           "job {} shows {} slices, with {} committed in {} runs", id, progress.slices_done,
           job.slices_committed, job.shape.runs);
   require(job.committed.size() == job.committed_in(progress.further_runs),
           "job {} has a sum of a run that the ledger does not know", id);
   const bool done = job.end && job.end->state == JobState::kDone;
-  require(
-      done ? progress.steps_done == job.shape.steps() : progress.steps_done <= job.shape.steps(),
-      "job {} shows {} of {} steps", id, progress.steps_done, job.shape.steps());
+  const std::uint64_t steps = earlier.steps + job.shape.steps();
+  require(done ? progress.steps_done == steps : progress.steps_done <= steps,
+          "job {} shows {} of {} steps", id, progress.steps_done, steps);
 }
 
 void Checker::check_loans() const {

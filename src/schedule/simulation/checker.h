@@ -27,6 +27,8 @@ class Checker {
     std::map<std::uint64_t, Seconds> away_until;
     std::uint64_t sums_replaced = 0;
     std::uint64_t slices_committed = 0;
+    std::uint32_t plans = 1;
+    Revision planned_at = 0;  // Unless it has its first plan. The figures above are of its last.
     Progress progress;
     Revision epoch = 0;
     std::optional<JobEnd> end;
@@ -51,6 +53,7 @@ class Checker {
 
  private:
   void see_put(const Put& put, Revision revision);
+  void see_record(const JobRecord& record, Revision revision);
   void see_work(const JobId& id, const Put& put, Revision revision);
   void see_sum(const JobId& id, const Put& put);
   void see_progress(const JobId& id, const Progress& progress);

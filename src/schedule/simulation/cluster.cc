@@ -75,11 +75,14 @@ JobId Cluster::submit(const std::string& owner, const JobShape& shape, const Nat
                       std::int32_t priority) {
   const JobId id{fmt::format("job{}", natures_.size())};
   natures_[id] = nature;
+  StoredSubmission submission;
+  if (nature.in_doubt) submission.if_in_doubt = {.exact = true};
   return create_job(ledger_, {{.id = id,
                                .owner = owner,
                                .priority = priority,
                                .shape = shape,
-                               .accepted_at = world_.now()}});
+                               .accepted_at = world_.now(),
+                               .submission = submission}});
 }
 
 void Cluster::cancel(const JobId& job) {

@@ -31,6 +31,7 @@ class Cluster {
   Members& members() { return members_; }
   Ledger& ledger() { return ledger_; }
   const Checker& checker() const { return checker_; }
+  const Nature& nature_of(const JobId& job) const { return natures_.at(job); }
 
   JobId submit(const std::string& owner, const JobShape& shape, const Nature& nature,
                std::int32_t priority = 0);
@@ -92,6 +93,8 @@ class Cluster {
   void take_office(MachineNumber machine, CoordinatorShell& shell, const Entry& duty);
   void keep_time(MachineNumber machine, CoordinatorShell& shell);
   void look_for_holders(CoordinatorShell& shell);
+  void ask_for_plan(MachineNumber machine, CoordinatorShell& shell);
+  void end_need(MachineNumber planner, const JobId& job, MachineNumber asker);
   // For the job's coordinator on that machine, if it has one.
   void handle(MachineNumber machine, const JobId& job,
               const CoordinatorShell::CoordinatorEvent& event);

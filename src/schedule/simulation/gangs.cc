@@ -142,6 +142,9 @@ void Members::begin(Gang& gang, Enlistment& leader) {
   const Checker::Job& job = checker_.jobs().at(leader.report.job);
   const bool has_inputs = std::exchange(gang.serial, assignment.serial) > 0;
   if (!has_inputs && inputs_missing(leader.report.job)) return fail(gang, 0, Failure::Kind::kInput);
+  // The model knows only the job's present plan.
+  if (coordinator_epoch_of(leader.report.gang).value < job.planned_at)
+    return fail(gang, 0, Failure::Kind::kOwn);
   if (assignment.kind == Assignment::Kind::kAssembly) {
     if (!disk_holds(gang, 3 * job.shape.result_bytes)) return fail(gang, 0, Failure::Kind::kOwn);
     // A late order may be for fewer runs than the job has by now. Only their sums are read.
@@ -160,8 +163,10 @@ void Members::begin(Gang& gang, Enlistment& leader) {
     }
     // As in a real plan, the runs that are needed leave gaps and come in any order.
     leader.report.finished = Finished{.serial = gang.serial, .next_run = 9 - 2 * further};
-    if (further == natures_.at(leader.report.job).further_runs) {
-      leader.report.finished->result = JobResult{};
+    const Nature& nature = natures_.at(leader.report.job);
+    if (further == nature.further_runs) {
+      Accuracy& accuracy = leader.report.finished->result.emplace().accuracy;
+      if (nature.in_doubt && job.plans == 1) accuracy.inexactness = Inexactness::kCancellation;
     }
     return report_after(gang.members[0], {});
   }

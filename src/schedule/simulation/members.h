@@ -20,6 +20,8 @@ struct Nature {
   Bytes capture_bytes = 1;
   double invariant_speed = 1;  // Its invariant steps are this many times as fast as the others.
   Seconds slow_save{};         // Its last member takes this much longer to save than the others.
+  bool in_doubt = false;       // The result of its first plan is inexact.
+  std::optional<JobShape> second_plan;  // What a planner then finds, if anything.
 };
 
 class Members {

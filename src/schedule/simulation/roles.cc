@@ -170,6 +170,7 @@ void Cluster::keep_time(MachineNumber machine, CoordinatorShell& shell) {
   const auto tick = [=, this, &shell] {
     if (!roles_hang(machine)) shell.handle([](Coordinator& it, Seconds now) { it.on_tick(now); });
     if (!roles_hang(machine)) look_for_holders(shell);
+    if (!roles_hang(machine)) ask_for_plan(machine, shell);
     keep_time(machine, shell);
   };
   world_.on(machine, kTick, shell.while_in_office(tick));

@@ -48,10 +48,17 @@ JobShape random_shape_for_disks(World& world, std::size_t nodes) {
   return shape;
 }
 
-void plan_job(Cluster& cluster, const JobShape& shape, std::uint32_t further_runs,
+void plan_job(Cluster& cluster, const JobShape& shape, const Nature& doubts,
               std::map<JobId, std::set<JobState>>& allowed_ends) {
   World& world = cluster.world();
-  Nature nature{shape.steps() / shape.work.count(), world.chance(0.05), false, further_runs};
+  Nature nature{shape.steps() / shape.work.count(), world.chance(0.05), false, doubts.further_runs};
+  nature.in_doubt = doubts.in_doubt;
+  if (nature.in_doubt && world.chance(0.8)) {
+    nature.second_plan = random_shape(world, world.machines.size());
+    nature.steps_per_node_second =
+        std::max(nature.steps_per_node_second,
+                 nature.second_plan->steps() / nature.second_plan->work.count());
+  }
   nature.saves = shape.result_bytes == 0 || world.chance(0.5);
   const JobId job = cluster.submit(world.chance(0.5) ? "one" : "another", shape, nature);
   allowed_ends[job] = {nature.poisoned ? JobState::kFailed : JobState::kDone};
@@ -95,14 +102,13 @@ ClusterSettings settings_for(std::uint64_t seed, std::function<void(Transaction&
 // No job needs more than `lasting_nodes`.
 Checksum run_storm(Cluster& cluster, std::size_t lasting_nodes,
                    JobShape (*draw_shape)(World&, std::size_t) = random_shape,
-                   std::uint32_t further_runs = 0) {
+                   const Nature& doubts = {}) {
   World& world = cluster.world();
   world.weather = random_weather(world);
   std::map<JobId, std::set<JobState>> allowed_ends;
   for (auto jobs = 1 + world.below(4); jobs > 0; --jobs) {
-    world.after(Seconds{world.uniform(0, 8)}, [&] {
-      plan_job(cluster, draw_shape(world, lasting_nodes), further_runs, allowed_ends);
-    });
+    world.after(Seconds{world.uniform(0, 8)},
+                [&] { plan_job(cluster, draw_shape(world, lasting_nodes), doubts, allowed_ends); });
   }
   for (auto faults = 1 + world.below(8); faults > 0; --faults) {
     world.after(Seconds{world.uniform(0, kStormSeconds)}, [&] { strike_at_random(cluster); });
@@ -202,7 +208,19 @@ Checksum run_schedule(std::uint64_t seed, std::function<void(Transaction&)> sabo
 
 Checksum run_schedule_with_further_runs(std::uint64_t seed) {
   Cluster cluster(settings_for(seed, {}));
-  return run_storm(cluster, cluster.world().machines.size(), random_shape, 1 + seed % 3);
+  return run_storm(cluster, cluster.world().machines.size(), random_shape,
+                   {.further_runs = static_cast<std::uint32_t>(1 + seed % 3)});
+}
+
+Checksum run_schedule_with_changes_of_plan(std::uint64_t seed) {
+  Cluster cluster(settings_for(seed, {}));
+  const Checksum trace = run_storm(cluster, cluster.world().machines.size(), random_shape,
+                                   {.further_runs = seed % 5 == 0, .in_doubt = true});
+  for (const auto& [id, job] : cluster.checker().jobs()) {
+    require(!job.end->result || job.plans == 1u + cluster.nature_of(id).second_plan.has_value(),
+            "job {} is done after {} plans", id, job.plans);
+  }
+  return trace;
 }
 
 Checksum run_schedule_with_hangs(std::uint64_t seed) {

@@ -36,6 +36,8 @@ void strike(Cluster& cluster, Fault fault, MachineNumber victim, MachineNumber o
 Checksum run_schedule(std::uint64_t seed, std::function<void(Transaction&)> sabotage = {});
 // The same, with jobs whose first runs leave their accuracy in doubt.
 Checksum run_schedule_with_further_runs(std::uint64_t seed);
+// The same, with jobs whose first plans end in doubt. For most of them a second one is found.
+Checksum run_schedule_with_changes_of_plan(std::uint64_t seed);
 // The same, with threads that hang for a while, and one that hangs for good.
 Checksum run_schedule_with_hangs(std::uint64_t seed);
 // The same, on nodes of different caps, whose speeds change.

@@ -50,6 +50,10 @@ TEST_F(Simulation, FurtherRunsCommitEachRangeOnceAndNeverTakeProgressBack) {
   for_each_seed(1000, run_schedule_with_further_runs);
 }
 
+TEST_F(Simulation, AJobInDoubtGetsOneOtherPlanAndKeepsEveryPromise) {
+  for_each_seed(1000, run_schedule_with_changes_of_plan);
+}
+
 TEST_F(Simulation, SchedulesWithAThreadThatHangsForGoodFinishEveryJob) {
   for_each_seed(2'000, run_schedule_with_hangs);
 }

@@ -22,6 +22,7 @@ REFERENCE_ERROR = 1e-12
 AUDITED_FLOPS = 1e11
 PROGRESS = ("slices_done", "steps_done", "fraction_done")
 COPIES = 3
+FILES_AT_ACCEPTANCE = 3  # The upload, the leaves and the plan.
 # docs/node.md: no file is collected before it is this old.
 COLLECTION_SECONDS = 2
 DISK_LOSSES = ("wipe", "roll_back", "corrupt", "rot", "destroy", "preempt", "notice")
@@ -48,7 +49,7 @@ def accepted_jobs_are_on_three_disks(record: Record) -> Breaches:
         if not under_way and looked - sent >= COLLECTION_SECONDS:
             continue
         safe = [nodes for nodes in look["holders"].values() if len({*nodes, *lost}) >= COPIES]
-        if len(safe) < 2 and len(lost) < COPIES:
+        if len(safe) < FILES_AT_ACCEPTANCE and len(lost) < COPIES:
             yield looked, f"job {id} was accepted with these copies: {look['holders']}"
 
 

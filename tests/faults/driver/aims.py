@@ -311,11 +311,11 @@ def commit(scene: Scene) -> list[str]:
 
 
 def large_commit(scene: Scene) -> list[str]:
-    """Nodes that have just stored a sum: a job's blob beyond its network and its plan."""
+    """Nodes that have just stored a sum: a job's blob beyond its upload, leaves and plan."""
 
     def jobs_with_sums(store: Path) -> set[str]:
         jobs = names_in(store / "blobs")
-        return {job for job in jobs if len(names_in(store / "blobs" / job)) > 2}
+        return {job for job in jobs if len(names_in(store / "blobs" / job)) > 3}
 
     return scene.first_with_new(jobs_with_sums)
 

@@ -45,6 +45,7 @@ class CoordinatorShell {
   Healths ask_for_shards(const std::vector<Manifest>& manifests, std::stop_token stop) const;
   void keep_time(std::stop_token stop);
   void look_for_holders(std::stop_token stop);
+  void ask_for_plan(std::stop_token stop);
 
   // Gives the coordinator an event, if there is one, and carries out its actions.
   void handle(const std::function<void(Coordinator&, Seconds now)>& event);

@@ -1,0 +1,36 @@
+# The submission is the job, and its plan can be replaced
+
+## The problem
+
+A job had one plan for life, and only that plan's rewritten network was stored. So nothing could give it another: not a smaller cluster, not other arithmetic, not a new release.
+The one exception was the fallback of a job with rounded splits or narrow exchanges. It was planned at acceptance, and its leaves and plan were stored three times, though it seldom runs.
+
+## What was decided
+
+The upload is stored as it arrived, with its options, as a third blob. A job's `Progress` can hold a `PlanNeed`: a cause, and constraints. [The format](../../docs/formats/jobs.md#a-change-of-plan) has the steps.
+Each plan says which constraints to ask for if it leaves a doubt, so the coordinator knows nothing of forms. A further kind of plan needs a field in `PlanConstraints`, and a further reason a case of `PlanNeed::Cause`.
+
+| question | chosen | the others, and why not |
+|---|---|---|
+| Where is the need kept? | In `Progress`. Statuses, claims and backups read that already. | A key of its own costs every status one more read, and backups a new entry. |
+| Who asks for a planner? | The coordinator, which a resting job already has, and which the allocator replaces if it falls silent. It calls its own node, where it is one more waiting client. | The allocator would need to watch the planners as the waiting room does. A direct call of the waiting room would reach it before it is built, and after it is gone. |
+| Who fetches the upload? | The node whose turn it is. | The coordinator's node could send it on like a client's. That moves it twice, and stalls if that node's disk is full. |
+| Who commits? | The planner, in one transaction that ends the coordinator's epoch. | Handing the plan back to the coordinator takes two steps, with a third state between them. |
+| What if no plan is found? | The old plan and its sums are still there. They are added up again, and the result is `Inexact`, as before. | Keeping the first result in the need would make it a second kind of result for repair and backups. |
+| Are the options in the ledger? | No, in the blob. | A path for 400,000 tensors takes megabytes. |
+| During the upgrade from format 8? | No submission is stored, and the exact plan is made at once by the same code. | Older nodes would leave the blob out of the archive. Forbidding rounded splits meanwhile would make circuits up to 25 times as slow ([checked splits](checked-splits.md)). |
+
+## What it costs
+
+- Each job that is not instant stores its upload three times until it ends, and the accepting node writes one more copy of it.
+- A job in doubt now gives up its nodes, and waits for a planner. In return its exact plan gets a full search, where it had a brief one.
+- A change of plan is never refused for its owner's share of the disks. Its files count against the next submission.
+
+The brief search for the exact form remains at acceptance, since it decides whether rounded splits pay at all. Rough orders were considered in its place, but they can be ten times off, and the decision needs a factor of two.
+Its plan and its leaves are no longer stored, and a second, full search after a refusal is gone.
+
+## Tests
+
+`Simulation.AJobInDoubtGetsOneOtherPlanAndKeepsEveryPromise` runs 1,000 fault schedules, in which several planners race for each job with the real transactions.
+`tests/test_replanning.py` kills the coordinator of a job that needs a plan and has one copy of its upload left, and restores the same job from a backup.
+The fault checker now wants three files on three disks at acceptance, where it wanted two.

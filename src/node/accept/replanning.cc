@@ -1,0 +1,80 @@
+// Acceptance's part in a change of plan (ledger/jobs/replanning.h). A job's stored submission takes
+// the same way as it did when it arrived, up to the point where a new job would be made.
+#include "ledger/jobs/replanning.h"
+
+#include <spdlog/spdlog.h>
+
+#include "ledger/jobs/keys.h"
+#include "node/accept/acceptance.h"
+#include "node/accept/new_files.h"
+
+namespace harrow {
+namespace {
+
+// The coordinator writes the job's progress now and then, so that is read anew for each try. False
+// if another node has met the need first, or the job has ended.
+bool end_need(Ledger& ledger, const PlanWanted& asked,
+              const std::function<Transaction(const PlanWanted&)>& ending) {
+  while (const std::optional<PlanWanted> wanted = read_plan_wanted(ledger, asked.record.id)) {
+    if (wanted->need() != asked.need() || wanted->record.submission != asked.record.submission)
+      break;
+    if (ledger.commit_or_throw(ending(*wanted)).committed()) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+void Acceptance::plan_again(const Upload& request, std::stop_token stop) {
+  const JobId& job = request.job.value();
+  const std::optional<PlanWanted> wanted = read_plan_wanted(parts_.ledger, job);
+  if (!wanted) return;
+  const auto keep_plan = [&](const Error& cause) {
+    if (!end_need(parts_.ledger, *wanted, keeping_plan)) return;
+    spdlog::warn("job {}: keeps its plan, since no other was found: {}", job, cause.what());
+  };
+  const TemporaryFolder folder(parts_.disk.scratch_path().parent_path());
+  const Path copy = folder.path() / "upload";
+  schedule::JobFiles files(parts_, job, {}, stop);
+  duplicate_file(files.fetch_submission(), copy);
+  const StoredSubmission& stored = wanted->record.submission.value();
+  const Upload upload{.body = std::make_shared<File>(File::reopen(copy)),
+                      .checksum = stored.checksum,
+                      .caller = {wanted->record.owner, stored.by_administrator},
+                      .turn = request.turn};
+  try {
+    with_submission(upload, parts_.ledger, stop, [&](const Upload& rest, Submission submission) {
+      submission.constraints = wanted->need().constraints;
+      replace_plan(*wanted, planner_.prepare(rest, submission, folder.path(), stop), stop);
+    });
+  } catch (const Refused& refusal) {
+    keep_plan(refusal);
+  } catch (const Bug& bug) {
+    keep_plan(bug);
+  } catch (const Corrupt&) {
+    files.verify_copies();  // So that the next try fetches a sound one.
+    throw;
+  }
+}
+
+// The job exists, so its files are safe from collectors. They count against its owner's share of
+// the disks, but cannot be refused for it.
+void Acceptance::replace_plan(const PlanWanted& wanted, const PlannedJob& planned,
+                              std::stop_token stop) {
+  const JobRecord& record = planned.job.record;
+  NewPlan plan{{record}, planned.if_in_doubt, planned.storage_of_plan};
+  NewFiles files(parts_, wanted.record.id, std::move(stop));
+  files.put_plan(planned, plan.stored.leaves, plan.stored.plan);
+  const auto replacing = [&](const PlanWanted& now) {
+    const Condition holders_stay = files.holders_stay();
+    Transaction change = replacing_plan(now, plan);
+    change.conditions.push_back(holders_stay);
+    return change;
+  };
+  if (!end_need(parts_.ledger, wanted, replacing)) return;
+  spdlog::info("job {}: planned again in {:.2f} s: {} slices, gangs of {} to {}", wanted.record.id,
+               record.planning_time.count(), record.shape.slices, record.shape.min_nodes,
+               record.shape.gang_size);
+}
+
+}  // namespace harrow

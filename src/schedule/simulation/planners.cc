@@ -1,0 +1,49 @@
+// Model planners, for the jobs that need another plan. They use the real transactions. Several
+// often work for one job at once, and each may pause between its read and its commit.
+#include <spdlog/spdlog.h>
+
+#include "ledger/jobs/replanning.h"
+#include "schedule/simulation/cluster.h"
+
+namespace harrow::simulation {
+namespace {
+
+constexpr double kChanceOfATurn = 0.3;  // At each of the coordinator's ticks.
+constexpr double kMostPlanningSeconds = 3, kMostCommitSeconds = 0.5;
+
+Transaction meeting(const PlanWanted& wanted, const Nature& nature) {
+  if (!nature.second_plan) return keeping_plan(wanted);
+  return replacing_plan(wanted, {{.record = {.shape = *nature.second_plan},
+                                  .plan = {.digest = digest(bytes_of("second"))}}});
+}
+
+}  // namespace
+
+void Cluster::ask_for_plan(MachineNumber machine, CoordinatorShell& shell) {
+  std::optional<schedule::AskForPlan> request;
+  shell.handle([&](schedule::Coordinator& it, Seconds) { request = it.plan_request(); });
+  if (!request || !world_.chance(kChanceOfATurn)) return;
+  const MachineNumber planner = world_.below(world_.machines.size());
+  world_.send(machine, planner, [=, this, job = request->job] {
+    world_.on(planner, Seconds{world_.uniform(0, kMostPlanningSeconds)},
+              [=, this] { end_need(planner, job, machine); });
+  });
+}
+
+void Cluster::end_need(MachineNumber planner, const JobId& job, MachineNumber asker) try {
+  LedgerLink link(world_, ledger_, planner);
+  const std::optional<PlanWanted> wanted = read_plan_wanted(link, job);
+  if (!wanted) return;
+  const auto tell = [=, this] {
+    handle(asker, job, [](schedule::Coordinator& it, Seconds now) { it.on_plan_reply("", now); });
+  };
+  world_.on(planner, Seconds{world_.uniform(0, kMostCommitSeconds)},
+            [=, this, change = meeting(*wanted, natures_.at(job))] {
+              world_.commit_from(planner, change);
+              world_.send(planner, asker, tell);
+            });
+} catch (const Unavailable& error) {
+  spdlog::debug("job {}: its coordinator must ask again: {}", job, error.what());
+}
+
+}  // namespace harrow::simulation
