@@ -96,7 +96,7 @@ def test_it_lists_exactly_the_routes_of_a_node(api):
 
 def test_it_lists_exactly_the_options_of_a_submission():
     schema = SPEC["components"]["schemas"]["Options"]
-    parser = (ROOT / "src/node/accept/submission.cc").read_text()
+    parser = (ROOT / "src/prepare/submission.cc").read_text()
     understood = set(re.findall(r'option\.name == "(\w+)"', parser))
     assert understood == set(schema["properties"]) == set(EVERY_OPTION)
     jsonschema.validate(EVERY_OPTION, schema)

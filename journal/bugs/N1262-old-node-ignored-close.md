@@ -9,3 +9,5 @@ Found by an independent test of backups. The command exited with 0, and nothing 
 **Test.** `ALastBackup.FailsIfItsNodeIsTooOldToCloseTheCluster`, against a server that replies as format 7 does.
 
 **Cost.** None.
+
+The check and its test ended with format 9, which runs beside no node that ignores `close`.

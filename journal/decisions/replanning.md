@@ -29,6 +29,12 @@ Each plan says which constraints to ask for if it leaves a doubt, so the coordin
 The brief search for the exact form remains at acceptance, since it decides whether rounded splits pay at all. Rough orders were considered in its place, but they can be ten times off, and the decision needs a factor of two.
 Its plan and its leaves are no longer stored, and a second, full search after a refusal is gone.
 
+## The shape of the code
+
+`src/prepare` is what the node and the library share. Its forms were chosen through nested functions with ten `catch` clauses. They are now rows of one table in `forms.cc`, and one loop decides what becomes of a refusal.
+The order is the same. Two things differ: a network's symmetry is sought once, where it was sought twice, and a refusal of the last resort no longer hides that of the network as given.
+A job in one process is `src/embedded`, so the library links neither the node nor the command. That leaves its size as it was, since the linker had dropped those already.
+
 ## Tests
 
 `Simulation.AJobInDoubtGetsOneOtherPlanAndKeepsEveryPromise` runs 1,000 fault schedules, in which several planners race for each job with the real transactions.

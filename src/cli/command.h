@@ -7,10 +7,9 @@
 
 #include "base/file.h"
 #include "cli/printable.h"
+#include "embedded/exit_code.h"
 
 namespace harrow {
-
-enum class ExitCode { kSuccess = 0, kFailure = 1, kRefused = 2, kUnavailable = 3, kInexact = 4 };
 
 enum class Format { kText, kJson };
 

@@ -11,8 +11,8 @@
 #include <cstring>
 
 #include "base/error.h"
+#include "base/machine/machine.h"
 #include "cli/arguments/command_line.h"
-#include "node/machine.h"
 
 namespace harrow {
 namespace {

@@ -14,6 +14,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "base/machine/machine.h"
 #include "base/own_folder.h"
 #include "base/version.h"
 #include "cli/certificates.h"
@@ -24,7 +25,6 @@
 #include "ledger/etcd/member.h"
 #include "node/crash_trace.h"
 #include "node/folder_format.h"
-#include "node/machine.h"
 #include "node/node.h"
 #include "schedule/member/speed_limit.h"
 #include "wire/distance.h"

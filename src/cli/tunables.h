@@ -5,9 +5,6 @@
 
 namespace harrow {
 
-// Of the available memory, what `run` takes by default. The rest is for the user's own arrays.
-inline constexpr double kEmbeddedMemoryShare = 0.8;
-
 // A node's log file is set aside at this size, over the one before. It is looked at so often.
 inline constexpr Bytes kLogLimit = 16 * MiB;
 inline constexpr std::chrono::seconds kLogCheckInterval{60};

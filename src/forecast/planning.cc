@@ -6,8 +6,8 @@
 #include "base/error.h"
 #include "base/random.h"
 #include "node/accept/plan_cache.h"
-#include "node/accept/prepare_job.h"
 #include "node/accept/profile.h"
+#include "prepare/prepare_job.h"
 #include "schedule/job_shape.h"
 
 namespace harrow::forecast {

@@ -2,7 +2,7 @@
 # replaces nobody else's.
 add_library(harrow_library MODULE call.cc call_thread.cc interface.cc memory_entries.cc
                                   recent_plans.cc)
-target_link_libraries(harrow_library PRIVATE harrow_cli)
+target_link_libraries(harrow_library PRIVATE harrow_embedded)
 target_link_options(harrow_library PRIVATE LINKER:--as-needed LINKER:--gc-sections
                     LINKER:--no-undefined LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports)
 set_target_properties(harrow_library PROPERTIES OUTPUT_NAME harrow

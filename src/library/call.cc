@@ -5,11 +5,11 @@
 
 #include "base/confinement.h"
 #include "base/counters.h"
-#include "cli/embedded/embedded_job.h"
+#include "base/machine/machine.h"
+#include "embedded/embedded_job.h"
+#include "embedded/result_json.h"
 #include "library/memory_entries.h"
 #include "library/recent_plans.h"
-#include "node/api/json_forms.h"
-#include "node/machine.h"
 
 namespace harrow::library {
 namespace {

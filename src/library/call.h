@@ -7,7 +7,7 @@
 #include <stop_token>
 
 #include "base/scratch_volume.h"
-#include "cli/command.h"
+#include "embedded/exit_code.h"
 #include "library/call_thread.h"
 
 namespace harrow::library {

@@ -5,7 +5,7 @@
 
 #include "base/codec.h"
 #include "base/confinement.h"
-#include "node/accept/plan_cache.h"
+#include "prepare/planning.h"
 
 namespace harrow::library {
 namespace {

@@ -10,29 +10,14 @@ namespace harrow {
 // Below this, the process and one planning leave a gang nothing.
 inline constexpr Bytes kMinMemoryCap = 32 * MiB;
 
-// A cap beyond what its control group has free becomes this part of that. The rest is for etcd and
-// sockets.
-inline constexpr double kShareOfGroupLimit = 0.8;
-
 // Idle connections take up to 2 KiB each, and no plan counts them. They live on the margins of the
 // gang's and the planner's estimates, which shrink with the cap. So a node of the least cap keeps
 // 256, and one of 64 MiB enough for every node of a cluster of 1,000.
 inline constexpr Bytes kCapWithoutConnections = 24 * MiB;
 inline constexpr Bytes kCapPerConnection = 32 * KiB;
 
-// Each arena keeps its own free memory, and glibc would make eight for each core.
-inline constexpr int kMallocArenas = 2;
-// Larger blocks get a mapping of their own, which `free` gives back at once.
-inline constexpr int kMallocMapThreshold = 128 * KiB;
-inline constexpr int kMallocTrimThreshold = 256 * KiB;
 // Holes in the heap take at most one part in so many of the cap.
 inline constexpr Bytes kCapPerHole = 128;
-
-// The bound was fitted to Debian 12, with OpenSSL 3.0. On Debian 13 a node holds 1 to 2 MiB more,
-// mostly for its connections to etcd (journal/decisions/memory-bound.md).
-inline constexpr Bytes kNewerLibraryMemory = 2 * MiB;
-// Nodes have also grown since then, voters most (journal/bugs/N466-bound-left-no-margin.md).
-inline constexpr Bytes kLaterDutiesMemory = 2 * MiB;
 
 // What TLS adds to a node that coordinates (journal/decisions/security.md). It is taken from the
 // memory held back for planning, so that a cluster's plans are the same with and without it.
@@ -52,8 +37,6 @@ inline constexpr std::size_t kMinSecretLength = 16;
 
 // --- Accepting jobs (accept/)
 
-// A node plans one job at a time, so nobody may hold it for ever.
-inline constexpr Seconds kMaxPlanningTime{3600};
 // No stage of accepting a job gets more processor time than this, unless the user has asked for a
 // longer search. It is well beyond the search's own deadlines, and only ends what ignores those.
 inline constexpr Seconds kMostStageTime{400};
@@ -89,52 +72,9 @@ inline constexpr Bytes kMostInstantMemory = 64 * MiB;
 // So much of its scratch files needs no disk.
 inline constexpr Bytes kInstantScratchMemory = 256 * KiB;
 
-// Memory for each byte of a line of options, which becomes a tree.
-inline constexpr Bytes kOptionsExpansion = 32;
-// That holds only if no list has more plain values than this, and if the parser's own buffers,
-// which grow with the longest string or gap, stay within the second.
-inline constexpr std::size_t kMaxListedValues = 4096;
-inline constexpr Bytes kOptionsTokenMemory = 1 * MiB;
-
-// A network is split only if it would otherwise take over half a second of one core.
-inline constexpr double kLeastFlopsToSplit = 2e10;
-// What the leaves of a norm's real form add to a job: for each product in computing them, and for
-// each element to be stored, sent and loaded.
-inline constexpr Seconds kLeafProductTime{8e-9};
-inline constexpr Seconds kLeafElementTime{60e-9};
-// A form that is tied to its rough order loses what the full search would have gained, about 5%. It
-// also does four real multiplications for a complex one, where the kernels often do three.
-inline constexpr double kPartedFormPenalty = 1.15;
-// Forms whose rough times are within this factor are laid out and compared again, if the job is so
-// long that some tenths of a second do not matter.
-inline constexpr double kDoubtOfRoughTimes = 2;
-inline constexpr Seconds kLeastTimeToLayOutForms{5};
-// The leaves may take this share of a disk, since every member of the job holds them.
-inline constexpr double kLeafShareOfDisk = 0.1;
 // Fifty jobs whose sums take this share of the disks can run at once, so it need not be exact.
 inline constexpr double kSmallShareOfDisks = 0.01;
-// The snapshots of a backward sweep may take this share. The rest is for checkpoints and other
-// jobs.
-inline constexpr double kSnapshotShareOfDisk = 0.5;
-// A split may change an entry by this share of its terms: a few roundings.
-inline constexpr double kMostSplitChange = 0x1p-49;
-// A checked job is split with rounding only if whole tensors would be this much more work than its
-// first three runs, since it often needs five. Those runs' sums may take this share of the disks.
-inline constexpr double kLeastGainOfRoundedSplit = 2;
-inline constexpr double kRoundedSplitShareOfDisk = 0.1;
 
-// Exchanges are narrowed if that makes the job this much faster, at this many bytes of doubles a
-// second for a core. The gain must pay for the jobs that begin again, and for copying the leaves.
-inline constexpr double kLeastGainOfNarrowing = 1.1, kNarrowingRate = 12e9;
-inline constexpr double kLeastTrafficPerLeafByte = 100;
-// The answer and two checks, of which the second is for a near miss of the first's wide margin.
-inline constexpr std::uint32_t kNarrowRuns = 3;
-
-// What planning holds. On lattices it was measured at 1.4 KiB for a tensor of four axes.
-inline constexpr Bytes kPlanningBytesPerTensor = 1 * KiB;
-inline constexpr Bytes kPlanningBytesPerAxis = 192;
-// For each of an axis's modes beyond the second. Measured at about 65 on axes of 4,096.
-inline constexpr Bytes kPlanningBytesPerFurtherMode = 96;
 // A plan for environments also holds the backward sweep, and the work that it repeats.
 inline constexpr Bytes kEnvironmentPlanningFactor = 8;
 
@@ -165,10 +105,6 @@ inline constexpr unsigned kListThreads = 3;
 inline constexpr double kRestsOfAList = 4;
 // Statuses are read together, up to those of about 16 jobs.
 inline constexpr std::size_t kKeysPerSharedRead = 128;
-
-// Of names, owners and idempotency keys, which lie in the ledger.
-inline constexpr std::size_t kMaxNameLength = 200;
-inline constexpr std::size_t kMaxUserNameLength = 64;
 
 // How long a node relies on a token and its upload quota after reading them. The documents promise
 // that a revoked token has stopped working everywhere after this time.

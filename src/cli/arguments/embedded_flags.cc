@@ -1,7 +1,7 @@
+#include "base/machine/machine.h"
 #include "cli/arguments/flags.h"
 #include "cli/arguments/subcommands.h"
 #include "cli/embedded/embedded_commands.h"
-#include "node/machine.h"
 
 namespace harrow {
 namespace {

@@ -6,7 +6,7 @@
 #include "cli/client/access.h"
 #include "cli/command.h"
 #include "cli/node_resources.h"
-#include "node/accept/submission.h"
+#include "prepare/submission.h"
 
 namespace harrow {
 

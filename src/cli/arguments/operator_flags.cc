@@ -1,3 +1,4 @@
+#include "base/machine/machine.h"
 #include "cli/arguments/config_file.h"
 #include "cli/arguments/flags.h"
 #include "cli/arguments/subcommands.h"
@@ -9,7 +10,6 @@
 #include "cli/node_command.h"
 #include "cli/recover_command.h"
 #include "cli/slurm_rack.h"
-#include "node/machine.h"
 
 namespace harrow {
 namespace {

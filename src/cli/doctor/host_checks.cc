@@ -6,11 +6,11 @@
 #include <set>
 
 #include "base/error.h"
+#include "base/machine/machine.h"
 #include "cli/tunables.h"
 #include "ledger/etcd/etcd_process.h"
 #include "node/care/disk_watch.h"
 #include "node/folder_format.h"
-#include "node/machine.h"
 #include "node/tunables.h"
 #include "store/disk.h"
 #include "store/folders.h"

@@ -4,6 +4,7 @@
 #include <numeric>
 #include <thread>
 
+#include "base/machine/machine.h"
 #include "cli/client/cluster_client.h"
 #include "cli/doctor/host_checks.h"
 #include "cli/embedded/plan_picture.h"
@@ -15,11 +16,10 @@
 #include "cli/tunables.h"
 #include "network/network_file.h"
 #include "node/accept/cluster_rates.h"
-#include "node/accept/prepare_job.h"
 #include "node/accept/profile.h"
 #include "node/api/json_forms.h"
-#include "node/machine.h"
 #include "node/tunables.h"
+#include "prepare/prepare_job.h"
 #include "tensor/blas.h"
 #include "tensor/simd/simd.h"
 

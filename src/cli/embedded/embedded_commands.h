@@ -7,9 +7,9 @@
 
 #include "cli/client/access.h"
 #include "cli/command.h"
-#include "cli/embedded/embedded_job.h"
 #include "cli/node_resources.h"
-#include "node/accept/submission.h"
+#include "embedded/embedded_job.h"
+#include "prepare/submission.h"
 
 namespace harrow {
 

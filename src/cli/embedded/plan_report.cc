@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/machine/machine.h"
 #include "node/api/json_forms.h"
-#include "node/machine.h"
 #include "plan/cost/resuming.h"
 #include "plan/layout/placement.h"
 #include "plan/memory_bound.h"

@@ -3,8 +3,8 @@
 
 #include <string>
 
-#include "node/accept/cluster_disks.h"
 #include "plan/plan.h"
+#include "prepare/cluster_disks.h"
 
 namespace harrow {
 

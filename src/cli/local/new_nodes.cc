@@ -8,9 +8,9 @@
 
 #include "base/cores.h"
 #include "base/error.h"
+#include "base/machine/machine.h"
 #include "cli/tunables.h"
 #include "node/config.h"
-#include "node/machine.h"
 #include "wire/http_server.h"
 
 namespace harrow {

@@ -20,6 +20,7 @@
 #include "node/accept/quarantine.h"
 #include "node/tunables.h"
 #include "plan/memory_bound.h"
+#include "prepare/tunables.h"
 
 namespace harrow {
 namespace {

@@ -2,9 +2,9 @@
 #pragma once
 
 #include "execute/sum_room.h"
-#include "node/accept/cluster_disks.h"
 #include "node/accept/cluster_rates.h"
 #include "node/accept/pooling.h"
+#include "prepare/cluster_disks.h"
 #include "schedule/node_parts.h"
 
 namespace harrow {

@@ -4,7 +4,7 @@
 #include "base/checksum.h"
 #include "base/file.h"
 #include "network/leaf_file.h"
-#include "node/accept/submission.h"
+#include "prepare/submission.h"
 
 namespace harrow {
 

@@ -9,10 +9,10 @@
 #include "execute/sum_file.h"
 #include "node/accept/fingerprint.h"
 #include "node/accept/planning_memory.h"
-#include "node/accept/prepare_job.h"
 #include "node/tunables.h"
 #include "plan/check/check_plan.h"
 #include "plan/tunables.h"
+#include "prepare/prepare_job.h"
 #include "schedule/job_shape.h"
 #include "schedule/tunables.h"
 

@@ -27,16 +27,6 @@ HttpCall call_keeper(const Digest& key, Ledger& ledger) {
 
 }  // namespace
 
-Digest plan_key(const Network& network, const ClusterProfile& profile, const PlanOptions& options) {
-  DigestStream key;
-  for (const std::string& part :
-       {encode(network.inputs), encode(network.output), encode(network.sizes),
-        encode(network.element), encode(profile), encode(options)}) {
-    key.add(bytes_of(part));
-  }
-  return key.finish();
-}
-
 PlanCache::PlanCache(Ledger& ledger, Disk& disk, HttpServer& server, HttpClient& client)
     : ledger_(ledger), folder_(disk.folder() / "plans"), client_(client) {
   server.route({.method = "GET", .path = "/plans/{key}", .lane = Lane::kDisk},

@@ -10,14 +10,12 @@
 #include "base/checksum.h"
 #include "ledger/ledger.h"
 #include "plan/plan.h"
+#include "prepare/planning.h"
 #include "store/disk.h"
 #include "wire/http_client.h"
 #include "wire/http_server.h"
 
 namespace harrow {
-
-// Of all that decides a plan. Labels do not.
-Digest plan_key(const Network& network, const ClusterProfile& profile, const PlanOptions& options);
 
 class PlanCache {
  public:

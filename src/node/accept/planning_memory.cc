@@ -1,8 +1,6 @@
 #include "node/accept/planning_memory.h"
 
-#include <bit>
-
-#include "node/machine.h"
+#include "base/machine/machine.h"
 #include "node/tunables.h"
 #include "plan/memory_bound.h"
 
@@ -14,17 +12,6 @@ Bytes left_to_tls(const NodeConfig& config) {
 }
 
 }  // namespace
-
-Bytes planning_need(const Network& network) {
-  Bytes need = network.inputs.size() * kPlanningBytesPerTensor;
-  for (const Indices& axes : network.inputs) {
-    for (IndexId index : axes) {
-      const int most_modes = std::bit_width(network.sizes[index]) - 1;
-      need += kPlanningBytesPerAxis + std::max(most_modes - 2, 0) * kPlanningBytesPerFurtherMode;
-    }
-  }
-  return need;
-}
 
 Bytes most_planning_memory(Bytes cap) {
   return cap - fixed_overhead(1);

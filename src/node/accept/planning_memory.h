@@ -6,16 +6,12 @@
 
 #include "base/confinement.h"
 #include "base/units.h"
-#include "network/network.h"
 #include "node/accept/unsuited.h"
 #include "node/config.h"
+#include "prepare/planning.h"
 #include "schedule/gang_memory.h"
 
 namespace harrow {
-
-// An estimate of what planning holds, the network and the plan included. It guides choices, and
-// PlanningMemory::confine() is what keeps the cap.
-Bytes planning_need(const Network& network);
 
 // On a node that has no gang.
 Bytes most_planning_memory(Bytes cap);

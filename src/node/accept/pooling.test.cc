@@ -3,8 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "base/error.h"
-#include "node/accept/submission.h"
 #include "plan/testing/examples.h"
+#include "prepare/submission.h"
 
 namespace harrow {
 namespace {

@@ -1,6 +1,6 @@
 // Any options and any structure, one line each, through the planner. They are refused, or give a
 // plan that keeps every rule and fits its nodes.
-#include "node/accept/submission.h"
+#include "prepare/submission.h"
 
 #include "base/fuzz/target.h"
 #include "plan/memory_bound.h"

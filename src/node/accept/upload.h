@@ -7,7 +7,7 @@
 #include "base/file.h"
 #include "ledger/jobs/records.h"
 #include "network/network_file.h"
-#include "node/accept/submission.h"
+#include "prepare/submission.h"
 #include "schedule/planning_turns.h"
 #include "wire/http_server.h"
 

@@ -20,6 +20,7 @@
 #include "node/api/users_api.h"
 #include "node/care/drain.h"
 #include "node/tunables.h"
+#include "prepare/tunables.h"
 #include "schedule/peers.h"
 #include "wire/tunables.h"
 

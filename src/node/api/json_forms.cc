@@ -2,10 +2,9 @@
 
 #include <cmath>
 
-#include "execute/accuracy/wording.h"
+#include "base/machine/machine.h"
 #include "node/api/time_left.h"
 #include "node/config.h"
-#include "node/machine.h"
 #include "node/tunables.h"
 #include "plan/cost/resuming.h"
 
@@ -74,23 +73,6 @@ json gangs_json(std::span<const GangStatus> gangs, bool (*is_listed)(const GangS
   return list;
 }
 
-json stats_json(const JobStatus& job) {
-  const JobCosts& costs = job.progress.costs;
-  const WallTime now = wall_now();
-  return {{"flops", costs.flops},
-          {"bytes_sent", costs.bytes_sent},
-          {"checkpoint_bytes", costs.checkpoint_bytes},
-          {"runs", job.progress.first_attempt.runs + job.shape().runs},
-          {"recoveries", job.progress.recoveries},
-          {"peak_node_bytes", costs.peak_node_bytes},
-          {"planning_seconds", job.record.planning_time.count()},
-          {"queued_seconds", job.queued_time(now).count()},
-          {"running_seconds", job.running_time(now).count()},
-          {"computing_node_seconds", costs.computing.count()},
-          {"waiting_node_seconds", costs.waiting.count()},
-          {"checkpointing_node_seconds", costs.checkpointing.count()}};
-}
-
 // What a member holds that the planner does not know of. The largest nodes keep the most sessions.
 Bytes unplanned_memory(const JobShape& shape, PeerLinks links) {
   if (links == PeerLinks::kPlain) return library_memory();
@@ -137,27 +119,6 @@ json seconds_left_json(const JobStatus& job) {
   return left ? json(left->count()) : json();
 }
 
-json problems_json(const Problems& problems, const JobStatus& job) {
-  // A larger problem would meet the tolerance even with the worst error.
-  const double beyond_doubt =
-      std::exp2(problems.log2_error_of_inexact - static_cast<double>(job.result->exp2) -
-                std::log2(job.record.tolerance));
-  return {{"axes", problems.axes},
-          {"inexact", problems.inexact},
-          {"listed", problems.listed},
-          {"largest_unlisted", problems.inexact > problems.listed.size()
-                                   ? problems.largest_unlisted.value_or(beyond_doubt)
-                                   : 0},
-          {"error_of_inexact", problems.error_of_inexact},
-          {"least_error_of_inexact", problems.least_error_of_inexact.value_or(INFINITY)},
-          {"log2_error_of_inexact", problems.log2_error_of_inexact},
-          {"error_of_others", problems.error_of_others}};
-}
-
-json samples_json(const SampleVerdicts& samples) {
-  return {{"shape", samples.shape}, {"axes", samples.axes}, {"inexact", samples.inexact}};
-}
-
 json stored_result_json(const JobStatus& job) {
   const auto& [bytes, blob, fingerprint, vouched_for] = job.result->mantissa;
   json result = result_json(job);
@@ -200,25 +161,6 @@ json job_json(const JobStatus& job, PeerLinks links, JobDetail detail) {
           {"result", job.result ? stored_result_json(job) : json()}};
 }
 
-json result_json(const JobStatus& job) {
-  const JobResult& result = *job.result;
-  const Accuracy& accuracy = result.accuracy;
-  const bool inexact = accuracy.any_inexactness() != Inexactness::kNone;
-  return {{"shape", result.shape},
-          {"dtype", is_real(result.element) ? "float64" : "complex128"},
-          {"environments", result.environments},
-          {"exp2", result.exp2},
-          {"error_estimate", accuracy.error_estimate},
-          {"log2_error", accuracy.log2_error},
-          {"assurance", name_of(accuracy.assurance)},
-          {"inexact", inexact},
-          {"inexact_cause", inexact ? json(name_of(accuracy.any_inexactness())) : json()},
-          {"inexact_reason", inexact ? json(explain_inexact(accuracy)) : json()},
-          {"problems", accuracy.problems ? problems_json(*accuracy.problems, job) : json()},
-          {"samples", accuracy.samples ? samples_json(*accuracy.samples) : json()},
-          {"stats", stats_json(job)}};
-}
-
 json node_json(const NodeStatus& node, const Rates& rates, const NodeLoad& load) {
   const NodeProfile& profile = node.profile;
   return {{"id", profile.id.value},
@@ -245,10 +187,6 @@ json node_json(const NodeStatus& node, const Rates& rates, const NodeLoad& load)
           {"pinned", rates_json(profile.pinned)},
           {"busy", load.busy},
           {"jobs", names_of(load.jobs)}};
-}
-
-std::string to_text(const json& value) {
-  return value.dump(-1, ' ', false, json::error_handler_t::replace);
 }
 
 HttpResponse json_response(const json& value) {

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
+#include "embedded/result_json.h"
 #include "ledger/jobs/status.h"
 #include "ledger/nodes/membership.h"
 #include "wire/http_server.h"
@@ -21,9 +22,6 @@ enum class PeerLinks { kPlain, kTls };
 nlohmann::json job_json(const JobStatus& job, PeerLinks links,
                         JobDetail detail = JobDetail::kWithGangs);
 
-// The "result" of a job that is done, but for the mantissa's size and digest.
-nlohmann::json result_json(const JobStatus& job);
-
 struct NodeLoad {
   bool busy = false;  // For anyone's job.
   bool disk_full = false;
@@ -31,9 +29,6 @@ struct NodeLoad {
 };
 
 nlohmann::json node_json(const NodeStatus& node, const Rates& rates, const NodeLoad& load);
-
-// A reason may quote input that is not UTF-8, which this replaces.
-std::string to_text(const nlohmann::json& value);
 
 // One line.
 HttpResponse json_response(const nlohmann::json& value);

@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "base/random.h"
 #include "node/tunables.h"
+#include "prepare/tunables.h"
 #include "wire/hello.h"
 #include "wire/http.h"
 

@@ -10,6 +10,7 @@
 #include "node/api/parameters.h"
 #include "node/api/token_text.h"
 #include "node/tunables.h"
+#include "prepare/tunables.h"
 
 namespace harrow {
 namespace {

@@ -6,10 +6,10 @@
 #include <cmath>
 #include <deque>
 
+#include "base/machine/machine.h"
 #include "base/priority.h"
 #include "base/rest.h"
 #include "base/start_thread.h"
-#include "node/machine.h"
 #include "node/survey/kernel_probe.h"
 #include "node/survey/link_probe.h"
 #include "node/survey/tunables.h"

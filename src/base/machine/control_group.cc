@@ -1,4 +1,4 @@
-#include "node/control_group.h"
+#include "base/machine/control_group.h"
 
 #include <algorithm>
 #include <fstream>
@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "node/tunables.h"
+#include "base/machine/tunables.h"
 
 namespace harrow {
 namespace {

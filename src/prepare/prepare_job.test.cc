@@ -1,4 +1,4 @@
-#include "node/accept/prepare_job.h"
+#include "prepare/prepare_job.h"
 
 #include <gtest/gtest.h>
 

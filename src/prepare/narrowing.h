@@ -2,7 +2,7 @@
 // journal/decisions/fewer-bits.md.
 #pragma once
 
-#include "node/accept/prepare_job.h"
+#include "prepare/planning.h"
 
 namespace harrow {
 

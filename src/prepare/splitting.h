@@ -6,7 +6,7 @@
 #include <stop_token>
 
 #include "network/split_tensors.h"
-#include "node/accept/submission.h"
+#include "prepare/submission.h"
 
 namespace harrow {
 

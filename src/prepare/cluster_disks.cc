@@ -1,13 +1,13 @@
-#include "node/accept/cluster_disks.h"
+#include "prepare/cluster_disks.h"
 
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <map>
 
-#include "node/tunables.h"
 #include "plan/layout/gang_size.h"
 #include "plan/layout/placement.h"
+#include "prepare/tunables.h"
 #include "store/capture_store.h"
 
 namespace harrow {

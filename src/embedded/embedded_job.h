@@ -8,7 +8,7 @@
 #include "execute/executor.h"
 #include "ledger/jobs/status.h"
 #include "network/network_file.h"
-#include "node/accept/prepare_job.h"
+#include "prepare/prepare_job.h"
 
 namespace harrow {
 

@@ -1,19 +1,20 @@
-#include "cli/embedded/embedded_job.h"
+#include "embedded/embedded_job.h"
 
 #include <bit>
 
-#include "cli/tunables.h"
+#include "base/machine/machine.h"
 #include "execute/embedded.h"
 #include "execute/kept_executors.h"
 #include "execute/lone_product.h"
 #include "execute/spare_threads.h"
-#include "node/machine.h"
-#include "node/tunables.h"
 #include "plan/share_among_threads.h"
+#include "prepare/tunables.h"
 
 namespace harrow {
 namespace {
 
+// Of the available memory, what a job takes by default. The rest is for the user's own arrays.
+constexpr double kEmbeddedMemoryShare = 0.8;
 // Of what is free, beside kEmbeddedMemoryShare.
 constexpr double kScratchMemoryShare = 0.05;
 // Predicting a smaller job's time anew would take a tenth of it, and decide nothing.

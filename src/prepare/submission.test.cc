@@ -1,4 +1,4 @@
-#include "node/accept/submission.h"
+#include "prepare/submission.h"
 
 #include <gmock/gmock.h>
 

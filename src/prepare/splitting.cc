@@ -1,10 +1,10 @@
-#include "node/accept/splitting.h"
+#include "prepare/splitting.h"
 
 #include "network/diagonals.h"
 #include "network/samples.h"
-#include "node/accept/planning_memory.h"
-#include "node/tunables.h"
 #include "plan/order/deep_splits.h"
+#include "prepare/planning.h"
+#include "prepare/tunables.h"
 
 namespace harrow {
 namespace {

@@ -1,4 +1,4 @@
-#include "node/machine.h"
+#include "base/machine/machine.h"
 
 #include <fmt/core.h>
 #include <malloc.h>
@@ -12,8 +12,8 @@
 #include <optional>
 
 #include "base/cores.h"
-#include "node/control_group.h"
-#include "node/tunables.h"
+#include "base/machine/control_group.h"
+#include "base/machine/tunables.h"
 
 namespace harrow {
 namespace {

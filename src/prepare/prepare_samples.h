@@ -1,7 +1,7 @@
 // prepare_job() for a network that has samples.
 #pragma once
 
-#include "node/accept/prepare_job.h"
+#include "prepare/planning.h"
 
 namespace harrow {
 

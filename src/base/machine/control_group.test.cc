@@ -1,4 +1,4 @@
-#include "node/control_group.h"
+#include "base/machine/control_group.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "node/accept/real_norms.h"
+#include "prepare/real_norms.h"
 
 #include <algorithm>
 #include <cmath>
@@ -7,8 +7,8 @@
 #include "network/norms/mixing.h"
 #include "network/norms/parted_form.h"
 #include "network/norms/real_leaves.h"
-#include "node/accept/planning_memory.h"
-#include "node/tunables.h"
+#include "prepare/planning.h"
+#include "prepare/tunables.h"
 
 namespace harrow {
 namespace {

@@ -1,6 +1,4 @@
-// The one way from a network to the plan that is stored and run: for a node, for `harrow run` and
-// `harrow plan`, and for the forecast. The plan holds every run that the job may need, and its
-// times count those that are certain. Nobody changes it afterwards.
+// From one form of a network to its plan, with its checks and its times.
 #pragma once
 
 #include <functional>
@@ -10,9 +8,9 @@
 #include "base/file.h"
 #include "execute/sum_room.h"
 #include "network/leaf_file.h"
-#include "node/accept/cluster_disks.h"
-#include "node/accept/submission.h"
 #include "plan/plan.h"
+#include "prepare/cluster_disks.h"
+#include "prepare/submission.h"
 
 namespace harrow {
 
@@ -44,9 +42,25 @@ struct PreparedJob {
   std::optional<PlanConstraints> if_in_doubt;
 };
 
-// May replace `leaf_file` with the leaves of a cheaper network of the same value, which is then the
-// plan's. With no leaf file only the structure is known, and the plan is a prediction.
-PreparedJob prepare_job(Network network, std::optional<LeafFile> leaf_file,
-                        const Submission& submission, const Planning& planning);
+// Of all that decides a plan. Labels do not.
+Digest plan_key(const Network& network, const ClusterProfile& profile, const PlanOptions& options);
+
+// An estimate of what planning holds, the network and the plan included. It only guides choices.
+Bytes planning_need(const Network& network);
+
+// Looks for a symmetry of the values, unless the request has one or wants none.
+PlanRequest with_symmetry(PlanRequest request, const Network& network,
+                          const std::optional<LeafFile>& leaf_file);
+
+// For a job whose sums may take only this share of the disks.
+Planning with_share_of_disks(Planning planning, double share);
+
+// These three throw Refused if the network does not fit. The last is the first two together.
+Plan find_plan(const Network& network, PlanRequest request, const Planning& planning);
+// Gives a plan its checks, its ranges and its times.
+Plan finish_plan(Plan plan, const std::function<Checks(const Plan&)>& checks_for,
+                 const Submission& submission, const Planning& planning);
+Plan plan_as_given(const Network& network, const std::optional<LeafFile>& leaf_file,
+                   const Submission& submission, const Planning& planning);
 
 }  // namespace harrow

@@ -2,7 +2,7 @@
 // of its real forms (network/norms/real_form.h). journal/decisions/real-norms.md has the figures.
 #pragma once
 
-#include "node/accept/prepare_job.h"
+#include "prepare/planning.h"
 
 namespace harrow {
 

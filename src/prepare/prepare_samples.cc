@@ -1,13 +1,13 @@
-#include "node/accept/prepare_samples.h"
+#include "prepare/prepare_samples.h"
 
 #include <bit>
 #include <cmath>
 
 #include "execute/accuracy/accuracy.h"
 #include "execute/accuracy/problems.h"
-#include "node/accept/splitting.h"
 #include "plan/samples/schedule.h"
 #include "plan/samples/tunables.h"
+#include "prepare/splitting.h"
 
 namespace harrow {
 namespace {

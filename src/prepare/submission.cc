@@ -1,12 +1,12 @@
-#include "node/accept/submission.h"
+#include "prepare/submission.h"
 
 #include <algorithm>
 #include <limits>
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
-#include "node/accept/job_names.h"
-#include "node/tunables.h"
+#include "prepare/job_names.h"
+#include "prepare/tunables.h"
 
 namespace harrow {
 namespace {

@@ -1,6 +1,6 @@
-#include "node/accept/narrowing.h"
+#include "prepare/narrowing.h"
 
-#include "node/tunables.h"
+#include "prepare/tunables.h"
 #include "tensor/narrow.h"
 
 namespace harrow {

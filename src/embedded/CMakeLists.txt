@@ -1,0 +1,1 @@
+harrow_layer(embedded harrow_prepare)

@@ -1,0 +1,75 @@
+#include "embedded/result_json.h"
+
+#include <cmath>
+
+#include "execute/accuracy/wording.h"
+
+namespace harrow {
+namespace {
+
+using nlohmann::json;
+
+json problems_json(const Problems& problems, const JobStatus& job) {
+  // A larger problem would meet the tolerance even with the worst error.
+  const double beyond_doubt =
+      std::exp2(problems.log2_error_of_inexact - static_cast<double>(job.result->exp2) -
+                std::log2(job.record.tolerance));
+  return {{"axes", problems.axes},
+          {"inexact", problems.inexact},
+          {"listed", problems.listed},
+          {"largest_unlisted", problems.inexact > problems.listed.size()
+                                   ? problems.largest_unlisted.value_or(beyond_doubt)
+                                   : 0},
+          {"error_of_inexact", problems.error_of_inexact},
+          {"least_error_of_inexact", problems.least_error_of_inexact.value_or(INFINITY)},
+          {"log2_error_of_inexact", problems.log2_error_of_inexact},
+          {"error_of_others", problems.error_of_others}};
+}
+
+json samples_json(const SampleVerdicts& samples) {
+  return {{"shape", samples.shape}, {"axes", samples.axes}, {"inexact", samples.inexact}};
+}
+
+}  // namespace
+
+json stats_json(const JobStatus& job) {
+  const JobCosts& costs = job.progress.costs;
+  const WallTime now = wall_now();
+  return {{"flops", costs.flops},
+          {"bytes_sent", costs.bytes_sent},
+          {"checkpoint_bytes", costs.checkpoint_bytes},
+          {"runs", job.progress.first_attempt.runs + job.shape().runs},
+          {"recoveries", job.progress.recoveries},
+          {"peak_node_bytes", costs.peak_node_bytes},
+          {"planning_seconds", job.record.planning_time.count()},
+          {"queued_seconds", job.queued_time(now).count()},
+          {"running_seconds", job.running_time(now).count()},
+          {"computing_node_seconds", costs.computing.count()},
+          {"waiting_node_seconds", costs.waiting.count()},
+          {"checkpointing_node_seconds", costs.checkpointing.count()}};
+}
+
+json result_json(const JobStatus& job) {
+  const JobResult& result = *job.result;
+  const Accuracy& accuracy = result.accuracy;
+  const bool inexact = accuracy.any_inexactness() != Inexactness::kNone;
+  return {{"shape", result.shape},
+          {"dtype", is_real(result.element) ? "float64" : "complex128"},
+          {"environments", result.environments},
+          {"exp2", result.exp2},
+          {"error_estimate", accuracy.error_estimate},
+          {"log2_error", accuracy.log2_error},
+          {"assurance", name_of(accuracy.assurance)},
+          {"inexact", inexact},
+          {"inexact_cause", inexact ? json(name_of(accuracy.any_inexactness())) : json()},
+          {"inexact_reason", inexact ? json(explain_inexact(accuracy)) : json()},
+          {"problems", accuracy.problems ? problems_json(*accuracy.problems, job) : json()},
+          {"samples", accuracy.samples ? samples_json(*accuracy.samples) : json()},
+          {"stats", stats_json(job)}};
+}
+
+std::string to_text(const json& value) {
+  return value.dump(-1, ' ', false, json::error_handler_t::replace);
+}
+
+}  // namespace harrow

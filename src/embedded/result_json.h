@@ -1,0 +1,19 @@
+// A result as its user sees it (docs/openapi.yaml), whether or not a cluster has computed it.
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+
+#include "ledger/jobs/status.h"
+
+namespace harrow {
+
+nlohmann::json stats_json(const JobStatus& job);
+
+// The "result" of a job that is done, but for the mantissa's size and digest.
+nlohmann::json result_json(const JobStatus& job);
+
+// A reason may quote input that is not UTF-8, which this replaces.
+std::string to_text(const nlohmann::json& value);
+
+}  // namespace harrow

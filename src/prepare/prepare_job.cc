@@ -1,0 +1,68 @@
+#include "prepare/prepare_job.h"
+
+#include <map>
+
+#include "execute/accuracy/accuracy.h"
+#include "execute/accuracy/problems.h"
+#include "execute/accuracy/seed.h"
+#include "prepare/forms.h"
+#include "prepare/narrowing.h"
+#include "prepare/prepare_samples.h"
+#include "prepare/tunables.h"
+
+namespace harrow {
+namespace {
+
+// Several forms of a job may turn out to be the network as it was given.
+Planning remembering_refusals(Planning planning) {
+  planning.search = [search = planning.search,
+                     refusals = std::make_shared<std::map<Digest, std::exception_ptr>>()](
+                        const Network& network, const PlanRequest& request) {
+    const auto key = [&] { return plan_key(network, {}, plan_options(request, network)); };
+    if (!refusals->empty()) {
+      if (const auto found = refusals->find(key()); found != refusals->end())
+        std::rethrow_exception(found->second);
+    }
+    try {
+      return search(network, request);
+    } catch (const Refused&) {
+      refusals->emplace(key(), std::current_exception());
+      throw;
+    }
+  };
+  return planning;
+}
+
+void randomize_checks(Plan& plan, const LeafFile& leaf_file) {
+  if (plan.checks.assurance == Assurance::kMeasured) plan.checks.seed = seed_of_leaves(leaf_file);
+}
+
+}  // namespace
+
+PreparedJob prepare_job(Network network, std::optional<LeafFile> leaf_file,
+                        const Submission& submission, const Planning& planning) {
+  if (planning.sum_disks) require_room_for_result(network, *planning.sum_disks);
+  if (network.sample_index) {
+    const auto plan_one = [](const Network& one, const Submission& request, const Planning& with) {
+      return plan_as_given(one, std::nullopt, request, with);
+    };
+    Plan plan = prepare_samples(std::move(network), leaf_file, submission, planning, plan_one);
+    if (leaf_file) randomize_checks(plan, leaf_file->with_identity(plan.leaf_identity));
+    return {std::move(plan)};
+  }
+  if (!leaf_file) return {plan_as_given(network, leaf_file, submission, planning)};
+
+  const std::vector<std::uint32_t> problem_axes = find_problem_axes(network);
+  // The sums of a job's first plan stay on the disks while a second one runs.
+  const bool is_exact = submission.constraints.exact;
+  PreparedJob job = plan_best_form(std::move(network), *leaf_file, submission,
+                                   remembering_refusals(with_share_of_disks(
+                                       planning, is_exact ? 1 - kRoundedSplitShareOfDisk : 1)));
+  job.plan.leaf_identity = leaf_file->identity;
+  job.plan.checks.problem_axes = problem_axes;
+  randomize_checks(job.plan, *leaf_file);
+  if (!is_exact) narrow_if_faster(job, leaf_file->path, planning);
+  return job;
+}
+
+}  // namespace harrow
