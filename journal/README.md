@@ -108,6 +108,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Preemption](decisions/preemption.md) | SIGTERM is a drain that ends with the process. Checkpoints follow the losses that were seen. |
 | [Deleting on evidence](decisions/deleting-on-evidence.md) | Every place that deletes data or confirms a save, with its evidence. |
 | [The archive](decisions/archive.md) | Jobs, tokens and quotas are also kept as files on other nodes, so they outlast all five voters. |
+| [Salvage](decisions/salvage.md) | `recover` vouches only for what three logs show, and otherwise marks the ledger. |
 | [Copied folders](decisions/copied-folders.md) | A file's birth time shows that a folder is a copy. Its log does not vote, unless the whole cluster was copied. |
 | [Collecting on records](decisions/collecting-on-records.md) | A file goes only if the ledger says that its job ended, was deleted or was abandoned. That replaced four guards. |
 | [A change of plan](decisions/replanning.md) | The upload is the job. A job that needs another plan waits in the queue of submissions, and one transaction replaces its plan. |
@@ -784,7 +785,7 @@ N marks one that was found while the others were being fixed, and F one that was
 | [N1724](bugs/N1724-a-mask-lets-an-enlarged-zero-pass.md) | A mask let an enlarged zero of a batch pass |
 | [N1800](bugs/N1800-refusals-of-newer-qiskit-objects.md) | The refusals of qiskit's `box` and `SparseObservable` did not say why |
 | [N1820](bugs/N1820-a-repair-that-was-not-reported.md) | A checkpoint was repaired, but the log never said so |
-| [N1821](bugs/N1821-later-changes-hid-missing-ones.md) | Later changes hid what a recovery had missed (partly open) |
+| [N1821](bugs/N1821-later-changes-hid-missing-ones.md) | Later changes hid what a recovery had missed |
 | [N1822](bugs/N1822-reads-showed-unarchived-changes.md) | A revocation and a quota were shown before they were archived |
 | [N1840](bugs/N1840-shards-left-at-the-end-of-the-grace.md) | A leaving node still held a checkpoint's shard when its grace ended (partly open) |
 | [Y1](bugs/Y1-a-surviving-gang-never-saved.md) | A sliced job stopped saving once its first gang was lost |

@@ -13,7 +13,9 @@ import numpy as np
 import pytest
 
 import harrow
+from harrow.command import find_program
 
+from .faults.checker.safety import DOUBT_OF_LOGS
 from .support import (
     PATIENCE_SECONDS,
     assert_right,
@@ -58,6 +60,19 @@ def status_for(
         return None
 
 
+def recover(cluster: harrow.LocalCluster) -> subprocess.CompletedProcess:
+    return run_command("recover", "--dir", cluster.directory, "--accept-the-risk")
+
+
+def assert_salvaged(done: subprocess.CompletedProcess) -> None:
+    """For want of logs, and for no other reason."""
+    assert done.returncode == 1 and DOUBT_OF_LOGS.fullmatch(done.stderr), done.stderr
+
+
+def is_marked(cluster: harrow.LocalCluster) -> bool:
+    return "fault    recovery" in run_command("doctor", "--dir", cluster.directory).stdout
+
+
 def test_recover_rebuilds_all_that_was_confirmed_after_the_five_voters_are_destroyed(cluster):
     client = cluster.client()
     alice, bob = client.issue_token("alice"), client.issue_token("bob")
@@ -78,8 +93,7 @@ def test_recover_rebuilds_all_that_was_confirmed_after_the_five_voters_are_destr
 
     asked = run_command("recover", "--dir", cluster.directory)
     assert asked.returncode == 2 and "No log is left" in asked.stdout
-    done = run_command("recover", "--dir", cluster.directory, "--accept-the-risk")
-    assert done.returncode == 0, done.stderr
+    assert_salvaged(recover(cluster))
     assert logging(cluster, "restored from the disks of 5 nodes")
 
     assert request(cluster, "GET", path, node=-1).json() == before
@@ -169,7 +183,7 @@ def archive_sizes(node: dict) -> list[int]:
     return sizes
 
 
-def test_the_archive_keeps_to_full_disks_off_the_voters_and_recover_fails_if_it_is_gone():
+def test_the_archive_keeps_to_full_disks_off_the_voters_and_its_loss_is_not_hidden():
     with harrow.LocalCluster(nodes=8, memory="64MiB", disk=DISK, instant_flops=1e9) as cluster:
         voters, others = split_by_vote(cluster)
         for node in others:
@@ -179,15 +193,57 @@ def test_the_archive_keeps_to_full_disks_off_the_voters_and_recover_fails_if_it_
             client.submit([vector + shift, vector], ["a", "b"], "ab").result(PATIENCE_SECONDS)
         for node in others:
             eventually(lambda node=node: max(archive_sizes(node), default=0) > 16 << 10)
-            eventually(Path(node["data"], "store", "counts").exists)
 
         destroy(voters)
         for node in others:
             shutil.rmtree(Path(node["data"], "store", "archive"))
-        done = run_command("recover", "--dir", cluster.directory, "--accept-the-risk")
-        assert done.returncode == 1 and "could not be restored" in done.stderr
-        doctor = "doctor", "--dir", cluster.directory
-        eventually(lambda: "fault    recovery" in run_command(*doctor).stdout)
+        assert_salvaged(recover(cluster))
+        eventually(lambda: is_marked(cluster))
+
+
+def test_the_mark_of_a_salvage_outlasts_changes_and_recoveries_until_it_is_cleared(tmp_path):
+    with harrow.LocalCluster(nodes=8, memory="64MiB") as cluster:
+        client, nodes = cluster.client(), cluster.layout["nodes"]
+        access = "--dir", cluster.directory
+        close = functools.partial(run_command, "backup", tmp_path, "--close", *access)
+        first = product(client, "")
+        first.result(PATIENCE_SECONDS)
+        voters = split_by_vote(cluster)[0]
+        destroy(voters)
+        for node in voters:
+            restart({**node, "command": [*node["command"], "--rejoin"]})
+        assert_salvaged(recover(cluster))
+        token = client.issue_token("ada")
+        client.revoke_token(token.id)
+
+        # This one reads three logs, which cannot bring back what the first has missed.
+        eventually(lambda: sum(node.voter for node in client.nodes()) == 5)
+        voting = {node.id for node in client.nodes() if node.voter}
+        for node in nodes:
+            kill(node)
+        eventually(lambda: not processes_naming(cluster.directory / "nodes"))
+        off = [node for node in nodes[:-1] if node["id"] in voting][:2]
+        assert_salvaged(recover_from(cluster, [node for node in nodes if node not in off]))
+        eventually(lambda: status_for(cluster, token.token) == 401)
+        assert first.result(PATIENCE_SECONDS).value == VECTOR.sum() ** 2
+
+        done = close()
+        assert done.returncode == 1 and "--accept-the-loss" in done.stderr
+        assert is_marked(cluster)
+        cleared = run_command("recover", *access, "--accept-the-loss")
+        assert cleared.returncode == 0 and "The mark is cleared" in cleared.stdout
+        assert close().returncode == 0 and not is_marked(cluster)
+
+
+def test_the_mark_is_made_though_recover_is_killed_as_soon_as_the_ledger_starts(cluster):
+    cluster.client().issue_token("alice")
+    destroy(split_by_vote(cluster)[0])
+    command = [find_program(), "recover", "--dir", cluster.directory, "--accept-the-risk"]
+    others = [Path(node["log"]) for node in split_by_vote(cluster)[1]]
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as running:
+        eventually(lambda: any("started etcd" in log.read_text() for log in others))
+        running.kill()
+    eventually(lambda: is_marked(cluster))
 
 
 def test_recover_is_not_refused_just_after_three_voters_have_died(cluster):
@@ -216,8 +272,7 @@ def test_inputs_and_results_outlast_the_voters_though_no_other_disk_has_room_in_
         shutil.rmtree(Path(holders[0]["data"], "store", "blobs"))
 
         destroy(voters)
-        done = run_command("recover", "--dir", cluster.directory, "--accept-the-risk")
-        assert done.returncode == 0, done.stderr
+        assert_salvaged(recover(cluster))
         assert status_for(cluster, cluster.token, f"/v1/jobs/{unfinished.id}") == 200
         result = cluster.client().job(large.id).result(PATIENCE_SECONDS)
         np.testing.assert_array_equal(result.value, np.outer(VECTOR, VECTOR))
@@ -242,7 +297,7 @@ def recover_from(cluster: harrow.LocalCluster, nodes: list[dict]) -> subprocess.
         restart(node)
         place = cluster.layout["nodes"].index(node)
         eventually(lambda place=place: status_for(cluster, cluster.token, node=place))
-    return run_command("recover", "--dir", cluster.directory, "--accept-the-risk")
+    return recover(cluster)
 
 
 def test_voters_that_lose_all_other_nodes_at_once_confirm_nothing_that_recover_would_forget():
@@ -259,28 +314,49 @@ def test_voters_that_lose_all_other_nodes_at_once_confirm_nothing_that_recover_w
 
         eventually(lambda: "failed at once" in refusal())
         destroy(voters)
-        done = recover_from(cluster, others)
-        assert done.returncode == 0, done.stderr
+        assert_salvaged(recover_from(cluster, others))
 
 
-def test_recover_finds_the_nodes_of_a_large_cluster_and_can_do_without_two_of_them():
+def test_recover_does_not_vouch_for_what_was_confirmed_after_a_node_was_retired_while_it_was_off():
+    with harrow.LocalCluster(nodes=8, memory="64MiB") as cluster:
+        voters, others = split_by_vote(cluster)
+        client = cluster.client()
+        early = client.issue_token("ada")
+        lose(client, others)
+        eventually(
+            lambda: request(cluster, "POST", f"/v1/nodes/{others[0]['id']}/drain").is_success
+        )
+        client.issue_token("bob")
+        destroy(voters)
+        assert_salvaged(recover_from(cluster, others))
+        assert status_for(cluster, early.token) == 200
+
+
+@pytest.mark.parametrize("names_all", [False, True])
+def test_recover_finds_the_nodes_of_a_young_cluster_and_can_do_without_two(names_all, tmp_path):
     with harrow.LocalCluster(nodes=18, memory="64MiB") as cluster:
         voters, others = split_by_vote(cluster)
         eventually(lambda: logging(cluster, "each change is on 3 of 13 other nodes"))
         tokens = [cluster.client().issue_token(f"user{number}") for number in range(20)]
         destroy([*voters, *others[:2]])
         command = others[-1]["command"]
-        secret = ["--secret-file", command[command.index("--secret-file") + 1]]
-        done = run_command(
-            "recover", "--address", others[-1]["address"], *secret, "--accept-the-risk"
-        )
-        assert done.returncode == 0, done.stderr
+        access = ["--secret-file", command[command.index("--secret-file") + 1]]
+        if names_all:
+            hosts = tmp_path / "hosts"
+            hosts.write_text("".join(f"{node['address']}  # {node['id']}\n" for node in others))
+            access += ["--hosts", hosts]
+        else:
+            access += ["--address", others[-1]["address"]]
+        done = run_command("recover", *access, "--accept-the-risk")
+        assert_salvaged(done)
+        assert not names_all or "11 nodes answer" in done.stdout
+        assert logging(cluster, "restored from the disks of 11 nodes")
         for token in tokens:
             eventually(lambda token=token: status_for(cluster, token.token) != 503)
             assert status_for(cluster, token.token) == 200
 
 
-def test_voters_go_on_alone_after_a_node_has_noted_that_and_recover_then_says_so():
+def test_voters_go_on_alone_after_a_drain_and_recover_names_the_files_that_went_with_them():
     with harrow.LocalCluster(nodes=8, memory="64MiB") as cluster:
         voters, others = split_by_vote(cluster)
         client = cluster.client()
@@ -294,7 +370,7 @@ def test_voters_go_on_alone_after_a_node_has_noted_that_and_recover_then_says_so
         for node in others:  # As if they had had no room for it.
             shutil.rmtree(Path(node["data"], "store", "blobs", large.id), ignore_errors=True)
         done = recover_from(cluster, others)
-        assert done.returncode == 1 and "only on the 5 voters that are gone" in done.stderr
+        assert done.returncode == 1 and "fewer than three of the last voters' logs" in done.stderr
         assert f"the result or the inputs of 1 job: {large.id}" in done.stderr
 
 

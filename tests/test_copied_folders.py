@@ -44,6 +44,7 @@ def test_restored_voters_wait_for_a_recovery_that_brings_back_the_newer_work(
         eventually(lambda: all(status_for(cluster, cluster.token, node=i) for i in range(8)))
         recovery = run_command("recover", "--dir", cluster.directory, "--accept-the-risk")
         assert "continues from the log" in recovery.stdout, recovery.stderr
+        assert recovery.returncode == 1 and "salvaged" in recovery.stderr
         assert (later.result(PATIENCE_SECONDS).value == VECTOR[:, None] * VECTOR).all()
         assert status_for(cluster, revoked.token) == 401
 

@@ -44,9 +44,7 @@ def stop(cluster: harrow.LocalCluster) -> None:
 def recover(cluster: harrow.LocalCluster) -> bool:
     command = [find_program(), "recover", "--dir", cluster.directory, "--accept-the-risk"]
     done = subprocess.run(command, capture_output=True, text=True)
-    # It exits with 1 if the nodes have had the time to count the job that it cannot find.
-    misses_it = done.returncode == 1 and "start the nodes that are off" in done.stderr
-    return "continues from" in done.stdout and (done.returncode == 0 or misses_it)
+    return "continues from" in done.stdout and done.returncode == 1 and "salvaged" in done.stderr
 
 
 def test_the_results_of_jobs_that_a_recovery_forgets_stay_on_their_disks(cluster, tmp_path):

@@ -75,7 +75,6 @@ def test_down_keeps_a_cluster_whose_archive_is_not_all_in_its_folder():
     with harrow.LocalCluster(memory="64MiB") as cluster:
         product(cluster.client(), "").wait(PATIENCE_SECONDS)
         stores = [Path(node["data"], "store") for node in cluster.layout["nodes"]]
-        eventually((stores[0] / "counts").exists)
         down(cluster, "--keep-data")
         for store in stores:
             shutil.rmtree(store / "archive", ignore_errors=True)

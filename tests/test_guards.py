@@ -31,7 +31,7 @@ from .support import (
     run_command,
     submit_endless_job,
 )
-from .test_archive import destroy, product, recover_from, split_by_vote
+from .test_archive import assert_salvaged, destroy, product, recover, recover_from, split_by_vote
 from .test_care import kill
 from .test_greedy_users import scratch_of, status_of, upload
 from .test_users import REVOCATION_SECONDS
@@ -87,8 +87,7 @@ def test_reads_that_a_recovery_overtakes_deny_no_job_and_no_token() -> None:
             try:
                 eventually(lambda: len(polling) == len(polls))
                 destroy([node for node in nodes if node["voter"]])
-                done = run_command("recover", "--dir", cluster.directory, "--accept-the-risk")
-                assert done.returncode == 0, done.stderr
+                assert_salvaged(recover(cluster))
             finally:
                 over.set()
         for each in polls:

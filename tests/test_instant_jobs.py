@@ -15,12 +15,11 @@ from .support import (
     assert_right,
     assert_within_caps,
     eventually,
-    run_command,
     strip,
     submit,
     submit_endless_job,
 )
-from .test_archive import VECTOR, destroy, product
+from .test_archive import VECTOR, assert_salvaged, destroy, product, recover
 from .test_greedy_users import status_of, upload
 
 
@@ -125,8 +124,6 @@ def test_none_is_lost_or_doubled_by_kills_or_with_all_the_voters():
         client = cluster.client()
         jobs = [product(client, "") for _ in range(20)]
         destroy([node for node in cluster.layout["nodes"] if node["voter"]])
-        assert (
-            run_command("recover", "--dir", cluster.directory, "--accept-the-risk").returncode == 0
-        )
+        assert_salvaged(recover(cluster))
         for job in jobs:
             assert client.job(job.id).result(PATIENCE_SECONDS).value == VECTOR.sum() ** 2

@@ -11,6 +11,7 @@ import harrow
 
 from .networks import random_network
 from .support import PATIENCE_SECONDS, assert_right, eventually, request, run_command, submit
+from .test_archive import assert_salvaged
 from .test_first_voters import command_of, cut_power, running
 
 NODES = 5
@@ -52,8 +53,7 @@ def test_recover_starts_nothing_without_consent_and_with_it_brings_a_result_back
         assert asked.returncode == 2 and "--accept-the-risk" in asked.stderr
         eventually(lambda: all_refuse(cluster, "recover"))
 
-        done = run_command(*recover, "--accept-the-risk")
-        assert done.returncode == 0, done.stderr
+        assert_salvaged(run_command(*recover, "--accept-the-risk"))
         assert_right(problem, job.result(PATIENCE_SECONDS))
 
 

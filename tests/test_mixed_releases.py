@@ -12,6 +12,7 @@ from .support import (
     processes_naming,
     run_command,
 )
+from .test_archive import assert_salvaged, recover
 from .test_backup import has_product, multiply, succeed
 from .test_upgrade import NEXT_FORMAT, find_program, needs_next_format, restart, stop
 
@@ -33,8 +34,8 @@ def test_an_upgrade_is_taken_back_after_a_new_disk_a_backup_and_a_recovery(tmp_p
         for node in voters:
             os.kill(int(Path(node["pid_file"]).read_text()), signal.SIGKILL)
         eventually(lambda: not any(processes_naming(Path(node["data"])) for node in voters))
-        done = run_command("recover", "--dir", cluster.directory, "--accept-the-risk")
-        assert done.returncode == 0, done.stderr
+        assert_salvaged(recover(cluster))
+        run_command("recover", "--dir", cluster.directory, "--accept-the-loss").check_returncode()
         eventually(lambda: old["id"] in [one.id for one in cluster.client().nodes() if one.alive])
 
         restart(cluster, upgraded[0], find_program())

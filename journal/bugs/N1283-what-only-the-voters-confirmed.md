@@ -1,5 +1,7 @@
 # N1283. `recover` could not tell what the voters confirmed while all other nodes were away
 
+**Ended in format 9,** whose `recover` [no longer claims to have found everything](../decisions/salvage.md). The rest describes format 8.
+
 Found by an independent test of [D4](D4-archive-left-its-disks.md)'s fix.
 
 The three nodes of eight that do not vote, the *outsiders*, were killed. Ten jobs and a revocation were confirmed, with all copies on voters. Then all five voters were destroyed, and the three returned. `harrow recover` exited with 0, without those changes. Another test got the same from a former voter's old log, while all holders were off.

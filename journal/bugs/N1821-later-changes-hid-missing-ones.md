@@ -1,4 +1,6 @@
-# N1821. Later changes hid what a recovery had missed (partly open)
+# N1821. Later changes hid what a recovery had missed
+
+**Ended in format 9,** whose `recover` [no longer claims to have found everything](../decisions/salvage.md). The rest describes format 8.
 
 Found by an independent test of backups. A recovery exited with 1, for want of three jobs. After three other jobs had been submitted, `harrow backup --close` exited with 0 and no warning.
 

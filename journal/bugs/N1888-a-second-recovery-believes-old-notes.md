@@ -1,6 +1,8 @@
 # N1888. After a recovery with no log, a second one can exit with 0 without confirmed jobs
 
-**Open.** Found by an independent test of recoveries. Nine nodes had pledged two copies on four trustees. Three of those were off when the voters were destroyed, and `harrow recover` exited with 1. Two jobs were then confirmed.
+**Ended in format 9,** whose `recover` [no longer claims to have found everything](../decisions/salvage.md). The rest describes format 8.
+
+Found by an independent test of recoveries. Nine nodes had pledged two copies on four trustees. Three of those were off when the voters were destroyed, and `harrow recover` exited with 1. Two jobs were then confirmed.
 The voters were destroyed again, the sixth node was off, and the three returned. That recovery exited with 0, and the two jobs got 404. With the sixth node on, it finds them.
 
 **Cause.** A ledger that is rebuilt with no log has no pledge, so it goes on without the trustees' consent. Their notes then look like the last.

@@ -274,15 +274,12 @@ def lost_while_paused(*nodes: str, step: int = 50) -> Record:
     )
 
 
-def recovered(doubts: str, nodes: list[str] = NODES) -> Record:
-    said = f"harrow: {doubts}; start the nodes that are off\n"
-    return story(
-        start=event("start", 0, unix=1e9, nodes=nodes),
-        command=event("command", 5, verb="recover", code=1, said=said),
-    )
+def recovered(doubts: str) -> Record:
+    said = f"harrow: the ledger serves, but was salvaged: {doubts}; start the nodes that are off\n"
+    return story(command=event("command", 5, verb="recover", code=1, said=said))
 
 
-DOUBT = "the latest changes may be only on the 3 voters that are gone, since the others were few"
+DOUBT = "fewer than three of the last voters' logs were read"
 RECOVERY = event("recovery", 13, began=11)
 OTHER_UNTIL_90 = [other_job(time) for time in range(2, 90, 10)]
 NEWCOMER = [other_job(time, id="newcomer") for time in range(22, 90, 10)]
@@ -318,7 +315,7 @@ BREACHES = {
     "commands_succeed": [
         story(command=event("command", 5, verb="restore", code=code, said="")) for code in (2, None)
     ]
-    + [recovered(DOUBT, nodes=[*NODES, "n7"]), recovered(f"{DOUBT}; 2 jobs are lost")],
+    + [recovered("2 jobs are lost"), recovered(f"{DOUBT}; 2 jobs are lost")],
     "each_sample_is_right_or_says_so": [
         lossy(ALARM, error=1e-7, unmarked_error=error) for error in (2e-10, math.nan)
     ],
@@ -485,7 +482,7 @@ BREACHES = {
 INNOCENT = {
     "nothing amiss": story(),
     "a gang saves at a notice": given_notice(40, checkpoint=30),
-    "a recovery of seven nodes is in doubt": recovered(DOUBT),
+    "a recovery without three logs is in doubt": recovered(DOUBT),
     "a node says that its grace was too short": given_notice(
         50, kept=event("detail", 11, fault=1, kept_its_disk="n1")
     ),

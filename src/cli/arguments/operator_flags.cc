@@ -190,7 +190,9 @@ void add_recover(CLI::App& app, ExitCode& exit_code) {
   flags.footer(
       "The newest log that is found becomes the ledger, or else an empty one. The jobs, results,\n"
       "tokens and quotas that it lacks come back from the disks of the nodes that are on.\n"
-      "Progress may be lost. If the missing voters are merely cut off, you get two clusters.");
+      "Progress may be lost. If the missing voters are merely cut off, you get two clusters.\n"
+      "With under three voters' logs, or with a job's files missing, the ledger serves but is\n"
+      "marked as salvaged, and the exit code is 1.");
   add_config_file(flags, {{"voters", "--address"},
                           {"contacts", "--address"},
                           {"data", "--node-folder"},
@@ -200,9 +202,11 @@ void add_recover(CLI::App& app, ExitCode& exit_code) {
                           {"certificates", "--certificates"}});
   flags.add_option("--dir", recover.folder, "A local cluster's folder");
   flags.add_option("--address", recover.addresses, "Nodes to ask")->delimiter(',');
+  flags.add_option("--hosts", recover.hosts_file, "A file of further nodes to ask, one a line");
   flags.add_option("--secret-file", recover.secret_file, "Without TLS: holds the cluster's secret");
   flags.add_option("--certificates", recover.certificates, "The folder with ca.pem and the secret");
   flags.add_flag("--accept-the-risk", recover.accept_the_risk, "Go on; otherwise only report");
+  flags.add_flag("--accept-the-loss", recover.accept_the_loss, "Only clear the mark of a salvage");
   // Only for that file.
   flags.add_option("--node-folder", recover.node_folder)->group("");
   flags.add_option("--node-voters", recover.founders)->delimiter(',')->group("");

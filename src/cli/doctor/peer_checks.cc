@@ -19,20 +19,27 @@ struct Listing {
   Findings protection;
 };
 
-// Nothing if the ledger lacks nothing, or the node is of a release that cannot tell.
-std::optional<Finding> check_recovery(HttpClient& client, const Address& node) try {
-  const std::string missing = call(client, node, backup::AskWhatIsUnrecovered{});
-  if (missing.empty()) return std::nullopt;
-  return Finding{"recovery", Health::kFault,
-                 fmt::format("the ledger has lacked at least {} since it was recovered", missing),
-                 "start the nodes that have been off since; if they are gone for good, only a new "
-                 "cluster with a backup of this one is rid of this fault"};
-} catch (const Error& error) {
-  if (is_unknown_call(error.what())) return std::nullopt;
-  return Finding{
-      "recovery", Health::kWarning,
-      fmt::format("{} does not say if the ledger is whole: {}", node.text(), error.what()),
-      "run the doctor again"};
+// Nothing if the ledger is not marked as salvaged. Several nodes are asked, since one of format 8
+// does not see the mark.
+std::optional<Finding> check_recovery(HttpClient& client, const std::vector<Address>& nodes) {
+  bool is_unmarked = false;
+  std::string failure;
+  for (const auto& answer : call_all(client, nodes, backup::AskWhatIsUnrecovered{})) {
+    if (!answer.reply) {
+      failure = answer.error;
+    } else if (answer.reply->empty()) {
+      is_unmarked = true;
+    } else {
+      return Finding{"recovery", Health::kFault,
+                     fmt::format("the ledger was salvaged: {}", *answer.reply),
+                     "start the nodes that have been off since, check the latest jobs and "
+                     "revocations, and then run `harrow recover --accept-the-loss`"};
+    }
+  }
+  if (is_unmarked) return std::nullopt;
+  return Finding{"recovery", Health::kWarning,
+                 fmt::format("no node says whether the ledger was salvaged: {}", failure),
+                 "run the doctor again"};
 }
 
 // Throws Unavailable with a node's own account of the trouble, if any gave one.
@@ -56,7 +63,11 @@ Listing list_nodes(HttpClient& client, const std::vector<Address>& known) {
       if (node.at("voter") == true) listing.voters.push_back(address);
     }
     listing.protection = check_protection(reply);
-    if (const auto lack = check_recovery(client, known[i])) listing.protection.push_back(*lack);
+    std::vector<Address> answering;
+    for (std::size_t j = i; j < known.size(); ++j) {
+      if (results[j].ok()) answering.push_back(known[j]);
+    }
+    if (const auto lack = check_recovery(client, answering)) listing.protection.push_back(*lack);
     return listing;
   }
   throw Unavailable("{}", trouble);

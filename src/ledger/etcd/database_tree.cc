@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <functional>
 #include <map>
 #include <ranges>
 #include <vector>
@@ -50,7 +51,7 @@ constexpr int kTriesBetweenCommits = 5;
 using Way = std::vector<Bytes>;
 
 // etcd has no buckets within buckets.
-enum class Content { kBuckets, kLeases, kOther };
+enum class Content { kBuckets, kLeases, kKeys, kOther };
 
 class Walk {
  public:
@@ -61,6 +62,11 @@ class Walk {
   std::map<PageNumber, Way> find_faults() {
     visit({0, meta_.root, Content::kBuckets, true});
     return faults_;
+  }
+
+  void list_keys(std::function<void(std::string_view)> take_key) {
+    take_key_ = std::move(take_key);
+    find_faults();
   }
 
   // No page of the tree is written again before the commit after the next.
@@ -156,10 +162,12 @@ class Walk {
                    std::vector<Child>& children) {
     const Bytes value = key + element.key_size;
     if (content == Content::kBuckets) {
-      constexpr std::string_view kLeases = "lease";
-      const bool leases =
-          element.key_size == kLeases.size() && read_text(key, kLeases.size()) == kLeases;
-      const Content inside = leases ? Content::kLeases : Content::kOther;
+      const auto is_named = [&](std::string_view name) {
+        return element.key_size == name.size() && read_text(key, name.size()) == name;
+      };
+      Content inside = Content::kOther;
+      if (is_named("lease")) inside = Content::kLeases;
+      if (is_named("key")) inside = Content::kKeys;
       require(element.value_size >= kBucketHead);
       if (const auto root = read<PageNumber>(value))
         return children.push_back({at, root, inside, true});
@@ -170,6 +178,9 @@ class Walk {
       const std::string lease = read_text(value, element.value_size);
       const protobuf::Message fields = protobuf::parse(lease);
       require(std::ranges::all_of(fields.bytes, &std::string_view::empty) && fields.number[0] == 0);
+    } else if (content == Content::kKeys && take_key_) {
+      const std::string entry = read_text(value, element.value_size);
+      take_key_(protobuf::parse(entry).bytes[1]);
     }
   }
 
@@ -177,6 +188,7 @@ class Walk {
   const std::stop_token stop_;
   const std::optional<Way> only_;
   const Meta meta_;
+  std::function<void(std::string_view)> take_key_;
   Way way_;
   std::uint64_t visits_ = 0;
   std::map<PageNumber, Way> faults_;
@@ -196,6 +208,15 @@ std::optional<std::uint64_t> find_damaged_page(const Path& database, std::stop_t
     }
   }
   return std::nullopt;
+}
+
+std::set<std::string> keys_in_database(const Path& database, std::string_view prefix) {
+  const File file = File::open(database);
+  std::set<std::string> keys;
+  Walk(file, {}).list_keys([&](std::string_view key) {
+    if (key.starts_with(prefix)) keys.emplace(key);
+  });
+  return keys;
 }
 
 }  // namespace harrow

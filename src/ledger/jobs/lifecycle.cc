@@ -16,6 +16,10 @@ constexpr int kIdPrefixDigits = 11;
 constexpr char kIdOffsetKey[] = "jobs/id-offset";
 constexpr Revision kIdLeap = 1 << 20;
 
+// Eras count seconds. No ledger keeps up this many writes a second, and the last era's ids still
+// fit.
+constexpr Revision kIdsPerEra = 2048;
+
 struct IdClock {
   Revision now = 0;
   Revision offset = 0;
@@ -28,6 +32,14 @@ IdClock read_id_clock(Ledger& ledger) {
   if (page.entries.empty()) return {kFirstIdPrefix + page.revision};
   const auto offset = decode<Revision>(page.entries.front().value);
   return {kFirstIdPrefix + page.revision + offset, offset, page.entries.front().modified};
+}
+
+void raise_id_clock(Ledger& ledger, Revision taken, Revision leap) {
+  for (IdClock clock = read_id_clock(ledger); clock.now <= taken; clock = read_id_clock(ledger)) {
+    const Revision offset = clock.offset + (taken - clock.now) + leap;
+    ledger.commit_or_throw({.conditions = {modified_at(kIdOffsetKey, clock.set_at)},
+                            .puts = {{kIdOffsetKey, encode(offset)}}});
+  }
 }
 
 }  // namespace
@@ -96,12 +108,11 @@ bool is_job_id(const JobId& job) {
 }
 
 void keep_new_ids_above(Ledger& ledger, const JobId& job) {
-  const Revision taken = std::stoull(job.value.substr(1, kIdPrefixDigits), nullptr, 16);
-  for (IdClock clock = read_id_clock(ledger); clock.now <= taken; clock = read_id_clock(ledger)) {
-    const Revision offset = clock.offset + (taken - clock.now) + kIdLeap;
-    ledger.commit_or_throw({.conditions = {modified_at(kIdOffsetKey, clock.set_at)},
-                            .puts = {{kIdOffsetKey, encode(offset)}}});
-  }
+  raise_id_clock(ledger, std::stoull(job.value.substr(1, kIdPrefixDigits), nullptr, 16), kIdLeap);
+}
+
+void begin_ids_of_era(Ledger& ledger, std::uint32_t era) {
+  raise_id_clock(ledger, kFirstIdPrefix + era * kIdsPerEra, 0);
 }
 
 JobId create_job(Ledger& ledger, const NewJob& job, Transaction with) {

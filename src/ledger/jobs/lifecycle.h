@@ -55,6 +55,8 @@ JobId new_job_id(Ledger& ledger);
 bool is_job_id(const JobId& job);
 // Keeps that so for a job from a ledger whose revisions had come further.
 void keep_new_ids_above(Ledger& ledger, const JobId& job);
+// For a recovery: new jobs also come after those that it has missed, and that may yet be put back.
+void begin_ids_of_era(Ledger& ledger, std::uint32_t era);
 
 // Returns the job's id, or that of the job that the key or the call already made.
 // `with` is the caller's part

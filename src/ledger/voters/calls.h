@@ -139,6 +139,8 @@ struct StartMember {
   // To recover where no log is left: the cluster for which an empty ledger is begun.
   std::optional<std::uint64_t> anew_for;
   bool whole_copy = false;  // To resume from a copy: all of the cluster's folders are copies.
+  // To recover: this log is known to have every change. Otherwise the ledger is marked as salvaged.
+  bool has_all_changes = false;
 };
 
 // From a recovery, which waits until the nodes have put back what their disks hold.

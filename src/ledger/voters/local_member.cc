@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/rest.h"
+#include "ledger/archive/salvage.h"
 #include "ledger/durable_ledger.h"
 #include "ledger/etcd/etcd_ledger.h"
 #include "ledger/jobs/blobs.h"
@@ -32,7 +33,7 @@ void check_records(MemberClient member) {
 // No order from before the recovery can arrive, and one against the survivor would take it from
 // four voters back to three. So the last removal is forgotten.
 void mark_as_growing(Gateway& gateway, const Address& node, const std::optional<MemberStatus>& own,
-                     bool has_archive, const std::vector<std::string>& doubtful) {
+                     bool has_archive, const std::vector<std::string>& doubtful, bool salvages) {
   if (own && own->out_of_space) {
     MemberClient member(gateway, node);
     member.defragment();
@@ -41,6 +42,7 @@ void mark_as_growing(Gateway& gateway, const Address& node, const std::optional<
   Transaction mark{.puts = {{kGrowingKey, encode<std::uint32_t>(1)}}, .deletes = {kRemovalKey}};
   mark.deletes.insert(mark.deletes.end(), doubtful.begin(), doubtful.end());
   if (has_archive) mark.puts.push_back({kRestoringKey, ""});
+  if (salvages) mark.puts.push_back(salvage_mark(archive::Doubt::kLogs, archive::kTooFewLogs));
   // A slow write must not condemn the disk.
   for (const auto deadline = Clock::now() + kRecoveryCheckTime;; rest(kRetryInterval, {})) {
     const Outcome outcome = EtcdLedger(gateway, {node}).commit(mark);
@@ -268,6 +270,7 @@ void LocalMember::launch(Mode mode, const Members& members) {
 // credentials of its own, and nobody else can write to it.
 void LocalMember::begin_recovery(const StartMember& order) {
   recovering_ = true;
+  salvages_ = !order.has_all_changes;
   trial_gateway_ = std::make_shared<Gateway>(ledger_credentials(random_hex(32), config_.node.ip));
   if (order.anew_for) {
     folder_.set_aside();
@@ -289,6 +292,7 @@ void LocalMember::judge_recovery(Ballot ballot, Gateway& trial) {
   std::unique_lock lock(mutex_);
   // A disk that has failed before is tried again only when there is no better one.
   const bool strict = !failed_recovery_;
+  const bool salvages = salvages_;
   const bool overdue = state() == VoterReport::State::kStuck;
   lock.unlock();
   if (!(status && status->leads()) && !overdue) return;
@@ -299,7 +303,7 @@ void LocalMember::judge_recovery(Ballot ballot, Gateway& trial) {
     EtcdLedger ledger(trial, {config_.node});
     const std::vector<std::string> doubtful = records_of_jobs_being_accepted(ledger);
     if (strict) check_records(member);
-    mark_as_growing(trial, config_.node, status, config_.has_archive, doubtful);
+    mark_as_growing(trial, config_.node, status, config_.has_archive, doubtful, salvages);
     members = member.members();
   } catch (const Error& error) {
     spdlog::error("the ledger cannot be recovered from this disk: {}", error.what());

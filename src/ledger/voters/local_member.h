@@ -125,6 +125,7 @@ class LocalMember {
   std::atomic<bool> recovering_ = false;    // Started alone, and not yet shown to be sound.
   std::shared_ptr<Gateway> trial_gateway_;  // The only way to that member.
   bool failed_recovery_ = false;
+  bool salvages_ = false;  // That recovery may lack confirmed changes.
   bool learner_ = false;
   bool renewed_ = false;  // The log was begun empty, and its member has had no leader since.
   std::string pieces_;    // Of the entries that are being copied here.

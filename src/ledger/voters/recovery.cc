@@ -1,6 +1,7 @@
 #include "ledger/voters/recovery.h"
 
 #include <ranges>
+#include <variant>
 
 #include "base/rest.h"
 #include "ledger/tunables.h"
@@ -28,13 +29,30 @@ bool may_have_just_lost_quorum(const VoterReports& reports) {
   return 2 * running <= voters.size();
 }
 
+// Any node may hold the last copy of a change, so the contacts of older rosters are asked too.
+VoterReports survey_widely(HttpClient& client, std::set<Address> nodes) {
+  while (true) {
+    VoterReports reports = survey(client, nodes);
+    bool has_grown = false;
+    for (const VoterReport& report : std::views::values(reports)) {
+      if (!report.roster) continue;
+      for (const auto* known : {&report.roster->contacts, &report.roster->others}) {
+        for (const Address& node : *known) {
+          has_grown |= nodes.insert(node).second && !reports.contains(node);
+        }
+      }
+    }
+    if (!has_grown || has_quorum(reports)) return reports;
+  }
+}
+
 VoterReports survey_without_quorum(HttpClient& client, const std::vector<std::string>& addresses) {
   std::set<Address> nodes;
   for (const std::string& address : addresses) nodes.insert(Address::parse(address));
-  VoterReports reports = survey(client, nodes);
+  VoterReports reports = survey_widely(client, nodes);
   if (may_have_just_lost_quorum(reports)) {
     rest(kProofLifetime, {});
-    reports = survey(client, nodes);
+    reports = survey_widely(client, nodes);
   }
   if (has_quorum(reports)) throw Refused("the ledger has a quorum, so there is nothing to recover");
   return reports;
@@ -45,8 +63,9 @@ std::string describe(const Address& node, const VoterReports& reports) {
   const VoterReport& report = reports.at(node);
   if (!report.log) return report.damaged ? "has a damaged disk" : "has no log";
   return fmt::format(
-      "has a log to entry {} (term {}, era {}){}{}", report.log->end.index, report.log->end.term,
+      "has a log to entry {} (term {}, era {}){}{}{}", report.log->end.index, report.log->end.term,
       report.era, has_moved(node, *report.log) ? ", written at another address" : "",
+      report.copied ? ", in a copied folder" : "",
       report.failed_recovery ? ", and a damaged database, which is the last choice" : "");
 }
 
@@ -96,9 +115,11 @@ std::vector<Address> choices_for(const RecoveryPlan& plan, const VoterReports& r
   return plan.anew && with_logs.empty() ? possible_founders(reports) : with_logs;
 }
 
-// Returns why not, or nothing if the ledger now serves.
-std::optional<std::string> recover_among(HttpClient& client, const VoterReports& reports,
-                                         const Address& survivor, const RecoveryPlan& plan) {
+// Why the ledger does not serve, if it does not.
+using Attempt = std::variant<Recovered, std::string>;
+
+Attempt recover_among(HttpClient& client, const VoterReports& reports, const Address& survivor,
+                      const RecoveryPlan& plan) {
   if (!reports.contains(survivor)) return "no longer answers";
   const auto answering = std::views::keys(reports);
   const std::vector<Address> nodes(answering.begin(), answering.end());
@@ -126,6 +147,7 @@ std::optional<std::string> recover_among(HttpClient& client, const VoterReports&
   }
   StartMember order{ballot, EtcdLaunch::Mode::kAlone, era};
   if (anew) order.anew_for = plan.cluster.value;
+  order.has_all_changes = !anew && has_all_changes(survivor, frozen);
   try {
     call(client, survivor, order, {kRecoveryTimeout});
   } catch (const Error& error) {
@@ -136,12 +158,11 @@ std::optional<std::string> recover_among(HttpClient& client, const VoterReports&
   // They may know neither the survivor, nor any node that does.
   call_all(client, nodes, TellRoster{*roster}, {kOrderTimeout});
   wait_until_restored(client, nodes, era);
-  return std::nullopt;
+  return Recovered{survivor.text(), order.has_all_changes};
 }
 
 // A node that falls silent meanwhile is left out, as it would have been a moment earlier.
-std::optional<std::string> recover_at(HttpClient& client, const Address& survivor,
-                                      const RecoveryPlan& plan) {
+Attempt recover_at(HttpClient& client, const Address& survivor, const RecoveryPlan& plan) {
   VoterReports reports = survey_without_quorum(client, plan.nodes);
   while (true) {
     try {
@@ -166,6 +187,32 @@ ClusterId only_cluster(const std::map<Address, ClusterId>& named) {
         first.text(), node.text());
   }
   return cluster;
+}
+
+// Whether enough of these members' voters have a log here that is not ahead of `own`.
+bool outvotes(const VoterReport& own, const Members& members, const VoterReports& reports) {
+  constexpr std::size_t kEnoughLogs = 3;
+  const Members voters = voters_among(members);
+  const std::size_t read = std::ranges::count_if(voters, [&](const Member& voter) {
+    return std::ranges::any_of(std::views::values(reports), [&](const VoterReport& report) {
+      return report.log && !report.copied && report.era == own.era &&
+             report.log->owner == voter.id && report.log->end <= own.log->end;
+    });
+  });
+  return read >= std::min(kEnoughLogs, voters.size()) && 2 * read >= voters.size();
+}
+
+}  // namespace
+
+// A log that is older than the roster has been put back from a copy. The roster in turn may be
+// older than the log's last change of voters.
+bool has_all_changes(const Address& survivor, const VoterReports& reports) {
+  const VoterReport& own = reports.at(survivor);
+  const std::optional<Roster> roster = newest_roster(reports);
+  if (!own.log || own.copied || !roster || own.era != newest_era(reports) || roster->era != own.era)
+    return false;
+  return own.log->end.index >= roster->index && outvotes(own, roster->members, reports) &&
+         outvotes(own, own.log->latest, reports);
 }
 
 // A host that the operator names may have gone on to another cluster with the same secret.
@@ -206,8 +253,6 @@ ClusterId cluster_to_recover(const std::vector<Address>& nodes, const HttpClient
   return choose_cluster(others, meant.founders, {}) ? only_cluster(named) : *chosen;
 }
 
-}  // namespace
-
 RecoveryPlan plan_recovery(const std::vector<std::string>& addresses,
                            const HttpClientOptions& access, const MeantCluster& meant) {
   std::vector<Address> nodes;
@@ -228,7 +273,7 @@ RecoveryPlan plan_recovery(const std::vector<std::string>& addresses,
     if (reports.at(node).log->cluster == cluster.value) continue;
     throw Refused("the log at {} is of another cluster; stop that node first", node.text());
   }
-  RecoveryPlan plan{.cluster = cluster, .anew = choices.empty(), .reports = reports};
+  RecoveryPlan plan{.cluster = cluster, .anew = choices.empty()};
   plan.survivor = (plan.anew ? founders : choices).front().text();
   for (const auto& [node, report] : reports) plan.nodes.push_back(node.text());
   std::set<Address> concerned = members_mentioned(reports);
@@ -253,13 +298,13 @@ RecoveryPlan plan_recovery(const std::vector<std::string>& addresses,
   return plan;
 }
 
-std::string force_recovery(const RecoveryPlan& plan, const HttpClientOptions& access) {
+Recovered force_recovery(const RecoveryPlan& plan, const HttpClientOptions& access) {
   HttpClient client(keeping_to(plan.cluster, access));
   std::string failures;
   for (const Address& survivor : choices_for(plan, survey_without_quorum(client, plan.nodes))) {
-    const auto failure = recover_at(client, survivor, plan);
-    if (!failure) return survivor.text();
-    failures += fmt::format("{} {}; ", survivor.text(), *failure);
+    const Attempt attempt = recover_at(client, survivor, plan);
+    if (const auto* recovered = std::get_if<Recovered>(&attempt)) return *recovered;
+    failures += fmt::format("{} {}; ", survivor.text(), std::get<std::string>(attempt));
   }
   throw Unavailable(
       "the ledger was not recovered, and no log was deleted: {}start more voters, or run `harrow "

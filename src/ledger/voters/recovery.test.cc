@@ -76,7 +76,7 @@ class DisturbedRecovery : public testing::Test {
     }
     try {
       const HttpClientOptions access{.token = kSecret};
-      return force_recovery(plan_recovery({nodes_[0].text()}, access), access);
+      return force_recovery(plan_recovery({nodes_[0].text()}, access), access).survivor;
     } catch (const Error& error) {
       return error.what();
     }
@@ -97,6 +97,66 @@ TEST_F(DisturbedRecovery, ButNotFromAnOlderLogThanTheOperatorHasAgreedTo) {
 TEST_F(DisturbedRecovery, GivesWayToAnotherThatHasTakenOver) {
   EXPECT_THAT(recover({{.is_taken_over_at = StartMember::kName}, {}}),
               testing::HasSubstr("another recovery"));
+}
+
+class LogsOfARecovery : public testing::Test {
+ protected:
+  LogsOfARecovery() {
+    for (const Address& node : nodes_) all_.push_back({{all_.size() + 1}, node});
+    voters_.assign(all_.begin(), all_.begin() + 5);
+    for (std::size_t node = 0; node < 3; ++node) {
+      report(node).log = LogSummary{all_[node].id, {2, 100 - node}, 90, voters_, voters_};
+      report(node).roster = {.index = 50, .members = voters_};
+    }
+  }
+
+  VoterReport& report(std::size_t node) { return reports_[nodes_[node]]; }
+  bool are_whole(std::size_t survivor = 0) { return has_all_changes(nodes_[survivor], reports_); }
+
+  const std::vector<Address> nodes_ = random_loopback_addresses(7);
+  Members all_, voters_;
+  VoterReports reports_;
+};
+
+TEST_F(LogsOfARecovery, ThreeHaveAllChangesButTwoDoNotWhateverOtherNodesAnswer) {
+  EXPECT_TRUE(are_whole());
+  report(2).log.reset();
+  report(5).roster = report(6).roster = report(0).roster;
+  EXPECT_FALSE(are_whole());
+}
+
+TEST_F(LogsOfARecovery, OneThatIsAheadOfTheSurvivorsDoesNotCount) {
+  EXPECT_FALSE(are_whole(1));
+}
+
+TEST_F(LogsOfARecovery, NorDoesOneInAFolderThatWasPutBackFromACopy) {
+  report(2).copied = true;
+  EXPECT_FALSE(are_whole());
+}
+
+TEST_F(LogsOfARecovery, NorDoesACopyOfAnotherOrThatOfALearner) {
+  report(2).log->owner = all_[1].id;
+  EXPECT_FALSE(are_whole());
+  report(2).log->owner = all_[2].id;
+  report(0).log->latest[2].learner = true;
+  EXPECT_FALSE(are_whole());
+}
+
+TEST_F(LogsOfARecovery, NorThatOfAVoterWhichTheRosterOrTheNewestLogHasReplaced) {
+  Members later = voters_;
+  later[2] = all_[5];
+  report(0).log->latest = later;
+  EXPECT_FALSE(are_whole());
+  report(0).log->latest = voters_;
+  report(6).roster = {.index = 60, .members = later};
+  EXPECT_FALSE(are_whole());
+}
+
+TEST_F(LogsOfARecovery, NorThoseFromBeforeTheRosterOrFromBeforeAnotherRecovery) {
+  report(6).roster = {.index = 101, .members = voters_};
+  EXPECT_FALSE(are_whole());
+  report(6).roster = {.era = 1, .index = 1, .members = voters_};
+  EXPECT_FALSE(are_whole());
 }
 
 }  // namespace

@@ -223,7 +223,7 @@ TEST_F(ReplacementTest, ALedgerThatIsRecoveredFromADamagedDiskGetsFiveVotersAgai
   ASSERT_TRUE(eventually(
       [&] {
         cluster_->report(survivor);
-        return force_recovery(plan_recovery({address}, access), access) == address;
+        return force_recovery(plan_recovery({address}, access), access).survivor == address;
       },
       Seconds(120)));
   cluster_->settle();

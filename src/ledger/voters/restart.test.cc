@@ -135,7 +135,8 @@ class RestartTest : public testing::Test {
       EXPECT_TRUE(eventually([&] { return cluster_->report(node).ballot != Ballot{}; }));
       addresses.push_back(cluster_->address(node).text());
     }
-    return force_recovery(plan_recovery(addresses, {.token = kTestSecret}), {.token = kTestSecret});
+    return force_recovery(plan_recovery(addresses, {.token = kTestSecret}), {.token = kTestSecret})
+        .survivor;
   }
 
   // As the ledger's only voter does by itself, once it has waited for other nodes.

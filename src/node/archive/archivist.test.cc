@@ -3,17 +3,19 @@
 #include <gtest/gtest-spi.h>
 
 #include "base/version.h"
-#include "ledger/archive/counts.h"
+#include "ledger/archive/salvage.h"
 #include "ledger/durable_ledger.h"
 #include "ledger/format_key.h"
 #include "ledger/jobs/lifecycle.h"
 #include "ledger/jobs/status.h"
-#include "ledger/users/quotas.h"
+#include "ledger/users/tokens.h"
+#include "ledger/voters/calls.h"
 #include "node/archive/holdings.h"
 #include "node/archive/lost_files.h"
 #include "node/archive/outsiders.h"
 #include "node/care/collector.h"
 #include "node/care/testing/care.h"
+#include "node/tunables.h"
 
 namespace harrow::archive {
 namespace {
@@ -25,9 +27,10 @@ class Archive : public Care {
   Archive() : Care(false) {
     Roster roster;
     for (std::size_t node = 0; node < kNodes; ++node) {
-      own_parts_.push_back(parts_of(node, nodes_[node].server));
-      keepers_.emplace_back(own_parts_.back(), Trustee{nodes_[node].peer.id},
-                            nodes_[node].folder.path());
+      serve<TellRoster>(nodes_[node].server, Lane::kQuick, [this](const TellRoster&) {
+        ++rosters_told_;
+        return Done{};
+      });
       nodes_[node].server.start();
       roster.contacts.push_back(nodes_[node].peer.address);
       if (node < kVoters) roster.members.push_back({{node + 1}, nodes_[node].peer.address});
@@ -57,8 +60,8 @@ class Archive : public Care {
     } while (count(kDue) + count(kStale) > 0);
   }
 
-  NodeParts parts_of(std::size_t node, HttpServer& server) {
-    return {.ledger = ledger_,
+  NodeParts parts_of(std::size_t node, HttpServer& server, Ledger* ledger = nullptr) {
+    return {.ledger = ledger ? *ledger : ledger_,
             .server = server,
             .client = nodes_[node].client,
             .gang_port = port_,
@@ -73,7 +76,7 @@ class Archive : public Care {
   void review_on(std::size_t node) {
     HttpServer unstarted{{{"127.0.0.1", 0}, "secret"}};
     const NodeParts parts = parts_of(node, unstarted);
-    Holdings(parts, ledger_, live_[node].profile, nodes_[node].folder.path(), voters_).review({});
+    Holdings(parts, ledger_, voters_).review({});
   }
 
   void review_beyond_voters() {
@@ -97,15 +100,7 @@ class Archive : public Care {
     lose_nodes({7});
   }
 
-  // What a recovery that hears only this node knows.
-  Quorum noted_on(std::size_t node) {
-    return call(parts_.client, nodes_[node].peer.address, AskForTestimony{}).note.quorum;
-  }
-
-  // A note may be written after its sender has gone on.
-  bool comes_to_note(std::size_t node, std::size_t copies) {
-    return eventually([&] { return noted_on(node).copies == copies; });
-  }
+  Quorum pledged() { return decode<Pledge>(ledger_.get(kPledgeKey).value().value).asked(); }
 
   void add_node() {
     StoreNode& node = nodes_.add();
@@ -148,8 +143,7 @@ class Archive : public Care {
     for (std::size_t i = 0; i < kVoters; ++i) voters.push_back(nodes_[i].peer.address);
     return voters;
   }};
-  std::deque<NodeParts> own_parts_;
-  std::deque<TestimonyKeeper> keepers_;
+  std::atomic<std::size_t> rosters_told_ = 0;
   const Writer writer_{parts_, voters_};
   Archivist archivist_{parts_, ledger_, writer_, Seconds{0}};
 };
@@ -321,25 +315,29 @@ TEST_F(Archive, TheVotersConfirmNothingAloneAfterLosingThreeOtherNodesAtOnce) {
   writer_.secure(job);
 }
 
-TEST_F(Archive, TheVotersGoOnAloneOnceAnotherNodeHasNotedThatOnItsDisk) {
+TEST_F(Archive, TheVotersGoOnAloneIfTheOtherNodesGoAFewAtATime) {
   settle();
   mark_as_draining(ledger_, live_[5].profile.id);
   EXPECT_TRUE(release_is_due(ledger_, voters_()));
   release_voters_and_lose_the_others();
   EXPECT_FALSE(release_is_due(ledger_, voters_()));
   writer_.secure(subject_of(finish_job()));
-  EXPECT_TRUE(comes_to_note(7, 0));
+  EXPECT_EQ(pledged().copies, 0);
 
   mark_as_staying(ledger_, live_[5].profile.id);
   bring_back({5, 6, 7});
   writer_.tend_pledge();
-  EXPECT_EQ(noted_on(7).copies, 0) << "that job is still on the voters alone";
-  settle();
-  writer_.tend_pledge();
-  EXPECT_TRUE(comes_to_note(7, 1));
+  EXPECT_EQ(pledged().copies, 1);
 }
 
-TEST_F(Archive, ANewNodeCountsOnlyOnceAnOlderOneKnowsOfIt) {
+TEST_F(Archive, NodesThatCrashAtOnceButLoseTheirLeasesInTurnDoNotReleaseTheVoters) {
+  settle();
+  for (std::size_t node = kVoters; node < kNodes; ++node) nodes_[node].kill();
+  for (std::size_t node = kVoters; node < kNodes; ++node) lose_nodes({node});
+  EXPECT_THROW(writer_.secure(subject_of(finish_job())), Unavailable);
+}
+
+TEST_F(Archive, ANewNodeCountsOnlyOnceAnOlderOneIsBack) {
   settle();
   lose_nodes({5, 6, 7});
   for (int i = 0; i < 3; ++i) add_node();
@@ -348,10 +346,10 @@ TEST_F(Archive, ANewNodeCountsOnlyOnceAnOlderOneKnowsOfIt) {
   bring_back({7});
   writer_.tend_pledge();
   writer_.secure(job);
-  EXPECT_TRUE(noted_on(7).has(live_.back().profile));
+  EXPECT_TRUE(pledged().has(live_.back().profile));
 }
 
-TEST_F(Archive, TheVotersGoOnOnceARecoveryWouldMissARetiredNode) {
+TEST_F(Archive, TheVotersGoOnOnceALostNodeIsRetired) {
   settle();
   lose_nodes({5, 6, 7});
   const Subject job = subject_of(finish_job());
@@ -369,10 +367,10 @@ TEST_F(Archive, OrADiskThatHasBeenReplaced) {
   EXPECT_FALSE(seem_pledged(ledger_));
 }
 
-TEST_F(Archive, AmongFiveOtherNodesAChangeNeedsTwoUntilTwoHaveAgreedToLess) {
+TEST_F(Archive, AmongFiveOtherNodesAChangeNeedsTwoUntilTwoAreOnToEaseThat) {
   for (int i = 0; i < 2; ++i) add_node();
   settle();
-  EXPECT_TRUE(comes_to_note(5, 2));
+  EXPECT_EQ(pledged().copies, 2);
   lose_nodes({5, 6, 8, 9});
   const Subject job = subject_of(finish_job());
   EXPECT_THROW(writer_.secure(job), Unavailable);
@@ -383,14 +381,20 @@ TEST_F(Archive, AmongFiveOtherNodesAChangeNeedsTwoUntilTwoHaveAgreedToLess) {
   writer_.secure(job);
 }
 
-TEST_F(Archive, AnEasingThatHasNotComeAboutIsTakenBack) {
+TEST_F(Archive, TooFewTrusteesCannotEaseThePledge) {
   add_node();
   settle();
   lose_nodes({5, 6, 8});
-  EXPECT_TRUE(comes_to_note(7, 0));
-  bring_back({5, 6, 8});
-  writer_.tend_pledge();
-  EXPECT_TRUE(comes_to_note(7, 2));
+  EXPECT_EQ(pledged().copies, 2);
+}
+
+TEST_F(Archive, ThePledgeToWhichANodeOfFormat8WasTurningBinds) {
+  settle();
+  Pledge turning;
+  turning.next = pledged();
+  ledger_.commit({.puts = {{kPledgeKey, encode(turning)}}});
+  lose_nodes({5, 6, 7});
+  EXPECT_THROW(writer_.secure(subject_of(finish_job())), Unavailable);
 }
 
 TEST_F(Archive, AWriterHeedsAPledgeThatWasGivenAfterItLastLooked) {
@@ -410,7 +414,7 @@ TEST_F(Archive, AWriterThatHasNotHeardOfNewVotersMeetsThePledge) {
   EXPECT_EQ(nodes_[5].blobs.list_archive().size(), 30);
 }
 
-TEST_F(Archive, APledgeThatHasGoneBackOvertakesItsNotes) {
+TEST_F(Archive, APledgeThatHasGoneBackFollowsTheLiveNodes) {
   settle();
   const Entry old = ledger_.get(kPledgeKey).value();
   add_node();
@@ -418,7 +422,6 @@ TEST_F(Archive, APledgeThatHasGoneBackOvertakesItsNotes) {
   ledger_.commit({.puts = {{old.key, old.value}}});
   lose_nodes({5, 8});
   EXPECT_FALSE(seem_pledged(ledger_));
-  EXPECT_TRUE(comes_to_note(7, 0));
 }
 
 TEST_F(Archive, ThePledgeOfARecoveredLogStillBinds) {
@@ -429,36 +432,6 @@ TEST_F(Archive, ThePledgeOfARecoveredLogStillBinds) {
   archivist_.tend({});
   ASSERT_FALSE(ledger_.get(kRestoringKey));
   EXPECT_THROW(writer_.secure(subject_of(finish_job())), Unavailable);
-}
-
-// A known issue: a second recovery that hears those three takes the old pledge for the last.
-TEST_F(Archive, ButALedgerThatWasRebuiltWithNoLogGoesOnWithoutItsTrustees) {
-  settle();
-  lose_nodes({5, 6, 7});
-  ledger_.commit({.deletes = {kPledgeKey}});
-  const Subject subject = subject_of(finish_job());
-  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(writer_.secure(subject), Unavailable), "nothing");
-}
-
-TEST_F(Archive, ANoteOutlastsTheStoreAndADamagedOneGivesNoTestimony) {
-  settle();
-  ASSERT_TRUE(comes_to_note(7, 1));
-  nodes_[7].wipe();
-  EXPECT_EQ(noted_on(7).copies, 1);
-  release_voters_and_lose_the_others();
-  write_file_durably(nodes_[7].folder.path() / "pledge", "damaged");
-  review_on(7);
-  EXPECT_THROW(noted_on(7), Error);
-}
-
-// A known issue: a recovery that hears it and the other two takes the old pledge for the last.
-TEST_F(Archive, ButANodeThatWasRetiredWhileItWasOffStillTestifies) {
-  settle();
-  ASSERT_TRUE(comes_to_note(5, 1));
-  lose_nodes({5, 6, 7});
-  mark_as_draining(ledger_, live_[5].profile.id);
-  writer_.secure(subject_of(finish_job()));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(noted_on(5).copies, 0), "copies");
 }
 
 TEST_F(Archive, NoPledgeCountsOnANodeThatHasCrashedButIsStillListed) {
@@ -494,65 +467,90 @@ TEST_F(Archive, ButARevocationIsNotConfirmedWhileNoOtherDiskTakesAFile) {
                           "took no copy");
 }
 
-TEST_F(Archive, TheCountsShowALostRevocationAndALostQuota) {
-  const TokenRecord token{.user = "ann"};
-  add_token(ledger_, token);
-  change_quota(
-      ledger_, "ann", [](Quota& quota) { quota.jobs = 1; }, "");
-  const Entry first_version = ledger_.get(quota_version_key("ann")).value();
-  revoke_token(ledger_, token.id());
-  change_quota(
-      ledger_, "ann", [](Quota& quota) { quota.jobs = 2; }, "");
-  const Counts unconfirmed = count_archived(ledger_);
+TEST_F(Archive, NodesAreToldOfNewContactsOnce) {
   settle();
-  const Counts counts = count_archived(ledger_);
-  EXPECT_EQ(describe_missing(ledger_, {counts}), "");
-  ledger_.commit(
-      {.puts = {{token_key(token.id()), encode(token)}, {first_version.key, first_version.value}}});
-  EXPECT_EQ(describe_missing(ledger_, {unconfirmed}), "");
-  EXPECT_EQ(describe_missing(ledger_, {counts}), "1 revocation, 1 change of a quota");
+  archivist_.tend({});
+  rosters_told_ = 0;
+  archivist_.tend({});
+  EXPECT_EQ(rosters_told_, 0);
+  auto roster = decode<Roster>(ledger_.get(kRosterKey).value().value);
+  roster.contacts.pop_back();
+  ledger_.commit({.puts = {{kRosterKey, encode(roster)}}});
+  archivist_.tend({});
+  EXPECT_TRUE(eventually([&] { return rosters_told_ >= kNodes; }));
 }
 
-TEST_F(Archive, TheCountsShowWhatIsLostEvenIfNewerJobsAreFound) {
-  const JobId lost = finish_job();
-  for (int i = 0; i < 2; ++i) delete_job(ledger_, finish_job());
+// Its revisions can be made to seem lower than they were.
+class RewoundLedger : public DurableLedger {
+ public:
+  explicit RewoundLedger(Ledger& ledger) : DurableLedger(ledger, kVoters) {}
+
+  Page read_page(const PageRequest& request) override {
+    Page page = DurableLedger::read_page(request);
+    if (request.prefix == kRestoredKey) page.revision += lead;
+    return page;
+  }
+
+  Revision lead = 1000;
+};
+
+TEST_F(Archive, ANodeThatKeepsItsLeaseReviewsAllItsFilesOnceTheRevisionGoesBack) {
+  const JobId job = finish_job();
   settle();
-  const JobId unconfirmed = finish_job();
-  const Counts counts = count_archived(ledger_);
-  const auto forget = [&](const JobId& job) {
-    ledger_.commit({.deletes = {job_keys::record(job), job_keys::end(job)}});
-  };
-  forget(unconfirmed);
-  EXPECT_EQ(describe_missing(ledger_, {counts}), "");
-  forget(lost);
-  finish_job();
-  EXPECT_EQ(describe_missing(ledger_, {counts}), "1 job, 1 job outcome");
+  // At this age its turn would not come for minutes.
+  for (const auto& file :
+       std::filesystem::directory_iterator(nodes_[5].disk.folder() / "archive")) {
+    std::filesystem::last_write_time(file, file.last_write_time() - std::chrono::minutes{61});
+  }
+  RewoundLedger ledger(ledger_);
+  HttpServer unstarted{{{"127.0.0.1", 0}, "secret"}};
+  const NodeParts parts = parts_of(5, unstarted, &ledger);
+  Holdings holdings(parts, ledger_, voters_);
+  holdings.review({});
   lose_ledger();
-  EXPECT_EQ(describe_missing(ledger_, {{}, counts}), "3 jobs, 3 job outcomes, 1 deletion");
+  ledger.lead = 0;
+  std::this_thread::sleep_for(kFirstCollectionAge);
+  holdings.review({});
+  EXPECT_TRUE(read_job_status(ledger_, job));
 }
 
-TEST_F(Archive, JobsAfterARecoveryDoNotCountForThoseThatItMissed) {
+TEST_F(Archive, JobsAfterARecoveryComeAfterThoseThatItMissed) {
   MemoryLedger lost;
   keep_new_ids_above(lost, new_job_id(ledger_));  // It had come further than the rebuilt one.
-  const Counts counts{new_job_id(lost), {.jobs = 1}};
-  write_file_durably(nodes_[0].disk.folder() / "counts", encode(counts));
-  ledger_.commit({.puts = {{kRestoringKey, ""}}});
+  auto roster = decode<Roster>(ledger_.get(kRosterKey).value().value);
+  roster.era = std::numeric_limits<Era>::max();
+  ledger_.commit({.puts = {{kRestoringKey, ""}, {kRosterKey, encode(roster)}}});
   review_on(0);
   archivist_.tend({});
   ASSERT_FALSE(ledger_.get(kRestoringKey));
-  finish_job();
-  EXPECT_EQ(describe_missing(ledger_, {counts}), "1 job");
+  const JobId later = finish_job(), missed = new_job_id(lost);
+  EXPECT_GT(later, missed);
+  EXPECT_EQ(later.value.size(), missed.value.size());
 }
 
-// A known issue: these counts are plain totals.
-TEST_F(Archive, ButALaterRevocationCountsForALostOne) {
-  const Counts counts{.at_least = {.revocations = 1}};
+TEST_F(Archive, NoLaterChangeClearsTheMarkOfASalvageAndNorDoesTheOperatorWhileItIsRestored) {
+  ledger_.commit({.puts = {{kRestoringKey, ""}, salvage_mark(Doubt::kLogs, "few logs")}});
+  EXPECT_THROW(clear_salvage_mark(ledger_), Unavailable);
+  review_on(0);
+  archivist_.tend({});
   const TokenRecord other{.user = "bob"};
   add_token(ledger_, other);
-  ASSERT_EQ(describe_missing(ledger_, {counts}), "1 revocation");
   revoke_token(ledger_, other.id());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(describe_missing(ledger_, {counts}), "1 revocation"),
-                          "1 revocation");
+  delete_job(ledger_, finish_job());
+  settle();
+  ledger_.commit({.puts = {salvage_mark(Doubt::kFiles, "no files")}});
+  EXPECT_EQ(read_salvage_mark(ledger_), "no files; few logs");
+  clear_salvage_mark(ledger_);
+  EXPECT_EQ(read_salvage_mark(ledger_), "");
+}
+
+TEST_F(Archive, WhatARecoveryOfFormat8CountedAsMissingIsSuchAMark) {
+  ledger_.commit({.puts = {{"archive/missing", ""}}});
+  EXPECT_EQ(read_salvage_mark(ledger_), "");
+  ledger_.commit({.puts = {{"archive/missing", "2 jobs"}}});
+  EXPECT_EQ(read_salvage_mark(ledger_), "at least 2 jobs could not be restored");
+  clear_salvage_mark(ledger_);
+  EXPECT_EQ(read_salvage_mark(ledger_), "");
 }
 
 }  // namespace

@@ -8,13 +8,15 @@
 #include "node/tunables.h"
 
 namespace harrow::archive {
+namespace {
 
-std::vector<StoredBlob> with_present_holders(const NodeParts& parts, std::vector<StoredBlob> files,
-                                             const std::stop_token& stop) {
+// Each with only the holders that say now that they have it.
+std::vector<StoredBlob> with_present_holders(const NodeParts& parts,
+                                             std::vector<StoredBlob> files) {
   std::set<NodeId> holders;
   for (const StoredBlob& file : files) holders.insert(file.holders.begin(), file.holders.end());
   const std::vector<Peer> live = peers_of(find_live_nodes(parts.ledger, holders));
-  MissingCopies missing = parts.blobs.look_for_copies(files, live, stop);
+  MissingCopies missing = parts.blobs.look_for_copies(files, live);
   for (StoredBlob& file : files) {
     std::erase_if(file.holders, [&](const NodeId& holder) {
       return std::ranges::count(live, holder, &Peer::id) == 0 || missing.silent.contains(holder) ||
@@ -23,6 +25,8 @@ std::vector<StoredBlob> with_present_holders(const NodeParts& parts, std::vector
   }
   return files;
 }
+
+}  // namespace
 
 LostFiles find_lost_files(const NodeParts& parts, const std::string& after) {
   const std::vector<BlobEntry> page = read_blobs_after(parts.ledger, after, kBlobsPerPage);

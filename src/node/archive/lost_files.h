@@ -19,10 +19,7 @@ struct AskForLostFiles {
   std::string after;
 };
 
-// Each with only the holders that say now that they have it. Both throw Unavailable.
-std::vector<StoredBlob> with_present_holders(const NodeParts& parts, std::vector<StoredBlob> files,
-                                             const std::stop_token& stop = {});
-
+// Throws Unavailable.
 LostFiles find_lost_files(const NodeParts& parts, const std::string& after);
 
 }  // namespace harrow::archive

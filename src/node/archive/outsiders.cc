@@ -4,8 +4,15 @@
 
 #include "ledger/entries.h"
 #include "ledger/tunables.h"
+#include "wire/call.h"
 
 namespace harrow::archive {
+
+void consent_to_pledges(HttpServer& server, Trustee self) {
+  serve<NotePledge>(server, Lane::kQuick, [self = std::move(self)](const NotePledge& note) {
+    return NotePledge::Reply{self, note.era, note.serial};
+  });
+}
 
 std::vector<Peer> staying(std::vector<Peer> peers) {
   std::erase_if(peers, std::mem_fn(&Peer::draining));

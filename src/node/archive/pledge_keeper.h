@@ -1,14 +1,12 @@
-// A node that loses touch with the voters cannot tell whether they were destroyed then, or went on
-// without it. So they confirm nothing that does not meet their pledge (outsiders.h), and that
-// follows the live nodes by two rules:
+// Keeps the voters from confirming changes on their own disks alone, after many other nodes have
+// failed at once. The ledger lists those other nodes, the *trustees*, and how many of them must
+// hold each change (quorum.h). There are two rules:
 //
-// - It is *eased*, by a further trustee or fewer copies, only once as many trustees as it has
-// copies
-//   have noted that on their disks (testimony.h), or are gone for good. So a recovery that misses
-//   fewer than that hears of it.
-// - It is *tightened* only once all files of the archive have been seen to meet the new quorum.
+// - A file of the archive is named only if that many trustees hold it.
+// - The list follows the live nodes, but changes only while that many trustees answer, or are gone
+//   for good. So nodes may fail a few at a time until only the voters are left, but not at once.
 //
-// All throw Unavailable.
+// That protects changes. It proves nothing to a recovery. All throw Unavailable.
 #pragma once
 
 #include <atomic>
@@ -24,7 +22,7 @@ class PledgeKeeper {
   PledgeKeeper(const NodeParts& parts, std::function<std::vector<Address>()> voters)
       : parts_(parts), voters_(std::move(voters)) {}
 
-  // Brings the pledge into line with the live nodes, as far as it can. For the archivist.
+  // Brings the pledge into line with the live nodes, if the rule allows. For the archivist.
   void tend(const std::stop_token& stop) { tend(false, stop); }
 
   // Of the pledge, as it was last read.
@@ -48,24 +46,13 @@ class PledgeKeeper {
     Revision revision = 0;
   };
 
-  struct Notes {
-    std::set<Trustee> takers;
-    std::uint64_t serial = 0;  // The highest that a node has. The ledger may have gone back.
-  };
-
   std::shared_ptr<const Known> known();
   std::shared_ptr<const Known> remember(const std::optional<Entry>& entry);
 
   void tend(bool is_urgent, const std::stop_token& stop);
   Quorum fitting_quorum(const Quorum& asked, const Roster& roster, bool is_urgent,
                         const std::stop_token& stop);
-  std::optional<Pledge> turn_to(const Quorum& wanted, const Pledge& pledge, const Roster& roster,
-                                const std::stop_token& stop);
-  std::optional<Pledge> complete(const Known& now, Revision arrival, const Roster& roster,
-                                 const std::stop_token& stop);
-  Notes have_noted(const Quorum& quorum, const Pledge& pledge, const Roster& roster,
-                   const std::stop_token& stop) const;
-  bool all_files_meet(const Known& now, const std::stop_token& stop);
+  bool may_replace(const Quorum& quorum, const std::stop_token& stop) const;
 
   const NodeParts& parts_;
   const std::function<std::vector<Address>()> voters_;
@@ -76,9 +63,6 @@ class PledgeKeeper {
   std::mutex tending_;  // Guards the rest.
   Clock::time_point tended_from_;
   Clock::time_point read_all_after_;
-  bool awaits_consent_ = false;
-  Revision checked_for_ = 0;  // The files up to that key meet the pledge of this revision.
-  std::string checked_until_;
 };
 
 }  // namespace harrow::archive

@@ -22,19 +22,6 @@ std::size_t Quorum::count_among(const std::vector<NodeId>& holders) const {
   });
 }
 
-bool Quorum::follows_from(const Quorum& other) const {
-  return copies == 0 ||
-         (copies <= other.copies &&
-          std::ranges::includes(std::views::keys(trustees), std::views::keys(other.trustees)));
-}
-
-Quorum either(const Quorum& one, const Quorum& other) {
-  Quorum both{other.trustees, std::min(one.copies, other.copies)};
-  if (both.copies == 0) return {};
-  both.trustees.insert(one.trustees.begin(), one.trustees.end());
-  return both;
-}
-
 Quorum quorum_for(const std::vector<NodeProfile>& live, const std::vector<Address>& voters) {
   Quorum quorum;
   std::map<std::string, std::size_t> by_host, by_rack;
@@ -61,12 +48,6 @@ bool can_bear(const Quorum& quorum, std::vector<NodeProfile> live,
   std::erase_if(live,
                 [&](const NodeProfile& node) { return !quorum.has(node) && !votes(node, voters); });
   return quorum_for(live, voters).copies >= quorum.copies;
-}
-
-void PledgeNote::learn(const PledgeNote& other) {
-  const auto order = std::pair(other.era, other.serial) <=> std::pair(era, serial);
-  if (std::is_gt(order)) *this = other;
-  if (std::is_eq(order)) quorum = either(quorum, other.quorum);
 }
 
 }  // namespace harrow::archive

@@ -26,7 +26,7 @@ struct Summary {
   std::uint64_t left_out = 0;  // Jobs that a restore could not add.
 
   bool closed = false;
-  std::string unrecovered;  // What the ledger has lacked since its last recovery, in words.
+  std::string unrecovered;  // The mark of a salvaged ledger, in words.
 
   struct Concerned {
     std::string names;  // As many as fit kMostNameBytes.
@@ -61,7 +61,7 @@ void reopen(Ledger& ledger, const std::string& call, const std::stop_token& stop
 Summary restore_backup(const NodeParts& parts, const archive::Writer& archive, const Folder& folder,
                        const std::stop_token& stop);
 
-// What the last recovery counted as missing, and no node has put back since. Empty if nothing.
+// The mark of a salvaged ledger (ledger/archive/salvage.h), in words. Empty if there is none.
 std::string describe_unrecovered(Ledger& ledger);
 
 // From `harrow doctor`.

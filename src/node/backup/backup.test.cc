@@ -3,7 +3,7 @@
 
 #include "base/version.h"
 #include "ledger/archive/closure.h"
-#include "ledger/archive/counts.h"
+#include "ledger/archive/salvage.h"
 #include "ledger/format_key.h"
 #include "ledger/jobs/lifecycle.h"
 #include "ledger/roster.h"
@@ -138,16 +138,14 @@ TEST_F(Backups, NoneIsMadeOfALedgerThatIsBeingPutBack) {
   EXPECT_EQ(first_.back_up(folder_).jobs, 1);
 }
 
-TEST_F(Backups, TheLastIsNotWholeUntilWhatARecoveryMissedIsBack) {
-  const JobId job = second_.finish_job();
-  const std::vector<archive::Counts> counts{{new_job_id(second_.ledger), {.jobs = 1}}};
-  first_.ledger.commit({.puts = {{archive::kExpectedKey, encode(counts)}}});
+TEST_F(Backups, TheLastOfASalvagedLedgerIsNotWholeUntilTheMarkIsCleared) {
+  first_.ledger.commit({.puts = {salvage_mark(archive::Doubt::kLogs, "few logs")}});
+  first_.finish_job();
   const auto close = [&] { return write_backup(first_.parts, folder_, {.closes = true}, {}); };
   EXPECT_THAT(first_.back_up(folder_).warnings(),
-              testing::ElementsAre(testing::HasSubstr("at least 1 job")));
+              testing::ElementsAre(testing::HasSubstr("few logs")));
   EXPECT_EQ(close().lost_files, 1);
-  archive::put_back(first_.ledger,
-                    read_snapshots(second_.ledger, std::vector{archive::subject_of(job)}).at(0));
+  archive::clear_salvage_mark(first_.ledger);
   EXPECT_EQ(close().lost_files, 0);
 }
 

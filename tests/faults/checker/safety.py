@@ -26,11 +26,10 @@ FILES_AT_ACCEPTANCE = 3  # The upload, the leaves and the plan.
 # docs/node.md: no file is collected before it is this old.
 COLLECTION_SECONDS = 2
 DISK_LOSSES = ("wipe", "roll_back", "corrupt", "rot", "destroy", "preempt", "notice")
-# docs/archive.md: with fewer nodes, `recover` always has this doubt once three voters are gone.
-FEWEST_NODES_TO_BE_SURE = 8
-DOUBT_OF_FEW_NODES = re.compile(
-    r"harrow: the latest changes may be only on the \d voters that are gone, [^;]*; "
-    r"start the nodes that are off[^;\n]*\n"
+# docs/archive.md: all that `recover` may say once three voters are gone.
+DOUBT_OF_LOGS = re.compile(
+    r"harrow: the ledger serves, but was salvaged: fewer than three of the last voters' logs "
+    r"[^;]*; start the nodes that are off[^\n]*\n"
 )
 
 
@@ -243,10 +242,9 @@ def nodes_stop_cleanly(record: Record) -> Breaches:
 
 def commands_succeed(record: Record) -> Breaches:
     """The other checks show whether a recovery that was in doubt has lost anything."""
-    is_small = len(record.nodes) < FEWEST_NODES_TO_BE_SURE
     for event in record.events("command"):
-        only_doubts = event["code"] == 1 and DOUBT_OF_FEW_NODES.fullmatch(event["said"])
-        if event["code"] != 0 and not (is_small and only_doubts):
+        only_doubts = event["code"] == 1 and DOUBT_OF_LOGS.fullmatch(event["said"])
+        if event["code"] != 0 and not only_doubts:
             yield event["time"], f"`{event['verb']}` exited with {event['code']}: {event['said']}"
 
 

@@ -112,6 +112,7 @@ def recovery(driver: Driver, lost: int = VOTERS) -> None:
     began = time.monotonic()
     _run(driver, "recover", "--accept-the-risk", *access)
     driver.note("recovery", began=began)
+    _run(driver, "recover", "--accept-the-loss", *access)
     driver.heal(number)
 
 
