@@ -16,13 +16,20 @@ from .releases.record_faults import COLD_SAMPLES, LOG_OF_COLD_SAMPLE
 from .releases.record_leaks import STATES
 from .releases.record_norms import real_forms
 from .support import PATIENCE_SECONDS, run_command
+from .test_absent_holders import logged
 from .test_shortcuts import assert_agrees, without_shortcuts
 
 Restored = tuple[harrow.Client, dict[str, Scaled]]
 
 
 @pytest.fixture(scope="module")
-def restored(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Restored]:
+def cluster() -> Iterator[harrow.LocalCluster]:
+    with harrow.LocalCluster(6, "128MiB", instant_flops=0) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def restored(tmp_path_factory: pytest.TempPathFactory, cluster: harrow.LocalCluster) -> Restored:
     folder = tmp_path_factory.mktemp("norms")
     with tarfile.open(Path(__file__).parent / "releases/norms-7.tar.xz") as archive:
         archive.extractall(folder)
@@ -33,10 +40,9 @@ def restored(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Restored]:
         name: Scaled(np.array(complex(value["mantissa"])), value["exp2"])
         for name, value in json.loads((folder / "expected.json").read_text()).items()
     }
-    with harrow.LocalCluster(6, "128MiB", instant_flops=0) as cluster:
-        for backup in folder / "backup", folder / "faults/backup", folder / "leaks/backup":
-            assert run_command("restore", "--dir", cluster.directory, backup).returncode == 0
-        yield cluster.client(), values
+    for backup in folder / "backup", folder / "faults/backup", folder / "leaks/backup":
+        assert run_command("restore", "--dir", cluster.directory, backup).returncode == 0
+    return cluster.client(), values
 
 
 @pytest.mark.parametrize("kind", ["weight", "factor"])
@@ -81,9 +87,13 @@ def test_a_sum_whose_error_has_grown_is_computed_again(restored: Restored) -> No
     assert_agrees(client.job("mirrored").result(PATIENCE_SECONDS), values["mirrored"])
 
 
-def test_a_first_check_that_may_have_sampled_its_care_does_not_count(restored: Restored) -> None:
+def test_a_first_check_that_may_have_sampled_its_care_does_not_count(
+    restored: Restored, cluster: harrow.LocalCluster
+) -> None:
     client, _ = restored
-    assert client.job("checked once").result(PATIENCE_SECONDS).stats.runs == 3
+    job = client.job("checked once")
+    assert job.result(PATIENCE_SECONDS).assurance == "measured"
+    assert logged(cluster, f"job {job.id}: planned again")
 
 
 def test_samples_whose_leaves_lost_their_small_entries_are_computed_again(

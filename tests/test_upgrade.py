@@ -55,6 +55,7 @@ def upgraded(request, tmp_path_factory):
             token = token or Path(layout["token_file"]).read_text().strip()
             return harrow.connect(layout["addresses"], token)
 
+        layout["release"] = int(re.findall(r"\d+", request.param.name)[0])
         yield connect, layout | json.loads((folder.parent / "expected.json").read_text())
         command.run("down", "--dir", folder, "--keep-data")
     shutil.rmtree(folder)
@@ -66,7 +67,7 @@ def assert_as_recorded(result, recorded):
     assert np.abs(result.value - value).max() < 1e-10 * np.abs(value).max()
 
 
-def test_unfinished_jobs_go_on_from_their_checkpoints(upgraded):
+def test_unfinished_jobs_go_on_from_their_checkpoints_or_get_new_checks(upgraded):
     connect, expected = upgraded
     for name, recorded in expected["unfinished"].items():
         job = connect().job(recorded["id"])
@@ -77,7 +78,11 @@ def test_unfinished_jobs_go_on_from_their_checkpoints(upgraded):
         assert name != "fallback" or result.stats.runs >= 3 + 2
     logs = "".join(Path(node["log"]).read_text() for node in expected["nodes"])
     job = expected["unfinished"]["distributed"]["id"]
-    assert re.search(rf"job {job}: gang \d+ has resumed from step [1-9]", logs)
+    if expected["release"] == 7:  # Its check of a complex network took care in only some sums.
+        assert f"job {job}: planned again" in logs
+    else:
+        assert re.search(rf"job {job}: gang \d+ has resumed from step [1-9]", logs)
+        assert f"job {job}: planned again" not in logs
 
 
 def test_results_and_keys_are_kept_and_what_was_ended_stays_so(upgraded):
@@ -113,9 +118,9 @@ def test_a_released_backup_restores_whole(tmp_path, release):
         def connect(token=None):
             return harrow.connect(cluster.layout["addresses"], token) if token else cluster.client()
 
-        restored = connect, cluster.layout | expected
+        restored = connect, cluster.layout | expected | {"release": release}
         test_tokens_revocations_and_quotas_are_kept(restored)
-        test_unfinished_jobs_go_on_from_their_checkpoints(restored)
+        test_unfinished_jobs_go_on_from_their_checkpoints_or_get_new_checks(restored)
         test_results_and_keys_are_kept_and_what_was_ended_stays_so(restored)
 
 

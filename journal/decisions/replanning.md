@@ -35,6 +35,16 @@ Its plan and its leaves are no longer stored, and a second, full search after a 
 The order is the same. Two things differ: a network's symmetry is sought once, where it was sought twice, and a refusal of the last resort no longer hides that of the network as given.
 A job in one process is `src/embedded`, so the library links neither the node nor the command. That leaves its size as it was, since the linker had dropped those already.
 
+## Plans of older releases
+
+A plan of format 6 or 7 may have a run in single precision, a check that sampled its care, or no check of a real form. Members used to patch such a plan each time that they read it, and made the useless runs all the same.
+Now a member refuses it, the job needs a plan, and `src/migration` gives the same program this release's checks. The job begins anew, which costs it the work so far. In return no plan runs in single precision.
+
+- Skipping the useless runs would have kept that work. But the verdict would then need rules for runs without sums, for ever.
+- A new search of the stored network was not needed, and would lose a user's path, slices and gang size, since such a job has no submission.
+- The sums of an unchecked mirror, and of samples in lanes, are still judged one by one (`older_sums.h`). Those plans have no seed in format 8 either, so they do not show which release made them, and those of format 8 must go on.
+- The member finds the need, and not the upgrade, since a backup of format 7 can bring such a job at any time.
+
 ## Tests
 
 `Simulation.AJobInDoubtGetsOneOtherPlanAndKeepsEveryPromise` runs 1,000 fault schedules, in which several planners race for each job with the real transactions.

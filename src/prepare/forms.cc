@@ -8,7 +8,6 @@
 #include "execute/accuracy/accuracy.h"
 #include "network/outer_products.h"
 #include "plan/order/tunables.h"
-#include "plan/sectors/older_mirrors.h"
 #include "plan/sectors/tunables.h"
 #include "prepare/real_norms.h"
 #include "prepare/splitting.h"
@@ -224,7 +223,7 @@ Forms::Job Forms::real_form(RealKind kind) {
   Plan plan = find_plan(real->network, request, planning_);
   plan.complex_result = real->complex_result;
   plan.given_network = given;
-  vouch_for_real_form(plan);
+  plan.network.labels = {"hermitian"};  // It tells the form from those of format 7.
   AccuracyGoal goal = submission_.accuracy;
   if (kind == RealKind::kLeaky && goal.verify == false) goal.verify.reset();
   const auto checks_for = [&](const Plan& one) { return choose_checks(one, leaf_file_, goal); };

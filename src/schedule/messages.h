@@ -149,6 +149,8 @@ struct Finished {
 };
 
 struct Failure {
+  static constexpr std::size_t kFirstFields = 6;
+
   enum class Kind {
     kGangBroken,     // Another member's doing, or a link's.
     kOwn,            // This node's disk, or what it could not reach. Another node may do better.
@@ -171,6 +173,7 @@ struct Failure {
   std::vector<std::uint64_t> sums_out_of_reach;
   std::string missing_input;   // With kInput: the key of its record.
   bool miscalculated = false;  // With kOwn: its work failed an audit.
+  bool outdated_plan = false;  // With kOwn: see migration/older_plans.h.
 };
 
 // How long a link took for a test's bytes, or would have at its pace. See link_test.h.

@@ -120,7 +120,10 @@ struct StoredSubmission {
 
 // A job's request for another plan: see replanning.h.
 struct PlanNeed {
-  enum class Cause { kDoubt };  // All runs were made, and the result would be inexact.
+  enum class Cause {
+    kDoubt,     // All runs were made, and the result would be inexact.
+    kOutdated,  // This release does not run its plan: see migration/older_plans.h.
+  };
 
   Cause cause = Cause::kDoubt;
   PlanConstraints constraints;  // All of them, also those that the present plan has.

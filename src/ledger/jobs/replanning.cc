@@ -6,10 +6,6 @@
 namespace harrow {
 namespace {
 
-JobShape shape_so_far(const JobRecord& record, const Progress& progress) {
-  return record.shape.with_further_runs(progress.further_runs.size());
-}
-
 // The old plan's files stay until the job ends, since the archive may still name them.
 Transaction beginning_again(const JobRecord& record, const Digest& plan) {
   const JobId& job = record.id;
@@ -37,17 +33,16 @@ Transaction ending_need(const PlanWanted& wanted, Progress progress, Transaction
 
 std::optional<PlanWanted> read_plan_wanted(Ledger& ledger, const JobId& job) {
   const Reads reads = ledger.get_all({job_keys::record(job), job_keys::progress(job),
-                                      job_keys::storage(job), job_keys::unfinished(job)});
-  const auto &record = reads[0], &progress = reads[1], &storage = reads[2], &unfinished = reads[3];
-  if (!unfinished || !progress) return std::nullopt;
-  PlanWanted wanted{
-      .record = decode<JobRecord>(record.value().value),
-      .progress = decode<Progress>(progress->value),
-      .storage = decode_entry<Bytes>(storage).value_or(0),
-      .unchanged = {unchanged(record->key, record), unchanged(progress->key, progress),
-                    value_is(unfinished->key, job.value)}};
+                                      job_keys::storage(job), job_keys::plan_hash(job)});
+  const auto &record = reads[0], &progress = reads[1], &storage = reads[2], &plan = reads[3];
+  if (!plan || !progress) return std::nullopt;
+  PlanWanted wanted{.record = decode<JobRecord>(record.value().value),
+                    .plan = Digest::from_hex(plan->value),
+                    .progress = decode<Progress>(progress->value),
+                    .storage = decode_entry<Bytes>(storage).value_or(0),
+                    .unchanged = {unchanged(record->key, record),
+                                  unchanged(progress->key, progress), unchanged(plan->key, plan)}};
   if (!wanted.progress.need) return std::nullopt;
-  HARROW_CHECK(wanted.record.submission.has_value());
   return wanted;
 }
 
@@ -58,11 +53,12 @@ Transaction replacing_plan(const PlanWanted& wanted, const NewPlan& plan) {
   record.planning_time += planned.planning_time;
   record.predicted_time = planned.predicted_time;
   record.disk_warning = planned.disk_warning;
-  StoredSubmission& submission = record.submission.value();
-  ++submission.plans;
-  submission.constraints = wanted.need().constraints;
-  submission.if_in_doubt = plan.if_in_doubt;
-  HARROW_CHECK(submission.if_in_doubt != submission.constraints);  // Or it might never end.
+  HARROW_CHECK(plan.if_in_doubt != wanted.need().constraints);  // Or it might never end.
+  if (record.submission) {
+    ++record.submission->plans;
+    record.submission->constraints = wanted.need().constraints;
+    record.submission->if_in_doubt = plan.if_in_doubt;
+  }
 
   const JobId& job = record.id;
   const Digest& hash = plan.stored.plan.digest;
@@ -71,13 +67,22 @@ Transaction replacing_plan(const PlanWanted& wanted, const NewPlan& plan) {
   change.puts.push_back({job_keys::plan_blob(job, hash), encode(plan.stored.plan)});
   change.puts.push_back({job_keys::storage(job), encode(wanted.storage + plan.storage)});
   change.puts.push_back(recounting_storage(record.owner));
-  const JobShape old_shape = shape_so_far(wanted.record, wanted.progress);
+  const JobShape old_shape =
+      wanted.record.shape.with_further_runs(wanted.progress.further_runs.size());
   return ending_need(wanted, carried_over(wanted.progress, old_shape, record.shape),
                      std::move(change));
 }
 
-Transaction keeping_plan(const PlanWanted& wanted) {
+Transaction refusing_plan(const PlanWanted& wanted, std::string_view reason) {
   JobRecord record = wanted.record;
+  if (wanted.need().cause == PlanNeed::Cause::kOutdated) {
+    const std::string text = fmt::format(
+        "its plan is of an earlier release, and no new one could be made ({}); submit it again",
+        reason);
+    Transaction failing = ending(record.id, {JobState::kFailed, text, wall_now()});
+    failing.conditions = wanted.unchanged;
+    return failing;
+  }
   record.submission.value().if_in_doubt.reset();
   return ending_need(wanted, wanted.progress,
                      {.puts = {{job_keys::record(record.id), encode(record)}}});
@@ -91,10 +96,15 @@ Transaction falling_back(const Fallback& fallback) {
 
 Progress carried_over(Progress progress, const JobShape& first, const JobShape& second) {
   FirstAttempt& earlier = progress.first_attempt;
-  earlier.runs += first.runs;
   earlier.tasks += first.tasks();
-  earlier.slices += first.slices;
-  earlier.steps += first.steps();
+  if (progress.need && progress.need->cause != PlanNeed::Cause::kDoubt) {  // It was cut short.
+    earlier.slices = progress.slices_done;
+    earlier.steps = progress.steps_done;
+  } else {
+    earlier.runs += first.runs;
+    earlier.slices += first.slices;
+    earlier.steps += first.steps();
+  }
   earlier.fraction = progress.fraction_done;
   progress.further_runs.clear();
   progress.work_left = second.work_of_runs();
@@ -103,11 +113,15 @@ Progress carried_over(Progress progress, const JobShape& first, const JobShape& 
   return progress;
 }
 
-std::string describe_need(const JobRecord& record, const Progress& progress) {
+std::string describe_need(const PlanNeed& need, const JobShape& shape) {
+  if (need.cause == PlanNeed::Cause::kOutdated) {
+    return "it is being planned again, and will begin anew, since this release does not make the "
+           "checks of its plan of format 6 or 7";
+  }
   return fmt::format(
       "it is being planned again, with whole tensors and whole doubles, since {} runs have left "
-      "its accuracy in doubt{}{}",
-      shape_so_far(record, progress).runs, progress.trouble.empty() ? "" : "; ", progress.trouble);
+      "its accuracy in doubt",
+      shape.runs);
 }
 
 }  // namespace harrow

@@ -10,9 +10,13 @@
 
 namespace harrow {
 
+// An older node would keep no submission in the archive, and let no job wait for a plan.
+inline constexpr std::uint32_t kFormatOfReplanning = 9;
+
 // A job that needs a plan, as it was read.
 struct PlanWanted {
-  JobRecord record;  // It has a `submission`.
+  JobRecord record;  // It has a `submission`, unless its plan is outdated.
+  Digest plan;
   Progress progress;
   Bytes storage = 0;                 // As in NewJob.
   std::vector<Condition> unchanged;  // They hold while all that is so.
@@ -33,17 +37,18 @@ struct NewPlan {
 // The job begins again with `plan`. Its progress and its totals go on from the old plan's.
 Transaction replacing_plan(const PlanWanted& wanted, const NewPlan& plan);
 
-// No plan meets the need, so the job goes on with the one that it has, and does not ask again.
-Transaction keeping_plan(const PlanWanted& wanted);
+// No plan meets the need, for this reason. The job goes on with the one that it has, and does not
+// ask again. If it cannot, it fails.
+Transaction refusing_plan(const PlanWanted& wanted, std::string_view reason);
 
 // For a job of format 8, whose second plan was made at its acceptance. It has no conditions, and
 // leaves the job's progress to the caller. No coordinator of the first plan can write after this.
 Transaction falling_back(const Fallback& fallback);
 
-// The progress of a job that has made all runs of `first`, and begins again with `second`.
+// The progress of a job that gives up `first`, and begins again with `second`.
 Progress carried_over(Progress progress, const JobShape& first, const JobShape& second);
 
 // The sentence that clients see, as the reason for the pause.
-std::string describe_need(const JobRecord& record, const Progress& progress);
+std::string describe_need(const PlanNeed& need, const JobShape& shape);
 
 }  // namespace harrow

@@ -47,7 +47,7 @@ TEST_F(NeedOfAPlan, IsEndedByOneTransactionOnly) {
   const PlanWanted read = wanted();
   ASSERT_TRUE(ledger_.commit(replacing_plan(read, plan_)).committed());
   EXPECT_FALSE(ledger_.commit(replacing_plan(read, plan_)).committed());
-  EXPECT_FALSE(ledger_.commit(keeping_plan(read)).committed());
+  EXPECT_FALSE(ledger_.commit(refusing_plan(read, "")).committed());
   EXPECT_FALSE(read_plan_wanted(ledger_, job_));
   EXPECT_FALSE(ledger_.get(job_keys::sum(job_, 0)));
   EXPECT_EQ(status().record.owner, "ann");
@@ -56,10 +56,23 @@ TEST_F(NeedOfAPlan, IsEndedByOneTransactionOnly) {
 }
 
 TEST_F(NeedOfAPlan, ThatNoPlanMeetsLeavesTheSumsAndIsNotRaisedAgain) {
-  ASSERT_TRUE(ledger_.commit(keeping_plan(wanted())).committed());
+  ASSERT_TRUE(ledger_.commit(refusing_plan(wanted(), "")).committed());
   EXPECT_TRUE(ledger_.get(job_keys::sum(job_, 0)));
   EXPECT_FALSE(status().progress.need);
   EXPECT_FALSE(status().record.submission->if_in_doubt);
+}
+
+TEST_F(NeedOfAPlan, OfAnOutdatedOneCountsOnlyWhatWasDoneOrFailsTheJob) {
+  PlanWanted read = wanted();
+  read.progress.need = {PlanNeed::Cause::kOutdated};
+  read.progress.steps_done = 12;
+  const FirstAttempt earlier =
+      carried_over(read.progress, read.record.shape, plan_.stored.record.shape).first_attempt;
+  EXPECT_EQ(earlier.steps, 12);
+  EXPECT_EQ(earlier.runs, 0);
+  ASSERT_TRUE(ledger_.commit(refusing_plan(read, "it is too large")).committed());
+  EXPECT_EQ(status().state, JobState::kFailed);
+  EXPECT_THAT(status().reason, testing::HasSubstr("it is too large"));
 }
 
 TEST_F(NeedOfAPlan, RevivesNoCancelledJob) {

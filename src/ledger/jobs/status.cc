@@ -59,7 +59,8 @@ void describe_unfinished(JobStatus& status, Parts parts) {
   const bool started = status.progress.started_at.has_value();
   if (status.progress.need) {
     status.state = JobState::kPaused;
-    status.reason = describe_need(status.record, status.progress);
+    status.reason = describe_need(*status.progress.need, status.shape());
+    if (!status.progress.trouble.empty()) status.reason += "; " + status.progress.trouble;
     if (loan.paused) status.reason += "; " + loan.reason;
   } else if (loan.nodes.empty() && !loan.reason.empty() && !status.gangs.empty()) {
     status.state = JobState::kRunning;

@@ -25,9 +25,6 @@
 namespace harrow {
 namespace {
 
-// An older node would keep no submission in the archive, and let no job wait for a plan.
-constexpr std::uint32_t kFormatOfStoredSubmissions = 9;
-
 // The job that had an upload's key was deleted before the two could be compared.
 struct KeyFreed : std::exception {};
 
@@ -180,6 +177,14 @@ void Acceptance::with_submission(const Upload& upload, Ledger& ledger, std::stop
   }
 }
 
+PlannedJob Acceptance::migrate(const JobPlanner::OlderJob& older, const Upload& request,
+                               const Path& folder, std::stop_token stop) const try {
+  return planner_.migrate(older, request, folder, std::move(stop));
+} catch (const TooLarge& refusal) {
+  refer_to_larger_node(parts_.ledger, request, config_.memory_cap, refusal);
+  throw;
+}
+
 // A repeated submission shows only here, since contracting it again costs less than asking first.
 JobId Acceptance::commit_instant(NewJob job, const Upload& upload, const Submission& submission,
                                  ReadAhead& ledger, std::stop_token stop) {
@@ -231,7 +236,7 @@ std::optional<PlannedJob> Acceptance::provide_for_doubt(PlannedJob& planned, con
                                                         Submission submission,
                                                         std::stop_token stop) {
   NewJob& job = planned.job;
-  if (active_format() >= kFormatOfStoredSubmissions) {
+  if (active_format() >= kFormatOfReplanning) {
     job.record.submission = {.checksum = upload.checksum,
                              .by_administrator = upload.caller.administrator,
                              .if_in_doubt = planned.if_in_doubt};

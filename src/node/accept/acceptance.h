@@ -13,6 +13,7 @@
 #include "ledger/read_ahead.h"
 #include "node/accept/job_planner.h"
 #include "node/accept/marks.h"
+#include "schedule/member/job_files.h"
 
 namespace harrow {
 
@@ -35,6 +36,10 @@ class Acceptance {
 
   void with_submission(const Upload& upload, Ledger& ledger, std::stop_token stop,
                        const Work& work);
+  PlannedJob plan_submission(const PlanWanted& wanted, const Upload& request,
+                             schedule::JobFiles& files, const Path& folder, std::stop_token stop);
+  PlannedJob migrate(const JobPlanner::OlderJob& older, const Upload& request, const Path& folder,
+                     std::stop_token stop) const;
   void replace_plan(const PlanWanted& wanted, const PlannedJob& planned, std::stop_token stop);
   std::optional<PlannedJob> provide_for_doubt(PlannedJob& planned, const Upload& upload,
                                               Submission submission, std::stop_token stop);

@@ -16,8 +16,7 @@ namespace {
 bool end_need(Ledger& ledger, const PlanWanted& asked,
               const std::function<Transaction(const PlanWanted&)>& ending) {
   while (const std::optional<PlanWanted> wanted = read_plan_wanted(ledger, asked.record.id)) {
-    if (wanted->need() != asked.need() || wanted->record.submission != asked.record.submission)
-      break;
+    if (wanted->need() != asked.need() || wanted->plan != asked.plan) break;
     if (ledger.commit_or_throw(ending(*wanted)).committed()) return true;
   }
   return false;
@@ -29,32 +28,47 @@ void Acceptance::plan_again(const Upload& request, std::stop_token stop) {
   const JobId& job = request.job.value();
   const std::optional<PlanWanted> wanted = read_plan_wanted(parts_.ledger, job);
   if (!wanted) return;
-  const auto keep_plan = [&](const Error& cause) {
-    if (!end_need(parts_.ledger, *wanted, keeping_plan)) return;
-    spdlog::warn("job {}: keeps its plan, since no other was found: {}", job, cause.what());
+  const auto refuse = [&](const Error& cause) {
+    const auto refusing = [&](const PlanWanted& now) { return refusing_plan(now, cause.what()); };
+    if (!end_need(parts_.ledger, *wanted, refusing)) return;
+    spdlog::warn("job {}: no other plan was found: {}", job, cause.what());
   };
   const TemporaryFolder folder(parts_.disk.scratch_path().parent_path());
-  const Path copy = folder.path() / "upload";
   schedule::JobFiles files(parts_, job, {}, stop);
-  duplicate_file(files.fetch_submission(), copy);
-  const StoredSubmission& stored = wanted->record.submission.value();
-  const Upload upload{.body = std::make_shared<File>(File::reopen(copy)),
-                      .checksum = stored.checksum,
-                      .caller = {wanted->record.owner, stored.by_administrator},
-                      .turn = request.turn};
   try {
-    with_submission(upload, parts_.ledger, stop, [&](const Upload& rest, Submission submission) {
-      submission.constraints = wanted->need().constraints;
-      replace_plan(*wanted, planner_.prepare(rest, submission, folder.path(), stop), stop);
-    });
+    if (wanted->record.submission) {
+      replace_plan(*wanted, plan_submission(*wanted, request, files, folder.path(), stop), stop);
+    } else {
+      const JobPlanner::OlderJob older{files.fetch_plan_file(wanted->plan),
+                                       files.fetch_leaves(wanted->plan)};
+      replace_plan(*wanted, migrate(older, request, folder.path(), stop), stop);
+    }
   } catch (const Refused& refusal) {
-    keep_plan(refusal);
+    refuse(refusal);
   } catch (const Bug& bug) {
-    keep_plan(bug);
+    refuse(bug);
   } catch (const Corrupt&) {
     files.verify_copies();  // So that the next try fetches a sound one.
     throw;
   }
+}
+
+PlannedJob Acceptance::plan_submission(const PlanWanted& wanted, const Upload& request,
+                                       schedule::JobFiles& files, const Path& folder,
+                                       std::stop_token stop) {
+  const Path copy = folder / "upload";
+  duplicate_file(files.fetch_submission(), copy);
+  const StoredSubmission& stored = wanted.record.submission.value();
+  const Upload upload{.body = std::make_shared<File>(File::reopen(copy)),
+                      .checksum = stored.checksum,
+                      .caller = {wanted.record.owner, stored.by_administrator},
+                      .turn = request.turn};
+  PlannedJob planned;
+  with_submission(upload, parts_.ledger, stop, [&](const Upload& rest, Submission submission) {
+    submission.constraints = wanted.need().constraints;
+    planned = planner_.prepare(rest, submission, folder, stop);
+  });
+  return planned;
 }
 
 // The job exists, so its files are safe from collectors. They count against its owner's share of

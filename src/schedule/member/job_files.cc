@@ -218,7 +218,11 @@ std::optional<LeafFile> JobFiles::open_distant_leaves(const Digest& hash, const 
 }
 
 Plan JobFiles::fetch_plan(const Digest& plan) {
-  return read_plan(fetch_all({job_keys::plan_blob(job_, plan)}).front(), plan);
+  return read_plan(fetch_plan_file(plan), plan);
+}
+
+Path JobFiles::fetch_plan_file(const Digest& plan) {
+  return fetch_all({job_keys::plan_blob(job_, plan)}).front();
 }
 
 Path JobFiles::fetch_leaves(const Digest& plan) {

@@ -75,9 +75,10 @@ class JobFiles {
     Plan plan;
     LeafFile leaf_file;  // It may read through this object.
   };
-  // The plan must be the one with this hash. These four may throw InputMissing.
+  // The plan must be the one with this hash. These five may throw InputMissing.
   Inputs fetch_inputs(const Digest& plan, const std::optional<Borrowed>& relay = {});
   Plan fetch_plan(const Digest& plan);
+  Path fetch_plan_file(const Digest& plan);
   Path fetch_leaves(const Digest& plan);
   Path fetch_submission();
   // A sum that is kept as a blob. Unless this node holds it, it is put in `scratch`, so that

@@ -12,7 +12,7 @@ constexpr double kChanceOfATurn = 0.3;  // At each of the coordinator's ticks.
 constexpr double kMostPlanningSeconds = 3, kMostCommitSeconds = 0.5;
 
 Transaction meeting(const PlanWanted& wanted, const Nature& nature) {
-  if (!nature.second_plan) return keeping_plan(wanted);
+  if (!nature.second_plan) return refusing_plan(wanted, "");
   return replacing_plan(wanted, {{.record = {.shape = *nature.second_plan},
                                   .plan = {.digest = digest(bytes_of("second"))}}});
 }

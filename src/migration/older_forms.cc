@@ -1,4 +1,4 @@
-#include "network/norms/older_forms.h"
+#include "migration/older_forms.h"
 
 #include <algorithm>
 

@@ -1,10 +1,8 @@
-#include "schedule/member/older_work.h"
+#include "migration/older_sums.h"
 
 #include "base/hang_detection/tick.h"
-#include "execute/accuracy/verdict.h"
-#include "plan/sectors/older_mirrors.h"
 
-namespace harrow::schedule {
+namespace harrow {
 namespace {
 
 // Whether scaling a leaf's largest entry to about 1 could make another underflow.
@@ -30,11 +28,6 @@ bool runs_in_lanes(const Plan& plan) {
   return plan.has_whole_samples() && plan.sampling->lane_bytes > 0;
 }
 
-bool is_unchecked_older_form(const Plan& plan) {
-  return plan.checks.assurance == Assurance::kUnchecked && plan.checks.runs.size() == 1 &&
-         !plan.sampling && may_have_leaky_form(plan);
-}
-
 }  // namespace
 
 bool is_unsafe_on_older_nodes(const Plan& plan) {
@@ -52,22 +45,4 @@ bool may_hide_older_faults(const Plan& plan, const std::function<LeafFile()>& le
   return has_wide_leaf(leaves().with_identity(plan.leaf_identity));
 }
 
-// They cannot run a plan that has a seed. Of samples, they would skip the further run.
-void disregard_sampled_check(Plan& plan) {
-  Checks& checks = plan.checks;
-  if (checks.seed != 0 || !checks.turned || plan.sampling) return;
-  if (checks.runs.size() > 2 && checks.runs[1] == Rounding::kPerturbed)
-    checks.runs[1] = Rounding::kSingle;
-}
-
-void allow_check_of_older_form(Plan& plan) {
-  if (is_unchecked_older_form(plan)) add_measuring_runs(plan.checks);
-}
-
-void require_check_of_older_form(Plan& plan) {
-  if (!is_unchecked_older_form(plan)) return;
-  add_measuring_runs(plan.checks);
-  plan.checks.assurance = Assurance::kMeasured;
-}
-
-}  // namespace harrow::schedule
+}  // namespace harrow

@@ -1,4 +1,4 @@
-#include "plan/sectors/older_mirrors.h"
+#include "migration/older_mirrors.h"
 
 #include <gtest/gtest.h>
 

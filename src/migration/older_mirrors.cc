@@ -1,7 +1,7 @@
-#include "plan/sectors/older_mirrors.h"
+#include "migration/older_mirrors.h"
 
 #include "base/error.h"
-#include "network/norms/older_forms.h"
+#include "migration/older_forms.h"
 #include "network/symmetry/mirror_check.h"
 
 namespace harrow {
@@ -18,14 +18,6 @@ bool has_signed_mirror(const Plan& plan) {
 
 }  // namespace
 
-void vouch_for_real_form(Plan& plan) {
-  plan.network.labels = {"hermitian"};
-}
-
-bool may_have_leaky_form(const Plan& plan) {
-  return plan.complex_result != ComplexResult::kNone && plan.network.labels.empty();
-}
-
 bool may_have_unsound_mirror(const Plan& plan) {
   return is_older_real_form(plan) || has_signed_mirror(plan);
 }
@@ -35,7 +27,7 @@ void require_sound_mirror(const Plan& plan, const LeafFile& leaf_file) {
                                       plan.network, leaf_file.with_identity(plan.leaf_identity))) {
     throw Refused(
         "an earlier release rewrote this symmetric norm in real numbers, and may have dropped the "
-        "imaginary part of a weight or an operator; submit it again to an upgraded node");
+        "imaginary part of a weight or an operator; submit it again");
   }
   if (!has_signed_mirror(plan)) return;
   const ChargeTable& charges = plan.program.charges;
@@ -50,7 +42,7 @@ void require_sound_mirror(const Plan& plan, const LeafFile& leaf_file) {
   if (symmetry::lone_tensors_are_hermitian(plan.network, leaves, charges.images, phase_of)) return;
   throw Refused(
       "an earlier release planned this job as a norm, but one of its weights or operators is not "
-      "Hermitian, so the answer may be wrong; submit it again to an upgraded node");
+      "Hermitian, so the answer may be wrong; submit it again");
 }
 
 }  // namespace harrow

@@ -5,13 +5,6 @@
 
 namespace harrow {
 
-// Tells a real form from those of format 7.
-void vouch_for_real_form(Plan& plan);
-
-// Whether it is a real form without that mark. Its planner did not test the premises in
-// network/norms/mixing.h, so only a check shows whether it loses digits.
-bool may_have_leaky_form(const Plan& plan);
-
 // A planner of format 7 could halve a symmetric network that is no norm, or make it real, and no
 // later run would show it. The second throws Refused for such a plan, and reads the leaves only if
 // the first holds.

@@ -1,0 +1,1 @@
+harrow_layer(migration harrow_execute)
