@@ -26,9 +26,9 @@
 #include "node/crash_trace.h"
 #include "node/folder_format.h"
 #include "node/node.h"
-#include "schedule/member/speed_limit.h"
 #include "wire/distance.h"
 #include "wire/socket.h"
+#include "worker/speed_limit.h"
 
 namespace harrow {
 namespace {

@@ -26,7 +26,7 @@ struct NodeResources {
   std::optional<unsigned> queue_limit;
   std::optional<double> instant_flops;
   PinnedRates pinned;
-  std::optional<double> max_flops;  // See schedule/member/speed_limit.h.
+  std::optional<double> max_flops;  // See worker/speed_limit.h.
   // Nodes of one host talk as if they were apart: by TCP, and encrypted. It gains nothing, and is
   // off because it is slower. Turn it on to see on one host what a cluster of many would spend
   // (journal/bugs/F12-tensors-in-the-clear.md).

@@ -1,6 +1,6 @@
 // A gang that walks through its plan's operations by a timetable instead of computing them. It
 // takes the real coordinator's orders, and checkpoints where and when
-// schedule/member/member_supervisor.cc would.
+// worker/member_supervisor.cc would.
 #pragma once
 
 #include "forecast/timetable.h"

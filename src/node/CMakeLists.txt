@@ -1,4 +1,4 @@
-harrow_layer(node harrow_schedule harrow_embedded)
+harrow_layer(node harrow_worker harrow_embedded)
 
 # The status page's files become part of the program.
 set(page_folder ${CMAKE_CURRENT_SOURCE_DIR}/page/files)

@@ -1,1 +1,1 @@
-harrow_layer(schedule harrow_migration harrow_ledger harrow_store)
+harrow_layer(schedule harrow_execute harrow_ledger harrow_store)

@@ -4,7 +4,6 @@
 
 #include "schedule/allocator/allocator.h"
 #include "schedule/coordinator/shell/coordinators.h"
-#include "schedule/member/member.h"
 #include "wire/call.h"
 
 namespace harrow {
@@ -24,7 +23,6 @@ struct Scheduler::Roles {
   }
 
   const NodeParts parts;
-  schedule::Member member{parts};
   schedule::Coordinators coordinators{parts};
   schedule::Allocator allocator{
       parts.ledger,
@@ -39,10 +37,6 @@ struct Scheduler::Roles {
 Scheduler::Scheduler(NodeParts parts) : roles_(std::make_unique<Roles>(std::move(parts))) {}
 
 Scheduler::~Scheduler() = default;
-
-void Scheduler::note_leaving() {
-  roles_->member.note_leaving();
-}
 
 // A gang is listed from its forming on, and its manifests are in the ledger no later than its
 // removal from the list. So the list is read first.

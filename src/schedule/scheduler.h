@@ -1,5 +1,5 @@
-// All that a node does to run jobs: it stands for allocator while it is a voter, coordinates the
-// jobs that are placed on it, and is a member of at most one gang. See docs/scheduling.md.
+// All that a node does to schedule jobs: it stands for allocator while it is a voter, and
+// coordinates the jobs that are placed on it. See docs/scheduling.md.
 //
 // It learns of new and cancelled jobs from the ledger, so nobody needs to tell it.
 #pragma once
@@ -15,9 +15,6 @@ class Scheduler {
   // Adds its routes, so before server.start(). Stop the server before destroying this.
   explicit Scheduler(NodeParts parts);
   ~Scheduler();
-
-  // The node is about to stop, so its gang should save at once.
-  void note_leaving();
 
  private:
   struct Roles;

@@ -142,7 +142,7 @@ inline std::string sum(const JobId& job, std::uint64_t task) {
   return fmt::format("{}{:020}", sums(job), task);
 }
 
-// See schedule/member/saved_totals.h.
+// See worker/saved_totals.h.
 inline std::string totals(const JobId& job) {
   return work(job) + "total/";
 }

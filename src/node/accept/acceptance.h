@@ -13,7 +13,7 @@
 #include "ledger/read_ahead.h"
 #include "node/accept/job_planner.h"
 #include "node/accept/marks.h"
-#include "schedule/member/job_files.h"
+#include "schedule/files/job_files.h"
 
 namespace harrow {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "node/accept/job_planner.h"
-#include "schedule/member/job_files.h"
+#include "schedule/files/job_files.h"
 
 namespace harrow {
 

@@ -7,8 +7,8 @@
 #include "base/file_chunks.h"
 #include "base/rest.h"
 #include "node/backup/tunables.h"
+#include "schedule/files/job_files.h"
 #include "schedule/job_shape.h"
-#include "schedule/member/job_files.h"
 #include "store/folders.h"
 #include "store/transfer/spread.h"
 

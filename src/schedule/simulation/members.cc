@@ -1,4 +1,4 @@
-// The model members' side of the protocol, after schedule/member/member.cc and mailbox.cc.
+// The model members' side of the protocol, after worker/member.cc and mailbox.cc.
 #include "schedule/simulation/members.h"
 
 #include "base/hang_detection/tunables.h"

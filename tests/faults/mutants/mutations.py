@@ -67,7 +67,7 @@ MUTATIONS = {
     "no_checkpoints_in_checks": Mutation(
         edits=[
             Edit(
-                "src/schedule/member/member_supervisor.cc",
+                "src/worker/member_supervisor.cc",
                 "return ours_to_save && due",
                 "return task_ < plan_.ranges() && ours_to_save && due",
             )

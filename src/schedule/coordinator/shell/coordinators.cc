@@ -1,6 +1,6 @@
 #include "schedule/coordinator/shell/coordinators.h"
 
-#include "schedule/member/report_relay.h"
+#include "schedule/report_relay.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {

@@ -1,4 +1,4 @@
-#include "schedule/member/assembly.h"
+#include "worker/assembly.h"
 
 #include <spdlog/spdlog.h>
 
@@ -6,7 +6,7 @@
 #include "execute/samples/assembly.h"
 #include "execute/samples/records.h"
 #include "migration/older_sums.h"
-#include "schedule/member/saved_totals.h"
+#include "worker/saved_totals.h"
 
 namespace harrow::schedule {
 namespace {

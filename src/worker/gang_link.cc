@@ -1,4 +1,4 @@
-#include "schedule/member/gang_link.h"
+#include "worker/gang_link.h"
 
 #include "base/hang_detection/watched_thread.h"
 #include "schedule/tunables.h"

@@ -1,4 +1,4 @@
-#include "schedule/member/saving_pace.h"
+#include "worker/saving_pace.h"
 
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>

@@ -2,7 +2,7 @@
 // A gang of one does it, so its memory is accounted for like any other gang's.
 #pragma once
 
-#include "schedule/member/job_files.h"
+#include "schedule/files/job_files.h"
 
 namespace harrow::schedule {
 

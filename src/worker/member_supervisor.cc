@@ -1,4 +1,4 @@
-#include "schedule/member/member_supervisor.h"
+#include "worker/member_supervisor.h"
 
 #include <spdlog/spdlog.h>
 
@@ -12,13 +12,13 @@
 #include "plan/geometry.h"
 #include "plan/liveness.h"
 #include "plan/memory_bound.h"
-#include "schedule/member/saving_pace.h"
-#include "schedule/member/shard_holders.h"
 #include "schedule/tunables.h"
 #include "store/shards/shard_code.h"
 #include "store/transfer/spread.h"
 #include "store/tunables.h"
 #include "tensor/workers.h"
+#include "worker/saving_pace.h"
+#include "worker/shard_holders.h"
 
 namespace harrow::schedule {
 namespace {

@@ -1,4 +1,4 @@
-#include "schedule/member/report_relay.h"
+#include "schedule/report_relay.h"
 
 #include "schedule/tunables.h"
 

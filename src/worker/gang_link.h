@@ -5,9 +5,9 @@
 #include <memory>
 #include <mutex>
 
-#include "schedule/member/mailbox.h"
-#include "schedule/member/wait_tally.h"
 #include "wire/transport.h"
+#include "worker/mailbox.h"
+#include "worker/wait_tally.h"
 
 namespace harrow::schedule {
 

@@ -1,4 +1,4 @@
-#include "schedule/member/distant_leaves.h"
+#include "schedule/files/distant_leaves.h"
 
 #include <spdlog/spdlog.h>
 

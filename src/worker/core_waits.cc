@@ -1,4 +1,4 @@
-#include "schedule/member/core_waits.h"
+#include "worker/core_waits.h"
 
 #include <algorithm>
 #include <utility>

@@ -1,4 +1,4 @@
-#include "schedule/member/saved_totals.h"
+#include "worker/saved_totals.h"
 
 #include <spdlog/spdlog.h>
 

@@ -1,4 +1,4 @@
-#include "schedule/member/committed_sums.h"
+#include "worker/committed_sums.h"
 
 #include "ledger/jobs/keys.h"
 #include "schedule/tunables.h"

@@ -1,4 +1,4 @@
-#include "schedule/member/job_files.h"
+#include "schedule/files/job_files.h"
 
 #include <spdlog/spdlog.h>
 
@@ -12,7 +12,7 @@
 #include "execute/leaf_share.h"
 #include "ledger/jobs/keys.h"
 #include "ledger/tunables.h"
-#include "schedule/member/distant_leaves.h"
+#include "schedule/files/distant_leaves.h"
 #include "schedule/tunables.h"
 #include "store/roll_call.h"
 #include "store/shards/shard_code.h"

@@ -1,4 +1,4 @@
-#include "schedule/member/gang_work.h"
+#include "worker/gang_work.h"
 
 #include <gtest/gtest.h>
 
@@ -8,9 +8,9 @@
 #include "execute/testing/executor_test.h"
 #include "ledger/jobs/keys.h"
 #include "ledger/memory_ledger.h"
-#include "schedule/member/assembly.h"
-#include "schedule/member/saved_totals.h"
 #include "store/testing/local_stores.h"
+#include "worker/assembly.h"
+#include "worker/saved_totals.h"
 
 namespace harrow::schedule {
 namespace {

@@ -1,4 +1,4 @@
-#include "schedule/member/job_files.h"
+#include "schedule/files/job_files.h"
 
 #include <gmock/gmock.h>
 

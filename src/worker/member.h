@@ -6,9 +6,9 @@
 #include <future>
 #include <thread>
 
-#include "schedule/member/mailbox.h"
-#include "schedule/member/report_relay.h"
 #include "schedule/node_parts.h"
+#include "schedule/report_relay.h"
+#include "worker/mailbox.h"
 
 namespace harrow::schedule {
 

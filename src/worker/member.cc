@@ -1,4 +1,4 @@
-#include "schedule/member/member.h"
+#include "worker/member.h"
 
 #include <spdlog/spdlog.h>
 
@@ -7,11 +7,11 @@
 #include "base/hang_detection/watched_thread.h"
 #include "base/rest.h"
 #include "schedule/eviction.h"
+#include "schedule/files/job_files.h"
 #include "schedule/link_test.h"
-#include "schedule/member/gang_work.h"
-#include "schedule/member/job_files.h"
 #include "schedule/silence.h"
 #include "schedule/tunables.h"
+#include "worker/gang_work.h"
 
 namespace harrow::schedule {
 namespace {

@@ -1,4 +1,4 @@
-#include "schedule/member/wait_tally.h"
+#include "worker/wait_tally.h"
 
 #include <gtest/gtest.h>
 

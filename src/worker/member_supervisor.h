@@ -9,14 +9,14 @@
 #include "base/priority.h"
 #include "execute/executor.h"
 #include "plan/work_scale.h"
-#include "schedule/member/core_waits.h"
-#include "schedule/member/job_files.h"
-#include "schedule/member/mailbox.h"
-#include "schedule/member/saving_turn.h"
-#include "schedule/member/speed_limit.h"
+#include "schedule/files/job_files.h"
 #include "schedule/node_parts.h"
 #include "schedule/tunables.h"
 #include "store/folders.h"
+#include "worker/core_waits.h"
+#include "worker/mailbox.h"
+#include "worker/saving_turn.h"
+#include "worker/speed_limit.h"
 
 namespace harrow::schedule {
 

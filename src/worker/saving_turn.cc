@@ -1,4 +1,4 @@
-#include "schedule/member/saving_turn.h"
+#include "worker/saving_turn.h"
 
 #include "base/deadline.h"
 #include "schedule/tunables.h"

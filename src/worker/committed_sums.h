@@ -3,7 +3,7 @@
 #pragma once
 
 #include "execute/sum_file.h"
-#include "schedule/member/job_files.h"
+#include "schedule/files/job_files.h"
 
 namespace harrow::schedule {
 

@@ -6,7 +6,7 @@
 // fence.
 #pragma once
 
-#include "schedule/member/committed_sums.h"
+#include "worker/committed_sums.h"
 
 namespace harrow::schedule {
 

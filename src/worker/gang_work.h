@@ -1,8 +1,8 @@
 // What a member's compute thread does, from forming the gang until it is dismissed or breaks.
 #pragma once
 
-#include "schedule/member/mailbox.h"
 #include "schedule/node_parts.h"
+#include "worker/mailbox.h"
 
 namespace harrow::schedule {
 

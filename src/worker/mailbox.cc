@@ -1,8 +1,8 @@
-#include "schedule/member/mailbox.h"
+#include "worker/mailbox.h"
 
 #include "base/hang_detection/watched_thread.h"
 #include "base/random.h"
-#include "schedule/member/gang_link.h"
+#include "worker/gang_link.h"
 
 namespace harrow::schedule {
 Mailbox::Mailbox(const JoinRequest& join_request)

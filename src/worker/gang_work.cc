@@ -1,4 +1,4 @@
-#include "schedule/member/gang_work.h"
+#include "worker/gang_work.h"
 
 #include <malloc.h>
 #include <pthread.h>
@@ -18,11 +18,11 @@
 #include "plan/layout/placement.h"
 #include "plan/memory_bound.h"
 #include "plan/samples/schedule.h"
-#include "schedule/member/assembly.h"
-#include "schedule/member/gang_link.h"
-#include "schedule/member/member_supervisor.h"
 #include "schedule/tunables.h"
 #include "wire/distance.h"
+#include "worker/assembly.h"
+#include "worker/gang_link.h"
+#include "worker/member_supervisor.h"
 
 namespace harrow::schedule {
 namespace {

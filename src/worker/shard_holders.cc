@@ -1,4 +1,4 @@
-#include "schedule/member/shard_holders.h"
+#include "worker/shard_holders.h"
 
 #include <algorithm>
 #include <map>

@@ -1,0 +1,1 @@
+harrow_layer(worker harrow_schedule harrow_migration)
