@@ -510,7 +510,7 @@ components:
         atol: {type: number, minimum: 0, default: 0, description: "Unless its absolute error is within atol * 2^atol_exp2."}
         atol_exp2: {type: integer, default: 0}
         verify: {type: boolean, description: "Left out, the error is bounded or measured, whichever is cheaper. True always measures it in doubles; false runs once, unchecked (accuracy.md)."}
-        probe: {type: boolean, description: "Whether to audit an answer that a second run checks too. Left out, those of large complex jobs are (accuracy.md)."}
+        probe: {type: boolean, description: "Whether to audit an answer that a second run checks too. Left out, it is not (accuracy.md)."}
         environments: {type: boolean, default: false, description: "Also gives the value's derivative by every tensor (environments.md). No index may be open."}
         symmetry: {type: boolean, description: "By default an abelian symmetry is found from the exact zeros, and used if that is faster.
           False looks for none, and true uses it wherever it can. See symmetry.md."}

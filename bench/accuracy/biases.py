@@ -111,6 +111,39 @@ def shrunk_first(field: Field, digits: float) -> Problem:
     )
 
 
+def lost_sector(
+    field: Field, bits: float, rounds: int, steps: int, sector: float = 1e-4
+) -> Problem:
+    """The answer loses a small sector at once, and a check's own noise shrinks it away.
+
+    In each round the sector x becomes (x + x / loss) - x, and is then enlarged by the loss: in so
+    many `steps` of their own, or with none in the subtraction. The first loss is total, and the
+    others are of about so many `bits`.
+    """
+    rng, matrices = field.rng, []
+    copy = np.array([[1.0, 0, 0, 0], [0, 1, 1, 1], [0, 0, 0, 0], [0, 0, 0, 0]])
+    for loss in 2.0**55, *2 ** rng.uniform(bits - 0.5, bits + 0.5, rounds):
+        gain = 1 if steps else loss
+        add = np.array([[1, 0, 0, 0], [0, 1, 0, 0], [0, 1 / loss, 0, 0], [0, 0, 0, 1]])
+        subtract = np.array([[1, 0, 0, 0], [0, gain, 0, 0], [0, 0, 0, 0], [0, -gain, 0, 0]])
+        enlarge = np.diag([1, loss ** (1 / max(steps, 1)), 1, 1])
+        matrices += [copy, add, subtract, *[enlarge] * steps]
+    first = np.array([1, sector * rng.uniform(1, 2), 0, 0]) * (1 if field.name == "real" else 1j)
+    return unsolved(
+        [
+            (first, (0,)),
+            *((matrix, (step, step + 1)) for step, matrix in enumerate(matrices)),
+            (np.array([1.0, 1, 0, 0]), (len(matrices),)),
+        ]
+    )
+
+
+def lost_at_the_last_bits(field: Field, digits: float) -> Problem:
+    rng = field.rng
+    rounds, steps = int(2 ** rng.uniform(1, 8.5)), int(rng.choice([0, 1, 2, 6]))
+    return lost_sector(field, rng.uniform(48, 53), rounds, steps, 10 ** (digits - 11))
+
+
 FAMILIES = {
     "short sums": short_sums,
     "sums of 16": partial(short_sums, terms=16),
@@ -119,4 +152,5 @@ FAMILIES = {
     "shrunk at any size": shrunk_at_any_size,
     "shrunk within a pass": shrunk_within_a_pass,
     "shrunk first": shrunk_first,
+    "lost at the last bits": lost_at_the_last_bits,
 }

@@ -151,7 +151,8 @@ def run_trial(setting: Setting, family: str, number: int) -> Outcome:
             own_order = way.own_order or len(problem.arrays) > MOST_TENSORS_TO_PLAN
             way = way._replace(own_order=own_order, widened=False)
         if make in biases.FAMILIES.values():
-            widened = "shrunk" in family and number % 3 == 0
+            exact = exactly(problem) if make is biases.lost_at_the_last_bits else None
+            widened = ("shrunk" in family or "lost" in family) and number % 3 == 0
             way = Way(own_order=True, distributed=way.distributed, widened=widened)
         if setting.as_samples:
             way = Way(own_order=way.own_order)

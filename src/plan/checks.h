@@ -24,7 +24,9 @@ struct AccuracyGoal {
   double atol = 0;
   std::int64_t atol_exp2 = 0;
   // Whether a measured answer is audited too, so that a member that miscalculates is found at once.
-  // By default large complex jobs are. The name is that of the user's option.
+  // It is off by default, since it takes up to a third of a run and the check shows a fault too
+  // (journal/decisions/quick-checks.md). Turn it on where a processor is suspect. The name is that
+  // of the user's option.
   std::optional<bool> probe;
 
   static constexpr std::size_t kFirstFields = 4;
@@ -50,7 +52,16 @@ enum class Rounding {
   // anything. They are made, the second in single precision, since such a job counts on their sums.
   kGauged,
   kProbe,
+  // Perturbed, and as fast as the answer whatever the values are: see tensor/mixer.h. It can
+  // overstate the error, so kPerturbed runs settle any doubt that it leaves.
+  kQuick,
+  // Perturbed thousands of times more. It shows a part of the value that the other checks' own
+  // noise has shrunk away: see execute/accuracy/verdict.h.
+  kLoud,
 };
+
+// When a measured result may pass only after its loud run.
+enum class LoudRun { kNever, kIfAmplified, kAlways };
 
 // A job with shifted runs has at most so many pairs. Its margin is then 8 (accuracy/tunables.h),
 // and further pairs would narrow that little.
@@ -58,7 +69,8 @@ inline constexpr std::uint32_t kShiftedPairs = 4;
 
 constexpr bool is_perturbed(Rounding rounding) {
   return rounding == Rounding::kPerturbed || rounding == Rounding::kSingle ||
-         rounding == Rounding::kShifted;
+         rounding == Rounding::kShifted || rounding == Rounding::kQuick ||
+         rounding == Rounding::kLoud;
 }
 
 // The part of a plan that depends on the leaves' values and on the user's goal.
@@ -81,6 +93,7 @@ struct Checks {
   bool narrow = false;
   // Of the checks' random numbers. It is 0 in plans of format 7 and before.
   std::uint64_t seed = 0;
+  LoudRun loud_run = LoudRun::kNever;
 
   static constexpr std::size_t kFirstFields = 5;
 

@@ -1,5 +1,7 @@
 #include "prepare/narrowing.h"
 
+#include <algorithm>
+
 #include "prepare/tunables.h"
 #include "tensor/narrow.h"
 
@@ -10,9 +12,10 @@ namespace {
 bool can_narrow(const Plan& plan) {
   const Checks& checks = plan.checks;
   return checks.runs.size() >= kNarrowRuns && checks.runs[0] == Rounding::kPlain &&
-         checks.runs[1] == Rounding::kPerturbed && !checks.audited &&
-         !checks.goal.verify.has_value() && checks.goal.tolerance >= AccuracyGoal().tolerance &&
-         plan.program.environments.empty() && plan.program.sector_phases.empty();
+         (checks.runs[1] == Rounding::kPerturbed || checks.runs[1] == Rounding::kQuick) &&
+         !checks.audited && !checks.goal.verify.has_value() &&
+         checks.goal.tolerance >= AccuracyGoal().tolerance && plan.program.environments.empty() &&
+         plan.program.sector_phases.empty();
 }
 
 // A second plan has its own copy of the leaves, and the narrow runs' sums stay while it runs.
@@ -58,7 +61,10 @@ void narrow_if_faster(PreparedJob& job, const Path& leaf_file, const Planning& p
 
   job.if_in_doubt = {.exact = true};
   job.plan.checks.narrow = true;
-  job.plan.checks.runs.resize(kNarrowRuns);
+  Checks& checks = job.plan.checks;
+  std::fill_n(checks.runs.begin() + 2, kNarrowRuns - 2, checks.runs[1]);
+  checks.runs.resize(kNarrowRuns);
+  checks.loud_run = std::min(checks.loud_run, LoudRun::kIfAmplified);  // Then it falls back.
 }
 
 }  // namespace harrow

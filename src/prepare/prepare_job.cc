@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/version.h"
 #include "execute/accuracy/accuracy.h"
 #include "execute/accuracy/problems.h"
 #include "execute/accuracy/seed.h"
@@ -37,6 +38,10 @@ void randomize_checks(Plan& plan, const LeafFile& leaf_file) {
   if (plan.checks.assurance == Assurance::kMeasured) plan.checks.seed = seed_of_leaves(leaf_file);
 }
 
+void suit_checks_to_cluster(Plan& plan, const Planning& planning) {
+  if (active_format() < 9 && !planning.profile_for(1).embedded) keep_runs_of_format_8(plan.checks);
+}
+
 }  // namespace
 
 PreparedJob prepare_job(Network network, std::optional<LeafFile> leaf_file,
@@ -48,6 +53,7 @@ PreparedJob prepare_job(Network network, std::optional<LeafFile> leaf_file,
     };
     Plan plan = prepare_samples(std::move(network), leaf_file, submission, planning, plan_one);
     if (leaf_file) randomize_checks(plan, leaf_file->with_identity(plan.leaf_identity));
+    suit_checks_to_cluster(plan, planning);
     return {std::move(plan)};
   }
   if (!leaf_file) return {plan_as_given(network, leaf_file, submission, planning)};
@@ -62,6 +68,7 @@ PreparedJob prepare_job(Network network, std::optional<LeafFile> leaf_file,
   job.plan.checks.problem_axes = problem_axes;
   randomize_checks(job.plan, *leaf_file);
   if (!is_exact) narrow_if_faster(job, leaf_file->path, planning);
+  suit_checks_to_cluster(job.plan, planning);
   return job;
 }
 

@@ -26,6 +26,13 @@ enum class Role : std::uint8_t {
   kEnclosure,    // It rounds in one direction, and so must do nothing but multiply and add.
 };
 
+// How a check in doubles keeps the small terms of its sums.
+enum class SmallTerms : std::uint8_t {
+  kCompensated,  // It looks for the sums that have any, and makes those with care.
+  kMixed,        // In a large step it leaves no term small: see mixer.h.
+  kIgnored,      // It need not see them.
+};
+
 struct Dither {
   bool checks() const { return role == Role::kDoubleCheck || role == Role::kSingleCheck; }
 
@@ -34,10 +41,12 @@ struct Dither {
     std::uint64_t mixed = seed + (place + 1) * 0x9e3779b97f4a7c15;  // SplitMix64.
     mixed = (mixed ^ (mixed >> 30)) * 0xbf58476d1ce4e5b9;
     mixed = (mixed ^ (mixed >> 27)) * 0x94d049bb133111eb;
-    return {role, mixed ^ (mixed >> 31)};
+    return {role, small_terms, turned, mixed ^ (mixed >> 31)};
   }
 
   Role role = Role::kAnswer;
+  SmallTerms small_terms = SmallTerms::kCompensated;
+  bool turned = false;  // Every complex number has a random phase: see Checks::turned.
   std::uint64_t seed = 0;
 };
 

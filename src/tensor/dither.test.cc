@@ -9,6 +9,7 @@
 #include "tensor/matrix_product.h"
 #include "tensor/run.h"
 #include "tensor/scaling.h"
+#include "tensor/simd/simd.h"
 #include "tensor/testing/reference.h"
 
 namespace harrow::testing {
@@ -190,6 +191,86 @@ TEST(Dither, ACheckDropsNoSmallPartOfAComplexProduct) {
   });
 }
 
+// Large enough for every pass to mix them.
+constexpr Kernel kMixingKernels[] = {{2048, 8}, {256, 600}, {13, 20, true}, {7, 1, true}};
+
+// In last places of 1, the mean over many checks of the error of sums of about 1, whose terms but
+// one are a third of a last place. Those come from a small row, a small factor, or one of each.
+double bias_of_small_terms(const Kernel& kernel, ElementType type, SmallTerms small_terms,
+                           std::uint32_t terms, int left_log2) {
+  constexpr int kTrials = 12;
+  const double left = std::ldexp(1.0, left_log2), right = std::ldexp(1.0, -54 - left_log2);
+  long double error = 0;
+  for (int trial = 0; trial < kTrials; ++trial) {
+    const DitherScope check(Dither{Role::kDoubleCheck, small_terms}.at(trial));
+    const auto size = [&](std::uint32_t outer) { return 1.2 + 0.1 * std::sin(trial + outer); };
+    const auto sums = product(
+        kernel, type, terms,
+        [&](auto row, auto k) { return phase_in(type) * size(row) * (k == 0 ? 1 : left); },
+        [&](auto column, auto k) { return size(7 * column) * (k == 0 ? 1 : right); });
+    for (std::uint32_t i = 0; i < sums.size(); ++i) {
+      const long double large = 1.0L * size(i / kernel.columns) * size(7 * (i % kernel.columns));
+      error += (sums[i].real() - large - large * (terms - 1) * left * right) / sums.size();
+    }
+  }
+  return std::abs(error / kTrials) * 0x1p52;
+}
+
+TEST(Dither, AQuickCheckKeepsTheSmallTermsThatPlainSumsDrop) {
+  for_every_kernel([](const Kernel& kernel, ElementType type) {
+    if (kernel.rows != 1 || !simd(type).mix_rows) return;
+    for (const Kernel& large : kMixingKernels) {
+      for (const int left_log2 : {0, -27, -54}) {
+        if (large.columns > 100 && left_log2 != -27) continue;
+        SCOPED_TRACE(fmt::format("{} x {}, 2^{}", large.rows, large.columns, left_log2));
+        EXPECT_LT(bias_of_small_terms(large, type, SmallTerms::kMixed, 9, left_log2), 0.2);
+      }
+    }
+    EXPECT_GT(bias_of_small_terms(kMixingKernels[0], type, SmallTerms::kIgnored, 9, -27), 2);
+  });
+}
+
+TEST(Dither, AQuickCheckGivesTheProductToRounding) {
+  for_every_kernel([](const Kernel& kernel, ElementType type) {
+    for (const std::uint32_t terms : {1, 2, 4, 5, 37, 200}) {
+      Random random(terms);
+      const std::vector<Complex> a = random_values(kernel.rows * terms, random);
+      const std::vector<Complex> b = random_values(kernel.columns * terms, random);
+      const auto with = [&](SmallTerms small_terms) {
+        const DitherScope check(Dither{Role::kDoubleCheck, small_terms}.at(terms));
+        return product(
+            kernel, type, terms, [&](auto row, auto k) { return a[row * terms + k]; },
+            [&](auto column, auto k) { return b[column * terms + k]; });
+      };
+      const auto mixed = with(SmallTerms::kMixed), careful = with(SmallTerms::kCompensated);
+      for (std::size_t i = 0; i < mixed.size(); ++i)
+        ASSERT_LT(std::abs(mixed[i] - careful[i]), 4e-15 * (terms + 2)) << terms;
+    }
+  });
+}
+
+// The real part of (1 + 2^-27 i)^2 is a quarter of a last place below 1.
+TEST(Dither, AQuickCheckDropsNoSmallPartOfAComplexProduct) {
+  const Complex factor(1, 0x1p-27);
+  for_every_kernel([&](const Kernel& kernel, ElementType type) {
+    if (is_real(type) || kernel.rows != 1024) return;
+    const Kernel large{8192, 8};
+    const auto size = [](std::uint32_t outer) { return 1.2 + 0.1 * std::sin(outer); };
+    long double error = 0;
+    constexpr std::uint32_t kTrials = 20;
+    for (std::uint32_t trial = 0; trial < kTrials; ++trial) {
+      const DitherScope check(Dither{Role::kDoubleCheck, SmallTerms::kMixed}.at(trial));
+      const Entry left = [&](auto row, auto) { return factor * size(row); };
+      const Entry right = [&](auto column, auto) { return factor * size(8 * trial + column); };
+      const auto sums = product(large, type, 1, left, right);
+      for (std::uint32_t i = 0; i < sums.size(); ++i)
+        error +=
+            (sums[i] - Precise(left(i / 8, 0)) * Precise(right(i % 8, 0))).real() / sums.size();
+    }
+    EXPECT_LT(std::abs(error / kTrials) * 0x1p52, 0.12);
+  });
+}
+
 // The two halves of each sum are equal and opposite, and are rounded alike.
 TEST(Dither, ACheckSeldomCancelsToExactlyZero) {
   for_every_kernel([](const Kernel& kernel, ElementType doubles) {
@@ -295,8 +376,11 @@ void expect_same_bits_on_any_threads(const ProductShape& shape) {
 }
 
 TEST(Dither, NoBitOfAMatrixProductDependsOnTheThreads) {
-  expect_same_bits_on_any_threads({1, 250, 400, 40});
-  expect_same_bits_on_any_threads({1, 16, 9001, 16});
+  for (const Dither dither : {Dither(), Dither{Role::kDoubleCheck, SmallTerms::kMixed}}) {
+    const DitherScope run(dither);
+    expect_same_bits_on_any_threads({1, 250, 400, 40});
+    expect_same_bits_on_any_threads({1, 16, 9001, 16});
+  }
 }
 
 }  // namespace

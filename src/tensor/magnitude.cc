@@ -4,6 +4,7 @@
 #include <type_traits>
 
 #include "base/hang_detection/tick.h"
+#include "tensor/amplification.h"
 #include "tensor/noise.h"
 #include "tensor/scaling.h"
 #include "tensor/simd/simd.h"
@@ -55,11 +56,16 @@ Magnitude joined(const Magnitude& first, const Magnitude& second) {
   if (claim(major) < claim(minor)) std::swap(major, minor);
   minor = with_exponent(minor, major.exp2);
   const auto together = [](double a, double b) { return std::sqrt(a * a + b * b); };
+  const double rms = together(major.rms, minor.rms);
+  const Amplification amplification =
+      Amplification(major.amplification)
+          .with_part(Amplification(minor.amplification), minor.rms / rms * (minor.rms / rms));
   return {.exp2 = major.exp2,
           .largest = std::max(major.largest, minor.largest),
-          .rms = together(major.rms, minor.rms),
+          .rms = rms,
           .seal = first.seal + second.seal,
           .noise = together(major.noise, minor.noise),
+          .amplification = amplification.word(),
           .fresh_noise = together(major.fresh_noise, minor.fresh_noise),
           .roundings = std::max(major.roundings, minor.roundings),
           .lost_log2 = std::max(major.lost_log2, minor.lost_log2)};
@@ -90,7 +96,7 @@ void add_to(ElementType type, Part& sum, const Part& term, std::uint64_t element
                    term.data, scale_for(term.magnitude, total.exp2), dither);
     if (watch.underflowed()) cover_underflow(type, {&sum, 1}, elements, total);
   }
-  set_extent(total, simd(type).measure({sum.data, elements * size_of(type)}), elements);
+  set_extent_of_sum(total, simd(type).measure({sum.data, elements * size_of(type)}), elements);
   if (rounds) note_rounding(total, total.rms);
   sum.magnitude = total;
   keep_in_range(type, {&sum, 1}, elements);
@@ -109,7 +115,8 @@ RunningErrors running_errors(const Magnitude& magnitude, double largest) {
   const double peak = magnitude.rms == 0 || largest == 0 ? 1 : largest / magnitude.rms;
   RunningErrors errors{.exp2 = magnitude.exp2,
                        .rounding = magnitude.noise * peak,
-                       .unbalanced = magnitude.seal != Seal()};
+                       .unbalanced = magnitude.seal != Seal(),
+                       .amplified = Amplification(magnitude.amplification).is_suspect()};
   if (magnitude.lost_log2 != Magnitude().lost_log2) {
     const double lost = std::exp2(double{magnitude.lost_log2}) * std::max(peak, 1.0);
     errors.underflow = std::max(lost, std::numeric_limits<double>::min());

@@ -44,10 +44,11 @@ struct Magnitude {
   // its jobs do not look at it.
   double rms = 0;  // The root mean square of the elements.
   Seal seal;
-  RoughDouble noise;           // That of their errors.
-  std::uint32_t reserved = 0;  // Older formats stored something here.
-  RoughDouble fresh_noise;     // That of the share of those that cancellation can still amplify.
-  float roundings = 0;         // How many still count, of those that the elements have had.
+  RoughDouble noise;  // That of their errors.
+  // See amplification.h. Formats before 9 stored other things here, and their jobs ignore it.
+  std::uint32_t amplification = 0;
+  RoughDouble fresh_noise;  // That of the share of the errors that cancellation can still amplify.
+  float roundings = 0;      // How many still count, of those that the elements have had.
   // What underflow may have taken. Only this is certain: it is finite if anything has underflowed.
   float lost_log2 = -std::numeric_limits<float>::infinity();
 
@@ -98,6 +99,7 @@ struct RunningErrors {
   // No estimate, but a bound: on the roundings after the run, which its checks would repeat.
   double unmeasured = 0;
   bool unbalanced = false;  // Of an audited run: whether it failed an audit or a seal.
+  bool amplified = false;   // See amplification.h.
 };
 
 // `largest` is the largest modulus among the stored elements.

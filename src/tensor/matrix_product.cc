@@ -142,7 +142,7 @@ void add_product(const ProductShape& shape, const Part& left, const Part& right,
   }
   tally.include(multiply_on_threads(shape, whole, workers));
 
-  set_extent(total, tally.sum, elements);
+  set_extent_of_sum(total, tally.sum, elements);
   note_rounding(total, total.rms);
   if (tally.underflowed) cover_underflow(type, {&sum, 1}, elements, total);
   sum.magnitude = total;

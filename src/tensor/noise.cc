@@ -8,6 +8,7 @@
 #include <xmmintrin.h>
 #endif
 
+#include "tensor/amplification.h"
 #include "tensor/dither.h"
 #include "tensor/scaling.h"
 #include "tensor/simd/simd.h"
@@ -59,6 +60,10 @@ StepGains StepGains::from(const ProductShape& shape, const Norms& norms, bool un
 
 Magnitude after_step(const Magnitude& input, const Magnitude& operand, const StepGains& gains) {
   Magnitude result{.exp2 = input.exp2 + operand.exp2,
+                   .amplification = Amplification(input.amplification)
+                                        .or_else(Amplification(operand.amplification))
+                                        .after(std::max(gains.average, gains.terms), gains.signal)
+                                        .word(),
                    .roundings = input.roundings + operand.roundings + 1,
                    .lost_log2 = std::max(lost_after(input, operand, gains.average),
                                          lost_after(operand, input, input.rms))};

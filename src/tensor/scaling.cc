@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/hang_detection/tick.h"
+#include "tensor/amplification.h"
 #include "tensor/dither.h"
 #include "tensor/noise.h"
 #include "tensor/tunables.h"
@@ -86,6 +87,12 @@ Magnitude whole_of(std::span<const Part> parts) {
     fresh_noise += own.fresh_noise * own.fresh_noise;
     whole.largest = std::max(whole.largest, own.largest);
     whole.seal += own.seal;
+    if (whole.amplification != own.amplification) {
+      whole.amplification =
+          Amplification(whole.amplification)
+              .with_part(Amplification(own.amplification), own.rms * own.rms / signal)
+              .word();
+    }
     whole.roundings = std::max(whole.roundings, own.roundings);
     whole.lost_log2 = std::max(whole.lost_log2, own.lost_log2);
   }
@@ -99,6 +106,14 @@ Magnitude whole_of(std::span<const Part> parts) {
 void set_extent(Magnitude& magnitude, const Extent& extent, std::uint64_t elements) {
   magnitude.largest = extent.largest;
   magnitude.rms = extent.norm() / std::sqrt(static_cast<double>(elements));
+}
+
+void set_extent_of_sum(Magnitude& magnitude, const Extent& extent, std::uint64_t elements) {
+  const double of_terms = magnitude.rms;
+  set_extent(magnitude, extent, elements);
+  if (magnitude.rms > of_terms) return;
+  magnitude.amplification =
+      Amplification(magnitude.amplification).after(of_terms, magnitude.rms).word();
 }
 
 }  // namespace harrow

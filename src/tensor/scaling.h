@@ -120,5 +120,7 @@ struct Extent {
 
 // Sets `largest` and `rms` from the extent of all the elements.
 void set_extent(Magnitude& magnitude, const Extent& extent, std::uint64_t elements);
+// The same, for a magnitude whose `rms` was that of terms which do not cancel.
+void set_extent_of_sum(Magnitude& magnitude, const Extent& extent, std::uint64_t elements);
 
 }  // namespace harrow

@@ -113,6 +113,11 @@ inline constexpr std::uint64_t kLeastRowTermsForThree = 4, kMostRowTermsForThree
 inline constexpr std::size_t kPlainTerms = 16;
 inline constexpr double kLopsided = 0x1p12, kLopsidedInChecks = 0x1p18;
 
+// Mixing (mixer.h) adds about this share of a sum's largest factor to each of the others. A term
+// is then at least 2^-28 of the largest, and is too small to round at random once in 100,000 times.
+// With a larger share, milder gauges would make a quick check overstate the error.
+inline constexpr double kMixedShare = 0x1p-14;
+
 // A step of at least so many multiply-adds gets generated kernels. Each thread keeps them in this
 // much memory.
 inline constexpr double kLeastGeneratedMultiplyAdds = 1 << 15;
@@ -120,6 +125,16 @@ inline constexpr std::uint64_t kKernelBytesPerThread = 256 * 1024;
 
 // From here on, leaving out half of a step's terms repays generating a kernel for it alone.
 inline constexpr double kLeastSparseMultiplyAdds = 1 << 18;
+
+// For amplification.h, in bits. One round of the kind that can shrink a sector has 45 or more.
+// The gentle count takes what each step has beyond the usual, and falls where it has less: a ground
+// state with D = 5 gains 0.7 bits a step on average, and up to 7 in one.
+inline constexpr double kUsualGentleBits = 1.5, kSuspectGentleBits = 64;
+// The steep count forgets slowly. One cancellation alone shrinks nothing, however deep it is.
+inline constexpr double kLeastSteepBits = 8, kMostSteepBits = 48, kSuspectSteepBits = 64;
+inline constexpr double kForgottenSteepBits = 1.0 / 32;
+// Lanes know only the largest elements. They count what each step has beyond this, as steep.
+inline constexpr double kUsualBitsInLanes = 2;
 
 // A tensor is copied faster if it has at most so many parts, whose addresses are on the stack.
 inline constexpr std::size_t kMostAddressedParts = 512;

@@ -91,7 +91,7 @@ void add_whole_tensors(CLI::App& flags, Submission& submission) {
 
 void add_verify(CLI::App& flags, AccuracyGoal& goal) {
   flags.add_flag_callback(
-      "--probe", [&goal] { goal.probe = true; }, "Audit the answer of even a small or real job");
+      "--probe", [&goal] { goal.probe = true; }, "Audit the answer, as well as checking it");
   flags
       .add_flag_callback(
           "--no-probe", [&goal] { goal.probe = false; },

@@ -52,10 +52,10 @@ bool can_audit(const Plan& plan) {
   return work <= kMostWorkOfAudits || work * plan.prediction.flops < kFlopsOfFreeAudits;
 }
 
-bool wants_audited_answer(const Plan& plan, const AccuracyGoal& goal) {
-  return goal.verify != true &&
-         goal.probe.value_or(!is_real(plan.program.element) &&
-                             plan.prediction.flops >= kLeastFlopsToFindFaults);
+LoudRun when_to_be_loud(const Plan& plan, const AccuracyGoal& goal) {
+  const bool can_pay = goal.verify == true || plan.prediction.flops < kFlopsOfFreeLoudRun;
+  const bool is_deep = plan.network.inputs.size() >= kTensorsOfDeepNetwork;
+  return is_deep && can_pay ? LoudRun::kAlways : LoudRun::kIfAmplified;
 }
 
 // Makes a run's result as the user would get it.
@@ -143,6 +143,9 @@ std::string describe(const Evidence& evidence) {
   std::vector<std::string> found;
   if (running.unbalanced) found.emplace_back("the answer failed an audit or a seal");
   if (running.underflow > 0) found.emplace_back("the answer underflowed");
+  if (running.amplified) found.emplace_back("its steps can greatly enlarge noise");
+  for (const double distance : evidence.quick)
+    found.push_back(fmt::format("a check is {:.1e} off", distance / evidence.largest));
   for (const double distance : evidence.distances)
     found.push_back(fmt::format("a check is {:.1e} off", distance / evidence.largest));
   found.push_back(fmt::format("the steps suggest {:.1e}", running.rounding / evidence.largest));
@@ -165,28 +168,42 @@ Conclusion weigh_answer(const Plan& plan, std::uint32_t answer_run,
   std::optional<ProblemEvidence> problems;
   if (!plan.checks.problem_axes.empty()) problems.emplace(plan.checks, answer, result_file);
   const DistanceObserver observe = problems ? problems->observer() : nullptr;
-  const auto compare = [&](std::uint32_t run) {
-    return compare_outputs(plan, answer, result_file,
-                           {{run, scratch_file, add_up(run, scratch_file)}}, observe);
-  };
   std::vector<Evidence> evidence(answer.outputs());
   for (std::size_t i = 0; i < evidence.size(); ++i) {
     const ResultSummary& output = answer.output(i);
     evidence[i] = {.runs = runs, .largest = output.largest, .running = output.running};
   }
+  const auto add_later = [&](std::uint32_t run, const Path& file) {
+    LaterRun later{run, file, add_up(run, file)};
+    for (std::size_t i = 0; i < evidence.size(); ++i)
+      evidence[i].running.amplified |= later.summary.output(i).running.amplified;
+    return later;
+  };
+  const auto compare = [&](std::uint32_t run) {
+    return compare_outputs(plan, answer, result_file, {add_later(run, scratch_file)}, observe);
+  };
   if (auto downward = made(Rounding::kDownward); !downward.empty()) {
     auto upward = made(Rounding::kUpward);  // None if it is the answer.
     const std::vector<double> below = compare(downward.front());
     const std::vector<double> above = upward.empty() ? below : compare(upward.front());
     for (std::size_t i = 0; i < above.size(); ++i)
       evidence[i].enclosure = std::max(above[i], below[i]);
-    if (problems) problems->count_as_enclosure();
+    if (problems) problems->count_as(Rounding::kDownward);
   }
-  const auto count_sample = [&](const std::vector<double>& found) {
-    for (std::size_t i = 0; i < found.size(); ++i) evidence[i].distances.push_back(found[i]);
-    if (problems) problems->count_as_sample();
+  const auto count_as = [&](Rounding rounding, const std::vector<double>& found) {
+    const auto distances = rounding == Rounding::kQuick ? &Evidence::quick : &Evidence::distances;
+    for (std::size_t i = 0; i < found.size(); ++i) (evidence[i].*distances).push_back(found[i]);
+    if (problems) problems->count_as(rounding);
   };
-  for (const std::uint32_t run : made(Rounding::kPerturbed)) count_sample(compare(run));
+  for (const Rounding rounding : {Rounding::kQuick, Rounding::kPerturbed}) {
+    for (const std::uint32_t run : made(rounding)) count_as(rounding, compare(run));
+  }
+  for (const std::uint32_t run : made(Rounding::kLoud)) {
+    const std::vector<double> found = compare(run);
+    const double level = loudness(plan.checks, run);
+    for (std::size_t i = 0; i < found.size(); ++i) evidence[i].loud = found[i] / level;
+    if (problems) problems->count_as(Rounding::kLoud, level);
+  }
   // The runs of a pair are made in order.
   for (const std::uint32_t run : made(Rounding::kShifted)) {
     if (run % 2 == 1) continue;
@@ -194,10 +211,8 @@ Conclusion weigh_answer(const Plan& plan, std::uint32_t answer_run,
     const Path twin_file = scratch.path() / "twin";
     const std::vector<double> found =
         compare_outputs(plan, answer, result_file,
-                        {{run - 1, twin_file, add_up(run - 1, twin_file)},
-                         {run, scratch_file, add_up(run, scratch_file)}},
-                        observe);
-    count_sample(found);
+                        {add_later(run - 1, twin_file), add_later(run, scratch_file)}, observe);
+    count_as(Rounding::kPerturbed, found);
   }
   Conclusion conclusion = judge_outputs(plan.checks, evidence, std::move(answer), result_file);
   const auto* whole = std::get_if<Accuracy>(&conclusion.verdict);
@@ -240,7 +255,10 @@ Checks choose_checks(const Plan& plan, const std::optional<LeafFile>& leaf_file,
                      const AccuracyGoal& goal) {
   if (goal.verify == false) {
     Checks checks = assure(goal, INFINITY);
-    if (!plan.sampling) add_measuring_runs(checks);  // They are made only in place of an alarm.
+    if (plan.sampling) return checks;
+    add_measuring_runs(checks);  // They are made only in place of an alarm.
+    add_loud_run(checks);
+    checks.loud_run = LoudRun::kIfAmplified;
     return checks;
   }
 
@@ -256,11 +274,14 @@ Checks choose_checks(const Plan& plan, const std::optional<LeafFile>& leaf_file,
     checks.audited = !plan.sampling && can_audit(plan);
     if (checks.audited) checks.rounding_bound = bound;
   } else if (checks.assurance == Assurance::kMeasured) {
-    checks.audited = wants_audited_answer(plan, goal) && can_audit(plan);
+    checks.audited = goal.probe == true && goal.verify != true && can_audit(plan);
   }
   if (checks.assurance == Assurance::kMeasured) {
     checks.turned = goal.verify != true && can_turn(plan);
     add_measuring_runs(checks);
+    add_loud_run(checks);
+    if (plan.prediction.flops >= kLeastFlopsForQuickRuns) add_quick_runs(checks);
+    if (!monotonic) checks.loud_run = when_to_be_loud(plan, goal);
   }
   if (monotonic) add_enclosing_runs(checks);
   return checks;
@@ -269,7 +290,9 @@ Checks choose_checks(const Plan& plan, const std::optional<LeafFile>& leaf_file,
 Checks shifted_checks(const Plan& plan, const AccuracyGoal& goal) {
   Checks checks{.goal = goal, .assurance = Assurance::kMeasured, .first_runs = 3};
   checks.turned = can_turn(plan);
+  checks.loud_run = LoudRun::kIfAmplified;
   checks.runs.insert(checks.runs.end(), 2 * kShiftedPairs, Rounding::kShifted);
+  checks.runs.push_back(Rounding::kLoud);
   return checks;
 }
 
@@ -284,6 +307,17 @@ void keep_runs(Checks& checks, std::uint32_t most) {
   checks.runs.resize(most);
   if (checks.runs.back() == Rounding::kShifted && most % 2 == 0) checks.runs.pop_back();
   if (checks.runs.back() == Rounding::kUpward) checks.runs.pop_back();
+  // Too few may be left to settle the doubts of a quick run.
+  std::ranges::replace(checks.runs, Rounding::kQuick, Rounding::kPerturbed);
+  if (std::ranges::count(checks.runs, Rounding::kLoud) == 0)
+    checks.loud_run = std::min(checks.loud_run, LoudRun::kIfAmplified);
+}
+
+void keep_runs_of_format_8(Checks& checks) {
+  std::erase(checks.runs, Rounding::kLoud);
+  if (!checks.narrow) std::erase(checks.runs, Rounding::kQuick);
+  std::ranges::replace(checks.runs, Rounding::kQuick, Rounding::kPerturbed);
+  checks.loud_run = LoudRun::kNever;
 }
 
 Conclusion conclude(const Plan& plan, const std::vector<std::uint32_t>& further_runs,

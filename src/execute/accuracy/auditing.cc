@@ -28,7 +28,8 @@ bool is_audited(const Plan& plan, std::uint32_t run) {
   const Rounding rounding = plan.checks.runs[run];
   if (run == 0) return plan.checks.audited && rounding == Rounding::kPlain;
   return run >= plan.checks.first_runs &&
-         (rounding == Rounding::kPlain || rounding == Rounding::kPerturbed) &&
+         (rounding == Rounding::kPlain || rounding == Rounding::kPerturbed ||
+          rounding == Rounding::kQuick || rounding == Rounding::kLoud) &&
          audits_further_runs(plan);
 }
 

@@ -1,6 +1,6 @@
 // Which runs are audited (tensor/guards/audit.h), and what becomes of work that fails.
 //
-// An answer that has no second run is audited itself, and so is that of a large complex job.
+// A large answer with a proved bound is audited itself, and so is any whose user asks for that.
 // Elsewhere the second run shows that a processor has miscalculated, and only the runs after it are
 // audited. They leave that member out, and two of them can replace the answer.
 #pragma once

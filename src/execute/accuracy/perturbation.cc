@@ -38,11 +38,19 @@ Complex leaf_phase(std::uint64_t seed, std::uint64_t leaf) {
   return Complex(real, imag) / std::sqrt(real * real + imag * imag);
 }
 
-void perturb_leaf(std::span<std::byte> values, std::uint64_t seed, const LeafPlace& place) {
+double loudness(const Checks& checks, std::uint32_t run) {
+  if (checks.runs[run] != Rounding::kLoud) return 1;
+  const double share = (Draws({checks.seed_of(run)}).next() + 1) / 2;
+  return std::ldexp(1.0, kLeastLoudnessLog2 + static_cast<int>(share * kLevelsOfLoudness));
+}
+
+void perturb_leaf(std::span<std::byte> values, const Checks& checks, std::uint32_t run,
+                  const LeafPlace& place) {
+  const std::uint64_t seed = checks.seed_of(run);
   const std::span numbers(reinterpret_cast<double*>(values.data()), values.size() / sizeof(double));
   const double factor = place.scaled ? leaf_factor(seed, place.leaf) : 1;
   Draws draws({seed, place.leaf, place.offset, place.block});
-  const double move = factor * kPerturbation;
+  const double move = factor * kPerturbation * loudness(checks, run);
   if (place.turned) {
     // Each part is moved while it has spare digits, so that its one rounding has no bias.
     const std::complex<long double> phase = leaf_phase(seed, place.leaf);

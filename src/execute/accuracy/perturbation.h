@@ -11,6 +11,7 @@
 #include <span>
 
 #include "base/element.h"
+#include "plan/checks.h"
 
 namespace harrow {
 
@@ -28,7 +29,11 @@ double leaf_factor(std::uint64_t seed, std::uint64_t leaf);
 // Its modulus is 1 but for rounding, and it has the same bits on every machine.
 Complex leaf_phase(std::uint64_t seed, std::uint64_t leaf);
 
+// How many times further than usual a run moves each number. It is 1 but for the loud run.
+double loudness(const Checks& checks, std::uint32_t run);
+
 // The values must be doubles, and far from overflowing.
-void perturb_leaf(std::span<std::byte> values, std::uint64_t seed, const LeafPlace& place);
+void perturb_leaf(std::span<std::byte> values, const Checks& checks, std::uint32_t run,
+                  const LeafPlace& place);
 
 }  // namespace harrow

@@ -12,7 +12,7 @@
 namespace harrow {
 namespace {
 
-constexpr std::uint64_t kPageRecords = std::uint64_t{1} << 16;
+constexpr std::uint64_t kPageRecords = std::uint64_t{1} << 15;
 constexpr double kLog2LeastDouble = -1074;
 
 float rounded_up(double logarithm) {
@@ -107,32 +107,35 @@ DistanceObserver ProblemEvidence::observer() {
   };
 }
 
-void ProblemEvidence::count_as_sample() {
+void ProblemEvidence::count_as(Rounding rounding, double loudness) {
+  const auto total = rounding == Rounding::kDownward ? &Record::log2_enclosure
+                     : rounding == Rounding::kQuick  ? &Record::log2_quick
+                     : rounding == Rounding::kLoud   ? &Record::log2_loud
+                                                     : &Record::log2_samples;
+  const double log2_loudness = std::log2(loudness);
   for (std::uint64_t problem = 0; problem < problems_; ++problem) {
     Record& own = record(problem);
-    const double high = std::max(own.log2_samples, own.log2_latest);
-    const double low = std::min(own.log2_samples, std::exchange(own.log2_latest, -INFINITY));
+    const double latest = std::exchange(own.log2_latest, -INFINITY) - log2_loudness;
+    const double high = std::max<double>(own.*total, latest);
+    const double low = std::min<double>(own.*total, latest);
     const double growth = std::isfinite(high) ? 1 + std::exp2(2 * (low - high)) : 1;
-    own.log2_samples = rounded_up(high + std::log2(growth) / 2);
-  }
-}
-
-void ProblemEvidence::count_as_enclosure() {
-  for (std::uint64_t problem = 0; problem < problems_; ++problem) {
-    Record& own = record(problem);
-    own.log2_enclosure = std::exchange(own.log2_latest, -INFINITY);
+    own.*total = rounded_up(high + std::log2(growth) / 2);
   }
 }
 
 AccuracyVerdict ProblemEvidence::weigh_each(const Evidence& of_whole, Accuracy whole) {
   const RunningErrors& running = of_whole.running;
   const double relative_rounding = of_whole.largest == 0 ? 0 : running.rounding / of_whole.largest;
-  const double log2_root_of_samples = std::log2(static_cast<double>(of_whole.distances.size())) / 2;
+  const auto fill = [](std::vector<double>& distances, double log2_norm) {
+    std::ranges::fill(distances, power(log2_norm) / std::sqrt(distances.size()));
+  };
   Evidence evidence = of_whole;
   Problems found{.axes = checks_.problem_axes};
   for (std::uint64_t problem = 0; problem < problems_; ++problem) {
     const Record own = record(problem);
-    const double size = std::max({own.log2_largest, own.log2_samples, own.log2_enclosure});
+    const float log2_checks = evidence.distances.empty() ? own.log2_quick : own.log2_samples;
+    const double size =
+        std::max({own.log2_largest, log2_checks, own.log2_enclosure, own.log2_loud});
     const double unit = std::isfinite(size) ? std::floor(size) : kLog2LeastDouble;
     evidence.largest = power(own.log2_largest - unit);
     evidence.running = {.exp2 = running.exp2 + static_cast<std::int64_t>(unit),
@@ -141,8 +144,11 @@ AccuracyVerdict ProblemEvidence::weigh_each(const Evidence& of_whole, Accuracy w
                         // Every run loses this alike, when its result is brought to one exponent.
                         .unmeasured = running.underflow > 0 && !evidence.enclosure
                                           ? power(kLog2LeastDouble - unit)
-                                          : 0};
-    std::ranges::fill(evidence.distances, power(own.log2_samples - log2_root_of_samples - unit));
+                                          : 0,
+                        .amplified = running.amplified};
+    fill(evidence.distances, own.log2_samples - unit);
+    fill(evidence.quick, own.log2_quick - unit);
+    if (evidence.loud) evidence.loud = power(own.log2_loud - unit);
     if (evidence.enclosure) evidence.enclosure = power(own.log2_enclosure - unit);
 
     const AccuracyVerdict verdict = weigh(checks_, evidence);

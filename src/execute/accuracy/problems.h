@@ -22,10 +22,10 @@ class ProblemEvidence {
  public:
   ProblemEvidence(const Checks& checks, const ResultSummary& answer, const Path& result_file);
 
-  // Takes the distances of one later run from the answer. One of the next two calls must follow.
+  // Takes the distances of one later run from the answer. The next call must follow.
   DistanceObserver observer();
-  void count_as_sample();
-  void count_as_enclosure();
+  // Both runs of an enclosure count together, as kDownward, and a shifted pair as kPerturbed.
+  void count_as(Rounding rounding, double loudness = 1);
 
   // Adds the problems' verdicts to that on the whole, which has passed, or asks for another run.
   AccuracyVerdict weigh_each(const Evidence& of_whole, Accuracy whole);
@@ -36,7 +36,9 @@ class ProblemEvidence {
     float log2_largest = -INFINITY;
     float log2_latest = -INFINITY;   // The distance that has not been counted yet.
     float log2_samples = -INFINITY;  // The root of the sum of their squares.
+    float log2_quick = -INFINITY;    // The same for quick runs.
     float log2_enclosure = -INFINITY;
+    float log2_loud = -INFINITY;
   };
 
   std::uint64_t problem_of(std::uint64_t element) const;

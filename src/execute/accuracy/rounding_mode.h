@@ -15,12 +15,21 @@ constexpr Role role_of(Rounding rounding) {
   return is_perturbed(rounding) ? Role::kDoubleCheck : Role::kEnclosure;
 }
 
+// The loud run's noise is far above any term that a sum can drop, and so is a proved bound.
+inline SmallTerms small_terms_of(const Checks& checks, Rounding rounding) {
+  if (rounding == Rounding::kLoud) return SmallTerms::kIgnored;
+  if (rounding != Rounding::kQuick) return SmallTerms::kCompensated;
+  return checks.rounding_bound > 0 ? SmallTerms::kIgnored : SmallTerms::kMixed;
+}
+
 class RoundingMode {
  public:
   RoundingMode(const Checks& checks, std::uint32_t run)
-      : RoundingMode(checks.runs.at(run), checks.seed_of(run)) {}
-  explicit RoundingMode(Rounding rounding, std::uint64_t seed = 0)
-      : dither_(Dither{.role = role_of(rounding)}.at(seed)) {
+      : RoundingMode(checks.runs.at(run), checks.seed_of(run), checks) {}
+  explicit RoundingMode(Rounding rounding, std::uint64_t seed = 0, const Checks& checks = {})
+      : dither_(Dither{role_of(rounding), small_terms_of(checks, rounding),
+                       checks.turned && is_perturbed(rounding)}
+                    .at(seed)) {
     std::fesetround(rounding == Rounding::kUpward     ? FE_UPWARD
                     : rounding == Rounding::kDownward ? FE_DOWNWARD
                                                       : FE_TONEAREST);

@@ -18,6 +18,26 @@ inline constexpr double kPerturbation = 0x1p-52;
 // sound networks of 4,000 tensors differ by 1e-14 and should pass a tolerance of 1e-10 at once.
 inline constexpr std::array<double, 8> kMargins{1024, 64, 16, 8, 5, 4, 3.2, 2.7};
 
+// Quick runs have the first of those margins. If they leave a doubt, the perturbed runs that follow
+// have these. Both ways to pass then add up to the same odds, and the last margin is the same.
+inline constexpr std::array<double, 8> kMarginsAfterQuickRuns{8192, 256, 32, 8, 5, 4, 3.2, 2.7};
+
+// A smaller job has little to gain from a quick check, and would pay for each doubt with a run.
+inline constexpr double kLeastFlopsForQuickRuns = 1e8;
+
+// The loud run's perturbation is 2^12 to 2^19 times the usual one, at random, so that no network
+// can be tuned to it. At 2^-33 of each number, its effect on a sound result is still linear.
+inline constexpr int kLeastLoudnessLog2 = 12, kLevelsOfLoudness = 8;
+// Scaled back, its distance is one more draw of the usual noise. This share of it is a floor for
+// the error: so far below the last margin that luck raises no alarm.
+inline constexpr double kShareOfLoudDistance = 0.25;
+// Beside kRunsToOverruleEstimate checks, it is scaled back by this power of the loudness.
+inline constexpr int kHarmlessPowerOfLoudness = 3;
+// So many tensors can shrink a sector in steps too gentle to count as amplification. Under so many
+// flops they take longer to plan than to run, and so have their loud run in any case.
+inline constexpr std::size_t kTensorsOfDeepNetwork = 1000;
+inline constexpr double kFlopsOfFreeLoudRun = 1e9;
+
 // Noise with a random phase is that small by luck only 0.4 / margin^2 of the time. So the first
 // pair of turned, shifted runs needs only this margin, even if its noise is twenty times as wide as
 // high.
@@ -38,8 +58,8 @@ inline constexpr double kMostWorkOfAudits = 0.35, kFlopsOfFreeAudits = 1e10;
 inline constexpr std::uint64_t kMostRepeatedMultiplyAdds = 1 << 16;
 
 // The running estimate can be thousands of times too high, so measurements overrule it, but only
-// this many together. Where terms cancel to the last bit, one run in four gives the same zero
-// again.
+// this many together, or the loud one. Where terms cancel to the last bit, one of the others in
+// four gives the same zero again.
 inline constexpr std::size_t kRunsToOverruleEstimate = 6;
 
 // A job's record names so many of its inexact problems. If there are more, clients doubt all that

@@ -18,6 +18,12 @@
 // the roundings (tensor/dither.h), or overstates it. If that leaves a doubt, or there is no such
 // run, a network without negative numbers is contracted rounding upward and then downward. Every
 // operation is monotonic, so the exact value lies between the two.
+//
+// All that takes a check's noise to be added to the value. But where a sector keeps only its last
+// few bits, the noise multiplies it, and a long product of such factors tends to zero. The check
+// may then shrink away just what the answer has lost. The *loud* run has thousands of times more
+// noise, which makes such a sector grow without limit, and moves a sound result only in proportion.
+// It is made if any run was amplified (tensor/amplification.h), or as Checks::loud_run says.
 #pragma once
 
 #include <optional>
@@ -40,6 +46,9 @@ double allowed_error(const AccuracyGoal& goal, double largest, std::int64_t exp2
 Checks assure(const AccuracyGoal& goal, double bound, std::optional<double> largest = {});
 void add_measuring_runs(Checks& checks);
 void add_enclosing_runs(Checks& checks);
+// Either may follow add_measuring_runs().
+void add_loud_run(Checks& checks);
+void add_quick_runs(Checks& checks);
 
 // All errors are in units of 2^running.exp2, and are the most in any element.
 struct Evidence {
@@ -48,6 +57,8 @@ struct Evidence {
   RunningErrors running;
   std::vector<double> distances;    // From the answer, of each perturbed run or shifted pair.
   std::optional<double> enclosure;  // Of the upward run or the downward one, whichever is farther.
+  std::vector<double> quick;        // The distances of the quick runs.
+  std::optional<double> loud;       // That of the loud run, over its loudness.
 };
 
 struct NextRun {

@@ -10,19 +10,26 @@ namespace harrow {
 namespace {
 
 Checks measured(AccuracyGoal goal = {}) {
-  goal.verify = true;
   return choose_checks({}, std::nullopt, goal);
+}
+
+Checks with_quick_runs() {
+  Checks checks = measured();
+  add_quick_runs(checks);
+  return checks;
 }
 
 // Makes runs until there is a verdict. `distance` gives that of each perturbed one.
 std::pair<Accuracy, std::size_t> verdict_and_runs(const Checks& checks, Evidence evidence,
                                                   const std::function<double()>& distance,
-                                                  double enclosure = 1) {
+                                                  double enclosure = 1, double loud = 0) {
   evidence.runs = {0};
   AccuracyVerdict verdict = NextRun{1};
   while (const auto* next = std::get_if<NextRun>(&verdict)) {
     evidence.runs.push_back(next->run);
     if (checks.runs[next->run] == Rounding::kPerturbed) evidence.distances.push_back(distance());
+    if (checks.runs[next->run] == Rounding::kQuick) evidence.quick.push_back(distance());
+    if (checks.runs[next->run] == Rounding::kLoud) evidence.loud = loud;
     if (checks.runs[next->run] == Rounding::kDownward) evidence.enclosure = enclosure;
     verdict = weigh(checks, evidence);
   }
@@ -68,25 +75,68 @@ TEST(Verdict, OnlyADoubtCostsFurtherRuns) {
 // The worst case: a real result that is just beyond the tolerance, with noise of any size.
 TEST(Verdict, AWrongResultPassesLessThanOnceInAThousandTimes) {
   constexpr int kTrials = 200'000;
-  const Checks checks = measured();
   std::mt19937_64 random(1);
-  for (const double noise : {0.3e-10, 0.7e-10, 1e-10, 1.5e-10, 3e-10}) {
-    std::normal_distribution<double> run(1.001e-10, noise);
-    int passed = 0;
-    for (int trial = 0; trial < kTrials; ++trial) {
-      const auto distance = [&] { return std::abs(run(random)); };
-      passed += verdict_and_runs(checks, {.largest = 1}, distance).first.inexactness ==
-                Inexactness::kNone;
+  for (const Checks& checks : {measured(), with_quick_runs()})
+    for (const double noise : {0.3e-10, 0.7e-10, 1e-10, 1.5e-10, 3e-10}) {
+      std::normal_distribution<double> run(1.001e-10, noise);
+      int passed = 0;
+      for (int trial = 0; trial < kTrials; ++trial) {
+        const auto distance = [&] { return std::abs(run(random)); };
+        passed += verdict_and_runs(checks, {.largest = 1}, distance).first.inexactness ==
+                  Inexactness::kNone;
+      }
+      EXPECT_LT(passed, kTrials / 1000) << noise;
     }
-    EXPECT_LT(passed, kTrials / 1000) << noise;
-  }
+}
+
+TEST(Verdict, CompensatedRunsSettleWhatQuickOnesLeaveInDoubt) {
+  const auto outcome = [](double first, double later) {
+    const auto [accuracy, runs] = verdict_and_runs(with_quick_runs(), {.largest = 1},
+                                                   [&] { return std::exchange(first, later); });
+    return std::pair(accuracy.inexactness, runs);
+  };
+  EXPECT_EQ(outcome(1e-14, 1), std::pair(Inexactness::kNone, std::size_t{2}));
+  EXPECT_EQ(outcome(1e-12, 1e-12), std::pair(Inexactness::kNone, std::size_t{3}));
+  EXPECT_EQ(outcome(1e30, 1e-14), std::pair(Inexactness::kNone, std::size_t{3}));
+  EXPECT_EQ(outcome(1e30, 3.6e-11), std::pair(Inexactness::kNone, std::size_t{10}));
+  EXPECT_EQ(outcome(1e-9, 1e-9), std::pair(Inexactness::kCancellation, std::size_t{3}));
+}
+
+TEST(Verdict, AQuickRunBesideAProofGivesNoEstimateBelowThatProof) {
+  Checks checks = with_quick_runs();
+  checks.rounding_bound = 1e-11;
+  const Evidence evidence{.largest = 1, .running = {.underflow = 1e-300}};
+  EXPECT_GE(verdict_and_runs(checks, evidence, [] { return 0; }).first.error_estimate, 1e-11);
 }
 
 TEST(Verdict, OneLuckyRunDoesNotOverruleTheRunningEstimateButSeveralDo) {
-  const auto [accuracy, runs] = verdict_and_runs(
-      measured(), {.largest = 1, .running = {.rounding = 1e-8}}, [] { return 1e-15; });
-  EXPECT_EQ(accuracy.inexactness, Inexactness::kNone);
-  EXPECT_EQ(runs, 7u);
+  const auto outcome = [](const Checks& checks, double loud) {
+    const auto [accuracy, runs] = verdict_and_runs(
+        checks, {.largest = 1, .running = {.rounding = 1e-8}}, [] { return 1e-15; }, 1, loud);
+    return std::pair(accuracy.inexactness, runs);
+  };
+  Checks checks = measured();
+  EXPECT_EQ(outcome(checks, 1e-15), std::pair(Inexactness::kNone, std::size_t{3}));
+  EXPECT_EQ(outcome(checks, 1e-12), std::pair(Inexactness::kNone, std::size_t{8}));
+  EXPECT_EQ(outcome(checks, 1e-8), std::pair(Inexactness::kNone, std::size_t{8}));
+  EXPECT_EQ(outcome(checks, 1e3), std::pair(Inexactness::kCancellation, std::size_t{3}));
+  keep_runs_of_format_8(checks);
+  EXPECT_EQ(outcome(checks, 0), std::pair(Inexactness::kNone, std::size_t{7}));
+}
+
+TEST(Verdict, AnAmplifiedResultPassesOnlyAfterItsLoudRun) {
+  const auto outcome = [](const Checks& checks, double loud) {
+    const auto [accuracy, runs] = verdict_and_runs(
+        checks, {.largest = 1, .running = {.amplified = true}}, [] { return 1e-15; }, 1, loud);
+    return std::pair(accuracy.inexactness, runs);
+  };
+  Checks checks = measured();
+  EXPECT_EQ(outcome(checks, 1e-15), std::pair(Inexactness::kNone, std::size_t{3}));
+  EXPECT_EQ(outcome(checks, INFINITY), std::pair(Inexactness::kCancellation, std::size_t{3}));
+  keep_runs(checks, least_runs(checks));
+  EXPECT_EQ(outcome(checks, 0), std::pair(Inexactness::kCancellation, std::size_t{2}));
+  keep_runs_of_format_8(checks);
+  EXPECT_EQ(outcome(checks, 0), std::pair(Inexactness::kNone, std::size_t{2}));
 }
 
 TEST(Verdict, ADoubtAfterAnUnderflowIsSettledOnlyByANarrowEnclosure) {

@@ -277,10 +277,12 @@ void Loader::read(const Load& load, const ArrayMap& map, std::uint64_t slice, st
   const bool has_copies = reader_.elements(load.leaf) != map.elements();
   HARROW_CHECK(!has_copies ||
                reader_.elements(load.leaf) == (1 + 2 * kShiftedPairs) * map.elements());
-  HARROW_CHECK(!has_copies || run == 0 || context_.plan.checks.runs[run] == Rounding::kShifted);
+  const Rounding rounding = context_.plan.checks.runs[run];
+  HARROW_CHECK(!has_copies || run == 0 || rounding == Rounding::kShifted ||
+               rounding == Rounding::kLoud);
   const std::uint64_t elements = volume(value.modes);
   Place slice_start = map.locator(sliced)(slice);
-  if (has_copies) slice_start.offset += run * map.elements();
+  if (has_copies && rounding == Rounding::kShifted) slice_start.offset += run * map.elements();
   Values& values = context_.values;
 
   const std::vector<Target> targets = make_targets(context_, load.result, map, slice_start);
@@ -339,7 +341,7 @@ void Loader::set_magnitude(Part& part, std::uint64_t elements, std::uint32_t run
   const std::span bytes(part.data, elements * size_of(type));
   part.magnitude = normalize(type, bytes);
   if (!is_perturbed(context_.plan.checks.runs[run])) return;
-  perturb_leaf(bytes, context_.plan.checks.seed_of(run), place);
+  perturb_leaf(bytes, context_.plan.checks, run, place);
   const Magnitude unperturbed = std::exchange(part.magnitude, normalize(type, bytes));
   part.magnitude.exp2 += unperturbed.exp2;
   part.magnitude.lost_log2 = std::max(part.magnitude.lost_log2, unperturbed.lost_log2);

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "execute/accuracy/bound.h"
+#include "execute/accuracy/perturbation.h"
 #include "execute/accuracy/rounding_mode.h"
 #include "execute/accuracy/tunables.h"
 #include "plan/samples/tunables.h"
@@ -18,7 +19,9 @@ namespace {
 Checks lane_checks(const Checks& of_job, double bound) {
   Checks checks = assure(of_job.goal, bound);
   checks.seed = of_job.seed;
+  checks.loud_run = std::isfinite(bound) ? LoudRun::kNever : of_job.loud_run;
   add_measuring_runs(checks);
+  add_loud_run(checks);
   add_enclosing_runs(checks);
   return checks;
 }
@@ -101,7 +104,7 @@ bool LaneRunner::run_machine(Group group, std::uint32_t run) {
   {
     const RoundingMode mode(checks_[0], run);
     take_underflow_flag();
-    machine_.run();
+    machine_.run(loudness(checks_[0], run));
     underflowed |= take_underflow_flag();
   }
   count_work_(flops_per_multiply_add(program_.element) * compiled_.multiply_adds * group.size());
@@ -262,6 +265,9 @@ void LaneRunner::take_check(Trial& trial, std::uint32_t lane, std::uint32_t run)
     if (checks_[0].runs[run] == Rounding::kPerturbed) {
       // No random factor parts the two runs, so the check's last rounding can hide their distance.
       evidence.distances.push_back(distance + 0x1p-53 * evidence.largest);
+      evidence.running.amplified |= machine_.is_amplified(lane);
+    } else if (checks_[0].runs[run] == Rounding::kLoud) {
+      evidence.loud = distance / loudness(checks_[0], run);
     } else if (checks_[0].runs[run] == Rounding::kUpward) {
       evidence.distances = {distance};  // Until the other side is known.
     } else {

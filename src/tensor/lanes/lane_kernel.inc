@@ -40,11 +40,12 @@ struct PassState {
   Row scale;    // For the last step's result,
   Row largest;  // which has had this size so far.
   std::uint64_t random;
+  double unit;  // Of the noise, for each of a 64-bit number.
 
-  // Uniform within half a last place of 1, and the same in all lanes.
+  // Uniform within half a last place of 1, times the loudness, and the same in all lanes.
   HWY_INLINE Row noise() {
     random = random * 6364136223846793005 + 1442695040888963407;  // Knuth's, for MMIX.
-    return broadcast(static_cast<std::int64_t>(random) * 0x1p-116);
+    return broadcast(static_cast<std::int64_t>(random) * unit);
   }
 };
 
@@ -169,8 +170,10 @@ struct StepKernel {
   }
 };
 
+// Returns the largest element of the result, over those of all its factors.
 template <int kParts, bool kChecks>
-void run_pass_as(Row* memory, const LanePass& pass, const LaneTables* tables, std::uint64_t seed) {
+Row run_pass_as(Row* memory, const LanePass& pass, const LaneTables* tables, std::uint64_t seed,
+                double loudness) {
   Head head = head_of(memory + pass.steps.front().start.left);
   for (const LaneStep& step : pass.steps) {
     const Head operand = head_of(memory + step.start.right);
@@ -178,7 +181,7 @@ void run_pass_as(Row* memory, const LanePass& pass, const LaneTables* tables, st
   }
   if (pass.clears) std::memset(memory + pass.result.start, 0, pass.result.rows * sizeof(Row));
 
-  PassState state{head.scale, Row{}, seed};
+  PassState state{head.scale, Row{}, seed, loudness * 0x1p-116};
   const std::vector<LaneLoop>& tiles = pass.steps.front().tiles;
   std::array<std::uint32_t, 32> digits;  // Each loop has a size of 2 at least.
   std::fill_n(digits.begin(), tiles.size(), 0);
@@ -199,4 +202,5 @@ void run_pass_as(Row* memory, const LanePass& pass, const LaneTables* tables, st
     if (loop == 0) break;
   }
   set_head(memory, pass.result, state.largest, head.exp2, pass.levels);
+  return state.largest;
 }

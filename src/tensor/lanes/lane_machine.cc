@@ -43,16 +43,25 @@ void level_lanes(double* memory, LaneTensor leaf) {
   set_head(rows, leaf, largest, Words{}, true);
 }
 
-void run_lanes(double* memory, const LaneProgram& program, const LaneTables* tables) {
+void run_lanes(double* memory, const LaneProgram& program, const LaneTables* tables,
+               double loudness, double* amplifications) {
+  Row bits{};
   const Dither dither = thread_dither();
   const auto run_pass = is_real(program.element)
                             ? (dither.checks() ? run_pass_as<1, true> : run_pass_as<1, false>)
                             : (dither.checks() ? run_pass_as<2, true> : run_pass_as<2, false>);
   for (std::uint64_t number = 0; const LanePass& pass : program.passes) {
-    run_pass(reinterpret_cast<Row*>(memory), pass, tables, dither.at(number++).seed);
+    const Row gain =
+        run_pass(reinterpret_cast<Row*>(memory), pass, tables, dither.at(number++).seed, loudness);
+    if (dither.checks()) {
+      const Row exponent = Row((Words(gain) >> 52) | Words(broadcast(0x1p52))) - (0x1p52 + 1023);
+      const Row excess = -exponent - kUsualBitsInLanes * pass.steps.size();
+      bits += gain > 0 ? larger(excess, Row{}) : Row{};
+    }
     tables += pass.steps.size();
     hang_detection::tick();
   }
+  std::memcpy(amplifications, &bits, sizeof bits);
 }
 
 }  // namespace harrow::HWY_NAMESPACE
@@ -119,8 +128,13 @@ void LaneMachine::level(LaneTensor leaf) {
   HWY_DYNAMIC_DISPATCH(level_lanes)(row(0), leaf);
 }
 
-void LaneMachine::run() {
-  HWY_DYNAMIC_DISPATCH(run_lanes)(row(0), program_, tables_.data());
+void LaneMachine::run(double loudness) {
+  const auto run_all = HWY_DYNAMIC_DISPATCH(run_lanes);
+  run_all(row(0), program_, tables_.data(), loudness, amplifications_.data());
+}
+
+bool LaneMachine::is_amplified(std::uint32_t lane) const {
+  return amplifications_[lane] >= kSuspectSteepBits;
 }
 
 std::int64_t LaneMachine::get(LaneTensor output, std::uint32_t lane, std::span<double> into) const {

@@ -1,6 +1,7 @@
 // Executes a LaneProgram. For one thread.
 #pragma once
 
+#include <array>
 #include <span>
 
 #include "base/pool.h"
@@ -61,8 +62,11 @@ class LaneMachine {
   // If the thread's dither is that of a check, it shares no rounding with the answer. It makes each
   // sum with twice the digits, adds a random fraction of the last place of the sum of the terms'
   // sizes, and only then rounds. That is the remedy of tensor/dither.h for small terms and for sums
-  // that cancel. It has none for underflow.
-  void run();
+  // that cancel. It has none for underflow. That fraction is multiplied by `loudness`.
+  void run(double loudness = 1);
+
+  // In the last run, which was a check: see tensor/amplification.h.
+  bool is_amplified(std::uint32_t lane) const;
 
   // One lane of an output, as doubles in the layout of its type. Returns its exponent.
   std::int64_t get(LaneTensor output, std::uint32_t lane, std::span<double> into) const;
@@ -76,7 +80,8 @@ class LaneMachine {
   const std::uint32_t lanes_;
   Pool memory_;
   std::vector<LaneOffsets> offsets_;
-  std::vector<LaneTables> tables_;  // By step, in `offsets_`.
+  std::vector<LaneTables> tables_;                          // By step, in `offsets_`.
+  std::array<double, kSamplesPerVector> amplifications_{};  // In bits.
 };
 
 }  // namespace harrow

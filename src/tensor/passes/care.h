@@ -11,6 +11,18 @@
 
 namespace harrow {
 
+// Whether this run mixes the large steps in such numbers (tensor/mixer.h).
+inline bool mixes(const Dither& dither, ElementType type) {
+  return dither.small_terms == SmallTerms::kMixed && simd(type).mix_rows != nullptr;
+}
+
+// The answer makes a long sum in stretches, and then needs no care, however lopsided its factors. A
+// check has no stretches: two totals could cancel to exactly zero.
+inline std::size_t stretches_of(std::size_t terms, Role role) {
+  const std::size_t stretches = divide_up(terms, kPlainTerms);
+  return role == Role::kAnswer && stretches <= kPlainTerms ? stretches : 1;
+}
+
 class Care {
  public:
   Care() = default;

@@ -3,12 +3,15 @@
 #include <atomic>
 
 #include "base/hang_detection/tick.h"
+#include "tensor/mixer.h"
 #include "tensor/noise.h"
 #include "tensor/passes/care.h"
 #include "tensor/simd/three.h"
 
 namespace harrow {
 namespace {
+
+static_assert(kPanelInner <= kPlainTerms * kPlainTerms, "the answer takes no care");
 
 enum Tensor { kRowFactor, kColumnFactor, kOutput };
 
@@ -140,8 +143,12 @@ class PanelPass::Panel {
                              .column_rows = std::span(column_rows_).first(columns_),
                              .careful = care_.has_lopsided_columns(),
                              .dither = dither,
-                             .ahead = ahead};
-    if (care_.covers(product)) {
+                             .ahead = ahead,
+                             .stretches = stretches_of(inner_, dither_.role)};
+    if (mixes_) simd_.mix_rows(mixer_, product, packed_rows_);
+    if (is_plain_) {
+      simd_.multiply_plainly(product);
+    } else if (care_.covers(product)) {
       simd_.multiply(product);
     } else {
       simd_.multiply_plainly(product);
@@ -170,7 +177,12 @@ class PanelPass::Panel {
     const MatrixPlaces places{.columns = std::span(factor_columns_).first(columns_),
                               .terms = std::span(column_terms_).first(inner_)};
     simd_.pack(factor, places, packed_columns_, weights_.data());
-    care_ = Care(pass_.whole_.element, packed_columns_, 1, columns_, inner_, dither_);
+    if (mixes_) {
+      mixing_.prepare(inner_);
+      simd_.mix_matrix(mixer_, packed_columns_, columns_, inner_);
+    }
+    if (!is_plain_)
+      care_ = Care(pass_.whole_.element, packed_columns_, 1, columns_, inner_, dither_);
     if (pass_.seed_for_three_) {
       shared_ = simd_.prepare_three(packed_columns_, columns_, inner_, *pass_.seed_for_three_);
     }
@@ -196,6 +208,11 @@ class PanelPass::Panel {
   const std::uint64_t lanes_;
   Tally& tally_;
   const Dither dither_;
+  const bool mixes_ = mixes(dither_, pass_.whole_.element);
+  const bool is_plain_ =
+      mixes_ || dither_.small_terms == SmallTerms::kIgnored || dither_.role == Role::kAnswer;
+  MixingNumbers mixing_{dither_};
+  const Mixer mixer_{mixing_};
   std::uint64_t first_row_, first_column_, rows_, columns_, groups_ = 0, inner_ = 0;
   std::uint64_t skipped_groups_ = 0;  // In the slabs before it.
   Row *sums_ = nullptr, *packed_rows_ = nullptr;

@@ -22,14 +22,11 @@ void boost(ElementType type, const RowProduct& product, std::int64_t log2) {
   }
 }
 
-// The answer makes a long sum in stretches, so that its rows need no screen for lopsided sums. A
-// check has the screen, and no stretches: two totals could cancel to exactly zero.
-std::size_t stretches_of(const TileStep& step, Role role) {
-  const std::size_t stretches = divide_up(step.inner, kPlainTerms);
-  return role == Role::kAnswer && step.is_large() && stretches <= kPlainTerms ? stretches : 1;
-}
-
 }  // namespace
+
+std::size_t stretches_of(const TileStep& step, Role role) {
+  return step.is_large() ? stretches_of(step.inner, role) : 1;
+}
 
 void TileTally::include(const TileTally& other) {
   before.resize(other.before.size());
@@ -84,8 +81,8 @@ void TileWorker::prepare_step(std::size_t index) {
                   .form = tables_.form,
                   .stretches = stretches_of(tables, dither_.role)};
   const bool is_long = tables.inner > kPlainTerms * step.product.stretches;
-  step.may_need_care =
-      operand.careful || (!is_single(data_.element) && (dither_.checks() || is_long));
+  step.may_need_care = operand.careful || (!operand.is_plain && !is_single(data_.element) &&
+                                           (dither_.checks() || is_long));
   if (!tables_.form.parts_apart && !tables.is_large()) return;
   if (generated::GeneratedProduct::serves(data_.element, tables_.form)) {
     step.generated.emplace(operand.type, step.product, operand.zeros);
@@ -174,9 +171,11 @@ void TileWorker::apply_stage(std::size_t index, std::size_t chunk, const Tile& t
   const bool last = index + 1 == tables_.stages.size();
   const std::size_t lines = tables_.form.lines;
   const Dither dither = dither_.at(tile.input.all.front()).at(chunk);
-  const Row* rows =
-      index == 0 ? read(tile.input, chunk)
-                 : tiles_[(index + 1) % 2] + chunk * tables_.steps[begin].input_rows() * lines;
+  // Where the rows are, unless they lie in the input tensor.
+  Row* room = index == 0
+                  ? room_to_read()
+                  : tiles_[(index + 1) % 2] + chunk * tables_.steps[begin].input_rows() * lines;
+  const Row* rows = index == 0 ? read(tile.input, chunk) : room;
   if (watcher_ && index == 0) watcher_->read(rows, chunk);
   for (std::size_t step = begin; step < end; ++step) {
     const bool to_tile =
@@ -188,8 +187,8 @@ void TileWorker::apply_stage(std::size_t index, std::size_t chunk, const Tile& t
     product.dither = dither.at(step);
     product.ahead =
         lookahead_.between(step == begin ? 0 : steps_[step - 1].requested, steps_[step].requested);
-    apply_step(step, chunk);
-    rows = product.output;
+    apply_step(step, chunk, room);
+    rows = room = product.output;
   }
   if (!last) return;
   if (watcher_) watcher_->write(steps_.back().product.output, chunk);
@@ -197,7 +196,7 @@ void TileWorker::apply_stage(std::size_t index, std::size_t chunk, const Tile& t
   written_.include(copies_.write(steps_.back().product.output, places, data_.output, streams_));
 }
 
-void TileWorker::apply_step(std::size_t index, std::size_t chunk) {
+void TileWorker::apply_step(std::size_t index, std::size_t chunk, Row* room_for_input) {
   const TileStep& tables = tables_.steps[index];
   const PackedOperand& operand = operands_[index];
   RowProduct& product = steps_[index].product;
@@ -206,6 +205,10 @@ void TileWorker::apply_step(std::size_t index, std::size_t chunk) {
   product.matrix = operand.elements + matrix;
   product.shared = operand.shared ? operand.shared + matrix / 2 : nullptr;
   if (weighing_) weigh(product, operand.weights + terms, tally.before[index]);
+  if (operand.mixer) {
+    simd(operand.type).mix_rows(*operand.mixer, product, room_for_input);
+    product.input = room_for_input;
+  }
   multiply(steps_[index], operand);
   if (dither_.checks() && (take_underflow_flag() || operand.underflowed)) {
     tally.underflowed = true;
@@ -238,9 +241,14 @@ const Row* TileWorker::read(const Lanes& lanes, std::size_t chunk) {
       return reinterpret_cast<const Row*>(memory);
     }
   }
-  Row* const rows = chunks.rows.size() * tables_.form.lines > kChunkRows ? tiles_[1] : chunks_[0];
+  Row* const rows = room_to_read();
   read_squares_ += copies_.read(data_.input, places_of(lanes, chunks, chunk, sources_), rows);
   return rows;
+}
+
+Row* TileWorker::room_to_read() const {
+  return tables_.input_chunks.rows.size() * tables_.form.lines > kChunkRows ? tiles_[1]
+                                                                            : chunks_[0];
 }
 
 ChunkPlaces TileWorker::places_of(const Lanes& lanes, const Chunks& chunks, std::size_t chunk,

@@ -7,6 +7,7 @@
 
 #include "tensor/generated/generated_product.h"
 #include "tensor/guards/pass_watch.h"
+#include "tensor/mixer.h"
 #include "tensor/passes/care.h"
 #include "tensor/passes/lookahead.h"
 #include "tensor/passes/part_addresses.h"
@@ -27,11 +28,17 @@ struct PackedOperand {
   bool underflowed = false;
   bool careful = false;  // As in RowProduct.
   Care care;
-  std::int64_t level_log2 = 0;  // It was packed so much larger than the tile's growth asks.
-  std::int64_t boost_log2 = 0;  // The step's output is enlarged by this power of two.
+  MixingNumbers* mixing = nullptr;  // In a quick check.
+  std::optional<Mixer> mixer;       // If its matrices are mixed.
+  bool is_plain = false;            // Whether its sums need no care, whatever the rows.
+  std::int64_t level_log2 = 0;      // It was packed so much larger than the tile's growth asks.
+  std::int64_t boost_log2 = 0;      // The step's output is enlarged by this power of two.
   generated::Zeros zeros;
 };
 using PackedOperands = boost::container::static_vector<PackedOperand, kStepsPerPass>;
+
+// Only a large step has any.
+std::size_t stretches_of(const TileStep& step, Role role);
 
 // Weighing a tile at each step, for the error estimate, is too slow to do for all. With
 // kHeavyTiles the first is weighed, and then each one that is much heavier, coming or going, than
@@ -85,9 +92,10 @@ class TileWorker {
   void apply_stages(const Tile& tile, const Tile& next);
   void look_ahead(std::size_t stage, std::size_t chunk, const Tile& tile, const Tile& next);
   void apply_stage(std::size_t stage, std::size_t chunk, const Tile& tile);
-  void apply_step(std::size_t step, std::size_t chunk);
+  void apply_step(std::size_t step, std::size_t chunk, Row* room_for_input);
   void multiply(Step& step, const PackedOperand& operand) const;
   const Row* read(const Lanes& lanes, std::size_t chunk);
+  Row* room_to_read() const;
   ChunkPlaces places_of(const Lanes& lanes, const Chunks& chunks, std::size_t chunk,
                         const PartAddresses& parts) const;
   void weigh(const RowProduct& product, const double* weights, WeighedRows& total) const;

@@ -120,8 +120,13 @@ class Worker {
       const Matrix& matrix = step.matrices[which];
       const std::size_t terms = matrix.terms.size();
       const ShortProduct product{
-          chunk.input, sources, operand.elements + matrix.first_element * size_of(operand.type),
-          end,         groups,  matrix.columns.size()};
+          .rows = chunk.input,
+          .sources = sources,
+          .matrix = operand.elements + matrix.first_element * size_of(operand.type),
+          .output = end,
+          .groups = groups,
+          .columns = matrix.columns.size(),
+          .mixing = operand.mixing};
       const std::size_t done =
           terms <= most_short_terms ? short_products[terms - 1](product, dither) : 0;
       if (done < groups) multiply_rest(index, matrix, product, done, dither.at(number));
@@ -151,6 +156,7 @@ class Worker {
                     .dither = dither};
     call.matrix = left.matrix;
     call.inner = matrix.terms.size();
+    call.stretches = stretches_of(call.inner, dither.role);
     call.column_rows = std::span(kConsecutiveRows).first(left.columns);
     const auto pass_over = [&](std::size_t groups) {
       left.sources += groups * call.inner;
@@ -169,6 +175,7 @@ class Worker {
       call.output = left.output;
       call.group_rows = std::span(matrix.group_rows).first(groups);
       call.dither = call.dither.at(0);
+      if (operand.mixer) simd(operand.type).mix_rows(*operand.mixer, call, picked_);
       operand.multiply(call);
       pass_over(groups);
       if (!weighing_ && !operand.careful && call.inner <= short_products.size())
@@ -228,11 +235,21 @@ double SectorPass::pack(ElementType type, std::size_t index, const Part& operand
   }
   packed.type = drop_zero_parts(type, packed.elements, step.packed_elements);
   const SimdKernels& kernels = simd(packed.type);
-  packed.multiply = kernels.multiply;
-  packed.careful = std::ranges::any_of(step.matrices, [&](const Matrix& matrix) {
-    return kernels.needs_care(packed.elements + matrix.first_element * size_of(packed.type),
-                              matrix.columns.size(), matrix.terms.size(), thread_dither());
-  });
+  packed.is_plain = packed.mixing || thread_dither().small_terms == SmallTerms::kIgnored;
+  packed.multiply = packed.is_plain ? kernels.multiply_plainly : kernels.multiply;
+  packed.careful = false;
+  if (packed.mixing) packed.mixer.emplace(*packed.mixing);
+  for (const Matrix& matrix : step.matrices) {
+    std::byte* const elements = packed.elements + matrix.first_element * size_of(packed.type);
+    const std::size_t columns = matrix.columns.size(), terms = matrix.terms.size();
+    if (packed.mixer) {
+      packed.mixing->prepare(terms);
+      kernels.mix_matrix(*packed.mixer, elements, columns, terms);
+    } else if (!packed.is_plain && !packed.careful &&
+               stretches_of(terms, thread_dither().role) == 1) {
+      packed.careful = kernels.needs_care(elements, columns, terms, thread_dither());
+    }
+  }
   packed.underflowed = watch.underflowed();
   return packed.squares;
 }

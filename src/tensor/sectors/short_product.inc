@@ -38,6 +38,12 @@ HWY_INLINE bool multiply_groups(const ShortProduct& product, RealOf<T> ratio) {
     for (std::size_t i = 0; i < kGroups * kTerms; ++i) {
       values[i / kTerms][i % kTerms] = load<V>(product.rows[product.sources[i]].bytes + at);
     }
+    if constexpr (kCanMix<T>) {
+#pragma GCC unroll 4
+      for (std::size_t g = 0; g < kGroups; ++g) {
+        if (product.mixing) mix_values<T>(*product.mixing, values[g]);
+      }
+    }
     if (ratio != 0 && may_be_lopsided<T>(values, ratio)) return false;
     const auto* factors = reinterpret_cast<const RealOf<T>*>(product.matrix);
     for (std::size_t c = 0; c < product.columns; ++c, factors += kTerms * kParts) {
@@ -62,7 +68,7 @@ HWY_INLINE bool multiply_groups(const ShortProduct& product, RealOf<T> ratio) {
 template <class T, std::size_t kTerms>
 std::size_t multiply_short(const ShortProduct& given, const Dither& dither) {
   const summation::Lopsidedness lopsided(dither);
-  const RealOf<T> ratio = lopsided.matters<T>(kTerms) ? lopsided.ratio : 0;
+  const RealOf<T> ratio = !given.mixing && lopsided.matters<T>(kTerms) ? lopsided.ratio : 0;
   // A copy, so that the compiler knows that no store changes it.
   ShortProduct left = given;
   const auto take = [&]<std::size_t kGroups>() __attribute__((always_inline)) {

@@ -2,6 +2,7 @@
 // instruction set.
 #pragma once
 
+#include "tensor/mixer.h"
 #include "tensor/sectors/tables.h"
 
 namespace harrow::sectors {
@@ -32,6 +33,7 @@ struct ShortProduct {
   const std::byte* matrix = nullptr;
   Row* output = nullptr;
   std::size_t groups = 0, columns = 0;
+  const MixingNumbers* mixing = nullptr;  // If the matrix is mixed.
 };
 
 struct TileMoves {

@@ -143,7 +143,7 @@ HWY_NOINLINE void add_to_rows(const PatchProducts products, const Patch& patch, 
                               std::size_t stride, SumExtent& extent) {
   // Copies, so that the compiler knows that no store changes them.
   SumExtent seen = extent;
-  const Dither dither{kRole, patch.dither.seed}, of_parts = dither.at(0);
+  const Dither dither{.role = kRole, .seed = patch.dither.seed}, of_parts = dither.at(0);
   const Real scale = patch.scale, sum_scale = patch.sum_scale;
   const std::size_t in_product = kPatchRows * products.vectors;
   const bool three = products.kind == Multiplications::kThree;

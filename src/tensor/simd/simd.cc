@@ -1,5 +1,6 @@
 #include "tensor/simd/simd.h"
 
+#include <cmath>
 #include <cstring>
 #include <limits>
 #include <numeric>
@@ -7,6 +8,7 @@
 
 #include "base/error.h"
 #include "base/hang_detection/tick.h"
+#include "tensor/mixer.h"
 #include "tensor/simd/spread.h"
 
 // Highway includes this file again for each instruction set. Rows need vectors of a known size.
@@ -31,6 +33,8 @@ namespace {
 #include "tensor/simd/block.inc"
 #include "tensor/simd/careful.inc"
 #include "tensor/simd/copy.inc"
+#include "tensor/simd/mix.inc"
+#include "tensor/simd/mix_product.inc"
 #include "tensor/simd/multiply.inc"
 #include "tensor/simd/pack.inc"
 #include "tensor/simd/three.inc"
@@ -43,6 +47,8 @@ const SimdKernels kKernels{gather<T>,
                            needs_care<T>,
                            spread_of_column<T>,
                            spread_of_rows<T>,
+                           kMixMatrix<T>,
+                           kMixRows<T>,
                            multiply<T>,
                            multiply_plainly<T>,
                            multiply_carefully<T>,

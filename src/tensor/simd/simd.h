@@ -99,6 +99,8 @@ template <class Real>
 constexpr Real kSquaresFloor =
     std::numeric_limits<Real>::min() / std::numeric_limits<Real>::epsilon();
 
+class Mixer;
+
 struct WeighedRows {
   double squares = 0;
   double weighted_squares = 0;
@@ -121,6 +123,11 @@ struct SimdKernels {
   // Of one column of such a matrix, and of the worst lane of any group: see kMostSpreadLog2.
   int (*spread_of_column)(const std::byte* column, std::size_t terms, const Dither& dither);
   int (*spread_of_rows)(const RowProduct& product);
+  // The two sides of mixer.h, for doubles with a fused multiply-add, and otherwise null. The first
+  // takes a packed matrix that is not yet rewritten. The second takes the product's input, and may
+  // write in its place. Both are those of the matrix's type.
+  void (*mix_matrix)(const Mixer& mixer, std::byte* matrix, std::size_t columns, std::size_t terms);
+  void (*mix_rows)(const Mixer& mixer, const RowProduct& product, Row* mixed);
   // These two are only for plain rows. The first takes care where it must.
   void (*multiply)(const RowProduct& product);
   void (*multiply_plainly)(const RowProduct& product);

@@ -177,7 +177,8 @@ struct Lopsidedness {
       : terms_at_once(dither.checks() ? 1 : kPlainTerms),
         allowed(dither.checks() ? 0 : (kPlainTerms - 1) / 2),
         ratio(dither.checks() ? kLopsidedInChecks : kLopsided),
-        applies(dither.role == Role::kAnswer || dither.role == Role::kDoubleCheck) {}
+        applies(dither.role == Role::kAnswer ||
+                (dither.role == Role::kDoubleCheck && dither.small_terms != SmallTerms::kIgnored)) {}
 
   // To a check even one complex product is a sum, whose smaller term must not be dropped.
   template <class T>

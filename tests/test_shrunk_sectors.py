@@ -1,0 +1,106 @@
+"""A check's own noise can shrink away a sector that the answer has lost. The loud run shows it."""
+
+from collections.abc import Callable
+from dataclasses import replace
+from typing import Any
+
+import numpy as np
+import pytest
+
+import harrow
+from bench.accuracy.biases import lost_sector
+from bench.accuracy.plain_numpy import sweep_path
+from bench.workloads.lossy import Field, widen
+from bench.workloads.problem import Problem
+
+FIELDS = pytest.mark.parametrize("field", ["real", "complex"])
+SEEDS = range(4)
+GENTLE_STEPS = 24
+
+
+def network(field: str, seed: int, bits: float = 51, rounds: int = 300, steps: int = 1) -> Problem:
+    problem = lost_sector(Field(field, np.random.default_rng(seed)), bits, rounds, steps)
+    return replace(problem, ssa_path=sweep_path(len(problem.arrays)))
+
+
+def contract(problem: Problem, call: Callable[..., Any] = harrow.contract, **options: Any) -> Any:
+    network = problem.arrays, problem.inputs, problem.output
+    return call(*network, optimize=problem.ssa_path, progress=False, **options)
+
+
+def with_rows(problem: Problem, flops: float) -> Problem:
+    """So large that its loud run is not free."""
+    return widen(problem, 1 << int(flops / 32 / len(problem.arrays)).bit_length())
+
+
+@FIELDS
+@pytest.mark.parametrize(
+    ("bits", "rounds", "steps"),
+    [(51, 300, 0), (51, 300, 1), (51.5, 18, 2), (49, 3000, 1), (51, 100, GENTLE_STEPS)],
+)
+def test_a_lost_sector_raises(field: str, bits: float, rounds: int, steps: int) -> None:
+    for seed in SEEDS:
+        with pytest.raises(harrow.Inexact):
+            contract(network(field, seed, bits, rounds, steps))
+
+
+@FIELDS
+@pytest.mark.parametrize("steps", [0, 1, 12])
+def test_a_lost_sector_of_a_large_job_raises(field: str, steps: int) -> None:
+    with pytest.raises(harrow.Inexact):
+        contract(with_rows(network(field, 0, rounds=100, steps=steps), 1e9))
+
+
+def test_a_lost_sector_raises_on_a_gang(client: harrow.Client) -> None:
+    with pytest.raises(harrow.Inexact):
+        contract(with_rows(network("real", 0, rounds=100), 1e9), client=client, gang_size=2)
+
+
+@FIELDS
+@pytest.mark.parametrize(("rounds", "count"), [(300, 16), (20, 4096)])
+def test_a_lost_sector_of_a_sample_raises(field: str, rounds: int, count: int) -> None:
+    problem = network(field, 0, bits=51.5, rounds=rounds)
+    first = np.outer(np.linspace(1, 2, count), problem.arrays[0])
+    first[::2, 1] = 0
+    results = contract(replace(problem, arrays=[first, *problem.arrays[1:]]), harrow.contract_many)
+    for sample in range(0, count, count // 16 * 2):
+        assert results[sample].value == pytest.approx(first[sample, 0], rel=1e-13)
+        with pytest.raises(harrow.Inexact):
+            results[sample + 1]
+
+
+def test_a_lost_sector_of_one_small_problem_among_others_raises() -> None:
+    problem = network("real", 0, bits=51.5, rounds=40)
+    first = np.stack([problem.arrays[0] * [1, 0, 0, 0], problem.arrays[0] * 1e-280])
+    arrays = [first, *problem.arrays[1:-1], np.stack([problem.arrays[-1]] * 2)]
+    inputs = [("row", 0), *problem.inputs[1:-1], ("row", *problem.inputs[-1])]
+    results = contract(replace(problem, arrays=arrays, inputs=inputs, output=("row",)))
+    assert results[0].value == pytest.approx(1)
+    with pytest.raises(harrow.Inexact):
+        results[1]
+
+
+@pytest.mark.parametrize(
+    "verify",
+    [
+        True,
+        pytest.param(
+            None, marks=pytest.mark.xfail(strict=True, reason="a known issue: see docs/accuracy.md")
+        ),
+    ],
+)
+def test_a_sector_of_a_large_job_that_is_enlarged_gently_raises(verify: bool | None) -> None:
+    problem = network("real", 0, rounds=400, steps=GENTLE_STEPS)
+    with pytest.raises(harrow.Inexact):
+        contract(with_rows(problem, 1e9), verify=verify)
+
+
+def test_a_steep_gauge_takes_one_further_run_and_raises_nothing() -> None:
+    rng = np.random.default_rng(0)
+    matrices, gauges = rng.normal(size=(12, 4, 4)), 2.0 ** rng.integers(-60, 60, (13, 4))
+    gauges[[0, -1]] = 1
+    arrays = [matrix / gauges[k, :, None] * gauges[k + 1] for k, matrix in enumerate(matrices)]
+    inputs = [(k, k + 1) for k in range(12)]
+    result = harrow.contract(arrays, inputs, (0, 12), optimize=sweep_path(12))
+    assert result.value == pytest.approx(np.linalg.multi_dot(matrices), rel=1e-11)
+    assert result.stats.runs == 3
