@@ -71,7 +71,9 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 |---|---|
 | **[Checked by default](decisions/checked-by-default.md)** | Bound every error by a proof, or measure it by further runs, with a margin that narrows as they agree. |
 | [Cheaper checks](decisions/cheaper-checks.md) | Remove the waste from checks, and find a node that miscalculates by audits. |
+| [One arithmetic for results](decisions/one-arithmetic.md) | Each entry carries its own error, and one rule judges it where numbers leave. A result keeps its error as a tensor. |
 | [One span for both factors](decisions/one-span.md) | A check takes care only where a column and its rows together span over 2^36. |
+| [Quick checks](decisions/quick-checks.md) | Change the basis of each sum a little, so that no term is tiny and the check needs no careful kernel. Compensated runs settle its doubts. |
 | [Probing by default](decisions/probing-by-default.md) | Check large jobs in single precision, made sound by a floor of noise and a trail. Audit each pass, and seal tensors between steps. |
 | [Guards within passes](decisions/guards-in-passes.md) | Seal, sign and roughen chunks in the cache. Probe real jobs too, excuse blocks that are all noise, and let a plain run answer after a doubt. |
 | [Trials against integers](decisions/blind-spots.md) | Try the checks on underflow, small cancellations and absorbed terms, against exact values. |
@@ -153,6 +155,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Scratch files without a cluster](decisions/embedded-scratch-files.md) | Refuse what cannot fit the disk. Files have no names, or a second process removes them. |
 | [The engine inside Python](decisions/engine-in-process.md) | A C library through ctypes, with scratch files in memory. It keeps plans, threads and executors. |
 | [Large arrays without a cluster](decisions/large-arrays-in-process.md) | They are read in place. A lone product needs no plan, and its error is proved. |
+| [A basis from the caller](decisions/basis-from-the-caller.md) | The arrays cannot show how a symmray site's states are numbered, so `sample` and `amplitudes` ask. |
 
 ## Checking
 
@@ -168,6 +171,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Faults found](bugs/faults-found.md) | Each bug that those runs or a review found, and its fix. |
 | [Sanitizers and fuzzing](decisions/sanitizers-and-fuzzing.md) | A parser pays for memory before it takes it; a hostile upload had taken 306 MiB. |
 | [References for workloads](decisions/workload-references.md) | Answers are known by construction: isometries, Clifford gates and Kronecker products. |
+| [A physical night](decisions/physical-night.md) | Real states repeat a stored cell, so a numpy sweep of a few dozen rows gives their values. |
 | [A speed limit](decisions/speed-limit.md) | Tests hold their nodes to a flop rate, so that jobs last on any processor. |
 
 ## Measuring
@@ -801,6 +805,9 @@ N marks one that was found while the others were being fixed, and F one that was
 | [N1886](bugs/N1886-certificates-passed-a-foreign-authority.md) | `harrow certificates` passed a folder whose `ca.pem` was of another secret |
 | [N1887](bugs/N1887-an-old-reopening-opened-a-closed-cluster.md) | An old reopening opened a cluster after its last backup |
 | [N1888](bugs/N1888-a-second-recovery-believes-old-notes.md) | After a recovery with no log, a second one can exit with 0 without confirmed jobs |
+| [X4](bugs/X4-samples-ignored-the-measurements.md) | `sample` ignored where measurements go, and repeated itself |
+| [X5](bugs/X5-check-shrinks-a-lost-sector.md) | The check shrank away what the answer had lost |
+| [X6](bugs/X6-the-slurm-script-shared-its-environment.md) | The Slurm script shared its variables with the command, and trusted inherited ones |
 
 ## Older names
 
