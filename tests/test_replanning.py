@@ -1,5 +1,7 @@
 """A job keeps its submission, from which any node can plan it again."""
 
+import contextlib
+from collections.abc import Iterator
 from pathlib import Path
 
 import harrow
@@ -7,7 +9,7 @@ from bench.workloads import low_rank
 
 from .holding import held_from_its_start
 from .support import PATIENCE_SECONDS, assert_right, eventually, request, run_command, submit
-from .test_care import kill
+from .test_care import count_alive, kill, restart
 from .test_splitting import needing_whole_tensors
 
 
@@ -54,3 +56,30 @@ def test_a_job_that_needs_a_plan_outlives_its_coordinator_two_holders_and_its_cl
     with harrow.LocalCluster(nodes=5, memory="128MiB") as cluster:
         assert run_command("restore", "--dir", cluster.directory, tmp_path).returncode == 0
         assert_planned_again(cluster.client().job(job.id))
+
+
+@contextlib.contextmanager
+def kept_in_need(cluster: harrow.LocalCluster) -> Iterator[harrow.Job]:
+    """No node can plan the job again, since its upload is hidden until the block ends."""
+    client = cluster.client()
+    problem = needing_whole_tensors(low_rank.doubtful_only_if_split)
+    with held_from_its_start(client.nodes(), lambda: submit(client, problem)) as (_, job):
+        copies = copies_of_submission(cluster, job)
+        for number, file in enumerate(copies):
+            file.rename(cluster.directory / f"copy-{number}")
+    eventually(lambda: "the last try failed" in (job.status().reason or ""))
+    yield job
+    for number, file in enumerate(copies):
+        (cluster.directory / f"copy-{number}").rename(file)
+
+
+def test_a_job_waits_for_its_exact_plan_while_too_few_nodes_live_to_make_one() -> None:
+    with harrow.LocalCluster(nodes=5, memory="128MiB") as cluster:
+        victim = cluster.layout["nodes"][-1]
+        with kept_in_need(cluster) as job:
+            kill(victim)
+            eventually(lambda: count_alive(cluster.client()) == 4)
+        eventually(lambda: job.status().state == "done" or "are 4" in (job.status().reason or ""))
+        assert job.status().state == "paused"
+        restart(victim)
+        assert_planned_again(job)

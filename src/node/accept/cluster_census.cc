@@ -76,7 +76,7 @@ Bytes blob_capacity_of(const std::vector<NodeStatus>& nodes) {
   return copies / kBlobCopies;
 }
 
-ClusterCensus take_census(const NodeParts& parts, const NodeId& self) {
+ClusterCensus take_census(const NodeParts& parts, const NodeId& self, CensusFor job) {
   std::vector<NodeProfile> known, live;
   std::vector<Peer> unlisted;
   const std::vector<NodeStatus> nodes = read_census(parts.ledger);
@@ -93,6 +93,8 @@ ClusterCensus take_census(const NodeParts& parts, const NodeId& self) {
   }
   require_settled(parts.client, live.size(), unlisted);
   if (live.size() < kLeastNodes) {
+    if (job == CensusFor::kAcceptedJob)
+      throw Unavailable("planning takes {} live nodes, but there are {}", kLeastNodes, live.size());
     throw Refused("a job must survive two failures, which takes {} live nodes, but there are {}",
                   kLeastNodes, live.size());
   }
@@ -106,11 +108,11 @@ ClusterCensus take_census(const NodeParts& parts, const NodeId& self) {
           blob_capacity_of(nodes)};
 }
 
-ClusterCensus take_measured_census(const NodeParts& parts, const NodeId& self,
+ClusterCensus take_measured_census(const NodeParts& parts, const NodeId& self, CensusFor job,
                                    std::stop_token stop) {
   const auto deadline = Clock::now() + kRatesPatience;
   while (true) {
-    ClusterCensus census = take_census(parts, self);
+    ClusterCensus census = take_census(parts, self, job);
     if (census.rates.known() || count_unfinished_jobs(parts.ledger) > 0) return census;
     if (Clock::now() >= deadline || !rest(kRatesPollInterval, stop)) return census;
     hang_detection::beat();

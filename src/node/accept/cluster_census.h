@@ -1,4 +1,4 @@
-// The nodes that a new job is planned for, as they are when it arrives.
+// The nodes that a job is planned for, as they are at its turn.
 #pragma once
 
 #include "execute/sum_room.h"
@@ -37,13 +37,18 @@ struct ClusterCensus {
   Bytes blob_capacity = 0;
 };
 
-// Throws Refused if too few nodes live, and Unavailable if that may be about to change, or if
-// another node should plan in place of `self`.
-ClusterCensus take_census(const NodeParts& parts, const NodeId& self);
+// A client whose new job is refused can submit it again, but a refusal ends an accepted job's hope
+// of a plan. So that must not come from nodes that are only away: such a job waits while too few
+// live.
+enum class CensusFor { kNewJob, kAcceptedJob };
+
+// Throws Refused if too few nodes live for a new job, and Unavailable if that may be about to
+// change, or if another node should plan in place of `self`.
+ClusterCensus take_census(const NodeParts& parts, const NodeId& self, CensusFor job);
 
 // An idle cluster measures its rates within seconds of starting, and a job that began before that
 // would put the survey off until it ended. So this waits for them, for at most kRatesPatience.
-ClusterCensus take_measured_census(const NodeParts& parts, const NodeId& self,
+ClusterCensus take_measured_census(const NodeParts& parts, const NodeId& self, CensusFor job,
                                    std::stop_token stop);
 
 }  // namespace harrow

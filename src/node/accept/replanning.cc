@@ -62,7 +62,8 @@ PlannedJob Acceptance::plan_submission(const PlanWanted& wanted, const Upload& r
   const Upload upload{.body = std::make_shared<File>(File::reopen(copy)),
                       .checksum = stored.checksum,
                       .caller = {wanted.record.owner, stored.by_administrator},
-                      .turn = request.turn};
+                      .turn = request.turn,
+                      .job = request.job};
   PlannedJob planned;
   with_submission(upload, parts_.ledger, stop, [&](const Upload& rest, Submission submission) {
     submission.constraints = wanted.need().constraints;
