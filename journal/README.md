@@ -795,6 +795,8 @@ N marks one that was found while the others were being fixed, and F one that was
 | [Y1](bugs/Y1-a-surviving-gang-never-saved.md) | A sliced job stopped saving once its first gang was lost |
 | [Y2](bugs/Y2-a-wish-was-a-floor.md) | A job that fitted two nodes stayed paused beside twelve |
 | [Y4](bugs/Y4-blamed-during-a-notice.md) | A notice cost a job all its work, and the node exited with 0 |
+| [Z1](bugs/Z1-a-dead-node-made-a-result-inexact.md) | One dead node of five cost a job its exact plan |
+| [Z2](bugs/Z2-an-abandoned-job-with-a-result.md) | The collector removed the result of a job that looked abandoned |
 | [N1860](bugs/N1860-a-forwarded-copy-could-revive-a-job.md) | A copy that a node had forwarded could bring a deleted job back |
 | [N1880](bugs/N1880-a-slurm-job-succeeded-without-its-backup.md) | A Slurm job exited with 0, though it had made no backup |
 | [N1881](bugs/N1881-the-slurm-script-idled-without-tasks.md) | The Slurm script idled after all its tasks were killed |

@@ -40,4 +40,4 @@ The repairer keeps the newest 100,000 records, which is about 10 MB.
 ## What it costs
 
 Files can now stay for good where they used to go, and the log names each such job: the checkpoints of jobs that a recovery lost, and a node's part of a submission after which 100,000 others were abandoned while it was off.
-A block snapshot that is taken between a job's two transactions makes it look abandoned, and its inputs go if the archive does not bring it back within 10 s. After such a snapshot, cancelling a job that had finished also removes its result.
+A block snapshot that is taken between a job's two transactions makes it look abandoned, and its inputs go if the archive does not bring it back within 10 s. Its result [stays](../bugs/Z2-an-abandoned-job-with-a-result.md). After such a snapshot, cancelling a job that had finished also removes its result.

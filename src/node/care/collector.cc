@@ -112,9 +112,12 @@ bool Collector::is_accounted_for(const JobId& job, const BlobNeed& need) {
 }
 
 // A recovery can make a finished job unfinished, and it may then be cancelled before the archive
-// brings back its first end. Its files then stay until it is deleted.
+// brings back its first end. And a job that has had a result was accepted, so only a ledger that
+// has gone back can call it abandoned. Its files then stay until it is deleted.
 bool Collector::may_have_lost_its_result(const JobId& job, const BlobNeed& need) {
-  return need.has_ended && !need.all && !need.result && parts_.blobs.was_sent_result(job) &&
+  if (need.all || need.result || need.result_was_deleted || !parts_.blobs.was_sent_result(job))
+    return false;
+  return need.was_abandoned ||
          decode_entry<Roster>(parts_.ledger.get(kRosterKey)).value_or(Roster{}).era > 0;
 }
 

@@ -105,6 +105,16 @@ TEST_F(Collecting, ButNotIfARecoveredLogEndsWhileItWasBeingAccepted) {
   EXPECT_THAT(collect(), ElementsAre(job));
 }
 
+// The voters were rolled back to that moment, or a restore of the lost job was cut short.
+TEST_F(Collecting, NorIfItsResultShowsThatItWasAccepted) {
+  begin_to_accept({"finished"});
+  const JobId job = send("finished", BlobKind::kResult);
+  kill(1);
+  EXPECT_THAT(collect(), ElementsAre(job));
+  remove(job);
+  EXPECT_THAT(collect(), IsEmpty());
+}
+
 TEST_F(Collecting, OnlyTheNewestRecordsOfAbandonedJobsAreKept) {
   for (int job = 1000; job < 3000; ++job) {
     ledger_.commit({.puts = {{job_keys::unaccepted({std::to_string(job)}), ""}}});
