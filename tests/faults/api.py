@@ -66,5 +66,9 @@ def _trust(ca_file: str) -> ssl.SSLContext:
     return ssl.create_default_context(cafile=ca_file)
 
 
+def needs_a_plan(status: dict) -> bool:
+    return "is being planned again" in (status["reason"] or "")
+
+
 def has_ended(job: dict) -> bool:
     return job["state"] in ("done", "failed", "cancelled")

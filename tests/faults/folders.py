@@ -18,6 +18,15 @@ def names_in(folder: Path) -> list[str]:
         return []
 
 
+def is_an_upload(blob: Path) -> bool:
+    """One begins with its line of options, or else is an .npz file. Only three nodes hold it."""
+    try:
+        with blob.open("rb") as file:
+            return file.read(2) in (b'{"', b"PK")
+    except OSError:
+        return False
+
+
 def holders_by_blob(folders: Folders, job: str) -> dict[str, list[str]]:
     """For each blob of the job, the nodes that have an undamaged copy."""
     holders = defaultdict(list)

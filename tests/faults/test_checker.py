@@ -284,10 +284,24 @@ RECOVERY = event("recovery", 13, began=11)
 OTHER_UNTIL_90 = [other_job(time) for time in range(2, 90, 10)]
 NEWCOMER = [other_job(time, id="newcomer") for time in range(22, 90, 10)]
 PAUSED = job(50, state="paused", reason="needs 6 nodes, but 5 are alive")
+NEED = "it is being planned again, since 3 runs have left its accuracy in doubt"
 BREACHES = {
+    "a_job_that_needs_a_plan_is_paused": [
+        story(need=sight(24, status))
+        for status in (
+            job(100, reason=NEED),
+            job(90, reason=NEED, state="paused"),
+            job(100, gang(2, 60, 40, resumed_at=40), reason=NEED, state="paused"),
+        )
+    ],
     "accepted_jobs_are_on_three_disks": [
         story(copies=event("copies", 1.1, job="j", key="key", holders=holders))
-        for holders in (THREE_COPIES | {"plan": NODES[:2]}, {"network": NODES[:3]}, {})
+        for holders in (
+            THREE_COPIES | {"plan": NODES[:2]},
+            THREE_COPIES | {"upload": NODES[:2]},
+            {"network": NODES[:3]},
+            {},
+        )
     ],
     "accepted_jobs_are_never_lost": [
         story(lost=request("status", 12, 404)),
@@ -481,6 +495,7 @@ BREACHES = {
 }
 INNOCENT = {
     "nothing amiss": story(),
+    "a job waits for its next plan": story(need=sight(24, job(100, reason=NEED, state="paused"))),
     "a gang saves at a notice": given_notice(40, checkpoint=30),
     "a recovery without three logs is in doubt": recovered(DOUBT),
     "a node says that its grace was too short": given_notice(

@@ -30,7 +30,7 @@ SMALL_WORK_SECONDS = 5
 REPORT_SECONDS = 4
 MADE_WAY = "it has made way for another job"
 STOPS = ("kill", "pause", "vanish", "power_off", "wipe", "roll_back", "corrupt", "destroy")
-STOPS += ("terminate", "preempt", "return_late", "notice")
+STOPS += ("terminate", "preempt", "return_late", "notice", "put_back_copy")
 # These end a lease. A job that needs the node must then say that it is paused, not queued.
 ABSENCES = (*STOPS, "isolate", "one_way", "cut_ledger", "split")
 

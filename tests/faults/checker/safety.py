@@ -7,7 +7,7 @@ import re
 from collections import defaultdict
 from collections.abc import Iterator
 
-from ..api import has_ended
+from ..api import has_ended, needs_a_plan
 from .record import Job, Record, Sight, victims
 
 Breaches = Iterator[tuple[float, str]]
@@ -26,6 +26,7 @@ FILES_AT_ACCEPTANCE = 3  # The upload, the leaves and the plan.
 # docs/node.md: no file is collected before it is this old.
 COLLECTION_SECONDS = 2
 DISK_LOSSES = ("wipe", "roll_back", "corrupt", "rot", "destroy", "preempt", "notice")
+DISK_LOSSES += ("put_back_copy",)
 # docs/archive.md: all that `recover` may say once three voters are gone.
 DOUBT_OF_LOGS = re.compile(
     r"harrow: the ledger serves, but was salvaged: fewer than three of the last voters' logs "
@@ -188,6 +189,17 @@ def progress_never_goes_back(record: Record) -> Breaches:
                     sight.returned,
                     f"{key} of job {job.id} fell from {before} to {now} at {sight.node}",
                 )
+
+
+def a_job_that_needs_a_plan_is_paused(record: Record) -> Breaches:
+    """It has made all its runs, and holds no gang."""
+    for job in record.jobs.values():
+        for sight in (sight for sight in job.sights if needs_a_plan(sight.status)):
+            status = sight.status
+            steps_left = status["steps_total"] - status["steps_done"]
+            if status["state"] != "paused" or steps_left or sight.gangs:
+                what = f"{status['state']}, with {steps_left} steps left and gangs {sight.gangs}"
+                yield sight.returned, f"job {job.id} needs a plan, but is {what}"
 
 
 def no_answer_is_stale(record: Record) -> Breaches:

@@ -11,8 +11,9 @@ from dataclasses import dataclass
 from functools import wraps
 from pathlib import Path
 
+from ..api import needs_a_plan
 from ..events import Event, Follower
-from ..folders import Folders, names_in
+from ..folders import Folders, is_an_upload, names_in
 from ..host.processes import busiest_first, writes_made
 from .view import View, wait_for
 
@@ -186,6 +187,25 @@ def falling_back(scene: Scene) -> list[str]:
     return [job["coordinator"], *(node for gang in job["gangs"] for node in gang["nodes"])]
 
 
+def needing_a_plan(scene: Scene) -> list[str]:
+    """The coordinator of a job that waits for its next plan, and the holders of its upload."""
+
+    def find() -> list[dict]:
+        jobs = scene.view.jobs("paused") or []
+        return [job for job in jobs if needs_a_plan(job) and job["coordinator"]]
+
+    if not (jobs := wait_for(find, 3 * MOMENT_SECONDS, interval=0.05)):
+        return []
+    job = scene.rng.choice(jobs)
+    blobs = {node: data / "store" / "blobs" / job["id"] for node, data in scene.folders.items()}
+    holders = [
+        node
+        for node, folder in blobs.items()
+        if any(is_an_upload(folder / name) for name in names_in(folder))
+    ]
+    return [job["coordinator"], *scene.shuffled(holders)]
+
+
 def joined_gates(scene: Scene) -> list[str]:
     """Nodes that contract a circuit whose diagonal gates have become hyper-indices."""
     return _at_work_on(scene, ("-joined",))
@@ -311,11 +331,16 @@ def commit(scene: Scene) -> list[str]:
 
 
 def large_commit(scene: Scene) -> list[str]:
-    """Nodes that have just stored a sum: a job's blob beyond its upload, leaves and plan."""
+    """Nodes that have just stored a sum: a job's blob beyond its leaves, plan and upload."""
 
     def jobs_with_sums(store: Path) -> set[str]:
-        jobs = names_in(store / "blobs")
-        return {job for job in jobs if len(names_in(store / "blobs" / job)) > 3}
+        folders = (store / "blobs" / job for job in names_in(store / "blobs"))
+        return {
+            folder.name
+            for folder in folders
+            if len(names := names_in(folder)) > 2
+            and sum(not is_an_upload(folder / name) for name in names) > 2
+        }
 
     return scene.first_with_new(jobs_with_sums)
 

@@ -26,6 +26,8 @@ SHORTEST_HANG_SECONDS = 12
 THROTTLED_SECONDS = (5, 12)
 # docs/failure-model.md: a job waits 35 s for the holders of its checkpoint.
 LATE_SECONDS = (8, 20)
+# docs/ledger.md: a ledger restarts from a copy of the whole cluster after 20 s.
+WHOLE_COPY_SECONDS = (19, 26)
 # Time enough for jobs of every kind to meet a slow ledger.
 LEADERS_FAULT_SECONDS = 45
 # The oldest threads last as long as the node, and the newest come with its roles.
@@ -321,6 +323,28 @@ def blackout_and_rotten_ledgers(driver: Driver) -> None:
     driver.hold_until_jobs_go_on()
 
 
+def blackout_and_old_copies(driver: Driver) -> None:
+    """Two voters return from a power cut with folders out of a backup."""
+    nodes, aim = driver.choose(aims.voter)
+    for node in driver.cluster.nodes.values():
+        node.signal(signal.SIGSTOP)
+    driver.strike(power_off, nodes, aim)
+    driver.strike(faults.put_back_copy, nodes[:2], aim)
+
+
+def move_every_folder(driver: Driver) -> None:
+    """All are copied after a power cut, which must lose nothing. Half the time, another cut comes
+    before or just after the ledger has restarted from the copies."""
+    blackout(driver, aim=aims.exchange)
+    for node in driver.cluster.nodes.values():
+        node.disk.remember()
+        node.disk.put_back_copy()
+    if driver.rng.random() < 0.5:
+        driver.heal_all()
+        time.sleep(driver.rng.uniform(*WHOLE_COPY_SECONDS))
+        driver.strike(power_off, driver.view.well, "recovery")
+
+
 def late_return(driver: Driver) -> None:
     """After a power cut, three members of a gang return later than the rest."""
     nodes, aim = driver.choose(aims.patient(aims.exchange))
@@ -438,6 +462,20 @@ VARIED = _aimed(
     *((story, [aims.sectors, aims.samples]) for story in (at_work, any_two, blackout)),
     (throttle_then_fail, [aims.sectors, aims.samples]),
 )
+NEW_PLANS = _aimed(
+    *(
+        (story, [aims.needing_a_plan])
+        for story in (
+            at_work,
+            any_two,
+            blackout,
+            lose_a_host,
+            notices.notice_to_three,
+            notices.notice_to_all,
+            operations.backup_at,
+        )
+    )
+)
 RACKS = _aimed((lose_a_rack, [aims.exchange, aims.holder, aims.large_commit]))
 MISCALCULATIONS = _aimed(
     (miscalculating, [aims.exchange, aims.sectors, aims.samples, aims.backward_sweep])
@@ -492,6 +530,11 @@ SAVES: dict[str, Episode] = {
     "wipes_during_a_save": wipes_during_a_save,
     "backup_on_full_disks": operations.backup_on_full_disks,
 }
+COPIES: dict[str, Episode] = {
+    "pair:put_back_copy": partial(pair, first=faults.put_back_copy),
+    "blackout_and_old_copies": blackout_and_old_copies,
+    "move_every_folder": move_every_folder,
+}
 RECOVERIES: dict[str, Episode] = {
     "recovery": operations.recovery,
     "recovery_from_a_log": partial(operations.recovery, lost=3),
@@ -501,6 +544,7 @@ RECOVERIES: dict[str, Episode] = {
 }
 # A trial's number of faults does not count theirs, so they take the place of no other episode.
 EXTRA = OPERATIONS | RACKS | MISCALCULATIONS | NOTICES | HOSTS | SAVES | RECOVERIES
+EXTRA |= NEW_PLANS | COPIES
 EPISODES = DRAWN | VARIED | SWEEPS | ADDED | OF_LEADERS | EXTRA
 # A trial draws only a tenth of all episodes, so a varied one begins with one of each of these.
 # The upgrade is last, since a cluster can have only one.
@@ -510,6 +554,8 @@ NEVER_LEFT_OUT = [
     list(RECOVERIES),
     list(RACKS),
     list(MISCALCULATIONS),
+    list(NEW_PLANS),
+    list(COPIES),
     *(
         [name for name in VARIED | OPERATIONS if name.startswith(f"{kind}:")]
         for kind in (

@@ -180,6 +180,13 @@ def roll_back(blow: Blow) -> Heal:
     return blow.node.restart
 
 
+def put_back_copy(blow: Blow) -> Heal:
+    """The same, but the node can tell that its folder is a copy."""
+    blow.node.kill()
+    blow.node.disk.put_back_copy()
+    return blow.node.restart
+
+
 def corrupt(blow: Blow) -> Heal:
     """It returns with damage anywhere on its disk."""
     blow.node.kill()

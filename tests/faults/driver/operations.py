@@ -11,6 +11,7 @@ from harrow.command import find_program, flags
 
 from ..host.cluster import VOTERS
 from . import aims, faults
+from .aims import Aim
 from .driver import REPAIR_SECONDS, SETTLE_SECONDS, Driver, Unrepaired
 from .faults import Blow, Fault, Heal
 from .view import wait_for
@@ -86,6 +87,14 @@ def backup_and_restore(driver: Driver, first: Fault) -> None:
         command.result()
         driver.heal(number)
         driver.wait_for_repair()
+
+
+def backup_at(driver: Driver, aim: Aim) -> None:
+    """The node that is aimed at is paused as the backup begins, so that the moment lasts."""
+    shutil.rmtree(driver.backup, ignore_errors=True)
+    nodes, name = driver.choose(aims.patient(aim))
+    driver.strike(faults.pause, nodes[:1], name)
+    _use_the_backup(driver, "backup", nodes[1:])
 
 
 def backup_on_full_disks(driver: Driver) -> None:

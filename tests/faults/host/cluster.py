@@ -31,7 +31,7 @@ MIXED_SIZES = [
 VOTERS = 5
 SAMPLE_SECONDS = 0.02
 STOP_SECONDS = 60
-GRACE_SECONDS: float = 25  # A node that is killed after STOP_SECONDS must be told so.
+GRACE_SECONDS: float | None = None  # The nodes' default. No save here outlasts STOP_SECONDS.
 _PRIVATE_MEMORY = re.compile(rb"Rss(?:Anon|Shmem):\s+(\d+) kB")
 
 

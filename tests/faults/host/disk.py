@@ -49,9 +49,12 @@ class Disk:
         shutil.rmtree(self._old_copy, ignore_errors=True)
         run("cp", "-a", "--sparse=always", self.data, self._old_copy)
 
-    def roll_back(self) -> None:
+    def put_back_copy(self) -> None:
         self.wipe()
         run("cp", "-a", "--sparse=always", f"{self._old_copy}/.", self.data)
+
+    def roll_back(self) -> None:
+        self.put_back_copy()
         # As after a block snapshot, nothing tells the node that its disk is old.
         (self.data / "ledger" / "birthmark").unlink(missing_ok=True)
 

@@ -53,6 +53,11 @@ VARIED_SUBMITTERS = {
     "samples": (["tiny-samples", "short-samples", "long-samples", "cold-lossy-samples"], 0.5),
     "instant": ([kind for kind in KINDS if kind.startswith("instant-")], 1),
 }
+# Those that `--clients` can name. A varied trial has no time for the last two.
+NAMED_SUBMITTERS = VARIED_SUBMITTERS | {
+    "second-plans": (["falling-back"], 1),
+    "physical": ([kind for kind in KINDS if kind.startswith("physical-")], 2),
+}
 LONG_RUNS_SUBMITTERS = {"runs": (["long-runs"], 0)}
 USERS_KINDS = ["fat-long", "small-slices"]
 USERS_REST_SECONDS = 2
@@ -74,7 +79,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--long-runs", action="store_true", help="adds a client with such jobs")
     parser.add_argument("--varied", action="store_true", help="adds clients with more kinds of job")
     parser.add_argument(
-        "--clients", nargs="*", choices=VARIED_SUBMITTERS, help="adds only these of those clients"
+        "--clients", nargs="*", choices=NAMED_SUBMITTERS, help="adds only these of those clients"
     )
     parser.add_argument("--folders", type=json.loads, default={}, help='{"NODE": "DATA", ...}')
     parser.add_argument("--backup", type=Path, help="a folder to restore at the end, if it exists")
@@ -156,7 +161,7 @@ def main() -> None:
         arguments.address, arguments.token_file.read_text().strip(), arguments.ca_file
     )
     clients = SUBMITTERS | (VARIED_SUBMITTERS if arguments.varied else {})
-    clients |= {name: VARIED_SUBMITTERS[name] for name in arguments.clients or ()}
+    clients |= {name: NAMED_SUBMITTERS[name] for name in arguments.clients or ()}
     clients |= LONG_RUNS_SUBMITTERS if arguments.long_runs else {}
     for kind in itertools.chain(USERS_KINDS, *(kinds for kinds, _ in clients.values())):
         prepared(kind)

@@ -15,6 +15,7 @@ from bench.workloads.chain import Chain
 from bench.workloads.circuit import Grid
 from bench.workloads.disguise import gaussian, shuffle
 from bench.workloads.lattice import Bond, Lattice
+from bench.workloads.physical.night import physical_job
 from bench.workloads.problem import Cost, Problem, Scaled
 from bench.workloads.standard import Recipe, Shape
 from bench.workloads.symmetric.circuits import HalfFilled
@@ -96,6 +97,10 @@ def _standard(shape: Shape, opened: int = 0) -> Callable[[Generator], Problem]:
 def _real_lattice(shape: Lattice) -> Callable[[Generator], Problem]:
     recipe = Recipe("faults", shape, plain=True, real=True)
     return lambda rng: recipe.make(seed=int(rng.integers(1 << 30)))
+
+
+def _physical(name: str) -> Callable[[Generator], Problem]:
+    return lambda rng: physical_job(name, small=True)
 
 
 def _symmetric(
@@ -197,6 +202,10 @@ KINDS: dict[str, tuple[Callable[[Generator], Problem], dict]] = {
     "short-samples": (_samples(Lattice("square", 6, 20), 100), {}),
     "long-samples": (_samples(Lattice("square", 9, 30), 3), {"gang_size": 2}),
     "cold-lossy-samples": (partial(frustrated_rings, count=300), {}),
+    # These have the values of real states, as in the physical night.
+    "physical-ipeps-norm": (_physical("ipeps-d2"), {}),
+    "physical-ising-real": (_physical("ising-ordered"), {}),
+    "physical-circuit": (_physical("trotter-xx"), {}),
     # A node first tries these as instant jobs. It must give the last two up, and queue them.
     "instant-norm": (_plain(Lattice("square", 4, 6)), {}),
     "instant-circuit": (_standard(Grid(3, 4, 6), opened=2), {}),
