@@ -285,6 +285,7 @@ OTHER_UNTIL_90 = [other_job(time) for time in range(2, 90, 10)]
 NEWCOMER = [other_job(time, id="newcomer") for time in range(22, 90, 10)]
 PAUSED = job(50, state="paused", reason="needs 6 nodes, but 5 are alive")
 NEED = "it is being planned again, since 3 runs have left its accuracy in doubt"
+WAITS_FOR_A_PLAN = job(100, reason=NEED, state="paused")
 BREACHES = {
     "a_job_that_needs_a_plan_is_paused": [
         story(need=sight(24, status))
@@ -495,7 +496,10 @@ BREACHES = {
 }
 INNOCENT = {
     "nothing amiss": story(),
-    "a job waits for its next plan": story(need=sight(24, job(100, reason=NEED, state="paused"))),
+    "a list shows a job that waits for a plan": story(
+        need=sight(24, {k: v for k, v in WAITS_FOR_A_PLAN.items() if k != "steps_total"})
+    ),
+    "a job waits for its next plan": story(need=sight(24, WAITS_FOR_A_PLAN)),
     "a gang saves at a notice": given_notice(40, checkpoint=30),
     "a recovery without three logs is in doubt": recovered(DOUBT),
     "a node says that its grace was too short": given_notice(

@@ -192,11 +192,11 @@ def progress_never_goes_back(record: Record) -> Breaches:
 
 
 def a_job_that_needs_a_plan_is_paused(record: Record) -> Breaches:
-    """It has made all its runs, and holds no gang."""
+    """It has made all its runs, and holds no gang. A sight in a list has no totals."""
     for job in record.jobs.values():
         for sight in (sight for sight in job.sights if needs_a_plan(sight.status)):
             status = sight.status
-            steps_left = status["steps_total"] - status["steps_done"]
+            steps_left = status.get("steps_total", status["steps_done"]) - status["steps_done"]
             if status["state"] != "paused" or steps_left or sight.gangs:
                 what = f"{status['state']}, with {steps_left} steps left and gangs {sight.gangs}"
                 yield sight.returned, f"job {job.id} needs a plan, but is {what}"
