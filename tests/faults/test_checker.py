@@ -11,6 +11,7 @@ from .checker.figures import recoveries
 from .checker.verdict import CHECKS
 from .driver.episodes import ADDED, EXTRA, NEVER_LEFT_OUT, draw_episodes
 from .night.verdict import each_struck_job_resumes
+from .recorder.requests import LISTED_KEYS
 from .recorder.workloads import ring_of_slices
 
 NODES = [f"n{number}" for number in range(7)]
@@ -497,7 +498,7 @@ BREACHES = {
 INNOCENT = {
     "nothing amiss": story(),
     "a list shows a job that waits for a plan": story(
-        need=sight(24, {k: v for k, v in WAITS_FOR_A_PLAN.items() if k != "steps_total"})
+        need=sight(24, {key: WAITS_FOR_A_PLAN[key] for key in LISTED_KEYS})
     ),
     "a job waits for its next plan": story(need=sight(24, WAITS_FOR_A_PLAN)),
     "a gang saves at a notice": given_notice(40, checkpoint=30),
