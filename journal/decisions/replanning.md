@@ -23,8 +23,9 @@ Each plan says which constraints to ask for if it leaves a doubt, so the coordin
 ## What it costs
 
 - Each job that is not instant stores its upload three times until it ends, and the accepting node writes one more copy of it.
-- A job in doubt now gives up its nodes, and waits for a planner. In return its exact plan gets a full search, where it had a brief one.
+- A job in doubt now gives up its nodes, and waits for a planner: 1.4 to 2.6 s for six small jobs in a soak, of which planning took 0.2 to 0.8. In return its exact plan gets a full search, where it had a brief one.
 - A change of plan is never refused for its owner's share of the disks. Its files count against the next submission.
+- The source grew by about 750 lines, without tests: 475 for the change of plan, 150 for `src/prepare` and 130 for the migration. Single precision is now unused, and has yet to be deleted from the kernels.
 
 The brief search for the exact form remains at acceptance, since it decides whether rounded splits pay at all. Rough orders were considered in its place, but they can be ten times off, and the decision needs a factor of two.
 Its plan and its leaves are no longer stored, and a second, full search after a refusal is gone.
@@ -48,5 +49,7 @@ Now a member refuses it, the job needs a plan, and `src/migration` gives the sam
 ## Tests
 
 `Simulation.AJobInDoubtGetsOneOtherPlanAndKeepsEveryPromise` runs 1,000 fault schedules, in which several planners race for each job with the real transactions.
+It fails within the first seeds if the transaction has no conditions, or keeps the done marks. It passes without the end of the epoch, since a coordinator's write also names the revision of the progress.
+The epoch is ended all the same: the collector tells by it which checkpoints may yet be committed.
 `tests/test_replanning.py` kills the coordinator of a job that needs a plan and has one copy of its upload left, and restores the same job from a backup.
 The fault checker now wants three files on three disks at acceptance, where it wanted two.
