@@ -68,3 +68,17 @@ Each change by itself:
 | No care in the answer's long sums | The profile then showed half of a real state's time in careful sums of the *answer*, whose operands are lopsided. It already made long sums in stretches of 16, so that lopsided rows need no care, and the same holds for columns. Unchecked, 1.0 to 1.9 times as fast. |
 
 The noise of a quick check is that of a compensated one: over eight seeds of `ipeps-d2`, the estimates' root mean squares were 3.8e-12 and 4.4e-12.
+
+## Trials
+
+No trial missed an error above the tolerance, or gave an estimate below its error.
+
+| trials | errors above the tolerance | false alarms |
+|---|---|---|
+| 11 of each of 91 families, with quick checks forced at every size, before the terms were mixed by blocks | 205 | 14. The last release has five of them. Eight came from the loud run, [which was mended](../bugs/X5-check-shrinks-a-lost-sector.md), and the other is gone with default settings. |
+| 176 of the blind spots and the biases | 44 | 3, as in the last release |
+| 216 as samples | 47 | none |
+| 165 hard ones, of 15 families | 138 | none |
+| 30 with `--narrow`, of 5 families | 14 | none |
+
+The whole default set was not run.
