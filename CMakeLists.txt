@@ -44,7 +44,7 @@ if(SKBUILD)
 endif()
 
 # A folder includes only from folders listed before it.
-foreach(layer base network tensor plan wire ledger store execute prepare embedded migration schedule worker node cli library forecast)
+foreach(layer base network tensor plan proof wire ledger store execute prepare embedded migration schedule worker node cli library forecast)
   if(EXISTS ${PROJECT_SOURCE_DIR}/src/${layer}/CMakeLists.txt)
     add_subdirectory(src/${layer})
   endif()

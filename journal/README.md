@@ -27,6 +27,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Checking a rounded split](decisions/checked-splits.md) | Pairs of runs with shifted halves have the whole network's value as their mean, so it need not be contracted. A doubt falls back to it. |
 | [Shortcuts](decisions/shortcuts.md) | Every use of a network's structure, with its premise and why it is stable. |
 | [Real norms](decisions/real-norms.md) | Rewrite a ket and its conjugate as a real network: with merged sites for small bonds, and two real halves as one complex tensor for large ones. |
+| [A proof for norms](decisions/proof-for-norms.md) | Two small chains stay above the running tensor and its environment, and so bound the error of one run. It is off until it has been checked independently. |
 | [Finding a symmetry](decisions/finding-symmetry.md) | Each nonzero entry is an equation for the charges, and is eliminated as it arrives. The result is checked against every entry. |
 | [The memory bound](decisions/memory-bound.md) | Report two bounds: for the plan's own gang, and for the smallest. |
 | [Measured rates](decisions/rates.md) | Time each idle host with the engine's own kernels and transport, and predict from that. |

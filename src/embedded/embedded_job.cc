@@ -146,7 +146,8 @@ Planning planning_for(const ClusterProfile& profile, const SearchResources& reso
   };
   return {.search = search,
           .profile_for = [&profile](Rank) { return profile; },
-          .memory = resources.memory};
+          .memory = resources.memory,
+          .proof_threads = resources.threads};
 }
 
 std::function<Bytes(Rank)> room_for_leaves_in(const ScratchVolume& scratch) {

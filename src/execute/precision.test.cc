@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "execute/accuracy/perturbation.h"
+#include "execute/accuracy/proved.h"
 #include "execute/embedded.h"
 #include "execute/testing/executor_test.h"
 #include "plan/testing/examples.h"
@@ -33,6 +34,25 @@ TEST_F(ExecutorTest, APerturbedRunDiffersFromTheAnswerOnlyInTheLastDigits) {
       std::get<Accuracy>(conclude(plan, {}, sums, {}, folder / "result", folder / "check").verdict);
   EXPECT_GT(accuracy.error_estimate, 1e-14);
   EXPECT_LT(accuracy.error_estimate, 1e-11);
+}
+
+TEST_F(ExecutorTest, AProvedAnswerNeedsNoCheckUnlessItBreaksAPremiseOrTheBoundMissesIt) {
+  Plan plan = Problem(3000).plan(1);
+  plan.checks.audited = true;
+  plan.log2_proved_error = 60;
+  const auto answer = [](double largest, RunningErrors running) {
+    ResultSummary summary;
+    summary.largest = largest;
+    summary.running = running;
+    return summary;
+  };
+  const Accuracy proved = proved_accuracy(plan, answer(1, {.exp2 = 100})).value();
+  EXPECT_EQ(proved.assurance, Assurance::kBounded);
+  EXPECT_EQ(proved.error_estimate, 0x1p-40);
+  EXPECT_FALSE(proved_accuracy(plan, answer(1, {.exp2 = 100, .underflow = 1e-300})));
+  EXPECT_FALSE(proved_accuracy(plan, answer(1, {.exp2 = 100, .unbalanced = true})));
+  for (const double largest : {0.0, 1e-3, 1e9})
+    EXPECT_FALSE(proved_accuracy(plan, answer(largest, {.exp2 = 100})));
 }
 
 // Each spoilt run gets the sums of another, which has other factors on its leaves.

@@ -126,6 +126,8 @@ struct Plan {
   // Of the one leaf file that it may run on. None until it is a job's plan.
   std::optional<std::uint64_t> leaf_identity;
   std::optional<Sampling> sampling;  // Its prediction is then for all the samples.
+  // Of the first run, if that was proved for this program and these leaves: see src/proof.
+  std::optional<double> log2_proved_error;
 
   std::uint64_t ranges() const { return divide_up(slices, slices_per_range); }
   SliceRange range(std::uint64_t number) const {

@@ -1,1 +1,1 @@
-harrow_layer(prepare harrow_execute harrow_ledger harrow_store nlohmann_json::nlohmann_json)
+harrow_layer(prepare harrow_execute harrow_proof harrow_ledger harrow_store nlohmann_json::nlohmann_json)

@@ -9,6 +9,7 @@
 #include "network/outer_products.h"
 #include "plan/order/tunables.h"
 #include "plan/sectors/tunables.h"
+#include "prepare/proved_norms.h"
 #include "prepare/real_norms.h"
 #include "prepare/splitting.h"
 #include "prepare/tunables.h"
@@ -254,6 +255,11 @@ void Forms::adopt(SplitNetwork split) {
 
 PreparedJob plan_best_form(Network network, LeafFile& leaf_file, const Submission& submission,
                            const Planning& planning) {
+  // It comes before the ranking, since a joined diagonal would hide a bond's two ends.
+  if (proves_norms()) {
+    if (auto plan = plan_proved_norm(network, leaf_file, submission, planning))
+      return {std::move(*plan)};
+  }
   network = with_diagonals_joined(std::move(network), leaf_file, submission);
   return Forms(std::move(network), leaf_file, submission, planning).first_that_fits(kRanking);
 }

@@ -33,6 +33,7 @@ struct Planning {
   std::function<RoughPlan(const Network&, const ClusterProfile&, const PlanOptions&)> recall_rough;
   bool spans_hosts = false;        // And the rates of the links between them are known.
   double least_flops_to_time = 0;  // A plan of fewer keeps the times that the search gave it.
+  unsigned proof_threads = 0;      // With none, no proof is tried.
 };
 
 struct PreparedJob {

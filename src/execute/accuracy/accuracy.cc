@@ -12,6 +12,7 @@
 #include "execute/accuracy/bound.h"
 #include "execute/accuracy/perturbation.h"
 #include "execute/accuracy/problems.h"
+#include "execute/accuracy/proved.h"
 #include "execute/accuracy/rounding_mode.h"
 #include "execute/accuracy/tunables.h"
 #include "execute/environments.h"
@@ -335,6 +336,8 @@ Conclusion conclude(const Plan& plan, const std::vector<std::uint32_t>& further_
     if (plan.checks.runs.at(run) == Rounding::kPlain) answer = run;
   }
   Conclusion first = with_answer(answer);
+  if (const auto proved = proved_accuracy(plan, first.summary); proved && runs.size() == 1)
+    return {std::move(first.summary), *proved};
   // A bounded answer that failed its audit has been enclosed. The upper side takes its place.
   if (plan.checks.assurance == Assurance::kBounded && plan.checks.audited &&
       first.summary.running.unbalanced && std::holds_alternative<Accuracy>(first.verdict)) {

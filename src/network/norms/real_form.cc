@@ -64,6 +64,7 @@ class Merger {
     }
     form_.has_imaginary_part = chain_ != kNone;
     if (form_.has_imaginary_part) real.output.push_back(chain_);
+    form_.images = mirror_.indices;
     return std::move(form_);
   }
 

@@ -74,6 +74,7 @@ struct RealForm {
   bool is_fermionic = false;    // Its sites cannot be parted.
   std::vector<Recipe> recipes;  // By tensor.
   std::optional<SsaPath> path;  // If it was made for one order.
+  Indices images;               // By index of the given network: see mirror.h.
 
   IndexId add_index(std::uint64_t size);
 };

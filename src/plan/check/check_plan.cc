@@ -204,11 +204,12 @@ void check_modes(const Program& program, const Modes& modes) {
   }
 }
 
-void check_runs(const Checks& checks, ElementType element) {
+void check_runs(const Checks& checks, ElementType element, bool is_proved) {
   const auto count = [&](Rounding rounding) { return std::ranges::count(checks.runs, rounding); };
   const std::size_t shifted = count(Rounding::kShifted);
   const std::uint32_t first_runs = checks.assurance != Assurance::kMeasured ? 1 : shifted ? 3 : 2;
-  require(checks.first_runs == first_runs && first_runs <= checks.runs.size(), "runs are missing");
+  require(checks.first_runs == (is_proved ? 1 : first_runs) && first_runs <= checks.runs.size(),
+          "runs are missing");
   const bool probed = first_runs == 2 && checks.runs[1] == Rounding::kProbe;
   require(checks.runs[0] == (probed ? Rounding::kGauged : Rounding::kPlain),
           "the first run is not the answer's");
@@ -262,7 +263,7 @@ void check_plan(const Plan& plan) {
   for (const Operation& operation : program.operations) {
     require(operation.seconds >= 0 && std::isfinite(operation.seconds), "a time is not a number");
   }
-  check_runs(plan.checks, plan.program.element);
+  check_runs(plan.checks, plan.program.element, plan.log2_proved_error.has_value());
   check_environments(plan.network, program);
   check_complex_result(plan);
   check_operations(plan.network, program);

@@ -1,0 +1,1 @@
+harrow_layer(proof harrow_plan)
