@@ -11,7 +11,7 @@ A fused multiply-add rounds without bias whenever its product has random digits 
 The first check of a job of 10^8 flops or more changes the basis of each large sum by a random matrix of rank one, 2^-14 from the identity (`src/tensor/mixer.h`). The rows get it, and the operand its inverse.
 That costs two multiply-adds for each number of the rows, about what the screen did, and every kernel then runs unchanged: generated, portable, sectors, panels and matrix products.
 
-The price is a floor of noise, 2^-67 of the sum's largest factors, which can only overstate an error. If two quick runs leave a doubt, or one leaves no hope, compensated runs begin afresh, with the same last margin.
+The price is a floor of noise, 2^-67 of the sum's largest factors, which overstates an error, unless a network is [tuned to it](../measurements/trials-against-the-quick-check.md). If two quick runs leave a doubt, or one leaves no hope, compensated runs begin afresh, with the same last margin.
 Their first three margins are wider, so that both ways to pass together keep the odds of 1 in 1,000.
 
 | option | why not |

@@ -1,0 +1,46 @@
+"""The quick check must see what the answer dropped, as a compensated one does."""
+
+from typing import Any
+
+import numpy as np
+import pytest
+
+import harrow
+from bench.accuracy.mixing import shrunk_by_mixing
+from bench.accuracy.plain_numpy import sweep_path
+from bench.workloads.lossy import Field
+
+SEEDS = range(6)
+OPEN = pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="a known issue: journal/measurements/trials-against-the-quick-check.md",
+)
+
+
+def expect_alarms(field: str, seeds: range, shape: dict[str, Any], **options: Any) -> None:
+    """Each answer lacks a sector of about 3e-10."""
+    for seed in seeds:
+        problem = shrunk_by_mixing(Field(field, np.random.default_rng(seed)), **shape)
+        path = sweep_path(len(problem.arrays))
+        with pytest.raises(harrow.Inexact):
+            harrow.contract(
+                problem.arrays, problem.inputs, (), optimize=path, progress=False, **options
+            )
+
+
+@pytest.mark.parametrize("field", ["real", "complex"])
+@pytest.mark.parametrize("bits", [0, 40, 80])
+def test_dropped_terms_raise_after_a_gauge(field: str, bits: int) -> None:
+    expect_alarms(field, range(1), {"bits": bits, "rounds": 10})
+
+
+@OPEN
+@pytest.mark.parametrize("verify", [None, True])
+def test_dropped_terms_raise_after_a_gauge_at_the_floor_of_mixing(verify: bool | None) -> None:
+    expect_alarms("real", SEEDS, {"bits": 65}, verify=verify)
+
+
+@OPEN
+def test_dropped_terms_raise_after_such_a_gauge_that_rises_gently() -> None:
+    expect_alarms("real", SEEDS, {"bits": 65, "steps": 60, "depth": 45})
