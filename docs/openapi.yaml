@@ -512,6 +512,7 @@ components:
         verify: {type: boolean, description: "Left out, the error is bounded or measured, whichever is cheaper. True always measures it in doubles; false runs once, unchecked (accuracy.md)."}
         probe: {type: boolean, description: "Whether to audit an answer that a second run checks too. Left out, it is not (accuracy.md)."}
         environments: {type: boolean, default: false, description: "Also gives the value's derivative by every tensor (environments.md). No index may be open."}
+        readings: {type: array, items: {type: array, items: {type: integer}, minItems: 2, maxItems: 2}, description: "Makes the job a sweep, which gives a number for each of these stretches [begin, end) of its tensors (sweeps.md)."}
         symmetry: {type: boolean, description: "By default an abelian symmetry is found from the exact zeros, and used if that is faster.
           False looks for none, and true uses it wherever it can. See symmetry.md."}
         whole_tensors: {type: boolean, default: false, description: "Never splits tensors of low rank in two, joins the indices of diagonal ones, or writes a norm in real numbers (accuracy.md)."}
@@ -643,7 +644,7 @@ components:
       properties:
         shape: {type: array, items: {type: integer}}
         dtype: {enum: [float64, complex128], description: Real if no value in the network has an imaginary part.}
-        environments: {type: integer, description: "So many follow the mantissa (formats/environments.md). The error is then the worst of them all."}
+        environments: {type: integer, description: "So many follow the mantissa, or else so many earlier readings of a sweep (formats/environments.md). The error is then the worst of them all."}
         exp2: {type: integer}
         error_estimate: {type: [number, "null"], description: Relative. Null if it is infinite.}
         log2_error: {type: [number, "null"], description: "log2 of the same error, not relative. Null if that is 0, or if both are infinite."}

@@ -22,6 +22,8 @@ from .optimizer import Optimizer
 from .records import GangStatus, IssuedToken, JobPlan, JobStatus, Node, Quota, Token
 from .result import Result, Stats
 from .sample_results import Results
+from .sweeps.echoes import echo
+from .sweeps.transfers import Transfer, transfer
 
 __all__ = [
     "Client",
@@ -45,6 +47,7 @@ __all__ = [
     "Results",
     "Stats",
     "Token",
+    "Transfer",
     "Unauthorized",
     "Unavailable",
     "amplitude",
@@ -56,9 +59,11 @@ __all__ = [
     "contract",
     "contract_many",
     "correlations",
+    "echo",
     "einsum",
     "energy_and_gradient",
     "expectations",
     "plan",
     "sample",
+    "transfer",
 ]

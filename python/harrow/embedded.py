@@ -212,7 +212,7 @@ def _run(
     summary, content = _run_here(network, options)
     if network.structure.sample_index:
         return read_samples(summary, content.tobytes(), network.structure, Counting.of(network))
-    if options.get("environments"):
+    if summary["environments"]:
         return read_environments(summary, content.tobytes(), network.structure)
     mantissa = content.view(element_type(summary))[: math.prod(summary["shape"])]
     result = checked_result(summary, mantissa.reshape(summary["shape"]), network.structure.output)
@@ -226,7 +226,7 @@ def _run_here(network: Network, options: dict[str, Any]) -> tuple[Any, np.ndarra
         return engine.run(network.entries(), options)
     with TemporaryFile() as source, TemporaryFile() as target:
         network.write(source)
-        if network.structure.sample_index or options.get("environments"):
+        if network.structure.sample_index or options.get("environments") or options.get("readings"):
             whole = "--out-samples" if network.structure.sample_index else "--out-environments"
             summary = _report("run", source, whole, target, options=options)
             return summary, np.fromfile(target, np.uint8)
@@ -304,6 +304,8 @@ def _report(*arguments: str | IO[bytes], options: dict[str, Any]) -> Any:
     flags += [
         f"--no-{name}" for name in ("verify", "symmetry", "probe") if options.get(name) is False
     ]
+    if "readings" in options:
+        options["readings"] = json.dumps(np.asarray(options["readings"]).tolist())
     with TemporaryFile() as path_file:
         if "path" in options:
             path_file.write(json.dumps(options.pop("path")).encode())

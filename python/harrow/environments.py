@@ -1,14 +1,16 @@
-"""Reads the result of a job with `environments=True` (docs/formats/environments.md)."""
+"""Reads the result of a job with `environments=True` or `readings` (docs/formats/environments.md)."""
 
 import math
 from collections.abc import Hashable, Iterator, Mapping
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from .network import Labels, Structure
-from .problems import unless_inexact
+from .problems import unless_inexact, with_own_verdicts
 from .result import Result, Stats
+from .values.entries import normalised, quiet
 
 
 def element_type(summary: dict[str, Any]) -> np.dtype:
@@ -19,10 +21,24 @@ def read_environments(
     summary: dict[str, Any], content: bytes, structure: Structure | None
 ) -> Result:
     """`structure` has the user's labels, if they are known. Raises Inexact."""
-    value, *environments = _outputs(summary, content)
+    value, *environments = outputs = list(_outputs(summary, content))
+    words = np.frombuffer(content, "<i8")
+    verdicts = words[sum(one.mantissa.nbytes for one in outputs) // 8 : -1 - words[-1]]
+    if verdicts.size:
+        return _as_readings([*environments, value], np.roll(verdicts, -1), summary)
     given = as_given(environments, structure)
     result = value._with(stats=Stats(summary["stats"]), labels=(), environments=given)
     return unless_inexact(summary, result)
+
+
+@quiet
+def _as_readings(outputs: list[Result], verdicts: NDArray[Any], summary: dict[str, Any]) -> Result:
+    """One entry for each, which raises Inexact by itself."""
+    exp2 = np.array([one.exp2 for one in outputs])
+    log2_errors = np.array([one._shared.log2_noise for one in outputs], float)
+    entries = normalised(np.array([one.mantissa for one in outputs]), exp2, log2_errors)
+    result = with_own_verdicts(entries, verdicts, verdicts > 0, [0], summary["assurance"], None)
+    return result._with(stats=Stats(summary["stats"]))
 
 
 def as_given(environments: list[Result], structure: Structure | None) -> tuple[Result, ...]:

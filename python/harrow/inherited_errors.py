@@ -51,9 +51,9 @@ class InheritedErrors:
         return result.mantissa
 
     def contract(self, network: Network, options: dict[str, Any], job: Job) -> Result:
-        if options.get("environments"):
+        if kind := next(filter(options.get, ("environments", "readings")), None):
             raise Refused(
-                f"tensor {min(self.found)} is a Result, whose error environments cannot carry; "
+                f"tensor {min(self.found)} is a Result, whose error {kind} cannot carry; "
                 "give its `.value` to count it as exact"
             )
         network = replace(network, factors=[*network.factors, *self._powers_of_two()])

@@ -31,6 +31,7 @@ _PLANNER_OPTIONS = {
     "planning_seconds",
     "seed",
     "probe",
+    "readings",
     "sliced_indices",
     "symmetry",
     "verify",
@@ -112,7 +113,7 @@ def _as_json(name: str, value: Any) -> Any:
         return math.copysign(1e308, value) if math.isinf(value) else value
     if isinstance(value, int | str | None):
         return value
-    if name not in ("path", "sliced_indices"):
+    if name not in ("path", "readings", "sliced_indices"):
         raise Refused(
             f"the option {name} must be one real number, boolean or string, not {value!r:.60}"
         )

@@ -11,14 +11,15 @@ from numpy.typing import NDArray
 from .errors import Inexact
 from .old_pickles import Stored
 from .result import Result, Stats, of_problems
-from .values.entries import Entries, Mask, Selection, normalised
+from .values.entries import Entries, Mask, Selection, log2_of, normalised, quiet
 from .values.numbers import Losses
 from .values.rule import inexact, with_failures
 from .values.shared import Shared
-from .zeros import are_zeros_of_job
+from .zeros import are_zeros_of_job, are_zeros_of_samples
 
 _LOG2_FAINT = -900  # A problem whose very error is so far below the largest is out of its range.
 _MOST_ERROR_OF_MANY_STEPS = 1e-6  # A smaller one does not show that anything has cancelled.
+CAUSES = ("", "cancellation", "underflow")  # By the engine's verdict.
 _REMEDIES = {
     "cancellation": "if it should be zero or tiny, pass an `atol`, and otherwise raise `tolerance`",
     "underflow": "rescale the bonds or spread the weights more evenly over the tensors",
@@ -65,6 +66,28 @@ def which_problems(failed: Mask, axes: list[int]) -> str:
         f"of the problems along the result's axes {axes}, {places.size} lost digits, "
         f"the first at place {places[:1].sum()}"
     )
+
+
+@quiet
+def with_own_verdicts(
+    entries: Entries,
+    verdicts: NDArray[Any],
+    failed: Mask,
+    axes: list[int],
+    assurance: str,
+    labels: Any,
+) -> Result:
+    """Problems that each have an exponent. `verdicts` has just their `axes`, and `failed` all."""
+    if not failed.any():
+        return of_problems(entries, assurance, labels)
+    cause = CAUSES[verdicts.max()]
+    are_zeros = cause == "cancellation" and are_zeros_of_samples(entries, failed)
+    worst = np.exp2(np.max((entries.log2_errors - log2_of(entries.mantissa))[failed]))
+    reason = reason_of_loss(which_problems(verdicts > 0, axes), cause, worst)
+    log2_error = (entries.log2_errors + entries.exp2)[failed].max()
+    losses = Losses(verdicts.size, float(worst), float(log2_error))
+    entries = with_failures(entries, failed, cause, reason, are_zeros)
+    return of_problems(entries, assurance, labels)._with(_losses=losses)
 
 
 def sorted_problems(result: Result, select: Selection, labels: tuple[Hashable, ...]) -> Result:

@@ -13,7 +13,7 @@ from .counts import Counting
 from .environments import as_given, element_type
 from .errors import Inexact
 from .network import Structure
-from .problems import reason_of_loss, which_problems
+from .problems import CAUSES, reason_of_loss, with_own_verdicts
 from .result import ASSURANCES_WEAKEST_FIRST, Result, Stats, of_problems
 from .values import plain_calls
 from .values.entries import log2_of, normalised, quiet
@@ -21,7 +21,6 @@ from .values.numbers import Losses
 from .values.rule import with_failures
 from .zeros import are_zeros_of_samples
 
-_CAUSES = ("", "cancellation", "underflow")
 _STRONGEST = len(ASSURANCES_WEAKEST_FIRST) - 1
 _HEAD = [("assurance", "u1"), ("inexact", "u1"), ("unused", "<u2"), ("runs", "<u4")]
 _OUTPUT_HEAD = [("exp2", "<i8"), ("error_estimate", "<f8"), ("log2_error", "<f8")]
@@ -123,9 +122,9 @@ class Results(Sequence[Result]):
             result = result._with(environments=as_given(outputs, self._structure))
         if cause:
             reason = reason_of_loss(
-                f"{name} has lost digits", _CAUSES[cause], result.error_estimate
+                f"{name} has lost digits", CAUSES[cause], result.error_estimate
             )
-            raise Inexact(result, _CAUSES[cause], reason)
+            raise Inexact(result, CAUSES[cause], reason)
         return self._proved(result)
 
     def _proved(self, result: Result) -> Result:
@@ -182,13 +181,5 @@ def _as_problems(records: NDArray[np.void], axes: list[int], labels: Any) -> Res
     exp2, log2_errors = spread(values["exp2"]), spread(values["log2_error"])
     entries = normalised(spread(values["mantissa"]), exp2, log2_errors - exp2)
     assurance = ASSURANCES_WEAKEST_FIRST[records["assurance"].min(initial=_STRONGEST)]
-    if not (lost := records["inexact"] > 0).any():
-        return of_problems(entries, assurance, labels)
-
-    failed, cause = spread(lost), _CAUSES[records["inexact"].max()]
-    are_zeros = cause == "cancellation" and are_zeros_of_samples(entries, failed)
-    worst = np.exp2(np.max((entries.log2_errors - log2_of(entries.mantissa))[failed]))
-    reason = reason_of_loss(which_problems(lost, axes), cause, worst)
-    losses = Losses(records.size, float(worst), float(log2_errors[failed].max()))
-    entries = with_failures(entries, failed, cause, reason, are_zeros)
-    return of_problems(entries, assurance, labels)._with(_losses=losses)
+    verdicts = records["inexact"]
+    return with_own_verdicts(entries, verdicts, spread(verdicts > 0), axes, assurance, labels)

@@ -90,12 +90,17 @@ ResultSummary write_outputs(const Plan& plan, const SumLayout& layout, RangeSum&
   ResultSummary value = std::move(summaries.front());
   summaries.erase(summaries.begin());
   value.environments = std::move(summaries);
+  value.are_readings = !plan.program.readings.empty();
   return value;
 }
 
 void append_output_table(const Path& result_file, std::span<const Accuracy> accuracies,
                          ResultSummary& summary) {
   std::vector<std::uint64_t> words;
+  if (summary.are_readings) {
+    for (const Accuracy& own : accuracies) words.push_back(static_cast<std::uint64_t>(own.inexactness));
+  }
+  const std::size_t verdicts = words.size();
   for (std::size_t i = 0; i < summary.outputs(); ++i) {
     ResultSummary& output = i == 0 ? summary : summary.environments[i - 1];
     output.error_estimate = accuracies[i].error_estimate;
@@ -106,7 +111,7 @@ void append_output_table(const Path& result_file, std::span<const Accuracy> accu
                   std::bit_cast<std::uint64_t>(accuracies[i].log2_error), output.shape.size()});
     words.insert(words.end(), output.shape.begin(), output.shape.end());
   }
-  words.push_back(words.size());
+  words.push_back(words.size() - verdicts);
   summary.table.assign(reinterpret_cast<const char*>(words.data()),
                        words.size() * sizeof(words[0]));
   File file = File::reopen(result_file);

@@ -2,6 +2,7 @@
 //
 // Such a job has many *outputs*: the value, and then one for each leaf, shaped like that leaf.
 // Every range's sum holds all of them whole, each row-major and starting in a chunk of its own.
+// A sweep (plan/sweep/readings.h) has outputs too: its last reading, and then the others in order.
 #pragma once
 
 #include <span>
@@ -42,6 +43,7 @@ ResultSummary write_outputs(const Plan& plan, const SumLayout& layout, RangeSum&
                             File& result);
 
 // Ends their file with a table by which a client can tell them apart, and notes it in `summary`.
+// In a sweep, each reading's verdict comes before that table.
 void append_output_table(const Path& result_file, std::span<const Accuracy> accuracies,
                          ResultSummary& summary);
 

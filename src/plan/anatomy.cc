@@ -22,7 +22,7 @@ Slicing slicing_of(const Program& program) {
 
 std::vector<TreeTensor> tree_tensors(const Plan& plan) {
   const layout::ModeTable table(plan.network, slicing_of(plan.program));
-  const layout::ModeTree tree(plan.network, plan.path, table);
+  const layout::ModeTree tree(plan.network, plan.path, table, plan.program.readings);
   std::vector<TreeTensor> tensors;
   for (layout::TreeId id = 0; id < tree.size(); ++id) {
     tensors.push_back({tree[id].elements, tree.step_multiply_adds(id)});

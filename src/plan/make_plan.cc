@@ -19,6 +19,7 @@
 #include "plan/plan.h"
 #include "plan/sectors/lay_out.h"
 #include "plan/sectors/tunables.h"
+#include "plan/sweep/plan_sweep.h"
 #include "plan/tunables.h"
 
 namespace harrow {
@@ -481,12 +482,14 @@ class Planner {
 Plan make_plan(const Network& network, const ClusterProfile& profile, const PlanOptions& options,
                std::stop_token stop) {
   check_request(network, profile, options);
+  if (!options.readings.empty()) return sweep::plan_sweep(network, profile, options, stop);
   Planner planner(network, profile, options, stop);
   return options.symmetry ? planner.plan_with_symmetry() : planner.plan();
 }
 
 RoughPlan rough_plan(const Network& network, const ClusterProfile& profile, PlanOptions options,
                      std::stop_token stop) try {
+  if (!options.readings.empty()) return {};
   options.budget = Seconds();
   check_request(network, profile, options);
   return Planner(network, profile, options, stop).rough_plan();

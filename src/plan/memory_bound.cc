@@ -216,14 +216,15 @@ Bytes plan_bytes(const Program& program) {
 }  // namespace
 
 MemoryBound bound_memory(const Program& program, BlockShare block_share) {
+  const bool has_gradients = !program.environments.empty() && program.readings.empty();
   MemoryBound bound{.replicated = program.replicated_elements * size_of(program.element),
                     .workspace = program.workspace_elements * size_of(program.element),
                     .plan = plan_bytes(program),
-                    .packing = has_multiply(program) || !program.environments.empty()
+                    .packing = has_multiply(program) || has_gradients
                                    ? program.threads * kPackingBytesPerThread
                                    : 0,
                     .process = fixed_overhead(program.threads)};
-  if (!program.environments.empty()) {
+  if (has_gradients) {
     bound.process +=
         kGradientTableBytes + kGradientShapeBytes + (program.threads - 1) * kRunTableBytes;
   }

@@ -59,6 +59,7 @@ struct PlanOptions {
   bool insists_on_symmetry = false;           // or does so wherever it can, even at a loss.
   // If the network is one sample of about so many. They share the cores, but no value.
   std::optional<std::uint64_t> samples;
+  std::vector<Reading> readings;  // If the network is a sweep: see sweep/readings.h.
 };
 
 struct SliceRange {

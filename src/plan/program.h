@@ -36,7 +36,7 @@ enum class Keeping : std::uint8_t {
 };
 
 // A tensor that one operation makes and one later operation uses, or several of them in a program
-// for environments. Sliced modes are on no value.
+// for environments or a sweep. Sliced modes are on no value.
 //
 // A replicated value is whole on every member, at a planned place. A blocked value is cut along
 // `block_modes`: the block numbered by their digits is held by BlockMap::owner(). Blocks are also
@@ -129,7 +129,7 @@ struct Gradient {
 };
 
 // Adds the adjoint of a leaf, in this slice, to that leaf's environment in the range's sum. If it
-// is blocked, its blocks are in one piece.
+// is blocked, its blocks are in one piece. In a sweep it adds a reading, whose number is `leaf`.
 struct Collect {
   ValueId adjoint = 0;
   std::uint32_t leaf = 0;
@@ -165,6 +165,13 @@ struct SectorPhase {
   std::vector<std::uint64_t> tape;
 };
 
+// The leaves [begin, end) of a sweep, which are contracted with all earlier leaves that belong to no
+// reading. See sweep/readings.h.
+struct Reading {
+  std::uint32_t begin = 0;
+  std::uint32_t end = 0;
+};
+
 struct Program {
   static constexpr std::size_t kFirstFields = 14;
 
@@ -182,8 +189,8 @@ struct Program {
   // operations.
   ValueId result = 0;
 
-  // Empty unless it gives environments too. By leaf: its axes, in the order that the user gave
-  // them.
+  // The axes of each output after the result. For environments, by leaf, in the order that the user
+  // gave them. A sweep has a number for each reading but the last.
   std::vector<Indices> environments;
 
   // The planned part of the pool: replicated values, then the workspace. The workspace serves every
@@ -206,6 +213,8 @@ struct Program {
   std::map<ValueId, SectorPhase> sector_gradients;
 
   bool cut_for_one_thread = false;  // As in RunShape.
+
+  std::vector<Reading> readings;  // Of a sweep: at least two. The last is the result.
 
   // Whether it stores half of each large tensor, which needs every bra to be its ket's conjugate.
   bool is_mirrored() const { return !charges.images.empty(); }

@@ -52,7 +52,8 @@ std::optional<Seconds> divide(Plan& plan, unsigned threads, const ClusterProfile
 }  // namespace
 
 void share_among_threads(Plan& plan, const ClusterProfile& machine) {
-  HARROW_CHECK(plan.gang_size == 1 && plan.program.environments.empty());
+  HARROW_CHECK(plan.gang_size == 1);
+  HARROW_CHECK(plan.program.environments.empty() || !plan.program.readings.empty());
   ClusterProfile profile = machine;
   if (plan.sampling) {
     // Threads first take samples of their own. Each of those then has its part of the machine.

@@ -9,6 +9,7 @@
 #include "prepare/forms.h"
 #include "prepare/narrowing.h"
 #include "prepare/prepare_samples.h"
+#include "prepare/prepare_sweep.h"
 #include "prepare/tunables.h"
 
 namespace harrow {
@@ -47,6 +48,11 @@ void suit_checks_to_cluster(Plan& plan, const Planning& planning) {
 PreparedJob prepare_job(Network network, std::optional<LeafFile> leaf_file,
                         const Submission& submission, const Planning& planning) {
   if (planning.sum_disks) require_room_for_result(network, *planning.sum_disks);
+  if (!submission.plan.readings.empty()) {
+    Plan plan = prepare_sweep(network, leaf_file, submission, planning);
+    if (leaf_file) randomize_checks(plan, *leaf_file);
+    return {std::move(plan)};
+  }
   if (network.sample_index) {
     const auto plan_one = [](const Network& one, const Submission& request, const Planning& with) {
       return plan_as_given(one, std::nullopt, request, with);

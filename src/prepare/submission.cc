@@ -91,13 +91,20 @@ struct Option {
 
   SsaPath path() const {
     if (!value.is_array()) refuse("a list of pairs");
+    const std::string entry = fmt::format("{}'s entry", name);
     SsaPath path;
     for (const json& step : value) {
       if (!step.is_array() || step.size() != 2) Option{name, step}.refuse("made of pairs");
-      path.emplace_back(Option{"path's entry", step[0]}.integer<std::uint32_t>(),
-                        Option{"path's entry", step[1]}.integer<std::uint32_t>());
+      path.emplace_back(Option{entry, step[0]}.integer<std::uint32_t>(),
+                        Option{entry, step[1]}.integer<std::uint32_t>());
     }
     return path;
+  }
+
+  std::vector<Reading> readings() const {
+    std::vector<Reading> readings;
+    for (const auto& [begin, end] : path()) readings.push_back({begin, end});
+    return readings;
   }
 };
 
@@ -123,6 +130,8 @@ void set_plan_option(PlanRequest& plan, const Option& option) {
     plan.gang_size = option.integer<Rank>(1);
   } else if (option.name == "environments") {
     plan.environments = option.flag();
+  } else if (option.name == "readings") {
+    plan.readings = option.readings();
   } else if (option.name == "symmetry") {
     plan.symmetry = option.flag();
   } else {
@@ -185,6 +194,10 @@ SsaPath parse_path(std::string_view text) {
   return Option{"path", parse_json(text, "the path")}.path();
 }
 
+std::vector<Reading> parse_readings(std::string_view text) {
+  return Option{"readings", parse_json(text, "the readings")}.readings();
+}
+
 PlanOptions plan_options(const PlanRequest& request, const Network& network) {
   PlanOptions options{.objective = request.objective,
                       .seed = request.seed,
@@ -194,7 +207,8 @@ PlanOptions plan_options(const PlanRequest& request, const Network& network) {
                       .gang_size = request.gang_size,
                       .symmetry = request.found_symmetry,
                       .insists_on_symmetry = request.symmetry == true,
-                      .samples = request.samples};
+                      .samples = request.samples,
+.readings = request.readings};
   if (request.planning_seconds) options.budget = Seconds(*request.planning_seconds);
   for (const std::string& label : request.sliced_indices) {
     const auto found = std::ranges::find(network.labels, label);
@@ -214,7 +228,7 @@ PlanOptions plan_options(const PlanRequest& request, const Network& network) {
 
 std::string format_submission(const Submission& submission) {
   const PlanRequest& plan = submission.plan;
-  const json options{{"name", submission.name},
+  json options{{"name", submission.name},
                      {"owner", submission.owner},
                      {"priority", submission.priority},
                      {"tolerance", number("tolerance", submission.accuracy.tolerance)},
@@ -234,6 +248,8 @@ std::string format_submission(const Submission& submission) {
                      {"gang_size", or_null(plan.gang_size)},
                      {"symmetry", or_null(plan.symmetry)},
                      {"environments", plan.environments}};
+  // Only if there are any, since a node of format 8 refuses the option.
+  for (const auto [begin, end] : plan.readings) options["readings"].push_back(json::array({begin, end}));
   return options.dump();
 }
 

@@ -32,6 +32,7 @@ struct PlanRequest {
   // wherever it can, which on a small network is slower: it is for tests and comparisons
   // (journal/decisions/sector-tiles.md).
   std::optional<bool> symmetry;
+  std::vector<Reading> readings;  // They make the network a sweep: see plan/sweep/readings.h.
 };
 
 struct Submission {
@@ -57,6 +58,7 @@ struct Submission {
 // These throw Refused, naming the option at fault.
 Submission parse_submission(std::string_view json);
 SsaPath parse_path(std::string_view json);
+std::vector<Reading> parse_readings(std::string_view json);
 PlanOptions plan_options(const PlanRequest& request, const Network& network);
 
 // One line of JSON.

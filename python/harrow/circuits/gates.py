@@ -51,6 +51,7 @@ class Circuit:
         self.initial = initial
         self.gates: list[Gate] = []
         self.measurements = Measurements()
+        self.has_reset = False  # If so, its gates are right only for the start in |0...0>.
         self._changed: set[int] = set()
 
     def apply(self, name: str, gate: Gate) -> None:
@@ -66,6 +67,7 @@ class Circuit:
 
     def reset(self, qubits: Iterable[int]) -> None:
         """Does nothing to qubits that are still 0. Any other would be left in a mixed state."""
+        self.has_reset = True
         if changed := self._changed.intersection(qubits):
             raise Refused(
                 f"'reset' is not a gate, and qubit {min(changed)} has had one, so the circuit has "

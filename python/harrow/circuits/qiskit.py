@@ -113,6 +113,8 @@ class _Reader:
         elif isinstance(gate, qiskit.Reset) and self.measured_in:
             self.measured_in.reset(qubits)
         elif isinstance(gate, library.Initialize) and self.zeros.issuperset(qubits):
+            if self.measured_in:
+                self.measured_in.has_reset = True
             yield from self.operation(gate.definition.data[-1].operation, qubits)  # After resets.
         elif (own := self._from_own_numbers(gate, qubits)) is not None:
             yield from ((gate.name, one) for one in own)

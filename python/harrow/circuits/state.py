@@ -16,6 +16,7 @@ from typing import Any
 
 import numpy as np
 
+from ..errors import Refused
 from .exact_zeros import Tensor, simplified
 from .gates import Circuit, Gate
 
@@ -33,6 +34,26 @@ def exact_state(circuit: Circuit) -> Any:
     if (state := _states.get(circuit)) is None:
         state = _states[circuit] = _built(circuit)
     return state
+
+
+def exact_operator(circuit: Circuit) -> tuple[list[Tensor], list[Hashable], list[Hashable]]:
+    """Its gates, for any state; and each qubit's index before them, and after them."""
+    prepares = any(gate.matrix.shape[-1] < gate.matrix.shape[-2] for gate in circuit.gates)
+    if not _begins_in_zeros(circuit) or circuit.has_reset or prepares or circuit.measurements.qubits:
+        raise Refused("a step must be made of gates, with no initial state, reset or measurement")
+    fresh = (("wire", number) for number in itertools.count())
+    before: list[Hashable] = list(itertools.islice(fresh, circuit.qubits))
+    after = list(before)
+    tensors = [one for gate in circuit.gates for one in _tensors_of(gate, after, fresh)]
+    return simplified(tensors, {*before, *after}), before, after
+
+
+def _begins_in_zeros(circuit: Circuit) -> bool:
+    """quimb gives even that state as tensors."""
+    if (initial := circuit.initial) is None:
+        return True
+    are_zeros = all(np.array_equal(array.ravel(), _ZERO) for array, _ in initial.tensors)
+    return are_zeros and len(initial.tensors) == circuit.qubits and initial.exponent == 0
 
 
 def _built(circuit: Circuit) -> Any:

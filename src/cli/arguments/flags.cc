@@ -39,8 +39,8 @@ void add_output(CLI::App& flags, ResultOutput& output) {
       .add_option("--out-mantissa", output.mantissa_file,
                   "Save the value divided by 2^exp2 in this .npy file")
       ->excludes("--out");
-  flags.add_option("--out-environments,--out-samples", output.environments_file,
-                   "Save all environments, or all samples' records, in this file");
+  flags.add_option("--out-environments,--out-samples,--out-readings", output.environments_file,
+                   "Save all environments, samples' records or readings in this file");
 }
 
 void add_network(CLI::App& flags, Path& network, const char* help) {
@@ -70,6 +70,9 @@ void add_plan_request(CLI::App& flags, PlanRequest& request) {
   add_positive(flags, "--gang-size", request.gang_size, "Give each slice this many nodes");
   flags.add_flag("--environments", request.environments,
                  "Also give the value's derivative by every tensor");
+  flags.add_option_function<std::string>(
+      "--readings", [&request](const std::string& text) { request.readings = parse_readings(text); },
+      "Read a number at each of these stretches of tensors, such as [[3,5],[7,9]]");
   flags.add_flag_callback(
       "--symmetry", [&request] { request.symmetry = true; },
       "Use a symmetry of the values even if that seems slower");

@@ -17,6 +17,7 @@
 #include "execute/accuracy/tunables.h"
 #include "execute/environments.h"
 #include "execute/given_environments.h"
+#include "execute/readings.h"
 
 namespace harrow {
 namespace {
@@ -32,6 +33,18 @@ WideFactor inverse_of_leaf_factors(const Plan& plan, std::uint32_t run) {
     inverse.exp2 += shift;
   }
   return inverse;
+}
+
+// The same by output. An environment lacks its own leaf, and a reading has only some.
+std::vector<WideFactor> inverses_by_output(const Plan& plan, std::uint32_t run,
+                                           const ResultSummary& result) {
+  if (!plan.program.readings.empty()) return inverse_factors_of_readings(plan, run);
+  std::vector<WideFactor> inverses(result.outputs(), inverse_of_leaf_factors(plan, run));
+  for (std::size_t i = 1; i < inverses.size() && is_perturbed(plan.checks.runs[run]); ++i) {
+    inverses[i].mantissa *= leaf_factor(plan.checks.seed_of(run), result.output(i).leaf) / 2;
+    ++inverses[i].exp2;
+  }
+  return inverses;
 }
 
 std::complex<long double> inverse_of_leaf_phases(const Plan& plan, std::uint32_t run) {
@@ -91,19 +104,16 @@ struct LaterRun {
 std::vector<double> compare_outputs(const Plan& plan, const ResultSummary& first,
                                     const Path& first_file, const std::vector<LaterRun>& later,
                                     const DistanceObserver& observe) {
-  std::vector<WideFactor> inverses;
-  for (const LaterRun& one : later) inverses.push_back(inverse_of_leaf_factors(plan, one.run));
+  std::vector<std::vector<WideFactor>> inverses;
+  for (const LaterRun& one : later) inverses.push_back(inverses_by_output(plan, one.run, first));
   std::vector<double> distances(first.outputs());
   for (std::size_t i = 0; i < first.outputs(); ++i) {
     const ResultSummary& ours = first.output(i);
     std::vector<ScaledResult> others;
     for (const auto& [run, file, summary] : later) {
       const ResultSummary& theirs = summary.output(i);
-      WideFactor factor = inverses[others.size()];
+      WideFactor factor = inverses[others.size()][i];
       factor.exp2 += theirs.exp2 - ours.running.exp2;
-      // An environment does not contain its own leaf.
-      if (i > 0 && is_perturbed(plan.checks.runs[run]))
-        factor.mantissa *= leaf_factor(plan.checks.seed_of(run), ours.leaf);
       others.push_back({file, factor, inverse_of_leaf_phases(plan, run)});
     }
     distances[i] = largest_difference(ours, first_file, others, observe);
@@ -130,12 +140,10 @@ Conclusion judge_outputs(const Checks& checks, const std::vector<Evidence>& evid
 
 void undo_leaf_factors(const Plan& plan, std::uint32_t run, const Path& file,
                        ResultSummary& result) {
-  const WideFactor all = inverse_of_leaf_factors(plan, run);
-  scale_result({file, all, inverse_of_leaf_phases(plan, run)}, result);
-  for (ResultSummary& own : result.environments)
-    scale_result(
-        {file, {all.mantissa * leaf_factor(plan.checks.seed_of(run), own.leaf) / 2, all.exp2 + 1}},
-        own);
+  const std::vector<WideFactor> inverses = inverses_by_output(plan, run, result);
+  scale_result({file, inverses[0], inverse_of_leaf_phases(plan, run)}, result);
+  for (std::size_t i = 1; i < inverses.size(); ++i)
+    scale_result({file, inverses[i]}, result.environments[i - 1]);
 }
 
 // Errors are relative to the largest element.

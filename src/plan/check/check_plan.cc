@@ -7,6 +7,7 @@
 
 #include "base/hang_detection/tick.h"
 #include "plan/check/rules.h"
+#include "plan/check/sweep.h"
 #include "plan/geometry.h"
 #include "plan/liveness.h"
 #include "plan/memory_bound.h"
@@ -35,12 +36,13 @@ void check_network(const Network& network) {
   }
 }
 
-void check_tree(const SsaPath& path, std::size_t leaves) {
+void check_tree(const SsaPath& path, std::size_t leaves, bool is_sweep) {
   require(path.size() + 1 == leaves, "the path does not join all the tensors");
   std::vector<bool> used(leaves);
   for (const auto& [first, second] : path) {
     for (std::uint32_t tensor : {first, second}) {
-      require(tensor < used.size() && !used[tensor], "the path uses a tensor that is not there");
+      require(tensor < used.size() && (is_sweep || !used[tensor]),
+              "the path uses a tensor that is not there");
       used[tensor] = true;
     }
     used.push_back(false);
@@ -172,7 +174,7 @@ void check_places(const Program& program) {
 }
 
 void check_environments(const Network& network, const Program& program) {
-  if (program.environments.empty()) return;
+  if (program.environments.empty() || !program.readings.empty()) return;
   require(network.output.empty(), "a network with open indices has environments");
   require(std::ranges::equal(program.environments, network.inputs, std::ranges::is_permutation),
           "an environment is not shaped like its leaf");
@@ -246,7 +248,7 @@ void check_plan(const Plan& plan) {
   using namespace plan_check;
   const Program& program = plan.program;
   check_network(plan.network);
-  check_tree(plan.path, plan.network.inputs.size());
+  check_tree(plan.path, plan.network.inputs.size(), !program.readings.empty());
   check_origins(plan.network, program);
   check_slices(plan);
   check_sampling(plan);
@@ -267,6 +269,7 @@ void check_plan(const Plan& plan) {
   check_environments(plan.network, program);
   check_complex_result(plan);
   check_operations(plan.network, program);
+  if (!program.readings.empty()) check_sweep(plan);
   check_periods(plan.network, program);
   check_places(program);
 }

@@ -27,7 +27,7 @@ class Walk {
         modes_of_index_(network.sizes.size()),
         holders_(program.modes.size()),
         loaded_(network.inputs.size()),
-        collected_(network.inputs.size()),
+        collected_(std::min(program.environments.size(), network.inputs.size())),
         states_(program.values.size(), State::kUnmade),
         is_tree_(program.environments.empty()) {
     for (Mode mode : program.modes) modes_of_index_[program.origins[mode.id].index].push_back(mode);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <iterator>
+#include <map>
 
 #include "base/confinement.h"
 #include "plan/geometry.h"
@@ -21,7 +22,7 @@ struct Request {
   Demand::Kind kind = Demand::Kind::kAny;  // The value already has the modes that are demanded.
 };
 
-// Where a stem begins: at a leaf, a kept value or a multiply.
+// Where a stem begins: at a leaf, a kept value, a multiply or a sweep's cut.
 struct Foot {
   TreeId node = 0;
   std::optional<Modes> block_modes;  // If the stem has no say in them.
@@ -47,6 +48,10 @@ class Builder {
     // Growing these would hold them twice over; room that is never touched costs nothing.
     program_.values.reserve(2 * tree.size());
     program_.operations.reserve(2 * tree.size());
+    program_.readings = tree.readings();
+    program_.environments.resize(tree.branches().size());
+    for (std::uint32_t number = 0; number < tree.branches().size(); ++number)
+      cuts_[tree.branches()[number].cut].branches.push_back(number);
   }
 
   Program run() {
@@ -72,6 +77,12 @@ class Builder {
   }
 
  private:
+  // The trunk asks for it as for any value. Its branches then take it as it lies.
+  struct Cut {
+    std::vector<std::uint32_t> branches;
+    std::optional<ValueId> value;
+  };
+
   void carry_out(const Request& first) {
     heed_confinement();
     Tasks waiting{first};
@@ -83,20 +94,55 @@ class Builder {
       } else if (const Request& request = std::get<Request>(task); kept_[request.node]) {
         postponed_.push_back(request);
       } else {
-        for (expand(request); !expansion_.empty(); expansion_.pop_back()) {
+        expand(request);
+        add_branches(request);
+        for (; !expansion_.empty(); expansion_.pop_back()) {
           waiting.push_front(std::move(expansion_.back()));
         }
       }
     }
   }
 
+  void add_branches(const Request& request) {
+    const auto cut = cuts_.find(request.node);
+    if (cut == cuts_.end() || cut->second.value) return;
+    cut->second.value = request.value;
+    for (const std::uint32_t number : cut->second.branches) {
+      const ValueId reading = add_value({});
+      expansion_.push_back(Request{tree_.branches()[number].root, reading});
+      expansion_.push_back(Operation{Collect{reading, number}});
+    }
+  }
+
+  std::optional<ValueId> made_cut(TreeId id) const {
+    const auto cut = cuts_.find(id);
+    return cut == cuts_.end() ? std::nullopt : cut->second.value;
+  }
+
+  // The stem begins with a value that exists, and must leave it as it is.
+  void expand_from(ValueId input, Stem stem, const Request& request) {
+    const Value cut = program_.values[input];
+    const Value& asked = program_.values[request.value];
+    // Any phase can cut a replicated value into its own blocks.
+    const bool is_free = !cut.blocked() && !stem.steps.empty();
+    Route route = find_route(stem, is_free ? std::nullopt : std::optional(cut.block_modes),
+                             {request.kind, asked.block_modes, asked.modes}, limits_, rates_);
+    if (route.segments.empty()) {
+      route.segments.push_back({0, 0, cut.block_modes});
+      route.results.push_back({cut.block_modes, cut.modes});
+    }
+    add_phases(stem, std::move(route), request_early_operands(stem), input, request.value);
+  }
+
   // Appends the tasks for one stem to `expansion_`, in the order in which they are to be done.
   void expand(const Request& request) {
-    if (tree_[request.node].is_leaf() && !needs_file_order(request.node)) {
+    if (tree_[request.node].is_leaf() && !needs_file_order(request.node) &&
+        !made_cut(request.node)) {
       return load_as_asked(request);
     }
     const Foot foot = find_foot(request.node);
     Stem stem = stem_between(foot, request.node);
+    if (const auto cut = made_cut(foot.node)) return expand_from(*cut, std::move(stem), request);
     const Value& asked = program_.values[request.value];
     Route route = find_route(stem, foot.block_modes, {request.kind, asked.block_modes, asked.modes},
                              limits_, rates_);
@@ -114,9 +160,13 @@ class Builder {
     add_phases(stem, std::move(route), early, input, request.value);
   }
 
-  Foot find_foot(TreeId id) const {
-    while (!tree_[id].is_leaf() && !kept_[id] && !is_fat(id)) id = tree_[id].main;
-    if (kept_[id]) return {id};
+  Foot find_foot(TreeId top) const {
+    const auto is_apart = [&](TreeId id) {
+      return kept_[id] || (cuts_.contains(id) && (id != top || made_cut(id)));
+    };
+    TreeId id = top;
+    while (!tree_[id].is_leaf() && !is_apart(id) && !is_fat(id)) id = tree_[id].main;
+    if (is_apart(id)) return {id};
     if (is_fat(id)) {
       const Grid grid = choose_grid(tree_, id, limits_, rates_.gang_size());
       return {id, grid.result.block_modes, grid};
@@ -267,6 +317,7 @@ class Builder {
   const GangRates& rates_;
   std::vector<bool> kept_;
   Program program_;
+  std::map<TreeId, Cut> cuts_;
   Tasks expansion_;
   std::vector<Request> postponed_;  // For kept values.
 };

@@ -1,6 +1,7 @@
 #include "plan/layout/mode_tree.h"
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "base/error.h"
@@ -9,15 +10,32 @@
 namespace harrow::layout {
 namespace {
 
-// By mode id: on how many tensors it is, counting the output as one.
-std::vector<std::uint32_t> count_holders(const Network& network, const ModeTable& table) {
-  std::vector<std::uint32_t> holders(table.size());
-  for (const Indices& axes : network.inputs) {
-    for (Mode mode : table.modes_on(axes)) ++holders[mode.id];
+constexpr std::uint32_t kOnTrunk = UINT32_MAX;  // Or on the last reading, or in no sweep at all.
+
+// On how many tensors a mode is, counting the output as one. Each branch is a network of its own.
+class Holders {
+ public:
+  Holders(const Network& network, const ModeTable& table, std::span<const std::uint32_t> branch_of)
+      : on_trunk_(table.size()) {
+    for (std::size_t leaf = 0; leaf < network.inputs.size(); ++leaf) {
+      const std::uint32_t branch = branch_of[leaf];
+      for (Mode mode : table.modes_on(network.inputs[leaf])) {
+        std::uint32_t& so_far = on_trunk_[mode.id];
+        ++(branch == kOnTrunk ? so_far
+                              : on_branch_.try_emplace({branch, mode.id}, so_far).first->second);
+      }
+    }
+    for (Mode mode : table.modes_on(network.output)) ++on_trunk_[mode.id];
   }
-  for (Mode mode : table.modes_on(network.output)) ++holders[mode.id];
-  return holders;
-}
+
+  std::uint32_t of(Mode mode, std::uint32_t branch) const {
+    return branch == kOnTrunk ? on_trunk_[mode.id] : on_branch_.at({branch, mode.id});
+  }
+
+ private:
+  std::vector<std::uint32_t> on_trunk_;
+  std::map<std::pair<std::uint32_t, std::uint32_t>, std::uint32_t> on_branch_;
+};
 
 template <typename Uses>
 Uses merged(const Uses& first, const Uses& second) {
@@ -40,16 +58,26 @@ bool should_absorb(const TreeNode& node, const TreeNode& other) {
 
 }  // namespace
 
-ModeTree::ModeTree(const Network& network, const SsaPath& path, const ModeTable& table) {
+ModeTree::ModeTree(const Network& network, const SsaPath& path, const ModeTable& table,
+                   std::span<const Reading> readings)
+    : readings_(readings.begin(), readings.end()),
+      branches_(std::max<std::size_t>(readings.size(), 1) - 1) {
   HARROW_CHECK(path.size() + 1 == network.inputs.size());
-  const std::vector<std::uint32_t> holders = count_holders(network, table);
+  std::vector<std::uint32_t> branch_of(network.inputs.size(), kOnTrunk);  // By node.
+  std::size_t leaves_of_root = network.inputs.size();
+  for (std::uint32_t branch = 0; branch < branches_.size(); ++branch) {
+    const auto [begin, end] = readings[branch];
+    std::fill(branch_of.begin() + begin, branch_of.begin() + end, branch);
+    leaves_of_root -= end - begin;
+  }
+  const Holders holders(network, table, branch_of);
   std::vector<Uses> uses;
   nodes_.reserve(2 * path.size() + 1);
   uses.reserve(2 * path.size() + 1);
 
   for (const Indices& axes : network.inputs) {
     TreeNode leaf{.modes = table.modes_on(axes), .varies = !table.sliced_on(axes).empty()};
-    std::erase_if(leaf.modes, [&](Mode mode) { return holders[mode.id] == 1; });
+    std::erase_if(leaf.modes, [&](Mode mode) { return holders.of(mode, branch_of[size()]) == 1; });
     leaf.nested_peak = leaf.peak = leaf.elements = elements_of(leaf.modes);
     uses.emplace_back();
     for (Mode mode : leaf.modes) uses.back().emplace_back(mode, 1);
@@ -58,14 +86,23 @@ ModeTree::ModeTree(const Network& network, const SsaPath& path, const ModeTable&
   }
 
   for (const auto& [first, second] : path) {
-    Uses joint = merged(std::exchange(uses.at(first), {}), std::exchange(uses.at(second), {}));
+    const std::uint32_t branch = std::min(branch_of.at(first), branch_of.at(second));
+    branch_of.push_back(branch);
+    // A branch comes before the trunk goes on from its cut.
+    const auto take = [&](TreeId child) {
+      if (branch_of[child] == branch) return std::exchange(uses[child], {});
+      branches_[branch].cut = child;
+      return uses[child];
+    };
+    Uses joint = merged(take(first), take(second));
     double work = 1;
     for (const auto& [mode, count] : joint) work *= mode.size;
-    std::erase_if(joint, [&](const auto& use) { return use.second == holders[use.first.id]; });
+    std::erase_if(joint, [&](const auto& use) { return use.second == holders.of(use.first, branch); });
     add(join(first, second, joint, work));
+    if (branch != kOnTrunk) branches_[branch].root = root();
     uses.push_back(std::move(joint));
   }
-  HARROW_CHECK(nodes_.back().leaves == network.inputs.size());
+  HARROW_CHECK(nodes_.back().leaves == leaves_of_root);
 }
 
 double ModeTree::step_multiply_adds(TreeId id) const {

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "plan/layout/mode_table.h"
@@ -30,7 +31,17 @@ struct TreeNode {
 
 class ModeTree {
  public:
-  ModeTree(const Network& network, const SsaPath& path, const ModeTable& table);
+  // In a sweep (sweep/readings.h), a cut has several parents, and the root is the last reading.
+  ModeTree(const Network& network, const SsaPath& path, const ModeTable& table,
+           std::span<const Reading> readings = {});
+
+  // A reading other than the last.
+  struct Branch {
+    TreeId cut = kNoNode;
+    TreeId root = kNoNode;
+  };
+  const std::vector<Branch>& branches() const { return branches_; }
+  const std::vector<Reading>& readings() const { return readings_; }
 
   const TreeNode& operator[](TreeId id) const { return nodes_[id]; }
   std::size_t size() const { return nodes_.size(); }
@@ -51,6 +62,8 @@ class ModeTree {
   TreeNode join(TreeId first, TreeId second, const Uses& uses, double multiply_adds) const;
 
   std::vector<TreeNode> nodes_;
+  std::vector<Reading> readings_;
+  std::vector<Branch> branches_;
   TreeId widest_ = 0;
 };
 

@@ -19,7 +19,7 @@ Problem::Problem(const Network& network, const SsaPath& path, const Slicing& sli
       snapshot_disk(options.snapshot_disk),
       is_sample(options.samples.has_value()),
       table(network, slicing),
-      tree(network, path, table),
+      tree(network, path, table, options.readings),
       widest(tree[tree.widest()].elements),
       pool(pool_elements(cluster, network.element)) {
   profile.nodes = std::max(cluster.nodes, fixed_gang.value_or(1));

@@ -1,0 +1,1 @@
+"""Many numbers from one running tensor (docs/sweeps.md)."""

@@ -1,0 +1,105 @@
+"""A row of a lattice as a matrix that is never formed."""
+
+from collections.abc import Iterable
+from typing import Any
+
+import numpy as np
+
+from ..circuits.exact_zeros import simplified
+from ..client.client import Client
+from ..errors import Refused
+from ..network import Labels, Network, as_network, is_from_quimb
+from ..options import check_job_keywords
+from ..problems import sorted_problems
+from ..result import Result
+from ..symmetry.arrays import is_symmray
+from .unrolling import Layer, Sweep, as_count, read_sweep, tensors_of, unrolled
+
+
+class Transfer:
+    """What `harrow.transfer` gives."""
+
+    def __init__(self, network: Network, before: Labels, after: Labels):
+        sizes, bonds = network.structure.sizes, {*before, *after}
+        if not 0 < len(before) == len(after) == len(set(before)) == len(set(after)):
+            raise Refused("`before` and `after` must list equally many distinct labels")
+        for label in (*before, *after):
+            if label not in sizes:
+                raise Refused(f"no tensor of the row has the label {label!r}")
+        for label in set(network.structure.output) - bonds:
+            raise Refused(f"the row's open label {label!r} is in neither `before` nor `after`")
+        self._sizes = [sizes[label] for label in before]
+        if self._sizes != [sizes[label] for label in after] or 0 in sizes.values():
+            raise Refused("`before[k]` and `after[k]` must have one size, and no size can be 0")
+        self._row = Layer(simplified(tensors_of(network), bonds), before, after)
+
+    def powers(
+        self,
+        first: Any,
+        last: Any,
+        lengths: Iterable[int],
+        client: Client | None = None,
+        **options: Any,
+    ) -> Result:
+        """Entry i is <last| T^lengths[i] |first>, with nothing conjugated, all from one job.
+
+        `first` and `last` are lists of one vector for each bond. Or they are networks, in which
+        `first` has the labels `before` open, and `last` has `after`. The options are those of
+        `contract`. Each entry has its own exponent and error, and raises Inexact by itself.
+        """
+        options["client"] = client
+        check_job_keywords("powers", options)
+        counts = [as_count(length, "a length") for length in lengths]
+        rising = read_sweep(self.sweep(first, last, sorted(counts)), options)
+        places = np.argsort(np.argsort(counts, kind="stable"))
+        return sorted_problems(rising, lambda entries: entries[places], ("length",))
+
+    def sweep(self, first: Any, last: Any, lengths: Iterable[int]) -> Sweep:
+        """The job of `powers`, as `(network, readings)` for `Client.submit` or a file."""
+        counts = [as_count(length, "a length") for length in lengths]
+        if not counts or counts != sorted(counts):
+            raise Refused(f"a sweep needs lengths, in rising order, unlike {counts!r:.80}")
+        start = self._boundary(first, "first", self._row.before)
+        end = self._boundary(last, "last", self._row.after).as_end()
+        return unrolled(start, [self._row] * counts[-1], end, counts)
+
+    def _boundary(self, given: Any, name: str, bonds: Labels) -> Layer:
+        if is_from_quimb(given) or isinstance(given, Network):
+            network = _plain_network(given, None)
+            structure = network.structure
+            if not set(structure.output) <= set(bonds) <= set(structure.sizes):
+                raise Refused(f"`{name}` must have the open labels {list(bonds)!r:.200}")
+        else:
+            vectors = list(given)
+            if len(vectors) != len(bonds) or any(np.ndim(one) != 1 for one in vectors):
+                raise Refused(f"`{name}` must be a network, or a list of {len(bonds)} vectors")
+            network = _plain_network(vectors, [(label,) for label in bonds])
+        if (sizes := [network.structure.sizes[label] for label in bonds]) != self._sizes:
+            raise Refused(f"the bonds of `{name}` have sizes {sizes}, but the row's {self._sizes}")
+        return Layer(tensors_of(network), after=bonds)
+
+
+def transfer(
+    arrays: Any, inputs: Iterable[Any], before: Labels, after: Labels | None = None
+) -> Transfer:
+    """One row, as `(arrays, inputs, before, after)` or `(quimb_network, before, after)`.
+
+    `before` and `after` list its open labels: `after[k]` of one row joins `before[k]` of the next.
+    Nothing is computed yet.
+    """
+    if after is not None:
+        return Transfer(_plain_network(arrays, inputs), tuple(before), tuple(after))
+    return Transfer(_plain_network(arrays, None), tuple(inputs), tuple(before))
+
+
+def _plain_network(arrays: Any, inputs: Iterable[Labels] | None) -> Network:
+    """A fermionic tensor's signs depend on the whole network, so one row does not fix them."""
+    if is_from_quimb(arrays):
+        values = [tensor.data for tensor in arrays.as_network().tensors]
+    elif isinstance(arrays, Network):
+        values = []
+    else:
+        values = arrays = list(arrays)
+    if any(map(is_symmray, values)):
+        raise Refused("a sweep takes no symmray arrays; give dense ones, with any signs in them")
+    return as_network(arrays, inputs, None)

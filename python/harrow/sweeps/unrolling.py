@@ -1,0 +1,96 @@
+"""Lists the tensors of a sweep in the order that the engine applies them, with its `readings`."""
+
+import operator
+from collections.abc import Hashable, Iterable, Sequence
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from ..circuits.exact_zeros import Tensor
+from ..embedded import contract
+from ..errors import Refused
+from ..network import Labels, Network, as_network
+from ..result import Result, of_problems
+
+_MOST_TENSORS = 1_000_000  # A longer list would take minutes to make, and no node could plan it.
+
+
+@dataclass(frozen=True)
+class Layer:
+    """Tensors that take the bonds `before` and hand on `after`. A start or an end has only one."""
+
+    tensors: Sequence[Tensor]
+    before: Labels = ()
+    after: Labels = ()
+
+    def as_end(self) -> "Layer":
+        """A start, turned round. Nothing is conjugated."""
+        return Layer(self.tensors, before=self.after)
+
+
+class Sweep(NamedTuple):
+    """For `client.submit(network, readings=readings)`."""
+
+    network: Network
+    readings: list[tuple[int, int]] | None  # None for one number, which is an ordinary job.
+
+
+def tensors_of(network: Network) -> list[Tensor]:
+    scalars = [(np.array(factor), ()) for factor in network.factors]
+    return [*zip(network.arrays, network.structure.inputs, strict=True), *scalars]
+
+
+def as_count(value: Any, name: str) -> int:
+    try:
+        count = operator.index(value)
+    except TypeError:
+        count = -1
+    if not 0 <= count <= _MOST_TENSORS:
+        raise Refused(f"{name} must be a whole number from 0 to {_MOST_TENSORS}, not {value!r:.60}")
+    return count
+
+
+def unrolled(start: Layer, steps: Sequence[Layer], end: Layer, times: Sequence[int]) -> Sweep:
+    """Reading i closes the start with `end`, after `times[i]` steps. The times must not fall."""
+    count = len(times) * len(end.tensors) + sum(len(one.tensors) for one in (start, *steps))
+    if count > _MOST_TENSORS:
+        raise Refused(f"the sweep would have {count} tensors, and the most is {_MOST_TENSORS}")
+    listed = _List()
+    bonds, done, readings = listed.add(start, ()), 0, []
+    for time in times:
+        for step in steps[done:time]:
+            bonds = listed.add(step, bonds)
+        done, begin = time, len(listed.arrays)
+        listed.add(end, bonds)
+        readings.append((begin, len(listed.arrays)))
+    network = as_network(listed.arrays, listed.inputs, ())
+    return Sweep(network, readings if len(readings) > 1 else None)
+
+
+def read_sweep(sweep: Sweep, options: dict[str, Any]) -> Result:
+    """With one entry for each reading."""
+    result = contract(sweep.network, readings=sweep.readings, **options)
+    if sweep.readings:
+        return result
+    entries = result._entries(lambda numbers: numbers[None])
+    return of_problems(entries, result.assurance, None)._with(stats=result.stats)
+
+
+class _List:
+    def __init__(self) -> None:
+        self.arrays: list[np.ndarray] = []
+        self.inputs: list[list[int]] = []
+        self._labels = 0
+
+    def add(self, layer: Layer, bonds: Iterable[int]) -> list[int]:
+        """Gives the layer labels of its own, except for `bonds`. Returns those that it hands on."""
+        numbers: dict[Hashable, int] = dict(zip(layer.before, bonds, strict=True))
+        for array, labels in layer.tensors:
+            for label in labels:
+                if label not in numbers:
+                    numbers[label] = self._labels
+                    self._labels += 1
+            self.arrays.append(array)
+            self.inputs.append([numbers[label] for label in labels])
+        return [numbers[label] for label in layer.after]

@@ -1,0 +1,48 @@
+// A sweep: a network that gives many numbers, each read off one running tensor (docs/sweeps.md).
+//
+// Its leaves are listed in the order in which they are applied. Some stretches of that list are
+// *readings*, and the other leaves are the *trunk*. A reading's value is the closed network of its
+// own leaves and of all the trunk before them. So the trunk is contracted once, and the tensor that
+// it has made at a reading, the *cut*, is used both by that reading and by the rest of the trunk.
+//
+// A sweep's path has one step fewer than it has leaves, as any other. But it names each cut once
+// more for each reading, and no step takes the value of a reading. The last reading comes last.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "plan/program.h"
+
+namespace harrow::sweep {
+
+// Throws Refused unless there are at least two, in order, of which the last ends the list; and each
+// closes exactly the indices that the trunk hands on.
+void check_readings(const Network& network, std::span<const Reading> readings);
+
+// By reading: the indices of its cut.
+std::vector<Indices> cuts_of(const Network& network, std::span<const Reading> readings);
+
+// Those of the trunk between a reading and the one before. There may be none.
+inline Reading leaves_before(std::span<const Reading> readings, std::size_t reading) {
+  return {reading == 0 ? 0 : readings[reading - 1].end, readings[reading].begin};
+}
+
+// By output of the job, in which the last reading leads: `one`, after `times(product, leaf)` for
+// each leaf that this reading contains.
+template <typename T>
+std::vector<T> products_by_output(std::span<const Reading> readings, T one, const auto& times) {
+  std::vector<T> products(readings.size(), one);
+  const auto take = [&](T product, Reading leaves) {
+    for (std::uint32_t leaf = leaves.begin; leaf < leaves.end; ++leaf) times(product, leaf);
+    return product;
+  };
+  for (std::size_t i = 0; i < readings.size(); ++i) {
+    one = take(one, leaves_before(readings, i));
+    products[(i + 1) % readings.size()] = take(one, readings[i]);
+  }
+  return products;
+}
+
+}  // namespace harrow::sweep

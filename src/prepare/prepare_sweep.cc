@@ -1,0 +1,24 @@
+#include "prepare/prepare_sweep.h"
+
+#include "base/error.h"
+#include "base/version.h"
+
+namespace harrow {
+
+Plan prepare_sweep(const Network& network, const std::optional<LeafFile>& leaf_file,
+                   Submission submission, const Planning& planning) {
+  if (active_format() < 9 && !planning.profile_for(1).embedded) {
+    throw Refused("readings need format 9 on every node; submit this job once the upgrade is done");
+  }
+  PlanRequest& request = submission.plan;
+  if (request.environments || request.path || !request.sliced_indices.empty() ||
+      request.min_slices > 1 || request.max_width || request.symmetry == true) {
+    throw Refused("a job with readings can have no environments, path, slices or symmetry");
+  }
+  request.symmetry = false;
+  Plan plan = plan_as_given(network, leaf_file, submission, planning);
+  if (leaf_file) plan.leaf_identity = leaf_file->identity;
+  return plan;
+}
+
+}  // namespace harrow
