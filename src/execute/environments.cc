@@ -98,7 +98,8 @@ void append_output_table(const Path& result_file, std::span<const Accuracy> accu
                          ResultSummary& summary) {
   std::vector<std::uint64_t> words;
   if (summary.are_readings) {
-    for (const Accuracy& own : accuracies) words.push_back(static_cast<std::uint64_t>(own.inexactness));
+    for (const Accuracy& own : accuracies)
+      words.push_back(static_cast<std::uint64_t>(own.inexactness));
   }
   const std::size_t verdicts = words.size();
   for (std::size_t i = 0; i < summary.outputs(); ++i) {

@@ -208,7 +208,7 @@ PlanOptions plan_options(const PlanRequest& request, const Network& network) {
                       .symmetry = request.found_symmetry,
                       .insists_on_symmetry = request.symmetry == true,
                       .samples = request.samples,
-.readings = request.readings};
+                      .readings = request.readings};
   if (request.planning_seconds) options.budget = Seconds(*request.planning_seconds);
   for (const std::string& label : request.sliced_indices) {
     const auto found = std::ranges::find(network.labels, label);
@@ -229,27 +229,28 @@ PlanOptions plan_options(const PlanRequest& request, const Network& network) {
 std::string format_submission(const Submission& submission) {
   const PlanRequest& plan = submission.plan;
   json options{{"name", submission.name},
-                     {"owner", submission.owner},
-                     {"priority", submission.priority},
-                     {"tolerance", number("tolerance", submission.accuracy.tolerance)},
-                     {"atol", number("atol", submission.accuracy.atol)},
-                     {"atol_exp2", submission.accuracy.atol_exp2},
-                     {"verify", or_null(submission.accuracy.verify)},
-                     {"probe", or_null(submission.accuracy.probe)},
-                     {"reuse_plan", submission.reuse_plan},
-                     {"whole_tensors", submission.whole_tensors},
-                     {"objective", plan.objective == Objective::kTime ? "time" : "flops"},
-                     {"planning_seconds", number("planning_seconds", plan.planning_seconds)},
-                     {"seed", plan.seed},
-                     {"path", or_null(plan.path)},
-                     {"sliced_indices", plan.sliced_indices},
-                     {"min_slices", plan.min_slices},
-                     {"max_width", number("max_width", plan.max_width)},
-                     {"gang_size", or_null(plan.gang_size)},
-                     {"symmetry", or_null(plan.symmetry)},
-                     {"environments", plan.environments}};
+               {"owner", submission.owner},
+               {"priority", submission.priority},
+               {"tolerance", number("tolerance", submission.accuracy.tolerance)},
+               {"atol", number("atol", submission.accuracy.atol)},
+               {"atol_exp2", submission.accuracy.atol_exp2},
+               {"verify", or_null(submission.accuracy.verify)},
+               {"probe", or_null(submission.accuracy.probe)},
+               {"reuse_plan", submission.reuse_plan},
+               {"whole_tensors", submission.whole_tensors},
+               {"objective", plan.objective == Objective::kTime ? "time" : "flops"},
+               {"planning_seconds", number("planning_seconds", plan.planning_seconds)},
+               {"seed", plan.seed},
+               {"path", or_null(plan.path)},
+               {"sliced_indices", plan.sliced_indices},
+               {"min_slices", plan.min_slices},
+               {"max_width", number("max_width", plan.max_width)},
+               {"gang_size", or_null(plan.gang_size)},
+               {"symmetry", or_null(plan.symmetry)},
+               {"environments", plan.environments}};
   // Only if there are any, since a node of format 8 refuses the option.
-  for (const auto [begin, end] : plan.readings) options["readings"].push_back(json::array({begin, end}));
+  for (const auto [begin, end] : plan.readings)
+    options["readings"].push_back(json::array({begin, end}));
   return options.dump();
 }
 

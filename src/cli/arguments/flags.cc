@@ -71,7 +71,8 @@ void add_plan_request(CLI::App& flags, PlanRequest& request) {
   flags.add_flag("--environments", request.environments,
                  "Also give the value's derivative by every tensor");
   flags.add_option_function<std::string>(
-      "--readings", [&request](const std::string& text) { request.readings = parse_readings(text); },
+      "--readings",
+      [&request](const std::string& text) { request.readings = parse_readings(text); },
       "Read a number at each of these stretches of tensors, such as [[3,5],[7,9]]");
   flags.add_flag_callback(
       "--symmetry", [&request] { request.symmetry = true; },

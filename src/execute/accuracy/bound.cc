@@ -49,7 +49,8 @@ bool all_non_negative(const LeafFile& leaf_file) {
 }
 
 double rounding_bound(const Plan& plan) {
-  // Environments' sums are far too long. Each reading of a sweep meets only some of these roundings.
+  // Environments' sums are far too long. Each reading of a sweep meets only some of these
+  // roundings.
   if (!plan.program.environments.empty() && plan.program.readings.empty()) return INFINITY;
   double roundings = 2.0 * (plan.slices_per_range + plan.ranges());  // They are made at random.
   for (const Operation& operation : plan.program.operations) {

@@ -48,7 +48,8 @@ void check_sweep(const Plan& plan) {
     } else {
       require(std::holds_alternative<Phase>(action) || std::holds_alternative<Multiply>(action),
               "a sweep has an operation for environments");
-      for (const ValueId input : inputs_of(operation)) leaves[result_of(operation)] += leaves[input];
+      for (const ValueId input : inputs_of(operation))
+        leaves[result_of(operation)] += leaves[input];
     }
   }
   require_reading(program.result, 0);

@@ -97,7 +97,8 @@ ModeTree::ModeTree(const Network& network, const SsaPath& path, const ModeTable&
     Uses joint = merged(take(first), take(second));
     double work = 1;
     for (const auto& [mode, count] : joint) work *= mode.size;
-    std::erase_if(joint, [&](const auto& use) { return use.second == holders.of(use.first, branch); });
+    std::erase_if(joint,
+                  [&](const auto& use) { return use.second == holders.of(use.first, branch); });
     add(join(first, second, joint, work));
     if (branch != kOnTrunk) branches_[branch].root = root();
     uses.push_back(std::move(joint));

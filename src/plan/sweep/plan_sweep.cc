@@ -72,7 +72,10 @@ SsaPath as_listed(const Network& part) {
 class Searcher {
  public:
   Searcher(const ClusterProfile& profile, const PlanOptions& options, std::stop_token stop)
-      : profile_(profile), options_(options), stop_(std::move(stop)), deadline_(options.ceiling / 2) {
+      : profile_(profile),
+        options_(options),
+        stop_(std::move(stop)),
+        deadline_(options.ceiling / 2, stop_) {
     options_.readings.clear();
     options_.path.reset();  // It is that of an earlier plan of the whole sweep.
     options_.gang_size.reset();
@@ -90,7 +93,7 @@ class Searcher {
   static constexpr double kUsualStructures = 3;  // The start, a step and a reading.
 
   SsaPath search(const Network& part) const try {
-    if (deadline_.passed() || stop_.stop_requested()) return as_listed(part);
+    if (deadline_.passed()) return as_listed(part);
     return make_plan(part, profile_, options_, stop_).path;
   } catch (const Refused&) {
     return as_listed(part);  // Only the whole sweep's layout can say what it needs.
