@@ -12,7 +12,14 @@ from .support import CORES, PATIENCE_SECONDS, environment_for
 
 ROOT = Path(__file__).parents[1]
 EXAMPLES = [f"examples/{file.name}" for file in sorted(ROOT.glob("examples/*.[ps][yh]"))]
-PROGRAMS = [*EXAMPLES, "README.md", "docs/user-guide.md", "docs/recipes.md", "docs/symmetry.md", "docs/sweeps.md"]
+PROGRAMS = [
+    *EXAMPLES,
+    "README.md",
+    "docs/user-guide.md",
+    "docs/recipes.md",
+    "docs/symmetry.md",
+    "docs/sweeps.md",
+]
 
 
 def command_for(file: Path) -> list:

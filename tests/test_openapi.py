@@ -32,6 +32,7 @@ EVERY_OPTION = {
         "atol": 1e-12,
         "atol_exp2": -3,
         "environments": False,
+        "readings": [],
     },
 }
 

@@ -110,12 +110,22 @@ def test_a_gang_reads_its_blocks_and_keeps_them(client: harrow.Client, seed: int
     assert np.allclose(values, readings_by_numpy(arrays, inputs, readings), 1e-9, 0)
 
 
-def test_all_lengths_cost_little_more_than_the_longest() -> None:
+def test_all_lengths_of_a_ring_of_vertices_cost_little_more_than_the_longest() -> None:
+    random, width = np.random.default_rng(0), 7
+    inputs = [(f"b{k}", k, f"a{k}", (k + 1) % width) for k in range(width)]
+    before, after = ([labels[side] for labels in inputs] for side in (0, 2))
+    row = harrow.transfer(random.random((width, 4, 4, 4, 4)), inputs, before, after)
+    ends = random.random((2, width, 4))
+    scan, longest = row.powers(*ends, range(41)), row.powers(*ends, [40])
+    assert float(scan[40] / longest[0]) == pytest.approx(1, rel=1e-12)
+    assert scan.stats.flops < 1.3 * longest.stats.flops
+
+
+def test_lengths_beyond_the_range_of_doubles_are_bounded_in_one_run() -> None:
     row, free = harrow.transfer(*ising_row(14)), [np.ones(2)] * 14
     scan = row.powers(free, free, range(81))
     assert np.allclose(scan.log().real, ising_logs(14, 80), 0, 1e-10)
-    assert scan.assurance == "bounded"
-    assert scan.stats.flops < 1.3 * row.powers(free, free, [80]).stats.flops
+    assert (scan.assurance, scan.stats.runs) == ("bounded", 1)
 
 
 def test_powers_follow_the_lengths_and_conjugate_nothing() -> None:

@@ -1,4 +1,4 @@
-"""Reads the result of a job with `environments=True` or `readings` (docs/formats/environments.md)."""
+"""Reads the result of a job with environments or readings (docs/formats/environments.md)."""
 
 import math
 from collections.abc import Hashable, Iterator, Mapping

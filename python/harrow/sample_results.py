@@ -14,12 +14,9 @@ from .environments import as_given, element_type
 from .errors import Inexact
 from .network import Structure
 from .problems import CAUSES, reason_of_loss, with_own_verdicts
-from .result import ASSURANCES_WEAKEST_FIRST, Result, Stats, of_problems
+from .result import ASSURANCES_WEAKEST_FIRST, Result, Stats
 from .values import plain_calls
-from .values.entries import log2_of, normalised, quiet
-from .values.numbers import Losses
-from .values.rule import with_failures
-from .zeros import are_zeros_of_samples
+from .values.entries import normalised, quiet
 
 _STRONGEST = len(ASSURANCES_WEAKEST_FIRST) - 1
 _HEAD = [("assurance", "u1"), ("inexact", "u1"), ("unused", "<u2"), ("runs", "<u4")]
@@ -121,9 +118,7 @@ class Results(Sequence[Result]):
             outputs = [_output(one, assurance, Stats(), None) for one in environments]
             result = result._with(environments=as_given(outputs, self._structure))
         if cause:
-            reason = reason_of_loss(
-                f"{name} has lost digits", CAUSES[cause], result.error_estimate
-            )
+            reason = reason_of_loss(f"{name} has lost digits", CAUSES[cause], result.error_estimate)
             raise Inexact(result, CAUSES[cause], reason)
         return self._proved(result)
 

@@ -165,8 +165,8 @@ struct SectorPhase {
   std::vector<std::uint64_t> tape;
 };
 
-// The leaves [begin, end) of a sweep, which are contracted with all earlier leaves that belong to no
-// reading. See sweep/readings.h.
+// The leaves [begin, end) of a sweep, which are contracted with all earlier leaves that belong to
+// no reading. See sweep/readings.h.
 struct Reading {
   std::uint32_t begin = 0;
   std::uint32_t end = 0;

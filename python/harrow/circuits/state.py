@@ -39,7 +39,12 @@ def exact_state(circuit: Circuit) -> Any:
 def exact_operator(circuit: Circuit) -> tuple[list[Tensor], list[Hashable], list[Hashable]]:
     """Its gates, for any state; and each qubit's index before them, and after them."""
     prepares = any(gate.matrix.shape[-1] < gate.matrix.shape[-2] for gate in circuit.gates)
-    if not _begins_in_zeros(circuit) or circuit.has_reset or prepares or circuit.measurements.qubits:
+    if (
+        not _begins_in_zeros(circuit)
+        or circuit.has_reset
+        or prepares
+        or circuit.measurements.qubits
+    ):
         raise Refused("a step must be made of gates, with no initial state, reset or measurement")
     fresh = (("wire", number) for number in itertools.count())
     before: list[Hashable] = list(itertools.islice(fresh, circuit.qubits))
