@@ -64,6 +64,15 @@ In the two long jobs nearly all of the excess is the audit, and in the two short
 
 **D = 3 misses.** Its proof is cheap and tight enough, but holds only for merged sites, which take 2.73 TFlop where ket and bra apart take 1.24. One merged run so has more flops than two as given.
 
+## Trials
+
+These are not independent of the code, and so do not settle the open points.
+
+- `norm_bound.test.cc` was run once with more seeds. In 3,000 sweeps of up to 9 sites, with bonds of 1 to 7, no majorant fell below the exact norm at any site.
+  Of 600 norms of 12 sites, 150 were wrong by over 1e-10, and no bound was below the error of a plain sweep in doubles. The references were in long double.
+- The small `ipeps-d2` was run with a second thread that changed up to 8 large entries in the engine's memory, each by 1e-9 to 1 of itself. Of 41 such jobs, 40 went on from their one run and ended `measured`,
+  after 2 to 9 runs. One stayed `bounded`, with every bit of a sound run's result. None was wrong, and none raised an alarm. No fault was put into the arithmetic itself, or into the proof.
+
 ## Wrong guesses
 
 - That plans are sweeps. They begin and end with trees over the corners, and join those by fat steps or sums that are left for later. The first `sweep_of` refused such programs, and with them `ground-d2` and the cylinder.
