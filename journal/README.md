@@ -205,6 +205,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [The fixes of format 8](measurements/what-the-fixes-of-format-8-cost.md) | The small night runs at 0.78 of its pace in format 7. |
 | [The soak against known bugs](measurements/the-soak-against-known-bugs.md) | Its new jobs and episodes report five bugs of 92f3e52a, and none on the mended program. |
 | [Tests checked for easing](measurements/tests-checked-for-easing.md) | The eased tests are restored, and every later change to a test has a verdict. |
+| [Faults in format 9](measurements/faults-in-format-9.md) | 125 faults under 919 jobs, and two rolls from format 8: no wrong answer and no loss. |
 | [Trials against the quick check](measurements/trials-against-the-quick-check.md) | Open: mixing can shrink away a sector that the answer dropped. Ordinary work has no new alarm. |
 
 ## Bugs
