@@ -67,11 +67,14 @@ class Forms {
   Job split_with_rounding();
   Job split_exactly();  // It gives no job, but the later forms begin from its network.
   Job stable_real_form() { return real_form(RealKind::kStable); }
-  Job as_it_is();
+  Job as_it_is_or_mirrored();
   Job mirror_alone();
   Job leaky_real_form() { return real_form(RealKind::kLeaky); }
 
  private:
+  Job as_it_is();
+  bool may_mirror();
+  Job with_mirror();
   const Submission& with_its_symmetry();
   std::optional<SplitNetwork> split(const SplitRules& rules);
   void adopt(SplitNetwork split);
@@ -96,7 +99,7 @@ constexpr Forms::Form kRanking[] = {
     {&Forms::split_with_rounding, Forms::Refusal::kForgotten},
     {&Forms::split_exactly, Forms::Refusal::kDecisive},
     {&Forms::stable_real_form, Forms::Refusal::kDecisive},
-    {&Forms::as_it_is, Forms::Refusal::kDecisive},
+    {&Forms::as_it_is_or_mirrored, Forms::Refusal::kDecisive},
     {&Forms::mirror_alone, Forms::Refusal::kForgotten},
     {&Forms::leaky_real_form, Forms::Refusal::kDecisive},
 };
@@ -190,14 +193,46 @@ Forms::Job Forms::as_it_is() {
   return PreparedJob{plan_as_given(network_, leaf_file_, given, planning_)};
 }
 
+// A norm's mirror spares up to half of the flops and bytes, but its kernels are slower and its
+// sites must be absorbed whole. Only a layout tells which weighs more.
+Forms::Job Forms::as_it_is_or_mirrored() {
+  Job dense = as_it_is();
+  const Prediction plain = dense->plan.prediction;
+  if (plain.flops < kLeastFlopsToMirror || must_stay_as_given(submission_) ||
+      submission_.accuracy.probe == true || !may_mirror()) {
+    return dense;
+  }
+  const Assurance assurance = dense->plan.checks.assurance;
+  const std::string encoded = encode_plan(std::exchange(dense, std::nullopt)->plan);
+  try {
+    if (Job mirrored = with_mirror()) {
+      const Plan& plan = mirrored->plan;
+      if (plan.checks.assurance == assurance && plan.prediction.time < plain.time &&
+          plan.prediction.work * kLeastGainOfMirror < plain.work) {
+        return mirrored;
+      }
+    }
+  } catch (const Refused&) {
+    // It fits only as it is.
+  }
+  return PreparedJob{decode_plan(encoded)};
+}
+
 // It saves nearly as much memory as a leaky real form, and is as stable as the given network.
 Forms::Job Forms::mirror_alone() {
-  const PlanRequest& request = submission_.plan;
-  if (request.symmetry == false || request.environments ||
-      with_its_symmetry().plan.found_symmetry ||
-      !seems_to_fit_in_leaky_form(network_, leaf_file_, submission_, planning_)) {
+  if (!may_mirror() || !seems_to_fit_in_leaky_form(network_, leaf_file_, submission_, planning_))
     return std::nullopt;
-  }
+  return with_mirror();
+}
+
+// A symmetry that was found has brought its own mirror.
+bool Forms::may_mirror() {
+  const PlanRequest& request = submission_.plan;
+  return request.symmetry != false && !request.environments &&
+         !with_its_symmetry().plan.found_symmetry;
+}
+
+Forms::Job Forms::with_mirror() {
   Submission mirrored = submission_;
   mirrored.plan.found_symmetry = find_mirror_alone(network_, leaf_file_);
   if (!mirrored.plan.found_symmetry) return std::nullopt;

@@ -9,13 +9,6 @@
 namespace harrow {
 namespace {
 
-// These requests refer to the tensors as the user gave them, so none may be split or joined.
-bool must_stay_as_given(const Submission& submission) {
-  const PlanRequest& request = submission.plan;
-  return submission.whole_tensors || request.path || !request.sliced_indices.empty() ||
-         request.min_slices > 1 || request.max_width || request.gang_size || request.environments;
-}
-
 // Of one sample at a time, if it has any. Their index would mislead the search.
 double rough_flops(const Network& network, const std::stop_token& stop) {
   if (!network.sample_index) {
@@ -41,6 +34,12 @@ bool is_cheaper(const Network& split, const Network& whole, std::stop_token stop
 }
 
 }  // namespace
+
+bool must_stay_as_given(const Submission& submission) {
+  const PlanRequest& request = submission.plan;
+  return submission.whole_tensors || request.path || !request.sliced_indices.empty() ||
+         request.min_slices > 1 || request.max_width || request.gang_size || request.environments;
+}
 
 // Joining makes no order more expensive, so the two networks need not be compared.
 Network with_diagonals_joined(Network network, const LeafFile& leaf_file,

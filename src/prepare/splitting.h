@@ -10,6 +10,9 @@
 
 namespace harrow {
 
+// Whether the request refers to the tensors as the user gave them, so that no other form will do.
+bool must_stay_as_given(const Submission& submission);
+
 // Returns the network unchanged if that would gain too little. Either way it has the same leaf
 // file.
 Network with_diagonals_joined(Network network, const LeafFile& leaf_file,
