@@ -63,6 +63,17 @@ TEST(Search, FindsWidth26ForTheShuffledStrip) {
   EXPECT_LE(std::log10(cost.multiply_adds), 12.28);
 }
 
+TEST(Search, EndsWithTheFirstSweepOfAVeryLongThinStrip) {
+  const Network network = shuffled(patch(6, 3000, [](int, int) { return true; }));
+  const Simplified simplified = simplify(Graph(network));
+  const auto search = [&](const PlanOptions& options) {
+    return search_orders({simplified.core(), Scoring({}, options), {}, options}, {});
+  };
+  const Findings brief = search({}), whole_round = search({.budget = Seconds()});
+  EXPECT_LT(brief.spent, whole_round.spent);
+  EXPECT_LT(brief.leader_seconds, 1.5 * whole_round.leader_seconds);
+}
+
 TEST(Search, SweepsAStripWithBondsOfThree) {
   expect_as_good_as_by_hand(peps_norm(Lattice::kSquare, 6, 60, 3));
 }

@@ -86,6 +86,8 @@ inline constexpr double kCliffForgiveness = 0.85;
 // Annealing can rearrange all of a network with fewer tensors than this. Its effort for repairs is
 // therefore cut, by the square of its size over this one.
 inline constexpr double kLargeNetwork = 1500;
+// With so many, even the first round takes seconds, and is cut short if the run would take less.
+inline constexpr double kHugeNetwork = 10'000;
 // A few wide steps decide how many nodes a job needs. Repairs try to narrow the widest, as many as
 // together have less than this share of the work.
 inline constexpr double kRareWork = 0.1;
@@ -236,6 +238,12 @@ inline constexpr double kLongestRoundShare = 0.06;
 // save this share of the run.
 inline constexpr std::size_t kMoreFirstSweeps = 3;
 inline constexpr double kNewSweepGain = 0.75;
+// A small network whose sweeps differ by this ratio gets up to so many more, of about this long
+// each, which are likely to save this share of the run. See journal/decisions/luck-with-sweeps.md.
+inline constexpr double kSpreadOfLottery = 10;
+inline constexpr std::size_t kMostDraws = 96;
+inline constexpr Seconds kDrawTime{0.1};
+inline constexpr double kGainOfDraws = 0.4;
 // A tree is long if its work is spread as widely as over so many equal steps.
 inline constexpr double kLongSteps = 64;
 // Cheaper ends may gain up to this ratio, and leave much of a long tree's work in a few steps.

@@ -1,0 +1,37 @@
+# When to draw another sweep, and when to stop
+
+Three inputs showed the search spending its effort in the wrong place. Each change below was measured by itself, on a busy host.
+
+## A nearly square lattice
+
+The first sweep of a 13 × 14 norm ran the long way in 6 of 24 shufflings, at up to 4.7 times the flops. No repair turns a sweep round, and only large networks drew another.
+Now a small network's sweep is drawn again whenever its repairs have settled. Over twelve shufflings the dearest plan has 1.10 times the flops of the cheapest.
+
+## A light cone on a heavy-hex device
+
+The light cone of one qubit after nine kicked Ising steps has 803 tensors once simplified. Its flops varied 19 times with the seed.
+We guessed that the search gave up too early. A trace showed something else: single sweeps are estimated at 0.7 s to 37,000 s, about one in ten is good, and annealing turns no 13 s sweep into a good one.
+The first round draws four, and later rounds go mostly to annealing. So the cure is more draws, at 0.09 s each, and they come after the ordinary search, which thus loses nothing.
+
+| rule for more draws | result |
+|---|---|
+| none | 6 of 12 seeds over 5e11 flops, the worst at 1.6e12 |
+| up to 48, if a sweep leads and the network is compact | 4 of 24, the worst at 2.3e12 |
+| up to 96, if a sweep leads and is not long | the same four |
+| **up to 96, if the sweeps differed tenfold and the best is within three times the leader** | two of those four are left, at 7.1e11 and 7.6e11 |
+
+The best plan seen has 6.4e10 flops, so an unlucky seed still costs 12 times as much. Draws stop at 0.4 of the estimated run, which is about a tenth of a checked job.
+A larger share would mend more seeds, but every compact circuit whose first sweep was already the best would pay it. A better first sweep is the real cure, and was not tried.
+
+## A very long strip
+
+A random-bond Ising strip of 8 × 10,000 has 150,000 tensors and runs in a moment. The first round heeded no budget: a fifth of the whole call went into a greedy order that lost, and as much into annealing.
+No order can save more than the best one takes. So with 10,000 tensors or more, the round ends once it has outlasted that run. The call went from 39 to 14 times a loop in numpy.
+
+The rest is spread out, and in proportion to the tensors: Python 26%, the search 20%, the layout 18%, the runs 16%. Coming near the loop needs a plan that repeats one row.
+
+## The physical night's plans
+
+[That night's table](physical-night.md) suggested needless slices, and real forms that were missed. Both came from planning for 512 nodes with a core each, where a lone job's time is all that counts.
+With the 32 cores that the night has, none of its 34 physical jobs is sliced, `ipeps-d2` has 0.21 TFlop, and `quench-d3` is real.
+Each is within 17% of its plan for one node with ample memory, but for `quench-d4-cylinder`: 0.89 TFlop against 0.56. `ground-d5` and `overlap-d3` have the flops of that plan, so memory does not explain their pace.
