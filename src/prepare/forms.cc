@@ -213,7 +213,7 @@ Forms::Job Forms::as_it_is_or_mirrored() {
       }
     }
   } catch (const Refused&) {
-    // It fits only as it is.
+    return PreparedJob{decode_plan(encoded)};  // It fits only as it is.
   }
   return PreparedJob{decode_plan(encoded)};
 }
