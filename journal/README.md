@@ -173,6 +173,8 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Sanitizers and fuzzing](decisions/sanitizers-and-fuzzing.md) | A parser pays for memory before it takes it; a hostile upload had taken 306 MiB. |
 | [References for workloads](decisions/workload-references.md) | Answers are known by construction: isometries, Clifford gates and Kronecker products. |
 | [A physical night](decisions/physical-night.md) | Real states repeat a stored cell, so a numpy sweep of a few dozen rows gives their values. |
+| [The mirror for speed](decisions/mirror-for-speed.md) | A large norm without a symmetry keeps half of each tensor, where that is predicted to be faster. |
+| [Luck with sweeps](decisions/luck-with-sweeps.md) | A small network whose sweeps differ tenfold draws more, and a huge, thin one stops after its first. |
 | [A speed limit](decisions/speed-limit.md) | Tests hold their nodes to a flop rate, so that jobs last on any processor. |
 
 ## Measuring
