@@ -11,6 +11,7 @@ import quimb.tensor as qtn
 
 import harrow
 import harrow.jax
+from harrow.problems import reason_of_loss
 
 from .releases.record_results import batch, results
 
@@ -267,3 +268,113 @@ def test_results_that_format_8_pickled_keep_their_numbers_errors_and_verdicts():
             assert found[name][0].value
             with pytest.raises(harrow.Inexact):
                 found[name][1]
+
+
+def added_in_place(z):
+    total = np.zeros(2)
+    total += z
+    return total
+
+
+WITH_THEIR_BATCH = {
+    "where": lambda z: np.where([True, False], z, 0),
+    "clip": lambda z: np.clip(z, 1e-20, 2),
+    "maximum": lambda z: np.maximum(z, 1e-20),
+    "take": lambda z: np.take(z, [1, 0]),
+    "diag": np.diag,
+    "table": lambda z: np.column_stack([[0, 1], z]),
+    "split": lambda z: np.split(z, 2),
+    "tile": lambda z: np.tile(z, 2),
+    "in place": added_in_place,
+    "std": np.std,
+    "fft": np.fft.fft,
+    "var": np.var,
+    "reduce": np.add.reduce,
+    "outer": lambda z: np.outer(z, z),
+    "kron": lambda z: np.kron(z, [1, 2]),
+    "convolve": lambda z: np.convolve(z, [1, 2], "valid"),
+    "bincount": lambda z: np.bincount([0, 2], weights=z),
+    "histogram": lambda z: np.histogram([0, 1], 2, weights=z)[0],
+}
+
+
+@pytest.mark.parametrize("way", WITH_THEIR_BATCH)
+def test_numpy_takes_zeros_if_it_needs_none_of_their_digits(zero, way):
+    function = WITH_THEIR_BATCH[way]
+    np.testing.assert_allclose(function(zero), function(np.array([1.8, 0])), atol=1e-14)
+
+
+def test_a_cumulative_sum_may_begin_with_a_zero():
+    rows = np.array([[0.7, 0.4, -1.1], [1, 2, 3]])
+    z = harrow.contract([rows, np.full((2, 3), 0.3)], ["ti", "ti"], "t")
+    np.testing.assert_allclose(np.cumsum(z), [0, 1.8], atol=1e-14)
+
+
+WITHOUT_THEIR_BATCH = {
+    "min": np.min,
+    "take": lambda z: np.take(z, 1),
+    "where": lambda z: np.where([False, True], z, 0),
+    "condition": lambda z: np.where(z, 1.0, 2.0),
+    "clip": lambda z: np.clip(z, -1e-20, 1e-20),
+    "bins": lambda z: np.histogram(z, [-1, 1e-20, 2]),
+    "bincount": lambda z: np.bincount([0, 1], weights=z * [1e-30, 1]),
+    "density": lambda z: np.histogram([-1, 0], [-1, 0, 1e-20], weights=z, density=True),
+    "a scan": lambda z: np.array([[1, 1], [1e-40, 1]]) @ z,
+}
+
+
+@pytest.mark.parametrize("way", WITHOUT_THEIR_BATCH)
+def test_numpy_gives_no_zero_without_its_batch(zero, way):
+    with pytest.raises(harrow.Inexact):
+        WITHOUT_THEIR_BATCH[way](zero)
+
+
+def test_a_convolution_gives_no_false_zeros(zero):
+    tiny = zero[0] * np.full(2, 1e-200)
+    with pytest.raises(OverflowError):
+        np.convolve(tiny, tiny)
+
+
+def test_a_quotient_by_what_may_be_zero_is_inexact(zero):
+    a = zero[0]
+    noise = a * (1 + 2.0**-51) - a
+    assert abs(float(noise)) < 1e-14 and float(a / (a * 1.001 - a)) == pytest.approx(1000)
+    rows = np.array([[1, 2, 3], [0.7, 0.4, -1.1]])
+    accepted = harrow.contract([rows, np.full((2, 3), 0.3)], ["ti", "ti"], "t", atol=1e-9)
+    ratios = 1 / (accepted + np.array([0, 1e-20]))
+    for use in lambda: float(a / noise), lambda: float(noise**-2), lambda: ratios.value:
+        with pytest.raises(harrow.Inexact, match="divisor") as alarm:
+            use()
+        assert np.isfinite(alarm.value.result.value).all()
+    assert float(ratios[0]) == pytest.approx(1 / 1.8) == float((ratios * [1, 0]).sum())
+
+
+def test_a_large_result_that_is_normalised_is_still_a_sound_tensor():
+    weights = np.random.default_rng(0).random((2, 600))
+    table = harrow.contract(list(weights), ["i", "j"], "ij")
+    total = table.sum()
+    assert total.error_estimate < 1e-12
+    assert float(total) == pytest.approx(math.fsum(weights[0]) * math.fsum(weights[1]), 1e-14)
+    assert harrow.einsum("ij->", table / total) == pytest.approx(1, 1e-13)
+
+
+def test_an_alarm_for_a_few_lost_digits_names_cancellation_too():
+    rows = np.array([[1, 2, 3], [0.7, 0.4, -1.1 + 1e-5]])
+    z = harrow.contract(
+        [rows, np.full((2, 3), 0.3)], ["ti", "ti"], "t", tolerance=1e-14, verify=True
+    )
+    with pytest.raises(harrow.Inexact, match="terms are larger than their sum") as alarm:
+        _ = z[1]
+    assert alarm.value.cause == "cancellation"
+    assert "terms are larger than their sum" in reason_of_loss("it", "cancellation", 1e-8)
+
+
+@pytest.mark.xfail(strict=True, reason="a known issue: see measurements/answers-as-used.md")
+def test_weights_that_enlarge_a_zero_which_an_atol_has_accepted_raise():
+    rows = np.array([[1, 2, 3], [1, 1e-17, -1]])
+    z = harrow.contract([rows, np.full((2, 3), 0.3)], ["ti", "ti"], "t", atol=1e-9)
+    try:
+        total = float((z * [1, 1e20]).sum())
+    except harrow.Inexact:
+        return
+    assert total == pytest.approx(301.8)

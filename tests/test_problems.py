@@ -221,8 +221,18 @@ def test_arithmetic_that_enlarges_no_zero_raises_no_alarm(scale, zero):
     small.append(abs(residual * residual.conj()) ** 0.5)
     for one in small:
         assert np.all(abs(one.value) < 1e-9 * scale)
-    for one in [*small, masked, masked.sum(), (abs(residual) ** 2).sum() ** 0.5]:
-        assert np.all(abs(one) < 1e-6 * scale)
+    # These have lost the rest of their batch, so only a comparison can give them.
+    alone = [masked, 3 * masked, masked.sum(), (z * np.eye(2)).sum(1) * [0, 1]]
+    alone += [(abs(one) ** 2).sum() ** 0.5 for one in (masked, residual)]
+    alone.append(abs(masked * masked.conj()) ** 0.5)
+    for one in [*small, *alone]:
+        assert np.all(abs(one._accepted().value) < 1e-9 * scale)
+        # The loose zero's own error is above 1e-9, so that comparison is in doubt.
+        assert np.all(abs(one) < (1e-6 if zero == "loose" else 1e-9) * scale)
+    if zero == "loose":
+        assert z.error_estimate > 1e-9
+        with pytest.raises(harrow.Inexact):
+            _ = abs(masked) < 1e-9 * scale
     assert z.sum().value == pytest.approx(1.8 * scale, 1e-8) and (z**0).value.tolist() == [1, 1]
 
 

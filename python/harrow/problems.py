@@ -55,7 +55,10 @@ def unless_inexact(summary: dict[str, Any], result: Result) -> Result:
 def reason_of_loss(subject: str, cause: str, error: float) -> str:
     """`error` is relative. The wording follows src/execute/accuracy/wording.cc."""
     if cause == "cancellation" and error < _MOST_ERROR_OF_MANY_STEPS:
-        return f"{subject}, and may be off by {error:.1e}, because of rounding; raise `tolerance`"
+        return (
+            f"{subject}, and may be off by {error:.1e}, because of rounding, which grows with the "
+            "number of steps, and where terms are larger than their sum; raise `tolerance`"
+        )
     return f"{subject}, because of {cause}; {_REMEDIES[cause]}"
 
 

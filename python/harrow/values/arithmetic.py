@@ -16,7 +16,7 @@ import numpy as np
 
 from .doubles import shifted
 from .entries import EXP2_LIMIT, Doubts, Entries, Failure, log2_of, normalised, quiet
-from .rule import inexact
+from .rule import inexact, with_poles
 
 # Relative. It covers one operation on complex doubles, a division included.
 _LOG2_ROUNDING = math.log2(8 * 2.0**-53)
@@ -77,12 +77,11 @@ def subtract(a: Entries, b: Entries) -> Entries:
 
 @quiet
 def total(a: Entries, axis: int | tuple[int, ...] | None) -> Entries:
-    """The sum along `axis`. In whatever order numpy adds n terms, each is rounded under n times."""
+    """The sum along `axis`."""
     exp2 = _exp2_of_sum(_exp2_of_term(a).max(axis, keepdims=True, initial=-EXP2_LIMIT))
     terms = _over(a, exp2)
-    sums = np.asarray(terms.sum(axis))
-    count = terms.size // max(sums.size, 1)
-    rounding = log2_of((count - 1) * np.abs(terms).sum(axis)) + _LOG2_ROUNDING
+    sums, roundings = _sum_in_pairs(terms, axis)
+    rounding = log2_of(roundings * np.abs(terms).sum(axis)) + _LOG2_ROUNDING
 
     def added(log2_errors: Any) -> Any:
         return np.logaddexp2.reduce(log2_errors + (a.exp2 - exp2), axis)
@@ -110,12 +109,13 @@ def multiply(a: Entries, b: Entries) -> Entries:
 
 @quiet
 def divide(a: Entries, b: Entries) -> Entries:
-    """The error is infinite where the divisor may be zero."""
+    """Where the divisor may be zero the error is infinite, which nobody has accepted."""
     if not b.mantissa.all():
         raise ZeroDivisionError("the divisor is zero")
     quotient, least = a.mantissa / b.mantissa, _log2_of_least(b)
     sources = [(a, -least), (b, log2_of(quotient) - least)]
-    return _outcome(quotient, a.exp2 - b.exp2, sources, lambda: _terms(a) - b.log2_sizes())
+    outcome = _outcome(quotient, a.exp2 - b.exp2, sources, lambda: _terms(a) - b.log2_sizes())
+    return with_poles(outcome, (least == -math.inf) & (outcome.log2_errors == math.inf))
 
 
 def power(a: Entries, exponent: Fraction) -> Entries:
@@ -142,6 +142,19 @@ def signs_of_difference(a: Entries, b: Entries) -> Any:
     real = np.where(left.real == right.real, 0, np.sign(left.real - right.real))
     imag = np.where(left.imag == right.imag, 0, np.sign(left.imag - right.imag))
     return np.asarray(real + 1j * imag)
+
+
+def _sum_in_pairs(terms: Any, axis: int | tuple[int, ...] | None) -> tuple[Any, int]:
+    """With how often a term is rounded at most: log2 n times, where numpy promises only n."""
+    summed = np.atleast_1d(np.arange(terms.ndim) if axis is None else axis).astype(int)
+    if terms.size <= 1:
+        return np.asarray(terms.sum(axis)), 0
+    rows = np.moveaxis(terms, summed.tolist(), range(summed.size))
+    rows, roundings = rows.reshape(-1, *rows.shape[summed.size :]), 0
+    while half := len(rows) // 2:
+        rows = np.concatenate([rows[:half] + rows[half : 2 * half], rows[2 * half :]])
+        roundings += 1
+    return np.asarray(rows[0]), roundings
 
 
 def _outcome(mantissa: Any, exp2: Any, sources: list[Source], terms: Callable[[], Any]) -> Entries:

@@ -27,18 +27,32 @@ _KEEP_ZEROS_SMALL = {
     *(np.copy, np.ravel, np.reshape, np.squeeze, np.expand_dims, np.swapaxes, np.roll),
     *(np.atleast_1d, np.atleast_2d, np.concatenate, np.stack, np.hstack, np.vstack),
     *(np.real_if_close, np.sort, np.argsort, np.empty_like, np.zeros_like, np.ones_like),
+    *(np.argpartition, np.array_equal),
     *(np.array2string, np.copyto, np.save, np.savez, np.savez_compressed, np.savetxt),
 }
+# They enlarge no zero, but may drop the rest of its batch. So their outcome must outweigh it.
+_CHOOSE = {
+    *(np.where, np.take, np.compress, np.delete, np.diag, np.diagonal, np.triu, np.tril, np.clip),
+    *(np.column_stack, np.append, np.tile, np.repeat, np.pad, np.broadcast_to, np.partition),
+    *(np.split, np.array_split, np.maximum, np.minimum, np.add, np.subtract),
+}
+# Likewise, but they add zeros up. They take a single batch, since one row must excuse no other.
+_GATHER = {np.bincount, np.histogram, np.diff, np.ptp, np.std, np.var, np.fft.fft, np.fft.ifft}
+# Their first argument chooses entries or bins, which the least error can change.
+_BRANCH = {np.where, np.compress, np.bincount, np.histogram}
 # Sums of products, with the places of their operands. `average` also divides by its weights' sum.
 _PRODUCTS: dict[Any, Any] = {
     **dict.fromkeys(
         (np.dot, np.vdot, np.inner, np.outer, np.matmul, np.tensordot, np.kron), (0, 1)
     ),
-    **dict.fromkeys((np.sum, np.mean, np.cumsum, np.trace), (0,)),
+    **dict.fromkeys((np.convolve, np.correlate, getattr(np, "vecdot", np.dot)), (0, 1)),
+    **dict.fromkeys((np.sum, np.nansum, np.add.reduce, np.mean, np.cumsum, np.trace), (0,)),
     np.average: (0, 2),
     np.einsum: range(sys.maxsize),  # Its labels are text, or numbers that are not negative.
 }
-_NAMES_OF_OPERANDS = ("a", "b", "weights", "initial")
+# What these make of zeros alone lies among the rest of its batch, and so is a zero again.
+_KEEP_BATCHES = {np.outer, np.kron, np.cumsum}
+_NAMES_OF_OPERANDS = ("a", "b", "v", "weights", "initial")
 _SAFE_LOG2_SPAN = 900  # Of a product. The rest of the range is for the length of a sum.
 
 
@@ -67,7 +81,10 @@ def call(function: Any, arguments: tuple[Any, ...], options: dict[str, Any]) -> 
     results = [one for one in _leaves((arguments, options)) if isinstance(one, _Plain)]
     if with_zeros := [one.zeros for one in results if one.zeros]:
         _, tolerance, alarm = min(with_zeros, key=lambda zeros: zeros[1])
-        if not _keeps_zeros_small(function, arguments, options, tolerance):
+        if function in _CHOOSE or function in _GATHER:
+            if not _outweighs_zeros(function, arguments, options, tolerance):
+                raise alarm()
+        elif not _keeps_zeros_small(function, arguments, options, tolerance):
             raise alarm()
 
     def run(convert: Callable[[Any], Any]) -> tuple[Any, bool]:
@@ -137,6 +154,33 @@ def _may_leave_range(function: Any, arguments: tuple[Any, ...]) -> bool:
     return span * (2 if function is np.linalg.norm else 1) > _SAFE_LOG2_SPAN
 
 
+def _outweighs_zeros(
+    function: Any, arguments: tuple[Any, ...], options: dict[str, Any], tolerance: float
+) -> bool:
+    """Whether the zeros' errors are within the tolerance of the outcome's largest entry."""
+
+    def errors_in(values: Any) -> list[NDArray[Any]]:
+        return [one.zeros[0] for one in _leaves(values) if isinstance(one, _Plain) and one.zeros]
+
+    errors = errors_in((arguments, options))
+    if function in _BRANCH and (not arguments or errors_in(arguments[0])):
+        return False
+    if function is np.histogram and (len(arguments) > 3 or options.get("density")):
+        return False
+    if function in _GATHER and any(one.ndim > 1 for one in errors):
+        return False
+    given, named = _replaced(
+        (arguments, {name: one for name, one in options.items() if name != "out"}),
+        lambda one: one.value if isinstance(one, _Plain) else one,
+    )
+    with np.errstate(all="ignore"):
+        outcome = function(*given, **named)
+    parts = _leaves(outcome[0] if function is np.histogram else outcome)
+    size = max(map(largest, parts), default=0) ** (0.5 if function is np.var else 1)
+    add_up = np.sum if function in _GATHER else np.max
+    return all(bool(add_up(one) <= tolerance * size) for one in errors)
+
+
 def _keeps_zeros_small(
     function: Any, arguments: tuple[Any, ...], options: dict[str, Any], tolerance: float
 ) -> bool:
@@ -165,4 +209,7 @@ def _keeps_zeros_small(
 
     least = of(sound)
     most = of(lambda one: np.abs(one.value) + (one.zeros[0] if one.zeros else 0))
-    return bool(np.all(np.abs(most - least) <= tolerance * least))
+    scale = least
+    if function in _KEEP_BATCHES:
+        scale = np.where(least == 0, least.max(initial=0), least)
+    return bool(np.all(np.abs(most - least) <= tolerance * scale))
