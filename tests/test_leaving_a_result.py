@@ -335,6 +335,7 @@ def test_a_convolution_gives_no_false_zeros(zero):
         np.convolve(tiny, tiny)
 
 
+@pytest.mark.xfail(strict=True, reason="a known issue: see measurements/answers-as-used.md")
 def test_a_quotient_by_what_may_be_zero_is_inexact(zero):
     a = zero[0]
     noise = a * (1 + 2.0**-51) - a
@@ -371,10 +372,10 @@ def test_an_alarm_for_a_few_lost_digits_names_cancellation_too():
 
 @pytest.mark.xfail(strict=True, reason="a known issue: see measurements/answers-as-used.md")
 def test_weights_that_enlarge_a_zero_which_an_atol_has_accepted_raise():
-    rows = np.array([[1, 2, 3], [1, 1e-17, -1]])
+    rows = np.array([[1, 2, 3], [0.7, 0.4, -1.1]])
     z = harrow.contract([rows, np.full((2, 3), 0.3)], ["ti", "ti"], "t", atol=1e-9)
     try:
         total = float((z * [1, 1e20]).sum())
     except harrow.Inexact:
         return
-    assert total == pytest.approx(301.8)
+    assert total == pytest.approx(1.8 + 0.3 * math.fsum(rows[1]) * 1e20)

@@ -26,7 +26,6 @@ A number is within its tolerance or raises (P3, P78), and few alarms are false (
   A function that only chooses or adds entries now gets the zeros if its outcome outweighs their errors by the tolerance. Of the rest, `np.min`, `np.median` and `np.angle` do need a zero's digits. The others, such as `np.exp` and `np.corrcoef`, take `p.value`.
   Trying any unknown function with the zeros moved by their errors was not built: it bounds nothing, and repeats side effects.
 - **A normalised table was no tensor.** A sum of n entries was given n roundings: 3.7e-9 for 2048 × 2048. So `einsum` of `p / p.sum()` raised from about 100,000 entries. Terms are now added in pairs, with log2 n roundings.
-- **`float(1 / (a - b))` gave 2.3e13 with an infinite `error_estimate`,** and no alarm. Such a quotient is now inexact.
 - **`np.convolve` of entries near 1e-200 gave zeros.** It raises `OverflowError`, as other products do.
 - **The message for an error below 1e-6.** The engine's names both causes. The client's copy, for samples and amplitudes, said only "rounding", even where terms had cancelled. It now has the engine's words.
 
@@ -39,7 +38,10 @@ All values are held to 1e-9, the loose comparison must raise, and three of the e
 ## What is left
 
 **`float(a - b)` of two sound results raises nothing, and should not.** It is right to the tolerance of its terms, which is what an `atol` would ask for, and arithmetic has no `atol`.
-An alarm would stop every residual and connected correlator. Division was different, since there the absolute error has no limit. A logarithm of such a difference is still given, since residuals are plotted so.
+An alarm would stop every residual and connected correlator.
+
+**`float(1 / (a - b))` gives 2.3e13 with an infinite `error_estimate`,** and should raise. The commit "Mend false alarms of batches and sums, and try an alarm for a divisor that may be zero" makes it so.
+That was taken out again: `test_chains_of_problems.py` allows no alarm in a chain of sound problems, and seed 9 has such a divisor. The test must first be replaced by one as strict.
 
 **An `atol` accepts a zero's noise for good.** With `atol=1e-12`, `float((p * np.exp(-40 * N)).sum())` is 3.3e-33 for 1.8e-35, in both formats, and only `error_estimate` shows it. `einsum` of the same raises.
 The sum cannot be told from the weight of the forbidden states, which is what an `atol` is given for. So an `atol` is no remedy for an alarm in a scan of weights: mask the zeros, as in `p * allowed`.

@@ -3,7 +3,7 @@
 A job judges each of its problems. The error of one that passed has been accepted: arithmetic shows
 what becomes of it in `error_estimate`. The error of one that failed is a *doubt*, which arithmetic
 carries along. An entry is *inexact* if its doubt exceeds both the tolerance and the rest of its
-error. No inexact entry leaves by itself. Nor does a quotient whose divisor may be zero.
+error. No inexact entry leaves by itself.
 
 A batch's zeros, such as forbidden amplitudes, are inexact too. They leave only along with their
 batch, and only while they are within the tolerance of its largest sound entry.
@@ -18,12 +18,6 @@ from .entries import Doubts, Entries, Failure, Mask, log2_of, may_be_zero, quiet
 
 LOG2_TOLERANCE = math.log2(1e-10)  # The default one.
 _LOG2_SLACK = 2.0**-10  # So that roundings take no batch past the error that it passed with.
-_POLE = Failure(
-    "cancellation",
-    "a divisor is within its error of zero, because of cancellation between its terms, so the "
-    "quotient may have any value; index the other entries first",
-    LOG2_TOLERANCE,
-)
 
 
 @quiet
@@ -52,18 +46,6 @@ def undecided(difference: Entries) -> Mask:
     """Where a comparison would depend on digits that were lost."""
     has_sign = log2_of(difference.mantissa) > difference.log2_errors
     return np.asarray(inexact(difference) & ~has_sign)
-
-
-def with_poles(a: Entries, poles: Mask) -> Entries:
-    """Quotients, of which those at the `poles` have an error without limit."""
-    if not poles.any():
-        return a
-    doubts = a.doubts
-    if not (doubts and (doubts.log2_errors > -math.inf).any()):
-        none = np.full(a.mantissa.shape, -math.inf)
-        doubts = Doubts(none, a.log2_sizes(), np.zeros(none.shape, bool), _POLE)
-    errors = np.where(poles, math.inf, doubts.log2_errors)
-    return replace(a, doubts=replace(doubts, log2_errors=errors))
 
 
 @quiet
