@@ -64,6 +64,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Environments and slices in sectors](decisions/sector-environments.md) | An adjoint is stored like its tensor, and each slice has its own charges. |
 | [Element types outside the kernels](decisions/element-types.md) | The executor moves bytes. A plan is for real or complex doubles, and any run of it can be in single precision. |
 | [Environments](decisions/environments.md) | Differentiate the finished program, keep snapshots at narrow places, and read expectation values off identities. |
+| [Sweeps](decisions/sweeps.md) | A tree in which a node has several parents gives every length or time from one running tensor. |
 | [Snapshots on disk](decisions/snapshots-on-disk.md) | A plain file that is lost with its gang; the next gang computes again whatever a checkpoint left out. |
 
 ## Accuracy
@@ -173,9 +174,11 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Sanitizers and fuzzing](decisions/sanitizers-and-fuzzing.md) | A parser pays for memory before it takes it; a hostile upload had taken 306 MiB. |
 | [References for workloads](decisions/workload-references.md) | Answers are known by construction: isometries, Clifford gates and Kronecker products. |
 | [A physical night](decisions/physical-night.md) | Real states repeat a stored cell, so a numpy sweep of a few dozen rows gives their values. |
+| [Answers as they are used](measurements/answers-as-used.md) | Results' arithmetic, bases and samples, checked independently of the code. |
 | [The mirror for speed](decisions/mirror-for-speed.md) | A large norm without a symmetry keeps half of each tensor, where that is predicted to be faster. |
 | [Luck with sweeps](decisions/luck-with-sweeps.md) | A small network whose sweeps differ tenfold draws more, and a huge, thin one stops after its first. |
 | [A speed limit](decisions/speed-limit.md) | Tests hold their nodes to a flop rate, so that jobs last on any processor. |
+| [A shorter run of the tests](decisions/shorter-tests.md) | The tests mostly wait, so run more of them side by side, the longest first. |
 
 ## Measuring
 
