@@ -512,7 +512,7 @@ components:
         verify: {type: boolean, description: "Left out, the error is bounded or measured, whichever is cheaper. True always measures it in doubles; false runs once, unchecked (accuracy.md)."}
         probe: {type: boolean, description: "Whether to audit an answer that a second run checks too. Left out, it is not (accuracy.md)."}
         environments: {type: boolean, default: false, description: "Also gives the value's derivative by every tensor (environments.md). No index may be open."}
-        readings: {type: array, items: {type: array, items: {type: integer}, minItems: 2, maxItems: 2}, description: "Makes the job a sweep, which gives a number for each of these stretches [begin, end) of its tensors (sweeps.md)."}
+        readings: {type: array, items: {type: array, items: {oneOf: [{type: integer}, {enum: [quadratic]}]}, minItems: 2, maxItems: 3}, description: "Makes the job a sweep, which gives a number for each of these stretches [begin, end) of its tensors, or [begin, end, quadratic] (sweeps.md)."}
         symmetry: {type: boolean, description: "By default an abelian symmetry is found from the exact zeros, and used if that is faster.
           False looks for none, and true uses it wherever it can. See symmetry.md."}
         whole_tensors: {type: boolean, default: false, description: "Never splits tensors of low rank in two, joins the indices of diagonal ones, or writes a norm in real numbers (accuracy.md)."}

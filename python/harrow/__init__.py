@@ -23,6 +23,7 @@ from .records import GangStatus, IssuedToken, JobPlan, JobStatus, Node, Quota, T
 from .result import Result, Stats
 from .sample_results import Results
 from .sweeps.echoes import echo
+from .sweeps.evolution import evolve
 from .sweeps.transfers import Transfer, transfer
 
 __all__ = [
@@ -62,6 +63,7 @@ __all__ = [
     "echo",
     "einsum",
     "energy_and_gradient",
+    "evolve",
     "expectations",
     "plan",
     "sample",

@@ -24,7 +24,7 @@ from .environments import element_type, read_environments
 from .errors import Inexact, Refused
 from .inherited_errors import InheritedErrors
 from .network import Labels, Network, as_network, as_structure, is_from_quimb
-from .options import PLAN_OPTIONS, check_job_keywords, check_keywords, engine_options
+from .options import PLAN_OPTIONS, check_job_keywords, check_keywords, engine_options, options_json
 from .parts import as_parts, key_of_part
 from .problems import checked_result
 from .records import from_json
@@ -305,7 +305,7 @@ def _report(*arguments: str | IO[bytes], options: dict[str, Any]) -> Any:
         f"--no-{name}" for name in ("verify", "symmetry", "probe") if options.get(name) is False
     ]
     if "readings" in options:
-        options["readings"] = json.dumps(np.asarray(options["readings"]).tolist())
+        options["readings"] = json.dumps(json.loads(options_json(options))["readings"])
     with TemporaryFile() as path_file:
         if "path" in options:
             path_file.write(json.dumps(options.pop("path")).encode())

@@ -12,6 +12,7 @@
 #include "execute/operations/gradient.h"
 #include "execute/operations/load.h"
 #include "execute/operations/multiply.h"
+#include "execute/operations/observe.h"
 #include "execute/operations/phase.h"
 #include "execute/operations/snapshot_file.h"
 #include "execute/range_sum.h"
@@ -375,6 +376,8 @@ class Executor::Member {
       execute_ones(context_, *ones);
     } else if (const auto* gradient = std::get_if<Gradient>(&operation.action)) {
       execute_gradient(context_, *gradient);
+    } else if (const auto* observe = std::get_if<Observe>(&operation.action)) {
+      execute_observe(context_, *observe);
     } else if (const auto* collect = std::get_if<Collect>(&operation.action)) {
       collect_environment(context_, sum_layout_, *collect, *position.slice, sum());
     } else if (const auto* copy = std::get_if<Copy>(&operation.action)) {
@@ -471,6 +474,8 @@ class Executor::Member {
     const bool uses_disk = std::holds_alternative<Load>(operation.action) ||
                            std::holds_alternative<Collect>(operation.action) ||
                            std::holds_alternative<Copy>(operation.action);
+    // Its flops are far slower than a kernel's, and would make a sound member look slow.
+    if (std::holds_alternative<Observe>(operation.action)) return false;
     return !uses_disk && !worked_blocks(context_.program, operation).empty();
   }
 

@@ -75,12 +75,20 @@ ValueIds inputs_of(const Operation& operation) {
     inputs = {collect->adjoint};
   } else if (const auto* copy = std::get_if<Copy>(&operation.action)) {
     inputs = {copy->input};
+  } else if (const auto* observe = std::get_if<Observe>(&operation.action)) {
+    inputs.push_back(observe->input);
+    for (const Observe::Term& term : observe->terms) inputs.push_back(term.matrix);
   }
   return inputs;
 }
 
 ValueIds results_of(const Operation& operation) {
   if (std::holds_alternative<Collect>(operation.action)) return {};
+  if (const auto* observe = std::get_if<Observe>(&operation.action)) {
+    ValueIds numbers;
+    for (const Observe::Term& term : observe->terms) numbers.push_back(term.result);
+    return numbers;
+  }
   const auto* gradient = std::get_if<Gradient>(&operation.action);
   if (!gradient) return {result_of(operation)};
   ValueIds results(gradient->operand_adjoints.begin(), gradient->operand_adjoints.end());
@@ -105,8 +113,19 @@ const Modes& worked_blocks(const Program& program, const Operation& operation) {
   const auto& action = operation.action;
   if (const auto* phase = std::get_if<Phase>(&action)) return phase->block_modes;
   if (const auto* gradient = std::get_if<Gradient>(&action)) return gradient->phase.block_modes;
+  if (const auto* observe = std::get_if<Observe>(&action))
+    return program.values[observe->input].block_modes;
   const auto* collect = std::get_if<Collect>(&action);
   return program.values[collect ? collect->adjoint : result_of(operation)].block_modes;
+}
+
+// An overlap serves two entries of a matrix, and a complex square takes half a multiply-add.
+double multiply_adds_per_block(const Program& program, const Observe& observe) {
+  const double square = is_real(program.element) ? 1 : 0.5;
+  double per_element = square;
+  for (const Observe::Term& term : observe.terms)
+    per_element += square + (volume(without(term.columns, term.rows)) - 1) / 2.0;
+  return per_element * volume(program.values[observe.input].modes);
 }
 
 bool has_multiply(const Program& program) {

@@ -54,6 +54,9 @@ bool makes_blocks(const Program& program, const Operation& operation);
 // The block modes by which its work is shared out. With none, every member does all of it.
 const Modes& worked_blocks(const Program& program, const Operation& operation);
 
+// If its matrices have no zeros but those off their diagonal modes.
+double multiply_adds_per_block(const Program& program, const Observe& observe);
+
 bool has_multiply(const Program& program);
 
 // A piece is one block of the phase, with one choice of the cutting modes.

@@ -91,6 +91,10 @@ class BlockedMemory {
 
   Holdings during(const Ones&) const { return {}; }
   Holdings during(const Collect& collect) const { return {.worked = consumed(collect.adjoint)}; }
+  Holdings during(const Observe& observe) const {
+    const Holding lists{0, block(observe.input).pieces + 2 * observe.terms.size()};
+    return {.worked = consumed(observe.input) + lists};
+  }
   Holdings during(const Copy& copy) const {
     heed_confinement();
     // It also lists the magnitudes of one block.
@@ -196,6 +200,9 @@ Bytes plan_bytes(const Program& program) {
       bytes += heap_bytes(*phase);
     } else if (const auto* gradient = std::get_if<Gradient>(&operation.action)) {
       bytes += heap_bytes(gradient->phase) + heap_bytes(gradient->operand_adjoints);
+    } else if (const auto* observe = std::get_if<Observe>(&operation.action)) {
+      bytes += heap_bytes(observe->terms);
+      for (const Observe::Term& term : observe->terms) bytes += 2 * heap_bytes(term.rows);
     } else if (std::holds_alternative<Copy>(operation.action)) {
       bytes += 4 * sizeof(Bytes);  // Its place in the file.
     }
@@ -285,6 +292,9 @@ std::uint64_t needed_workspace(const Program& program, RunCosts& runs) {
       if (program.values[collect->adjoint].blocked()) needed = block(collect->adjoint);
     } else if (const auto* copy = std::get_if<Copy>(&operation.action)) {
       needed = block(copy->result);
+    } else if (const auto* observe = std::get_if<Observe>(&operation.action)) {
+      if (program.values[observe->input].blocked())
+        needed = std::max<std::uint64_t>(block(observe->input), observe->terms.size());
     } else if (std::holds_alternative<Load>(operation.action)) {
       // A Load brings a scattered block together, and may then convert it to single precision.
       const ValueId loaded = result_of(operation);

@@ -141,8 +141,23 @@ struct Copy {
   ValueId result = 0;
 };
 
+// For a sweep alone. Each term gives the number conj(input) * matrix * input: see
+// tensor/expectation.h. There is no exchange, but the gang adds up the numbers.
+struct Observe {
+  struct Term {
+    ValueId matrix = 0;  // Replicated.
+    // They pair up. Columns are modes of the input. A row is its column's own mode where the matrix
+    // is diagonal, as it must be in a block mode.
+    Modes rows;
+    Modes columns;
+    ValueId result = 0;
+  };
+  ValueId input = 0;
+  std::vector<Term> terms;
+};
+
 struct Operation {
-  std::variant<Load, Phase, Multiply, Ones, Gradient, Collect, Copy> action;
+  std::variant<Load, Phase, Multiply, Ones, Gradient, Collect, Copy, Observe> action;
   std::uint32_t steps = 0;        // Steps of the contraction tree that it completes.
   bool checkpoint_after = false;  // Live data is small here, compared with the neighbourhood.
   // Its result is the same for so many slices in a row, from each multiple of this number, and is
@@ -170,6 +185,7 @@ struct SectorPhase {
 struct Reading {
   std::uint32_t begin = 0;
   std::uint32_t end = 0;
+  bool is_quadratic = false;  // It is then one matrix, between those leaves and their conjugates.
 };
 
 struct Program {

@@ -91,19 +91,25 @@ struct Option {
 
   SsaPath path() const {
     if (!value.is_array()) refuse("a list of pairs");
-    const std::string entry = fmt::format("{}'s entry", name);
     SsaPath path;
     for (const json& step : value) {
       if (!step.is_array() || step.size() != 2) Option{name, step}.refuse("made of pairs");
-      path.emplace_back(Option{entry, step[0]}.integer<std::uint32_t>(),
-                        Option{entry, step[1]}.integer<std::uint32_t>());
+      path.emplace_back(Option{"path's entry", step[0]}.integer<std::uint32_t>(),
+                        Option{"path's entry", step[1]}.integer<std::uint32_t>());
     }
     return path;
   }
 
   std::vector<Reading> readings() const {
+    if (!value.is_array()) refuse("a list");
     std::vector<Reading> readings;
-    for (const auto& [begin, end] : path()) readings.push_back({begin, end});
+    for (const json& one : value) {
+      const bool is_quadratic = one.is_array() && one.size() == 3 && one[2] == "quadratic";
+      if (!one.is_array() || (one.size() != 2 && !is_quadratic))
+        Option{name, one}.refuse(R"(made of [begin, end] or [begin, end, "quadratic"])");
+      const auto place = [&](int i) { return Option{name, one[i]}.integer<std::uint32_t>(); };
+      readings.push_back({place(0), place(1), is_quadratic});
+    }
     return readings;
   }
 };
@@ -249,8 +255,10 @@ std::string format_submission(const Submission& submission) {
                {"symmetry", or_null(plan.symmetry)},
                {"environments", plan.environments}};
   // Only if there are any, since a node of format 8 refuses the option.
-  for (const auto [begin, end] : plan.readings)
-    options["readings"].push_back(json::array({begin, end}));
+  for (const auto [begin, end, is_quadratic] : plan.readings) {
+    json& listed = options["readings"].emplace_back(json::array({begin, end}));
+    if (is_quadratic) listed.push_back("quadratic");
+  }
   return options.dump();
 }
 

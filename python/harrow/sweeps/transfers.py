@@ -61,7 +61,7 @@ class Transfer:
             raise Refused(f"a sweep needs lengths, in rising order, unlike {counts!r:.80}")
         start = self._boundary(first, "first", self._row.before)
         end = self._boundary(last, "last", self._row.after).as_end()
-        return unrolled(start, [self._row] * counts[-1], end, counts)
+        return unrolled(start, [self._row] * counts[-1], [end], counts)
 
     def _boundary(self, given: Any, name: str, bonds: Labels) -> Layer:
         if is_from_quimb(given) or isinstance(given, Network):

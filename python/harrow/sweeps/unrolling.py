@@ -23,6 +23,7 @@ class Layer:
     tensors: Sequence[Tensor]
     before: Labels = ()
     after: Labels = ()
+    is_quadratic: bool = False  # It is one matrix, between the running tensor and its conjugate.
 
     def as_end(self) -> "Layer":
         """A start, turned round. Nothing is conjugated."""
@@ -33,7 +34,7 @@ class Sweep(NamedTuple):
     """For `client.submit(network, readings=readings)`."""
 
     network: Network
-    readings: list[tuple[int, int]] | None  # None for one number, which is an ordinary job.
+    readings: list[tuple[int | str, ...]] | None  # None for one number, which is an ordinary job.
 
 
 def tensors_of(network: Network) -> list[Tensor]:
@@ -51,19 +52,28 @@ def as_count(value: Any, name: str) -> int:
     return count
 
 
-def unrolled(start: Layer, steps: Sequence[Layer], end: Layer, times: Sequence[int]) -> Sweep:
-    """Reading i closes the start with `end`, after `times[i]` steps. The times must not fall."""
-    count = len(times) * len(end.tensors) + sum(len(one.tensors) for one in (start, *steps))
+def unrolled(
+    start: Layer,
+    steps: Sequence[Layer],
+    ends: Sequence[Layer],
+    times: Sequence[int],
+    last: Layer | None = None,
+) -> Sweep:
+    """Reads each of `ends` after each number of steps in `times`, which rise, and then `last`."""
+    count = len(times) * sum(len(one.tensors) for one in ends)
+    count += sum(len(one.tensors) for one in (start, *steps))
     if count > _MOST_TENSORS:
         raise Refused(f"the sweep would have {count} tensors, and the most is {_MOST_TENSORS}")
     listed = _List()
-    bonds, done, readings = listed.add(start, ()), 0, []
+    bonds, done = listed.add(start, ()), 0
+    readings = []
     for time in times:
         for step in steps[done:time]:
             bonds = listed.add(step, bonds)
-        done, begin = time, len(listed.arrays)
-        listed.add(end, bonds)
-        readings.append((begin, len(listed.arrays)))
+        done = time
+        readings += [listed.add_reading(end, bonds) for end in ends]
+    if last:
+        readings.append(listed.add_reading(last, bonds))
     network = as_network(listed.arrays, listed.inputs, ())
     return Sweep(network, readings if len(readings) > 1 else None)
 
@@ -94,3 +104,8 @@ class _List:
             self.arrays.append(array)
             self.inputs.append([numbers[label] for label in labels])
         return [numbers[label] for label in layer.after]
+
+    def add_reading(self, layer: Layer, bonds: Iterable[int]) -> tuple[int | str, ...]:
+        begin = len(self.arrays)
+        self.add(layer, bonds)
+        return (begin, len(self.arrays), *["quadratic"] * layer.is_quadratic)

@@ -272,8 +272,10 @@ Checks choose_checks(const Plan& plan, const std::optional<LeafFile>& leaf_file,
   }
 
   // The leaves of a norm's real form were rounded, so its error is measured whatever their signs.
+  // A quadratic reading drops what is negligible beside its scale, however a run rounds.
   const bool monotonic =
-      leaf_file && plan.complex_result == ComplexResult::kNone && all_non_negative(*leaf_file);
+      leaf_file && std::ranges::none_of(plan.program.readings, &Reading::is_quadratic) &&
+      plan.complex_result == ComplexResult::kNone && all_non_negative(*leaf_file);
   Checks checks = assure(goal, monotonic ? rounding_bound(plan) : INFINITY);
   // The bound assumes a sound processor, so a large job needs a second run. Audits alone would miss
   // a fault in a small entry that later steps enlarge.

@@ -1,14 +1,13 @@
 #include "execute/operations/gradient.h"
 
 #include <algorithm>
-#include <bit>
 
 #include "base/hang_detection/tick.h"
 #include "base/hang_detection/watched_thread.h"
 #include "execute/allowance.h"
 #include "execute/operations/block_threads.h"
+#include "execute/operations/gang_sum.h"
 #include "execute/stages.h"
-#include "execute/transfers.h"
 #include "network/tunables.h"
 #include "plan/backward/gradient_shape.h"
 #include "plan/geometry.h"
@@ -313,7 +312,7 @@ class BackwardPhase {
     const bool first = !stage_ || stage_->first;
     if (first && blocked && gradient_.input_adjoint) values_.start_share(*gradient_.input_adjoint);
     add_up(run_lanes());
-    if (blocked) add_across_gang();
+    if (blocked) add_across_gang(context_, gradient_.operand_adjoints);
     if (stage_ && !stage_->last) return;
     values_.release(phase.input);
     values_.release(phase.result);
@@ -342,49 +341,6 @@ class BackwardPhase {
         const DitherScope of_term(thread_dither().at(i).at(&of_lane - sums.data()));
         add_to(values_.element(), values_.replicated(id), of_lane[i], elements_of(id));
       }
-    }
-  }
-
-  // Up a binomial tree to rank 0 and down again, so that all members end with the same sums.
-  void add_across_gang() {
-    const Rank rank = context_.rank, size = context_.gang_size;
-    const Rank reach = rank == 0 ? std::bit_ceil(size) : Rank{1} << std::countr_zero(rank);
-    for (Rank distance = 1; distance < reach && rank + distance < size; distance *= 2) {
-      add_adjoints_of(rank + distance);
-    }
-    Transport::Buffers sums;
-    for (const ValueId id : gradient_.operand_adjoints) {
-      append_part(sums, values_.replicated(id), values_.bytes(elements_of(id)));
-    }
-    Transfers transfers(context_);
-    if (rank != 0) {
-      transfers.send(rank - reach, sums);
-      transfers.finish();
-      transfers.receive(rank - reach, sums);
-      transfers.finish();
-    }
-    for (Rank distance = reach / 2; distance > 0; distance /= 2) {
-      if (rank + distance < size) transfers.send(rank + distance, sums);
-    }
-    transfers.finish();
-  }
-
-  void add_adjoints_of(Rank member) {
-    const std::vector<ValueId>& ids = gradient_.operand_adjoints;
-    std::vector<Part> terms(ids.size());
-    Transport::Buffers buffers;
-    std::uint64_t offset = 0;
-    for (std::size_t i = 0; i < ids.size(); ++i) {
-      terms[i].data = values_.workspace().data() + values_.bytes(offset);
-      offset += elements_of(ids[i]);
-      append_part(buffers, terms[i], values_.bytes(elements_of(ids[i])));
-    }
-    Transfers transfers(context_);
-    transfers.receive(member, std::move(buffers));
-    transfers.finish();
-    for (std::size_t i = 0; i < ids.size(); ++i) {
-      const DitherScope of_term(thread_dither().at(ids.size() + i).at(member));
-      add_to(values_.element(), values_.replicated(ids[i]), terms[i], elements_of(ids[i]));
     }
   }
 

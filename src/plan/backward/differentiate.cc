@@ -403,6 +403,8 @@ double count_multiply_adds(const Program& program) {
       total += blocks * runs.of(program, *phase, program.threads).multiply_adds;
     } else if (const auto* gradient = std::get_if<Gradient>(&operation.action)) {
       total += blocks * gradient_cost(program, gradient->phase).multiply_adds;
+    } else if (const auto* observe = std::get_if<Observe>(&operation.action)) {
+      total += blocks * multiply_adds_per_block(program, *observe);
     } else if (const auto* multiply = std::get_if<Multiply>(&operation.action)) {
       const MultiplyGeometry geometry(program, *multiply);
       total += blocks * geometry.terms() * geometry.product().multiply_adds();

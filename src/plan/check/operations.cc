@@ -260,6 +260,29 @@ class Walk {
     return 0;
   }
 
+  std::size_t check(const Observe& observe) {
+    require(!program_.readings.empty() && !observe.terms.empty(), "terms are out of place");
+    const Value& input = use(observe.input);
+    for (const auto& [matrix_id, rows, columns, result] : observe.terms) {
+      check_modes(program_, rows);
+      check_modes(program_, columns);
+      const Value& matrix = use(matrix_id);
+      const Modes own_rows = without(rows, columns);
+      const auto pair_up = [&](Mode row, Mode column) {
+        return row == column || (row.size == column.size && contains(own_rows, row));
+      };
+      require(!matrix.blocked() && same_set(matrix.modes, followed_by(own_rows, columns)) &&
+                  std::ranges::equal(rows, columns, pair_up),
+              "a term's rows and columns are not its matrix's");
+      require(without(columns, all_modes(input)).empty() &&
+                  shared_with(own_rows, all_modes(input)).empty() &&
+                  shared_with(without(columns, rows), input.block_modes).empty(),
+              "a term does not act within its input's blocks");
+      require(all_modes(make(result)).empty(), "a term's result is no number");
+    }
+    return observe.terms.size();
+  }
+
   std::size_t check(const Copy& copy) {
     const Value& input = use(copy.input);
     const Value& result = make(copy.result);

@@ -45,6 +45,9 @@ void check_sweep(const Plan& plan) {
     } else if (const auto* load = std::get_if<Load>(&action)) {
       require(load->scaled, "a leaf is never scaled");
       leaves[load->result] = mark_of(load->leaf);
+    } else if (const auto* observe = std::get_if<Observe>(&action)) {
+      for (const Observe::Term& term : observe->terms)
+        leaves[term.result] = 2 * leaves[observe->input] + leaves[term.matrix];
     } else {
       require(std::holds_alternative<Phase>(action) || std::holds_alternative<Multiply>(action),
               "a sweep has an operation for environments");

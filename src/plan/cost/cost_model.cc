@@ -94,6 +94,14 @@ double block_seconds(const Program& program, const Copy& copy, const GangRates& 
   return rates.disk(volume(program.values[copy.result].modes));
 }
 
+// Each term takes a pass of its own, with no vector instructions.
+double block_seconds(const Program& program, const Observe& observe, const GangRates& rates) {
+  constexpr double kSlowdown = 4;
+  const double passes = observe.terms.size() + 2;
+  return rates.arithmetic(kSlowdown * multiply_adds_per_block(program, observe)) +
+         rates.memory(passes * volume(program.values[observe.input].modes));
+}
+
 // Members add up the operands' adjoints along a tree, and then pass them back down.
 Cost cost_of_adding(const Program& program, const Gradient& gradient, const GangRates& rates) {
   if (gradient.phase.block_modes.empty()) return {};

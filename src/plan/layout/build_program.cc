@@ -9,11 +9,15 @@
 #include "plan/geometry.h"
 #include "plan/layout/grid.h"
 #include "plan/layout/invariants.h"
+#include "plan/layout/observing.h"
 #include "plan/layout/route.h"
 #include "plan/layout/tunables.h"
 
 namespace harrow::layout {
 namespace {
+
+// No checkpoint can be taken within an Observe.
+constexpr std::size_t kMostTermsAtOnce = 64;
 
 // A subtree that has yet to be turned into operations, and the value that they must make.
 struct Request {
@@ -107,11 +111,43 @@ class Builder {
     const auto cut = cuts_.find(request.node);
     if (cut == cuts_.end() || cut->second.value) return;
     cut->second.value = request.value;
+    std::vector<std::uint32_t> quadratic;
     for (const std::uint32_t number : cut->second.branches) {
+      if (tree_.readings()[number].is_quadratic) {
+        quadratic.push_back(number);
+        continue;
+      }
       const ValueId reading = add_value({});
       expansion_.push_back(Request{tree_.branches()[number].root, reading});
       expansion_.push_back(Operation{Collect{reading, number}});
     }
+    const Modes block_modes = program_.values[request.value].block_modes;
+    for (const ObservedLayout& layout : layouts_to_observe(tree_, quadratic, block_modes)) {
+      ValueId input = request.value;
+      if (layout.block_modes != block_modes) {
+        input = add_value({layout.block_modes});
+        expansion_.push_back(Request{request.node, input, Demand::Kind::kBlockModes});
+      }
+      for (std::span rest(layout.branches); !rest.empty();) {
+        const std::size_t count = std::min(rest.size(), kMostTermsAtOnce);
+        observe(input, rest.first(count));
+        rest = rest.subspan(count);
+      }
+    }
+  }
+
+  void observe(ValueId input, std::span<const std::uint32_t> branches) {
+    Observe observe{input};
+    for (const std::uint32_t number : branches) {
+      const ModeTree::Branch& branch = tree_.branches()[number];
+      const ValueId matrix =
+          add_value({.modes = followed_by(branch.rows, without(branch.columns, branch.rows))});
+      expansion_.push_back(Operation{Load{tree_.readings()[number].begin, matrix}});
+      observe.terms.push_back({matrix, branch.rows, branch.columns, add_value({})});
+    }
+    expansion_.push_back(Operation{observe, static_cast<std::uint32_t>(branches.size())});
+    for (std::size_t i = 0; i < branches.size(); ++i)
+      expansion_.push_back(Operation{Collect{observe.terms[i].result, branches[i]}});
   }
 
   std::optional<ValueId> made_cut(TreeId id) const {

@@ -66,11 +66,20 @@ ModeTree::ModeTree(const Network& network, const SsaPath& path, const ModeTable&
   std::vector<std::uint32_t> branch_of(network.inputs.size(), kOnTrunk);  // By node.
   std::size_t leaves_of_root = network.inputs.size();
   for (std::uint32_t branch = 0; branch < branches_.size(); ++branch) {
-    const auto [begin, end] = readings[branch];
+    const auto [begin, end, is_quadratic] = readings[branch];
+    if (is_quadratic) {
+      const Indices& axes = network.inputs[begin];
+      const auto middle = axes.begin() + std::ssize(axes) / 2;
+      branches_[branch].rows = table.modes_on({axes.begin(), middle});
+      branches_[branch].columns = table.modes_on({middle, axes.end()});
+    }
     std::fill(branch_of.begin() + begin, branch_of.begin() + end, branch);
     leaves_of_root -= end - begin;
   }
   const Holders holders(network, table, branch_of);
+  const auto is_quadratic = [&](std::uint32_t branch) {
+    return branch != kOnTrunk && readings[branch].is_quadratic;
+  };
   std::vector<Uses> uses;
   nodes_.reserve(2 * path.size() + 1);
   uses.reserve(2 * path.size() + 1);
@@ -78,6 +87,7 @@ ModeTree::ModeTree(const Network& network, const SsaPath& path, const ModeTable&
   for (const Indices& axes : network.inputs) {
     TreeNode leaf{.modes = table.modes_on(axes), .varies = !table.sliced_on(axes).empty()};
     std::erase_if(leaf.modes, [&](Mode mode) { return holders.of(mode, branch_of[size()]) == 1; });
+    if (is_quadratic(branch_of[size()])) leaf.modes.clear();
     leaf.nested_peak = leaf.peak = leaf.elements = elements_of(leaf.modes);
     uses.emplace_back();
     for (Mode mode : leaf.modes) uses.back().emplace_back(mode, 1);
@@ -97,6 +107,7 @@ ModeTree::ModeTree(const Network& network, const SsaPath& path, const ModeTable&
     Uses joint = merged(take(first), take(second));
     double work = 1;
     for (const auto& [mode, count] : joint) work *= mode.size;
+    if (is_quadratic(branch)) joint.clear();
     std::erase_if(joint,
                   [&](const auto& use) { return use.second == holders.of(use.first, branch); });
     add(join(first, second, joint, work));

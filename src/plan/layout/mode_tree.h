@@ -39,6 +39,7 @@ class ModeTree {
   struct Branch {
     TreeId cut = kNoNode;
     TreeId root = kNoNode;
+    Modes rows, columns;  // Of a quadratic one, as in Observe. Its leaf has no modes here.
   };
   const std::vector<Branch>& branches() const { return branches_; }
   const std::vector<Reading>& readings() const { return readings_; }

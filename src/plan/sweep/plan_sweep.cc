@@ -56,7 +56,11 @@ SsaPath joined_path(const Network& network, std::span<const Reading> readings,
   };
   for (std::size_t i = 0; i < readings.size(); ++i) {
     running = append(i == 0 ? nullptr : &cuts[i - 1], leaves_before(readings, i), cuts[i]);
-    append(&cuts[i], readings[i], {});
+    if (readings[i].is_quadratic) {
+      path.emplace_back(running, readings[i].begin);
+    } else {
+      append(&cuts[i], readings[i], {});
+    }
   }
   return path;
 }

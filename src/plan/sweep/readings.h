@@ -5,6 +5,11 @@
 // own leaves and of all the trunk before them. So the trunk is contracted once, and the tensor that
 // it has made at a reading, the *cut*, is used both by that reading and by the rest of the trunk.
 //
+// A *quadratic* reading is one leaf, a matrix: its first axes are its rows, and equally many others
+// its columns. Its value is conj(cut) * matrix * cut. The columns are indices of the cut. A row's
+// index is its column's, where the matrix is diagonal, and otherwise none of the cut's. The last
+// reading is never quadratic, and so shows which indices the trunk leaves open.
+//
 // A sweep's path has one step fewer than it has leaves, as any other. But it names each cut once
 // more for each reading, and no step takes the value of a reading. The last reading comes last.
 #pragma once
@@ -30,7 +35,7 @@ inline Reading leaves_before(std::span<const Reading> readings, std::size_t read
 }
 
 // By output of the job, in which the last reading leads: `one`, after `times(product, leaf)` for
-// each leaf that this reading contains.
+// each leaf that this reading contains. A quadratic one contains the trunk twice.
 template <typename T>
 std::vector<T> products_by_output(std::span<const Reading> readings, T one, const auto& times) {
   std::vector<T> products(readings.size(), one);
@@ -38,9 +43,13 @@ std::vector<T> products_by_output(std::span<const Reading> readings, T one, cons
     for (std::uint32_t leaf = leaves.begin; leaf < leaves.end; ++leaf) times(product, leaf);
     return product;
   };
+  T once = one, twice = one;
   for (std::size_t i = 0; i < readings.size(); ++i) {
-    one = take(one, leaves_before(readings, i));
-    products[(i + 1) % readings.size()] = take(one, readings[i]);
+    const Reading trunk = leaves_before(readings, i);
+    once = take(once, trunk);
+    twice = take(take(twice, trunk), trunk);
+    products[(i + 1) % readings.size()] =
+        take(readings[i].is_quadratic ? twice : once, readings[i]);
   }
   return products;
 }

@@ -1,0 +1,38 @@
+"""The start and the steps of a circuit's evolution, as layers with a bond for each qubit."""
+
+from typing import Any
+
+import numpy as np
+
+from ..circuits.formats import as_circuit
+from ..circuits.state import exact_operator, exact_state
+from ..errors import Refused
+from ..network import as_network
+from .unrolling import Layer, tensors_of
+
+
+def start_layer(start: Any) -> Layer:
+    is_text = isinstance(start, str) and start.isdigit()
+    if is_text or isinstance(start, list | tuple | np.ndarray):
+        bits = [str(bit) for bit in start]
+        if not bits or not set(bits) <= {"0", "1"}:
+            raise Refused(f"a bitstring has only 0 and 1, unlike {start!r:.80}")
+        vectors = [(np.eye(2)[int(bit)], [qubit]) for qubit, bit in enumerate(bits)]
+        return Layer(vectors, after=range(len(bits)))
+    circuit = as_circuit(start)
+    wires = [f"k{qubit}" for qubit in range(circuit.qubits)]
+    return Layer(tensors_of(as_network(exact_state(circuit), None, wires)), after=wires)
+
+
+def step_layers(step: Any, steps: int, qubits: int) -> list[Layer]:
+    def layer_of(given: Any) -> Layer:
+        circuit = as_circuit(given)
+        if circuit.qubits != qubits:
+            raise Refused(f"the start has {qubits} qubits, but a step has {circuit.qubits}")
+        return Layer(*exact_operator(circuit))
+
+    if not isinstance(step, list | tuple):
+        return [layer_of(step)] * steps
+    if len(step) != steps:
+        raise Refused(f"`steps` is {steps}, but the list has {len(step)} circuits")
+    return [layer_of(one) for one in step]

@@ -1,0 +1,87 @@
+"""Expectation values after each step of a circuit."""
+
+import math
+from dataclasses import replace
+from typing import Any
+
+import numpy as np
+
+from ..client.client import Client
+from ..errors import Inexact, Refused
+from ..observables.terms import Term, read_terms
+from ..options import DEFAULT_TOLERANCE, check_job_keywords
+from ..problems import CAUSES, with_own_verdicts
+from ..result import Result
+from ..values import arithmetic
+from ..values.entries import quiet
+from .circuit_layers import start_layer, step_layers
+from .unrolling import Layer, as_count, read_sweep, unrolled
+
+_MOST_SITES = 8  # Of a term. The engine holds its whole matrix.
+_LOG2_ROUNDING = -45  # Of a term's norm. It covers the making of a product's matrix.
+_NORM = Term([((0,), np.eye(2))])
+
+
+def evolve(
+    start: Any, step: Any, steps: int, observe: Any, client: Client | None = None, **options: Any
+) -> Result:
+    """Entry [t, i] is the normalised mean of term i after t steps, for t = 0 to `steps`.
+
+    `start` and `step` are as for `echo`, and `observe` as the terms of `expectations`. For a Pauli
+    sum, entry t is its total. The options are those of `contract`, but `tolerance` is relative to
+    each term's norm. It is one job, in which each entry raises Inexact by itself.
+    """
+    options["client"] = client
+    check_job_keywords("evolve", options)
+    if options.get("atol") is not None:
+        raise Refused("`evolve` takes no `atol`: its `tolerance` is relative to each term's norm")
+    ket = start_layer(start)
+    qubits = range(len(ket.after))
+    layers = step_layers(step, as_count(steps, "`steps`"), len(qubits))
+    terms, coefficients = read_terms(observe, dict.fromkeys(qubits, 2))
+    matrices = [_as_layer(term, qubits) for term in (_NORM, *terms)]
+    zeros = Layer([(np.array([1.0, 0]), [qubit]) for qubit in qubits], before=qubits)
+    sweep = unrolled(ket, layers, matrices, range(len(layers) + 1), last=zeros)
+
+    tolerance = options.get("tolerance")
+    tolerance = DEFAULT_TOLERANCE if tolerance is None else tolerance
+    # A quotient has the errors of two readings.
+    least_norm = min(term.norm or 1 for term in (_NORM, *terms))
+    options |= {"tolerance": tolerance / 4, "atol": tolerance / 4 * least_norm}
+    means = _means(read_sweep(sweep, options), terms, tolerance)
+    return means if coefficients is None else (means * coefficients).sum(1)._with(stats=means.stats)
+
+
+def _as_layer(term: Term, qubits: range) -> Layer:
+    """A qubit on which it is diagonal has one label for its row and its column."""
+    count = len(term.sites)
+    if count > _MOST_SITES:
+        raise Refused(f"a term of `evolve` has at most {_MOST_SITES} qubits, unlike {term.sites}")
+    tensor = term.matrix.reshape([2] * 2 * count)
+    places = np.nonzero(tensor)
+    rows = [
+        site if np.array_equal(places[axis], places[count + axis]) else ("row", site)
+        for axis, site in enumerate(term.sites)
+    ]
+    return Layer([(tensor, [*rows, *term.sites])], before=qubits, is_quadratic=True)
+
+
+@quiet
+def _means(readings: Result, terms: list[Term], tolerance: float) -> Result:
+    """Each is judged anew by its error, since the engine knows neither norm."""
+    table = replace(readings._entries(), doubts=None).taken(
+        lambda numbers: numbers[:-1].reshape(-1, 1 + len(terms))
+    )
+    norms = table.taken(lambda numbers: numbers[:, :1])
+    if not norms.mantissa.all():
+        raise Inexact(readings, "cancellation", "the state has become zero, so it has no means")
+    means = arithmetic.divide(table.taken(lambda numbers: numbers[:, 1:]), norms)
+    if all(np.array_equal(term.matrix, term.matrix.conj().T) for term in terms):
+        means = arithmetic.part(means, np.real)
+    log2_norms = np.log2([term.norm for term in terms]) - means.exp2
+    errors = np.logaddexp2(means.log2_errors, log2_norms + _LOG2_ROUNDING)
+    failed = errors > log2_norms + (math.log2(tolerance) if tolerance else -math.inf)
+    verdicts = failed * CAUSES.index("cancellation")
+    means = replace(means, log2_errors=errors)
+    result = with_own_verdicts(means, verdicts, failed, [0, 1], readings.assurance, None)
+    return result._with(stats=readings.stats)
