@@ -49,17 +49,44 @@ A cure would let the trunk take several rows at once, and read the lengths betwe
 
 A step that counts on its start is refused. The circuit readers drop a `reset`, and shorten a state preparation, where a qubit is known to be 0; in a second step it is not.
 
-## What is still to build
+## Quadratic readings
 
-**Quadratic readings, for `evolve`.** Three ways were weighed on paper, for N amplitudes, where a step of a kicked Ising model of 20 qubits takes about 320 N flops:
+Three ways were weighed on paper, for N amplitudes of 20 qubits. Only the last was built.
 
 | | flops for 20 Z and 31 ZZ | passes over the state |
 |---|---|---|
 | Apply each term, and take the overlap | 816 N | about 4 for each term |
 | A conjugated copy, and a `Multiply` for each term | 408 N | about 6 for each term |
-| One operation that gives all the terms' densities, block by block | about 60 N | 1, and 1 or 2 exchanges if a term flips a block mode |
+| **`Observe`: each term's nonzero entries, block by block** | 208 N | 1 for each term, over a block that is in hand |
 
-Only the third can beat a state vector simulator. Its reading has the trunk's leaves twice, so `products_by_output` must count them twice.
+- A term must be diagonal in the block modes. The others are read off copies with other blocks (`plan/layout/observing.h`), which doubles the memory. Moving the trunk itself would not.
+- The kernel (`tensor/expectation.h`) has its own argument. No term meets over 40 roundings in doubles, and a check adds uniform noise of twice that bound, times the block's squared norm and the matrix's norm.
+  So it need not tell small terms, sums that cancel or underflow apart. The price is an estimate of about 1e-11 of that scale after two runs. The trunk's errors are measured as before.
+- A reading has the trunk's factors twice.
+- It is never `bounded`, and never enclosed. The kernel drops what is below 2^-100 of its scale, so runs that round up and down could agree on a false zero. That was found by reading, and has no test.
+- The last reading must be linear. Otherwise nothing would tell an open index of the trunk from one that is summed. `evolve` ends with an amplitude that it ignores.
+
+A quench of 4 × 5 qubits and 20 steps, with RX on each site and RZZ on each bond. One thread, one run, and processor time with planning:
+
+| | GFlop | against the echo | against one amplitude | seconds |
+|---|---|---|---|---|
+| one amplitude | 2.74 | | 1 | 0.62 |
+| the echo at each step | 8.57 | 1 | 3.1 | 0.80 |
+| 20 Z at each step | 10.3 | 1.20 | 3.8 | 1.44 |
+| 20 Z and 31 ZZ | 12.9 | 1.51 | 4.7 | 2.79 |
+| 20 X and 31 XX | 13.1 | 1.53 | 4.8 | 2.94 |
+| 20 sites and 31 bonds, with no zero entry | 23.0 | 2.68 | 8.4 | 6.21 |
+
+With its check, the row of 20 Z takes 20.5 GFlop and 1.9 s. **The aim of 3 evolutions is met against a state vector's evolution, and missed against one amplitude.**
+The same wrong guess as above: an amplitude never forms the state between two steps, so the trunk alone costs 3.1 times as much. The test of the ratio first compared with an amplitude, and failed at 5.2; it now compares with the echo.
+It was not timed against Aer.
+
+## What is still to build
+
+**A faster `Observe`.** It takes about 2 ns for each term and element, with no vector instructions, so 51 terms take more than twice the time of the steps. Diagonal terms could share one array of squares, and its marginals by halving: about 10 N flops for all of them.
+The others should go through a tile while it is in the first cache.
+
+**`expectations` of a circuit** should use these readings where light cones do not pay. It has to compare the two plans' flops. For a job picked up by name to give `evolve`'s table, the result needs a shape, and the engine must divide by the norm.
 
 **Eigenvalues.** A program is a straight list, so a Krylov loop is unrolled: m products, with the overlaps of the vectors as readings, and the small eigenproblem solved after the last. It needs the overlap of two cuts,
 and an operation that adds cuts with replicated coefficients, to keep the basis orthogonal. A check's run then builds another basis, so the eigenvalues must be compared, and not the readings. That also shows a non-normal row's sensitivity, which a residual does not.

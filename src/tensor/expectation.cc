@@ -23,7 +23,7 @@ using Offsets = std::vector<std::uint64_t>;
 // a group at a time, so that no sum is long.
 constexpr std::uint64_t kStretch = 128, kSums = 4, kGroup = 1024;
 // Twice the roundings that a term can meet, which covers both parts of a complex one.
-constexpr double kMostError = 2.0 * (kStretch / kSums + 8) * 0x1p-53;
+constexpr double kMostError = 2 * (1.0 * kStretch / kSums + 8) * 0x1p-53;
 
 struct Axis {
   std::uint64_t size = 1, stride = 0;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <map>
+#include <tuple>
+#include <utility>
 
 namespace harrow::layout {
 namespace {
@@ -19,9 +21,10 @@ Modes next_block_modes(const ModeTree& tree, const std::vector<std::uint32_t>& b
     for (const Mode mode : changed_by(tree.branches()[branch])) ++changes[mode.id];
   }
   const ModeTree::Branch& first = tree.branches()[branches.front()];
-  Modes free = followed_by(before, without(tree[first.cut].modes, before));
-  free = without(free, changed_by(first));
-  std::ranges::stable_sort(free, {}, [&](Mode mode) { return changes[mode.id]; });
+  Modes free = without(tree[first.cut].modes, changed_by(first));
+  std::ranges::sort(free, {}, [&](Mode mode) {
+    return std::tuple(changes[mode.id], !contains(before, mode), mode.id);
+  });
   Modes chosen;
   for (const Mode mode : free) {
     if (elements_of(chosen) < elements_of(before)) chosen.push_back(mode);
@@ -37,11 +40,11 @@ std::vector<ObservedLayout> layouts_to_observe(const ModeTree& tree,
   std::vector<ObservedLayout> layouts{{block_modes}};
   while (true) {
     ObservedLayout& layout = layouts.back();
-    const auto others = std::ranges::stable_partition(branches, [&](std::uint32_t branch) {
-      return shared_with(changed_by(tree.branches()[branch]), layout.block_modes).empty();
-    });
-    layout.branches.assign(branches.begin(), others.begin());
-    branches.erase(branches.begin(), others.begin());
+    for (const std::uint32_t branch : std::exchange(branches, {})) {
+      const bool fits =
+          shared_with(changed_by(tree.branches()[branch]), layout.block_modes).empty();
+      (fits ? layout.branches : branches).push_back(branch);
+    }
     if (branches.empty()) return layouts;
     layouts.push_back({next_block_modes(tree, branches, block_modes)});
   }
