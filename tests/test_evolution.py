@@ -139,8 +139,8 @@ def test_a_killed_node_loses_no_mean() -> None:
         terms = dict.fromkeys(range(qubits), "X")
         problem = plus(qubits), ring(qubits), steps, terms
         with MemoryWatch(nodes) as watch, ThreadPoolExecutor(1) as pool:
+            call = pool.submit(harrow.evolve, *problem, client, gang_size=3)
             with held_job(nodes) as hold:
-                call = pool.submit(harrow.evolve, *problem, client, gang_size=3)
                 gang, *_ = hold.advance_until(
                     lambda: [
                         one
