@@ -35,7 +35,6 @@ def test_dropped_terms_raise_after_a_gauge(field: str, bits: int) -> None:
     expect_alarms(field, range(1), {"bits": bits, "rounds": 10})
 
 
-@OPEN
 @pytest.mark.parametrize("verify", [None, True])
 def test_dropped_terms_raise_after_a_gauge_at_the_floor_of_mixing(verify: bool | None) -> None:
     expect_alarms("real", SEEDS, {"bits": 65}, verify=verify)

@@ -24,7 +24,7 @@ Nothing cancels in those rounds. A compensated check keeps the sector, and the l
 | 2^65, rising in 60 or 130 steps | 6 of 6 | 0 of 6 |
 | The same in 60 steps, with the sector 2^-45 smaller meanwhile | 2 of 3, in two runs | 0 of 3 |
 
-A compensated check for every amplified job, and no quick one with `verify=True`, should cure all but the last row, which sets no signal. `tests/test_quick_check.py` has the strict expected failures.
+A compensated check for every amplified job, and no quick one with `verify=True`, cure all but the last row, which sets no signal. `tests/test_quick_check.py` has the strict expected failure.
 
 ## Tuned to the loud run
 

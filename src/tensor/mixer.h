@@ -13,8 +13,8 @@
 //
 // The price is a floor: a sum gets noise of about 2^-67 times its largest row and its largest
 // factor, even if those never meet, and even if all its terms are zero. That can overstate an
-// error, as under a gauge that spans 2^24, but never hides one. So compensated runs settle any
-// doubt that a quick one leaves (accuracy/verdict.h).
+// error, as under a gauge that spans 2^24, and near 2^65 it can shrink one away. So compensated
+// runs settle any doubt that a quick one leaves, and check amplified jobs (accuracy/verdict.h).
 #pragma once
 
 #include <array>

@@ -291,7 +291,8 @@ Checks choose_checks(const Plan& plan, const std::optional<LeafFile>& leaf_file,
     checks.turned = goal.verify != true && can_turn(plan);
     add_measuring_runs(checks);
     add_loud_run(checks);
-    if (plan.prediction.flops >= kLeastFlopsForQuickRuns) add_quick_runs(checks);
+    if (plan.prediction.flops >= kLeastFlopsForQuickRuns && goal.verify != true)
+      add_quick_runs(checks);
     if (!monotonic) checks.loud_run = when_to_be_loud(plan, goal);
   }
   if (monotonic) add_enclosing_runs(checks);

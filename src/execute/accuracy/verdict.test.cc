@@ -139,6 +139,13 @@ TEST(Verdict, AnAmplifiedResultPassesOnlyAfterItsLoudRun) {
   EXPECT_EQ(outcome(checks, 0), std::pair(Inexactness::kNone, std::size_t{2}));
 }
 
+TEST(Verdict, AnAmplifiedResultDoesNotPassOnAQuickRun) {
+  const auto [accuracy, runs] =
+      verdict_and_runs(with_quick_runs(), {.largest = 1, .running = {.amplified = true}},
+                       [made = 0]() mutable { return made++ == 0 ? 1e-15 : 3e-10; });
+  EXPECT_EQ(accuracy.inexactness, Inexactness::kCancellation);
+}
+
 TEST(Verdict, ADoubtAfterAnUnderflowIsSettledOnlyByANarrowEnclosure) {
   Checks checks = measured();
   const Evidence evidence{.largest = 1, .running = {.underflow = 1e-300}};
