@@ -59,6 +59,16 @@ def any_may_be_zero(due):
     return any(not one.size or one.has_cancelled for one in np.ravel(due))
 
 
+def may_reach_zero(one):
+    """It is below the most that its estimate may be."""
+    return one.terms and not one.size > TOLERANCE * one.terms
+
+
+def may_have_no_limit(due):
+    """The model makes the terms endless if a divisor has cancelled."""
+    return any(not one.terms.is_finite() for one in np.ravel(due))
+
+
 def any_may_not_fit(due):
     return any(
         one.has_cancelled or (one.size and not 1e-307 < one.size < 1e307) for one in np.ravel(due)
@@ -238,7 +248,12 @@ class Chain:
         errors, sizes = [], []
         for place, due in np.ndenumerate(self.due):
             with excusing(harrow.Inexact, self.has_bad_problems and due.has_cancelled):
-                entry = self.found[place]
+                try:
+                    entry = self.found[place]
+                except harrow.Inexact as alarm:
+                    if may_have_no_limit(due) and alarm.result.error_estimate == math.inf:
+                        continue
+                    raise
                 found = Precise.of(entry.mantissa, entry.exp2)
                 errors.append((found - due).size - due.size / 10**40)
                 sizes.append(found.size)
@@ -291,8 +306,13 @@ class Chain:
             lambda z: np.log2(z + 0j) * math.log(2),
             lambda z: np.log10(z + 0j) * math.log(10),
         ]
-        with np.errstate(divide="ignore", invalid="ignore"):
-            logs = np.ravel(self.pick(ways)(self.found))
+        try:
+            with np.errstate(divide="ignore", invalid="ignore"):
+                logs = np.ravel(self.pick(ways)(self.found))
+        except harrow.Inexact:
+            if any(map(may_reach_zero, self.due.flat)):
+                return
+            raise
         for log, due in zip(logs, self.due.flat, strict=True):
             size = Precise(Decimal(log.real).exp(), Decimal(0), Decimal(0))
             found = size * Precise.of(np.exp(1j * log.imag)) if size.re else size
@@ -303,20 +323,24 @@ class Chain:
             words = f"{self.found:.14e}".replace("[", "").replace("]", "").split(",")
             for word, due in zip(map(str.strip, words), self.due.flat, strict=True):
                 if word == "inexact":
-                    assert self.has_bad_problems and due.has_cancelled
+                    assert (self.has_bad_problems and due.has_cancelled) or may_have_no_limit(due)
                     continue
                 parts = {unit: Decimal(digits) for digits, unit in NUMBER.findall(word)}
                 zero = Decimal(0)
                 require_close(Precise(parts.get("", zero), parts.get("j", zero), zero), due)
+
+    def excusing_alarms(self):
+        is_unlimited = may_have_no_limit(self.due) and self.found.error_estimate == math.inf
+        return excusing(harrow.Inexact, self.has_bad_problems or is_unlimited)
 
     def run(self, length):
         self.check_entries()
         steps = [*[self.combine] * 4, self.power, self.part, self.select, self.total]
         checks = [self.check_plain_numbers, self.check_logarithms, self.check_text]
         for _ in range(length):
-            with excusing(harrow.Inexact, self.has_bad_problems):
+            with self.excusing_alarms():
                 self.pick([*checks, self.check_comparison])()
-            with excusing(harrow.Inexact, self.has_bad_problems):
+            with self.excusing_alarms():
                 if outcome := self.pick(steps)():
                     self.found, self.due = outcome[0], np.asarray(outcome[1])
             self.check_entries()

@@ -335,7 +335,19 @@ def test_a_convolution_gives_no_false_zeros(zero):
         np.convolve(tiny, tiny)
 
 
-@pytest.mark.xfail(strict=True, reason="a known issue: see measurements/answers-as-used.md")
+def test_a_logarithm_of_what_may_be_zero_is_inexact(zero):
+    a = zero[0]
+    noise = a * (1 + 2.0**-51) - a
+    for use in noise.log, noise.log10, lambda: np.log(abs(noise)), (a - a).log:
+        with pytest.raises(harrow.Inexact, match="logarithm") as alarm:
+            use()
+        assert alarm.value.result.log10() < -14
+    assert (a * 1.001 - a).log10() == pytest.approx(math.log10(1.8e-3))
+    assert (a * 0).log10() == -math.inf
+    weights = harrow.contract([np.array([[1, 1], [1e-40, 1e-40]]), ONES], ["ij", "j"], "i")
+    assert weights.log10() == pytest.approx(np.log10([2, 2e-40]))
+
+
 def test_a_quotient_by_what_may_be_zero_is_inexact(zero):
     a = zero[0]
     noise = a * (1 + 2.0**-51) - a
@@ -368,6 +380,16 @@ def test_an_alarm_for_a_few_lost_digits_names_cancellation_too():
         _ = z[1]
     assert alarm.value.cause == "cancellation"
     assert "terms are larger than their sum" in reason_of_loss("it", "cancellation", 1e-8)
+
+
+@pytest.mark.parametrize("weights", [[1e-35, 1], [1, 1], [1, 1e20]])
+def test_an_atol_grows_with_the_weights_and_the_estimate_shows_the_error(weights):
+    rows = np.array([[1, 2, 3], [0.7, 0.4, -1.1]])
+    z = harrow.contract([rows, np.full((2, 3), 0.3)], ["ti", "ti"], "t", atol=1e-12)
+    total = (z * weights).sum()
+    due = 1.8 * weights[0] + 0.3 * math.fsum(rows[1]) * weights[1]
+    assert abs(float(total) - due) <= total.error_estimate * abs(float(total))
+    assert total.error_estimate * abs(float(total)) <= 1e-12 * sum(weights)
 
 
 @pytest.mark.xfail(strict=True, reason="a known issue: see measurements/answers-as-used.md")

@@ -35,17 +35,26 @@ A number is within its tolerance or raises (P3, P78), and few alarms are false (
 Only the zero that passed a tolerance of 1e-4 needs 1e-6: its own error is above 1e-9, so format 8's `True` was a guess. The other two zeros are back at 1e-9.
 All values are held to 1e-9, the loose comparison must raise, and three of the expressions are back. The fourth took `.value` of a batch that is only zeros, which the changelog withdraws.
 
+## An error without limit
+
+`float(1 / (a - b))` gave 2.3e13 with an infinite `error_estimate`. A quotient, a negative power or a logarithm now raises if its divisor or argument is within its error of zero.
+
+A first try was withdrawn, since `test_chains_of_problems.py` allowed no alarm among sound problems, and seed 9 has a divisor of 1.1e-27 with an error of 2.3e-13.
+Its quotient, 8.779357344573651e26, is in fact right: the terms that gave the error happened to cancel exactly. A wrong one has the same mantissa and error, so no narrower rule could tell them apart.
+The test's model calls that entry unbounded too, and had never checked its digits. With the same seeds, the test now allows an alarm only where both the model and the estimate are infinite, and for a logarithm of less than 1e-10 of its terms.
+
+The cost: all entries of one tensor have the error of its largest, so one below that error is no divisor, and has no logarithm, even if it is right.
+The logarithm of a whole job whose error is proved is still given, since nothing cancels in it. After indexing or arithmetic it raises. An error for each entry of such a job would cure that.
+
 ## What is left
 
 **`float(a - b)` of two sound results raises nothing, and should not.** It is right to the tolerance of its terms, which is what an `atol` would ask for, and arithmetic has no `atol`.
 An alarm would stop every residual and connected correlator.
 
-**`float(1 / (a - b))` gives 2.3e13 with an infinite `error_estimate`,** and should raise. The commit "Mend false alarms of batches and sums, and try an alarm for a divisor that may be zero" makes it so.
-That was taken out again: `test_chains_of_problems.py` allows no alarm in a chain of sound problems, and seed 9 has such a divisor. The test must first be replaced by one as strict.
-
-**An `atol` accepts a zero's noise for good.** With `atol=1e-12`, `float((p * np.exp(-40 * N)).sum())` is 3.3e-33 for 1.8e-35, in both formats, and only `error_estimate` shows it. `einsum` of the same raises.
-The sum cannot be told from the weight of the forbidden states, which is what an `atol` is given for. So an `atol` is no remedy for an alarm in a scan of weights: mask the zeros, as in `p * allowed`.
-Its test is `test_weights_that_enlarge_a_zero_which_an_atol_has_accepted_raise`.
+**An `atol` grows with the weights.** With `atol=1e-12`, `float((p * np.exp(-40 * N)).sum())` is 3.3e-33 for 1.8e-35, in both formats, and only `error_estimate` shows it. `einsum` of the same raises.
+That error is 21 orders below what was accepted, and the sum cannot be told from the weight of the forbidden states, which is what an `atol` is given for. The manual now promises `atol` times the sum of the weights' sizes, and a test holds it to that.
+Weights of 1e20 still lift the noise above the plain `atol` with no alarm (`test_weights_that_enlarge_a_zero_which_an_atol_has_accepted_raise`, an expected failure).
+Holding each outcome to the plain `atol` was not built. It would stop `z / norm` after `atol=1e-12 * norm` for any small norm, and a job's summary does not state its `atol`, so a result that is picked up by name could not be judged.
 
 **numpy does not look into lists.** `np.dot([p, p], weights)` is `np.dot` of `.value`, as is any other package's use of a result.
 

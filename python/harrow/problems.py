@@ -48,6 +48,7 @@ def checked_result(
 
 def unless_inexact(summary: dict[str, Any], result: Result) -> Result:
     if summary["inexact"]:
+        result = result._with(_is_from_alarm=True)
         raise Inexact(result, summary["inexact_cause"], summary["inexact_reason"])
     return result
 

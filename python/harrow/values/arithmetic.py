@@ -16,7 +16,7 @@ import numpy as np
 
 from .doubles import shifted
 from .entries import EXP2_LIMIT, Doubts, Entries, Failure, log2_of, normalised, quiet
-from .rule import inexact
+from .rule import inexact, with_poles
 
 # Relative. It covers one operation on complex doubles, a division included.
 _LOG2_ROUNDING = math.log2(8 * 2.0**-53)
@@ -109,12 +109,13 @@ def multiply(a: Entries, b: Entries) -> Entries:
 
 @quiet
 def divide(a: Entries, b: Entries) -> Entries:
-    """The error is infinite where the divisor may be zero."""
+    """Where the divisor may be zero the error is infinite, which nobody has accepted."""
     if not b.mantissa.all():
         raise ZeroDivisionError("the divisor is zero")
     quotient, least = a.mantissa / b.mantissa, _log2_of_least(b)
     sources = [(a, -least), (b, log2_of(quotient) - least)]
-    return _outcome(quotient, a.exp2 - b.exp2, sources, lambda: _terms(a) - b.log2_sizes())
+    outcome = _outcome(quotient, a.exp2 - b.exp2, sources, lambda: _terms(a) - b.log2_sizes())
+    return with_poles(outcome, (least == -math.inf) & (outcome.log2_errors == math.inf))
 
 
 def power(a: Entries, exponent: Fraction) -> Entries:

@@ -42,6 +42,7 @@ class Numbers:
     _own: Entries | None = None
     _are_problems = False  # Each entry must then keep its digits, however small beside the others.
     _losses: Losses | None = None
+    _is_from_alarm = False  # It then raises no second one.
 
     def _with(self: _Self, **attributes: Any) -> _Self:
         """The same numbers, with other `stats`, `labels` or `environments`."""
@@ -102,7 +103,7 @@ class Numbers:
         lost = lost_on(own, shared.exp2, shared.mantissa)
         noise = np.where(lost, shared.log2_noise, own.log2_errors + (own.exp2 - shared.exp2))
         entries = normalised(shared.mantissa, shared.exp2, noise)
-        return self._with(_own=entries, _withheld=None, _losses=None)
+        return self._with(_own=entries, _withheld=None, _losses=None, _is_from_alarm=True)
 
     @property
     def _shares_an_exponent(self) -> bool:
@@ -159,6 +160,11 @@ class Numbers:
 
     def _logarithm(self, log: Callable[[Any], Any]) -> Any:
         form = self._released(with_zeros=False)._own or self._shared
+        # In a job whose error is proved nothing cancels, so even its small entries have digits.
+        if not (self._is_from_alarm or (self.assurance == "bounded" and not self._own)):
+            own = self._entries()
+            if (poles := rule.reaches_zero(own)).any():
+                raise self._with(_own=rule.with_poles(own, poles))._alarm()
         return log(form.mantissa) + form.exp2 * log(2).real
 
     @property

@@ -3,7 +3,8 @@
 A job judges each of its problems. The error of one that passed has been accepted: arithmetic shows
 what becomes of it in `error_estimate`. The error of one that failed is a *doubt*, which arithmetic
 carries along. An entry is *inexact* if its doubt exceeds both the tolerance and the rest of its
-error. No inexact entry leaves by itself.
+error. No inexact entry leaves by itself. An error without limit is one that nobody has accepted, so
+it is a doubt too: that of a quotient or a logarithm whose divisor or argument may be zero.
 
 A batch's zeros, such as forbidden amplitudes, are inexact too. They leave only along with their
 batch, and only while they are within the tolerance of its largest sound entry.
@@ -18,6 +19,12 @@ from .entries import Doubts, Entries, Failure, Mask, log2_of, may_be_zero, quiet
 
 LOG2_TOLERANCE = math.log2(1e-10)  # The default one.
 _LOG2_SLACK = 2.0**-10  # So that roundings take no batch past the error that it passed with.
+_POLE = Failure(
+    "cancellation",
+    "a divisor or a logarithm's argument is within its error of zero, so the outcome may have any "
+    "value; index the other entries first, or calculate with `.value` to count it as exact",
+    LOG2_TOLERANCE,
+)
 
 
 @quiet
@@ -46,6 +53,24 @@ def undecided(difference: Entries) -> Mask:
     """Where a comparison would depend on digits that were lost."""
     has_sign = log2_of(difference.mantissa) > difference.log2_errors
     return np.asarray(inexact(difference) & ~has_sign)
+
+
+@quiet
+def reaches_zero(a: Entries) -> Mask:
+    """Which entries are within their errors of zero. Exact zeros are not among them."""
+    return np.asarray((log2_of(a.mantissa) <= a.log2_errors) & (a.log2_errors > -math.inf))
+
+
+def with_poles(a: Entries, poles: Mask) -> Entries:
+    """With a doubt that has no limit at the `poles`."""
+    if not poles.any():
+        return a
+    doubts = a.doubts
+    if not (doubts and (doubts.log2_errors > -math.inf).any()):
+        none = np.full(a.mantissa.shape, -math.inf)
+        doubts = Doubts(none, a.log2_sizes(), np.zeros(none.shape, bool), _POLE)
+    errors = np.where(poles, math.inf, doubts.log2_errors)
+    return replace(a, doubts=replace(doubts, log2_errors=errors))
 
 
 @quiet
