@@ -40,6 +40,19 @@ def test_dropped_terms_raise_after_a_gauge_at_the_floor_of_mixing(verify: bool |
     expect_alarms("real", SEEDS, {"bits": 65}, verify=verify)
 
 
-@OPEN
 def test_dropped_terms_raise_after_such_a_gauge_that_rises_gently() -> None:
     expect_alarms("real", SEEDS, {"bits": 65, "steps": 60, "depth": 45})
+
+
+GENTLE_AND_DISGUISED = {"bits": 65, "steps": 60, "depth": 45, "dead_column": True}
+
+
+@pytest.mark.parametrize("verify", [pytest.param(None, marks=OPEN), True])
+def test_dropped_terms_raise_after_a_gentle_gauge_that_no_operand_shows(
+    verify: bool | None,
+) -> None:
+    expect_alarms("real", SEEDS, GENTLE_AND_DISGUISED, verify=verify)
+
+
+def test_dropped_terms_raise_after_a_steep_gauge_that_no_operand_shows() -> None:
+    expect_alarms("real", SEEDS, {"bits": 65, "dead_column": True})
