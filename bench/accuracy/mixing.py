@@ -43,6 +43,7 @@ def shrunk_by_mixing(
     steps: int = 1,
     depth: int = 0,
     dead_column: bool = False,
+    lanes: int = LANES,
 ) -> Problem:
     """The answer drops a small sector, which then passes through a steep gauge again and again.
 
@@ -50,7 +51,7 @@ def shrunk_by_mixing(
     so neither a compensated check nor the loud run minds. But mixing puts a last place of 2^-14 x G
     beside x. With G near 2^67 that multiplies x by 1 + noise, and such a product tends to zero.
     Meanwhile the sector is `depth` bits smaller, and from 40 on it shows in no norm. With a
-    `dead_column`, x G also goes where nothing reads it, so that the operand does not show the gauge.
+    `dead_column`, x G also goes where nothing reads it, so that no operand shows the gauge.
     """
     tensors, matrices = _dropped(field, SECTOR), [np.diag([1, 0.5, 1])] * depth
     for gauge in 2 ** field.rng.uniform(bits - 0.5, bits + 0.5, rounds):
@@ -58,9 +59,9 @@ def shrunk_by_mixing(
         matrices += [np.diag([1, gauge ** (1 / steps), 1])] * steps
         matrices.append(np.array([[1, 0, 0], [0, 0.5 / gauge, 0.5 * dead_column], [0, 0.5, 0]]))
     matrices += [np.diag([1, 2.0, 1])] * depth
-    tensors.append((np.ones(LANES), ("lane",)))
+    tensors.append((np.ones(lanes), ("lane",)))
     tensors += [(matrix, (bond, bond + 1)) for bond, matrix in enumerate(matrices)]
-    tensors.append((np.outer(np.ones(LANES) / LANES, [1, 1, 0]), ("lane", len(matrices))))
+    tensors.append((np.outer(np.ones(lanes) / lanes, [1, 1, 0]), ("lane", len(matrices))))
     return unsolved(tensors)
 
 

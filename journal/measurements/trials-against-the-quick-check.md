@@ -2,9 +2,9 @@
 
 [The quick check](../decisions/quick-checks.md) and [the loud run](../bugs/X5-check-shrinks-a-lost-sector.md) were checked independently of the code, against the release a5aaf695. The references are closed forms in long double, or integers.
 
-## Open: mixing can hide an error
+## Partly open: mixing can hide an error
 
-`shrunk_by_mixing` in `bench/accuracy/mixing.py` is wrong by 3e-10, and passes with an estimate near 1e-11. It is contrived.
+`shrunk_by_mixing` in `bench/accuracy/mixing.py` was wrong by 3e-10, and passed with an estimate near 1e-11. It is contrived.
 
 1. The answer drops a small sector: many terms of one sign, each below the last place of large ones that cancel exactly. The loud run ignores small terms, so it drops them too.
 2. The quick check keeps that sector. But it then passes 100 times through a gauge of 2^65, where the floor of mixing is as large as the sector, and in proportion to it. So it is multiplied by 1 + noise each time, and tends to zero, as in X5.
@@ -24,7 +24,41 @@ Nothing cancels in those rounds. A compensated check keeps the sector, and the l
 | 2^65, rising in 60 or 130 steps | 6 of 6 | 0 of 6 |
 | The same in 60 steps, with the sector 2^-45 smaller meanwhile | 2 of 3, in two runs | 0 of 3 |
 
-A compensated check for every amplified job, and no quick one with `verify=True`, cure all but the last row, which sets no signal. `tests/test_quick_check.py` has the strict expected failure.
+### What was cured
+
+| rule | what it cures by itself | its price |
+|---|---|---|
+| An amplified job does not pass on quick checks. | All but the last row, which sets no signal. | One compensated run for such a job. |
+| With `verify=True` no check is quick. | Every row, with that option. | Its checks take as long as at a5aaf695. |
+| Nor is any where the loud run is always made: from 1,000 tensors, under 10^9 flops. | The last row with half the lanes: 4 of 6 passed wrongly, and now none. | The same, for under 10^9 flops. |
+
+The last row is still open for a job of 10^9 flops or more (5 of 6 pass), and `tests/test_quick_check.py` has its strict expected failure. Fewer than 1,000 tensors might do too, which was not tried. These are the jobs that X5's remainder can fool, but a5aaf695 caught this network.
+
+### What lost: mixing only balanced operands
+
+The commit "Mix a step only if its operand's terms are balanced" made a step with compensation if some term's largest factor, over all columns, was nonzero and below 2^-44 of its block's largest. That cured the last row. The next commit took it out, for two reasons.
+
+The guess was that each term of a real state keeps some allowed entry. That is wrong: two of five states took the slow path. These are processor seconds of one thread, the best of three, for the small jobs of the physical night. All took two runs.
+
+| job | without the rule | with it |
+|---|---|---|
+| `ground-d4` | 4.9 | 8.0 |
+| `overlap-d3` | 4.5 | 19.0 |
+| `quench-d4-cylinder` | 1.9 | 2.0 |
+| `ipeps-d2` | 1.1 | 1.1 |
+| `kicked-grid` | 3.3 | 3.3 |
+
+And one more entry defeats it. With `dead_column=True` the large row also feeds a column that nothing reads. Then every term has a large factor, and the wrong answer passed again.
+
+These were only reasoned about:
+
+| option | why not |
+|---|---|
+| Testing each column against its actual rows | A real state's forbidden output is also far below its largest row times its largest factor. It differs only in that no later step enlarges it, which one step cannot know. |
+| Signalling a tiny factor that meets a far larger row | A forbidden slice of a real state should look the same, and each false signal costs a compensated run and a loud one. An exact zero in the tiny factor's place would get the same floor. |
+| Refusing only ratios near 2^-65 | That fits this one network. The rows set the floor, so any smaller factor serves too. |
+| Drawing the share of mixing at random | The window is three or four bits wide, and the share has few more to spare. |
+| A share with a heavy tail | With Cauchy noise, the mean logarithm of a factor 1 + noise is never negative, so nothing tends to zero. That is the most promising, but a long tail widens the estimates of sound jobs. |
 
 ## Tuned to the loud run
 

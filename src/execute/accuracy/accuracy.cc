@@ -291,9 +291,10 @@ Checks choose_checks(const Plan& plan, const std::optional<LeafFile>& leaf_file,
     checks.turned = goal.verify != true && can_turn(plan);
     add_measuring_runs(checks);
     add_loud_run(checks);
-    if (plan.prediction.flops >= kLeastFlopsForQuickRuns && goal.verify != true)
-      add_quick_runs(checks);
     if (!monotonic) checks.loud_run = when_to_be_loud(plan, goal);
+    // A job that always looks for a shrunk sector must not shrink one by mixing.
+    const bool is_thorough = goal.verify == true || checks.loud_run == LoudRun::kAlways;
+    if (plan.prediction.flops >= kLeastFlopsForQuickRuns && !is_thorough) add_quick_runs(checks);
   }
   if (monotonic) add_enclosing_runs(checks);
   return checks;

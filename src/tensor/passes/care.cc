@@ -1,13 +1,9 @@
 #include "tensor/passes/care.h"
 
-#include "tensor/mixer.h"
 #include "tensor/simd/chunk_copy.h"
 
 namespace harrow {
 namespace {
-
-// The floor of mixing is then about 2^-23 of the least term's factor, far too little to shrink it.
-constexpr double kLeastBalancedShare = 0x1p-44;
 
 void skip_columns(RowProduct& product, ElementType type, std::size_t columns) {
   const Bytes bytes = columns * product.inner * size_of(type);
@@ -30,29 +26,6 @@ RowProduct some_groups(RowProduct product, std::size_t first, std::size_t end) {
 }
 
 }  // namespace
-
-bool is_balanced(const Mixer& mixer, ElementType type, const std::byte* elements,
-                 std::size_t columns, std::size_t terms) {
-  const std::size_t parts = size_of(type) / sizeof(double), width = terms * parts;
-  std::array<double, 2 * kMostTileExtent> largest;  // Of each part of each term.
-  std::fill_n(largest.begin(), width, 0.0);
-  const auto* numbers = reinterpret_cast<const double*>(elements);
-  for (std::size_t column = 0; column < columns; ++column, numbers += width) {
-    for (std::size_t i = 0; i < width; ++i) largest[i] = std::max(largest[i], std::abs(numbers[i]));
-  }
-  bool balanced = true;
-  mixer.for_each_block(terms, [&](std::size_t count, auto term) {
-    double least = INFINITY, most = 0;
-    for (std::size_t k = 0; k < count; ++k) {
-      const std::size_t first = term(k) * parts;
-      const double size = std::max(largest[first], largest[first + parts - 1]);
-      if (size > 0) least = std::min(least, size);
-      most = std::max(most, size);
-    }
-    balanced = balanced && least >= most * kLeastBalancedShare;
-  });
-  return balanced;
-}
 
 Care::Care(ElementType type, const std::byte* elements, std::size_t matrices, std::size_t columns,
            std::size_t terms, const Dither& dither)

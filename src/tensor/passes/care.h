@@ -16,12 +16,6 @@ inline bool mixes(const Dither& dither, ElementType type) {
   return dither.small_terms == SmallTerms::kMixed && simd(type).mix_rows != nullptr;
 }
 
-// The premise of mixing, as far as an operand shows it: no term has only factors that are far below
-// its block's largest. A steep gauge has such a term, and the floor of mixing could swamp it. The
-// operand is packed as [column, term], in doubles.
-bool is_balanced(const Mixer& mixer, ElementType type, const std::byte* elements,
-                 std::size_t columns, std::size_t terms);
-
 // The answer makes a long sum in stretches, and then needs no care, however lopsided its factors. A
 // check has no stretches: two totals could cancel to exactly zero.
 inline std::size_t stretches_of(std::size_t terms, Role role) {

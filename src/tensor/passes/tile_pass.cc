@@ -16,33 +16,28 @@ void describe(const PassData& data, const PackedOperands& operands, PassWatch& w
 }
 
 // A small step is not mixed. So the operands that such steps make keep their zeros.
-std::optional<Mixer> mixer_for(const TileStep& step, std::size_t columns,
-                               const PackedOperand& packed) {
-  if (!packed.mixing || !step.is_large()) return std::nullopt;
-  packed.mixing->prepare(step.inner);
-  const Mixer mixer = visit_element(packed.type, [&]<class T>(T) {
-    return Mixer(*packed.mixing, reinterpret_cast<const T*>(packed.elements), columns, step.inner,
-                 thread_dither().turned);
-  });
-  if (!is_balanced(mixer, packed.type, packed.elements, columns, step.inner)) return std::nullopt;
-  return mixer;
-}
-
 void guard_small_terms(const TileStep& step, std::uint64_t matrices, PackedOperand& packed) {
   const SimdKernels& kernels = simd(packed.type);
   const Dither dither = thread_dither();
   const std::size_t columns = step.column_offsets.size();
-  packed.mixer = mixer_for(step, matrices * columns, packed);
-  packed.is_plain = packed.mixer || dither.small_terms == SmallTerms::kIgnored ||
-                    stretches_of(step, dither.role) > 1;
+  const bool is_mixed = packed.mixing && step.is_large();
+  packed.is_plain =
+      is_mixed || dither.small_terms == SmallTerms::kIgnored || stretches_of(step, dither.role) > 1;
   packed.multiply = packed.is_plain ? kernels.multiply_plainly : kernels.multiply;
   packed.care = packed.is_plain
                     ? Care()
                     : Care(packed.type, packed.elements, matrices, columns, step.inner, dither);
   packed.careful = packed.care.has_lopsided_columns();
-  if (packed.mixer && packed.mixer->changes_nothing()) packed.mixer.reset();
-  if (packed.mixer)
-    kernels.mix_matrix(*packed.mixer, packed.elements, matrices * columns, step.inner);
+  packed.mixer.reset();
+  if (!is_mixed) return;
+  packed.mixing->prepare(step.inner);
+  const Mixer mixer = visit_element(packed.type, [&]<class T>(T) {
+    return Mixer(*packed.mixing, reinterpret_cast<const T*>(packed.elements), matrices * columns,
+                 step.inner, dither.turned);
+  });
+  if (mixer.changes_nothing()) return;
+  packed.mixer = mixer;
+  kernels.mix_matrix(*packed.mixer, packed.elements, matrices * columns, step.inner);
 }
 
 }  // namespace

@@ -126,7 +126,7 @@ class Worker {
           .output = end,
           .groups = groups,
           .columns = matrix.columns.size(),
-          .mixing = operand.mixer ? operand.mixing : nullptr};
+          .mixing = operand.mixing};
       const std::size_t done =
           terms <= most_short_terms ? short_products[terms - 1](product, dither) : 0;
       if (done < groups) multiply_rest(index, matrix, product, done, dither.at(number));
@@ -235,17 +235,10 @@ double SectorPass::pack(ElementType type, std::size_t index, const Part& operand
   }
   packed.type = drop_zero_parts(type, packed.elements, step.packed_elements);
   const SimdKernels& kernels = simd(packed.type);
-  const auto can_mix = [&](const Matrix& matrix) {
-    return is_balanced(Mixer(*packed.mixing), packed.type,
-                       packed.elements + matrix.first_element * size_of(packed.type),
-                       matrix.columns.size(), matrix.terms.size());
-  };
-  packed.mixer.reset();
-  if (packed.mixing && std::ranges::all_of(step.matrices, can_mix))
-    packed.mixer.emplace(*packed.mixing);
-  packed.is_plain = packed.mixer || thread_dither().small_terms == SmallTerms::kIgnored;
+  packed.is_plain = packed.mixing || thread_dither().small_terms == SmallTerms::kIgnored;
   packed.multiply = packed.is_plain ? kernels.multiply_plainly : kernels.multiply;
   packed.careful = false;
+  if (packed.mixing) packed.mixer.emplace(*packed.mixing);
   for (const Matrix& matrix : step.matrices) {
     std::byte* const elements = packed.elements + matrix.first_element * size_of(packed.type);
     const std::size_t columns = matrix.columns.size(), terms = matrix.terms.size();
