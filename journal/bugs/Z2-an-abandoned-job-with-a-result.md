@@ -19,3 +19,6 @@ The inputs of an unfinished job have no such note, and [can still go](../decisio
 ## Test
 
 `Collecting.NorIfItsResultShowsThatItWasAccepted`.
+
+The loss of inputs is open, and `Collecting.NorShouldTheInputsOfAJobThatWasSeenToBeAccepted` shows it as an expected failure.
+Two cures were considered, and neither was tried. The collector remembers which jobs it has seen unfinished, but only until its node restarts. A note on disk, as in format 8, would last, but misses a job that was accepted since the last round.

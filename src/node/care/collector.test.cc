@@ -1,6 +1,8 @@
 // Which files go, on real stores and a ledger in memory. The collector is on node 0.
 #include "node/care/collector.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "ledger/durable_ledger.h"
 #include "ledger/format_key.h"
 #include "ledger/jobs/lifecycle.h"
@@ -113,6 +115,21 @@ TEST_F(Collecting, NorIfItsResultShowsThatItWasAccepted) {
   EXPECT_THAT(collect(), ElementsAre(job));
   remove(job);
   EXPECT_THAT(collect(), IsEmpty());
+}
+
+// A known issue, of block snapshots: see journal/bugs/Z2-an-abandoned-job-with-a-result.md.
+TEST_F(Collecting, NorShouldTheInputsOfAJobThatWasSeenToBeAccepted) {
+  const JobId job{"accepted"};
+  begin_to_accept(job);
+  send(job.value);
+  ledger_.commit({.puts = {{job_keys::plan_hash(job), ""}},
+                  .deletes = {job_keys::accepting(job), job_keys::unaccepted(job)}});
+  ASSERT_THAT(collect(), ElementsAre(job));
+  ledger_.commit({.deletes = {job_keys::plan_hash(job)}});  // The voters are rolled back.
+  begin_to_accept(job);
+  kill(1);
+  const std::vector<JobId> kept = collect();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(kept, ElementsAre(job)), "kept");
 }
 
 TEST_F(Collecting, OnlyTheNewestRecordsOfAbandonedJobsAreKept) {
