@@ -2,10 +2,20 @@
 
 #include <algorithm>
 
+#include "ledger/durable_ledger.h"
 #include "ledger/entries.h"
 #include "ledger/jobs/keys.h"
 
 namespace harrow::schedule {
+namespace {
+
+// While its backup is being written the closure has a lease, and may yet end with all gangs intact.
+bool is_closed_for_good(Ledger& ledger) {
+  const std::optional<Entry> closure = ledger.get(kClosedKey);
+  return closure && closure->lease == LeaseId{};
+}
+
+}  // namespace
 
 // A coordinator records a loss no later than it gives the nodes back, so the loans are read first.
 std::set<JobId> NoticeCost::follow_work(Ledger& ledger) {
@@ -15,6 +25,7 @@ std::set<JobId> NoticeCost::follow_work(Ledger& ledger) {
     if (loan.nodes_out().contains(node_) || (loan.coordinator && loan.coordinator->id == node_))
       working.insert(job_keys::job_in(entry.key, job_keys::kLoans));
   });
+  closed_throughout_ = closed_throughout_ && is_closed_for_good(ledger);
   std::set<JobId> jobs = working;
   for (const auto& [job, losses] : followed_) jobs.insert(job);
   for (const JobId& job : jobs) {
@@ -26,7 +37,7 @@ std::set<JobId> NoticeCost::follow_work(Ledger& ledger) {
       set_back_.insert(job);
     if (working.contains(job)) continue;
     // Its gang has ended with its coordinator, which could record nothing.
-    if (is_in_a_listed_gang(ledger, job)) set_back_.insert(job);
+    if (!closed_throughout_ && is_in_a_listed_gang(ledger, job)) set_back_.insert(job);
     followed_.erase(job);
   }
   return working;

@@ -2,7 +2,8 @@
 // has saved does, so that the node has no work left is no evidence of a save.
 //
 // It goes by the ledger alone, and errs on one side only: a loss that another failure causes to the
-// same job at the same time is counted too.
+// same job at the same time is counted too. But a cluster that its last backup has closed commits
+// no save, and stops its gangs with or without a notice. That is the closure's cost.
 #pragma once
 
 #include <map>
@@ -34,6 +35,7 @@ class NoticeCost {
   const NodeId node_;
   std::map<JobId, Losses> followed_;  // As of the last call.
   std::set<JobId> set_back_;
+  bool closed_throughout_ = true;  // For good, at every call so far.
 };
 
 }  // namespace harrow::schedule

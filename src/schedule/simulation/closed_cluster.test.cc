@@ -4,11 +4,13 @@
 #include "ledger/durable_ledger.h"
 #include "ledger/jobs/status.h"
 #include "schedule/allocator/commit_watch.h"
+#include "schedule/notice_cost.h"
 #include "schedule/simulation/schedules.h"
 
 namespace harrow::simulation {
 namespace {
 
+using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::StartsWith;
 
@@ -33,6 +35,23 @@ class ClosedCluster : public testing::Test {
     EXPECT_GT(status().progress.steps_done, steps);
     EXPECT_EQ(status().reason, "");
     EXPECT_THAT(loan().deposed, IsEmpty());
+  }
+
+  // `meanwhile` comes once a member's notice has stopped the gang, before the member has seen that.
+  std::set<JobId> jobs_set_back_by_a_notice(const std::function<void()>& meanwhile = [] {}) {
+    const NodeId node = status().gangs.at(0).members.back();
+    schedule::NoticeCost cost(node);
+    EXPECT_THAT(cost.follow_work(cluster_.ledger()), ElementsAre(job_));
+    mark_as_leaving(cluster_.ledger(), node);
+    pass(Seconds{4});
+    meanwhile();
+    EXPECT_THAT(cost.follow_work(cluster_.ledger()), IsEmpty());
+    return cost.jobs_set_back();
+  }
+
+  void close_for_now() {
+    const LeaseId lease = cluster_.ledger().grant_lease(std::chrono::hours{1});
+    cluster_.ledger().commit({.puts = {{kClosedKey, "", lease}}});
   }
 
   Cluster cluster_{{.checkpoint_interval = Seconds{2}}};
@@ -70,6 +89,21 @@ TEST_F(ClosedCluster, KeepsNoLeavingNodeWaitingForASave) {
   pass(Seconds{4});
   EXPECT_THAT(loan().nodes_out(), IsEmpty());
   EXPECT_FALSE(loan().coordinator);
+}
+
+TEST_F(ClosedCluster, ChargesNoNoticeWithTheGangsThatItStops) {
+  EXPECT_THAT(jobs_set_back_by_a_notice(), IsEmpty());
+}
+
+TEST_F(ClosedCluster, ButDoesIfItsBackupCouldStillFailAtTheNotice) {
+  close_for_now();
+  const auto end_backup = [&] { cluster_.ledger().commit({.puts = {{kClosedKey, ""}}}); };
+  EXPECT_THAT(jobs_set_back_by_a_notice(end_backup), ElementsAre(job_));
+}
+
+TEST_F(ClosedCluster, OrIfItOpensAgainWhileTheNodeLeaves) {
+  const auto reopen = [&] { cluster_.ledger().commit({.deletes = {kClosedKey}}); };
+  EXPECT_THAT(jobs_set_back_by_a_notice(reopen), ElementsAre(job_));
 }
 
 TEST_F(ClosedCluster, LetsAGangSaveAtANoticeJustAfterItHasOpened) {
