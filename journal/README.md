@@ -75,7 +75,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Cheaper checks](decisions/cheaper-checks.md) | Remove the waste from checks, and find a node that miscalculates by audits. |
 | [One arithmetic for results](decisions/one-arithmetic.md) | Each entry carries its own error, and one rule judges it where numbers leave. A result keeps its error as a tensor. |
 | [One span for both factors](decisions/one-span.md) | A check takes care only where a column and its rows together span over 2^36. |
-| [Quick checks](decisions/quick-checks.md) | Change the basis of each sum a little, so that no term is tiny and the check needs no careful kernel. Compensated runs settle its doubts. |
+| [Quick checks](decisions/quick-checks.md) | Change the basis of each sum a little, so that no term is tiny and the check needs no careful kernel. It is off by default, for one contrived network. |
 | [Probing by default](decisions/probing-by-default.md) | Check large jobs in single precision, made sound by a floor of noise and a trail. Audit each pass, and seal tensors between steps. |
 | [Guards within passes](decisions/guards-in-passes.md) | Seal, sign and roughen chunks in the cache. Probe real jobs too, excuse blocks that are all noise, and let a plain run answer after a doubt. |
 | [Trials against integers](decisions/blind-spots.md) | Try the checks on underflow, small cancellations and absorbed terms, against exact values. |
@@ -175,6 +175,8 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [References for workloads](decisions/workload-references.md) | Answers are known by construction: isometries, Clifford gates and Kronecker products. |
 | [A physical night](decisions/physical-night.md) | Real states repeat a stored cell, so a numpy sweep of a few dozen rows gives their values. |
 | [Answers as they are used](measurements/answers-as-used.md) | Results' arithmetic, bases and samples, checked independently of the code. |
+| [A review of the proof for norms](measurements/review-of-the-proof-for-norms.md) | No wrong step, and no bound too low in 30,933 proofs. Two gaps keep it off. |
+| [Timeouts on a starved host](measurements/timeouts-on-a-starved-host.md) | Three fault tests ran out of time at a load of hundreds, and are no slower than before. |
 | [The mirror for speed](decisions/mirror-for-speed.md) | A large norm without a symmetry keeps half of each tensor, where that is predicted to be faster. |
 | [Luck with sweeps](decisions/luck-with-sweeps.md) | A small network whose sweeps differ tenfold draws more, and a huge, thin one stops after its first. |
 | [A speed limit](decisions/speed-limit.md) | Tests hold their nodes to a flop rate, so that jobs last on any processor. |
@@ -805,6 +807,7 @@ N marks one that was found while the others were being fixed, and F one that was
 | [Y4](bugs/Y4-blamed-during-a-notice.md) | A notice cost a job all its work, and the node exited with 0 |
 | [Z1](bugs/Z1-a-dead-node-made-a-result-inexact.md) | One dead node of five cost a job its exact plan |
 | [Z2](bugs/Z2-an-abandoned-job-with-a-result.md) | The collector removed the result of a job that looked abandoned |
+| [Z3](bugs/Z3-a-closure-charged-to-a-notice.md) | A node of a closed cluster exited with 3 |
 | [N1860](bugs/N1860-a-forwarded-copy-could-revive-a-job.md) | A copy that a node had forwarded could bring a deleted job back |
 | [N1880](bugs/N1880-a-slurm-job-succeeded-without-its-backup.md) | A Slurm job exited with 0, though it had made no backup |
 | [N1881](bugs/N1881-the-slurm-script-idled-without-tasks.md) | The Slurm script idled after all its tasks were killed |

@@ -1,4 +1,4 @@
-"""The quick check must see what the answer dropped, as a compensated one does."""
+"""The quick check, which is off by default, must see what a compensated one does."""
 
 from typing import Any
 
@@ -17,6 +17,11 @@ OPEN = pytest.mark.xfail(
     raises=pytest.fail.Exception,
     reason="a known issue: journal/measurements/trials-against-the-quick-check.md",
 )
+
+
+@pytest.fixture(autouse=True)
+def quick_checks_are_on(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("HARROW_QUICK_CHECKS", "1")
 
 
 def expect_alarms(field: str, seeds: range, shape: dict[str, Any], **options: Any) -> None:
@@ -51,3 +56,8 @@ def test_dropped_terms_raise_after_such_a_gauge_that_rises_gently_in_a_small_job
 @pytest.mark.parametrize("verify", [pytest.param(None, marks=OPEN), True])
 def test_dropped_terms_of_a_large_job_raise_after_a_gentle_gauge(verify: bool | None) -> None:
     expect_alarms("real", SEEDS, GENTLE, verify=verify)
+
+
+def test_by_default_they_do(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.delenv("HARROW_QUICK_CHECKS")
+    expect_alarms("real", SEEDS, GENTLE)

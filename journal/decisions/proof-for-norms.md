@@ -87,3 +87,7 @@ These are not independent of the code, and so do not settle the open points.
 3. Ket and bra apart, for D ≥ 3, and density matrices. Five of the night's norms have open sites.
 4. The proof as a task beside the run. Today a node makes it on one thread before it accepts the job, and stops at 2e12 flops.
 5. A failed attempt may take a tenth of a run's flops, at a lower speed than the run's. Its cost to a night was not measured, nor was the forecast run with proofs.
+
+## The share of the attempts
+
+The attempts' share of a run's flops went from a tenth to a fifth. A better order made the small honeycomb's run cheaper, and its proof then needed 15% of that run, which is still far less than a second one.

@@ -82,3 +82,17 @@ No trial missed an error above the tolerance, or gave an estimate below its erro
 | 30 with `--narrow`, of 5 families | 14 | none |
 
 The whole default set was not run.
+
+## Why it is off by default
+
+The quick check was the default for an hour, and the physical night ran at 2.25 times the pace of a5aaf695 with it. [The trials](../measurements/trials-against-the-quick-check.md) then left one network that it passes with an error of 3e-10, and that a5aaf695 catches.
+A cheaper check must see all that the dearer one sees, and [the probe](../bugs/A3-probe-misses-sampled-care.md) was withdrawn for networks as contrived. So it now needs `HARROW_QUICK_CHECKS=1`.
+
+| option | why not |
+|---|---|
+| Keep it, and widen the assumption of [X5](../bugs/X5-check-shrinks-a-lost-sector.md) | X5's remainder is a hole that every release has had. This one would be new, and has a sure cure. |
+| Mix only balanced operands | Built, above. A dead column defeats it, and `overlap-d3` took four times as long. |
+| A share of mixing with a heavy tail, or drawn from a wide range | Reasoned only. With a Cauchy tail the logarithm of the sector has no downward drift, but it still wanders, and often ends far down. With a range, a network that is tuned to its top needs only more rounds. |
+| Screen the answer's sums for results near the floor of mixing | Reasoned only. The decaying weights of real states cross that window all the time. |
+
+The hole is a property of any check whose noise on some sum is far above that of a compensated one. The designs that remain have no such floor: screen the *answer's* sums for dropped terms, add small terms first, or make the careful sum in place of the plain one.

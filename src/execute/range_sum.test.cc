@@ -43,7 +43,7 @@ TEST_F(AuditedSum, ALargeJobKeepsItsBoundAndItsAuditButGetsASecondRun) {
   EXPECT_TRUE(checks.audited);
   EXPECT_EQ(checks.rounding_bound, plan.checks.rounding_bound);
   EXPECT_EQ(checks.first_runs, 2);
-  EXPECT_EQ(checks.runs[1], Rounding::kQuick);
+  EXPECT_EQ(checks.runs[1], Rounding::kPerturbed);
 }
 
 TEST_F(AuditedSum, NoticesABitThatFlipsBeforeTheNextTermOrBeforeItIsWritten) {

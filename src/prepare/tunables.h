@@ -62,7 +62,7 @@ inline constexpr std::size_t kMaxUserNameLength = 64;
 // The proof for norms: see journal/decisions/proof-for-norms.md. A smaller job is done sooner than
 // its proof. All attempts together may take this share of a run's flops, and no more than a few
 // minutes of one core, since the job is not accepted until they end.
-inline constexpr double kLeastFlopsToProve = 1e9, kShareOfProof = 0.1, kMostFlopsOfProof = 2e12;
+inline constexpr double kLeastFlopsToProve = 1e9, kShareOfProof = 0.2, kMostFlopsOfProof = 2e12;
 inline constexpr Seconds kMostTimeOfProof{2000};  // For those flops, on a very slow core.
 inline constexpr double kWorkOfProvedRun = 1.2;  // With its audits and its proof, over a plain one.
 inline constexpr double kMarginOfProof = 1.25;   // For the error of the value's estimate.

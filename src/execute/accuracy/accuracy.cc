@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <cstdlib>
 #include <numeric>
 #include <ranges>
 
@@ -258,6 +259,15 @@ bool is_unexplained(const Checks& checks, const Conclusion& conclusion) {
          (accuracy->log2_error > log2_explained || (checks.audited && running.unbalanced));
 }
 
+// With HARROW_QUICK_CHECKS=1, a check takes as long as its answer whatever the values are, where it
+// can take five times as long. It is off because a contrived network passes it with a wrong answer
+// that a compensated check catches. Turn it on for networks with no gauge that spans about 2^65.
+// See journal/decisions/quick-checks.md.
+bool allows_quick_checks() {
+  const char* const value = std::getenv("HARROW_QUICK_CHECKS");
+  return value != nullptr && std::string_view(value) == "1";
+}
+
 }  // namespace
 
 Checks choose_checks(const Plan& plan, const std::optional<LeafFile>& leaf_file,
@@ -294,7 +304,8 @@ Checks choose_checks(const Plan& plan, const std::optional<LeafFile>& leaf_file,
     if (!monotonic) checks.loud_run = when_to_be_loud(plan, goal);
     // A job that always looks for a shrunk sector must not shrink one by mixing.
     const bool is_thorough = goal.verify == true || checks.loud_run == LoudRun::kAlways;
-    if (plan.prediction.flops >= kLeastFlopsForQuickRuns && !is_thorough) add_quick_runs(checks);
+    if (allows_quick_checks() && plan.prediction.flops >= kLeastFlopsForQuickRuns && !is_thorough)
+      add_quick_runs(checks);
   }
   if (monotonic) add_enclosing_runs(checks);
   return checks;
