@@ -175,6 +175,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [References for workloads](decisions/workload-references.md) | Answers are known by construction: isometries, Clifford gates and Kronecker products. |
 | [A physical night](decisions/physical-night.md) | Real states repeat a stored cell, so a numpy sweep of a few dozen rows gives their values. |
 | [Answers as they are used](measurements/answers-as-used.md) | Results' arithmetic, bases and samples, checked independently of the code. |
+| [Tries of sweeps and mirrors](measurements/tries-of-sweeps-and-mirrors.md) | No wrong number without an alarm. |
 | [A review of the proof for norms](measurements/review-of-the-proof-for-norms.md) | No wrong step, and no bound too low in 30,933 proofs. Two gaps keep it off. |
 | [Timeouts on a starved host](measurements/timeouts-on-a-starved-host.md) | Three fault tests ran out of time at a load of hundreds, and are no slower than before. |
 | [The mirror for speed](decisions/mirror-for-speed.md) | A large norm without a symmetry keeps half of each tensor, where that is predicted to be faster. |
