@@ -174,6 +174,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Sanitizers and fuzzing](decisions/sanitizers-and-fuzzing.md) | A parser pays for memory before it takes it; a hostile upload had taken 306 MiB. |
 | [References for workloads](decisions/workload-references.md) | Answers are known by construction: isometries, Clifford gates and Kronecker products. |
 | [A physical night](decisions/physical-night.md) | Real states repeat a stored cell, so a numpy sweep of a few dozen rows gives their values. |
+| [The nights in format 9](measurements/nights-in-format-9.md) | Beside a5aaf695, with the quick check and without. |
 | [Answers as they are used](measurements/answers-as-used.md) | Results' arithmetic, bases and samples, checked independently of the code. |
 | [Tries of sweeps and mirrors](measurements/tries-of-sweeps-and-mirrors.md) | No wrong number without an alarm. |
 | [A review of the proof for norms](measurements/review-of-the-proof-for-norms.md) | No wrong step, and no bound too low in 30,933 proofs. Two gaps keep it off. |

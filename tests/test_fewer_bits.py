@@ -44,5 +44,7 @@ def test_a_job_whose_small_entries_matter_begins_again_in_whole_doubles(client):
     problem = with_uneven_bonds(real_strip(8, 24))
     whole = solve(client, problem, gang_size=4, tolerance=9e-11)
     result = solve(client, problem, gang_size=4)
-    assert result.stats.bytes_sent > 1.15 * whole.stats.bytes_sent
+    # Not by the bytes, which depend on the size of the gang that a further run happens to get.
+    assert result.stats.flops > 1.15 * whole.stats.flops
+    assert result.stats.runs > max(whole.stats.runs, 3)  # A plan of 48 bits has only three.
     assert result.error_estimate <= 1e-10

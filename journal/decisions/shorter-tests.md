@@ -23,3 +23,10 @@ Both suites mostly wait for leases, elections and timeouts. The longest files ha
 | Shorter leases and timeouts in tests | large | Not tried: the tests would no longer meet the timing that users do. |
 
 The sanitizers' runs keep five workers, since their tests need more of the processor.
+
+## The outcome
+
+On that Xeon with nothing else to do, `.ci/run` took 17 minutes in a fresh clone with a warm compiler cache, of which pytest took 13, with 440 more tests than before. The three changes were not timed apart.
+
+One test failed in that run: `test_a_job_whose_small_entries_matter_begins_again_in_whole_doubles` compared the bytes of two jobs. A run sends 29.9 MB on a gang of four, and 19.9 MB on a gang of two.
+The job in whole doubles sent 49.8 MB in its three runs in 12 of 12 repetitions, and 79.8 MB in the failure. So its third run usually gets one node, and that time got four. The test now compares flops and runs, which no gang changes.

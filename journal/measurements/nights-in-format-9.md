@@ -1,0 +1,16 @@
+# The nights in format 9
+
+Correct jobs an hour, with seed 0 and three kills, on 32 virtual cores of an AMD EPYC that did nothing else, in alternation with a5aaf695. For the physical night, `bench/` was copied over that release.
+
+## With the quick check
+
+At cd0e8515, where [the quick check](../decisions/quick-checks.md) was the default, and before norms got [the mirror](../decisions/mirror-for-speed.md) for speed. All 240 answers were right, to 1e-13.
+
+| `night --physical --at-once` | a5aaf695 | cd0e8515 | ratio of medians |
+|---|---|---|---|
+| jobs an hour | 482, 549, 539 | 1,196, 1,283, 1,213 | 2.25 |
+| processor seconds of the whole command | 9,649, 8,485, 8,577 | 3,937, 3,652, 3,869 | 0.45 |
+| the engine's share of the zgemm limit | 0.16, 0.19, 0.19 | 0.42, 0.41, 0.37 | |
+| jobs with 1, 2 and 3 runs | 1, 39, 0 | 1, 36, 3 | |
+
+The last jobs to end were the quenches with D of 3 to 5, and `overlap-d2`.
