@@ -32,10 +32,10 @@ def test_a_job_that_needs_a_plan_outlives_its_coordinator_two_holders_and_its_cl
     with harrow.LocalCluster(nodes=7, memory="128MiB") as cluster:
         client = cluster.client()
         with held_from_its_start(client.nodes(), lambda: submit(client, problem)) as (_, job):
-            copies = copies_of_submission(cluster, job)
-            assert len(copies) >= 3
+            assert len(copies_of_submission(cluster, job)) >= 3
             flags = ["--dir", cluster.directory, "--save-seconds=0"]
             assert run_command("backup", *flags, tmp_path).returncode == 0
+            copies = copies_of_submission(cluster, job)  # With any that were made meanwhile.
             for number, file in enumerate(copies):  # So that the job stays in that state.
                 file.rename(cluster.directory / f"copy-{number}")
 

@@ -14,3 +14,14 @@ At cd0e8515, where [the quick check](../decisions/quick-checks.md) was the defau
 | jobs with 1, 2 and 3 runs | 1, 39, 0 | 1, 36, 3 | |
 
 The last jobs to end were the quenches with D of 3 to 5, and `overlap-d2`.
+
+At 20b549f8, with the quick check and the mirror. All answers were right, to 1e-13.
+
+| | a5aaf695 | 20b549f8 | ratio of medians |
+|---|---|---|---|
+| `night --plain --at-once` | 667, 807, 859 | 1,128, 1,227, 1,184 | 1.47 |
+| `night --symmetric --at-once` | 1,453, 1,625, 1,524 | 2,110, 2,172, 2,171 | 1.42 |
+| `night`, once | 650 | 669 | 1.03 |
+| `night --physical --at-once`, once | not run; 539 above, on another machine of that kind | 1,386 | about 2.6 |
+
+With it, the plain and symmetric nights run at 0.45 and 0.40 of the zgemm limit, and the disguised one at 0.64 as before.
