@@ -44,7 +44,8 @@ def test_a_job_that_needs_a_plan_outlives_its_coordinator_two_holders_and_its_cl
         assert waiting.state == "paused" and "being planned again" in waiting.reason
         assert waiting.steps_done == waiting.steps_total and not waiting.gangs
 
-        coordinator = request(cluster, "GET", f"/v1/jobs/{job.id}").json()["coordinator"]
+        path = f"/v1/jobs/{job.id}"
+        coordinator = eventually(lambda: request(cluster, "GET", path).json().get("coordinator"))
         [victim] = [node for node in cluster.layout["nodes"] if node["id"] == coordinator]
         kill(victim)
         back = next(file for file in copies if not file.is_relative_to(victim["data"]))

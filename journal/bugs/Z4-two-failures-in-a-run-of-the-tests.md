@@ -7,3 +7,6 @@ The checker counts that as a standstill. No answer was wrong. Whether a5aaf695 d
 
 **A job never reported a failed try at planning.** `test_a_job_that_needs_a_plan_outlives_its_coordinator_two_holders_and_its_cluster` hides the copies of a job's upload, and waited 180 s in vain for that report. The logs were not kept.
 The test listed the copies before its backup, so a copy made meanwhile would have stayed in sight, and the job would have been planned. It now lists them afterwards. That is a guess: a standstill of the job is not excluded.
+
+Of 28 further runs of that test, 27 passed, 7 of them in its old form. In the other, the status named no coordinator at the moment when the test asked, so the test now waits for one.
+In one run of the whole file, one of its two tests had not ended after 60 s, where each takes about 25. So something intermittent remains.
