@@ -25,3 +25,8 @@ At 20b549f8, with the quick check and the mirror. All answers were right, to 1e-
 | `night --physical --at-once`, once | not run; 539 above, on another machine of that kind | 1,386 | about 2.6 |
 
 With it, the plain and symmetric nights run at 0.45 and 0.40 of the zgemm limit, and the disguised one at 0.64 as before.
+
+## With default settings
+
+At 90d25bb0, where the quick check is off, one pair of `night --physical --at-once` gave 512 jobs an hour for a5aaf695, and 551 now. All 80 answers were right.
+That ratio, 1.08, is within the spread of a5aaf695's own runs. So nearly all of the gain above is the quick check's.
