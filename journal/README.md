@@ -811,6 +811,7 @@ N marks one that was found while the others were being fixed, and F one that was
 | [Z2](bugs/Z2-an-abandoned-job-with-a-result.md) | The collector removed the result of a job that looked abandoned |
 | [Z3](bugs/Z3-a-closure-charged-to-a-notice.md) | A node of a closed cluster exited with 3 |
 | [Z4](bugs/Z4-two-failures-in-a-run-of-the-tests.md) | A job waited over a minute for disk, and another never reported a failed try at planning |
+| [Z5](bugs/Z5-queued-behind-a-job-that-is-held-up.md) | A job was `queued` behind one that could not go on |
 | [N1860](bugs/N1860-a-forwarded-copy-could-revive-a-job.md) | A copy that a node had forwarded could bring a deleted job back |
 | [N1880](bugs/N1880-a-slurm-job-succeeded-without-its-backup.md) | A Slurm job exited with 0, though it had made no backup |
 | [N1881](bugs/N1881-the-slurm-script-idled-without-tasks.md) | The Slurm script idled after all its tasks were killed |

@@ -14,11 +14,17 @@ Its result then went within seconds, though the archive would name it again once
 ## Fix
 
 A result's holders still note that it is one. Only an accepted job has a result, so that note outweighs the record, and the job's files stay until it is deleted.
-The inputs of an unfinished job have no such note, and [can still go](../decisions/collecting-on-records.md#what-it-costs).
 
-## Test
+The inputs of an unfinished job had no such note at first, and could go. Now their holders are told of the acceptance before the client is, as in format 8, and sync a note of it.
 
-`Collecting.NorIfItsResultShowsThatItWasAccepted`.
+| option | why not |
+|---|---|
+| The collector remembers the jobs that it has seen unfinished | That ends with its node's restart, and a rollback comes with one. |
+| The collector writes the note | It misses a job that was accepted since its last round. |
+| Delete only if the accepting node recorded its failure | A killed node records nothing, and its upload would stay for good. |
 
-The loss of inputs is open, and `Collecting.NorShouldTheInputsOfAJobThatWasSeenToBeAccepted` shows it as an expected failure.
-Two cures were considered, and neither was tried. The collector remembers which jobs it has seen unfinished, but only until its node restarts. A note on disk, as in format 8, would last, but misses a job that was accepted since the last round.
+The price is the call and the sync on each holder that the new collector had saved. They run side by side.
+
+## Tests
+
+`Collecting.NorIfItsResultShowsThatItWasAccepted` and the test after it, and `Archive.TheHoldersOfAJobsInputsLearnOfItsAcceptanceBeforeItsOwnerDoes`.

@@ -13,10 +13,9 @@ The backup has the jobs save, and then closes the cluster. No later work can be 
 
 Excusing every closure would be simpler, and wrong. While the backup is being written it may still fail, and the gangs would then have gone on.
 
-## Still open
-
-By reading: while that backup is being written, a notice to any node stops the gangs of all jobs, but only their members count the loss.
+While that backup was being written, a notice to any node also stopped the gangs of all jobs, though only their members counted the loss. So a bystander could cost work and exit with 0.
+Now a notice stops only the jobs that its node computes for or coordinates, which are those that it counts.
 
 ## Tests
 
-`ClosedCluster.ChargesNoNoticeWithTheGangsThatItStops`, and the two after it.
+`ClosedCluster.ChargesNoNoticeWithTheGangsThatItStops`, the two after it, and `ClosedCluster.StopsNoGangForTheNoticeOfANodeThatHasNoPartInIt`.

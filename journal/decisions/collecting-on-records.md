@@ -17,7 +17,7 @@ Each guard had to see a job before it could protect it.
 
 An unknown job's files stay. Ends and deletions already had records. The only other garbage is a submission whose files were stored and which was never accepted.
 It now writes `jobs/unaccepted/JOB` in the transaction that sets its mark, and the transaction that creates the job deletes that key. So it costs no further transaction, and a node that dies in between leaves the record behind. A restore from a backup does the same.
-All four guards are gone, and with them one call and one sync on each holder before a submission is confirmed.
+The first three guards are gone. The fourth went too, and [came back](../bugs/Z2-an-abandoned-job-with-a-result.md) for the one record that a rollback can make false.
 
 Three cases needed thought:
 
@@ -40,4 +40,4 @@ The repairer keeps the newest 100,000 records, which is about 10 MB.
 ## What it costs
 
 Files can now stay for good where they used to go, and the log names each such job: the checkpoints of jobs that a recovery lost, and a node's part of a submission after which 100,000 others were abandoned while it was off.
-A block snapshot that is taken between a job's two transactions makes it look abandoned, and its inputs go if the archive does not bring it back within 10 s. Its result [stays](../bugs/Z2-an-abandoned-job-with-a-result.md). After such a snapshot, cancelling a job that had finished also removes its result.
+A block snapshot that is taken between a job's two transactions makes it look abandoned, but its holders' notes keep its files. After such a snapshot, cancelling a job that had finished removes its result.

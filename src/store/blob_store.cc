@@ -49,6 +49,13 @@ struct KeepCopy {
   bool is_result = false;
 };
 
+struct JobsWereAccepted {
+  static constexpr char kName[] = "jobs-were-accepted";
+  using Reply = Done;
+
+  std::set<JobId> jobs;
+};
+
 std::optional<Digest> digest_if_readable(const File& file) {
   try {
     return digest_of(file);
@@ -192,7 +199,8 @@ void BlobStore::add_routes(HttpServer& server) {
     }
     keep(blob, *request.upload);
     const auto kind = request.headers.find(kKindHeader);
-    if (kind != request.headers.end() && kind->second == "result") note_result(blob.job);
+    if (kind != request.headers.end() && kind->second == "result")
+      write_note(blob.job, Note::kResult);
     return HttpResponse{};
   });
   // Whoever reads a copy checks it, so it can be sent as it lies.
@@ -213,7 +221,13 @@ void BlobStore::add_routes(HttpServer& server) {
   serve<KeepCopy>(server, Lane::kDisk, [this](const KeepCopy& request) {
     store::check_addressee(request.node, self_.id);
     if (!confirm(request.blob)) throw Unavailable("it has no good copy");
-    if (request.is_result) note_result(request.blob.job);
+    if (request.is_result) write_note(request.blob.job, Note::kResult);
+    return Done{};
+  });
+  serve<JobsWereAccepted>(server, Lane::kDisk, [this](const JobsWereAccepted& news) {
+    for (const JobId& job : news.jobs) {
+      if (file_exists(folder_of(job))) write_note(job, Note::kAccepted);
+    }
     return Done{};
   });
   serve<LookForCopies>(server, Lane::kDisk, [this](const LookForCopies& request) {
@@ -259,7 +273,7 @@ StoredBlob BlobStore::put(const JobId& job, const Path& path, const std::vector<
   std::vector<Peer> confirmed;
   try {
     keep(blob, file);
-    if (kind == BlobKind::kResult) note_result(job);
+    if (kind == BlobKind::kResult) write_note(job, Note::kResult);
     confirmed.push_back(self_);
   } catch (const Unavailable& error) {
     spdlog::warn("this node keeps no copy of a file of job {}: {}", job, error.what());
@@ -575,7 +589,22 @@ std::vector<LocalBlob> BlobStore::list(const JobId& job) const {
 
 bool BlobStore::was_sent_result(const JobId& job) const {
   std::error_code ignored;
-  return std::filesystem::exists(path_of_note(job), ignored);
+  return std::filesystem::exists(path_of_note(job, Note::kResult), ignored);
+}
+
+void BlobStore::tell_of_acceptance(const std::vector<Peer>& holders,
+                                   const std::map<NodeId, std::set<JobId>>& jobs,
+                                   const std::stop_token& stop) {
+  const auto tell = [&](std::size_t i) {
+    return make_call(holders[i].address, JobsWereAccepted{jobs.at(holders[i].id)},
+                     store::kCourtesyTimeout);
+  };
+  client_.send_all(holders.size(), tell, stop);
+}
+
+bool BlobStore::was_told_of_acceptance(const JobId& job) const {
+  std::error_code ignored;
+  return std::filesystem::exists(path_of_note(job, Note::kAccepted), ignored);
 }
 
 bool BlobStore::has_damaged(const Blob& blob) const {
@@ -608,7 +637,7 @@ void BlobStore::remove_if_older(const Blob& blob, Seconds age) {
 }
 
 void BlobStore::remove_job(const JobId& job) {
-  store::discard(path_of_note(job));
+  for (const Note note : {Note::kAccepted, Note::kResult}) store::discard(path_of_note(job, note));
   store::discard(path_of_damaged({job}).parent_path());
   store::discard(folder_of(job));
 }
@@ -626,15 +655,16 @@ Path BlobStore::path_of_damaged(const Blob& blob) const {
   return disk_.folder() / "damaged" / store::checked_name(blob.job) / blob.digest.hex();
 }
 
-Path BlobStore::path_of_note(const JobId& job) const {
-  return disk_.folder() / "ending" / store::checked_name(job);
+Path BlobStore::path_of_note(const JobId& job, Note note) const {
+  return disk_.folder() / (note == Note::kResult ? "ending" : "accepted") /
+         store::checked_name(job);
 }
 
-void BlobStore::note_result(const JobId& job) {
-  const Path note = path_of_note(job);
-  store::make_folder(note.parent_path());
-  File::create(note);
-  store::sync_way_to(note, disk_.folder());
+void BlobStore::write_note(const JobId& job, Note note) {
+  const Path path = path_of_note(job, note);
+  store::make_folder(path.parent_path());
+  File::create(path);
+  store::sync_way_to(path, disk_.folder());
 }
 
 void BlobStore::keep(const Blob& blob, File& file) {

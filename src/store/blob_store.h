@@ -183,6 +183,12 @@ class BlobStore {
   // Whether `put` has left a result of this job here. That may never have been committed.
   bool was_sent_result(const JobId& job) const;
 
+  // Has those holders of a job's inputs that answer note durably that it was accepted.
+  void tell_of_acceptance(const std::vector<Peer>& holders,
+                          const std::map<NodeId, std::set<JobId>>& jobs,
+                          const std::stop_token& stop = {});
+  bool was_told_of_acceptance(const JobId& job) const;
+
   bool has_damaged(const Blob& blob) const;
 
   // Both also remove what is set aside as damaged.
@@ -197,14 +203,16 @@ class BlobStore {
  private:
   using CopyTo = std::function<HttpCall(const Peer&, bool beyond_budget)>;
 
+  enum class Note { kAccepted, kResult };
+
   Path folder_of(const JobId& job) const;
   Path path_of(const Blob& blob) const;
   Path path_of_damaged(const Blob& blob) const;
-  Path path_of_note(const JobId& job) const;
+  Path path_of_note(const JobId& job, Note note) const;
 
   void add_routes(HttpServer& server);
   void keep(const Blob& blob, File& file);
-  void note_result(const JobId& job);
+  void write_note(const JobId& job, Note note);
   Path download_copy(const Blob& blob, const store::BlobSources& sources, std::stop_token stop,
                      Disk::Need need = Disk::Need::kEssential);
   bool confirm(const Blob& blob);

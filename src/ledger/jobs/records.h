@@ -387,6 +387,8 @@ struct Loan {
   // successor.
   std::map<NodeRef, std::uint64_t> deposed;
   Seconds ran_for{};  // Before `running_since`.
+  // It waits for the disk room of a job that is held up, so its turn may never come.
+  bool behind_held_up_job = false;
 
   // The nodes that may be computing for the job: those lent, and those not yet given back.
   std::set<NodeId> nodes_out() const;

@@ -66,7 +66,8 @@ void describe_unfinished(JobStatus& status, Parts parts) {
     status.state = JobState::kRunning;
     status.reason = "it is saving its work, and will then be paused: " + loan.reason;
   } else if (loan.nodes.empty() && !loan.reason.empty()) {
-    status.state = loan.paused || started ? JobState::kPaused : JobState::kQueued;
+    const bool only_awaits_its_turn = !started && !loan.paused && !loan.behind_held_up_job;
+    status.state = only_awaits_its_turn ? JobState::kQueued : JobState::kPaused;
     status.reason = loan.reason;
     status.expected_start = loan.expected_start;
     if (!status.progress.trouble.empty()) status.reason += "; " + status.progress.trouble;

@@ -148,6 +148,17 @@ class Archive : public Care {
   Archivist archivist_{parts_, ledger_, writer_, Seconds{0}};
 };
 
+TEST_F(Archive, TheHoldersOfAJobsInputsLearnOfItsAcceptanceBeforeItsOwnerDoes) {
+  const JobId job = new_job_id(ledger_);
+  const StoredBlob plan = nodes_[0].blobs.put(job, nodes_[0].write_scratch("plan"),
+                                              {nodes_[0].peer, nodes_[1].peer, nodes_[5].peer});
+  create_job(ledger_, {.record = {.id = job, .owner = "ann"}, .plan = record_of(plan)});
+  writer_.secure(subject_of(job));
+  for (const std::size_t holder : {0, 1, 5})
+    EXPECT_TRUE(nodes_[holder].blobs.was_told_of_acceptance(job)) << holder;
+  EXPECT_FALSE(nodes_[2].blobs.was_told_of_acceptance(job));
+}
+
 TEST_F(Archive, JobsThatAreOlderThanTheArchiveArePackedIntoItAndComeBack) {
   for (int i = 0; i < 200; ++i) finish_job();
   ledger_.commit({.prefix_deletes = {kDue}});

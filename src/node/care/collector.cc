@@ -92,7 +92,7 @@ void Collector::ask_about(const Copies& due) {
     const std::vector<LocalBlob>& copies = due.at(jobs[i]);
     unfinished_.erase(jobs[i]);
     if (needs[i].is_unfinished) unfinished_.insert(jobs[i]);
-    if (is_accounted_for(jobs[i], needs[i]) && !may_have_lost_its_result(jobs[i], needs[i])) {
+    if (is_accounted_for(jobs[i], needs[i]) && !disk_knows_better(jobs[i], needs[i])) {
       remove_unneeded(jobs[i], copies, needs[i]);
     }
   }
@@ -111,13 +111,14 @@ bool Collector::is_accounted_for(const JobId& job, const BlobNeed& need) {
   return false;
 }
 
-// A recovery can make a finished job unfinished, and it may then be cancelled before the archive
-// brings back its first end. And a job that has had a result was accepted, so only a ledger that
-// has gone back can call it abandoned. Its files then stay until it is deleted.
-bool Collector::may_have_lost_its_result(const JobId& job, const BlobNeed& need) {
-  if (need.all || need.result || need.result_was_deleted || !parts_.blobs.was_sent_result(job))
-    return false;
-  return need.was_abandoned ||
+// Only a ledger that has gone back can call a job abandoned that was accepted. And a recovery can
+// make a finished job unfinished, which may then be cancelled before the archive brings back its
+// first end. Its files then stay until it is deleted.
+bool Collector::disk_knows_better(const JobId& job, const BlobNeed& need) {
+  if (need.all || need.result || need.result_was_deleted) return false;
+  const bool had_result = parts_.blobs.was_sent_result(job);
+  if (need.was_abandoned) return had_result || parts_.blobs.was_told_of_acceptance(job);
+  return had_result &&
          decode_entry<Roster>(parts_.ledger.get(kRosterKey)).value_or(Roster{}).era > 0;
 }
 

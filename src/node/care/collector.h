@@ -35,7 +35,7 @@ class Collector {
   bool all_seem_to_go_on(const Copies& due);
   void ask_about(const Copies& due);
   bool is_accounted_for(const JobId& job, const BlobNeed& need);
-  bool may_have_lost_its_result(const JobId& job, const BlobNeed& need);
+  bool disk_knows_better(const JobId& job, const BlobNeed& need);
   void remove_unneeded(const JobId& job, const std::vector<LocalBlob>& copies,
                        const BlobNeed& need);
   bool holders_confirm(const JobId& job, const BlobRecord& result);

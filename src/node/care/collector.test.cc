@@ -1,8 +1,6 @@
 // Which files go, on real stores and a ledger in memory. The collector is on node 0.
 #include "node/care/collector.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "ledger/durable_ledger.h"
 #include "ledger/format_key.h"
 #include "ledger/jobs/lifecycle.h"
@@ -117,19 +115,16 @@ TEST_F(Collecting, NorIfItsResultShowsThatItWasAccepted) {
   EXPECT_THAT(collect(), IsEmpty());
 }
 
-// A known issue, of block snapshots: see journal/bugs/Z2-an-abandoned-job-with-a-result.md.
-TEST_F(Collecting, NorShouldTheInputsOfAJobThatWasSeenToBeAccepted) {
-  const JobId job{"accepted"};
-  begin_to_accept(job);
-  send(job.value);
-  ledger_.commit({.puts = {{job_keys::plan_hash(job), ""}},
-                  .deletes = {job_keys::accepting(job), job_keys::unaccepted(job)}});
-  ASSERT_THAT(collect(), ElementsAre(job));
-  ledger_.commit({.deletes = {job_keys::plan_hash(job)}});  // The voters are rolled back.
-  begin_to_accept(job);
+TEST_F(Collecting, NorIfItsHoldersWereToldThatItWasAccepted) {
+  begin_to_accept({"accepted"});
+  const JobId job = send("accepted");
+  const Peer& holder = nodes_[0].peer;
+  nodes_[1].blobs.tell_of_acceptance({holder}, {{holder.id, {job}}});
   kill(1);
-  const std::vector<JobId> kept = collect();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(kept, ElementsAre(job)), "kept");
+  EXPECT_THAT(collect(), ElementsAre(job));
+  remove(job);
+  EXPECT_THAT(collect(), IsEmpty());
+  EXPECT_FALSE(nodes_[0].blobs.was_told_of_acceptance(job));
 }
 
 TEST_F(Collecting, OnlyTheNewestRecordsOfAbandonedJobsAreKept) {

@@ -1,7 +1,5 @@
 #include "node/care/older_garbage.h"
 
-#include <algorithm>
-#include <array>
 #include <set>
 
 #include "ledger/jobs/keys.h"
@@ -17,9 +15,8 @@ struct Forgotten {
   std::set<JobId> jobs;
 };
 
-std::array<Path, 2> notes_on(const Path& store, const JobId& job) {
-  const std::string name = store::checked_name(job);
-  return {store / "results" / name, store / "accepted" / name};
+Path note_of_result(const Path& store, const JobId& job) {
+  return store / "results" / store::checked_name(job);
 }
 
 }  // namespace
@@ -33,13 +30,13 @@ bool is_older_garbage(Ledger& ledger, const BlobStore& blobs, const Path& store,
   // A later recovery may have lost jobs of which there is no note.
   return forgotten.era == decode_entry<Roster>(entries[1]).value_or(Roster{}).era &&
          !forgotten.jobs.contains(job) && !blobs.was_sent_result(job) &&
-         std::ranges::none_of(notes_on(store, job), file_exists);
+         !blobs.was_told_of_acceptance(job) && !file_exists(note_of_result(store, job));
 } catch (const Corrupt&) {
   return false;
 }
 
 void remove_older_notes(const Path& store, const JobId& job) {
-  for (const Path& note : notes_on(store, job)) store::discard(note);
+  store::discard(note_of_result(store, job));
 }
 
 }  // namespace harrow

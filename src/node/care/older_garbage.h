@@ -3,7 +3,7 @@
 // jobs had reached when the cluster's format rose.
 //
 // Earlier releases kept the files of jobs that the ledger had lost, by notes beside them. Those
-// notes are still heeded, though none is written any more.
+// notes are still heeded.
 #pragma once
 
 #include "ledger/ledger.h"

@@ -635,11 +635,13 @@ TEST_F(Allocate, AJobBeginsOnlyIfItsSumsFitBesideThoseOfJobsThatHaveBegun) {
   EXPECT_THAT(loan("large").reason, HasSubstr("waiting for disk: its partial sums may take 90%"));
   EXPECT_EQ(held("large") + held("would starve it"), 0u);
   EXPECT_EQ(held("small") + held("scalar"), 2u);
+  EXPECT_TRUE(loan("large").behind_held_up_job);
 
   queue_.erase(JobId{"first"});
   settle();
   EXPECT_EQ(held("large"), 1u);
   EXPECT_EQ(held("would starve it"), 0u);
+  EXPECT_FALSE(loan("would starve it").behind_held_up_job);
 }
 
 TEST_F(Allocate, AJobThatCannotAddUpItsSumsKeepsNoMoreRoomThanTheyTake) {

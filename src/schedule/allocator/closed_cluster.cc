@@ -16,17 +16,24 @@ void take_back(Applicant& job) {
   ++loan.number;
 }
 
+bool keeps_a_leaving_node(const Loan& loan, const Nodes& nodes) {
+  const auto is_leaving = [&](const NodeId& id) {
+    const auto node = nodes.find(id);
+    return node != nodes.end() && node->second.profile.leaving;
+  };
+  return is_leaving(loan.coordinator->id) || std::ranges::any_of(loan.nodes_out(), is_leaving);
+}
+
 }  // namespace
 
 Loans allocate_while_closed(const Queue& queue, const Loans& before, const Nodes& nodes,
                             WallTime now, const std::set<JobId>& silent) {
-  const bool one_leaves =
-      std::ranges::any_of(nodes, [](const auto& one) { return one.second.profile.leaving; });
   Loans after;
   for (const auto& [id, loan] : before) {
     if (!queue.contains(id)) continue;
     Applicant job{&id, &queue.at(id), loan, now};
-    if (loan.coordinator && (one_leaves || silent.contains(id))) take_back(job);
+    if (loan.coordinator && (keeps_a_leaving_node(loan, nodes) || silent.contains(id)))
+      take_back(job);
     after[id] = std::move(job.loan);
   }
   return after;

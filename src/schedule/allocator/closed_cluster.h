@@ -7,7 +7,8 @@
 namespace harrow::schedule {
 
 // In place of allocate(). Nothing is lent, and nobody is blamed. A job keeps its gangs until it is
-// `silent`, since a backup that fails opens the cluster again; but no leaving node waits for that.
+// `silent`, since a backup that fails opens the cluster again; but none of its own nodes that is
+// leaving waits for that.
 Loans allocate_while_closed(const Queue& queue, const Loans& before, const Nodes& nodes,
                             WallTime now, const std::set<JobId>& silent);
 

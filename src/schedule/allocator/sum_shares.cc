@@ -84,6 +84,7 @@ void hold_back_for_disks(std::vector<Applicant>& jobs, const Nodes& nodes, const
   bool some_held_up = false;
   for (Applicant& job : jobs) {
     job.lack_of_disk.clear();
+    job.loan.behind_held_up_job = false;
     if (!has_begun(job)) continue;
     taken = taken.with(share_kept_by(job, all_disks));
     some_held_up |= job.entry->shape.share_of_disks > 0 && is_held_up(job);
@@ -108,6 +109,7 @@ void hold_back_for_disks(std::vector<Applicant>& jobs, const Nodes& nodes, const
         std::ceil(100 * job.entry->shape.share_of_disks),
         some_held_up ? "; one of those is held up, and keeps its room until it ends or is cancelled"
                      : "");
+    job.loan.behind_held_up_job = some_held_up;
     if (reserved) continue;
     reserved = SumShares().with(job);
     for (const Applicant& other : jobs) {

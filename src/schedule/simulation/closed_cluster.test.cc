@@ -91,6 +91,21 @@ TEST_F(ClosedCluster, KeepsNoLeavingNodeWaitingForASave) {
   EXPECT_FALSE(loan().coordinator);
 }
 
+TEST_F(ClosedCluster, StopsNoGangForTheNoticeOfANodeThatHasNoPartInIt) {
+  close_for_now();
+  const Epoch gang = status().gangs.at(0).epoch;
+  const std::vector<LiveNode> nodes = read_live_nodes(cluster_.ledger());
+  const auto bystander = std::ranges::find_if(nodes, [&](const LiveNode& node) {
+    return schedule::NoticeCost(node.profile.id).follow_work(cluster_.ledger()).empty();
+  });
+  ASSERT_NE(bystander, nodes.end());
+  mark_as_leaving(cluster_.ledger(), bystander->profile.id);
+  pass(Seconds{4});
+  reopen_and_expect_progress();
+  EXPECT_EQ(status().gangs.at(0).epoch, gang);
+  EXPECT_EQ(status().progress.recoveries, 0u);
+}
+
 TEST_F(ClosedCluster, ChargesNoNoticeWithTheGangsThatItStops) {
   EXPECT_THAT(jobs_set_back_by_a_notice(), IsEmpty());
 }
