@@ -11,3 +11,6 @@ set_source_files_properties(
 target_link_options(harrow_tensor PUBLIC "LINKER:--export-dynamic-symbol=blas_memory_alloc"
                     "LINKER:--export-dynamic-symbol=blas_memory_free")
 target_compile_options(harrow_tensor PRIVATE -fno-math-errno -ffp-contract=fast)
+# Wide arithmetic needs each rounding where it is written.
+file(GLOB wide_sources CONFIGURE_DEPENDS wide/*.cc)
+set_source_files_properties(${wide_sources} PROPERTIES COMPILE_OPTIONS -ffp-contract=off)
