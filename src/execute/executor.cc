@@ -13,6 +13,7 @@
 #include "execute/operations/load.h"
 #include "execute/operations/multiply.h"
 #include "execute/operations/observe.h"
+#include "execute/operations/parts.h"
 #include "execute/operations/phase.h"
 #include "execute/operations/snapshot_file.h"
 #include "execute/range_sum.h"
@@ -378,6 +379,10 @@ class Executor::Member {
       execute_gradient(context_, *gradient);
     } else if (const auto* observe = std::get_if<Observe>(&operation.action)) {
       execute_observe(context_, *observe);
+    } else if (const auto* take = std::get_if<Take>(&operation.action)) {
+      execute_take(context_, *take);
+    } else if (const auto* join = std::get_if<Join>(&operation.action)) {
+      execute_join(context_, *join);
     } else if (const auto* collect = std::get_if<Collect>(&operation.action)) {
       collect_environment(context_, sum_layout_, *collect, *position.slice, sum());
     } else if (const auto* copy = std::get_if<Copy>(&operation.action)) {

@@ -78,6 +78,10 @@ ValueIds inputs_of(const Operation& operation) {
   } else if (const auto* observe = std::get_if<Observe>(&operation.action)) {
     inputs.push_back(observe->input);
     for (const Observe::Term& term : observe->terms) inputs.push_back(term.matrix);
+  } else if (const auto* take = std::get_if<Take>(&operation.action)) {
+    inputs = {take->input};
+  } else if (const auto* join = std::get_if<Join>(&operation.action)) {
+    for (const ValueId part : join->parts) inputs.push_back(part);
   }
   return inputs;
 }
@@ -131,6 +135,12 @@ double multiply_adds_per_block(const Program& program, const Observe& observe) {
 bool has_multiply(const Program& program) {
   return std::ranges::any_of(program.operations, [](const Operation& operation) {
     return std::holds_alternative<Multiply>(operation.action);
+  });
+}
+
+bool has_parts(const Program& program) {
+  return std::ranges::any_of(program.operations, [](const Operation& operation) {
+    return std::holds_alternative<Join>(operation.action);
   });
 }
 

@@ -58,6 +58,7 @@ const Modes& worked_blocks(const Program& program, const Operation& operation);
 double multiply_adds_per_block(const Program& program, const Observe& observe);
 
 bool has_multiply(const Program& program);
+bool has_parts(const Program& program);
 
 // A piece is one block of the phase, with one choice of the cutting modes.
 struct ExchangeShape {

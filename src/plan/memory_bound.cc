@@ -95,6 +95,11 @@ class BlockedMemory {
     const Holding lists{0, block(observe.input).pieces + 2 * observe.terms.size()};
     return {.worked = consumed(observe.input) + lists};
   }
+  Holdings during(const Take&) const { return {}; }
+  Holdings during(const Join& join) const {
+    const Holding whole = share(join.result);
+    return {.worked = whole + Holding{0, whole.pieces}};  // Its parts have records too.
+  }
   Holdings during(const Copy& copy) const {
     heed_confinement();
     // It also lists the magnitudes of one block.
@@ -203,6 +208,10 @@ Bytes plan_bytes(const Program& program) {
     } else if (const auto* observe = std::get_if<Observe>(&operation.action)) {
       bytes += heap_bytes(observe->terms);
       for (const Observe::Term& term : observe->terms) bytes += 2 * heap_bytes(term.rows);
+    } else if (const auto* take = std::get_if<Take>(&operation.action)) {
+      bytes += heap_bytes(take->fixed);
+    } else if (const auto* join = std::get_if<Join>(&operation.action)) {
+      bytes += heap_bytes(join->parts) + heap_bytes(join->fixed);
     } else if (std::holds_alternative<Copy>(operation.action)) {
       bytes += 4 * sizeof(Bytes);  // Its place in the file.
     }

@@ -12,6 +12,11 @@ constexpr char kPlanVersion = 12;
 
 }  // namespace
 
+std::string Prediction::warning() const {
+  const bool has_both = !disk_warning.empty() && !memory_warning.empty();
+  return memory_warning + (has_both ? "; and " : "") + disk_warning;
+}
+
 std::uint64_t Plan::units() const {
   return (sampling ? sampling->samples.count() : 1) * (has_whole_samples() ? 1 : slices);
 }

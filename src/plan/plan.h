@@ -60,6 +60,9 @@ struct PlanOptions {
   // If the network is one sample of about so many. They share the cores, but no value.
   std::optional<std::uint64_t> samples;
   std::vector<Reading> readings;  // If the network is a sweep: see sweep/readings.h.
+  // Whether steps may run in parts (parts/stretches.h), and the plan warn of what memory costs.
+  // A node of format 8 can read neither.
+  bool may_use_parts = true;
 };
 
 struct SliceRange {
@@ -87,6 +90,9 @@ struct Prediction {
   Seconds resume_time{};   // From a failure to the next step done, on a gang of `min_nodes`.
   std::string disk_warning;  // Empty unless its checkpoints cannot be made to fit the disks.
   double dense_flops = 0, dense_width = 0;  // If it uses a symmetry: of the same order without.
+  std::string memory_warning;  // Empty unless slicing for memory has made it far dearer.
+
+  std::string warning() const;  // Both of them.
 };
 
 // What a real network gives of a complex result, if it stands for a complex network.

@@ -36,7 +36,7 @@ enum class Keeping : std::uint8_t {
 };
 
 // A tensor that one operation makes and one later operation uses, or several of them in a program
-// for environments or a sweep. Sliced modes are on no value.
+// for environments, a sweep or steps in parts. Sliced modes are on no value.
 //
 // A replicated value is whole on every member, at a planned place. A blocked value is cut along
 // `block_modes`: the block numbered by their digits is held by BlockMap::owner(). Blocks are also
@@ -156,8 +156,27 @@ struct Observe {
   std::vector<Term> terms;
 };
 
+// The next two are for steps that run in *parts*, once for each choice of some modes: see
+// parts/stretches.h. A part's number is those modes' digits, row-major.
+
+// Copies one part of a replicated value. The result has its other modes, in their order.
+struct Take {
+  ValueId input = 0;
+  Modes fixed;
+  std::uint64_t part = 0;
+  ValueId result = 0;
+};
+
+// Makes one value of all its parts, which have one layout and no later use. The fixed modes lead
+// the result's. If it is blocked they are piece modes, so no element moves.
+struct Join {
+  std::vector<ValueId> parts;
+  Modes fixed;
+  ValueId result = 0;
+};
+
 struct Operation {
-  std::variant<Load, Phase, Multiply, Ones, Gradient, Collect, Copy, Observe> action;
+  std::variant<Load, Phase, Multiply, Ones, Gradient, Collect, Copy, Observe, Take, Join> action;
   std::uint32_t steps = 0;        // Steps of the contraction tree that it completes.
   bool checkpoint_after = false;  // Live data is small here, compared with the neighbourhood.
   // Its result is the same for so many slices in a row, from each multiple of this number, and is

@@ -227,7 +227,7 @@ std::string rates_text(const ClusterProfile& profile) {
 }
 
 std::optional<std::string> warning_of(const PlanReport& report) {
-  if (!report.plan.prediction.disk_warning.empty()) return report.plan.prediction.disk_warning;
+  if (std::string warning = report.plan.prediction.warning(); !warning.empty()) return warning;
   return resume_warning(report.plan.prediction.resume_time, report.plan.min_nodes);
 }
 

@@ -2,6 +2,7 @@
 
 #include "network/tunables.h"
 #include "plan/backward/gradient_shape.h"
+#include "plan/check/parts.h"
 #include "plan/check/sectors.h"
 #include "plan/geometry.h"
 
@@ -33,6 +34,7 @@ class Walk {
     for (Mode mode : program.modes) modes_of_index_[program.origins[mode.id].index].push_back(mode);
     for (const Indices& axes : network.inputs) hold(unsliced(modes_on(axes)));
     hold(unsliced(modes_on(network.output)));
+    if (is_tree_ && program.sector_phases.empty() && has_parts(program)) parts_.emplace(program);
   }
 
   void run() {
@@ -43,6 +45,7 @@ class Walk {
       ValueIds inputs = inputs_of(operation);
       std::ranges::sort(inputs);
       require(std::ranges::adjacent_find(inputs) == inputs.end(), "a value is used twice at once");
+      if (parts_) follow_parts(operation);
       const std::size_t steps =
           std::visit([this](const auto& action) { return check(action); }, operation.action);
       require(operation.steps == steps, "an operation miscounts its steps");
@@ -58,6 +61,7 @@ class Walk {
     require(std::ranges::count(loaded_, false) == 0, "a leaf is never loaded");
     require(std::ranges::count(states_, State::kUsed) == std::ssize(states_),
             "a value is never used");
+    if (parts_) parts_->finish();
   }
 
  private:
@@ -83,20 +87,28 @@ class Walk {
   }
 
   const Value& use(ValueId id) {
-    const bool again = !is_tree_ && id < states_.size() && states_[id] == State::kUsed;
+    const bool again = (!is_tree_ || parts_) && id < states_.size() && states_[id] == State::kUsed;
     return change(id, again ? State::kUsed : State::kLive, State::kUsed);
   }
   const Value& make(ValueId id) { return change(id, State::kUnmade, State::kLive); }
 
+  // Only the first part of a stretch joins tensors and sums modes. The others repeat it.
+  void follow_parts(const Operation& operation) {
+    const PartsCheck::Effect effect = parts_->follow(operation);
+    repeats_ = effect.repeats;
+    for (Mode mode : effect.met) --holders_[mode.id];
+  }
+
   // Two tensors become one.
   Modes join(const Modes& first, const Modes& second) {
-    for (Mode mode : shared_with(second, first)) --holders_[mode.id];
+    for (Mode mode : shared_with(second, first)) holders_[mode.id] -= !repeats_;
     return followed_by(first, without(second, first));
   }
 
   Modes sum(const Modes& modes, const Modes& summed) {
     for (Mode mode : summed) {
       require(contains(modes, mode), "a mode is summed where it is not");
+      if (repeats_) continue;
       require(!is_tree_ || holders_[mode.id] == 1, "a mode is summed while another tensor has it");
       holders_[mode.id] = 0;
     }
@@ -283,6 +295,28 @@ class Walk {
     return observe.terms.size();
   }
 
+  std::size_t check(const Take& take) {
+    require(parts_.has_value(), "a part is out of place");
+    const Value &input = use(take.input), &result = make(take.result);
+    require(!input.blocked() && !result.blocked() && without(take.fixed, input.modes).empty() &&
+                result.modes == without(input.modes, take.fixed),
+            "a part is not of its value, or is blocked");
+    return 0;
+  }
+
+  std::size_t check(const Join& join) {
+    require(parts_.has_value(), "a part is out of place");
+    const Value& result = make(join.result);
+    for (const ValueId id : join.parts) {
+      const Value& part = use(id);
+      require(part.block_modes == result.block_modes &&
+                  followed_by(join.fixed, part.modes) == result.modes &&
+                  (!part.blocked() || part.piece_modes + join.fixed.size() == result.piece_modes),
+              "a part is not laid out as its whole is");
+    }
+    return 0;
+  }
+
   std::size_t check(const Copy& copy) {
     const Value& input = use(copy.input);
     const Value& result = make(copy.result);
@@ -301,7 +335,9 @@ class Walk {
   std::vector<bool> collected_;
   std::vector<State> states_;
   SectorCheck sectors_{network_, program_, [this](const Indices& axes) { return modes_on(axes); }};
+  std::optional<PartsCheck> parts_;
   const bool is_tree_;
+  bool repeats_ = false;  // Whether the operation in hand does so: see follow_parts().
   bool invariant_ = false;
   bool copies_ = false;  // Whether the operation in hand is a Copy.
 };

@@ -94,6 +94,15 @@ double block_seconds(const Program& program, const Copy& copy, const GangRates& 
   return rates.disk(volume(program.values[copy.result].modes));
 }
 
+double block_seconds(const Program& program, const Take& take, const GangRates& rates) {
+  return rates.memory(2.0 * volume(program.values[take.result].modes));
+}
+
+double block_seconds(const Program& program, const Join& join, const GangRates& rates) {
+  const Value& result = program.values[join.result];
+  return result.blocked() ? 0 : rates.memory(2.0 * volume(result.modes));
+}
+
 // Each term takes a pass of its own, with no vector instructions.
 double block_seconds(const Program& program, const Observe& observe, const GangRates& rates) {
   constexpr double kSlowdown = 4;
