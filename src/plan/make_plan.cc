@@ -11,6 +11,7 @@
 #include "plan/checkpoint_places.h"
 #include "plan/layout/gang_size.h"
 #include "plan/layout/lay_out.h"
+#include "plan/layout/piece_orders.h"
 #include "plan/order/path.h"
 #include "plan/order/search.h"
 #include "plan/order/simplify.h"
@@ -484,7 +485,9 @@ Plan make_plan(const Network& network, const ClusterProfile& profile, const Plan
   check_request(network, profile, options);
   if (!options.readings.empty()) return sweep::plan_sweep(network, profile, options, stop);
   Planner planner(network, profile, options, stop);
-  return options.symmetry ? planner.plan_with_symmetry() : planner.plan();
+  Plan plan = options.symmetry ? planner.plan_with_symmetry() : planner.plan();
+  layout::order_pieces(plan.program);
+  return plan;
 }
 
 RoughPlan rough_plan(const Network& network, const ClusterProfile& profile, PlanOptions options,

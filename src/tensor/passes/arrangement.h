@@ -13,6 +13,15 @@
 
 namespace harrow {
 
+// The modes of a pass's operands, in the order in which it first meets them.
+Modes touched_by(const PassPlan& plan);
+
+// The last modes of `order`, as many as fill the lanes evenly or at least several times.
+Modes lane_modes(const Modes& order, std::uint64_t lanes);
+
+// `modes`, with those of `last` moved to the end in their own order.
+Modes ending_with(const Modes& modes, const Modes& last);
+
 // The last modes, as few as have `elements` between them.
 Modes innermost(const Modes& modes, std::uint64_t elements);
 
@@ -24,6 +33,9 @@ Modes line_modes(const Layout& layout, ElementType type);
 // fill whole cache lines and to make a small tile worth starting.
 Modes outer_spectators(const PassPlan& plan, const Layout& input, const Layout& output,
                        RowForm form);
+
+// In cycles, roughly: see copy_cost.h. `output` is null if the pass may write what suits it.
+double cost_of_copies(const PassPlan& plan, const Layout& input, const Layout* output);
 
 // The layout in which `writer` should leave its output for `reader`. `last_output` is the layout
 // that the reader must write, or null if that is still open.

@@ -161,6 +161,61 @@ double read_elements(const ChunkPlaces& chunk, Row* rows) {
   return squares.total();
 }
 
+// Each lane has one line for the rows of a square. Its first `measured` rows were in the last one.
+template <class T, bool kApart>
+HWY_INLINE void read_square(Row* rows, const RowPlace* square, std::size_t measured,
+                            const LaneInPart<T>* lanes, Squares<RealOf<T>>& squares) {
+  using Own = TileRow<RealOf<T>, kApart>;
+  using V = typename Own::V;
+  constexpr std::size_t kSide = kVectorBytes / sizeof(T);
+  const RowPlace first = *square;
+#pragma GCC unroll 4
+  for (std::size_t done = 0; done < kRowVectors * kSide; done += kSide) {
+    V sides[Own::kVectors][kSide];
+#pragma GCC unroll 4
+    for (std::size_t v = 0; v < Own::kVectors; ++v) {
+#pragma GCC unroll 16
+      for (std::size_t i = 0; i < kSide; ++i) {
+        const LaneInPart<T>& lane = lanes[v * kSide + i];
+        sides[v][i] = broadcast(lane.scale()) * load<V>(lane.at(first) + done * sizeof(T));
+      }
+      if constexpr (kSide > 1) transpose(sides[v]);
+    }
+#pragma GCC unroll 16
+    for (std::size_t i = 0; i < kSide; ++i) {
+      if (done + i < measured) continue;
+      V plain[Own::kVectors];
+#pragma GCC unroll 4
+      for (std::size_t v = 0; v < Own::kVectors; ++v) {
+        plain[v] = sides[v][i];
+        if (!is_single(kTypeOf<T>)) squares.add_product((2 * i + v) % kChains, plain[v], plain[v]);
+      }
+      Own::set(rows[square[done + i].row].bytes, plain);
+    }
+  }
+}
+
+// The last square of a stretch may overlap the one before.
+template <class T, bool kApart>
+double read_squares(const ChunkPlaces& chunk, Row* rows) {
+  constexpr std::size_t kRows = lanes_of(kTypeOf<T>);
+  const std::size_t stretch = chunk.places.stretch;
+  Squares<RealOf<T>> squares;
+  for_each_part(chunk, [&](std::span<const RowPlace> places) HARROW_INLINE_LAMBDA {
+    const auto lanes = lanes_in_part<T, kApart>(chunk, places[0]);
+    for (std::size_t first = 0; first < places.size(); first += stretch) {
+      const std::size_t last = first + stretch - kRows;
+      std::size_t next = first;
+      for (; next <= last; next += kRows) {
+        read_square<T, kApart>(rows, &places[next], 0, lanes.data(), squares);
+      }
+      if (next == last + kRows) continue;
+      read_square<T, kApart>(rows, &places[last], next - last, lanes.data(), squares);
+    }
+  });
+  return squares.total();
+}
+
 // The places of one line of each row. It may have no lanes.
 template <class T>
 TilePlaces places_of_line(TilePlaces places, std::size_t line) {
@@ -184,7 +239,11 @@ double read_chunk(const Source& source, const ChunkPlaces& chunk, Row* rows) {
                                   : read_lines<T, false>(chunk, rows);
   }
   if constexpr (sizeof(T) >= sizeof(double)) {
-    if (has_full_rows<T>(chunk) && chunk.places.stretch < kLeastSide) {
+    if (has_full_rows<T>(chunk) && chunk.places.stretch >= lanes_of(kTypeOf<T>)) {
+      return chunk.form.parts_apart ? read_squares<T, kComplex>(chunk, rows)
+                                    : read_squares<T, false>(chunk, rows);
+    }
+    if (has_full_rows<T>(chunk)) {
       return chunk.form.parts_apart ? read_elements<T, kComplex>(chunk, rows)
                                     : read_elements<T, false>(chunk, rows);
     }

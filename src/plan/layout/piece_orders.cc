@@ -1,0 +1,34 @@
+#include "plan/layout/piece_orders.h"
+
+#include <algorithm>
+
+#include "base/confinement.h"
+#include "plan/geometry.h"
+#include "tensor/piece_order.h"
+
+namespace harrow::layout {
+namespace {
+
+// A smaller block is copied in less time than the choice would take.
+constexpr std::uint64_t kLeastOrderedElements = 1 << 14;
+
+}  // namespace
+
+// A backward sweep has layouts of its own, which mirror those of the forward one.
+void order_pieces(Program& program) {
+  if (!program.environments.empty()) return;
+  std::vector<const Phase*> writers(program.values.size());
+  for (const Operation& operation : program.operations) {
+    const auto* const phase = std::get_if<Phase>(&operation.action);
+    if (!phase || program.sectors_of(phase->result)) continue;
+    writers[phase->result] = phase;
+    Value& input = program.values[phase->input];
+    const Phase* const writer = writers[phase->input];
+    if (!writer || !input.blocked() || volume(input.modes) < kLeastOrderedElements) continue;
+    heed_confinement();
+    const Modes order = best_piece_order(run_shape(program, *writer), run_shape(program, *phase));
+    std::ranges::copy(order, input.modes.begin() + input.piece_modes);
+  }
+}
+
+}  // namespace harrow::layout
