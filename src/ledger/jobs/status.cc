@@ -191,22 +191,21 @@ std::optional<JobId> list_jobs_after(Ledger& ledger, const JobId& after,
   return job_keys::job_in(page.entries.back().key, job_keys::kRecords);
 }
 
-std::optional<JobId> list_jobs_of(Ledger& ledger, const std::string& owner, const JobId& after,
+std::optional<JobId> list_jobs_in(Ledger& ledger, const std::string& index, const JobId& after,
                                   const std::function<bool(const JobRecord&)>& wanted,
                                   const std::function<void(JobStatus)>& visit) {
-  const std::string prefix = job_keys::jobs_of(owner);
-  const Page page = ledger.read_page({prefix, prefix + after.value + '\0', kRecordsPerPage});
+  const Page page = ledger.read_page({index, index + after.value + '\0', kRecordsPerPage});
   if (page.entries.empty()) return std::nullopt;
   std::vector<std::string> keys;
   for (const Entry& entry : page.entries)
-    keys.push_back(job_keys::record(job_keys::job_in(entry.key, prefix)));
+    keys.push_back(job_keys::record(job_keys::job_in(entry.key, index)));
   std::vector<Entry> records;
   for (std::optional<Entry>& record : ledger.get_all(std::move(keys))) {
     if (record) records.push_back(std::move(*record));
   }
   visit_wanted(ledger, records, wanted, visit);
   if (!page.more) return std::nullopt;
-  return job_keys::job_in(page.entries.back().key, prefix);
+  return job_keys::job_in(page.entries.back().key, index);
 }
 
 void list_unfinished_jobs(Ledger& ledger, const std::function<void(JobStatus)>& visit) {

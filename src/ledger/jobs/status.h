@@ -45,8 +45,9 @@ std::optional<JobId> list_jobs_after(Ledger& ledger, const JobId& after,
                                      const std::function<bool(const JobRecord&)>& wanted,
                                      const std::function<void(JobStatus)>& visit);
 
-// The same among one owner's jobs, at a cost that does not grow with the others'.
-std::optional<JobId> list_jobs_of(Ledger& ledger, const std::string& owner, const JobId& after,
+// The same among the jobs that have a key under `index`, such as job_keys::jobs_of(owner) or
+// job_keys::kQueue, at a cost that does not grow with the others.
+std::optional<JobId> list_jobs_in(Ledger& ledger, const std::string& index, const JobId& after,
                                   const std::function<bool(const JobRecord&)>& wanted,
                                   const std::function<void(JobStatus)>& visit);
 

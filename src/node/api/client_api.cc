@@ -9,6 +9,7 @@
 #include "ledger/cluster_stamp.h"
 #include "ledger/durable_ledger.h"
 #include "ledger/jobs/blobs.h"
+#include "ledger/jobs/keys.h"
 #include "ledger/nodes/census.h"
 #include "ledger/nodes/full_disks.h"
 #include "ledger/nodes/host_rates.h"
@@ -470,11 +471,16 @@ HttpResponse ClientApi::job_page(const HttpRequest& request, PageEnd end) const 
   const std::string owner = only_own || !request.caller.administrator
                                 ? request.caller.owner
                                 : parameter_or_empty(request, "owner");
+  std::string index = owner.empty() ? "" : job_keys::jobs_of(owner);
+  if (std::ranges::none_of(std::array{JobState::kDone, JobState::kFailed, JobState::kCancelled},
+                           [&](JobState ended) { return passes("state", name_of(ended)); })) {
+    index = job_keys::kQueue;
+  }
   const auto began = Clock::now();
   std::optional<JobId> after = JobId{parameter_or_empty(request, "after")};
   do {
-    after = owner.empty() ? list_jobs_after(parts_.ledger, *after, wanted, add)
-                          : list_jobs_of(parts_.ledger, owner, *after, wanted, add);
+    after = index.empty() ? list_jobs_after(parts_.ledger, *after, wanted, add)
+                          : list_jobs_in(parts_.ledger, index, *after, wanted, add);
   } while (after && !is_full && (end == PageEnd::kNone || Clock::now() - began < kJobPageTime));
   if (is_full) after = last_listed;
   if (after) list.add_field("next", to_text(after->value));

@@ -8,6 +8,7 @@
 #include "ledger/jobs/lifecycle.h"
 #include "ledger/roster.h"
 #include "node/backup/claim.h"
+#include "node/backup/ended_jobs.h"
 #include "node/backup/service.h"
 #include "node/backup/tunables.h"
 #include "node/care/testing/care.h"
@@ -108,6 +109,27 @@ TEST_F(Backups, OneThatAnotherClustersHasOvertakenDeletesNoneOfItsFiles) {
   EXPECT_THROW(first_.back_up(folder_), Refused);
   first_.restore(folder_);
   EXPECT_TRUE(first_.ledger.get(job_keys::end(job)));
+}
+
+TEST_F(Backups, ARepeatedOneRereadsJustTheJobsThatHaveChanged) {
+  const JobId same = first_.finish_job("a"), claimed = first_.finish_job("b");
+  const JobId deleted = first_.finish_job();
+  first_.back_up(folder_);
+  note_call(first_.ledger, "ann", "a late call", claimed);
+  ASSERT_TRUE(delete_job(first_.ledger, deleted));
+  const JobId later = first_.finish_job();
+
+  const EndedJobs ended(first_.ledger);
+  const auto saved = folder_.read<Volume>(folder_.read_head(own_version().format).volumes.at(0));
+  ASSERT_EQ(saved.size(), 3u);
+  for (const Item& item : saved) EXPECT_EQ(ended.have_unchanged(item), item.job() == same);
+
+  first_.back_up(folder_);
+  second_.restore(folder_);
+  for (const JobId& job : {same, claimed, later})
+    EXPECT_TRUE(second_.ledger.get(job_keys::end(job)));
+  EXPECT_FALSE(second_.ledger.get(job_keys::end(deleted)));
+  EXPECT_EQ(find_job_by_call(second_.ledger, "ann", "a late call"), claimed);
 }
 
 TEST_F(Backups, OnlyTheLatestClaimReplacesTheHead) {

@@ -10,6 +10,9 @@ inline constexpr Bytes kVolumeBytes = 128 * KiB;
 // None is larger than this, which is several of the largest manifest of a checkpoint.
 inline constexpr Bytes kLargestRecordFile = 2 * MiB;
 
+// An end may hold a result of 2 KiB, so a page of these stays near 256 KiB.
+inline constexpr std::size_t kEndsPerPage = 128;
+
 // A warning names its jobs in so many bytes, which is some 12,000 of them.
 inline constexpr Bytes kMostNameBytes = 256 * KiB;
 // A restore adds so many jobs in one transaction. Nobody repairs their files before that.
