@@ -1,4 +1,7 @@
-"""Networks that are tuned against the quick check (src/tensor/mixer.h) and the loud run."""
+"""Networks that are tuned against the loud run, and against a check with a floor of noise.
+
+Such a check mixed the terms of each sum: see journal/decisions/quick-checks.md.
+"""
 
 import numpy as np
 
@@ -9,7 +12,7 @@ from .plain_numpy import Tensor, unsolved
 
 ROWS, TERMS, DROPPING_STEPS = 2**14, 16, 24
 SECTOR = 4e-10
-LANES = 2**13  # So many make a step large enough to be mixed.
+LANES = 2**13  # So many make a step large enough for generated kernels.
 
 
 def _dropped(field: Field, size: float) -> list[Tensor]:

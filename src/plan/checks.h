@@ -2,6 +2,7 @@
 // These are only the values; execute/accuracy/accuracy.h chooses and applies them.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <limits>
 #include <optional>
@@ -52,9 +53,6 @@ enum class Rounding {
   // anything. They are made, the second in single precision, since such a job counts on their sums.
   kGauged,
   kProbe,
-  // Perturbed, and as fast as the answer whatever the values are: see tensor/mixer.h. It can
-  // overstate the error, so kPerturbed runs settle any doubt that it leaves.
-  kQuick,
   // Perturbed thousands of times more. It shows a part of the value that the other checks' own
   // noise has shrunk away: see execute/accuracy/verdict.h.
   kLoud,
@@ -69,8 +67,7 @@ inline constexpr std::uint32_t kShiftedPairs = 4;
 
 constexpr bool is_perturbed(Rounding rounding) {
   return rounding == Rounding::kPerturbed || rounding == Rounding::kSingle ||
-         rounding == Rounding::kShifted || rounding == Rounding::kQuick ||
-         rounding == Rounding::kLoud;
+         rounding == Rounding::kShifted || rounding == Rounding::kLoud;
 }
 
 // The part of a plan that depends on the leaves' values and on the user's goal.
@@ -96,6 +93,13 @@ struct Checks {
   LoudRun loud_run = LoudRun::kNever;
 
   static constexpr std::size_t kFirstFields = 5;
+
+  // Whether the checks leave to `rounding_bound` what sums drop, and look only for faults and
+  // underflows. A plan without a loud run may be judged by a node of format 8, which would not
+  // know.
+  bool leans_on_bound() const {
+    return rounding_bound > 0 && std::ranges::count(runs, Rounding::kLoud) > 0;
+  }
 
   // All the random numbers of a run follow from this. The answer's do not depend on `seed`.
   std::uint64_t seed_of(std::uint32_t run) const {

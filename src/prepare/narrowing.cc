@@ -12,10 +12,9 @@ namespace {
 bool can_narrow(const Plan& plan) {
   const Checks& checks = plan.checks;
   return checks.runs.size() >= kNarrowRuns && checks.runs[0] == Rounding::kPlain &&
-         (checks.runs[1] == Rounding::kPerturbed || checks.runs[1] == Rounding::kQuick) &&
-         !checks.audited && !checks.goal.verify.has_value() &&
-         checks.goal.tolerance >= AccuracyGoal().tolerance && plan.program.environments.empty() &&
-         plan.program.sector_phases.empty();
+         checks.runs[1] == Rounding::kPerturbed && !checks.audited &&
+         !checks.goal.verify.has_value() && checks.goal.tolerance >= AccuracyGoal().tolerance &&
+         plan.program.environments.empty() && plan.program.sector_phases.empty();
 }
 
 // A second plan has its own copy of the leaves, and the narrow runs' sums stay while it runs.

@@ -60,7 +60,6 @@ Checks checks_for_one_run(const Plan& plan, AccuracyGoal goal) {
   Checks checks = choose_checks(plan, std::nullopt, goal);
   checks.goal.probe = probe;
   checks.first_runs = 1;
-  std::erase(checks.runs, Rounding::kQuick);  // Run 1 may have to replace the answer.
   return checks;
 }
 

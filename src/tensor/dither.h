@@ -3,8 +3,8 @@
 // A check measures the answer's error only if it does not repeat that error. Changing the leaves is
 // not enough for that in three places, each of which has its own dither:
 //
-// - A long sum drops small terms, the same way in every run. So its terms are either added with
-//   compensation, or each addition is rounded up or down at random, without bias.
+// - A long sum drops small terms, the same way in every run. So its terms are lifted (lift.h)
+//   or compensated, or each addition is rounded up or down at random, without bias.
 // - An addition that cancels leaves a whole number of last places, which is often exactly zero. So
 //   a check adds a random fraction of the last place of the *terms*.
 // - What underflows is lost in every run. So a check keeps its tensors larger (level_log2() in
@@ -26,11 +26,10 @@ enum class Role : std::uint8_t {
   kEnclosure,    // It rounds in one direction, and so must do nothing but multiply and add.
 };
 
-// How a check in doubles keeps the small terms of its sums.
+// What a check in doubles does about the small terms of its sums.
 enum class SmallTerms : std::uint8_t {
-  kCompensated,  // It looks for the sums that have any, and makes those with care.
-  kMixed,        // In a large step it leaves no term small: see mixer.h.
-  kIgnored,      // It need not see them.
+  kKept,     // It lifts the sums that may have any: see lift.h.
+  kIgnored,  // It need not see them.
 };
 
 struct Dither {
@@ -45,7 +44,7 @@ struct Dither {
   }
 
   Role role = Role::kAnswer;
-  SmallTerms small_terms = SmallTerms::kCompensated;
+  SmallTerms small_terms = SmallTerms::kKept;
   bool turned = false;  // Every complex number has a random phase: see Checks::turned.
   std::uint64_t seed = 0;
 };

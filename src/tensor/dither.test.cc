@@ -71,7 +71,7 @@ Complex phase_in(ElementType type) {
   return is_real(type) ? Complex(1) : Complex(1, 1);
 }
 
-// In last places of 1, of a sum of 1 and many terms below its last place.
+// In last places of 1 and with its sign, of a sum of 1 and many terms below its last place.
 double mean_error_of_small_terms(const Kernel& kernel, ElementType type, std::uint32_t terms,
                                  bool on_the_left) {
   constexpr double kSmall = 0x1p-55;
@@ -81,7 +81,7 @@ double mean_error_of_small_terms(const Kernel& kernel, ElementType type, std::ui
                                 : product(kernel, type, terms, even, lopsided);
   long double error = 0;
   for (const Precise sum : sums) error += (sum.real() - 1) - (terms - 1) * kSmall;
-  return std::abs(error / sums.size()) * 0x1p52;
+  return error / sums.size() * 0x1p52;
 }
 
 TEST(Dither, NoKernelDropsMoreThanAFewSmallTermsOfALongSum) {
@@ -89,7 +89,8 @@ TEST(Dither, NoKernelDropsMoreThanAFewSmallTermsOfALongSum) {
     for (const std::uint32_t terms : {90, 400, 9000}) {
       if (kernel.rows * terms > 1'000'000) continue;
       for (const bool on_the_left : {false, true}) {
-        EXPECT_LT(mean_error_of_small_terms(kernel, type, terms, on_the_left), 5) << terms;
+        EXPECT_LT(std::abs(mean_error_of_small_terms(kernel, type, terms, on_the_left)), 5)
+            << terms;
       }
     }
   });
@@ -122,33 +123,45 @@ TEST(Dither, ALopsidedColumnOfAMatrixProductGetsCareAndDistantOnesDoNot) {
   });
 }
 
+// Equal sums have equal noise, so it takes many checks to show a bias. Plain sums are 1.9 too low.
 TEST(Dither, ACheckInDoublesDropsNoSmallTermsEvenOfAShortSum) {
-  const DitherScope check(Dither{Role::kDoubleCheck});
+  constexpr int kChecks = 100;
   for_every_kernel([](const Kernel& kernel, ElementType type) {
     for (const bool on_the_left : {false, true}) {
-      EXPECT_LT(mean_error_of_small_terms(kernel, type, 16, on_the_left), 1.2);
+      double bias = 0;
+      for (int seed = 0; seed < kChecks; ++seed) {
+        const DitherScope check(Dither{Role::kDoubleCheck}.at(seed));
+        bias += mean_error_of_small_terms(kernel, type, 16, on_the_left) / kChecks;
+      }
+      EXPECT_LT(std::abs(bias), 0.5);
     }
   });
 }
 
+// Plain sums are 7.9 last places too low.
 TEST(Dither, ACheckFindsOneLopsidedRowOrColumnAmongMany) {
-  constexpr std::uint32_t kTerms = 64, kRows = 1024;
+  constexpr std::uint32_t kTerms = 64, kRows = 1024, kChecks = 8;
   constexpr double kSmall = 0x1p-55;
-  const DitherScope check(Dither{Role::kDoubleCheck});
   for_every_kernel([&](const Kernel& kernel, ElementType type) {
     if (kernel.rows != kRows) return;
     const auto with_lopsided = [](std::uint32_t which, Complex phase) -> Entry {
       return
           [=](auto outer, auto term) { return phase * (outer == which && term > 0 ? kSmall : 1); };
     };
-    for (const std::uint32_t row : {0, 333, 500, 1023}) {
-      const std::uint32_t columns = row == 333 ? 600 : 8;  // So many take panels.
-      const std::uint32_t column = row % columns;
-      const auto sums = product({kRows, columns}, type, kTerms, with_lopsided(row, 1),
-                                with_lopsided(column, phase_in(type)));
-      for (std::uint32_t i = 0; i < sums.size(); ++i) {
-        if ((i / columns == row) == (i % columns == column)) continue;
-        ASSERT_LT(std::abs(sums[i].real() - 1 - (kTerms - 1) * kSmall) * 0x1p52, 2) << i;
+    for (const std::uint32_t place : {0, 333, 500, 1023}) {
+      const std::uint32_t columns = place == 333 ? 300 : 8;  // So many take panels.
+      for (const bool is_row : {false, true}) {
+        const std::uint32_t row = is_row ? place : kRows,
+                            column = is_row ? columns : place % columns;
+        double bias = 0;
+        for (std::uint32_t seed = 0; seed < kChecks; ++seed) {
+          const DitherScope check(Dither{Role::kDoubleCheck}.at(seed));
+          const auto sums = product({kRows, columns}, type, kTerms, with_lopsided(row, 1),
+                                    with_lopsided(column, phase_in(type)));
+          bias += (sums[place * columns + place % columns].real() - 1 - (kTerms - 1) * kSmall) /
+                  kChecks;
+        }
+        ASSERT_LT(std::abs(bias) * 0x1p52, 2) << place << is_row;
       }
     }
   });
@@ -191,8 +204,8 @@ TEST(Dither, ACheckDropsNoSmallPartOfAComplexProduct) {
   });
 }
 
-// Large enough for every pass to mix them.
-constexpr Kernel kMixingKernels[] = {{2048, 8}, {256, 600}, {13, 20, true}, {7, 1, true}};
+// Generated kernels, panels, matrix products, and a small step.
+constexpr Kernel kLiftingKernels[] = {{2048, 8}, {256, 600}, {13, 20, true}, {7, 1, true}, {64, 8}};
 
 // In last places of 1, the mean over many checks of the error of sums of about 1, whose terms but
 // one are a third of a last place. Those come from a small row, a small factor, or one of each.
@@ -216,41 +229,42 @@ double bias_of_small_terms(const Kernel& kernel, ElementType type, SmallTerms sm
   return std::abs(error / kTrials) * 0x1p52;
 }
 
-TEST(Dither, AQuickCheckKeepsTheSmallTermsThatPlainSumsDrop) {
+TEST(Dither, ACheckKeepsTheSmallTermsThatPlainSumsDrop) {
   for_every_kernel([](const Kernel& kernel, ElementType type) {
-    if (kernel.rows != 1 || !simd(type).mix_rows) return;
-    for (const Kernel& large : kMixingKernels) {
+    if (kernel.rows != 1 || !simd(type).multiply_lifted) return;
+    for (const Kernel& large : kLiftingKernels) {
       for (const int left_log2 : {0, -27, -54}) {
         if (large.columns > 100 && left_log2 != -27) continue;
         SCOPED_TRACE(fmt::format("{} x {}, 2^{}", large.rows, large.columns, left_log2));
-        EXPECT_LT(bias_of_small_terms(large, type, SmallTerms::kMixed, 9, left_log2), 0.2);
+        EXPECT_LT(bias_of_small_terms(large, type, SmallTerms::kKept, 9, left_log2), 0.2);
       }
     }
-    EXPECT_GT(bias_of_small_terms(kMixingKernels[0], type, SmallTerms::kIgnored, 9, -27), 2);
+    EXPECT_GT(bias_of_small_terms(kLiftingKernels[0], type, SmallTerms::kIgnored, 9, -27), 2);
   });
 }
 
-TEST(Dither, AQuickCheckGivesTheProductToRounding) {
+TEST(Dither, ACheckGivesTheProductToRounding) {
   for_every_kernel([](const Kernel& kernel, ElementType type) {
     for (const std::uint32_t terms : {1, 2, 4, 5, 37, 200}) {
       Random random(terms);
       const std::vector<Complex> a = random_values(kernel.rows * terms, random);
-      const std::vector<Complex> b = random_values(kernel.columns * terms, random);
+      std::vector<Complex> b = random_values(kernel.columns * terms, random);
+      for (std::size_t i = 1; i < b.size(); i += 3) b[i] *= 1e-17;
       const auto with = [&](SmallTerms small_terms) {
         const DitherScope check(Dither{Role::kDoubleCheck, small_terms}.at(terms));
         return product(
             kernel, type, terms, [&](auto row, auto k) { return a[row * terms + k]; },
             [&](auto column, auto k) { return b[column * terms + k]; });
       };
-      const auto mixed = with(SmallTerms::kMixed), careful = with(SmallTerms::kCompensated);
-      for (std::size_t i = 0; i < mixed.size(); ++i)
-        ASSERT_LT(std::abs(mixed[i] - careful[i]), 4e-15 * (terms + 2)) << terms;
+      const auto lifted = with(SmallTerms::kKept), plain = with(SmallTerms::kIgnored);
+      for (std::size_t i = 0; i < lifted.size(); ++i)
+        ASSERT_LT(std::abs(lifted[i] - plain[i]), 4e-15 * (terms + 2)) << terms;
     }
   });
 }
 
 // The real part of (1 + 2^-27 i)^2 is a quarter of a last place below 1.
-TEST(Dither, AQuickCheckDropsNoSmallPartOfAComplexProduct) {
+TEST(Dither, ACheckDropsNoSmallPartOfALargeComplexProduct) {
   const Complex factor(1, 0x1p-27);
   for_every_kernel([&](const Kernel& kernel, ElementType type) {
     if (is_real(type) || kernel.rows != 1024) return;
@@ -259,7 +273,7 @@ TEST(Dither, AQuickCheckDropsNoSmallPartOfAComplexProduct) {
     long double error = 0;
     constexpr std::uint32_t kTrials = 20;
     for (std::uint32_t trial = 0; trial < kTrials; ++trial) {
-      const DitherScope check(Dither{Role::kDoubleCheck, SmallTerms::kMixed}.at(trial));
+      const DitherScope check(Dither{Role::kDoubleCheck}.at(trial));
       const Entry left = [&](auto row, auto) { return factor * size(row); };
       const Entry right = [&](auto column, auto) { return factor * size(8 * trial + column); };
       const auto sums = product(large, type, 1, left, right);
@@ -376,7 +390,7 @@ void expect_same_bits_on_any_threads(const ProductShape& shape) {
 }
 
 TEST(Dither, NoBitOfAMatrixProductDependsOnTheThreads) {
-  for (const Dither dither : {Dither(), Dither{Role::kDoubleCheck, SmallTerms::kMixed}}) {
+  for (const Dither dither : {Dither(), Dither{Role::kDoubleCheck}}) {
     const DitherScope run(dither);
     expect_same_bits_on_any_threads({1, 250, 400, 40});
     expect_same_bits_on_any_threads({1, 16, 9001, 16});

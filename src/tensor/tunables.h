@@ -113,10 +113,16 @@ inline constexpr std::uint64_t kLeastRowTermsForThree = 4, kMostRowTermsForThree
 inline constexpr std::size_t kPlainTerms = 16;
 inline constexpr double kLopsided = 0x1p12, kLopsidedInChecks = 0x1p18;
 
-// Mixing (mixer.h) adds about this share of a sum's largest factor to each of the others. A term
-// is then at least 2^-28 of the largest, and is too small to round at random once in 100,000 times.
-// With a larger share, milder gauges would make a quick check overstate the error.
-inline constexpr double kMixedShare = 0x1p-14;
+// A lifted sum (lift.h) runs between this and twice this many times too small. With less, it would
+// drop larger terms. With more, a row of tiny terms would all be rounded alike, and add up their
+// noise.
+inline constexpr double kLeastLift = 0x1p28;
+
+// Lifting takes one more operation for each use of a row, and screening the row takes about three.
+// So rows are screened only if each has more uses than this, and if the matrix leaves them a spread
+// that they may well keep to. Their first few lines are screened by themselves.
+inline constexpr std::size_t kMostUsesOfUnscreenedRow = 3, kFirstScreenedLines = 32;
+inline constexpr int kLeastRoomForRows = 14;
 
 // A step of at least so many multiply-adds gets generated kernels. Each thread keeps them in this
 // much memory.

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <cstdlib>
 #include <numeric>
 #include <ranges>
 
@@ -154,8 +153,6 @@ std::string describe(const Evidence& evidence) {
   if (running.unbalanced) found.emplace_back("the answer failed an audit or a seal");
   if (running.underflow > 0) found.emplace_back("the answer underflowed");
   if (running.amplified) found.emplace_back("its steps can greatly enlarge noise");
-  for (const double distance : evidence.quick)
-    found.push_back(fmt::format("a check is {:.1e} off", distance / evidence.largest));
   for (const double distance : evidence.distances)
     found.push_back(fmt::format("a check is {:.1e} off", distance / evidence.largest));
   found.push_back(fmt::format("the steps suggest {:.1e}", running.rounding / evidence.largest));
@@ -201,13 +198,11 @@ Conclusion weigh_answer(const Plan& plan, std::uint32_t answer_run,
     if (problems) problems->count_as(Rounding::kDownward);
   }
   const auto count_as = [&](Rounding rounding, const std::vector<double>& found) {
-    const auto distances = rounding == Rounding::kQuick ? &Evidence::quick : &Evidence::distances;
-    for (std::size_t i = 0; i < found.size(); ++i) (evidence[i].*distances).push_back(found[i]);
+    for (std::size_t i = 0; i < found.size(); ++i) evidence[i].distances.push_back(found[i]);
     if (problems) problems->count_as(rounding);
   };
-  for (const Rounding rounding : {Rounding::kQuick, Rounding::kPerturbed}) {
-    for (const std::uint32_t run : made(rounding)) count_as(rounding, compare(run));
-  }
+  for (const std::uint32_t run : made(Rounding::kPerturbed))
+    count_as(Rounding::kPerturbed, compare(run));
   for (const std::uint32_t run : made(Rounding::kLoud)) {
     const std::vector<double> found = compare(run);
     const double level = loudness(plan.checks, run);
@@ -259,15 +254,6 @@ bool is_unexplained(const Checks& checks, const Conclusion& conclusion) {
          (accuracy->log2_error > log2_explained || (checks.audited && running.unbalanced));
 }
 
-// With HARROW_QUICK_CHECKS=1, a check takes as long as its answer whatever the values are, where it
-// can take five times as long. It is off because a contrived network passes it with a wrong answer
-// that a compensated check catches. Turn it on for networks with no gauge that spans about 2^65.
-// See journal/decisions/quick-checks.md.
-bool allows_quick_checks() {
-  const char* const value = std::getenv("HARROW_QUICK_CHECKS");
-  return value != nullptr && std::string_view(value) == "1";
-}
-
 }  // namespace
 
 Checks choose_checks(const Plan& plan, const std::optional<LeafFile>& leaf_file,
@@ -302,10 +288,6 @@ Checks choose_checks(const Plan& plan, const std::optional<LeafFile>& leaf_file,
     add_measuring_runs(checks);
     add_loud_run(checks);
     if (!monotonic) checks.loud_run = when_to_be_loud(plan, goal);
-    // A job that always looks for a shrunk sector must not shrink one by mixing.
-    const bool is_thorough = goal.verify == true || checks.loud_run == LoudRun::kAlways;
-    if (allows_quick_checks() && plan.prediction.flops >= kLeastFlopsForQuickRuns && !is_thorough)
-      add_quick_runs(checks);
   }
   if (monotonic) add_enclosing_runs(checks);
   return checks;
@@ -331,16 +313,12 @@ void keep_runs(Checks& checks, std::uint32_t most) {
   checks.runs.resize(most);
   if (checks.runs.back() == Rounding::kShifted && most % 2 == 0) checks.runs.pop_back();
   if (checks.runs.back() == Rounding::kUpward) checks.runs.pop_back();
-  // Too few may be left to settle the doubts of a quick run.
-  std::ranges::replace(checks.runs, Rounding::kQuick, Rounding::kPerturbed);
   if (std::ranges::count(checks.runs, Rounding::kLoud) == 0)
     checks.loud_run = std::min(checks.loud_run, LoudRun::kIfAmplified);
 }
 
 void keep_runs_of_format_8(Checks& checks) {
   std::erase(checks.runs, Rounding::kLoud);
-  if (!checks.narrow) std::erase(checks.runs, Rounding::kQuick);
-  std::ranges::replace(checks.runs, Rounding::kQuick, Rounding::kPerturbed);
   checks.loud_run = LoudRun::kNever;
 }
 

@@ -11,9 +11,8 @@
 //   Any other network is run again from perturbed leaves (perturbation.h). That run is in doubles,
 //   so that its distance from the answer contains the answer's own error, whatever caused that. If
 //   that leaves the answer a thousand times better than the tolerance asks, it passes. If not,
-//   further runs narrow that margin until it passes or no longer can (verdict.h). A large job's
-//   first check is a quick one (tensor/mixer.h), and a job that may have shrunk a sector has a loud
-//   one too.
+//   further runs narrow that margin until it passes or no longer can (verdict.h). A job that may
+//   have shrunk a sector has a loud run too.
 //
 //   A network whose tensors were split with rounding is not quite the user's. Its checks are pairs
 //   of runs in doubles, whose mean is the user's network's value plus noise
@@ -46,7 +45,7 @@ Checks shifted_checks(const Plan& plan, const AccuracyGoal& goal);
 // alarm. At least least_runs() must be kept.
 std::uint32_t least_runs(const Checks& checks);
 void keep_runs(Checks& checks, std::uint32_t most);
-// For a cluster that still has such nodes. They know neither quick runs nor loud ones.
+// For a cluster that still has such nodes. They know no loud runs.
 void keep_runs_of_format_8(Checks& checks);
 
 struct Conclusion {

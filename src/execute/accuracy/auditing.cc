@@ -29,7 +29,7 @@ bool is_audited(const Plan& plan, std::uint32_t run) {
   if (run == 0) return plan.checks.audited && rounding == Rounding::kPlain;
   return run >= plan.checks.first_runs &&
          (rounding == Rounding::kPlain || rounding == Rounding::kPerturbed ||
-          rounding == Rounding::kQuick || rounding == Rounding::kLoud) &&
+          rounding == Rounding::kLoud) &&
          audits_further_runs(plan);
 }
 

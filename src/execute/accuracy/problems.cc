@@ -109,7 +109,6 @@ DistanceObserver ProblemEvidence::observer() {
 
 void ProblemEvidence::count_as(Rounding rounding, double loudness) {
   const auto total = rounding == Rounding::kDownward ? &Record::log2_enclosure
-                     : rounding == Rounding::kQuick  ? &Record::log2_quick
                      : rounding == Rounding::kLoud   ? &Record::log2_loud
                                                      : &Record::log2_samples;
   const double log2_loudness = std::log2(loudness);
@@ -133,9 +132,8 @@ AccuracyVerdict ProblemEvidence::weigh_each(const Evidence& of_whole, Accuracy w
   Problems found{.axes = checks_.problem_axes};
   for (std::uint64_t problem = 0; problem < problems_; ++problem) {
     const Record own = record(problem);
-    const float log2_checks = evidence.distances.empty() ? own.log2_quick : own.log2_samples;
     const double size =
-        std::max({own.log2_largest, log2_checks, own.log2_enclosure, own.log2_loud});
+        std::max({own.log2_largest, own.log2_samples, own.log2_enclosure, own.log2_loud});
     const double unit = std::isfinite(size) ? std::floor(size) : kLog2LeastDouble;
     evidence.largest = power(own.log2_largest - unit);
     evidence.running = {.exp2 = running.exp2 + static_cast<std::int64_t>(unit),
@@ -147,7 +145,6 @@ AccuracyVerdict ProblemEvidence::weigh_each(const Evidence& of_whole, Accuracy w
                                           : 0,
                         .amplified = running.amplified};
     fill(evidence.distances, own.log2_samples - unit);
-    fill(evidence.quick, own.log2_quick - unit);
     if (evidence.loud) evidence.loud = power(own.log2_loud - unit);
     if (evidence.enclosure) evidence.enclosure = power(own.log2_enclosure - unit);
 

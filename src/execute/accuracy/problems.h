@@ -36,7 +36,6 @@ class ProblemEvidence {
     float log2_largest = -INFINITY;
     float log2_latest = -INFINITY;   // The distance that has not been counted yet.
     float log2_samples = -INFINITY;  // The root of the sum of their squares.
-    float log2_quick = -INFINITY;    // The same for quick runs.
     float log2_enclosure = -INFINITY;
     float log2_loud = -INFINITY;
   };

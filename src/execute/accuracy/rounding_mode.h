@@ -17,9 +17,8 @@ constexpr Role role_of(Rounding rounding) {
 
 // The loud run's noise is far above any term that a sum can drop, and so is a proved bound.
 inline SmallTerms small_terms_of(const Checks& checks, Rounding rounding) {
-  if (rounding == Rounding::kLoud) return SmallTerms::kIgnored;
-  if (rounding != Rounding::kQuick) return SmallTerms::kCompensated;
-  return checks.rounding_bound > 0 ? SmallTerms::kIgnored : SmallTerms::kMixed;
+  const bool is_bounded = rounding == Rounding::kPerturbed && checks.leans_on_bound();
+  return rounding == Rounding::kLoud || is_bounded ? SmallTerms::kIgnored : SmallTerms::kKept;
 }
 
 class RoundingMode {

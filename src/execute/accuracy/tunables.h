@@ -18,13 +18,6 @@ inline constexpr double kPerturbation = 0x1p-52;
 // sound networks of 4,000 tensors differ by 1e-14 and should pass a tolerance of 1e-10 at once.
 inline constexpr std::array<double, 8> kMargins{1024, 64, 16, 8, 5, 4, 3.2, 2.7};
 
-// Quick runs have the first of those margins. If they leave a doubt, the perturbed runs that follow
-// have these. Both ways to pass then add up to the same odds, and the last margin is the same.
-inline constexpr std::array<double, 8> kMarginsAfterQuickRuns{8192, 256, 32, 8, 5, 4, 3.2, 2.7};
-
-// A smaller job has little to gain from a quick check, and would pay for each doubt with a run.
-inline constexpr double kLeastFlopsForQuickRuns = 1e8;
-
 // The loud run's perturbation is 2^12 to 2^19 times the usual one, at random, so that no network
 // can be tuned to it. At 2^-33 of each number, its effect on a sound result is still linear.
 inline constexpr int kLeastLoudnessLog2 = 12, kLevelsOfLoudness = 8;

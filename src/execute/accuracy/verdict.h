@@ -46,9 +46,8 @@ double allowed_error(const AccuracyGoal& goal, double largest, std::int64_t exp2
 Checks assure(const AccuracyGoal& goal, double bound, std::optional<double> largest = {});
 void add_measuring_runs(Checks& checks);
 void add_enclosing_runs(Checks& checks);
-// Either may follow add_measuring_runs().
+// It may follow add_measuring_runs().
 void add_loud_run(Checks& checks);
-void add_quick_runs(Checks& checks);
 
 // All errors are in units of 2^running.exp2, and are the most in any element.
 struct Evidence {
@@ -57,7 +56,6 @@ struct Evidence {
   RunningErrors running;
   std::vector<double> distances;    // From the answer, of each perturbed run or shifted pair.
   std::optional<double> enclosure;  // Of the upward run or the downward one, whichever is farther.
-  std::vector<double> quick;        // The distances of the quick runs.
   std::optional<double> loud;       // That of the loud run, over its loudness.
 };
 

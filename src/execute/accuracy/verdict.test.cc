@@ -13,12 +13,6 @@ Checks measured(AccuracyGoal goal = {}) {
   return choose_checks({}, std::nullopt, goal);
 }
 
-Checks with_quick_runs() {
-  Checks checks = measured();
-  add_quick_runs(checks);
-  return checks;
-}
-
 // Makes runs until there is a verdict. `distance` gives that of each perturbed one.
 std::pair<Accuracy, std::size_t> verdict_and_runs(const Checks& checks, Evidence evidence,
                                                   const std::function<double()>& distance,
@@ -28,7 +22,6 @@ std::pair<Accuracy, std::size_t> verdict_and_runs(const Checks& checks, Evidence
   while (const auto* next = std::get_if<NextRun>(&verdict)) {
     evidence.runs.push_back(next->run);
     if (checks.runs[next->run] == Rounding::kPerturbed) evidence.distances.push_back(distance());
-    if (checks.runs[next->run] == Rounding::kQuick) evidence.quick.push_back(distance());
     if (checks.runs[next->run] == Rounding::kLoud) evidence.loud = loud;
     if (checks.runs[next->run] == Rounding::kDownward) evidence.enclosure = enclosure;
     verdict = weigh(checks, evidence);
@@ -76,34 +69,21 @@ TEST(Verdict, OnlyADoubtCostsFurtherRuns) {
 TEST(Verdict, AWrongResultPassesLessThanOnceInAThousandTimes) {
   constexpr int kTrials = 200'000;
   std::mt19937_64 random(1);
-  for (const Checks& checks : {measured(), with_quick_runs()})
-    for (const double noise : {0.3e-10, 0.7e-10, 1e-10, 1.5e-10, 3e-10}) {
-      std::normal_distribution<double> run(1.001e-10, noise);
-      int passed = 0;
-      for (int trial = 0; trial < kTrials; ++trial) {
-        const auto distance = [&] { return std::abs(run(random)); };
-        passed += verdict_and_runs(checks, {.largest = 1}, distance).first.inexactness ==
-                  Inexactness::kNone;
-      }
-      EXPECT_LT(passed, kTrials / 1000) << noise;
+  const Checks checks = measured();
+  for (const double noise : {0.3e-10, 0.7e-10, 1e-10, 1.5e-10, 3e-10}) {
+    std::normal_distribution<double> run(1.001e-10, noise);
+    int passed = 0;
+    for (int trial = 0; trial < kTrials; ++trial) {
+      const auto distance = [&] { return std::abs(run(random)); };
+      passed += verdict_and_runs(checks, {.largest = 1}, distance).first.inexactness ==
+                Inexactness::kNone;
     }
+    EXPECT_LT(passed, kTrials / 1000) << noise;
+  }
 }
 
-TEST(Verdict, CompensatedRunsSettleWhatQuickOnesLeaveInDoubt) {
-  const auto outcome = [](double first, double later) {
-    const auto [accuracy, runs] = verdict_and_runs(with_quick_runs(), {.largest = 1},
-                                                   [&] { return std::exchange(first, later); });
-    return std::pair(accuracy.inexactness, runs);
-  };
-  EXPECT_EQ(outcome(1e-14, 1), std::pair(Inexactness::kNone, std::size_t{2}));
-  EXPECT_EQ(outcome(1e-12, 1e-12), std::pair(Inexactness::kNone, std::size_t{3}));
-  EXPECT_EQ(outcome(1e30, 1e-14), std::pair(Inexactness::kNone, std::size_t{3}));
-  EXPECT_EQ(outcome(1e30, 3.6e-11), std::pair(Inexactness::kNone, std::size_t{10}));
-  EXPECT_EQ(outcome(1e-9, 1e-9), std::pair(Inexactness::kCancellation, std::size_t{3}));
-}
-
-TEST(Verdict, AQuickRunBesideAProofGivesNoEstimateBelowThatProof) {
-  Checks checks = with_quick_runs();
+TEST(Verdict, ACheckBesideAProofGivesNoEstimateBelowThatProof) {
+  Checks checks = measured();
   checks.rounding_bound = 1e-11;
   const Evidence evidence{.largest = 1, .running = {.underflow = 1e-300}};
   EXPECT_GE(verdict_and_runs(checks, evidence, [] { return 0; }).first.error_estimate, 1e-11);
@@ -137,13 +117,6 @@ TEST(Verdict, AnAmplifiedResultPassesOnlyAfterItsLoudRun) {
   EXPECT_EQ(outcome(checks, 0), std::pair(Inexactness::kCancellation, std::size_t{2}));
   keep_runs_of_format_8(checks);
   EXPECT_EQ(outcome(checks, 0), std::pair(Inexactness::kNone, std::size_t{2}));
-}
-
-TEST(Verdict, AnAmplifiedResultDoesNotPassOnAQuickRun) {
-  const auto [accuracy, runs] =
-      verdict_and_runs(with_quick_runs(), {.largest = 1, .running = {.amplified = true}},
-                       [made = 0]() mutable { return made++ == 0 ? 1e-15 : 3e-10; });
-  EXPECT_EQ(accuracy.inexactness, Inexactness::kCancellation);
 }
 
 TEST(Verdict, ADoubtAfterAnUnderflowIsSettledOnlyByANarrowEnclosure) {

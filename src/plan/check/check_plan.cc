@@ -220,8 +220,8 @@ void check_runs(const Checks& checks, ElementType element, bool is_proved) {
       shifted == 0 || (shifted % 2 == 0 && shifted <= 2 * kShiftedPairs &&
                        shifted + 1 + (checks.runs.back() == Rounding::kLoud) == checks.runs.size()),
       "the checks are shifted, but not all, or not in pairs");
-  require(first_runs != 2 || ((probed || is_perturbed(checks.runs[1])) &&
-                              count(Rounding::kPerturbed) + count(Rounding::kQuick) > 0),
+  require(first_runs != 2 ||
+              ((probed || is_perturbed(checks.runs[1])) && count(Rounding::kPerturbed) > 0),
           "no run measures the error");
   require(count(Rounding::kUpward) == count(Rounding::kDownward) && count(Rounding::kUpward) <= 1 &&
               (checks.assurance != Assurance::kBounded || count(Rounding::kUpward) == 1),

@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "base/error.h"
+
 namespace harrow::generated {
 namespace {
 
@@ -13,21 +15,30 @@ double cost_of(const KernelSpec& spec) {
   const int blocks = (spec.columns - 1) / spec.width + 1;
   const double height = 1.0 * spec.vectors() * spec.groups / turns;
   const double width = 1.0 * spec.columns / blocks;
-  const double differences = spec.multiplications == Multiplications::kThree ? height / 3 : 0;
+  const bool is_plain = spec.lifting == Lifting::kNone;
+  const double differences =
+      is_plain && spec.multiplications == Multiplications::kThree ? height / 3 : 0;
+  const double cost_of_load = is_plain ? kCostOfLoad : kCostOfLoad / 2;
   const int uneven = (spec.groups % turns != 0) + (spec.columns % blocks != 0);
   return turns * blocks * (1 + kCostOfVariant * uneven * uneven) *
          (std::max(width * height, kSumsInFlight) +
-          kCostOfLoad * (width + height + 2 * differences));
+          cost_of_load * (width + height + 2 * differences));
 }
 
-// The sums of a block must fit the registers, beside their factors or their rows.
+// Beside a block's sums, its factors or its rows are in registers. A lifted block has both, and its
+// share and its term.
+int other_registers(const KernelSpec& spec, int width, int vectors) {
+  if (spec.lifting == Lifting::kNone) return std::min(width, vectors) + 1;
+  return spec.together() * (vectors + 1) + 2;
+}
+
 KernelSpec with_best_blocks(KernelSpec spec) {
   KernelSpec best;
   double least = INFINITY;
   for (spec.height = 1; spec.height <= KernelSpec::kMostHeight; ++spec.height) {
     const int vectors = spec.height * spec.vectors();
     for (int width = 1; width <= spec.columns; ++width) {
-      if (width * vectors + std::min(width, vectors) >= spec.registers()) break;
+      if (width * vectors + other_registers(spec, width, vectors) > spec.registers()) break;
       spec.width = width;
       if (const double cost = cost_of(spec); cost < least) {
         least = cost;
@@ -72,24 +83,47 @@ bool GeneratedProduct::serves(ElementType rows, RowForm form) {
 GeneratedProduct::GeneratedProduct(ElementType factors, const RowProduct& like, Zeros zeros)
     : cache_(KernelCache::of_this_thread()) {
   using enum Multiplications;
-  spec_.zeros = like.stretches == 1 ? zeros : Zeros();
-  spec_.inner = like.inner;
-  spec_.columns = like.column_rows.size();
-  spec_.groups = like.group_rows.size();
-  spec_.stretches = like.stretches;
-  spec_.row_bytes = like.form.lines * kRowBytes;
-  spec_.vector_bytes = simd().vector_width * sizeof(double);
-  spec_.single = is_single(factors);
-  spec_.multiplications = is_real(factors) ? kOne : like.shared ? kThree : kFour;
-  spec_ = with_best_blocks(spec_);
+  KernelSpec& spec = plain_.spec;
+  spec.zeros = like.stretches == 1 ? zeros : Zeros();
+  spec.inner = like.inner;
+  spec.columns = like.column_rows.size();
+  spec.groups = like.group_rows.size();
+  spec.stretches = like.stretches;
+  spec.row_bytes = like.form.lines * kRowBytes;
+  spec.vector_bytes = simd().vector_width * sizeof(double);
+  spec.single = is_single(factors);
+  spec.multiplications = is_real(factors) ? kOne : like.shared ? kThree : kFour;
+  lifted_.spec = spec;
 }
 
-void GeneratedProduct::multiply(const RowProduct& product) {
-  if (!kernel_ || clearings_ != cache_->clearings()) {
-    kernel_ = cache_->find(spec_);
-    clearings_ = cache_->clearings();
+void GeneratedProduct::multiply_lifted(const RowProduct& product) {
+  KernelSpec& spec = lifted_.spec;
+  if (!lifted_.kernel) {
+    HARROW_CHECK(spec.stretches == 1 && !spec.single && spec.inner <= kMostTileExtent);
+    const bool in_pairs = product.dither.turned && spec.multiplications != Multiplications::kOne;
+    spec.lifting = in_pairs ? Lifting::kInPairs : Lifting::kSingly;
+  }
+  const Lift lift(product.dither, spec.links() * product.inner);
+  run(lifted_, product, &lift);
+}
+
+void GeneratedProduct::multiply(const RowProduct& product, const Care& care) {
+  const Summation summation = care.summation_for(product);
+  if (summation == Summation::kPlain) return multiply_plainly(product);
+  summation == Summation::kLifted ? multiply_lifted(product) : care.multiply(product, summation);
+}
+
+void GeneratedProduct::run(Variant& variant, const RowProduct& product, const Lift* lift) {
+  if (!variant.kernel) variant.spec = with_best_blocks(variant.spec);
+  if (!variant.kernel || variant.clearings != cache_->clearings()) {
+    variant.kernel = cache_->find(variant.spec);
+    variant.clearings = cache_->clearings();
   }
   KernelCall call;
+  if (lift) {
+    call.shares = lift->shares();
+    call.scale = lift->scale();
+  }
   call.input = product.input;
   call.matrix = product.matrix;
   call.shared = product.shared;
@@ -101,7 +135,7 @@ void GeneratedProduct::multiply(const RowProduct& product) {
   call.lines = product.ahead.data();
   call.line_count = product.ahead.size();
   if (call.batches > 1) call.line_count /= call.batches;
-  kernel_(&call);
+  variant.kernel(&call);
 }
 
 }  // namespace harrow::generated

@@ -2,6 +2,8 @@
 #pragma once
 
 #include "tensor/generated/kernel_cache.h"
+#include "tensor/lift.h"
+#include "tensor/passes/care.h"
 
 namespace harrow::generated {
 
@@ -21,14 +23,23 @@ class GeneratedProduct {
   // `factors` is the matrix's type, which is that of the rows or the real one.
   GeneratedProduct(ElementType factors, const RowProduct& like, Zeros zeros = {});
 
-  // Its sums are plain, even if the product is `careful`.
-  void multiply(const RowProduct& product);
+  void multiply_plainly(const RowProduct& product) { run(plain_, product, nullptr); }
+  void multiply_lifted(const RowProduct& product);
+  // Compensated sums are left to the portable kernel.
+  void multiply(const RowProduct& product, const Care& care);
 
  private:
+  // A kernel is chosen and found when it is first needed.
+  struct Variant {
+    KernelSpec spec;
+    Kernel kernel = nullptr;
+    std::uint64_t clearings = 0;
+  };
+
+  void run(Variant& variant, const RowProduct& product, const Lift* lift);
+
   KernelCache* cache_;
-  KernelSpec spec_;
-  Kernel kernel_ = nullptr;
-  std::uint64_t clearings_ = 0;
+  Variant plain_, lifted_;
 };
 
 }  // namespace harrow::generated

@@ -9,6 +9,7 @@
 
 #include "tensor/passes/care.h"
 #include "tensor/simd/chunk_copy.h"
+#include "tensor/simd/spread.h"
 #include "tensor/testing/reference.h"
 
 namespace harrow::generated {
@@ -101,12 +102,15 @@ class Reformed {
     product.column_rows = offsets_[2];
   }
 
-  void expect_output(const std::vector<Row>& expected) {
+  void expect_output(const std::vector<Row>& expected, double tolerance = 0) {
     std::vector<Row> plain(expected.size());
     const Part target{plain[0].bytes};
-    chunk_kernels(type_).write(output_.data(), places_of(output_), {&target, 1}, false);
+    std::vector<Row> spoilt = output_;
+    chunk_kernels(type_).write(spoilt.data(), places_of(output_), {&target, 1}, false);
     for (std::size_t i = 0; i < plain.size() * lanes_of(type_); ++i) {
-      ASSERT_EQ(stored_value(type_, target.data, i), stored_value(type_, expected[0].bytes, i));
+      ASSERT_LE(
+          std::abs(stored_value(type_, target.data, i) - stored_value(type_, expected[0].bytes, i)),
+          tolerance);
     }
   }
 
@@ -130,10 +134,9 @@ class Reformed {
 void expect_portable_bits(ElementType type, Random& random) {
   RandomProduct made(type, 1 + random() % (random() % 4 == 0 ? 256 : 16), random);
   if (random() % 2 == 0) made.product.stretches = divide_up(made.product.inner, kPlainTerms);
-  if (made.product.stretches == 1) made.product.dither.role = Role::kEnclosure;  // Plain sums.
   Reformed reformed(type, made);
-  GeneratedProduct(type, reformed.product, made.zeros).multiply(reformed.product);
-  simd(type).multiply(made.product);
+  GeneratedProduct(type, reformed.product, made.zeros).multiply_plainly(reformed.product);
+  simd(type).multiply_plainly(made.product);
   reformed.expect_output(made.output);
 }
 
@@ -145,6 +148,27 @@ TEST(GeneratedProduct, GivesThePortableKernelsBitsEvenAsItsCacheOverflows) {
       for (const ElementType type : harrow::testing::kAllTypes) expect_portable_bits(type, random);
     }
     EXPECT_GT(KernelCache::of_this_thread()->clearings(), before);
+  });
+}
+
+// Without zeros they are the portable kernel's to the bit. Either way they are the plain sums but
+// for rounding.
+TEST(GeneratedProduct, LiftedSumsAreRightInEveryShape) {
+  with_every_instruction_set([] {
+    Random random(4);
+    for (int trial = 0; trial < 600; ++trial) {
+      const ElementType type = trial % 3 == 0 ? ElementType::kFloat64 : ElementType::kComplex128;
+      const std::size_t inner = 1 + random() % (random() % 8 == 0 ? kMostTileExtent : 12);
+      RandomProduct made(type, inner, random);
+      made.product.dither = Dither{.role = Role::kDoubleCheck, .turned = trial % 3 == 1}.at(trial);
+      Reformed reformed(type, made);
+      GeneratedProduct(type, reformed.product, made.zeros).multiply_lifted(reformed.product);
+      simd(type).multiply_plainly(made.product);
+      reformed.expect_output(made.output, 2e-15 * (inner + 2));
+      if (made.zeros != Zeros() || inner == 1) continue;
+      simd(type).multiply_lifted(made.product);
+      reformed.expect_output(made.output);
+    }
   });
 }
 
@@ -184,8 +208,8 @@ TEST(GeneratedProduct, InItsFormACheckFindsOneTinyNumberButPassesOverZeros) {
   });
 }
 
-// One number of each factor is small. The output starts as zeros, so what is not was made again.
-TEST(GeneratedProduct, ACheckMakesAgainJustTheSumsWhoseFactorsTogetherAreTooSpread) {
+// One number of each factor is small.
+TEST(GeneratedProduct, ACheckLiftsJustTheProductsWhoseFactorsTogetherAreTooSpread) {
   with_every_instruction_set([] {
     Random random(3);
     for (int trial = 0; trial < 1000; ++trial) {
@@ -196,34 +220,25 @@ TEST(GeneratedProduct, ACheckMakesAgainJustTheSumsWhoseFactorsTogetherAreTooSpre
       made.product.shared = nullptr;
       const std::size_t batches = made.batches.size(), groups = made.groups.size(),
                         columns = made.columns.size();
-      // Returns the stretch of `each` numbers that got the small one, and its spread.
+      // Returns its spread.
       const auto fill = [&](Elements& factor, std::size_t stretches, std::size_t each) {
         const std::span numbers(reinterpret_cast<double*>(factor.at(0)), stretches * each);
         std::ranges::fill(numbers, -3);
         const std::size_t place = random() % numbers.size();
         const auto halvings = static_cast<int>(random() % 40);
         numbers[place] = std::ldexp(3, -halvings);
-        return std::pair(place / each, halvings + 1);
+        return halvings + 1;
       };
-      const auto [small_group, of_rows] =
-          fill(made.input, batches * groups, in_sum * lanes_of(type));
-      const auto [small_column, of_column] = fill(made.matrix, batches * columns, in_sum);
+      const int of_rows = fill(made.input, batches * groups, in_sum * lanes_of(type));
+      const int of_column = fill(made.matrix, batches * columns, in_sum);
       const Reformed reformed(type, made);
       const RowProduct& product = trial % 4 < 2 ? reformed.product : made.product;
-      Care(type, product.matrix, batches, columns, inner, product.dither).correct(product);
-
-      for (std::size_t i = 0; i < batches * groups * columns; ++i) {
-        const std::size_t group = i / columns, batch = group / groups, column = i % columns;
-        const std::span row(product.output->bytes + product.batch_rows[batch] +
-                                product.group_rows[group % groups] + product.column_rows[column],
-                            product.form.lines * sizeof(Row));
-        const bool was_made =
-            std::ranges::any_of(row, [](std::byte byte) { return byte != std::byte(); });
-        const int rows = group == small_group ? of_rows : 1;
-        const int own = batch * columns + column == small_column ? of_column : 1;
-        ASSERT_TRUE(was_made ? rows + of_column > kMostSpreadLog2 : rows + own <= kMostSpreadLog2)
-            << trial;
-      }
+      const Care care(type, product.matrix, batches * columns, inner, 1, product.dither);
+      const bool is_screened = batches * columns * in_sum > kMostUsesOfUnscreenedRow * inner &&
+                               of_column + kLeastRoomForRows <= kMostSpreadLog2;
+      const bool is_plain = is_screened && of_rows + of_column <= kMostSpreadLog2;
+      ASSERT_EQ(care.summation_for(product), is_plain ? Summation::kPlain : Summation::kLifted)
+          << trial;
     }
   });
 }

@@ -4,6 +4,7 @@
 
 #ifdef __x86_64__
 
+#include <array>
 #include <bitset>
 #include <cstddef>
 
@@ -151,6 +152,7 @@ class KernelAssembler : VectorAssembler {
     const auto [real, imaginary] = spec_.zeros;
     first_sum_ = 0;
     started_.reset();
+    if (spec_.lifting != Lifting::kNone) return lifted_block();
     switch (spec_.multiplications) {
       case Multiplications::kOne:
         add_terms({kReal, kReal, real});
@@ -231,8 +233,7 @@ class KernelAssembler : VectorAssembler {
     for (int i = 0; i < width_ * vectors(); ++i) {
       const int v = holds_values ? i % vectors() : i / width_;
       const int c = holds_values ? i / vectors() : i % width_;
-      const int element = (first_column_ + c) * spec_.inner + k;
-      if (product.zeros != 0 && (product.zeros >> element & 1) != 0) continue;
+      if (is_zero(product, c, k)) continue;
       const Vector numbers = spare(holds_values ? 1 + v : 0);
       const Vector repeated = spare(holds_values ? 0 : 1 + c);
       if (!loaded[v]) load_value(numbers, product.rows, v, k);
@@ -248,6 +249,117 @@ class KernelAssembler : VectorAssembler {
       loaded.set(v);
       started_.set(c);
     }
+  }
+
+  void lifted_block() {
+    using enum Component;
+    const auto [real, imaginary] = spec_.zeros;
+    if (spec_.multiplications == Multiplications::kOne) {
+      lifted_sums({{{kReal, kReal, real}}});
+      return write(kReal);
+    }
+    lifted_sums({{{kReal, kReal, real}, {kImaginary, kImaginary, imaginary, true}}});
+    write(kReal);
+    lifted_sums({{{kImaginary, kReal, real}, {kReal, kImaginary, imaginary}}});
+    write(kImaginary);
+  }
+
+  bool is_zero(const RealProduct& product, int column, int k) const {
+    const int element = (first_column_ + column) * spec_.inner + k;
+    return product.zeros != 0 && (product.zeros >> element & 1) != 0;
+  }
+
+  void lifted_sums(std::span<const RealProduct> products) {
+    const int terms = spec_.inner, links = spec_.links();
+    const auto link = [&](int i) { return products.subspan(i, spec_.together()); };
+    for (int c = 0; c < width_; ++c) {
+      links_left_[c] = 0;
+      for (int i = 0; i < terms * links; ++i) {
+        links_left_[c] += std::ranges::any_of(
+            link(i % links), [&](const RealProduct& one) { return !is_zero(one, c, i / links); });
+      }
+      is_alone_[c] = links_left_[c] == 1;
+    }
+    const int at_once = kTermsAtOnce / static_cast<int>(products.size());
+    const auto some = [&](int first, int end) {
+      for (int k = first; k < end; ++k) {
+        if ((k - first) % at_once == 0) request_lines();
+        for (int i = 0; i < links; ++i) add_link(link(i), k);
+      }
+    };
+    const auto move = [&](int count) {
+      advance(count);
+      sub(shares_, count * links * number_bytes());
+    };
+    const bool is_loop =
+        std::ssize(products) * terms > kMostUnrolledTerms && spec_.zeros == Zeros();
+    const int unrolled = is_loop ? (terms - 1) % at_once + 1 : terms;
+    started_.reset();
+    mov(shares_, HARROW_FIELD(shares));
+    some(0, unrolled);
+    repeat((terms - unrolled) / at_once, ecx, [&] {
+      some(unrolled, unrolled + at_once);
+      move(at_once);
+    });
+    advance(unrolled - terms);
+    broadcast(spare(0), call_ + offsetof(KernelCall, scale));
+    for (int c = 0; c < width_; ++c) {
+      for (int v = 0; started_[c] && !is_alone_[c] && v < vectors(); ++v)
+        times(sum(c, v), sum(c, v), spare(0));
+    }
+  }
+
+  // One term of the lifted sums. The values stay in registers. A first term takes its share on its
+  // factors, and one that is alone needs none.
+  void add_link(std::span<const RealProduct> products, int k) {
+    const int count = static_cast<int>(products.size());
+    const Vector term = spare(0), share = spare(1);
+    const auto repeated = [&](int i) { return spare(2 + i); };
+    const auto numbers = [&](int i, int v) { return spare(2 + count + i * vectors() + v); };
+    bool loaded[2] = {};
+    int later_of_share = -1;
+    for (int c = 0; c < width_; ++c) {
+      int first = 0, end = count;
+      if (is_zero(products.front(), c, k)) ++first;
+      if (is_zero(products.back(), c, k)) --end;
+      if (first >= end) continue;
+      const int later = --links_left_[c];
+      if (!is_alone_[c] && std::exchange(later_of_share, later) != later)
+        broadcast(share, shares_ + later * number_bytes());
+      for (int i = first; i < end; ++i) {
+        for (int v = 0; !loaded[i] && v < vectors(); ++v)
+          load_value(numbers(i, v), products[i].rows, v, k);
+        loaded[i] = true;
+        load_factor(repeated(i), products[i].factors, c, k, term);
+        if (!started_[c] && !is_alone_[c]) times(repeated(i), repeated(i), share);
+      }
+      for (int v = 0; v < vectors(); ++v) {
+        const Vector to = started_[c] ? term : sum(c, v);
+        if (started_[c]) vmovaps(term, sum(c, v));
+        for (int i = first; i < end; ++i) {
+          const bool starts = !started_[c] && i == first;
+          if (products[i].negated) {
+            if (starts) clear(to);
+            subtract_product(to, numbers(i, v), repeated(i));
+          } else {
+            starts ? times(to, numbers(i, v), repeated(i))
+                   : add_product(to, numbers(i, v), repeated(i));
+          }
+        }
+        if (started_[c]) add_product(sum(c, v), term, share);
+      }
+      started_.set(c);
+    }
+  }
+
+  // As it was before any rewriting for three multiplications, which is exact: simd/three.h.
+  void load_factor(const Vector& to, Component part, int column, int k, const Vector& scratch) {
+    if (spec_.multiplications != Multiplications::kThree)
+      return broadcast(to, factor(part, column, k));
+    broadcast(to, factor(Component::kShared, column, k));
+    if (part == Component::kImaginary) return;
+    broadcast(scratch, factor(Component::kReal, column, k));
+    plus(to, to, scratch);
   }
 
   void load_value(const Vector& to, Component part, int v, int k) {
@@ -300,16 +412,19 @@ class KernelAssembler : VectorAssembler {
   }
 
   KernelSpec spec_;
-  int height_ = 0, width_ = 0;  // Of the current block.
-  int first_column_ = 0;        // Of that block, if the matrix has zeros.
-  int first_sum_ = 0;           // Its register.
-  std::bitset<32> started_;     // The columns whose sums have had a term.
-  std::uint32_t repeats_ = 1;   // How often the current instruction runs in one batch.
+  int height_ = 0, width_ = 0;           // Of the current block.
+  int first_column_ = 0;                 // Of that block, if the matrix has zeros.
+  int first_sum_ = 0;                    // Its register.
+  std::bitset<32> started_;              // The columns whose sums have had a term.
+  std::array<int, 32> links_left_ = {};  // Of each column's lifted sum.
+  std::bitset<32> is_alone_;             // The columns whose lifted sums have one term.
+  std::uint32_t repeats_ = 1;            // How often the current instruction runs in one batch.
   std::uint32_t request_sites_ = 0;
 
   // rax is for brief use, and rcx counts terms.
   const Xbyak::Reg64 call_ = rdi, rows_ = rsi, matrix_ = rdx, shared_ = rbx;
   const Xbyak::Reg64 groups_ = r8, columns_ = r9, stretches_left_ = r10;
+  const Xbyak::Reg64 shares_ = stretches_left_;  // A lifted sum has one stretch.
   const Xbyak::Reg64 lines_ = r11, credit_ = rbp;
   const Xbyak::Reg64 outputs_[KernelSpec::kMostHeight] = {r12, r13, r14, r15};
 };

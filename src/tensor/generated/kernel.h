@@ -3,6 +3,7 @@
 // Complex rows have their parts apart, so a product is one, three or four real ones, with no
 // shuffle. The kernel works in *turns* of a few groups, and makes their sums for a *block* of
 // columns at a time, in registers. Its numbers are those of simd/block.inc, bit for bit.
+// A lifted kernel always takes four real products, even if the matrix was rewritten for three.
 #pragma once
 
 #include <cstdint>
@@ -14,6 +15,10 @@ namespace harrow::generated {
 
 // For a complex element times a complex factor. A real factor takes one for each part.
 enum class Multiplications : std::uint8_t { kOne, kThree, kFour };
+
+// Whether the sums are those of tensor/lift.h, and how many real products go into each of its
+// terms.
+enum class Lifting : std::uint8_t { kNone, kSingly, kInPairs };
 
 // The parts of a small matrix that are zero. Bit [column][term] stands for one element.
 struct Zeros {
@@ -35,9 +40,16 @@ struct KernelSpec {
     return multiplications == Multiplications::kOne ? row_bytes / vector_bytes : 1;
   }
 
+  // The real products that a sum takes at a time.
+  int together() const { return lifting == Lifting::kInPairs ? 2 : 1; }
+
+  // The terms of a lifted sum, for each one of the matrix.
+  int links() const { return multiplications == Multiplications::kOne ? 1 : 2 / together(); }
+
   Zeros zeros;
   std::uint16_t inner = 0, columns = 0, groups = 0, stretches = 1, row_bytes = kRowBytes;
-  std::uint16_t vector_bytes = 0;
+  std::uint8_t vector_bytes = 0;
+  Lifting lifting = Lifting::kNone;
   std::uint8_t height = 0, width = 0;  // The most groups in a turn, and columns in a block.
   bool single = false;
   Multiplications multiplications = Multiplications::kOne;
@@ -52,6 +64,8 @@ struct KernelCall {
   std::uint64_t batches;
   const std::byte* const* lines;
   std::uint64_t line_count;
+  const double* shares;  // These two are those of a Lift, if the kernel lifts.
+  double scale;
 
   std::uint64_t batch_output, request_sites, turns_left, blocks_left;
   Row shared_sums[32];

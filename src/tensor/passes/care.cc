@@ -1,100 +1,100 @@
 #include "tensor/passes/care.h"
 
+#include <optional>
+
 #include "tensor/simd/chunk_copy.h"
+#include "tensor/simd/spread.h"
 
 namespace harrow {
 namespace {
 
-void skip_columns(RowProduct& product, ElementType type, std::size_t columns) {
-  const Bytes bytes = columns * product.inner * size_of(type);
-  product.matrix += bytes;
-  if (product.shared) product.shared += bytes / 2;
+// The real terms that are not zero: of the longest sum, and of all. The two of a complex factor
+// count as one if they have a random phase.
+struct TermCounts {
+  std::size_t most = 0, all = 0;
+};
+
+// It stops once both are above the `enough`.
+template <class T>
+TermCounts count_terms(const T* factors, std::size_t columns, std::size_t terms, bool turned,
+                       TermCounts enough) {
+  TermCounts counts;
+  for (std::size_t column = 0; column < columns; ++column) {
+    std::size_t own = 0;
+    for (const T factor : std::span(factors + column * terms, terms)) {
+      const int parts = (std::real(factor) != 0) + (std::imag(factor) != 0);
+      own += turned ? parts != 0 : parts;
+    }
+    counts = {std::max(counts.most, own), counts.all + own};
+    if (counts.most > enough.most && counts.all > enough.all) break;
+  }
+  return counts;
 }
 
-RowProduct one_matrix(RowProduct product, ElementType type, std::size_t batch) {
-  skip_columns(product, type, batch * product.column_rows.size());
-  product.input += batch * product.group_rows.size() * product.inner * product.form.lines;
-  product.batch_rows = product.batch_rows.subspan(batch, 1);
-  return product;
-}
-
-// Of a product with one matrix.
-RowProduct some_groups(RowProduct product, std::size_t first, std::size_t end) {
-  product.input += first * product.inner * product.form.lines;
-  product.group_rows = product.group_rows.subspan(first, end - first);
-  return product;
+// Zero if rows are not worth screening, and nothing if no sum has two terms.
+std::optional<int> room_in_check(ElementType type, const std::byte* elements, std::size_t columns,
+                                 std::size_t terms, const Dither& dither) {
+  const TermCounts few{1, kMostUsesOfUnscreenedRow * terms};
+  const TermCounts counts = visit_element(type, [&]<class T>(T) {
+    return count_terms(reinterpret_cast<const T*>(elements), columns, terms, dither.turned, few);
+  });
+  if (counts.most <= few.most) return std::nullopt;
+  if (counts.all <= few.all) return 0;
+  const auto spread_of_column = simd(type).spread_of_column;
+  int room = kMostSpreadLog2;
+  for (std::size_t column = 0; column < columns; ++column, elements += terms * size_of(type)) {
+    room = std::min(room, kMostSpreadLog2 - spread_of_column(elements, terms, dither));
+    if (room < kLeastRoomForRows) return 0;
+  }
+  return room;
 }
 
 }  // namespace
 
-Care::Care(ElementType type, const std::byte* elements, std::size_t matrices, std::size_t columns,
-           std::size_t terms, const Dither& dither)
+Care::Care(ElementType type, const std::byte* elements, std::size_t columns, std::size_t terms,
+           std::size_t stretches, const Dither& dither)
     : type_(type) {
-  const SimdKernels& kernels = simd(type);
-  if (dither.role != Role::kDoubleCheck &&
-      !kernels.needs_care(elements, matrices * columns, terms, dither)) {
-    return;
-  }
-  std::size_t first = columns, end = 0;
-  for (std::size_t matrix = 0; matrix < matrices; ++matrix) {
-    for (std::size_t column = 0; column < columns; ++column, elements += terms * size_of(type)) {
-      const int spread = kernels.spread_of_column(elements, terms, dither);
-      most_spread_ = std::max(most_spread_, spread);
-      if (spread <= kMostSpreadLog2 / 2) {
-        usual_spread_ = std::max(usual_spread_, spread);
-      } else {
-        first = std::min(first, column);
-        end = std::max(end, column + 1);
-      }
-    }
-  }
-  if (end == 0) return;
-  first_lopsided_ = static_cast<std::uint32_t>(first);
-  lopsided_columns_ = static_cast<std::uint32_t>(end - first);
-}
-
-Care::Need Care::need_for(int spread_of_rows) const {
-  if (spread_of_rows + usual_spread_ > kMostSpreadLog2) return Need::kAllColumns;
-  return spread_of_rows + most_spread_ > kMostSpreadLog2 ? Need::kLopsidedColumns : Need::kNone;
-}
-
-// Only if the rows are too spread as a whole is each group of them looked at by itself.
-void Care::correct(const RowProduct& product) const {
-  const std::size_t lines =
-      product.batch_rows.size() * product.group_rows.size() * product.inner * product.form.lines;
-  const Need most = need_for(product.dither.role == Role::kDoubleCheck
-                                 ? chunk_kernels(type_).spread_log2({product.input, lines})
-                                 : simd(type_).spread_of_rows(product));
-  if (most == Need::kNone) return;
-  for (std::size_t batch = 0; batch < product.batch_rows.size(); ++batch) {
-    const RowProduct one = one_matrix(product, type_, batch);
-    most == need_for(0) ? redo(one, most) : correct_one_matrix(one);
+  if (dither.small_terms == SmallTerms::kIgnored || stretches > 1) return;
+  if (lifts(dither, type)) {
+    const std::optional<int> room = room_in_check(type, elements, columns, terms, dither);
+    if (room) at_most_ = Summation::kLifted;
+    room_for_rows_ = room.value_or(0);
+  } else if (simd(type).needs_care(elements, columns, terms, dither)) {
+    at_most_ = Summation::kCompensated;
+  } else if (!is_single(type) && (dither.checks() || terms > kPlainTerms)) {
+    at_most_ = Summation::kCompensated;
+    room_for_rows_ = kMostSpreadLog2 / 2;
   }
 }
 
-// Neighbours with the same need share one call, which prepares the columns for all of them.
-void Care::correct_one_matrix(const RowProduct& product) const {
-  const auto spread_of_rows = simd(type_).spread_of_rows;
-  const std::size_t groups = product.group_rows.size();
-  std::size_t first = 0;
-  Need need = Need::kNone;
-  for (std::size_t group = 0; group < groups; ++group) {
-    const Need own = need_for(spread_of_rows(some_groups(product, group, group + 1)));
-    if (own == need) continue;
-    redo(some_groups(product, first, group), need);
-    first = group;
-    need = own;
-  }
-  redo(some_groups(product, first, groups), need);
+void Care::include(const Care& other) {
+  if (other.at_most_ == Summation::kPlain) return;
+  if (at_most_ == Summation::kPlain || other.room_for_rows_ < room_for_rows_) *this = other;
 }
 
-void Care::redo(RowProduct product, Need need) const {
-  if (need == Need::kNone) return;
-  if (need == Need::kLopsidedColumns) {
-    skip_columns(product, type_, first_lopsided_);
-    product.column_rows = product.column_rows.subspan(first_lopsided_, lopsided_columns_);
+// Rows that are too spread mostly show it at once.
+bool Care::has_lopsided_rows(const RowProduct& product) const {
+  if (at_most_ == Summation::kCompensated) return simd(type_).has_lopsided_rows(product);
+  const std::span lines(product.input, product.batch_rows.size() * product.group_rows.size() *
+                                           product.inner * product.form.lines);
+  const auto spread_log2 = chunk_kernels(type_).spread_log2;
+  if (lines.size() > 4 * kFirstScreenedLines &&
+      spread_log2(lines.first(kFirstScreenedLines)) > room_for_rows_) {
+    return true;
   }
-  simd(type_).multiply_carefully(product);
+  return spread_log2(lines) > room_for_rows_;
+}
+
+void Care::multiply(const RowProduct& product, Summation summation) const {
+  const SimdKernels& kernels = simd(type_);
+  switch (summation) {
+    case Summation::kPlain:
+      return kernels.multiply_plainly(product);
+    case Summation::kLifted:
+      return kernels.multiply_lifted(product);
+    case Summation::kCompensated:
+      return kernels.multiply_carefully(product);
+  }
 }
 
 }  // namespace harrow

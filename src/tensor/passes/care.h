@@ -1,19 +1,20 @@
-// Which sums of a step must be made again with care, after a fast kernel has made them all plainly.
+// How the sums of a step are made, so that they drop no more than their run may.
 //
-// A check adds terms plainly only if they span at most 2^kMostSpreadLog2. They span no more than
-// the *spreads* of their column and of their lane of rows together, so each of the two may use what
-// the other leaves. Among thousands of random numbers one is often tiny, but it seldom meets
-// another.
+// A check adds terms plainly only if they span at most 2^kMostSpreadLog2, and otherwise lifts them
+// (tensor/lift.h). They span no more than the *spreads* of the matrix's columns and of the rows
+// together, so each of the two may use what the other leaves.
+//
+// The answer compensates the few long sums that it does not make in stretches, if they are
+// lopsided. So does a check that cannot lift, with any lopsided sum.
 #pragma once
 
 #include "tensor/simd/simd.h"
-#include "tensor/simd/spread.h"
 
 namespace harrow {
 
-// Whether this run mixes the large steps in such numbers (tensor/mixer.h).
-inline bool mixes(const Dither& dither, ElementType type) {
-  return dither.small_terms == SmallTerms::kMixed && simd(type).mix_rows != nullptr;
+// Whether this run can lift its sums of such numbers.
+inline bool lifts(const Dither& dither, ElementType type) {
+  return dither.role == Role::kDoubleCheck && simd(type).multiply_lifted != nullptr;
 }
 
 // The answer makes a long sum in stretches, and then needs no care, however lopsided its factors. A
@@ -23,34 +24,40 @@ inline std::size_t stretches_of(std::size_t terms, Role role) {
   return role == Role::kAnswer && stretches <= kPlainTerms ? stretches : 1;
 }
 
+enum class Summation : std::uint8_t { kPlain, kLifted, kCompensated };
+
 class Care {
  public:
+  // For matrices that are packed as [column, term], and not yet rewritten. `type` is theirs.
+  Care(ElementType type, const std::byte* elements, std::size_t columns, std::size_t terms,
+       std::size_t stretches, const Dither& dither);
+  // For no matrix yet.
+  explicit Care(ElementType type) : type_(type) {}
   Care() = default;
-  // For an operand that is packed as [matrix, column, term], and not yet rewritten.
-  Care(ElementType type, const std::byte* elements, std::size_t matrices, std::size_t columns,
-       std::size_t terms, const Dither& dither);
 
-  bool has_lopsided_columns() const { return lopsided_columns_ > 0; }
+  // Makes it serve the other's matrices too.
+  void include(const Care& other);
 
-  // Whether plain sums would be in vain, whatever the rows.
-  bool covers(const RowProduct& product) const {
-    return lopsided_columns_ == product.column_rows.size() && most_spread_ >= kMostSpreadLog2;
+  // What the sums need if the rows are lopsided, and if they are not.
+  Summation at_most() const { return at_most_; }
+  Summation at_least() const { return room_for_rows_ > 0 ? Summation::kPlain : at_most_; }
+
+  // It may read the product's rows.
+  Summation summation_for(const RowProduct& product) const {
+    if (at_least() == at_most_) return at_most_;
+    return has_lopsided_rows(product) ? at_most_ : Summation::kPlain;
   }
 
-  // The product has some of the operand's matrices. Its rows are screened only now, when they are
-  // in the cache.
-  void correct(const RowProduct& product) const;
+  // By the portable kernels. Only compensated sums may be in rows of any form.
+  void multiply(const RowProduct& product, Summation summation) const;
+  void multiply(const RowProduct& product) const { multiply(product, summation_for(product)); }
 
  private:
-  enum class Need { kNone, kLopsidedColumns, kAllColumns };
-
-  Need need_for(int spread_of_rows) const;
-  void correct_one_matrix(const RowProduct& product) const;
-  void redo(RowProduct product, Need need) const;
+  bool has_lopsided_rows(const RowProduct& product) const;
 
   ElementType type_ = ElementType::kComplex128;
-  std::uint32_t first_lopsided_ = 0, lopsided_columns_ = 0;  // All such are among these.
-  int usual_spread_ = 0, most_spread_ = 0;  // Of the columns that are not lopsided, and of all.
+  Summation at_most_ = Summation::kPlain;
+  int room_for_rows_ = 0;  // The most spread with which they are summed plainly.
 };
 
 }  // namespace harrow

@@ -70,7 +70,7 @@ void FusedPass::raise_to_level(ElementType type, std::size_t step, const Part& o
 // enlarged the tile. Two figures say how much that is: what they would do to random numbers, which
 // keeps a usual tile near 1, and a bound from their Frobenius norms, which keeps any tile from
 // overflowing.
-PackedOperands FusedPass::pack_all(const PassData& data, MixingNumbers* mixing) const {
+PackedOperands FusedPass::pack_all(const PassData& data) const {
   PackedOperands operands;
   std::byte* free = data.scratch[rows_of_threads()].bytes;
   double usual_log2 = 0, bound_log2 = 0;
@@ -82,8 +82,7 @@ PackedOperands FusedPass::pack_all(const PassData& data, MixingNumbers* mixing) 
     PackedOperand& packed = operands.emplace_back(
         PackedOperand{.magnitude = with_exponent(level, level.exp2 + level_log2() + shift),
                       .elements = free + terms * sizeof(double),
-                      .weights = reinterpret_cast<double*>(free),
-                      .mixing = mixing});
+                      .weights = reinterpret_cast<double*>(free)});
     free = packed.elements +
            round_up(room_for_matrix(data.element, packed_elements(i)), sizeof(double));
 
@@ -103,9 +102,7 @@ PackedOperands FusedPass::pack_all(const PassData& data, MixingNumbers* mixing) 
 // A pass whose output underflowed and is faint is done again, with the tiles enlarged after the
 // step that made them so.
 Magnitude FusedPass::execute(const PassData& data, Workers& workers) const {
-  MixingNumbers mixing(thread_dither());
-  PackedOperands operands =
-      pack_all(data, mixes(thread_dither(), data.element) ? &mixing : nullptr);
+  PackedOperands operands = pack_all(data);
   const Range range = range_of(data.element);
   Weigh weigh = is_single(data.element) ? Weigh::kNoTiles : Weigh::kHeavyTiles;
   TileTally tally = process_tiles(data, operands, weigh, workers);

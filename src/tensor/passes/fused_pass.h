@@ -36,7 +36,7 @@ class FusedPass : public Pass {
 
   void raise_to_level(ElementType type, std::size_t step, const Part& operand, bool is_last,
                       PackedOperand& packed) const;
-  PackedOperands pack_all(const PassData& data, MixingNumbers* mixing) const;
+  PackedOperands pack_all(const PassData& data) const;
   Magnitude magnitude_after(const PassData& data, const PackedOperands& operands,
                             const TileTally& tally, Weigh weigh) const;
 

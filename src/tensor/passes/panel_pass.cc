@@ -3,7 +3,6 @@
 #include <atomic>
 
 #include "base/hang_detection/tick.h"
-#include "tensor/mixer.h"
 #include "tensor/noise.h"
 #include "tensor/passes/care.h"
 #include "tensor/simd/three.h"
@@ -141,19 +140,10 @@ class PanelPass::Panel {
                              .batch_rows = kOneBatch,
                              .group_rows = std::span(group_rows_).first(groups),
                              .column_rows = std::span(column_rows_).first(columns_),
-                             .careful = care_.has_lopsided_columns(),
                              .dither = dither,
                              .ahead = ahead,
                              .stretches = stretches_of(inner_, dither_.role)};
-    if (mixes_) simd_.mix_rows(mixer_, product, packed_rows_);
-    if (is_plain_) {
-      simd_.multiply_plainly(product);
-    } else if (care_.covers(product)) {
-      simd_.multiply(product);
-    } else {
-      simd_.multiply_plainly(product);
-      care_.correct(product);
-    }
+    care_.multiply(product);
     if (first_term == 0) return;
     simd_.add(std::as_writable_bytes(std::span(sums, groups * columns_)), {},
               later_terms_.front().bytes, {}, dither.at(0));
@@ -177,13 +167,10 @@ class PanelPass::Panel {
     const MatrixPlaces places{.columns = std::span(factor_columns_).first(columns_),
                               .terms = std::span(column_terms_).first(inner_)};
     simd_.pack(factor, places, packed_columns_, weights_.data());
-    if (mixes_) {
-      mixing_.prepare(inner_);
-      simd_.mix_matrix(mixer_, packed_columns_, columns_, inner_);
-    }
-    if (!is_plain_)
-      care_ = Care(pass_.whole_.element, packed_columns_, 1, columns_, inner_, dither_);
-    if (pass_.seed_for_three_) {
+    care_ = Care(pass_.whole_.element, packed_columns_, columns_, inner_,
+                 stretches_of(inner_, dither_.role), dither_);
+    shared_ = nullptr;
+    if (pass_.seed_for_three_ && care_.at_least() != Summation::kLifted) {
       shared_ = simd_.prepare_three(packed_columns_, columns_, inner_, *pass_.seed_for_three_);
     }
     if (first_row_ > 0) return;
@@ -208,11 +195,6 @@ class PanelPass::Panel {
   const std::uint64_t lanes_;
   Tally& tally_;
   const Dither dither_;
-  const bool mixes_ = mixes(dither_, pass_.whole_.element);
-  const bool is_plain_ =
-      mixes_ || dither_.small_terms == SmallTerms::kIgnored || dither_.role == Role::kAnswer;
-  MixingNumbers mixing_{dither_};
-  const Mixer mixer_{mixing_};
   std::uint64_t first_row_, first_column_, rows_, columns_, groups_ = 0, inner_ = 0;
   std::uint64_t skipped_groups_ = 0;  // In the slabs before it.
   Row *sums_ = nullptr, *packed_rows_ = nullptr;

@@ -15,31 +15,6 @@ void describe(const PassData& data, const PackedOperands& operands, PassWatch& w
     watch.output.exp2 += operand.magnitude.exp2 - operand.boost_log2;
 }
 
-// A small step is not mixed. So the operands that such steps make keep their zeros.
-void guard_small_terms(const TileStep& step, std::uint64_t matrices, PackedOperand& packed) {
-  const SimdKernels& kernels = simd(packed.type);
-  const Dither dither = thread_dither();
-  const std::size_t columns = step.column_offsets.size();
-  const bool is_mixed = packed.mixing && step.is_large();
-  packed.is_plain =
-      is_mixed || dither.small_terms == SmallTerms::kIgnored || stretches_of(step, dither.role) > 1;
-  packed.multiply = packed.is_plain ? kernels.multiply_plainly : kernels.multiply;
-  packed.care = packed.is_plain
-                    ? Care()
-                    : Care(packed.type, packed.elements, matrices, columns, step.inner, dither);
-  packed.careful = packed.care.has_lopsided_columns();
-  packed.mixer.reset();
-  if (!is_mixed) return;
-  packed.mixing->prepare(step.inner);
-  const Mixer mixer = visit_element(packed.type, [&]<class T>(T) {
-    return Mixer(*packed.mixing, reinterpret_cast<const T*>(packed.elements), matrices * columns,
-                 step.inner, dither.turned);
-  });
-  if (mixer.changes_nothing()) return;
-  packed.mixer = mixer;
-  kernels.mix_matrix(*packed.mixer, packed.elements, matrices * columns, step.inner);
-}
-
 }  // namespace
 
 ProductShape TilePass::shape_of(std::size_t step) const {
@@ -76,12 +51,15 @@ double TilePass::pack(ElementType type, std::size_t index, const Part& operand,
     most_squares = std::max(most_squares, squares);
   }
   packed.type = drop_zero_parts(type, packed.elements, matrices * matrix_bytes / size_of(type));
-  guard_small_terms(step, matrices, packed);
+  const Dither dither = thread_dither();
+  packed.care = Care(packed.type, packed.elements, matrices * step.column_offsets.size(),
+                     step.inner, stretches_of(step, dither.role), dither);
   if (step.multiply_adds >= kLeastSparseMultiplyAdds) {
     packed.zeros =
         generated::zeros_of(packed.type, packed.elements, matrices, matrix_bytes / size_of(type));
   }
-  if (step.seed_for_three && !is_real(packed.type)) {
+  if (step.seed_for_three && !is_real(packed.type) &&
+      packed.care.at_least() != Summation::kLifted) {
     packed.shared = kernels.prepare_three(packed.elements, matrices * step.column_offsets.size(),
                                           step.inner, *step.seed_for_three);
   }

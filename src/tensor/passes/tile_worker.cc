@@ -77,12 +77,8 @@ void TileWorker::prepare_step(std::size_t index) {
                   .batch_rows = tables.batch_rows,
                   .group_rows = tables.group_rows,
                   .column_rows = tables.column_rows,
-                  .careful = operand.careful,
                   .form = tables_.form,
                   .stretches = stretches_of(tables, dither_.role)};
-  const bool is_long = tables.inner > kPlainTerms * step.product.stretches;
-  step.may_need_care = operand.careful || (!operand.is_plain && !is_single(data_.element) &&
-                                           (dither_.checks() || is_long));
   if (!tables_.form.parts_apart && !tables.is_large()) return;
   if (generated::GeneratedProduct::serves(data_.element, tables_.form)) {
     step.generated.emplace(operand.type, step.product, operand.zeros);
@@ -171,11 +167,9 @@ void TileWorker::apply_stage(std::size_t index, std::size_t chunk, const Tile& t
   const bool last = index + 1 == tables_.stages.size();
   const std::size_t lines = tables_.form.lines;
   const Dither dither = dither_.at(tile.input.all.front()).at(chunk);
-  // Where the rows are, unless they lie in the input tensor.
-  Row* room = index == 0
-                  ? room_to_read()
-                  : tiles_[(index + 1) % 2] + chunk * tables_.steps[begin].input_rows() * lines;
-  const Row* rows = index == 0 ? read(tile.input, chunk) : room;
+  const Row* rows =
+      index == 0 ? read(tile.input, chunk)
+                 : tiles_[(index + 1) % 2] + chunk * tables_.steps[begin].input_rows() * lines;
   if (watcher_ && index == 0) watcher_->read(rows, chunk);
   for (std::size_t step = begin; step < end; ++step) {
     const bool to_tile =
@@ -187,8 +181,8 @@ void TileWorker::apply_stage(std::size_t index, std::size_t chunk, const Tile& t
     product.dither = dither.at(step);
     product.ahead =
         lookahead_.between(step == begin ? 0 : steps_[step - 1].requested, steps_[step].requested);
-    apply_step(step, chunk, room);
-    rows = room = product.output;
+    apply_step(step, chunk);
+    rows = product.output;
   }
   if (!last) return;
   if (watcher_) watcher_->write(steps_.back().product.output, chunk);
@@ -196,7 +190,7 @@ void TileWorker::apply_stage(std::size_t index, std::size_t chunk, const Tile& t
   written_.include(copies_.write(steps_.back().product.output, places, data_.output, streams_));
 }
 
-void TileWorker::apply_step(std::size_t index, std::size_t chunk, Row* room_for_input) {
+void TileWorker::apply_step(std::size_t index, std::size_t chunk) {
   const TileStep& tables = tables_.steps[index];
   const PackedOperand& operand = operands_[index];
   RowProduct& product = steps_[index].product;
@@ -205,26 +199,14 @@ void TileWorker::apply_step(std::size_t index, std::size_t chunk, Row* room_for_
   product.matrix = operand.elements + matrix;
   product.shared = operand.shared ? operand.shared + matrix / 2 : nullptr;
   if (weighing_) weigh(product, operand.weights + terms, tally.before[index]);
-  if (operand.mixer) {
-    simd(operand.type).mix_rows(*operand.mixer, product, room_for_input);
-    product.input = room_for_input;
-  }
-  multiply(steps_[index], operand);
+  auto& generated = steps_[index].generated;
+  generated ? generated->multiply(product, operand.care) : operand.care.multiply(product);
   if (dither_.checks() && (take_underflow_flag() || operand.underflowed)) {
     tally.underflowed = true;
     simd_.add_floor_to_output(product,
                               range_of(data_.element).floor * power_of_two(operand.level_log2));
   }
   if (operand.boost_log2 != 0) boost(data_.element, product, operand.boost_log2);
-}
-
-void TileWorker::multiply(Step& step, const PackedOperand& operand) const {
-  const RowProduct& product = step.product;
-  if (!step.generated) return operand.multiply(product);
-  if (!step.may_need_care) return step.generated->multiply(product);
-  if (operand.care.covers(product)) return simd(operand.type).multiply_carefully(product);
-  step.generated->multiply(product);
-  operand.care.correct(product);
 }
 
 // The chunk is read where it lies if it can be, and otherwise is copied.

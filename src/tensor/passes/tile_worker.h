@@ -7,7 +7,6 @@
 
 #include "tensor/generated/generated_product.h"
 #include "tensor/guards/pass_watch.h"
-#include "tensor/mixer.h"
 #include "tensor/passes/care.h"
 #include "tensor/passes/lookahead.h"
 #include "tensor/passes/part_addresses.h"
@@ -21,18 +20,13 @@ struct PackedOperand {
   // number does the same to both parts of an element, so the real kernel serves, in half the time.
   ElementType type = ElementType::kComplex128;
   std::byte* elements = nullptr;
-  const std::byte* shared = nullptr;              // As in RowProduct.
-  void (*multiply)(const RowProduct&) = nullptr;  // The kernel for that type.
-  double* weights = nullptr;  // For each matrix and term, the squares of its columns.
+  const std::byte* shared = nullptr;  // As in RowProduct.
+  double* weights = nullptr;          // For each matrix and term, the squares of its columns.
   double squares = 0;
   bool underflowed = false;
-  bool careful = false;  // As in RowProduct.
   Care care;
-  MixingNumbers* mixing = nullptr;  // In a quick check.
-  std::optional<Mixer> mixer;       // If its matrices are mixed.
-  bool is_plain = false;            // Whether its sums need no care, whatever the rows.
-  std::int64_t level_log2 = 0;      // It was packed so much larger than the tile's growth asks.
-  std::int64_t boost_log2 = 0;      // The step's output is enlarged by this power of two.
+  std::int64_t level_log2 = 0;  // It was packed so much larger than the tile's growth asks.
+  std::int64_t boost_log2 = 0;  // The step's output is enlarged by this power of two.
   generated::Zeros zeros;
 };
 using PackedOperands = boost::container::static_vector<PackedOperand, kStepsPerPass>;
@@ -83,7 +77,6 @@ class TileWorker {
   struct Step {
     RowProduct product;  // Of the current chunk.
     std::optional<generated::GeneratedProduct> generated;
-    bool may_need_care = false;
     float requested = 0;  // The share of its stage's lines, by the time that it ends.
   };
 
@@ -92,8 +85,7 @@ class TileWorker {
   void apply_stages(const Tile& tile, const Tile& next);
   void look_ahead(std::size_t stage, std::size_t chunk, const Tile& tile, const Tile& next);
   void apply_stage(std::size_t stage, std::size_t chunk, const Tile& tile);
-  void apply_step(std::size_t step, std::size_t chunk, Row* room_for_input);
-  void multiply(Step& step, const PackedOperand& operand) const;
+  void apply_step(std::size_t step, std::size_t chunk);
   const Row* read(const Lanes& lanes, std::size_t chunk);
   Row* room_to_read() const;
   ChunkPlaces places_of(const Lanes& lanes, const Chunks& chunks, std::size_t chunk,

@@ -113,12 +113,16 @@ class Worker {
     const RowNumber* sources = chunk.sources ? chunk.sources : step.sources.data() + start.source;
     const auto& short_products =
         (operand.type == data_.element ? moves_ : tile_moves(operand.type)).multiply;
-    const std::size_t most_short_terms = weighing_ || operand.careful ? 0 : short_products.size();
+    const bool is_lifted = operand.care.at_most() == Summation::kLifted;
+    const std::size_t most_short_terms = takes_short_products(operand) ? short_products.size() : 0;
+    Lift lift(dither);
     Row* end = output;
     for (auto number = start.product; number < step.starts[chunk.kind + 1].product; ++number) {
       const auto [which, groups] = step.products[number];
       const Matrix& matrix = step.matrices[which];
       const std::size_t terms = matrix.terms.size();
+      if (is_lifted && terms <= most_short_terms)
+        lift.prepare(is_real(operand.type) ? terms : 2 * terms);
       const ShortProduct product{
           .rows = chunk.input,
           .sources = sources,
@@ -126,7 +130,8 @@ class Worker {
           .output = end,
           .groups = groups,
           .columns = matrix.columns.size(),
-          .mixing = operand.mixing};
+          .is_screened = operand.care.at_most() == Summation::kCompensated,
+          .lift = is_lifted ? &lift : nullptr};
       const std::size_t done =
           terms <= most_short_terms ? short_products[terms - 1](product, dither) : 0;
       if (done < groups) multiply_rest(index, matrix, product, done, dither.at(number));
@@ -145,15 +150,17 @@ class Worker {
     return end;
   }
 
+  bool takes_short_products(const PackedOperand& operand) const {
+    return !weighing_ && operand.care.at_least() != Summation::kCompensated;
+  }
+
   // From group `done` on. The general kernel takes a few, and then the short one goes on if it may.
   [[gnu::noinline]] void multiply_rest(std::size_t index, const Matrix& matrix, ShortProduct left,
                                        std::size_t done, const Dither& dither) {
     const PackedOperand& operand = operands_[index];
     const auto& short_products = tile_moves(operand.type).multiply;
-    RowProduct call{.input = picked_,
-                    .batch_rows = std::span(kConsecutiveRows).first(1),
-                    .careful = operand.careful,
-                    .dither = dither};
+    RowProduct call{
+        .input = picked_, .batch_rows = std::span(kConsecutiveRows).first(1), .dither = dither};
     call.matrix = left.matrix;
     call.inner = matrix.terms.size();
     call.stretches = stretches_of(call.inner, dither.role);
@@ -175,10 +182,9 @@ class Worker {
       call.output = left.output;
       call.group_rows = std::span(matrix.group_rows).first(groups);
       call.dither = call.dither.at(0);
-      if (operand.mixer) simd(operand.type).mix_rows(*operand.mixer, call, picked_);
-      operand.multiply(call);
+      operand.care.multiply(call);
       pass_over(groups);
-      if (!weighing_ && !operand.careful && call.inner <= short_products.size())
+      if (takes_short_products(operand) && call.inner <= short_products.size())
         pass_over(short_products[call.inner - 1](left, dither));
     }
   }
@@ -234,21 +240,14 @@ double SectorPass::pack(ElementType type, std::size_t index, const Part& operand
     for (const double weight : std::span(weights, matrix.terms.size())) packed.squares += weight;
   }
   packed.type = drop_zero_parts(type, packed.elements, step.packed_elements);
-  const SimdKernels& kernels = simd(packed.type);
-  packed.is_plain = packed.mixing || thread_dither().small_terms == SmallTerms::kIgnored;
-  packed.multiply = packed.is_plain ? kernels.multiply_plainly : kernels.multiply;
-  packed.careful = false;
-  if (packed.mixing) packed.mixer.emplace(*packed.mixing);
+  const Dither dither = thread_dither();
+  packed.care = Care(packed.type);
   for (const Matrix& matrix : step.matrices) {
-    std::byte* const elements = packed.elements + matrix.first_element * size_of(packed.type);
-    const std::size_t columns = matrix.columns.size(), terms = matrix.terms.size();
-    if (packed.mixer) {
-      packed.mixing->prepare(terms);
-      kernels.mix_matrix(*packed.mixer, elements, columns, terms);
-    } else if (!packed.is_plain && !packed.careful &&
-               stretches_of(terms, thread_dither().role) == 1) {
-      packed.careful = kernels.needs_care(elements, columns, terms, thread_dither());
-    }
+    if (packed.care.at_least() != Summation::kPlain) break;
+    const std::size_t terms = matrix.terms.size();
+    packed.care.include(
+        Care(packed.type, packed.elements + matrix.first_element * size_of(packed.type),
+             matrix.columns.size(), terms, stretches_of(terms, dither.role), dither));
   }
   packed.underflowed = watch.underflowed();
   return packed.squares;

@@ -28,7 +28,7 @@ HWY_INLINE bool may_be_lopsided(const V (&values)[kGroups][kTerms], RealOf<T> ra
   return found;
 }
 
-template <class T, std::size_t kTerms, std::size_t kGroups>
+template <class T, std::size_t kTerms, std::size_t kGroups, bool kLifted>
 HWY_INLINE bool multiply_groups(const ShortProduct& product, RealOf<T> ratio) {
   using V = Vector<RealOf<T>>;
   constexpr std::size_t kParts = sizeof(T) / sizeof(RealOf<T>);
@@ -38,12 +38,6 @@ HWY_INLINE bool multiply_groups(const ShortProduct& product, RealOf<T> ratio) {
     for (std::size_t i = 0; i < kGroups * kTerms; ++i) {
       values[i / kTerms][i % kTerms] = load<V>(product.rows[product.sources[i]].bytes + at);
     }
-    if constexpr (kCanMix<T>) {
-#pragma GCC unroll 4
-      for (std::size_t g = 0; g < kGroups; ++g) {
-        if (product.mixing) mix_values<T>(*product.mixing, values[g]);
-      }
-    }
     if (ratio != 0 && may_be_lopsided<T>(values, ratio)) return false;
     const auto* factors = reinterpret_cast<const RealOf<T>*>(product.matrix);
     for (std::size_t c = 0; c < product.columns; ++c, factors += kTerms * kParts) {
@@ -52,12 +46,20 @@ HWY_INLINE bool multiply_groups(const ShortProduct& product, RealOf<T> ratio) {
       for (std::size_t i = 0; i < kParts * kTerms * kGroups; ++i) {
         const std::size_t g = i % kGroups, k = i / kGroups % kTerms, round = i / kGroups / kTerms;
         const V factor = broadcast(factors[k * kParts + kParts - 1 - round]);
+        if constexpr (kLifted) {
+          const V share = broadcast(product.lift->shares()[(kParts - round) * kTerms - 1 - k]);
+          if (k == 0 && round == 1) sums[g] = multiply_alternate(V(), V(), swap_parts(sums[g]));
+          sums[g] = k + round == 0 ? values[g][k] * (factor * share)
+                                   : multiply_add(multiply_add(values[g][k], factor, sums[g]), share, sums[g]);
+          continue;
+        }
         sums[g] = k > 0        ? multiply_add(values[g][k], factor, sums[g])
                   : round == 0 ? values[g][k] * factor
                                : multiply_alternate(values[g][k], factor, swap_parts(sums[g]));
       }
 #pragma GCC unroll 4
       for (std::size_t g = 0; g < kGroups; ++g) {
+        if constexpr (kLifted) sums[g] *= product.lift->scale();
         store(sums[g], product.output[g * product.columns + c].bytes + at);
       }
     }
@@ -65,14 +67,17 @@ HWY_INLINE bool multiply_groups(const ShortProduct& product, RealOf<T> ratio) {
   return true;
 }
 
-template <class T, std::size_t kTerms>
+template <class T, std::size_t kTerms, bool kLifted = false>
 std::size_t multiply_short(const ShortProduct& given, const Dither& dither) {
+  if constexpr (!kLifted && HWY_NATIVE_FMA && !is_single(kTypeOf<T>)) {
+    if (given.lift) return multiply_short<T, kTerms, true>(given, dither);
+  }
   const summation::Lopsidedness lopsided(dither);
-  const RealOf<T> ratio = !given.mixing && lopsided.matters<T>(kTerms) ? lopsided.ratio : 0;
+  const RealOf<T> ratio = given.is_screened && lopsided.matters<T>(kTerms) ? lopsided.ratio : 0;
   // A copy, so that the compiler knows that no store changes it.
   ShortProduct left = given;
   const auto take = [&]<std::size_t kGroups>() __attribute__((always_inline)) {
-    while (left.groups >= kGroups && multiply_groups<T, kTerms, kGroups>(left, ratio)) {
+    while (left.groups >= kGroups && multiply_groups<T, kTerms, kGroups, kLifted>(left, ratio)) {
       left.groups -= kGroups;
       left.sources += kGroups * kTerms;
       left.output += kGroups * left.columns;

@@ -3,7 +3,6 @@
 #include <cstring>
 #include <utility>
 
-#include "tensor/mixer.h"
 #include "tensor/sectors/tunables.h"
 
 // As in simd/simd.cc.
@@ -21,8 +20,6 @@ namespace {
 
 #include "tensor/simd/summation.inc"
 #include "tensor/simd/vector.inc"
-
-#include "tensor/simd/mix.inc"
 
 #include "tensor/sectors/short_product.inc"
 

@@ -2,7 +2,7 @@
 // instruction set.
 #pragma once
 
-#include "tensor/mixer.h"
+#include "tensor/lift.h"
 #include "tensor/sectors/tables.h"
 
 namespace harrow::sectors {
@@ -33,7 +33,8 @@ struct ShortProduct {
   const std::byte* matrix = nullptr;
   Row* output = nullptr;
   std::size_t groups = 0, columns = 0;
-  const MixingNumbers* mixing = nullptr;  // If the matrix is mixed.
+  bool is_screened = false;
+  const Lift* lift = nullptr;  // If the sums are lifted, with each real product by itself.
 };
 
 struct TileMoves {

@@ -84,10 +84,7 @@ bool needs_care(const std::byte* matrix, std::size_t columns, std::size_t terms,
 template <class T>
 int spread_of_column(const std::byte* column, std::size_t terms, const Dither& dither) {
   using V = Vector<RealOf<T>>;
-  if (!dither.checks() || !summation::Lopsidedness(dither).matters<T>(terms) ||
-      needs_dither<T>(column, terms, dither)) {
-    return needs_care<T>(column, 1, terms, dither) ? kTooSpread : 0;
-  }
+  if (needs_dither<T>(column, terms, dither)) return kTooSpread;
   const std::size_t count = terms * sizeof(T) / sizeof(RealOf<T>);
   const std::size_t vectors = divide_up(count, kNumbersIn<V>);
   return summation::spread_log2<V, kNumbersIn<V>>(column, sizeof(V), vectors,
@@ -126,20 +123,6 @@ bool has_lopsided_rows(const RowProduct& product) {
   return any_lanes<T>(product, [&](auto together, auto... terms) HARROW_INLINE_LAMBDA {
     return lopsided.in_any_lane<Vector<RealOf<T>>, decltype(together)::value>(terms...);
   });
-}
-
-template <class T>
-int spread_of_rows(const RowProduct& product) {
-  if (!product.dither.checks() || !summation::Lopsidedness(product.dither).matters<T>(product.inner)) {
-    return has_lopsided_rows<T>(product) ? kTooSpread : 0;
-  }
-  int most = 0;
-  any_lanes<T>(product, [&](auto together, auto... terms) HARROW_INLINE_LAMBDA {
-    using V = Vector<RealOf<T>>;
-    most = std::max(most, summation::spread_log2<V, decltype(together)::value>(terms...));
-    return most > kMostSpreadLog2;
-  });
-  return most;
 }
 
 // The matrix counts as real, with two columns for each complex one. So many are taken at once.

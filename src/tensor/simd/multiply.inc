@@ -147,12 +147,3 @@ void multiply_plainly(const RowProduct& product) {
     multiply_with<T, Multiplications::kFour>(product);
   }
 }
-
-template <class T>
-void multiply(const RowProduct& product) {
-  if (product.careful || has_lopsided_rows<T>(product)) {
-    multiply_carefully<T>(product);
-  } else {
-    multiply_plainly<T>(product);
-  }
-}

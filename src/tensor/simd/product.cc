@@ -9,7 +9,7 @@
 
 #include "base/hang_detection/tick.h"
 #include "base/pool.h"
-#include "tensor/mixer.h"
+#include "tensor/lift.h"
 #include "tensor/simd/spread.h"
 #include "tensor/tunables.h"
 

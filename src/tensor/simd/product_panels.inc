@@ -19,7 +19,6 @@ HWY_INLINE Vector vector_of(Numbers numbers) {
 
 #include "tensor/simd/product_packing.inc"
 
-#include "tensor/simd/product_mixing.inc"
 #include "tensor/simd/product_patch.inc"
 
 // A sum needs care if the spreads of its two factors add up to more than kMostSpreadLog2.
@@ -77,12 +76,9 @@ template <std::size_t kParts>
 bool multiply_strips(const MatrixProduct& product, const Panel& panel, Packed& packed,
                      Multiplications kind, std::optional<bool> mixed, SumExtent& written) {
   const Dither dither = product.dither.at(panel.first_inner);
-  const bool mixes = kCanMix && dither.small_terms == SmallTerms::kMixed;
-  const std::size_t parts = kind == Multiplications::kThree ? 3 : kParts;
-  MixingNumbers mixing(dither);
-  if (mixes) mix_panel(mixing, panel, packed_parts(kParts), parts, packed.panel);
-  const PatchSpreads spreads =
-      mixes ? PatchSpreads{} : spreads_of_panel<kParts>(panel, packed.panel, kind, dither);
+  const PatchSpreads spreads = spreads_of_panel<kParts>(panel, packed.panel, kind, dither);
+  Lift lift(dither);
+  const bool can_lift = kCanLift && dither.role == Role::kDoubleCheck;
   const std::size_t left_stride = kParts * product.left_length, sum_stride = kParts * product.row_length;
   const Real* left = static_cast<const Real*>(product.left) + kParts * panel.first_inner;
   const std::size_t ahead = product.rows <= kMostRowsAhead ? kParts * panel.depth : 0;
@@ -96,8 +92,7 @@ bool multiply_strips(const MatrixProduct& product, const Panel& panel, Packed& p
       left_out = true;
       continue;
     }
-    if (mixes) mix_strip(mixing, panel.depth, std::span(packed.strip).first(parts));
-    const int spread_left = kMostSpreadLog2 - (mixes ? 0 : spread_of_strip<kParts>(strip, dither));
+    const int spread_left = kMostSpreadLog2 - spread_of_strip<kParts>(strip, dither);
 
     const std::size_t next_rows = std::min(kPatchRows, product.rows - row - rows);
     Lookahead next_strip(strip.start + rows * left_stride, left_stride, next_rows,
@@ -111,6 +106,7 @@ bool multiply_strips(const MatrixProduct& product, const Panel& panel, Packed& p
                         .scale = Real(product.scale),
                         .sum_scale = Real(panel.first_inner == 0 ? product.sum_scale : 1),
                         .careful = spreads[column / kPatchColumns] > spread_left,
+                        .lift = can_lift ? &lift : nullptr,
                         .dither = dither,
                         .first_number = product.first_row * sum_stride + offset};
       const Real* right = packed.panel + packed_parts(kParts) * column * panel.depth;

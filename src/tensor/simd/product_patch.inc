@@ -1,11 +1,14 @@
 // Part of product.cc: one patch of the sum, as real products that each run in registers.
 
+constexpr bool kCanLift = HWY_NATIVE_FMA && sizeof(Real) == sizeof(double);
+
 struct Patch {
   Real* sum = nullptr;
   std::size_t row_stride = 0;  // In numbers.
   std::size_t rows = 0, columns = 0;
   Real scale = 1, sum_scale = 0;
-  bool careful = false;  // Whether its sums need compensation and dither.
+  bool careful = false;   // Whether its sums must be lifted, or else compensated.
+  Lift* lift = nullptr;   // If the run can lift.
   Dither dither;
   std::uint64_t first_number = 0;  // In the whole sum.
 };
@@ -101,6 +104,38 @@ HWY_NOINLINE void multiply_real(const StripPart& left, const Real* right, std::s
 #pragma GCC unroll 24
   for (std::size_t i = 0; i < kPatchRows * kVectors; ++i) {
     result[i / kVectors][i % kVectors] = sums[i / kVectors][i % kVectors];
+  }
+}
+
+// As multiply_real, with the sums of tensor/lift.h.
+template <std::size_t kVectors>
+HWY_NOINLINE void multiply_lifted(const StripPart& left, const Real* right, std::size_t depth,
+                                  Sums<kVectors>& result, Lookahead& own_sum, Lookahead& next_strip,
+                                  const Lift& lift) {
+  constexpr std::size_t kStepsPerRequest = 4;
+  Sums<kVectors> sums;
+#pragma GCC unroll 24
+  for (std::size_t i = 0; i < kPatchRows * kVectors; ++i) {
+    sums[i / kVectors][i % kVectors] = hn::Zero(kTag);
+  }
+  for (std::size_t k = 0; k < depth; ++k) {
+    if (k % kStepsPerRequest == 0) {
+      own_sum.request_line();
+      next_strip.request_line();
+    }
+    const Vector share = hn::Set(kTag, lift.shares()[depth - 1 - k]);
+#pragma GCC unroll 24
+    for (std::size_t i = 0; i < kPatchRows * kVectors; ++i) {
+      const std::size_t row = i / kVectors, v = i % kVectors;
+      const Vector value = hn::Load(kTag, right + (k * kVectors + v) * kWidth);
+      Vector& sum = sums[row][v];
+      sum = hn::MulAdd(hn::MulAdd(value, hn::Set(kTag, left[row][k]), sum), share, sum);
+    }
+  }
+  const Vector scale = hn::Set(kTag, lift.scale());
+#pragma GCC unroll 24
+  for (std::size_t i = 0; i < kPatchRows * kVectors; ++i) {
+    result[i / kVectors][i % kVectors] = sums[i / kVectors][i % kVectors] * scale;
   }
 }
 
@@ -225,7 +260,11 @@ HWY_INLINE void multiply_patch(Multiplications kind, const StripPart* strip, con
   Sums<kVectors> products[4];
   for (std::size_t i = 0; i < all.size(); ++i) {
     const Real* const part = right + all[i].second * depth * kVectors * kWidth;
-    if (patch.careful) {
+    if (kCanLift && patch.careful && patch.lift) {
+      patch.lift->prepare(depth);
+      multiply_lifted<kVectors>(strip[all[i].first], part, depth, products[i], own_sum, next_strip,
+                                *patch.lift);
+    } else if (patch.careful) {
       multiply_carefully<kVectors>(strip[all[i].first], part, depth, products[i],
                                    patch.dither.at(i + 1).at(patch.first_number));
     } else {

@@ -8,7 +8,7 @@
 
 #include "base/error.h"
 #include "base/hang_detection/tick.h"
-#include "tensor/mixer.h"
+#include "tensor/lift.h"
 #include "tensor/simd/spread.h"
 
 // Highway includes this file again for each instruction set. Rows need vectors of a known size.
@@ -33,11 +33,11 @@ namespace {
 #include "tensor/simd/block.inc"
 #include "tensor/simd/careful.inc"
 #include "tensor/simd/copy.inc"
-#include "tensor/simd/mix.inc"
-#include "tensor/simd/mix_product.inc"
 #include "tensor/simd/multiply.inc"
 #include "tensor/simd/pack.inc"
 #include "tensor/simd/three.inc"
+
+#include "tensor/simd/lifted.inc"
 
 template <class T>
 const SimdKernels kKernels{gather<T>,
@@ -46,13 +46,10 @@ const SimdKernels kKernels{gather<T>,
                            prepare_three<T>,
                            needs_care<T>,
                            spread_of_column<T>,
-                           spread_of_rows<T>,
-                           kMixMatrix<T>,
-                           kMixRows<T>,
-                           multiply<T>,
-                           multiply_plainly<T>,
-                           multiply_carefully<T>,
                            has_lopsided_rows<T>,
+                           multiply_plainly<T>,
+                           kMultiplyLifted<T>,
+                           multiply_carefully<T>,
                            add<RealOf<T>>,
                            add_floor<RealOf<T>>,
                            add_floor_to_output<RealOf<T>>,

@@ -83,7 +83,6 @@ struct RowProduct {
   Row* output = nullptr;
   std::size_t inner = 0;
   std::span<const RowOffset> batch_rows, group_rows, column_rows;
-  bool careful = false;  // As needs_care() said of the matrix.
   Dither dither = {};
   // Requested a few at a time, so that they arrive while the arithmetic goes on.
   LinesAhead ahead = {};
@@ -98,8 +97,6 @@ struct RowProduct {
 template <class Real>
 constexpr Real kSquaresFloor =
     std::numeric_limits<Real>::min() / std::numeric_limits<Real>::epsilon();
-
-class Mixer;
 
 struct WeighedRows {
   double squares = 0;
@@ -120,19 +117,15 @@ struct SimdKernels {
   // Whether a packed matrix, not yet rewritten, calls for sums with compensation and dither.
   bool (*needs_care)(const std::byte* matrix, std::size_t columns, std::size_t terms,
                      const Dither& dither);
-  // Of one column of such a matrix, and of the worst lane of any group: see kMostSpreadLog2.
+  // Of one column of such a matrix, in a check: see kMostSpreadLog2.
   int (*spread_of_column)(const std::byte* column, std::size_t terms, const Dither& dither);
-  int (*spread_of_rows)(const RowProduct& product);
-  // The two sides of mixer.h, for doubles with a fused multiply-add, and otherwise null. The first
-  // takes a packed matrix that is not yet rewritten. The second takes the product's input, and may
-  // write in its place. Both are those of the matrix's type.
-  void (*mix_matrix)(const Mixer& mixer, std::byte* matrix, std::size_t columns, std::size_t terms);
-  void (*mix_rows)(const Mixer& mixer, const RowProduct& product, Row* mixed);
-  // These two are only for plain rows. The first takes care where it must.
-  void (*multiply)(const RowProduct& product);
+  // Whether the rows call for compensation.
+  bool (*has_lopsided_rows)(const RowProduct& product);
+  // passes/care.h chooses among these. The first two are only for plain rows. The second needs
+  // doubles and a fused multiply-add, and is otherwise null.
   void (*multiply_plainly)(const RowProduct& product);
+  void (*multiply_lifted)(const RowProduct& product);
   void (*multiply_carefully)(const RowProduct& product);
-  bool (*has_lopsided_rows)(const RowProduct& product);  // If so, multiply() takes care.
   // sums = sum_scale * sums + term_scale * terms, rounded at random and without bias.
   void (*add)(std::span<std::byte> sums, Scale<> sum_scale, const std::byte* terms,
               Scale<> term_scale, const Dither& dither);

@@ -1,4 +1,4 @@
-"""The quick check, which is off by default, must see what a compensated one does."""
+"""A check must see dropped terms even if they then pass through a gauge that spans 2^65."""
 
 from typing import Any
 
@@ -12,16 +12,6 @@ from bench.workloads.lossy import Field
 
 SEEDS = range(6)
 GENTLE = {"bits": 65, "steps": 60, "depth": 45}
-OPEN = pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="a known issue: journal/measurements/trials-against-the-quick-check.md",
-)
-
-
-@pytest.fixture(autouse=True)
-def quick_checks_are_on(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setenv("HARROW_QUICK_CHECKS", "1")
 
 
 def expect_alarms(field: str, seeds: range, shape: dict[str, Any], **options: Any) -> None:
@@ -42,7 +32,7 @@ def test_dropped_terms_raise_after_a_gauge(field: str, bits: int) -> None:
 
 
 @pytest.mark.parametrize("verify", [None, True])
-def test_dropped_terms_raise_after_a_gauge_at_the_floor_of_mixing(verify: bool | None) -> None:
+def test_dropped_terms_raise_after_a_gauge_of_65_bits(verify: bool | None) -> None:
     expect_alarms("real", SEEDS, {"bits": 65}, verify=verify)
 
 
@@ -53,11 +43,6 @@ def test_dropped_terms_raise_after_such_a_gauge_that_rises_gently_in_a_small_job
     expect_alarms("real", SEEDS, {**GENTLE, "lanes": 2**12, "dead_column": dead_column})
 
 
-@pytest.mark.parametrize("verify", [pytest.param(None, marks=OPEN), True])
+@pytest.mark.parametrize("verify", [None, True])
 def test_dropped_terms_of_a_large_job_raise_after_a_gentle_gauge(verify: bool | None) -> None:
     expect_alarms("real", SEEDS, GENTLE, verify=verify)
-
-
-def test_by_default_they_do(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.delenv("HARROW_QUICK_CHECKS")
-    expect_alarms("real", SEEDS, GENTLE)
