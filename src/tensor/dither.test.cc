@@ -243,6 +243,32 @@ TEST(Dither, ACheckKeepsTheSmallTermsThatPlainSumsDrop) {
   });
 }
 
+// Both real products of a term then go into the sum together. Plain sums are 2 last places too low.
+TEST(Dither, ACheckKeepsSmallTermsThatHaveRandomPhases) {
+  constexpr std::uint32_t kTerms = 9, kChecks = 12;
+  constexpr double kSmall = 0x1p-54;
+  for_every_kernel([&](const Kernel& kernel, ElementType type) {
+    if (is_real(type) || kernel.rows < 64) return;
+    long double bias = 0;
+    for (std::uint32_t seed = 0; seed < kChecks; ++seed) {
+      const DitherScope check(Dither{.role = Role::kDoubleCheck, .turned = true}.at(seed));
+      const auto of_row = [&](auto row) {
+        return std::polar(1.2 + 0.1 * std::sin(row), 1.0 + seed);
+      };
+      const Complex factor = std::polar(1.1, 0.5 * seed + 0.3);
+      const auto sums = product(
+          kernel, type, kTerms,
+          [&](auto row, auto k) { return of_row(row) * (k == 0 ? 1 : kSmall); },
+          [&](auto, auto) { return factor; });
+      for (std::uint32_t i = 0; i < sums.size(); ++i) {
+        const Precise large = Precise(of_row(i / kernel.columns)) * Precise(factor);
+        bias += ((sums[i] / large).real() - 1 - (kTerms - 1) * kSmall) / sums.size() / kChecks;
+      }
+    }
+    EXPECT_LT(std::abs(bias) * 0x1p52, 0.3);
+  });
+}
+
 TEST(Dither, ACheckGivesTheProductToRounding) {
   for_every_kernel([](const Kernel& kernel, ElementType type) {
     for (const std::uint32_t terms : {1, 2, 4, 5, 37, 200}) {
@@ -341,6 +367,40 @@ TEST(Dither, ACheckKeepsAllDigitsOfTheLeastNumberThatTheAnswerCanHold) {
       for (const Precise sum : tiny_products(kernel, type, left, right)) {
         ASSERT_LT(std::abs(sum / (Precise(left) * Precise(right)) - 1.0L), 1e-14) << on_the_left;
       }
+    }
+  });
+}
+
+// A lifted sum multiplies its first factor by a small share.
+TEST(Dither, ACheckKeepsAllDigitsOfAFirstFactorThatIsNearlySubnormal) {
+  constexpr double kLeft = 1.3, kRight = 1.1 * 0x1p-1015;
+  const DitherScope check(Dither{Role::kDoubleCheck});
+  for_every_kernel([&](const Kernel& kernel, ElementType type) {
+    const Entry left = [&](auto, auto term) { return term == 0 ? kLeft : 0; };
+    const Entry right = [&](auto, auto term) { return term == 0 ? kRight : 1; };
+    for (const Precise sum : product(kernel, type, 4, left, right))
+      ASSERT_LT(std::abs(sum / (Precise(kLeft) * Precise(kRight)) - 1.0L), 1e-14);
+  });
+}
+
+// Each term has another power of two on its rows, and the inverse on its factors.
+TEST(Dither, NoGaugeMakesACheckNoisier) {
+  constexpr std::uint32_t kTerms = 6;
+  for_every_kernel([](const Kernel& kernel, ElementType type) {
+    Random random(1);
+    const std::vector<Complex> a = random_values(kernel.rows * kTerms, random);
+    const std::vector<Complex> b = random_values(kernel.columns * kTerms, random);
+    const auto under_gauge = [&](int bits) {
+      return product(
+          kernel, type, kTerms,
+          [&](auto row, int k) { return a[row * kTerms + k] * std::ldexp(1.0, -bits * k); },
+          [&](auto column, int k) { return b[column * kTerms + k] * std::ldexp(1.0, bits * k); });
+    };
+    const auto plain = under_gauge(0);
+    for (const bool turned : {false, true}) {
+      const DitherScope check(Dither{.role = Role::kDoubleCheck, .turned = turned});
+      const auto sums = under_gauge(65);
+      for (std::size_t i = 0; i < sums.size(); ++i) ASSERT_LT(std::abs(sums[i] - plain[i]), 2e-14);
     }
   });
 }

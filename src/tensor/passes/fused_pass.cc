@@ -19,6 +19,17 @@ std::optional<std::size_t> faint_step(const TileTally& tally, const PackedOperan
   return std::nullopt;
 }
 
+// A lifted sum multiplies its first factors by a share, which must cost them no digit. The limit
+// leaves room for a factor that shows only in a sum or a difference of parts (simd/three.h).
+bool would_underflow_if_lifted(const PackedOperand& operand, std::uint64_t elements) {
+  constexpr double kLeast = 0x1p-1020 * 0x1p53 * kLeastLift;
+  if (operand.care.at_most() != Summation::kLifted) return false;
+  const std::span numbers(reinterpret_cast<const double*>(operand.elements),
+                          is_real(operand.type) ? elements : 2 * elements);
+  return std::ranges::any_of(
+      numbers, [](double number) { return std::abs(number) < kLeast && number != 0; });
+}
+
 // Without weighed tiles, a step is taken to treat the tensor as it would white noise.
 Magnitude after_tile_step(const Magnitude& input, const ProductShape& shape,
                           const PackedOperand& operand, const WeighedRows* weighed,
@@ -89,7 +100,8 @@ PackedOperands FusedPass::pack_all(const PassData& data) const {
     const double most_squares = pack(data.element, i, data.operands[i], packed);
     const double squares = packed.squares;
     const bool is_last = i + 1 == data.operands.size();
-    if (packed.underflowed && level_log2() > 0) {
+    if (level_log2() > 0 &&
+        (packed.underflowed || would_underflow_if_lifted(packed, packed_elements(i)))) {
       raise_to_level(data.element, i, data.operands[i], is_last, packed);
     }
     if (is_last || squares == 0) continue;
