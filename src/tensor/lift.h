@@ -29,8 +29,7 @@ namespace harrow {
 // The random numbers of some lifted sums. Sums of any lengths may share them.
 class Lift {
  public:
-  explicit Lift(const Dither& dither, std::size_t terms = 0)
-      : scale_(drawn(dither)) {
+  explicit Lift(const Dither& dither, std::size_t terms = 0) : scale_(drawn(dither)) {
     prepare(terms);
   }
 
