@@ -27,7 +27,16 @@ constexpr std::size_t panel_columns(std::size_t parts, std::size_t depth) {
 // Of the left operand. One line of padding keeps its rows out of each other's cache sets.
 using StripPart = Real[kPatchRows][kProductDepth + kRowBytes / sizeof(Real)];
 
+// What the numbers of a strip allow. It is packed again for each panel of columns, but is screened
+// only for the first, unless the left operand has too many strips to remember.
+struct Screened {
+  bool is_mixed;
+  std::int16_t spread;
+};
+constexpr std::size_t kMostScreenedStrips = 4096;
+
 struct Packed {
+  Screened screened[kMostScreenedStrips];  // By depth, and then by row.
   alignas(64) StripPart strip[packed_parts(2)];
   // For each patch's columns, for each part, for each inner step: the patch's vectors.
   alignas(64) Real panel[kProductPanelBytes / sizeof(Real)];
@@ -38,6 +47,7 @@ static_assert(sizeof(Packed) <= kPackingBytesPerThread);
 struct Panel {
   std::size_t first_inner = 0, depth = 0;
   std::size_t first_column = 0, columns = 0;
+  std::size_t first_strip = 0;  // Of those that it is multiplied by: see Packed::screened.
 };
 
 // The part of the left operand that is. The stride counts numbers, and the depth elements.
@@ -82,6 +92,17 @@ HWY_INLINE Vector load_some(const Real* numbers, std::size_t count) {
   return hn::Load(kTag, padded);
 #else
   return hn::MaskedLoad(hn::FirstN(kTag, count), kTag, numbers);
+#endif
+}
+
+// Writes the first `count` numbers of a vector, which are fewer than all.
+HWY_INLINE void store_some(Vector vector, Real* numbers, std::size_t count) {
+#if HWY_MEM_OPS_MIGHT_FAULT
+  alignas(64) Real padded[kWidth];
+  hn::Store(vector, kTag, padded);
+  std::copy_n(padded, count, numbers);
+#else
+  hn::BlendedStore(vector, hn::FirstN(kTag, count), kTag, numbers);
 #endif
 }
 
@@ -136,34 +157,39 @@ class Mixing {
   Vector smaller_, larger_, largest_, tiny_;
 };
 
-// Rows that are missing count as zeros. Returns whether every row is well mixed.
-template <std::size_t kParts>
-HWY_INLINE bool pack_strip(const Strip& strip, Real scale, const Dither& dither, StripPart* packed) {
+// Rows that are missing count as zeros. If it screens, it returns whether every row is well mixed.
+template <std::size_t kParts, bool kScreens>
+HWY_NOINLINE bool pack_strip(const Strip strip, Real scale, const Dither& dither, StripPart* packed) {
   alignas(64) hwy::MakeSigned<Real> order[kWidth];
   for (std::size_t lane = 0; lane < kWidth; ++lane) order[element_in(lane)] = lane;
   const auto in_order = hn::SetTableIndices(kTag, order);
   bool mixed = true;
   for (std::size_t row = 0; row < kPatchRows; ++row) {
     Mixing mixing;
-    for (std::size_t k = 0; k < strip.depth; k += kWidth) {
-      Split split{hn::Zero(kTag), hn::Zero(kTag)};
-      if (row < strip.rows) {
-        const Real* numbers = strip.start + row * strip.row_stride + kParts * k;
-        __builtin_prefetch(numbers + strip.ahead, 0, kIntoL2);
-        split = load_split<kParts>(numbers, strip.depth - k, scale,
-                                   row + 1 < strip.rows && strip.depth >= kWidth);
-      }
-      if constexpr (kParts == 1) {
-        hn::Store(split.real, kTag, &packed[kReal][row][k]);
-        continue;
-      }
+    const auto pack = [&](std::size_t k, Split split) HARROW_INLINE_LAMBDA {
+      if constexpr (kParts == 1) return hn::Store(split.real, kTag, &packed[kReal][row][k]);
       const Vector a = hn::TableLookupLanes(split.real, in_order);
       const Vector b = hn::TableLookupLanes(split.imaginary, in_order);
       hn::Store(a, kTag, &packed[kReal][row][k]);
       hn::Store(b, kTag, &packed[kImaginary][row][k]);
       hn::Store(a - b, kTag, &packed[kShared][row][k]);
-      mixing.include(a, b);
+      if (kScreens) mixing.include(a, b);
+    };
+    std::size_t k = 0;
+    if (row >= strip.rows) {
+      for (; k < strip.depth; k += kWidth) pack(k, {hn::Zero(kTag), hn::Zero(kTag)});
+      continue;
     }
+    const Real* numbers = strip.start + row * strip.row_stride;
+    for (; k + kWidth <= strip.depth; k += kWidth, numbers += kParts * kWidth) {
+      __builtin_prefetch(numbers + strip.ahead, 0, kIntoL2);
+      pack(k, load_split<kParts>(numbers, kWidth, scale));
+    }
+    if (k < strip.depth) {
+      __builtin_prefetch(numbers + strip.ahead, 0, kIntoL2);
+      pack(k, load_split<kParts>(numbers, strip.depth - k, scale, row + 1 < strip.rows && k > 0));
+    }
+    if (kParts == 1 || !kScreens) continue;
     mixing.join_lanes();
     mixed &= mixing.is_good(dither);
   }

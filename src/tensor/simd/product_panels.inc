@@ -87,12 +87,21 @@ bool multiply_strips(const MatrixProduct& product, const Panel& panel, Packed& p
     hang_detection::tick();
     const std::size_t rows = std::min(kPatchRows, product.rows - row);
     const Strip strip{left + row * left_stride, left_stride, rows, panel.depth, ahead};
-    const bool is_mixed = pack_strip<kParts>(strip, product.left_scale, dither, packed.strip);
-    if (mixed && is_mixed != *mixed) {
+    const std::size_t number = panel.first_strip + row / kPatchRows;
+    Screened screened;
+    if (panel.first_column > 0 && number < kMostScreenedStrips) {
+      screened = packed.screened[number];
+      pack_strip<kParts, false>(strip, product.left_scale, dither, packed.strip);
+    } else {
+      screened.is_mixed = pack_strip<kParts, true>(strip, product.left_scale, dither, packed.strip);
+      screened.spread = spread_of_strip<kParts>(strip, dither);
+      if (number < kMostScreenedStrips) packed.screened[number] = screened;
+    }
+    if (mixed && screened.is_mixed != *mixed) {
       left_out = true;
       continue;
     }
-    const int spread_left = kMostSpreadLog2 - spread_of_strip<kParts>(strip, dither);
+    const int spread_left = kMostSpreadLog2 - screened.spread;
 
     const std::size_t next_rows = std::min(kPatchRows, product.rows - row - rows);
     Lookahead next_strip(strip.start + rows * left_stride, left_stride, next_rows,
@@ -197,7 +206,8 @@ Extent multiply(const MatrixProduct& product) {
       const Panel panel{.first_inner = k,
                         .depth = std::min(depth, product.inner - k),
                         .first_column = column,
-                        .columns = std::min(width, product.columns - column)};
+                        .columns = std::min(width, product.columns - column),
+                        .first_strip = k / depth * divide_up(product.rows, kPatchRows)};
       const Extent written = multiply_panel<kParts>(product, panel, *packed);
       if (k + depth >= product.inner) extent.include(written);
     }

@@ -171,35 +171,36 @@ struct PatchProducts {
   Multiplications kind;
 };
 
-// Adds them to rows of whole vectors. This takes a fifth of a shallow product's time, so the
-// compiler is told the role, and drops the dither of the others.
+// Adds them to the patch's rows. This takes a fifth of a shallow product's time, so the compiler is
+// told the role, and drops the dither of the others.
 template <std::size_t kParts, Role kRole>
-HWY_NOINLINE void add_to_rows(const PatchProducts products, const Patch& patch, Real* rows,
-                              std::size_t stride, SumExtent& extent) {
+HWY_NOINLINE void add_to_rows(const PatchProducts products, const Patch& given, SumExtent& extent) {
   // Copies, so that the compiler knows that no store changes them.
+  const Patch patch = given;
   SumExtent seen = extent;
   const Dither dither{.role = kRole, .seed = patch.dither.seed}, of_parts = dither.at(0);
-  const Real scale = patch.scale, sum_scale = patch.sum_scale;
   const std::size_t in_product = kPatchRows * products.vectors;
   const bool three = products.kind == Multiplications::kThree;
   const Vector* next = products.first;
   for (std::size_t row = 0; row < patch.rows; ++row) {
-    Real* numbers = rows + row * stride;
+    Real* numbers = patch.sum + row * patch.row_stride;
     std::uint64_t place = patch.first_number + row * patch.row_stride;
-    const auto add = [&](Vector product) HARROW_INLINE_LAMBDA {
-      Numbers sum = numbers_of(product) * scale;
-      if (sum_scale != 0) {
-        const Numbers before = numbers_of(hn::LoadU(kTag, numbers)) * sum_scale;
+    // To the next vector of the row, or to what there is of it.
+    const auto add = [&](Vector product, std::size_t count) HARROW_INLINE_LAMBDA {
+      Numbers sum = numbers_of(product) * patch.scale;
+      if (patch.sum_scale != 0) {
+        const Numbers before = numbers_of(load_some(numbers, count)) * patch.sum_scale;
         sum = summation::add_without_bias(before, sum, dither, place);
       }
-      hn::StoreU(vector_of(sum), kTag, numbers);
+      count >= kWidth ? hn::StoreU(vector_of(sum), kTag, numbers)
+                      : store_some(vector_of(sum), numbers, count);
       seen.include(vector_of(sum));
       numbers += kWidth;
       place += kWidth;
     };
-    for (const Vector* const end = next + products.vectors; next != end; ++next) {
+    const auto add_columns = [&](std::size_t columns) HARROW_INLINE_LAMBDA {
       if constexpr (kParts == 1) {
-        add(*next);
+        add(*next, columns);
       } else {
         const Numbers third = numbers_of(next[2 * in_product]);
         const Numbers last = three ? third : numbers_of(next[3 * in_product]);
@@ -208,15 +209,17 @@ HWY_NOINLINE void add_to_rows(const PatchProducts products, const Patch& patch, 
         const Numbers imaginary =
             summation::add_last(numbers_of(next[in_product]), last, of_parts, place + kWidth);
         const Split both = interleaved(vector_of(real), vector_of(imaginary));
-        add(both.real);
-        add(both.imaginary);
+        add(both.real, 2 * columns);
+        if (2 * columns > kWidth) add(both.imaginary, 2 * columns - kWidth);
       }
-    }
+      ++next;
+    };
+    for (std::size_t whole = patch.columns / kWidth; whole > 0; --whole) add_columns(kWidth);
+    if (patch.columns % kWidth != 0) add_columns(patch.columns % kWidth);
   }
   extent = seen;
 }
 
-// A patch whose rows end within a vector goes through a padded copy.
 template <std::size_t kParts>
 HWY_INLINE void write_patch(const PatchProducts& products, const Patch& patch, SumExtent& extent) {
   using enum Role;
@@ -225,16 +228,7 @@ HWY_INLINE void write_patch(const PatchProducts& products, const Patch& patch, S
                    : role == kDoubleCheck ? add_to_rows<kParts, kDoubleCheck>
                    : role == kSingleCheck ? add_to_rows<kParts, kSingleCheck>
                                           : add_to_rows<kParts, kEnclosure>;
-  if (patch.columns % kWidth == 0) return add(products, patch, patch.sum, patch.row_stride, extent);
-  constexpr std::size_t kStride = kParts * kPatchColumns;
-  alignas(64) Real padded[kPatchRows * kStride] = {};
-  for (std::size_t row = 0; patch.sum_scale != 0 && row < patch.rows; ++row) {
-    std::copy_n(patch.sum + row * patch.row_stride, kParts * patch.columns, padded + row * kStride);
-  }
-  add(products, patch, padded, kStride, extent);
-  for (std::size_t row = 0; row < patch.rows; ++row) {
-    std::copy_n(padded + row * kStride, kParts * patch.columns, patch.sum + row * patch.row_stride);
-  }
+  add(products, patch, extent);
 }
 
 template <std::size_t kParts, std::size_t kVectors = kPatchVectors>
