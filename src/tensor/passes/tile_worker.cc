@@ -121,19 +121,23 @@ void TileWorker::process(std::uint64_t first_spectator, std::uint64_t end) {
 }
 
 void TileWorker::process(const Tile& tile, const Tile& next) {
-  double& weighed_output = tally.before.back().squares;
   apply_stages(tile, next);
-  if (weigh_ == Weigh::kHeavyTiles && !weighing_ &&
-      (read_squares_ > kHeavierTile * tally.before[0].squares ||
-       written_.squares > kHeavierTile * weighed_output)) {
+  if (must_be_weighed()) {
     weighing_ = true;
     apply_stages(tile, next);
   }
-  if (weighing_) weighed_output += written_.squares;
+  if (weighing_) tally.before.back().squares += written_.squares;
   tally.output.include(written_);
   weighing_ = weigh_ == Weigh::kAllTiles;
 }
 
+bool TileWorker::must_be_weighed() const {
+  return weigh_ == Weigh::kHeavyTiles && !weighing_ &&
+         (read_squares_ > kHeavierTile * tally.before.front().squares ||
+          written_.squares > kHeavierTile * tally.before.back().squares);
+}
+
+// It gives up as soon as the tile proves heavy, which its first chunks mostly show.
 void TileWorker::apply_stages(const Tile& tile, const Tile& next) {
   read_squares_ = 0;
   written_ = {};
@@ -143,6 +147,7 @@ void TileWorker::apply_stages(const Tile& tile, const Tile& next) {
       hang_detection::tick();
       look_ahead(stage, chunk, tile, next);
       apply_stage(stage, chunk, tile);
+      if (must_be_weighed()) return;
     }
   }
 }

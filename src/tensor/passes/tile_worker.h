@@ -82,6 +82,7 @@ class TileWorker {
 
   void prepare_step(std::size_t index);
   void process(const Tile& tile, const Tile& next);
+  bool must_be_weighed() const;
   void apply_stages(const Tile& tile, const Tile& next);
   void look_ahead(std::size_t stage, std::size_t chunk, const Tile& tile, const Tile& next);
   void apply_stage(std::size_t stage, std::size_t chunk, const Tile& tile);

@@ -77,33 +77,42 @@ Extent measure(std::span<const std::byte> elements) {
   return {reduce<false, Real>(most), squares.total()};
 }
 
+// Several terms at once, each with a sum of its own, since a term often has only a few rows.
 template <class Real, std::size_t kLines>
 WeighedRows weigh(const Row* rows, std::size_t groups, std::span<const double> weights) {
   using V = Vector<Real>;
-  constexpr std::size_t kInRow = kLines * kRowVectors;
-  V all = {};
-  Squares<Real> weighted;
+  const V floor = broadcast(kSquaresFloor<Real>);
+  V all = {}, weighted = floor;
   const std::size_t stride = weights.size() * kLines;
-  for (std::size_t term = 0; term < weights.size(); ++term) {
-    Squares<Real> of_term;
-    const Row* const first = rows + term * kLines;
-    const auto add = [&](std::size_t group, std::size_t chain) HARROW_INLINE_LAMBDA {
+  const auto add_terms = [&](std::size_t first, auto count) HARROW_INLINE_LAMBDA {
+    constexpr std::size_t kTerms = decltype(count)::value;
+    V squares[kTerms];
 #pragma GCC unroll 8
-      for (std::size_t v = 0; v < kInRow; ++v) {
-        const V some = load<V>(first[group * stride].bytes + v * sizeof(V));
-        of_term.add_product((chain + v) % kChains, some, some);
+    for (V& sum : squares) sum = floor;
+    const Row* row = rows + first * kLines;
+    for (std::size_t group = 0; group < groups; ++group, row += stride) {
+#pragma GCC unroll 8
+      for (std::size_t v = 0; v < kLines * kRowVectors; ++v) {
+#pragma GCC unroll 8
+        for (std::size_t term = 0; term < kTerms; ++term) {
+          const V some = load<V>(row[term * kLines].bytes + v * sizeof(V));
+          squares[term] = multiply_add(some, some, squares[term]);
+        }
       }
-    };
-    if (groups % 2 == 1) add(0, 0);
-    for (std::size_t group = groups % 2; group < groups; group += 2) {
-      add(group, 2);
-      add(group + 1, 0);
     }
-    const V squares = of_term.by_place();
-    all += squares;
-    weighted.add_product(0, squares, broadcast(static_cast<Real>(weights[term])));
-  }
-  return {reduce<true, Real>(all), weighted.total()};
+#pragma GCC unroll 8
+    for (std::size_t term = 0; term < kTerms; ++term) {
+      const V own = squares[term] - floor;
+      all += own;
+      weighted = multiply_add(own, broadcast(static_cast<Real>(weights[first + term])), weighted);
+    }
+  };
+  std::size_t done = 0;
+  for (; done + 8 <= weights.size(); done += 8) add_terms(done, kFixed<8>);
+  for (; done + 4 <= weights.size(); done += 4) add_terms(done, kFixed<4>);
+  for (; done + 2 <= weights.size(); done += 2) add_terms(done, kFixed<2>);
+  if (done < weights.size()) add_terms(done, kFixed<1>);
+  return {reduce<true, Real>(all), reduce<true, Real>(weighted - floor)};
 }
 
 // These doubles, but for zeros, lie within this power of two.
