@@ -63,16 +63,16 @@ Arrangement arrange(const PassPlan& plan, const Layout& input, const Layout* out
            line;
   };
   const Modes as_read = without(input.modes, touched_by(plan));
-  if (plan.kind != PassKind::kTile) return {as_read, cost_with(as_read)};
-
   const Modes as_written = output ? shared_with(output->modes, as_read) : as_read;
   const Modes lines =
       followed_by(line_modes(input, type), output ? line_modes(*output, type) : Modes());
   Arrangement best;
   const auto consider = [&](const Modes& order) {
     TileRoom room(plan, order, form);
-    room.take_in(without(lines, innermost(order, line)), kTileRows);
-    room.take_in(without(room.outer, lane_modes(room.outer, room.lanes)), kFilledTileRows);
+    if (plan.kind == PassKind::kTile) {
+      room.take_in(without(lines, innermost(order, line)), kTileRows);
+      room.take_in(without(room.outer, lane_modes(room.outer, room.lanes)), kFilledTileRows);
+    }
     const double cost = cost_with(room.outer);
     if (cost < best.cost) best = {std::move(room.outer), cost};
   };

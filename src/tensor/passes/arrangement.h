@@ -30,7 +30,7 @@ Modes line_modes(const Layout& layout, ElementType type);
 
 // The spectators that stay outside the tile, in the order of the loops over them: consecutive
 // choices of their digits make the lanes of a tile. The other spectators ride along in the tile, to
-// fill whole cache lines and to make a small tile worth starting.
+// fill whole cache lines and to make a small tile worth starting. A panel pass takes in none.
 Modes outer_spectators(const PassPlan& plan, const Layout& input, const Layout& output,
                        RowForm form);
 

@@ -4,7 +4,9 @@
 
 #include "base/hang_detection/tick.h"
 #include "tensor/noise.h"
+#include "tensor/passes/arrangement.h"
 #include "tensor/passes/care.h"
+#include "tensor/passes/panel_rows.h"
 #include "tensor/simd/three.h"
 
 namespace harrow {
@@ -24,6 +26,13 @@ std::uint64_t count_panels(const ProductShape& shape, const ProductShape& panel)
   return shape.batch * divide_up(longer, panel.rows * lanes_of(shape.element)) *
          divide_up(shorter, panel.columns);
 }
+
+struct Tensors {
+  ElementType element;
+  Source row_factor, column_factor;
+  std::span<const Part> output;
+  PartAddresses sources{element, row_factor}, targets{element, output};
+};
 
 }  // namespace
 
@@ -71,30 +80,25 @@ class PanelPass::Panel {
 
   bool is_empty() const { return groups_ == 0; }
 
-  void compute(const Source& row_factor, const Source& column_factor) {
+  // Each chunk is written as soon as it has its last terms.
+  void compute(const Tensors& tensors) {
     Odometer term(pass_.inner_);
     for (std::uint64_t done = 0; done < pass_.whole_.inner; done += inner_) {
       inner_ = std::min(pass_.panel_.inner, pass_.whole_.inner - done);
+      const bool writes = done + inner_ == pass_.whole_.inner;
+      row_terms_.clear();
       for (std::uint64_t k = 0; k < inner_; ++k, term.advance()) {
-        row_terms_[k] = {term[kRowFactor], k};
+        row_terms_.add(term[kRowFactor]);
         column_terms_[k] = term[kColumnFactor];
       }
-      pack_columns(column_factor);
+      row_terms_.cut();
+      pack_columns(tensors.column_factor);
       for (std::uint64_t group = 0; group < groups_; group += kChunkGroups) {
         hang_detection::tick();
-        pack_rows(row_factor, group);
-        multiply(group, lines_of(row_factor, group + kChunkGroups), done);
+        pack_rows(tensors, group);
+        multiply(group, lines_ahead(tensors, group, writes), done);
+        if (writes) write(tensors, group);
       }
-    }
-  }
-
-  void write(std::span<const Part> output) {
-    const std::span columns = std::span(output_columns_).first(columns_);
-    const std::uint64_t stretch = stretch_of(columns);
-    for (std::uint64_t group = 0; group < groups_; ++group) {
-      const std::span sums(sums_ + group * columns_, columns_);
-      tally_.output.include(simd_.measure(std::as_bytes(sums)));
-      simd_.scatter(sums.data(), {lanes(output_lanes_, group), 0, columns, stretch}, output);
     }
   }
 
@@ -110,9 +114,10 @@ class PanelPass::Panel {
     Odometer column(pass_.columns_, first_column_);
     for (std::uint64_t i = 0; i < columns_; ++i, column.advance()) {
       factor_columns_[i] = batch[kColumnFactor] + column[kColumnFactor];
-      output_columns_[i] = {column[kOutput], i};
+      output_columns_.add(column[kOutput]);
       column_rows_[i] = i * sizeof(Row);
     }
+    output_columns_.cut();
     for (std::uint64_t group = 0; group < kChunkGroups; ++group)
       group_rows_[group] = group * columns_ * sizeof(Row);
   }
@@ -149,18 +154,23 @@ class PanelPass::Panel {
               later_terms_.front().bytes, {}, dither.at(0));
   }
 
-  // Where each row of a chunk ends. Its start is in the same line, or came with the row before.
-  LinesAhead lines_of(const Source& factor, std::uint64_t first_group) {
-    const Bytes size = size_of(pass_.whole_.element);
-    std::size_t count = 0;
+  // Those that a chunk is about to be written to, and those of the next chunk's rows.
+  LinesAhead lines_ahead(const Tensors& tensors, std::uint64_t first_group, bool writes) {
+    const std::byte** end = lines_.data();
+    for (std::uint64_t i = 0; writes && i < groups_in_chunk(first_group); ++i)
+      end = output_columns_.list_lines(tensors.output, lanes(output_lanes_, first_group + i), end);
+    const std::uint64_t next = first_group + kChunkGroups;
+    for (std::uint64_t i = 0; i < groups_in_chunk(next); ++i)
+      end = row_terms_.list_lines(tensors.row_factor.parts, lanes(factor_lanes_, next + i), end);
+    return {lines_.data(), end};
+  }
+
+  void write(const Tensors& tensors, std::uint64_t first_group) {
     for (std::uint64_t i = 0; i < groups_in_chunk(first_group); ++i) {
-      const Location last_lane = lanes(factor_lanes_, first_group + i).back();
-      for (const RowPlace& term : std::span(row_terms_).first(inner_)) {
-        const Location location = last_lane + term.location;
-        lines_[count++] = factor.parts[part_of(location)].data + offset_of(location) * size;
-      }
+      const std::uint64_t group = first_group + i;
+      tally_.output.include(output_columns_.write(
+          sums_ + group * columns_, lanes(output_lanes_, group), tensors.output, tensors.targets));
     }
-    return std::span(lines_).first(count);
   }
 
   void pack_columns(const Source& factor) {
@@ -177,12 +187,11 @@ class PanelPass::Panel {
     for (std::uint64_t k = 0; k < inner_; ++k) tally_.column_factor += weights_[k];
   }
 
-  void pack_rows(const Source& factor, std::uint64_t first_group) {
-    const std::span terms = std::span(row_terms_).first(inner_);
-    const std::uint64_t stretch = stretch_of(terms), groups = groups_in_chunk(first_group);
+  void pack_rows(const Tensors& tensors, std::uint64_t first_group) {
+    const std::uint64_t groups = groups_in_chunk(first_group);
     for (std::uint64_t i = 0; i < groups; ++i) {
-      simd_.gather(factor, {lanes(factor_lanes_, first_group + i), 0, terms, stretch},
-                   packed_rows_ + i * inner_);
+      row_terms_.read(tensors.row_factor, tensors.sources, lanes(factor_lanes_, first_group + i),
+                      packed_rows_ + i * inner_);
     }
     const WeighedRows weighed =
         simd_.weigh(packed_rows_, groups, std::span(weights_).first(inner_));
@@ -204,13 +213,12 @@ class PanelPass::Panel {
   std::array<Row, kChunkGroups * kPanelColumns> later_terms_;
   RowLocations factor_lanes_, output_lanes_;
   std::array<Location, kPanelColumns> factor_columns_;
-  std::array<RowPlace, kPanelColumns> output_columns_;
+  PanelRows output_columns_{pass_.whole_.element}, row_terms_{pass_.whole_.element};
   std::array<RowOffset, kPanelColumns> column_rows_;
   std::array<RowOffset, kChunkGroups> group_rows_;
-  std::array<RowPlace, kPanelInner> row_terms_;
   std::array<Location, kPanelInner> column_terms_;
   std::array<double, kPanelInner> weights_;
-  std::array<const std::byte*, kChunkGroups * kPanelInner> lines_;
+  std::array<const std::byte*, kChunkGroups*(kPanelColumns + kPanelInner)> lines_;
 };
 
 ProductShape PanelPass::panel_of(const ProductShape& shape, unsigned threads) {
@@ -248,7 +256,7 @@ PanelPass::PanelPass(const PassPlan& plan, const Layout& input, const Layout& ou
     return loops_over(over, {&row_factor, &column_factor, &output});
   };
   batch_ = loops(modes.batch);
-  rows_ = loops(modes.rest);
+  rows_ = loops(operand_has_rows_ ? modes.rest : outer_spectators(plan, input, output, {}));
   inner_ = loops(modes.summed);
   columns_ = loops(shared_with(output.modes, modes.fresh));
   whole_ = {volume(modes.batch), volume(modes.rest), volume(modes.summed), volume(modes.fresh),
@@ -269,6 +277,7 @@ Magnitude PanelPass::execute(const PassData& data, Workers& workers) const {
   const Magnitude operand = levelled(data.operands.front().magnitude);
   Source row_factor = data.input, column_factor{data.operands, operand.exp2};
   if (operand_has_rows_) std::swap(row_factor, column_factor);
+  const Tensors tensors{data.element, row_factor, column_factor, data.output};
 
   const std::uint64_t panels = whole_.batch * divide_up(whole_.rows, panel_.rows) *
                                divide_up(whole_.columns, panel_.columns);
@@ -279,9 +288,7 @@ Magnitude PanelPass::execute(const PassData& data, Workers& workers) const {
     const UnderflowWatch watch(data.element);
     for (std::uint64_t number = next++; number < panels * slabs; number = next++) {
       Panel panel(*this, number / slabs, number % slabs, data.scratch + task * thread_rows_, own);
-      if (panel.is_empty()) continue;
-      panel.compute(row_factor, column_factor);
-      panel.write(data.output);
+      if (!panel.is_empty()) panel.compute(tensors);
     }
     own.underflowed = watch.underflowed();
     return own;
