@@ -114,6 +114,8 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [The archive](decisions/archive.md) | Jobs, tokens and quotas are also kept as files on other nodes, so they outlast all five voters. |
 | [Salvage](decisions/salvage.md) | `recover` vouches only for what three logs show, and otherwise marks the ledger. |
 | [Copied folders](decisions/copied-folders.md) | A file's birth time shows that a folder is a copy. Its log does not vote, unless the whole cluster was copied. |
+| [Growing within racks](decisions/growing-within-racks.md) | A gang grows in its own racks, and shrinks rack by rack. The forecast gains little by that. |
+| [Old jobs](decisions/old-jobs.md) | Unfinished jobs are listed from the queue, and a backup rereads only the jobs that have changed. |
 | [Collecting on records](decisions/collecting-on-records.md) | A file goes only if the ledger says that its job ended, was deleted or was abandoned. That replaced four guards. |
 | [A change of plan](decisions/replanning.md) | The upload is the job. A job that needs another plan waits in the queue of submissions, and one transaction replaces its plan. |
 | [Racks](decisions/racks.md) | Voters, copies and shards each survive two losses, so one rule puts at most two in a rack. |

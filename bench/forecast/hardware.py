@@ -14,6 +14,8 @@ def add_hardware_arguments(parser: argparse.ArgumentParser) -> None:
     add("--core-memory-rate", type=float, default=4e9, help="bytes, with all cores busy")
     add("--network-rate", type=float, default=12.5e9, help="bytes that a node exchanges, each way")
     add("--disk-rate", type=float, default=3e9)
+    add("--rack-nodes", type=int, default=32, help="consecutive nodes that share a rack")
+    add("--oversubscription", type=float, default=1, help="of a rack's uplink, such as 4 for 4:1")
     add("--like", type=Path, help="instead, the nodes and rates in `harrow nodes --json`")
 
 
@@ -39,6 +41,8 @@ def _described(arguments: argparse.Namespace) -> dict:
         "threads": arguments.cores,
         "host_cores": arguments.cores,
         "rates": [rates],
+        "rack_hosts": arguments.rack_nodes,
+        "oversubscription": arguments.oversubscription,
     }
 
 

@@ -29,6 +29,7 @@ class JobRun {
 
   const JobOutcome& outcome() const { return outcome_; }
   double demand() const;
+  std::map<Epoch, ModelGang>& gangs() { return gangs_; }
 
   void on_loan(const Loan& loan);
   void on_death(const NodeRef& node);

@@ -22,7 +22,9 @@ Hardware parse_hardware(const json& given) {
                     .memory = given.at("memory"),
                     .threads = given.at("threads"),
                     .host_cores = given.at("host_cores"),
-                    .rates = {}};
+                    .rates = {},
+                    .rack_hosts = given.value("rack_hosts", 0u),
+                    .oversubscription = given.value("oversubscription", 1.0)};
   for (const json& host : given.at("rates")) {
     Rates& rates = hardware.rates.emplace_back();
     for (const auto& [name, rate] : kRateFields) rates.*rate = host.at(name);

@@ -22,7 +22,13 @@ double ModelGang::demand() const {
   return working_ && !halted_ ? members_.size() * times_.busy_share() : 0;
 }
 
+double ModelGang::sending() const {
+  const bool exchanges = working_ && !halted_ && starting_ <= Seconds{};
+  return exchanges ? times_.sending_from(position_.operation) : 0;
+}
+
 bool ModelGang::advance(Seconds stride, double crowding) {
+  crowding /= pace_;
   age_ += stride;
   if (halted_ || !working_) return false;
   credit_ += stride / crowding;

@@ -28,6 +28,10 @@ class ModelGang {
   bool halted() const { return halted_; }
   // How many nodes' worth of cores it would use now.
   double demand() const;
+  // Bytes a second of each member, at its full pace.
+  double sending() const;
+  // The share of that pace which the links between racks allow.
+  void set_pace(double pace) { pace_ = pace; }
 
   // Works for one stride, on processors that are so many times overbooked. Returns whether it
   // completed a step that counts as resuming: see plan/cost/resuming.cc.
@@ -60,6 +64,7 @@ class ModelGang {
   bool holds_invariants_ = false;
   Position position_;
 
+  double pace_ = 1;
   Seconds age_{};
   Seconds credit_{};  // Of this stride, not yet used.
   // What is left of each, in the order in which they are done.

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "base/error.h"
+#include "forecast/uplinks.h"
 #include "ledger/jobs/lifecycle.h"
 #include "ledger/memory_ledger.h"
 #include "ledger/tunables.h"
@@ -89,12 +90,29 @@ class Night {
     double demand = 0;
     for (const auto& [id, run] : runs_) demand += run.demand();
     const double crowding = std::max(1.0, demand / concurrent_nodes(site_.for_search()));
+    if (scenario_.hardware.oversubscription > 1) share_uplinks();
     for (auto& [id, run] : runs_) run.advance(crowding);
     std::erase_if(runs_, [&](const auto& entry) {
       const JobOutcome& outcome = entry.second.outcome();
       if (outcome.done_at) outcome_.jobs[std::stoul(entry.first.value)] = outcome;
       return outcome.done_at.has_value();
     });
+  }
+
+  void share_uplinks() {
+    std::vector<ModelGang*> gangs;
+    std::vector<GangTraffic> traffic;
+    for (auto& [id, run] : runs_) {
+      for (auto& [epoch, gang] : run.gangs()) {
+        gangs.push_back(&gang);
+        traffic.push_back({.wanted = gang.sending()});
+        for (const NodeRef& node : gang.members()) ++traffic.back().members[site_.rack_of(node.id)];
+      }
+    }
+    const Hardware& hardware = scenario_.hardware;
+    const double links = hardware.rack_hosts * hardware.rates.front().network_bytes_per_node;
+    const std::vector<double> paces = paces_on_uplinks(traffic, links / hardware.oversubscription);
+    for (std::size_t i = 0; i < gangs.size(); ++i) gangs[i]->set_pace(paces[i]);
   }
 
   void lend_nodes() {

@@ -9,6 +9,10 @@ std::string host_name(Rank host) {
   return fmt::format("h{}", host);
 }
 
+Rank rack_number(const Hardware& hardware, Rank node) {
+  return hardware.rack_hosts == 0 ? 0 : node % hardware.hosts / hardware.rack_hosts;
+}
+
 std::vector<NodeProfile> nodes_of(const Hardware& hardware) {
   std::vector<NodeProfile> nodes;
   for (Rank node = 0; node < hardware.nodes; ++node) {
@@ -17,6 +21,8 @@ std::vector<NodeProfile> nodes_of(const Hardware& hardware) {
                      .memory_cap = hardware.memory,
                      .threads = hardware.threads,
                      .host_cores = hardware.host_cores});
+    if (hardware.rack_hosts > 0)
+      nodes.back().rack = fmt::format("r{}", rack_number(hardware, node));
   }
   return nodes;
 }
@@ -36,6 +42,10 @@ Site::Site(const Hardware& hardware)
       nodes_(nodes_of(hardware)),
       rates_(nodes_, survey_of(hardware)),
       for_search_(profile_of(nodes_, rates_.for_search())) {}
+
+Rank Site::rack_of(const NodeId& node) const {
+  return rack_number(hardware_, std::stoul(node.value.substr(1)));
+}
 
 ClusterProfile Site::for_gang(Rank size) const {
   ClusterProfile profile = for_search_;

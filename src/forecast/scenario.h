@@ -16,6 +16,8 @@ struct Hardware {
   unsigned threads = 1;
   unsigned host_cores = 1;
   std::vector<Rates> rates{kNominalRates};  // As a survey would find them. Dealt to hosts in turn.
+  Rank rack_hosts = 0;          // So many consecutive hosts share a rack. 0 names no racks.
+  double oversubscription = 1;  // The links of a rack's hosts together, over its uplink.
 };
 
 // A machine that fails falls silent, which takes longer to notice than a process that dies.
@@ -52,6 +54,7 @@ class Site {
   const std::vector<NodeProfile>& nodes() const { return nodes_; }
   const ClusterProfile& for_search() const { return for_search_; }
   ClusterProfile for_gang(Rank size) const;
+  Rank rack_of(const NodeId& node) const;
 
  private:
   Hardware hardware_;

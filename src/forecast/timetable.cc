@@ -16,6 +16,8 @@ constexpr double kRedundancy =
 constexpr double kSpillWaitedFor = 0.5;
 // With so many members to each core, none of it is ever idle.
 constexpr double kSaturating = 1024;
+// Longer than a stride, so that the tiny operation at which one happens to end does not count.
+constexpr Seconds kTimeToAverageSending{2};
 
 }  // namespace
 
@@ -32,7 +34,9 @@ Timetable::Timetable(const Plan& plan, const Site& site, Rank gang_size)
   const std::vector<double> live = saved_elements(plan.program);
   for (std::size_t i = 0; i < live.size(); ++i) {
     const Operation& operation = plan.program.operations[i];
-    operations_.push_back(model.operation(i, alone).time / operation.period);
+    const auto cost = model.operation(i, alone);
+    operations_.push_back(cost.time / operation.period);
+    sent_.push_back(cost.bytes_sent / operation.period / gang_size);
     steps_before_.push_back(steps_before_.back() + operation.steps);
     transfer_before_.emplace_back(alone.checkpoint_transfer(live[i] / gang_size));
     held_before_.push_back(live[i] * size_of(plan.program.element) / gang_size);
@@ -42,6 +46,16 @@ Timetable::Timetable(const Plan& plan, const Site& site, Rank gang_size)
     return cost.invariant.time + plan.slices * cost.slice.time;
   };
   busy_share_ = whole(crowded) / kSaturating / whole(alone);
+}
+
+double Timetable::sending_from(std::size_t operation) const {
+  double bytes = 0;
+  Seconds time{};
+  for (; operation < sent_.size() && time < kTimeToAverageSending; ++operation) {
+    bytes += sent_[operation];
+    time += operations_[operation];
+  }
+  return time > Seconds{} ? bytes / time.count() : 0;
 }
 
 CheckpointTimes Timetable::checkpoint(std::size_t operation) const {

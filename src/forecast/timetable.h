@@ -22,6 +22,8 @@ class Timetable {
 
   Seconds forming() const { return forming_; }
   Seconds operation(std::size_t number) const { return operations_[number]; }
+  // Bytes a second of each member, over the next few seconds from that operation on.
+  double sending_from(std::size_t operation) const;
   std::uint64_t steps_before(std::size_t operation) const { return steps_before_[operation]; }
   // Of a checkpoint taken before this operation.
   CheckpointTimes checkpoint(std::size_t operation) const;
@@ -33,6 +35,7 @@ class Timetable {
   const Rates rates_;
   Seconds forming_{};
   std::vector<Seconds> operations_;
+  std::vector<double> sent_;  // Bytes in each of those, by one member.
   std::vector<std::uint64_t> steps_before_{0};
   std::vector<double> held_before_{0};               // Bytes, by one member.
   std::vector<Seconds> transfer_before_{Seconds{}};  // To send that, or to read it back.

@@ -142,6 +142,8 @@ void prune(Applicant& job, const Nodes& nodes) {
   };
   std::erase_if(loan.nodes, [&](const Borrowed& borrowed) { return gone(borrowed.node); });
   std::erase_if(loan.recalled, [&](const NodeRef& node) { return gone(node) || given_back(node); });
+  job.held_by_rack.clear();
+  for (const Borrowed& one : loan.nodes) ++job.held_by_rack[one.rack];
 }
 
 Loans allocate(const Queue& queue, const Loans& before, const Nodes& listed, const FullDisks& full,

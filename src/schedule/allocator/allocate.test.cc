@@ -980,6 +980,19 @@ TEST_F(Allocate, GangsKeepToOneRackEachWhereTheyFit) {
   }
 }
 
+TEST_F(Allocate, AGangGrowsWithinItsRackThoughAnotherIsEmptier) {
+  add_nodes(25);
+  std::size_t count = 0;
+  for (auto& [id, node] : nodes_) node.profile.rack = std::to_string(count++ % 3);
+  submit("a", "ann", 2, 8).demand.wanted = 2;
+  settle();
+  ASSERT_EQ(held("a"), 2u);
+  queue_[JobId{"a"}].demand.wanted = 8;
+  wait(Seconds{600});
+  const std::vector<Borrowed>& gang = loan("a").nodes;
+  EXPECT_EQ(std::ranges::count(gang, gang.at(0).rack, &Borrowed::rack), 8);
+}
+
 TEST_F(Allocate, OnASharedHostLargeJobsWaitForProcessorsButSmallOnesDoNot) {
   add_nodes(512, 64 * MiB, "host", 32);
   for (int i = 0; i < 40; ++i) {

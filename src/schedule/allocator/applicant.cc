@@ -68,8 +68,11 @@ bool Applicant::can_use(const LiveNode& node) const {
 
 std::vector<Borrowed> Applicant::in_order_of_keeping() const {
   std::vector<Borrowed> nodes = loan.nodes;
+  // It leaves first the racks where it had fewest.
   sort_by_key(nodes, std::greater(), [&](const Borrowed& one) {
-    return std::pair(uses(one.node), room_of(entry->shape, one.memory_cap));
+    const auto rack = held_by_rack.find(one.rack);
+    return std::tuple(uses(one.node), room_of(entry->shape, one.memory_cap),
+                      rack == held_by_rack.end() ? 0 : rack->second, one.rack);
   });
   return nodes;
 }

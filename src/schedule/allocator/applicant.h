@@ -35,6 +35,8 @@ struct Applicant {
   bool takes_full_nodes = false;  // It cannot do without those whose disks are full.
   std::string lack_of_disk;       // Why it may not begin; otherwise empty. See sum_shares.h.
   Suspects takes_suspects = Suspects::kNone;  // For want of sound nodes.
+  // When the round began, so that its order of keeping does not change as nodes are recalled.
+  std::map<std::string, std::size_t> held_by_rack;
 
   const Demand& demand() const { return entry->demand; }
 

@@ -62,7 +62,11 @@ void NodePool::offer_idle(NodeList idle, const std::map<std::string_view, double
     const double crowding = (threads[its.host] += its.threads) / std::max(its.host_cores, 1u);
     ranked.emplace(std::tuple(its.id == allocator, crowding, its.memory_cap), node);
   }
-  for (const auto& [rank, node] : ranked) offers_.push_back({node});
+  std::size_t tier = 0;
+  for (auto at = ranked.begin(); at != ranked.end(); ++at) {
+    if (at != ranked.begin() && std::prev(at)->first != at->first) ++tier;
+    offers_.push_back({.node = at->second, .tier = tier});
+  }
 }
 
 bool NodePool::suits(const Applicant& job, const LiveNode& node) const {
@@ -101,7 +105,23 @@ auto NodePool::cost(const Applicant& job, const Offer& offer) const {
   const Bytes ample_disk = (shape.runs > 1 ? 3 : 2) * shape.result_bytes + shape.sum_bytes;
   return std::tuple(capacity_.doubt(job, ref_of(*offer.node)), capacity_.is_full(node.id), source,
                     !has_disk(node, ample_disk),
-                    !has_even_room(shape, node.memory_cap, shape.gang_size));
+                    !has_even_room(shape, node.memory_cap, shape.gang_size), offer.tier);
+}
+
+// Links between racks are scarce. So first come the racks that the job has, the one where it has
+// most first; then the tightest that holds all that it lacks; and then the largest.
+void NodePool::sort_by_rack(const Applicant& job, std::vector<Offer*>& offers) {
+  std::map<std::string_view, std::int64_t> own, offered;
+  for (const Offer* offer : offers) ++offered[offer->node->profile.rack];
+  if (offered.size() == 1) return;
+  for (const Borrowed& one : job.loan.nodes) ++own[one.rack];
+  const auto lacking = static_cast<std::int64_t>(std::max(job.target, job.need())) -
+                       static_cast<std::int64_t>(job.held());
+  sort_by_key(offers, std::greater(), [&](const Offer* offer) {
+    const std::string_view rack = offer->node->profile.rack;
+    const std::int64_t free = offered[rack];
+    return std::tuple(own[rack], free >= lacking, free >= lacking ? -free : free, rack);
+  });
 }
 
 template <typename Wanted>
@@ -111,8 +131,10 @@ std::vector<NodePool::Offer*> NodePool::best_first(const Applicant& job, Wanted 
     if (!offer.claimed && wanted(offer)) by_cost[cost(job, offer)].push_back(&offer);
   }
   std::vector<Offer*> sorted;
-  for (const auto& [its_cost, some] : by_cost)
+  for (auto& [its_cost, some] : by_cost) {
+    if (!some.front()->holder) sort_by_rack(job, some);
     sorted.insert(sorted.end(), some.begin(), some.end());
+  }
   return sorted;
 }
 

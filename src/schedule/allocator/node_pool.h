@@ -37,12 +37,14 @@ class NodePool {
     const LiveNode* node = nullptr;
     Applicant* holder = nullptr;
     std::size_t place = 0;  // From 1, among the nodes that its holder works on; otherwise 0.
+    std::size_t tier = 0;   // Idle nodes of one tier differ only in their racks.
     bool claimed = false;
   };
 
   void offer_idle(NodeList idle, const std::map<std::string_view, double>& busy_threads,
                   const NodeId& allocator);
   auto cost(const Applicant& job, const Offer& offer) const;
+  static void sort_by_rack(const Applicant& job, std::vector<Offer*>& offers);
   template <typename Wanted>
   std::vector<Offer*> best_first(const Applicant& job, Wanted wanted);
   std::vector<Offer*> claim_offers(const Applicant& job, GangCapacity& gang);
