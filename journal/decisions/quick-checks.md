@@ -1,5 +1,7 @@
 # Quick checks: mix the terms, and take no care
 
+[Lifted sums](lifted-sums.md) have replaced this design, and name the last commit that has it.
+
 ## The problem
 
 A check must see the small terms that the answer's sums drop ([N51](../bugs/N51-hidden-bias-of-short-sums.md), [A3](../bugs/A3-probe-misses-sampled-care.md)). It screened each sum, and made it again with compensation if its terms spanned over 2^36.

@@ -2,6 +2,8 @@
 
 [The quick check](../decisions/quick-checks.md) and [the loud run](../bugs/X5-check-shrinks-a-lost-sector.md) were checked independently of the code, against the release a5aaf695. The references are closed forms in long double, or integers.
 
+[Lifted sums](../decisions/lifted-sums.md) have since replaced the quick check, and pass none of the networks that were tuned against mixing.
+
 ## Partly open: mixing can hide an error
 
 `shrunk_by_mixing` in `bench/accuracy/mixing.py` was wrong by 3e-10, and passed with an estimate near 1e-11. It is contrived.
