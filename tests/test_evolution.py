@@ -155,3 +155,13 @@ def test_a_killed_node_loses_no_mean() -> None:
     assert result.stats.recoveries >= 1
     assert np.allclose(result.value.T, magnetisation_of_ring(qubits, steps), 0, 1e-12)
     assert_within_caps(watch)
+
+
+@pytest.mark.parametrize("terms", [{0: "Z", 1: "Z"}, {"ZI": 2, "IZ": 0.5j}])
+def test_a_job_that_is_fetched_by_name_gives_the_means(client: harrow.Client, terms: Any) -> None:
+    step = qtn.Circuit(2)
+    step.apply_gate_raw(5 * np.array([[1.0, 0], [1, 1]]), [0])
+    harrow.evolve("01", step, 3, terms, client, name="quench")
+    expected = np.array([[(1 - t * t) / (1 + t * t), -1] for t in range(4)])
+    fetched = client.job("quench").result(PATIENCE_SECONDS).value
+    assert np.allclose(fetched, expected if 0 in terms else expected @ [2, 0.5j])

@@ -32,8 +32,12 @@ EVERY_OPTION = {
         "atol": 1e-12,
         "atol_exp2": -3,
         "environments": False,
-        "readings": [],
     },
+}
+# No job can have these beside the others.
+SWEEP_OPTIONS = {
+    **{"readings": [[1, 2], [2, 3]], "legend": [1.5], "eigenvalues": 2},
+    **{"before": ["a"], "after": [1], "krylov_vectors": 20, "most_products": 500},
 }
 
 
@@ -99,8 +103,8 @@ def test_it_lists_exactly_the_options_of_a_submission():
     schema = SPEC["components"]["schemas"]["Options"]
     parser = (ROOT / "src/prepare/submission.cc").read_text()
     understood = set(re.findall(r'option\.name == "(\w+)"', parser))
-    assert understood == set(schema["properties"]) == set(EVERY_OPTION)
-    jsonschema.validate(EVERY_OPTION, schema)
+    assert understood == set(schema["properties"]) == set(EVERY_OPTION | SWEEP_OPTIONS)
+    jsonschema.validate(EVERY_OPTION | SWEEP_OPTIONS, schema)
 
 
 def test_just_the_operations_that_say_so_need_a_token(api):

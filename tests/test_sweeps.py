@@ -264,3 +264,20 @@ def test_a_killed_node_loses_no_reading() -> None:
     assert since and min(since) >= gang.checkpoint_step
     assert np.allclose(result.log().real, ising_logs(width, longest), 0, 1e-10)
     assert_within_caps(watch)
+
+
+def test_readings_may_be_an_array_but_not_empty(client: harrow.Client) -> None:
+    network = [np.array([1.0, 2]), np.ones(2), np.array([1.0, 3])], ["a"] * 3, ()
+    for where in (None, client):
+        found = harrow.contract(*network, readings=np.array([[1, 2], [2, 3]]), client=where)
+        assert found.value.tolist() == [3, 7]
+        with pytest.raises(harrow.Refused, match="at least two readings"):
+            harrow.contract(*network, readings=[], client=where)
+
+
+def test_the_command_does_not_print_a_reading_for_the_means(tmp_path: Path) -> None:
+    network = tmp_path / "sweep.npz"
+    structure = json.dumps({"inputs": [["a"]] * 3, "output": [], "size_dict": {"a": 2}})
+    np.savez(network, network=structure, t0=[1.0, 2], t1=[1.0, 1], t2=[1.0, 3])
+    with pytest.raises(harrow.Refused, match="not yet its answer"):
+        harrow.command.run("run", network, "--readings", "[[1,2],[2,3]]", "--legend", "[1]")

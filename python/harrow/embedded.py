@@ -24,7 +24,14 @@ from .environments import element_type, read_environments
 from .errors import Inexact, Refused
 from .inherited_errors import InheritedErrors
 from .network import Labels, Network, as_network, as_structure, is_from_quimb
-from .options import PLAN_OPTIONS, check_job_keywords, check_keywords, engine_options, options_json
+from .options import (
+    LISTS_OF_SWEEPS,
+    PLAN_OPTIONS,
+    check_job_keywords,
+    check_keywords,
+    engine_options,
+    options_json,
+)
 from .parts import as_parts, key_of_part
 from .problems import checked_result
 from .records import from_json
@@ -226,7 +233,9 @@ def _run_here(network: Network, options: dict[str, Any]) -> tuple[Any, np.ndarra
         return engine.run(network.entries(), options)
     with TemporaryFile() as source, TemporaryFile() as target:
         network.write(source)
-        if network.structure.sample_index or options.get("environments") or options.get("readings"):
+        if network.structure.sample_index or any(
+            map(options.get, ("environments", "readings", "eigenvalues"))
+        ):
             whole = "--out-samples" if network.structure.sample_index else "--out-environments"
             summary = _report("run", source, whole, target, options=options)
             return summary, np.fromfile(target, np.uint8)
@@ -304,8 +313,8 @@ def _report(*arguments: str | IO[bytes], options: dict[str, Any]) -> Any:
     flags += [
         f"--no-{name}" for name in ("verify", "symmetry", "probe") if options.get(name) is False
     ]
-    if "readings" in options:
-        options["readings"] = json.dumps(json.loads(options_json(options))["readings"])
+    for name in options.keys() & LISTS_OF_SWEEPS:
+        options[name] = json.dumps(json.loads(options_json({name: options[name]}))[name])
     with TemporaryFile() as path_file:
         if "path" in options:
             path_file.write(json.dumps(options.pop("path")).encode())

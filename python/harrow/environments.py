@@ -10,7 +10,13 @@ from numpy.typing import NDArray
 from .network import Labels, Structure
 from .problems import unless_inexact, with_own_verdicts
 from .result import Result, Stats
+from .sweeps.means import Legend
 from .values.entries import normalised, quiet
+
+_REMEDY_FOR_EIGENVALUES = (
+    "an eigenvalue that is tiny or very sensitive needs an `atol` or a higher `tolerance`, and one "
+    "that has no right digit may need more `krylov_vectors` or `most_products`"
+)
 
 
 def element_type(summary: dict[str, Any]) -> np.dtype:
@@ -24,20 +30,31 @@ def read_environments(
     value, *environments = outputs = list(_outputs(summary, content))
     words = np.frombuffer(content, "<i8")
     verdicts = words[sum(one.mantissa.nbytes for one in outputs) // 8 : -1 - words[-1]]
+    verdicts, legend = verdicts[: len(outputs)], verdicts[len(outputs) :].view("<f8")
+    if verdicts.size and value.shape:  # It lists eigenvalues, each of which follows by itself.
+        return _as_readings(environments, verdicts[1:], summary, _REMEDY_FOR_EIGENVALUES)
     if verdicts.size:
-        return _as_readings([*environments, value], np.roll(verdicts, -1), summary)
+        readings = _as_readings([*environments, value], np.roll(verdicts, -1), summary)
+        return Legend.read(legend).means(readings) if legend.size else readings
     given = as_given(environments, structure)
     result = value._with(stats=Stats(summary["stats"]), labels=(), environments=given)
     return unless_inexact(summary, result)
 
 
 @quiet
-def _as_readings(outputs: list[Result], verdicts: NDArray[Any], summary: dict[str, Any]) -> Result:
+def _as_readings(
+    outputs: list[Result],
+    verdicts: NDArray[Any],
+    summary: dict[str, Any],
+    remedy: str | None = None,
+) -> Result:
     """One entry for each, which raises Inexact by itself."""
     exp2 = np.array([one.exp2 for one in outputs])
     log2_errors = np.array([one._shared.log2_noise for one in outputs], float)
     entries = normalised(np.array([one.mantissa for one in outputs]), exp2, log2_errors)
-    result = with_own_verdicts(entries, verdicts, verdicts > 0, [0], summary["assurance"], None)
+    result = with_own_verdicts(
+        entries, verdicts, verdicts > 0, [0], summary["assurance"], None, remedy
+    )
     return result._with(stats=Stats(summary["stats"]))
 
 

@@ -51,7 +51,8 @@ class InheritedErrors:
         return result.mantissa
 
     def contract(self, network: Network, options: dict[str, Any], job: Job) -> Result:
-        if kind := next(filter(options.get, ("environments", "readings")), None):
+        kinds = [name for name in ("readings", "eigenvalues") if options.get(name) is not None]
+        if kind := "environments" if options.get("environments") else next(iter(kinds), None):
             raise Refused(
                 f"tensor {min(self.found)} is a Result, whose error {kind} cannot carry; "
                 "give its `.value` to count it as exact"

@@ -22,7 +22,13 @@ DEFAULT_TOLERANCE = 1e-10
 
 # The keywords that each function passes on. Tests compare them with what the engine takes.
 _PLANNER_OPTIONS = {
+    "after",
+    "before",
+    "eigenvalues",
     "environments",
+    "krylov_vectors",
+    "legend",
+    "most_products",
     "gang_size",
     "max_width",
     "min_slices",
@@ -38,6 +44,7 @@ _PLANNER_OPTIONS = {
     "whole_tensors",
 }
 _JOB_OPTIONS = _PLANNER_OPTIONS | {"atol", "atol_exp2", "tolerance"}
+LISTS_OF_SWEEPS = ("after", "before", "legend", "readings")
 MACHINE_OPTIONS = {"memory", "search_memory", "search_threads", "threads"}
 SUBMIT_OPTIONS = _JOB_OPTIONS | {"name", "owner", "priority", "reuse_plan"}
 _CLUSTER_OPTIONS = SUBMIT_OPTIONS | {"idempotency_key"}  # The key travels in a header.
@@ -77,6 +84,10 @@ def engine_options(
 ) -> dict[str, Any]:
     """`extra_scalars` tensors follow the user's, who knows nothing of them."""
     options = {name: plain_scalar(value) for name, value in options.items() if value is not None}
+    if "readings" in options:
+        options["readings"] = _as_json("readings", options["readings"])
+    for side in {"before", "after"} & options.keys():
+        options[side] = [structure.names.get(label, str(label)) for label in options[side]]
     if isinstance(options.get("atol"), Result):
         atol = options["atol"]
         if atol._are_problems:  # A job has one allowance, which must not exceed any problem's.
@@ -113,7 +124,7 @@ def _as_json(name: str, value: Any) -> Any:
         return math.copysign(1e308, value) if math.isinf(value) else value
     if isinstance(value, int | str | None):
         return value
-    if name not in ("path", "readings", "sliced_indices"):
+    if name not in ("path", "sliced_indices", *LISTS_OF_SWEEPS):
         raise Refused(
             f"the option {name} must be one real number, boolean or string, not {value!r:.60}"
         )

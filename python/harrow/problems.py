@@ -80,6 +80,7 @@ def with_own_verdicts(
     axes: list[int],
     assurance: str,
     labels: Any,
+    remedy: str | None = None,
 ) -> Result:
     """Problems that each have an exponent. `verdicts` has just their `axes`, and `failed` all."""
     if not failed.any():
@@ -88,6 +89,8 @@ def with_own_verdicts(
     are_zeros = cause == "cancellation" and are_zeros_of_samples(entries, failed)
     worst = np.exp2(np.max((entries.log2_errors - log2_of(entries.mantissa))[failed]))
     reason = reason_of_loss(which_problems(verdicts > 0, axes), cause, worst)
+    if remedy:
+        reason = f"{which_problems(verdicts > 0, axes)}; {remedy}"
     log2_error = (entries.log2_errors + entries.exp2)[failed].max()
     losses = Losses(verdicts.size, float(worst), float(log2_error))
     entries = with_failures(entries, failed, cause, reason, are_zeros)

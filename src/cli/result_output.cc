@@ -116,6 +116,17 @@ std::optional<std::int64_t> save_as_asked(const ResultEntries& entries,
   return exp2;
 }
 
+// See docs/formats/environments.md. Each output of a sweep has one number, one verdict and four
+// words of the table; any other output has more of the table.
+bool has_legend(const json& summary, const File& file) {
+  const auto outputs = summary.at("environments").get<std::uint64_t>() + 1;
+  const std::uint64_t of_number = summary.at("dtype") == "float64" ? 1 : 2;
+  std::uint64_t table = 0;
+  file.read(file.size() - sizeof table, std::as_writable_bytes(std::span(&table, 1)));
+  return table == 4 * outputs &&
+         file.size() > (table + outputs * (of_number + 1) + 1) * sizeof table;
+}
+
 ExitCode exit_code_of(const json& summary) {
   if (!summary.at("inexact").get<bool>()) return ExitCode::kSuccess;
   print_failure(summary.at("inexact_reason").get<std::string>());
@@ -133,6 +144,11 @@ ReportedResult report_result(const json& summary, const Path& result_file,
     if (!has_environments && summary.value("samples", json()).is_null())
       throw Refused("the job was not asked for --environments");
     save_copy(file, output.environments_file);
+  }
+  if (has_environments && !is_copied && has_legend(summary, file)) {
+    throw Refused(
+        "this job's readings are not yet its answer: fetch it in Python, with client.job(), which "
+        "makes its means of them, or save them with --out-readings");
   }
   const ResultEntries entries(summary, file);
   const std::optional<std::int64_t> exp2 = save_as_asked(entries, output);

@@ -51,7 +51,7 @@ std::optional<JobStatus> run_lone_product(const Network& network, const LeafFile
   const PlanRequest& request = submission.plan;
   if (request.environments || request.path || !request.sliced_indices.empty() ||
       request.min_slices > 1 || request.max_width || request.gang_size ||
-      request.symmetry == true || !request.readings.empty()) {
+      request.symmetry == true || request.is_sweep()) {
     return std::nullopt;
   }
   JobStatus job{.record = {.accepted_at = wall_now()}};

@@ -90,7 +90,8 @@ ResultSummary write_outputs(const Plan& plan, const SumLayout& layout, RangeSum&
   ResultSummary value = std::move(summaries.front());
   summaries.erase(summaries.begin());
   value.environments = std::move(summaries);
-  value.are_readings = !plan.program.readings.empty();
+  value.are_readings = !plan.program.readings.empty() || plan.program.krylov;
+  value.legend = plan.program.legend;
   return value;
 }
 
@@ -100,6 +101,8 @@ void append_output_table(const Path& result_file, std::span<const Accuracy> accu
   if (summary.are_readings) {
     for (const Accuracy& own : accuracies)
       words.push_back(static_cast<std::uint64_t>(own.inexactness));
+    for (const double number : summary.legend)
+      words.push_back(std::bit_cast<std::uint64_t>(number));
   }
   const std::size_t verdicts = words.size();
   for (std::size_t i = 0; i < summary.outputs(); ++i) {

@@ -7,6 +7,7 @@
 #include "execute/allowance.h"
 #include "execute/batch.h"
 #include "execute/capture.h"
+#include "execute/krylov/steps.h"
 #include "execute/lookout.h"
 #include "execute/operations/collect.h"
 #include "execute/operations/gradient.h"
@@ -76,7 +77,11 @@ class Executor::Member {
       } else {
         slice = run_batch(task, slice);
       }
-      collect_result(context_, sum_layout_, slice, sum());
+      if (!context_.program.krylov) {
+        collect_result(context_, sum_layout_, slice, sum());
+      } else if (krylov::collect_if_finished(context_, sum_layout_, sum())) {
+        break;
+      }
       position.operation = first_operation(slice + 1);
     }
 
@@ -383,6 +388,8 @@ class Executor::Member {
       execute_take(context_, *take);
     } else if (const auto* join = std::get_if<Join>(&operation.action)) {
       execute_join(context_, *join);
+    } else if (const auto* step = std::get_if<KrylovStep>(&operation.action)) {
+      krylov::execute_step(context_, *step);
     } else if (const auto* collect = std::get_if<Collect>(&operation.action)) {
       collect_environment(context_, sum_layout_, *collect, *position.slice, sum());
     } else if (const auto* copy = std::get_if<Copy>(&operation.action)) {
@@ -481,6 +488,7 @@ class Executor::Member {
                            std::holds_alternative<Copy>(operation.action);
     // Its flops are far slower than a kernel's, and would make a sound member look slow.
     if (std::holds_alternative<Observe>(operation.action)) return false;
+    if (std::holds_alternative<KrylovStep>(operation.action)) return false;
     return !uses_disk && !worked_blocks(context_.program, operation).empty();
   }
 

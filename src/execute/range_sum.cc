@@ -28,6 +28,10 @@ void lay_out_environments(const Plan& plan, SumLayout& layout) {
   double elements = 0;
   for (const Indices& axes : environments) elements += count_elements(plan.network, axes);
   layout.chunk_elements = std::min<double>(elements / environments.size(), kSumChunkElements);
+  if (plan.program.krylov) {
+    layout.element = ElementType::kComplex128;  // A real row has complex eigenvalues too.
+    layout.chunk_elements = environments.size();
+  }
   layout.output_starts = {0, 1};
   for (const Indices& axes : environments) {
     const auto size = static_cast<std::uint64_t>(count_elements(plan.network, axes));

@@ -9,16 +9,20 @@
 namespace harrow {
 
 std::vector<WideFactor> inverse_factors_of_readings(const Plan& plan, std::uint32_t run) {
-  const std::vector<Reading>& readings = plan.program.readings;
-  if (readings.empty() || !is_perturbed(plan.checks.runs[run]))
-    return std::vector<WideFactor>(readings.size());
+  const Program& program = plan.program;
+  const std::size_t outputs = program.environments.size() + 1;
+  if (!is_perturbed(plan.checks.runs[run])) return std::vector<WideFactor>(outputs);
   HARROW_CHECK(!plan.checks.turned);
-  return sweep::products_by_output(readings, WideFactor(), [&](WideFactor& inverse, auto leaf) {
+  const auto undo = [&](WideFactor& inverse, auto leaf) {
     int shift = 0;
     inverse.mantissa =
         std::frexp(inverse.mantissa / leaf_factor(plan.checks.seed_of(run), leaf), &shift);
     inverse.exp2 += shift;
-  });
+  };
+  if (!program.krylov) return sweep::products_by_output(program.readings, WideFactor(), undo);
+  WideFactor of_row;
+  for (std::size_t leaf = 0; leaf < plan.network.inputs.size(); ++leaf) undo(of_row, leaf);
+  return std::vector(outputs, of_row);
 }
 
 }  // namespace harrow

@@ -8,7 +8,7 @@
 namespace harrow {
 
 // By output: what to multiply a run's reading by, to undo the factors on the leaves that it
-// contains. Empty unless the plan is a sweep's.
+// contains. An eigenvalue contains each leaf once.
 std::vector<WideFactor> inverse_factors_of_readings(const Plan& plan, std::uint32_t run);
 
 }  // namespace harrow

@@ -28,7 +28,8 @@ struct ResultSummary {
   std::uint64_t first_element = 0;
   std::uint32_t leaf = 0;  // Of an environment: the plan's leaf that it leaves out.
   std::vector<ResultSummary> environments;
-  bool are_readings = false;  // If so, those are a sweep's earlier readings, and have no leaf.
+  bool are_readings = false;   // If so, those are a sweep's earlier readings, and have no leaf.
+  std::vector<double> legend;  // See Program::legend.
   std::string table;
   double error_estimate = 0, log2_error = 0;  // This output's, as in that table.
 

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "plan/cost/cost_model.h"
+#include "plan/krylov/product.h"
 #include "plan/layout/mode_tree.h"
 
 namespace harrow {
@@ -22,7 +23,9 @@ Slicing slicing_of(const Program& program) {
 
 std::vector<TreeTensor> tree_tensors(const Plan& plan) {
   const layout::ModeTable table(plan.network, slicing_of(plan.program));
-  const layout::ModeTree tree(plan.network, plan.path, table, plan.program.readings);
+  const std::optional<Krylov>& row = plan.program.krylov;
+  const layout::ModeTree tree(row ? krylov::product_network(plan.network, *row) : plan.network,
+                              plan.path, table, plan.program.readings);
   std::vector<TreeTensor> tensors;
   for (layout::TreeId id = 0; id < tree.size(); ++id) {
     tensors.push_back({tree[id].elements, tree.step_multiply_adds(id)});

@@ -61,6 +61,12 @@ std::uint64_t Projection::contiguous() const {
   return !digits_.empty() && digits_.front().stride == 1 ? digits_.front().size : 1;
 }
 
+static ValueIds held_by(const KrylovStep& step) {
+  ValueIds held(step.basis.begin(), step.basis.end());
+  held.push_back(step.state);
+  return held;
+}
+
 ValueIds inputs_of(const Operation& operation) {
   ValueIds inputs;
   if (const auto* phase = std::get_if<Phase>(&operation.action)) {
@@ -82,6 +88,9 @@ ValueIds inputs_of(const Operation& operation) {
     inputs = {take->input};
   } else if (const auto* join = std::get_if<Join>(&operation.action)) {
     for (const ValueId part : join->parts) inputs.push_back(part);
+  } else if (const auto* step = std::get_if<KrylovStep>(&operation.action)) {
+    if (step->stage != KrylovStep::Stage::kBegin) inputs = held_by(*step);
+    if (step->stage == KrylovStep::Stage::kTake) inputs.push_back(step->vector);
   }
   return inputs;
 }
@@ -92,6 +101,10 @@ ValueIds results_of(const Operation& operation) {
     ValueIds numbers;
     for (const Observe::Term& term : observe->terms) numbers.push_back(term.result);
     return numbers;
+  }
+  if (const auto* step = std::get_if<KrylovStep>(&operation.action)) {
+    if (step->stage == KrylovStep::Stage::kBegin) return held_by(*step);
+    return {step->stage == KrylovStep::Stage::kGive ? step->vector : step->finished};
   }
   const auto* gradient = std::get_if<Gradient>(&operation.action);
   if (!gradient) return {result_of(operation)};
@@ -119,6 +132,8 @@ const Modes& worked_blocks(const Program& program, const Operation& operation) {
   if (const auto* gradient = std::get_if<Gradient>(&action)) return gradient->phase.block_modes;
   if (const auto* observe = std::get_if<Observe>(&action))
     return program.values[observe->input].block_modes;
+  if (const auto* step = std::get_if<KrylovStep>(&action))
+    return program.values[step->vector].block_modes;
   const auto* collect = std::get_if<Collect>(&action);
   return program.values[collect ? collect->adjoint : result_of(operation)].block_modes;
 }
@@ -130,6 +145,12 @@ double multiply_adds_per_block(const Program& program, const Observe& observe) {
   for (const Observe::Term& term : observe.terms)
     per_element += square + (volume(without(term.columns, term.rows)) - 1) / 2.0;
   return per_element * volume(program.values[observe.input].modes);
+}
+
+// The basis is usually three quarters full, and serves four times.
+double multiply_adds_per_block(const Program& program, const KrylovStep& step) {
+  if (step.stage != KrylovStep::Stage::kTake) return 0;
+  return 3.0 * step.basis.size() * volume(program.values[step.vector].modes);
 }
 
 bool has_multiply(const Program& program) {

@@ -56,6 +56,7 @@ const Modes& worked_blocks(const Program& program, const Operation& operation);
 
 // If its matrices have no zeros but those off their diagonal modes.
 double multiply_adds_per_block(const Program& program, const Observe& observe);
+double multiply_adds_per_block(const Program& program, const KrylovStep& step);
 
 bool has_multiply(const Program& program);
 bool has_parts(const Program& program);

@@ -9,6 +9,7 @@
 #include "base/confinement.h"
 #include "base/error.h"
 #include "plan/checkpoint_places.h"
+#include "plan/krylov/plan_krylov.h"
 #include "plan/layout/gang_size.h"
 #include "plan/layout/lay_out.h"
 #include "plan/layout/piece_orders.h"
@@ -484,6 +485,7 @@ Plan make_plan(const Network& network, const ClusterProfile& profile, const Plan
                std::stop_token stop) {
   check_request(network, profile, options);
   if (!options.readings.empty()) return sweep::plan_sweep(network, profile, options, stop);
+  if (options.krylov) return krylov::plan_krylov(network, profile, options, stop);
   Planner planner(network, profile, options, stop);
   Plan plan = options.symmetry ? planner.plan_with_symmetry() : planner.plan();
   layout::order_pieces(plan.program);
@@ -492,7 +494,7 @@ Plan make_plan(const Network& network, const ClusterProfile& profile, const Plan
 
 RoughPlan rough_plan(const Network& network, const ClusterProfile& profile, PlanOptions options,
                      std::stop_token stop) try {
-  if (!options.readings.empty()) return {};
+  if (!options.readings.empty() || options.krylov) return {};
   options.budget = Seconds();
   check_request(network, profile, options);
   return Planner(network, profile, options, stop).rough_plan();

@@ -100,6 +100,10 @@ class BlockedMemory {
     const Holding whole = share(join.result);
     return {.worked = whole + Holding{0, whole.pieces}};  // Its parts have records too.
   }
+  Holdings during(const KrylovStep& step) const {
+    const bool begins = step.stage == KrylovStep::Stage::kBegin;
+    return {.worked = share(step.vector) * (begins ? step.basis.size() : 1)};
+  }
   Holdings during(const Copy& copy) const {
     heed_confinement();
     // It also lists the magnitudes of one block.
@@ -216,6 +220,7 @@ Bytes plan_bytes(const Program& program) {
       bytes += 4 * sizeof(Bytes);  // Its place in the file.
     }
   }
+  bytes += heap_bytes(program.legend);
   for (const Indices& axes : program.environments) bytes += 2 * sizeof axes + heap_bytes(axes);
   for (const Basis& basis : program.charges.bases) bytes += sizeof(Basis) + heap_bytes(basis);
   Bytes tables = 0;
@@ -232,6 +237,7 @@ Bytes plan_bytes(const Program& program) {
 }  // namespace
 
 MemoryBound bound_memory(const Program& program, BlockShare block_share) {
+  // A search for eigenvalues counts too: its small matrices need no more.
   const bool has_gradients = !program.environments.empty() && program.readings.empty();
   MemoryBound bound{.replicated = program.replicated_elements * size_of(program.element),
                     .workspace = program.workspace_elements * size_of(program.element),
@@ -304,6 +310,8 @@ std::uint64_t needed_workspace(const Program& program, RunCosts& runs) {
     } else if (const auto* observe = std::get_if<Observe>(&operation.action)) {
       if (program.values[observe->input].blocked())
         needed = std::max<std::uint64_t>(block(observe->input), observe->terms.size());
+    } else if (const auto* step = std::get_if<KrylovStep>(&operation.action)) {
+      if (program.values[step->vector].blocked()) needed = block(step->vector);
     } else if (std::holds_alternative<Load>(operation.action)) {
       // A Load brings a scattered block together, and may then convert it to single precision.
       const ValueId loaded = result_of(operation);

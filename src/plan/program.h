@@ -175,8 +175,23 @@ struct Join {
   ValueId result = 0;
 };
 
+// For a search for eigenvalues alone: see krylov/product.h. The state and the basis are the only
+// values that change after they are made.
+struct KrylovStep {
+  enum class Stage : std::uint8_t {
+    kBegin,  // Makes the state and the basis. It is the one invariant operation.
+    kGive,   // Makes `vector`, which the row is to multiply.
+    kTake,   // Takes the product as `vector`, and makes the program's result.
+  };
+  Stage stage = Stage::kBegin;
+  ValueId state = 0;           // Replicated. It holds bytes, and only rank 0's count.
+  std::vector<ValueId> basis;  // Each is laid out like `vector`.
+  ValueId vector = 0;
+  ValueId finished = 0;  // Its first byte says whether the search has ended.
+};
+
 struct Operation {
-  std::variant<Load, Phase, Multiply, Ones, Gradient, Collect, Copy, Observe, Take, Join> action;
+  std::variant<Load, Phase, Multiply, Ones, Gradient, Collect, Copy, Observe, Take, Join, KrylovStep> action;
   std::uint32_t steps = 0;        // Steps of the contraction tree that it completes.
   bool checkpoint_after = false;  // Live data is small here, compared with the neighbourhood.
   // Its result is the same for so many slices in a row, from each multiple of this number, and is
@@ -205,6 +220,14 @@ struct Reading {
   std::uint32_t begin = 0;
   std::uint32_t end = 0;
   bool is_quadratic = false;  // It is then one matrix, between those leaves and their conjugates.
+};
+
+// The network is one row of a lattice, whose largest eigenvalues are wanted: see krylov/product.h.
+struct Krylov {
+  Indices before, after;  // after[k] of one row joins before[k] of the next.
+  std::uint32_t eigenvalues = 1;
+  std::uint32_t vectors = 0;  // That the basis has, besides the next one. 0: the planner chooses.
+  std::uint32_t most_products = 0;  // Likewise.
 };
 
 struct Program {
@@ -250,6 +273,9 @@ struct Program {
   bool cut_for_one_thread = false;  // As in RunShape.
 
   std::vector<Reading> readings;  // Of a sweep: at least two. The last is the result.
+  std::optional<Krylov> krylov;
+  // What a sweep's readings mean to the client that asked for them. It is copied into the result.
+  std::vector<double> legend;
 
   // Whether it stores half of each large tensor, which needs every bra to be its ket's conjugate.
   bool is_mirrored() const { return !charges.images.empty(); }

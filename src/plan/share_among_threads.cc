@@ -42,6 +42,7 @@ std::optional<Seconds> divide(Plan& plan, unsigned threads, const ClusterProfile
   give_threads(program, threads, runs);
   unsigned& at_once = program.slices_at_once;
   at_once = std::min<std::uint64_t>(profile.threads / threads, plan.slices_per_range);
+  if (program.krylov) at_once = 1;
   while (!layout::fewest_nodes(program, profile, 1)) {
     if (at_once == 1) return std::nullopt;
     at_once -= divide_up(at_once, 8);
@@ -53,7 +54,8 @@ std::optional<Seconds> divide(Plan& plan, unsigned threads, const ClusterProfile
 
 void share_among_threads(Plan& plan, const ClusterProfile& machine) {
   HARROW_CHECK(plan.gang_size == 1);
-  HARROW_CHECK(plan.program.environments.empty() || !plan.program.readings.empty());
+  HARROW_CHECK(plan.program.environments.empty() || !plan.program.readings.empty() ||
+               plan.program.krylov);
   ClusterProfile profile = machine;
   if (plan.sampling) {
     // Threads first take samples of their own. Each of those then has its part of the machine.

@@ -48,7 +48,7 @@ void suit_checks_to_cluster(Plan& plan, const Planning& planning) {
 PreparedJob prepare_job(Network network, std::optional<LeafFile> leaf_file,
                         const Submission& submission, const Planning& planning) {
   if (planning.sum_disks) require_room_for_result(network, *planning.sum_disks);
-  if (!submission.plan.readings.empty()) {
+  if (submission.plan.is_sweep()) {
     Plan plan = prepare_sweep(network, leaf_file, submission, planning);
     if (leaf_file) randomize_checks(plan, *leaf_file);
     return {std::move(plan)};

@@ -8,15 +8,25 @@ namespace harrow {
 Plan prepare_sweep(const Network& network, const std::optional<LeafFile>& leaf_file,
                    Submission submission, const Planning& planning) {
   if (active_format() < 9 && !planning.profile_for(1).embedded) {
-    throw Refused("readings need format 9 on every node; submit this job once the upgrade is done");
+    throw Refused(
+        "readings and eigenvalues need format 9 on every node; submit this job once the upgrade is "
+        "done");
   }
   PlanRequest& request = submission.plan;
   if (request.environments || request.path || !request.sliced_indices.empty() ||
       request.min_slices > 1 || request.max_width || request.symmetry == true) {
-    throw Refused("a job with readings can have no environments, path, slices or symmetry");
+    throw Refused(
+        "a job with readings or eigenvalues can have no environments, path, slices or symmetry");
   }
+  if (request.asks_for_eigenvalues() && !request.readings.empty())
+    throw Refused("a job can have readings or eigenvalues, but not both");
+  if (!request.legend.empty() && request.readings.empty())
+    throw Refused("only a job with readings can have a legend");
   request.symmetry = false;
-  Plan plan = plan_as_given(network, leaf_file, submission, planning);
+  // A search subtracts, so the signs of its leaves say nothing about its error.
+  Plan plan =
+      plan_as_given(network, request.eigenvalues ? std::nullopt : leaf_file, submission, planning);
+  plan.program.legend = request.legend;
   if (leaf_file) plan.leaf_identity = leaf_file->identity;
   return plan;
 }

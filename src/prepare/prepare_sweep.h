@@ -1,5 +1,5 @@
-// The plan of a job with readings (plan/sweep/readings.h). Its network runs as it was given, since
-// any other form would renumber the leaves.
+// The plan of a job with readings (plan/sweep/readings.h) or eigenvalues (plan/krylov/product.h).
+// Its network runs as it was given, since any other form would renumber the leaves.
 #pragma once
 
 #include "prepare/planning.h"

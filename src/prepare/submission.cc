@@ -100,8 +100,14 @@ struct Option {
     return path;
   }
 
+  std::vector<double> numbers() const {
+    if (!value.is_array() || !std::ranges::all_of(value, &json::is_number))
+      refuse("a list of numbers");
+    return value;
+  }
+
   std::vector<Reading> readings() const {
-    if (!value.is_array()) refuse("a list");
+    if (!value.is_array() || value.empty()) refuse("a list of at least two readings");
     std::vector<Reading> readings;
     for (const json& one : value) {
       const bool is_quadratic = one.is_array() && one.size() == 3 && one[2] == "quadratic";
@@ -138,6 +144,18 @@ void set_plan_option(PlanRequest& plan, const Option& option) {
     plan.environments = option.flag();
   } else if (option.name == "readings") {
     plan.readings = option.readings();
+  } else if (option.name == "legend") {
+    plan.legend = option.numbers();
+  } else if (option.name == "eigenvalues") {
+    plan.eigenvalues = option.integer<std::uint32_t>(1);
+  } else if (option.name == "krylov_vectors") {
+    plan.krylov_vectors = option.integer<std::uint32_t>(1);
+  } else if (option.name == "most_products") {
+    plan.most_products = option.integer<std::uint32_t>(1);
+  } else if (option.name == "before") {
+    plan.before = option.labels();
+  } else if (option.name == "after") {
+    plan.after = option.labels();
   } else if (option.name == "symmetry") {
     plan.symmetry = option.flag();
   } else {
@@ -184,6 +202,18 @@ json or_null(const std::optional<T>& value) {
   return value ? json(*value) : json();
 }
 
+Indices indices_named(const Network& network, const std::vector<std::string>& labels,
+                      std::string_view role) {
+  Indices indices;
+  for (const std::string& label : labels) {
+    const auto found = std::ranges::find(network.labels, label);
+    if (found == network.labels.end())
+      throw Refused("the index '{:.60}' is {}, but no tensor has it", label, role);
+    indices.push_back(found - network.labels.begin());
+  }
+  return indices;
+}
+
 }  // namespace
 
 Submission parse_submission(std::string_view text) {
@@ -204,6 +234,14 @@ std::vector<Reading> parse_readings(std::string_view text) {
   return Option{"readings", parse_json(text, "the readings")}.readings();
 }
 
+std::vector<double> parse_legend(std::string_view text) {
+  return Option{"legend", parse_json(text, "the legend")}.numbers();
+}
+
+std::vector<std::string> parse_labels(std::string_view option, std::string_view text) {
+  return Option{option, parse_json(text, "the labels")}.labels();
+}
+
 PlanOptions plan_options(const PlanRequest& request, const Network& network) {
   PlanOptions options{.objective = request.objective,
                       .seed = request.seed,
@@ -216,12 +254,12 @@ PlanOptions plan_options(const PlanRequest& request, const Network& network) {
                       .samples = request.samples,
                       .readings = request.readings};
   if (request.planning_seconds) options.budget = Seconds(*request.planning_seconds);
-  for (const std::string& label : request.sliced_indices) {
-    const auto found = std::ranges::find(network.labels, label);
-    if (found == network.labels.end()) {
-      throw Refused("the index '{:.60}' is to be sliced, but no tensor has it", label);
-    }
-    options.sliced.push_back(found - network.labels.begin());
+  options.sliced = indices_named(network, request.sliced_indices, "to be sliced");
+  if (request.asks_for_eigenvalues()) {
+    if (!request.eigenvalues) throw Refused("the option eigenvalues must say how many are wanted");
+    options.krylov = {indices_named(network, request.before, "in `before`"),
+                      indices_named(network, request.after, "in `after`"), *request.eigenvalues,
+                      request.krylov_vectors.value_or(0), request.most_products.value_or(0)};
   }
   if (request.environments) {
     options.environments = network.inputs;
@@ -258,6 +296,14 @@ std::string format_submission(const Submission& submission) {
   for (const auto [begin, end, is_quadratic] : plan.readings) {
     json& listed = options["readings"].emplace_back(json::array({begin, end}));
     if (is_quadratic) listed.push_back("quadratic");
+  }
+  if (!plan.legend.empty()) options["legend"] = plan.legend;
+  if (plan.asks_for_eigenvalues()) {
+    options.update({{"eigenvalues", or_null(plan.eigenvalues)},
+                    {"krylov_vectors", or_null(plan.krylov_vectors)},
+                    {"most_products", or_null(plan.most_products)},
+                    {"before", plan.before},
+                    {"after", plan.after}});
   }
   return options.dump();
 }

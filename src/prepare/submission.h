@@ -33,6 +33,16 @@ struct PlanRequest {
   // (journal/decisions/sector-tiles.md).
   std::optional<bool> symmetry;
   std::vector<Reading> readings;  // They make the network a sweep: see plan/sweep/readings.h.
+  std::vector<double> legend;     // See Program::legend.
+  // They make the network a row, whose largest eigenvalues are wanted. See Krylov for each.
+  std::optional<std::uint32_t> eigenvalues, krylov_vectors, most_products;
+  std::vector<std::string> before, after;
+
+  bool asks_for_eigenvalues() const {
+    return eigenvalues || krylov_vectors || most_products || !before.empty() || !after.empty();
+  }
+  // Either kind runs its network as it was given: see prepare_sweep.h.
+  bool is_sweep() const { return !readings.empty() || !legend.empty() || asks_for_eigenvalues(); }
 };
 
 struct Submission {
@@ -59,6 +69,8 @@ struct Submission {
 Submission parse_submission(std::string_view json);
 SsaPath parse_path(std::string_view json);
 std::vector<Reading> parse_readings(std::string_view json);
+std::vector<double> parse_legend(std::string_view json);
+std::vector<std::string> parse_labels(std::string_view option, std::string_view json);
 PlanOptions plan_options(const PlanRequest& request, const Network& network);
 
 // One line of JSON.

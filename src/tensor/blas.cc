@@ -38,9 +38,7 @@ void* library() {
 
 template <typename Function>
 Function* find(const char* name) {
-  void* symbol = dlsym(library(), name);
-  if (!symbol) throw Error("{} has no function {}", HARROW_OPENBLAS, name);
-  return reinterpret_cast<Function*>(symbol);
+  return reinterpret_cast<Function*>(blas_symbol(name));
 }
 
 int narrow(std::uint64_t size) {
@@ -51,6 +49,12 @@ int narrow(std::uint64_t size) {
 std::mutex buffers_mutex;
 
 }  // namespace
+
+void* blas_symbol(const char* name) {
+  void* symbol = dlsym(library(), name);
+  if (!symbol) throw Error("{} has no function {}", HARROW_OPENBLAS, name);
+  return symbol;
+}
 
 // The serial OpenBLAS hands out its packing buffers without a lock, so two threads can be given the
 // same one, and both products come out wrong. The program exports these two functions, which take

@@ -1,6 +1,6 @@
 // OpenBLAS, with the kernel that this processor's features call for. It is our yardstick, the zgemm
-// limit; no job uses it, and it is loaded on first use. Safe to call from several threads, as
-// `harrow limit` does on every core.
+// limit; a job uses it only for the small matrices of a search for eigenvalues. It is loaded on
+// first use. Safe to call from several threads, as `harrow limit` does on every core.
 #pragma once
 
 #include <cstdint>
@@ -19,6 +19,9 @@ struct MatrixView {
 // sum = scale * left * right + sum_scale * sum. With a sum_scale of 0, `sum` is not read.
 void zgemm(double scale, const MatrixView& left, const MatrixView& right, double sum_scale,
            const MatrixView& sum);
+
+// Any of its functions, among which are LAPACK's. Throws Error if it has none of that name.
+void* blas_symbol(const char* name);
 
 // Such as "SkylakeX". OPENBLAS_CORETYPE in the environment overrides our choice.
 std::string blas_kernel_name();

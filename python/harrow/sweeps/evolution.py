@@ -1,24 +1,19 @@
 """Expectation values after each step of a circuit."""
 
-import math
-from dataclasses import replace
 from typing import Any
 
 import numpy as np
 
 from ..client.client import Client
-from ..errors import Inexact, Refused
+from ..errors import Refused
 from ..observables.terms import Term, read_terms
 from ..options import DEFAULT_TOLERANCE, check_job_keywords
-from ..problems import CAUSES, with_own_verdicts
 from ..result import Result
-from ..values import arithmetic
-from ..values.entries import quiet
 from .circuit_layers import start_layer, step_layers
+from .means import Legend
 from .unrolling import Layer, as_count, read_sweep, unrolled
 
 _MOST_SITES = 8  # Of a term. The engine holds its whole matrix.
-_LOG2_ROUNDING = -45  # Of a term's norm. It covers the making of a product's matrix.
 _NORM = Term([((0,), np.eye(2))])
 
 
@@ -35,6 +30,8 @@ def evolve(
     check_job_keywords("evolve", options)
     if options.get("atol") is not None:
         raise Refused("`evolve` takes no `atol`: its `tolerance` is relative to each term's norm")
+    if options.get("legend") is not None or options.get("readings") is not None:
+        raise Refused("`evolve` makes its own `readings` and `legend`")
     ket = start_layer(start)
     qubits = range(len(ket.after))
     layers = step_layers(step, as_count(steps, "`steps`"), len(qubits))
@@ -48,8 +45,9 @@ def evolve(
     # A quotient has the errors of two readings.
     least_norm = min(term.norm or 1 for term in (_NORM, *terms))
     options |= {"tolerance": tolerance / 4, "atol": tolerance / 4 * least_norm}
-    means = _means(read_sweep(sweep, options), terms, tolerance)
-    return means if coefficients is None else (means * coefficients).sum(1)._with(stats=means.stats)
+    are_real = all(np.array_equal(term.matrix, term.matrix.conj().T) for term in terms)
+    legend = Legend(tolerance, are_real, [term.norm for term in terms], coefficients)
+    return read_sweep(sweep, options | {"legend": legend.numbers()})
 
 
 def _as_layer(term: Term, qubits: range) -> Layer:
@@ -64,24 +62,3 @@ def _as_layer(term: Term, qubits: range) -> Layer:
         for axis, site in enumerate(term.sites)
     ]
     return Layer([(tensor, [*rows, *term.sites])], before=qubits, is_quadratic=True)
-
-
-@quiet
-def _means(readings: Result, terms: list[Term], tolerance: float) -> Result:
-    """Each is judged anew by its error, since the engine knows neither norm."""
-    table = replace(readings._entries(), doubts=None).taken(
-        lambda numbers: numbers[:-1].reshape(-1, 1 + len(terms))
-    )
-    norms = table.taken(lambda numbers: numbers[:, :1])
-    if not norms.mantissa.all():
-        raise Inexact(readings, "cancellation", "the state has become zero, so it has no means")
-    means = arithmetic.divide(table.taken(lambda numbers: numbers[:, 1:]), norms)
-    if all(np.array_equal(term.matrix, term.matrix.conj().T) for term in terms):
-        means = arithmetic.part(means, np.real)
-    log2_norms = np.log2([term.norm for term in terms]) - means.exp2
-    errors = np.logaddexp2(means.log2_errors, log2_norms + _LOG2_ROUNDING)
-    failed = errors > log2_norms + (math.log2(tolerance) if tolerance else -math.inf)
-    verdicts = failed * CAUSES.index("cancellation")
-    means = replace(means, log2_errors=errors)
-    result = with_own_verdicts(means, verdicts, failed, [0, 1], readings.assurance, None)
-    return result._with(stats=readings.stats)

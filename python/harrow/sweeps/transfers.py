@@ -1,12 +1,13 @@
 """A row of a lattice as a matrix that is never formed."""
 
-from collections.abc import Iterable
+from collections.abc import Hashable, Iterable
 from typing import Any
 
 import numpy as np
 
 from ..circuits.exact_zeros import simplified
 from ..client.client import Client
+from ..embedded import contract
 from ..errors import Refused
 from ..network import Labels, Network, as_network, is_from_quimb
 from ..options import check_job_keywords
@@ -62,6 +63,33 @@ class Transfer:
         start = self._boundary(first, "first", self._row.before)
         end = self._boundary(last, "last", self._row.after).as_end()
         return unrolled(start, [self._row] * counts[-1], [end], counts)
+
+    def eigenvalues(self, k: int, client: Client | None = None, **options: Any) -> Result:
+        """The k of largest modulus, in falling order, each as often as it occurs, from one job.
+
+        They are complex numbers, also for a real row. The options are those of `contract`, with
+        `krylov_vectors` and `most_products`. Each entry has its own exponent and error, and raises
+        Inexact by itself. See docs/eigenvalues.md.
+        """
+        options["client"] = client
+        check_job_keywords("eigenvalues", options)
+        network, own = self.search(k)
+        return contract(network, **own, **options)
+
+    def search(self, k: int) -> tuple[Network, dict[str, Any]]:
+        """The job of `eigenvalues`, as `(network, options)` for `Client.submit` or a file."""
+        tensors, after = list(self._row.tensors), list(self._row.after)
+        for place, label in enumerate(after):
+            if label in self._row.before:  # The engine takes no bond that is on both sides.
+                after[place] = object()
+                tensors.append((np.eye(self._sizes[place]), (label, after[place])))
+        numbers: dict[Hashable, int] = {}
+        inputs = [[numbers.setdefault(one, len(numbers)) for one in own] for _, own in tensors]
+        return as_network([array for array, _ in tensors], inputs, ()), {
+            "eigenvalues": as_count(k, "`k`"),
+            "before": [numbers[label] for label in self._row.before],
+            "after": [numbers[label] for label in after],
+        }
 
     def _boundary(self, given: Any, name: str, bonds: Labels) -> Layer:
         if is_from_quimb(given) or isinstance(given, Network):

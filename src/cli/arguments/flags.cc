@@ -74,6 +74,24 @@ void add_plan_request(CLI::App& flags, PlanRequest& request) {
       "--readings",
       [&request](const std::string& text) { request.readings = parse_readings(text); },
       "Read a number at each of these stretches of tensors, such as [[3,5],[7,9]]");
+  flags
+      .add_option_function<std::string>(
+          "--legend", [&request](const std::string& text) { request.legend = parse_legend(text); })
+      ->group("");  // For the Python client.
+  add_positive(flags, "--eigenvalues", request.eigenvalues,
+               "The network is a row of a lattice: give so many of its largest eigenvalues");
+  flags.add_option_function<std::string>(
+      "--before",
+      [&request](const std::string& text) { request.before = parse_labels("before", text); },
+      R"(The labels that the row takes, such as ["a0","a1"])");
+  flags.add_option_function<std::string>(
+      "--after",
+      [&request](const std::string& text) { request.after = parse_labels("after", text); },
+      "The labels that it hands on, in the same order");
+  add_positive(flags, "--krylov-vectors", request.krylov_vectors,
+               "How many vectors the search for eigenvalues holds");
+  add_positive(flags, "--most-products", request.most_products,
+               "How often it may multiply by the row");
   flags.add_flag_callback(
       "--symmetry", [&request] { request.symmetry = true; },
       "Use a symmetry of the values even if that seems slower");

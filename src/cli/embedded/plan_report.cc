@@ -195,7 +195,8 @@ std::string fit_text(const PlanReport& report) {
 }
 
 std::string snapshots_text(const Plan& plan) {
-  if (plan.program.environments.empty() || !plan.program.readings.empty()) return "";
+  if (plan.program.environments.empty() || !plan.program.readings.empty() || plan.program.krylov)
+    return "";
   return line("snapshots",
               fmt::format("{} on each member's disk; a new gang computes for up to {:.1f} s to get "
                           "back those that no checkpoint holds",

@@ -38,7 +38,7 @@ WideFactor inverse_of_leaf_factors(const Plan& plan, std::uint32_t run) {
 // The same by output. An environment lacks its own leaf, and a reading has only some.
 std::vector<WideFactor> inverses_by_output(const Plan& plan, std::uint32_t run,
                                            const ResultSummary& result) {
-  if (!plan.program.readings.empty()) return inverse_factors_of_readings(plan, run);
+  if (result.are_readings) return inverse_factors_of_readings(plan, run);
   std::vector<WideFactor> inverses(result.outputs(), inverse_of_leaf_factors(plan, run));
   for (std::size_t i = 1; i < inverses.size() && is_perturbed(plan.checks.runs[run]); ++i) {
     inverses[i].mantissa *= leaf_factor(plan.checks.seed_of(run), result.output(i).leaf) / 2;

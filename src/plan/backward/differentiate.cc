@@ -405,6 +405,8 @@ double count_multiply_adds(const Program& program) {
       total += blocks * gradient_cost(program, gradient->phase).multiply_adds;
     } else if (const auto* observe = std::get_if<Observe>(&operation.action)) {
       total += blocks * multiply_adds_per_block(program, *observe);
+    } else if (const auto* step = std::get_if<KrylovStep>(&operation.action)) {
+      total += blocks * multiply_adds_per_block(program, *step);
     } else if (const auto* multiply = std::get_if<Multiply>(&operation.action)) {
       const MultiplyGeometry geometry(program, *multiply);
       total += blocks * geometry.terms() * geometry.product().multiply_adds();

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/hang_detection/tick.h"
+#include "plan/check/krylov.h"
 #include "plan/check/rules.h"
 #include "plan/check/sweep.h"
 #include "plan/geometry.h"
@@ -74,7 +75,7 @@ void check_slices(const Plan& plan) {
     return std::ranges::count(plan.network.output, program.origins[mode.id].index) > 0;
   };
   require(std::ranges::is_partitioned(program.sliced, is_open), "open sliced modes do not lead");
-  require(plan.slices == volume(program.sliced), "the number of slices is wrong");
+  require(program.krylov || plan.slices == volume(program.sliced), "the number of slices is wrong");
   require(1 <= plan.slices_per_range && plan.slices_per_range <= plan.slices,
           "a range's length is wrong");
   require(plan.slices > 1 || program.invariant_operations == 0,
@@ -174,7 +175,7 @@ void check_places(const Program& program) {
 }
 
 void check_environments(const Network& network, const Program& program) {
-  if (program.environments.empty() || !program.readings.empty()) return;
+  if (program.environments.empty() || !program.readings.empty() || program.krylov) return;
   require(network.output.empty(), "a network with open indices has environments");
   require(std::ranges::equal(program.environments, network.inputs, std::ranges::is_permutation),
           "an environment is not shaped like its leaf");
@@ -247,8 +248,9 @@ void check_complex_result(const Plan& plan) {
 void check_plan(const Plan& plan) {
   using namespace plan_check;
   const Program& program = plan.program;
-  check_network(plan.network);
-  check_tree(plan.path, plan.network.inputs.size(), !program.readings.empty());
+  program.krylov ? check_network(with_own_indices_held(plan)) : check_network(plan.network);
+  check_tree(plan.path, plan.network.inputs.size() + program.krylov.has_value(),
+             !program.readings.empty());
   check_origins(plan.network, program);
   check_slices(plan);
   check_sampling(plan);
@@ -270,6 +272,7 @@ void check_plan(const Plan& plan) {
   check_complex_result(plan);
   check_operations(plan.network, program);
   if (!program.readings.empty()) check_sweep(plan);
+  if (program.krylov) check_krylov(plan);
   check_periods(plan.network, program);
   check_places(program);
 }

@@ -54,7 +54,8 @@ class Walk {
             "the result is not made last");
     require(program_.result >= states_.size() || states_[program_.result] != State::kUsed,
             "the result is used");
-    require(is_tree_ || std::ranges::count(collected_, false) == 0, "an environment is missing");
+    require(is_tree_ || program_.krylov || std::ranges::count(collected_, false) == 0,
+            "an environment is missing");
     copies_ = false;
     require(same_set(all_modes(use(program_.result)), unsliced(modes_on(network_.output))),
             "the result does not have the output's modes");
@@ -314,6 +315,14 @@ class Walk {
                   (!part.blocked() || part.piece_modes + join.fixed.size() == result.piece_modes),
               "a part is not laid out as its whole is");
     }
+    return 0;
+  }
+
+  // check_krylov() has the rest.
+  std::size_t check(const KrylovStep& step) {
+    require(program_.krylov.has_value(), "a step of a search is out of place");
+    for (const ValueId id : inputs_of({step})) use(id);
+    for (const ValueId id : results_of({step})) make(id);
     return 0;
   }
 

@@ -111,6 +111,12 @@ double block_seconds(const Program& program, const Observe& observe, const GangR
          rates.memory(passes * volume(program.values[observe.input].modes));
 }
 
+// It waits for memory, and not for arithmetic.
+double block_seconds(const Program& program, const KrylovStep& step, const GangRates& rates) {
+  return rates.memory(volume(program.values[step.vector].modes) +
+                      multiply_adds_per_block(program, step) / 2);
+}
+
 // Members add up the operands' adjoints along a tree, and then pass them back down.
 Cost cost_of_adding(const Program& program, const Gradient& gradient, const GangRates& rates) {
   if (gradient.phase.block_modes.empty()) return {};

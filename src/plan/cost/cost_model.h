@@ -35,6 +35,8 @@ class CostModel {
   CostModel(const Program& program, const ClusterProfile& profile, RunCosts& runs);
 
   ElementType element() const { return program_.element; }
+  // Whether each slice needs the one before, so that one gang does them all.
+  bool has_chain_of_slices() const { return program_.krylov.has_value(); }
 
   // That a gang runs side by side. The times below are then each one's share of the gang's time.
   unsigned slices_at_once(Rank gang_size) const {

@@ -73,6 +73,18 @@ class Builder {
     return std::move(program_);
   }
 
+  Program run_with_free_leaf(TreeId leaf) {
+    free_leaf_ = leaf;
+    return run();
+  }
+
+  Program run_from(TreeId leaf, const Modes& of_leaf, const Modes& of_result) {
+    cuts_[leaf].value = add_value({of_leaf, without(tree_[leaf].modes, of_leaf)});
+    program_.result = add_value({of_result});
+    carry_out({tree_.root(), program_.result, Demand::Kind::kBlockModes});
+    return std::move(program_);
+  }
+
   Program make_each(std::span<const TreeId> nodes) {
     for (const TreeId node : nodes) add_value({.modes = tree_[node].modes});
     for (ValueId value = 0; value < nodes.size(); ++value)
@@ -229,7 +241,8 @@ class Builder {
   }
 
   bool needs_file_order(TreeId leaf) const {
-    return tree_[leaf].elements > std::max(limits_.operand, kSmallLeafElements);
+    return leaf != free_leaf_ &&
+           tree_[leaf].elements > std::max(limits_.operand, kSmallLeafElements);
   }
 
   // The block modes that make each block one stretch of the leaf's file.
@@ -354,6 +367,7 @@ class Builder {
   std::vector<bool> kept_;
   Program program_;
   std::map<TreeId, Cut> cuts_;
+  TreeId free_leaf_ = kNoNode;  // It lies in no file.
   Tasks expansion_;
   std::vector<Request> postponed_;  // For kept values.
 };
@@ -363,6 +377,17 @@ class Builder {
 Program build_program(const ModeTable& table, const ModeTree& tree, const Limits& limits,
                       const GangRates& rates) {
   return Builder(table, tree, limits, rates).run();
+}
+
+Program build_with_free_leaf(const ModeTable& table, const ModeTree& tree, const Limits& limits,
+                             const GangRates& rates, TreeId leaf) {
+  return Builder(table, tree, limits, rates).run_with_free_leaf(leaf);
+}
+
+Program build_from_value(const ModeTable& table, const ModeTree& tree, const Limits& limits,
+                         const GangRates& rates, TreeId leaf, const Modes& of_leaf,
+                         const Modes& of_result) {
+  return Builder(table, tree, limits, rates).run_from(leaf, of_leaf, of_result);
 }
 
 Program build_small_values(const ModeTable& table, const ModeTree& tree,

@@ -17,4 +17,14 @@ Program build_program(const ModeTable& table, const ModeTree& tree, const Limits
 Program build_small_values(const ModeTable& table, const ModeTree& tree,
                            std::span<const TreeId> nodes, const GangRates& rates);
 
+// As build_program(), but it loads one leaf in whatever layout suits the steps.
+Program build_with_free_leaf(const ModeTable& table, const ModeTree& tree, const Limits& limits,
+                             const GangRates& rates, TreeId leaf);
+
+// That leaf is value 0, which no operation makes, and only a phase reads. It and the result have
+// these block modes. The tree has one slice.
+Program build_from_value(const ModeTable& table, const ModeTree& tree, const Limits& limits,
+                         const GangRates& rates, TreeId leaf, const Modes& of_leaf,
+                         const Modes& of_result);
+
 }  // namespace harrow::layout

@@ -18,7 +18,7 @@ double count_gangs(const ClusterProfile& profile, Rank gang_size, double slices)
 
 Seconds job_time(const CostModel& model, const ClusterProfile& profile, Rank gang_size,
                  double slices) {
-  const double gangs = count_gangs(profile, gang_size, slices);
+  const double gangs = model.has_chain_of_slices() ? 1 : count_gangs(profile, gang_size, slices);
   const GangRates rates(profile, model.element(), gang_size, gangs);
   const ProgramCost cost = model.program(rates);
   const double at_once = model.slices_at_once(gang_size);

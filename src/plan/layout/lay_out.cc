@@ -8,6 +8,7 @@
 #include "plan/backward/tunables.h"
 #include "plan/checkpoint_places.h"
 #include "plan/geometry.h"
+#include "plan/krylov/product.h"
 #include "plan/layout/backward_sweep.h"
 #include "plan/layout/build_program.h"
 #include "plan/layout/finish.h"
@@ -126,10 +127,15 @@ class Search {
       return static_cast<Rank>(std::clamp<double>(
           std::ceil(kMemorySlack * tensors * root.peak / problem_.pool), 1, kMostNodes));
     };
-    const Rank for_memory = nodes_for(wants_environments() ? backward::kWidestTensorsHeld : 1);
+    const Rank for_memory =
+        nodes_for(problem_.krylov        ? 1 + krylov::basis_elements(problem_) / root.peak
+                  : wants_environments() ? backward::kWidestTensorsHeld
+                                         : 1);
     const ElementType element = problem_.network.element;
-    const double work = GangRates(problem_.profile, element, 1)
-                            .arithmetic(time_per_multiply_add(element) * root.multiply_adds);
+    const double repeats = problem_.krylov ? krylov::kUsualProducts : 1;
+    const double work =
+        repeats * GangRates(problem_.profile, element, 1)
+                      .arithmetic(time_per_multiply_add(element) * root.multiply_adds);
     const double nodes =
         std::min<double>(problem_.profile.nodes, concurrent_nodes(problem_.profile));
     // Every gang repeats the invariant work, so where that is most of it, one gang takes all
@@ -324,7 +330,8 @@ class Search {
     const Rank size = gang_size_;
     const GangRates rates(problem_.profile, problem_.network.element, size,
                           count_gangs(problem_.profile, size, problem_.table.slices()));
-    Program program = build_program(problem_.table, problem_.tree, limits, rates);
+    Program program = problem_.krylov ? krylov::build_search(problem_, limits, rates)
+                                      : build_program(problem_.table, problem_.tree, limits, rates);
     program.element = problem_.network.element;
     assign_threads(program, limits.threads, problem_, size);
     assign_memory(program);

@@ -18,6 +18,7 @@ Problem::Problem(const Network& network, const SsaPath& path, const Slicing& sli
       outer_products(options.outer_products),
       snapshot_disk(options.snapshot_disk),
       is_sample(options.samples.has_value()),
+      krylov(options.krylov),
       table(network, slicing),
       tree(network, path, table, options.readings),
       widest(tree[tree.widest()].elements),

@@ -23,6 +23,7 @@ struct Problem {
   std::vector<std::uint32_t> outer_products;
   Bytes snapshot_disk;
   bool is_sample;
+  std::optional<Krylov> krylov;  // If so, the network is its product: see krylov/product.h.
 
   ModeTable table;
   ModeTree tree;

@@ -95,18 +95,6 @@ void fit_pieces_to_holes(std::span<Value> values, bool crosses_valleys) {
   }
 }
 
-// Next to the lanes go the modes that are summed first. A tile then reads long stretches of each
-// piece, and not single lines that are a power of two apart, and so crowd each other out of caches.
-void put_tile_beside_lanes(Value& value, std::uint64_t lanes) {
-  const auto piece = value.modes.begin() + value.piece_modes;
-  auto in_lanes = value.modes.end();
-  for (std::uint64_t taken = 1;
-       in_lanes != piece && taken % lanes != 0 && taken < kRaggedLaneRows * lanes / 2;) {
-    taken *= (--in_lanes)->size;
-  }
-  std::reverse(piece, in_lanes);
-}
-
 std::vector<Value> lay_out_results(const Stem& stem, const std::vector<Segment>& segments,
                                    const Demand& demand, const Limits& limits) {
   StemCursor cursor(stem);
@@ -129,6 +117,18 @@ std::vector<Value> lay_out_results(const Stem& stem, const std::vector<Segment>&
 }
 
 }  // namespace
+
+// Next to the lanes go the modes that are summed first. A tile then reads long stretches of each
+// piece, and not single lines that are a power of two apart, and so crowd each other out of caches.
+void put_tile_beside_lanes(Value& value, std::uint64_t lanes) {
+  const auto piece = value.modes.begin() + value.piece_modes;
+  auto in_lanes = value.modes.end();
+  for (std::uint64_t taken = 1;
+       in_lanes != piece && taken % lanes != 0 && taken < kRaggedLaneRows * lanes / 2;) {
+    taken *= (--in_lanes)->size;
+  }
+  std::reverse(piece, in_lanes);
+}
 
 Route find_route(Stem& stem, const std::optional<Modes>& start, const Demand& demand,
                  const Limits& limits, const GangRates& rates) {

@@ -26,6 +26,9 @@ struct Route {
   std::vector<Value> results;  // Of each segment.
 };
 
+// Takes a value whose longest-lived modes vary fastest.
+void put_tile_beside_lanes(Value& value, std::uint64_t lanes);
+
 // Reorders the stem's steps. `start` has its block modes, if those are already decided. The route
 // is empty only if the stem has no steps and its start serves the demand as it is.
 Route find_route(Stem& stem, const std::optional<Modes>& start, const Demand& demand,

@@ -1,0 +1,238 @@
+#include "execute/krylov/search.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <ranges>
+
+#include "base/error.h"
+#include "execute/krylov/exclusion.h"
+
+namespace harrow::krylov {
+namespace {
+
+using Places = std::vector<std::uint32_t>;
+
+// Shares of the tolerance. A check must agree with the answer 1,024 times better than that. Its own
+// residual is smaller again, so that the two cannot share an error.
+constexpr double kResidualOfAnswer = 0x1p-14, kResidualOfCheck = 0x1p-18;
+constexpr double kTie = 0x1p-6;  // Moduli that differ by less count as equal.
+constexpr double kLoosestTolerance = 1e-4;
+// Shares of the scale, below which roundings decide.
+constexpr double kLeastResidual = 0x1p-50, kLeastTie = 0x1p-48;
+// Among equal moduli the larger real part comes first, and then the larger imaginary part.
+constexpr double kWeightOfImaginary = 0x1p-10;
+
+// A look at the exclusion takes longer with each root, and so is taken less often.
+constexpr std::size_t kRootsPerPause = 64;
+
+// One call of Search::advance().
+class Step {
+ public:
+  Step(Search& search, const Goal& goal, double norm)
+      : search_(search),
+        goal_(goal),
+        norm_(norm),
+        tolerance_(std::min(goal.tolerance, kLoosestTolerance)),
+        locked_(search.locked),
+        size_(search.size - locked_),
+        active_(search.projection.part(locked_, locked_, size_, size_), goal.is_real),
+        values_(Schur(search.projection.part(0, 0, locked_, locked_), goal.is_real).values) {
+    values_.insert(values_.end(), active_.values.begin(), active_.values.end());
+    order_ = ranked(values_, locked_);
+  }
+
+  Rotation decide() {
+    const auto known = std::min<std::uint32_t>(wanted(), order_.size());
+    for (std::uint32_t i = 0; i < known; ++i) search_.values[i] = values_[order_[i]];
+    if (search_.size == goal_.dimension) return finish(known);
+    if (search_.products == goal_.most_products) {
+      std::uint32_t settled = known;
+      while (settled > 0 && !is_settled(settled)) --settled;
+      return finish(settled);
+    }
+    if (search_.products == goal_.most_products / 4 * 3) give_up_on_slow_ones();
+
+    const Places entering = entering_among(wanted());
+    if (entering.empty()) {
+      const bool looks = norm_ == 0 || search_.products % (1 + search_.discarded.size() / kRootsPerPause) == 0;
+      if (looks && is_settled(wanted())) return finish(wanted());
+      if (norm_ == 0 || has_discarded_too_much()) return lock(active_, 0);
+    } else if (Schur front = active_; const std::uint32_t count = converged(front, entering)) {
+      return lock(front, count);
+    }
+    return search_.size == goal_.vectors ? shrink(entering.size()) : Rotation{search_.size};
+  }
+
+ private:
+  std::uint32_t wanted() const { return goal_.eigenvalues - search_.given_up; }
+
+  double tie(double modulus) const {
+    return std::max({kTie * tolerance_ * modulus, kLeastTie * search_.scale, 0x1p-500});
+  }
+
+  // By falling modulus. The first `favoured` win a tie with an equal value.
+  Places ranked(const std::vector<Complex>& values, std::uint32_t favoured) const {
+    Places order(values.size());
+    std::iota(order.begin(), order.end(), 0);
+    const auto modulus = [&](std::uint32_t place) { return std::abs(values[place]); };
+    std::ranges::sort(order, std::greater(), modulus);
+    for (auto begin = order.begin(); begin != order.end();) {
+      const double most = modulus(*begin), slack = tie(most);
+      const auto end = std::find_if(
+          begin, order.end(), [&](std::uint32_t place) { return modulus(place) < most - slack; });
+      std::ranges::sort(begin, end, std::greater(), [&](std::uint32_t place) {
+        return values[place].real() + kWeightOfImaginary * values[place].imag() +
+               (place < favoured ? slack : 0);
+      });
+      begin = end;
+    }
+    return order;
+  }
+
+  // The active ones among the first `count`, as far as the basis has room to converge them.
+  Places entering_among(std::uint32_t count) const {
+    const std::size_t most = (goal_.vectors - locked_ - 2) / 2;
+    Places entering;
+    for (const std::uint32_t place : order_ | std::views::take(count)) {
+      if (place >= locked_ && entering.size() < most) entering.push_back(place - locked_);
+    }
+    return entering;
+  }
+
+  // Brings them forward. Returns the number of their vectors, or 0 unless all have converged.
+  std::uint32_t converged(Schur& front, const Places& entering) const {
+    const double least = std::abs(front.values[entering.back()]);
+    const std::uint32_t count = front.bring_forward(entering);
+    double last_row = 0;
+    for (std::uint32_t i = 0; i < count; ++i)
+      last_row = std::hypot(last_row, std::abs(front.vectors(size_ - 1, i)));
+    const double share = goal_.is_check ? kResidualOfCheck : kResidualOfAnswer;
+    const double allowed = std::max(share * tolerance_ * least, kLeastResidual * search_.scale);
+    return norm_ * last_row <= allowed ? count : 0;
+  }
+
+  // Beyond it an eigenvalue would displace one of the first `count`.
+  double radius(std::uint32_t count) const {
+    const double modulus = std::abs(values_[order_.at(count - 1)]);
+    return modulus + 2 * tie(modulus);
+  }
+
+  bool is_settled(std::uint32_t count) const {
+    if (!entering_among(count).empty()) return false;
+    std::vector<Complex> roots = search_.discarded;
+    roots.insert(roots.end(), active_.values.begin(), active_.values.end());
+    return is_large_outside(roots, radius(count), search_.level);
+  }
+
+  // A root beyond the radius may have wiped out the very eigenvalue that is to be excluded.
+  bool has_discarded_too_much() const {
+    return std::ranges::any_of(search_.discarded, [most = radius(wanted())](Complex root) {
+      return std::abs(root) >= most;
+    });
+  }
+
+  void give_up_on_slow_ones() {
+    for (auto count = std::min<std::uint32_t>(wanted(), order_.size()); count > 0; --count) {
+      const Places entering = entering_among(count);
+      if (Schur front = active_; entering.empty() || converged(front, entering) > 0) {
+        search_.given_up = goal_.eigenvalues - count;
+        return;
+      }
+    }
+  }
+
+  // The projection on the locked vectors and the first `count` of `front`.
+  Matrix projection_on(const Schur& front, std::uint32_t count) const {
+    const Matrix& old = search_.projection;
+    Matrix projection{old.rows, old.columns};
+    projection.put(0, 0, old.part(0, 0, locked_, locked_));
+    projection.put(0, locked_,
+                   old.part(0, locked_, locked_, size_) * front.vectors.part(0, 0, size_, count));
+    projection.put(locked_, locked_, front.triangle.part(0, 0, count, count));
+    return projection;
+  }
+
+  // Locked vectors that are no longer among the wanted are let go.
+  Rotation lock(const Schur& front, std::uint32_t count) {
+    const std::uint32_t all = locked_ + count;
+    Schur joint(projection_on(front, count).part(0, 0, all, all), goal_.is_real);
+    Places best = ranked(joint.values, 0);
+    best.resize(std::min(all, wanted()));
+    const std::uint32_t kept = joint.bring_forward(best);
+    Matrix joining{search_.size, all};
+    joining.put(0, 0, Matrix::identity(locked_));
+    joining.put(locked_, locked_, front.vectors.part(0, 0, size_, count));
+
+    std::ranges::fill(search_.projection.entries, Complex());
+    search_.projection.put(0, 0, joint.triangle.part(0, 0, kept, kept));
+    search_.size = search_.locked = kept;
+    search_.needs_start = true;
+    if (kept + 4 > goal_.vectors) return finish(0);  // A swap has failed, and left it no room.
+    return {0, joining * joint.vectors.part(0, 0, all, kept), /*keeps_next=*/false};
+  }
+
+  Rotation shrink(std::size_t entering) {
+    Places best;
+    for (const std::uint32_t place : ranked(active_.values, 0)) {
+      if (best.size() >= std::min<std::size_t>((size_ + entering) / 2, size_ - 2)) break;
+      for (const std::uint32_t one : {place, active_.partner(place)}) {
+        if (std::ranges::count(best, one) == 0) best.push_back(one);
+      }
+    }
+    const std::uint32_t count = active_.bring_forward(best);
+    if (count == size_) return lock(active_, 0);  // A swap has failed.
+    search_.projection = projection_on(active_, count);
+    search_.size = locked_ + count;
+    for (std::uint32_t i = 0; i < count; ++i)
+      search_.projection(search_.size, locked_ + i) = norm_ * active_.vectors(size_ - 1, i);
+    search_.discarded.insert(search_.discarded.end(), active_.values.begin() + count,
+                             active_.values.end());
+    return {locked_, active_.vectors.part(0, 0, size_, count)};
+  }
+
+  Rotation finish(std::uint32_t settled) {
+    search_.is_finished = true;
+    search_.settled = settled;
+    return {search_.size};
+  }
+
+  Search& search_;
+  const Goal& goal_;
+  const double norm_, tolerance_;
+  const std::uint32_t locked_, size_;  // The second counts the active vectors.
+  Schur active_;
+  std::vector<Complex> values_;  // The locked, and then the active.
+  Places order_;                 // Of those.
+};
+
+}  // namespace
+
+void Search::start(double norm) {
+  HARROW_CHECK(needs_start && size == locked);
+  needs_start = false;
+  discarded.clear();
+  // A start that has vanished shows nothing.
+  level = norm > 0 ? std::log(norm / kLeastOverlap) : INFINITY;
+}
+
+Rotation Search::advance(const Goal& goal, std::span<const Complex> overlaps, double norm) {
+  HARROW_CHECK(!needs_start && !is_finished && size < goal.vectors && overlaps.size() == size + 1);
+  if (products++ == 0) {
+    projection = {goal.vectors + 1, goal.vectors};
+    values.resize(goal.eigenvalues);
+  }
+  double whole = norm;
+  for (std::uint32_t i = 0; i <= size; ++i) {
+    projection(i, size) = overlaps[i];
+    whole = std::hypot(whole, std::abs(overlaps[i]));
+  }
+  HARROW_CHECK(std::isfinite(whole));
+  projection(size + 1, size) = norm;
+  ++size;
+  scale = std::max(scale, whole);
+  level += std::log(norm);
+  return Step(*this, goal, norm).decide();
+}
+
+}  // namespace harrow::krylov
