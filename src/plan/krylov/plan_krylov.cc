@@ -57,6 +57,7 @@ Plan plan_krylov(const Network& row, const ClusterProfile& profile, PlanOptions 
                  const std::stop_token& stop) {
   if (!row.output.empty() || row.sample_index)
     throw Refused("a row's output must be empty, since `before` and `after` name its open indices");
+  options.may_use_parts = false;
   Krylov& krylov = options.krylov.value();
   const std::uint32_t least = least_vectors(krylov.eigenvalues);
   std::vector<std::uint32_t> bases{krylov.vectors};
