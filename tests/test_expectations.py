@@ -151,6 +151,19 @@ def test_a_client_that_names_the_jobs_itself_is_given_no_name(client):
     harrow.expectations(qtn.MPS_rand_state(4, 2, seed=1), {2: PAULI_Z}, naming)
 
 
+@pytest.fixture(params=["environments", "open sites"])
+def either_kind_of_job(request, monkeypatch):
+    if request.param == "environments":
+        monkeypatch.setattr(sys.modules["harrow.observables.densities"], "_MOST_DIRECT", 0)
+
+
+def with_estimate(result, estimate):
+    if not result.environments:
+        return harrow.Result(result.mantissa, result.exp2, estimate, result.stats, result.assurance)
+    environments = [with_estimate(one, estimate) for one in result.environments]
+    return mock.Mock(environments=environments, stats=result.stats)
+
+
 @pytest.mark.parametrize(
     "terms",
     [
@@ -160,33 +173,26 @@ def test_a_client_that_names_the_jobs_itself_is_given_no_name(client):
     ],
     ids=["distant", "dense", "read from a pair"],
 )
+@pytest.mark.usefixtures("either_kind_of_job")
 def test_jobs_that_barely_meet_their_tolerance_raise_no_alarm(terms, monkeypatch):
     def barely(*network, tolerance, **options):
-        result = harrow.contract(*network, **options)
-        environments = [
-            harrow.Result(one.mantissa, one.exp2, 0.99 * tolerance, one.stats, one.assurance)
-            for one in result.environments
-        ]
-        return mock.Mock(environments=environments, stats=result.stats)
+        return with_estimate(harrow.contract(*network, **options), 0.99 * tolerance)
 
     monkeypatch.setattr(sys.modules["harrow.observables.jobs"], "contract", barely)
     state = qtn.MPS_computational_state("0000")
     assert harrow.expectations(state, terms).value == pytest.approx(dense_values(state, terms))
 
 
+@pytest.mark.usefixtures("either_kind_of_job")
 def test_nor_do_jobs_that_give_up_on_the_tolerance_of_the_worst_case(client):
     def submit(*network, tolerance, **options):
         result = client.submit(*network, tolerance=tolerance, **options).result()
-        estimate = 1e-5 if tolerance < 1e-11 else 1e-15
-        environments = [
-            harrow.Result(one.mantissa, one.exp2, estimate, one.stats, one.assurance)
-            for one in result.environments
-        ]
-        done = mock.Mock(environments=environments, stats=result.stats)
+        done = with_estimate(result, 1e-5 if tolerance < 1e-11 else 1e-15)
         return mock.Mock(result=lambda progress: done)
 
     state, terms = qtn.MPS_rand_state(4, 2, seed=1), {(0, 3): np.kron(PAULI_Z, PAULI_Z)}
-    found = harrow.expectations(state, terms, mock.Mock(submit=submit), idempotency_key="two tries")
+    key = f"two tries of {sys.modules['harrow.observables.densities']._MOST_DIRECT}"
+    found = harrow.expectations(state, terms, mock.Mock(submit=submit), idempotency_key=key)
     assert found.value == pytest.approx(dense_values(state, terms))
 
 

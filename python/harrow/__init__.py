@@ -17,6 +17,7 @@ from .network import Network
 from .observables.correlations import correlations
 from .observables.expectations import expectations
 from .observables.gradients import energy_and_gradient
+from .observables.moments import moments
 from .observables.sampling import sample
 from .optimizer import Optimizer
 from .records import GangStatus, IssuedToken, JobPlan, JobStatus, Node, Quota, Token
@@ -65,6 +66,7 @@ __all__ = [
     "energy_and_gradient",
     "evolve",
     "expectations",
+    "moments",
     "plan",
     "sample",
     "transfer",

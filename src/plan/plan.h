@@ -63,7 +63,7 @@ struct PlanOptions {
   // Whether steps may run in parts (parts/stretches.h), and the plan warn of what memory costs.
   // A node of format 8 can read neither.
   bool may_use_parts = true;
-  std::optional<Krylov> krylov;   // If it is a row, whose eigenvalues are wanted.
+  std::optional<Krylov> krylov;  // If it is a row, whose eigenvalues are wanted.
 };
 
 struct SliceRange {

@@ -191,7 +191,9 @@ struct KrylovStep {
 };
 
 struct Operation {
-  std::variant<Load, Phase, Multiply, Ones, Gradient, Collect, Copy, Observe, Take, Join, KrylovStep> action;
+  std::variant<Load, Phase, Multiply, Ones, Gradient, Collect, Copy, Observe, Take, Join,
+               KrylovStep>
+      action;
   std::uint32_t steps = 0;        // Steps of the contraction tree that it completes.
   bool checkpoint_after = false;  // Live data is small here, compared with the neighbourhood.
   // Its result is the same for so many slices in a row, from each multiple of this number, and is

@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 
 from ..errors import Refused
+from ..network import Network, as_network
 from ..result import Result
 from ..symmetry.fermions import permutation_signs
 from ..symmetry.states import SymmetricState
@@ -16,6 +17,9 @@ from .jobs import ROUNDING, Estimate, Jobs, ZeroNorm
 from .states import Array, Sites, State, Tensor
 from .sweeps import Neighbours, Sweep, plan_sweeps
 from .terms import Term
+
+# A sweep costs about four contractions. If a call has no more groups, each takes its own.
+_MOST_DIRECT = 3
 
 
 @dataclass(frozen=True)
@@ -72,24 +76,13 @@ def _from_sweeps(
 ) -> list[Estimate]:
     holders = _holders(sweeps, terms)
 
-    def network(sweep: Sweep) -> Any:
-        if fermions:
-            return fermions.norm_with_identities(sweep.groups)
-        return state.around(identities(state, sweep))
-
     # A job stops checking if its tolerance is out of reach, and then gives a far higher estimate.
     # So if that of the worst case leaves a doubt, that of the usual case is tried too.
     usual = 2 * max(len(term.matrix) for term in terms)
     worst = max(usual, *(_error_growth(state, *one) for one in zip(terms, holders, strict=True)))
     attempts = []
     for growth in sorted({usual, worst}, reverse=True):
-        options = {"environments": True, "tolerance": jobs.tolerance / growth}
-        results = jobs.run(((network(sweep), options) for sweep in sweeps), len(sweeps))
-        densities = {
-            (sweep.anchor, group): read_density(environment, group, sweep.anchor, fermions)
-            for sweep, result in zip(sweeps, results, strict=True)
-            for group, environment in zip(sweep.groups, result.environments or (), strict=False)
-        }
+        densities = _densities(sweeps, state, fermions, jobs, jobs.tolerance / growth)
         found = [
             densities[holder].expectation(term.sites, term.matrix)
             for term, holder in zip(terms, holders, strict=True)
@@ -100,6 +93,41 @@ def _from_sweeps(
             return found
         attempts.append(found)
     return min(attempts, key=lambda found: max(one.error for one in found))
+
+
+def _densities(
+    sweeps: list[Sweep], state: State, fermions: SymmetricState | None, jobs: Jobs, tolerance: float
+) -> dict[tuple[Sites, Sites], Density]:
+    """By anchor and group."""
+
+    holders = [(sweep.anchor, group) for sweep in sweeps for group in sweep.groups]
+    options = {"tolerance": tolerance}
+    if not fermions and len(holders) <= _MOST_DIRECT:
+        tasks = ((_left_open(state, anchor + group), options) for anchor, group in holders)
+        pairs = zip(jobs.run(tasks, len(holders)), holders, strict=True)
+        return {holder: read_density(found, holder[0] + holder[1]) for found, holder in pairs}
+
+    def network(sweep: Sweep) -> Any:
+        if fermions:
+            return fermions.norm_with_identities(sweep.groups)
+        return state.around(identities(state, sweep))
+
+    options["environments"] = True
+    results = jobs.run(((network(sweep), options) for sweep in sweeps), len(sweeps))
+    return {
+        (sweep.anchor, group): read_density(environment, group, sweep.anchor, fermions)
+        for sweep, result in zip(sweeps, results, strict=True)
+        for group, environment in zip(sweep.groups, result.environments or (), strict=False)
+    }
+
+
+def _left_open(state: State, sites: Sites) -> Network:
+    """Those sites' density matrix, with the kets' axes and then the bras'."""
+    output = state.labels("ket", sites) + state.labels("bra", sites)
+    arrays, inputs = zip(*state.around([(np.empty(0), output)])[1:], strict=True)
+    network = as_network(arrays, inputs, output)
+    network.structure.joint = output
+    return network
 
 
 def identities(state: State, sweep: Sweep) -> list[Tensor]:

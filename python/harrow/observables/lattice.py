@@ -45,6 +45,15 @@ class Lattice:
         corners = [self._sites.get(point) for point in itertools.product(*spans)]
         return None if None in corners else tuple(corners)
 
+    def snake(self) -> list[Hashable]:
+        """All the sites, layer by layer, turning round at the end of each."""
+
+        def turn(site: Hashable) -> list[int]:
+            point = self._points[site]
+            return [-one if sum(point[:axis]) % 2 else one for axis, one in enumerate(point)]
+
+        return sorted(self._points, key=turn)
+
     def first_layer(self, sites: Sites) -> int:
         return min(self._points[site][0] for site in sites)
 

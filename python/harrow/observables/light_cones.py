@@ -23,6 +23,7 @@ from ..circuits.gates import Circuit, Gate, on_qubits, used_qubits
 from ..circuits.state import exact_state
 from .jobs import Estimate, Jobs, Task
 from .overlaps import SHARE_OF_TOLERANCE, Overlaps, accuracy, tensors_of
+from .state_vectors import beats_light_cones, from_state_vector
 from .states import Array, State
 from .terms import Term
 
@@ -57,7 +58,15 @@ def from_light_cones(circuit: Circuit, terms: list[Term], jobs: Jobs) -> list[Es
     if max(defects) > most_defect:
         tail = tail[: np.count_nonzero(totals[1:] <= most_defect)]
         defects = [totals[len(tail)]] * len(terms)
-    cones = (_light_cone(circuit.gates, tail, term) for term in terms)
+
+    def each_cone() -> Iterator[list[Gate]]:
+        return (_light_cone(circuit.gates, tail, term) for term in terms)
+
+    if beats_light_cones(circuit, terms, each_cone()) and (
+        at_once := from_state_vector(circuit, terms, jobs)
+    ):
+        return at_once
+    cones = each_cone()
     if len(tail) == len(circuit.gates) and _starts_from_zeros(circuit):
         tasks = (_alone(cone, term, share) for cone, term in zip(cones, terms, strict=True))
         found = [Estimate.of(result) for result in jobs.run(tasks, len(terms))]

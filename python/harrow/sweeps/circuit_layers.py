@@ -5,6 +5,7 @@ from typing import Any
 import numpy as np
 
 from ..circuits.formats import as_circuit
+from ..circuits.gates import Circuit
 from ..circuits.state import exact_operator, exact_state
 from ..errors import Refused
 from ..network import as_network
@@ -19,7 +20,10 @@ def start_layer(start: Any) -> Layer:
             raise Refused(f"a bitstring has only 0 and 1, unlike {start!r:.80}")
         vectors = [(np.eye(2)[int(bit)], [qubit]) for qubit, bit in enumerate(bits)]
         return Layer(vectors, after=range(len(bits)))
-    circuit = as_circuit(start)
+    return circuit_layer(as_circuit(start))
+
+
+def circuit_layer(circuit: Circuit) -> Layer:
     wires = [f"k{qubit}" for qubit in range(circuit.qubits)]
     return Layer(tensors_of(as_network(exact_state(circuit), None, wires)), after=wires)
 

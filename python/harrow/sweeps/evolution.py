@@ -11,9 +11,9 @@ from ..options import DEFAULT_TOLERANCE, check_job_keywords
 from ..result import Result
 from .circuit_layers import start_layer, step_layers
 from .means import Legend
-from .unrolling import Layer, as_count, read_sweep, unrolled
+from .unrolling import Layer, Sweep, as_count, read_sweep, unrolled
 
-_MOST_SITES = 8  # Of a term. The engine holds its whole matrix.
+MOST_SITES = 8  # Of a term. The engine holds its whole matrix.
 _NORM = Term([((0,), np.eye(2))])
 
 
@@ -36,25 +36,32 @@ def evolve(
     qubits = range(len(ket.after))
     layers = step_layers(step, as_count(steps, "`steps`"), len(qubits))
     terms, coefficients = read_terms(observe, dict.fromkeys(qubits, 2))
+    tolerance = options.get("tolerance")
+    tolerance = DEFAULT_TOLERANCE if tolerance is None else tolerance
+    sweep, own = job_of_means(ket, layers, terms, coefficients, tolerance)
+    return read_sweep(sweep, options | own)
+
+
+def job_of_means(
+    ket: Layer, layers: list[Layer], terms: list[Term], coefficients: Any, tolerance: float
+) -> tuple[Sweep, dict[str, Any]]:
+    """With its further options. It reads the terms at the start, and after each layer."""
+    qubits = range(len(ket.after))
     matrices = [_as_layer(term, qubits) for term in (_NORM, *terms)]
     zeros = Layer([(np.array([1.0, 0]), [qubit]) for qubit in qubits], before=qubits)
     sweep = unrolled(ket, layers, matrices, range(len(layers) + 1), last=zeros)
-
-    tolerance = options.get("tolerance")
-    tolerance = DEFAULT_TOLERANCE if tolerance is None else tolerance
-    # A quotient has the errors of two readings.
-    least_norm = min(term.norm or 1 for term in (_NORM, *terms))
-    options |= {"tolerance": tolerance / 4, "atol": tolerance / 4 * least_norm}
     are_real = all(np.array_equal(term.matrix, term.matrix.conj().T) for term in terms)
     legend = Legend(tolerance, are_real, [term.norm for term in terms], coefficients)
-    return read_sweep(sweep, options | {"legend": legend.numbers()})
+    # A quotient has the errors of two readings.
+    atol = tolerance / 4 * min(term.norm or 1 for term in (_NORM, *terms))
+    return sweep, {"tolerance": tolerance / 4, "atol": atol, "legend": legend.numbers()}
 
 
 def _as_layer(term: Term, qubits: range) -> Layer:
     """A qubit on which it is diagonal has one label for its row and its column."""
     count = len(term.sites)
-    if count > _MOST_SITES:
-        raise Refused(f"a term of `evolve` has at most {_MOST_SITES} qubits, unlike {term.sites}")
+    if count > MOST_SITES:
+        raise Refused(f"a term of `evolve` has at most {MOST_SITES} qubits, unlike {term.sites}")
     tensor = term.matrix.reshape([2] * 2 * count)
     places = np.nonzero(tensor)
     rows = [

@@ -55,7 +55,8 @@ class Step {
 
     const Places entering = entering_among(wanted());
     if (entering.empty()) {
-      const bool looks = norm_ == 0 || search_.products % (1 + search_.discarded.size() / kRootsPerPause) == 0;
+      const bool looks =
+          norm_ == 0 || search_.products % (1 + search_.discarded.size() / kRootsPerPause) == 0;
       if (looks && is_settled(wanted())) return finish(wanted());
       if (norm_ == 0 || has_discarded_too_much()) return lock(active_, 0);
     } else if (Schur front = active_; const std::uint32_t count = converged(front, entering)) {

@@ -50,7 +50,8 @@ void suit_product_to_next(Program& program, const Modes& before, const Modes& af
   Value& product = program.values[program.result];
   const std::size_t fixed = product.blocked() ? product.piece_modes : last->block_modes.size();
   std::sort(product.modes.begin() + fixed, product.modes.end(), [&](Mode one, Mode other) {
-    return std::pair(std::ranges::find(by_turn, one), one) < std::pair(std::ranges::find(by_turn, other), other);
+    return std::pair(std::ranges::find(by_turn, one), one) <
+           std::pair(std::ranges::find(by_turn, other), other);
   });
   if (product.blocked()) layout::put_tile_beside_lanes(product, lanes);
 }
