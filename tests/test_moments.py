@@ -27,7 +27,9 @@ def by_state_vector(vector: np.ndarray, matrices: dict[int, Any], order: int) ->
 
 
 @pytest.mark.parametrize(("order", "size"), [(1, 2), (4, 2), (4, 3), (7, 2)])
-def test_any_one_site_terms_match_a_state_vector(client: harrow.Client, order: int, size: int) -> None:
+def test_any_one_site_terms_match_a_state_vector(
+    client: harrow.Client, order: int, size: int
+) -> None:
     random = np.random.default_rng(order)
     state = qtn.PEPS.rand(2, 4, bond_dim=2, phys_dim=size, seed=0, dtype="complex128")
     matrices = {axis: random.normal(size=(size, size, 2)) @ [1, 1j] for axis in (0, 2, 3, 5, 6)}

@@ -77,7 +77,7 @@ def _counter(state: State, matrices: dict[Hashable, Array], order: int) -> list[
     for place, (site, matrix) in enumerate(matrices.items()):
         legs = state.operator((site,), matrix)[1]
         powers = np.array([np.linalg.matrix_power(matrix, n) for n in range(order + 1)])
-        if len(matrix) == 2:
+        if len(matrix) == 2 and (matrix[0, 1] or matrix[1, 0]):  # The engine sees a diagonal.
             pair, powers = _in_two_matrices(matrix, order)
             tensors.append((pair, (("choice", place), *legs)))
             legs = (("choice", place),)
