@@ -18,6 +18,7 @@
 #include "plan/memory_bound.h"
 #include "plan/sectors/build_program.h"
 #include "plan/sectors/choose_order.h"
+#include "plan/sectors/leg_order.h"
 #include "plan/sectors/tunables.h"
 #include "tensor/sectors/sector_gradient.h"
 #include "tensor/sectors/slices.h"
@@ -180,7 +181,10 @@ class Search {
     return static_cast<Rank>(std::clamp<double>(useful, 1, std::min(blocks, problem_.most_nodes)));
   }
 
-  std::optional<Program> build(std::uint32_t blocks) const {
+  // A program that is only scored is spared the choice of its legs' order.
+  enum class Use { kScored, kRun };
+
+  std::optional<Program> build(std::uint32_t blocks, Use use) const {
     const ElementType element = problem_.network.element;
     const GangRates rates(problem_.profile, element, gang_for(blocks));
     const bool shared = rates.gang_size() * problem_.profile.threads > 1;
@@ -191,6 +195,7 @@ class Search {
     std::optional phases = plan_phases(schedule_.stem, schedule_.passes,
                                        {blocks, small_block, wants_environments()}, element, rates);
     if (!phases) return std::nullopt;
+    if (use == Use::kRun && !wants_environments() && !getenv("NOORDER")) order_legs(schedule_.stem.charges, *phases);
     Program program = build_program(problem_, schedule_.stem, std::move(*phases), rates);
     layout::assign_threads(program, problem_.profile.threads, problem_, rates.gang_size());
     layout::place_replicated_values(program);
@@ -204,7 +209,7 @@ class Search {
   // The time, with a penalty for the nodes and the memory that it keeps from other jobs. None if it
   // does not fit.
   std::optional<double> score(std::uint32_t blocks, double traffic_exponent = 0) const {
-    const std::optional<Program> program = build(blocks);
+    const std::optional<Program> program = build(blocks, Use::kScored);
     if (!program) return std::nullopt;
     const ClusterProfile& profile = problem_.profile;
     const std::optional<Rank> fewest = layout::fewest_nodes(*program, profile, problem_.most_nodes);
@@ -251,7 +256,7 @@ class Search {
   }
 
   std::optional<Plan> finish(std::uint32_t blocks) const {
-    std::optional<Program> program = build(blocks);
+    std::optional<Program> program = build(blocks, Use::kRun);
     if (!program) return std::nullopt;
     measure_all(*program);
     program->workspace_elements = needed_workspace(*program, problem_.runs);

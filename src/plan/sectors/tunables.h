@@ -63,6 +63,10 @@ inline constexpr std::size_t kStepsInView = 64;
 // It looks so many steps ahead for the legs to spare.
 inline constexpr std::size_t kStepsInCone = 512;
 
+// Legs leave the order of their next use if that saves this ratio of stretches and runs, unless
+// there are already so few for each entry. See journal/decisions/sector-passes.md.
+inline constexpr double kClearlyBetterOrder = 1.1, kFewPiecesPerEntry = 1.0 / 64;
+
 // Slices that only make a job fit may multiply its work by so much. They take the index that is on
 // the largest tensors, going by this power of their sizes.
 inline constexpr double kMostSlicingOverhead = 32, kSlicingPower = 8;

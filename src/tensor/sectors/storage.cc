@@ -28,6 +28,7 @@ struct Storage::Slot {
   bool is_image;        // Of the sender's state.
   std::size_t in_hand;  // The place of the block's own state.
   Slab slab;
+  std::uint32_t entries;
 };
 
 Deal::Deal(const ChargeTable& charges, const Cut& cut)
@@ -42,13 +43,13 @@ Deal::Deal(const ChargeTable& charges, const Cut& cut)
   for (const Sector& sector : hands.sectors()) left.push_back(all.with_charge(sector.charge));
   std::vector<bool> kept(dense_states);
   for (std::uint32_t part = 0; part < cut.parts; ++part) {
-    for (std::size_t sector = 0; std::uint32_t wanted : hands.of(part)) {
+    for (std::uint32_t sector = 0; std::uint32_t wanted : hands.of(part)) {
       for (auto& own = left[sector]; wanted > 0; own = own.subspan(1)) {
         HARROW_CHECK(!own.empty());
         const std::uint32_t dense = own.front(), image = halves ? images[dense] : dense;
         if (kept[image]) continue;
         kept[dense] = true;
-        states.push_back({dense, image, hands.sectors()[sector].charge});
+        states.push_back({dense, image, sector});
         --wanted;
       }
       ++sector;
@@ -83,7 +84,26 @@ Storage::Storage(const ChargeTable& charges, const SectorTensor& tensor, const C
   std::erase_if(totals_, [&](const Sector& one) {
     return !find_sector(fixed, group_.subtract(total_, one.charge));
   });
-  if (adds_images_ && side == Side::kOutput) conjugator_.emplace(charges, slab_legs_, totals());
+  const auto size_with = [&](Charge total) {
+    const Sector* const found = find_sector(totals_, total);
+    if (!found) return Size();
+    return Size(found - totals_.data(), std::min<std::uint64_t>(found->states, UINT32_MAX));
+  };
+  const bool sends = side == Side::kOutput;
+  sizes_.reserve((1 + adds_images_) * own_->sectors.size() * others_->sectors.size());
+  for (const Sector& sender : (sends ? own_ : others_)->sectors) {
+    for (int is_image = 0; is_image <= adds_images_; ++is_image) {
+      const Charge left =
+          is_image ? group_.add(total_, sender.charge) : group_.subtract(total_, sender.charge);
+      for (const Sector& receiver : (sends ? others_ : own_)->sectors)
+        sizes_.push_back(size_with(group_.subtract(left, receiver.charge)));
+    }
+  }
+  if (!adds_images_ || !sends) return;
+  conjugator_.emplace(charges, slab_legs_, totals());
+  opposites_.reserve(totals_.size());
+  for (const Sector& one : totals_)
+    opposites_.push_back(size_with(group_.subtract(0, one.charge)).total);
 }
 
 std::vector<Charge> Storage::totals() const {
@@ -94,7 +114,7 @@ std::vector<Charge> Storage::totals() const {
 
 std::vector<Charge> Storage::hand(std::uint64_t block) const {
   std::vector<Charge> charges;
-  for (const State& state : own_->hand(block)) charges.push_back(state.charge);
+  for (const State& state : own_->hand(block)) charges.push_back(own_->sectors[state.sector].charge);
   return charges;
 }
 
@@ -102,21 +122,17 @@ std::uint32_t Storage::for_each_slot(std::uint64_t block, std::uint32_t piece, a
   hang_detection::tick();
   const bool sends = side_ == Side::kOutput;
   const std::span own = own_->hand(block), others = others_->hand(piece);
+  const std::size_t receivers = (sends ? others_ : own_)->sectors.size();
   std::uint64_t offset = 0;
   for (const State& sender : sends ? own : others) {
-    for (int is_image = 0; is_image <= adds_images_; ++is_image) {
-      const Charge left =
-          is_image ? group_.add(total_, sender.charge) : group_.subtract(total_, sender.charge);
-      const Sector* rest = nullptr;
-      for (std::optional<Charge> last; const State& receiver : sends ? others : own) {
-        if (std::exchange(last, receiver.charge) != receiver.charge)
-          rest = find_sector(totals_, group_.subtract(left, receiver.charge));
-        if (!rest) continue;
-        const Slab slab{static_cast<std::uint32_t>(offset), piece,
-                        static_cast<std::uint32_t>(rest - totals_.data())};
+    const Size* sizes = sizes_.data() + sender.sector * (1 + adds_images_) * receivers;
+    for (int is_image = 0; is_image <= adds_images_; ++is_image, sizes += receivers) {
+      for (const State& receiver : sends ? others : own) {
+        const auto [total, entries] = sizes[receiver.sector];
+        const Slab slab{static_cast<std::uint32_t>(offset), piece, total};
         const auto in_hand = static_cast<std::size_t>((sends ? &sender : &receiver) - own.data());
-        visit(Slot{sender, receiver, is_image == 1, in_hand, slab});
-        offset += rest->states;
+        visit(Slot{sender, receiver, is_image == 1, in_hand, slab, entries});
+        offset += entries;
       }
     }
   }
@@ -134,11 +150,9 @@ std::vector<Storage::Slab> Storage::slabs(std::uint64_t block) const {
   for (std::uint32_t piece = 0; piece < pieces(); ++piece) {
     for_each_slot(block, piece, [&](const Slot& slot) {
       const State& other = side_ == Side::kOutput ? slot.receiver : slot.sender;
-      if (slot.is_image && other.image == other.dense) return;
+      if (slot.is_image && (other.image == other.dense || slot.entries == 0)) return;
       Slab slab = slot.slab;
-      if (slot.is_image && side_ == Side::kOutput)
-        slab.total =
-            find_sector(totals_, group_.subtract(0, totals_[slab.total].charge)) - totals_.data();
+      if (slot.is_image && side_ == Side::kOutput) slab.total = opposites_[slab.total];
       slabs[slot.in_hand * slabs_per_state() + (slot.is_image ? other.image : other.dense)] = slab;
     });
   }
@@ -158,14 +172,14 @@ void Storage::finish(std::uint64_t block, std::span<const Part> parts, ElementTy
   for (std::uint32_t piece = share.task; piece < pieces(); piece += share.tasks) {
     std::byte* const start = start_of_piece(parts, piece, element);
     const std::uint32_t elements = for_each_slot(block, piece, [&](const Slot& slot) {
-      if (!conjugator_) return;
+      if (!conjugator_ || slot.entries == 0) return;
       std::uint32_t& original = originals[slot.receiver.dense];
       if (!slot.is_image) {
         original = slot.slab.offset;
         return;
       }
       std::byte* const own = start + slot.slab.offset * size;
-      const std::uint64_t entries = totals_[slot.slab.total].states;
+      const std::uint64_t entries = slot.entries;
       const std::byte* from = start + original * size;
       if (slot.receiver.image != slot.receiver.dense) {
         hang_detection::copy_ticking(own, entries * size, scratch);
@@ -190,6 +204,7 @@ Bytes Storage::heap_bytes() const {
   return heap_bytes(piece_legs_) + heap_bytes(slab_legs_) + heap_bytes(own_->states) +
          heap_bytes(others_->states) + heap_bytes(own_->starts) + heap_bytes(others_->starts) +
          heap_bytes(own_->turns) + heap_bytes(others_->turns) + heap_bytes(totals_) +
+ heap_bytes(sizes_) + heap_bytes(opposites_) +
          (conjugator_ ? conjugator_->heap_bytes() : 0);
 }
 

@@ -28,7 +28,7 @@ namespace harrow::sectors {
 struct Deal {
   struct State {
     std::uint32_t dense = 0, image = 0;
-    Charge charge = 0;
+    std::uint32_t sector = 0;  // Its number among `sectors`.
   };
 
   Deal(const ChargeTable& charges, const Cut& cut);
@@ -113,8 +113,12 @@ class Storage {
  private:
   using State = Deal::State;
   struct Slot;
+  // Of a slab. One that the charges forbid has no entries.
+  struct Size {
+    std::uint32_t total = 0, entries = 0;
+  };
 
-  // Visits those with entries. Returns their elements.
+  // Returns their elements.
   std::uint32_t for_each_slot(std::uint64_t block, std::uint32_t piece, auto visit) const;
 
   ChargeGroup group_;
@@ -125,6 +129,8 @@ class Storage {
   SectorLegs piece_legs_, slab_legs_;
   std::shared_ptr<const Deal> own_, others_;
   Sectors totals_;
+  std::vector<Size> sizes_;  // By the sender's sector, itself or its image, and the receiver's.
+  std::vector<std::uint32_t> opposites_;  // By total, if images are made.
   std::optional<Conjugator> conjugator_;
 };
 
