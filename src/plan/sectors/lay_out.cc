@@ -195,7 +195,7 @@ class Search {
     std::optional phases = plan_phases(schedule_.stem, schedule_.passes,
                                        {blocks, small_block, wants_environments()}, element, rates);
     if (!phases) return std::nullopt;
-    if (use == Use::kRun && !wants_environments() && !getenv("NOORDER")) order_legs(schedule_.stem.charges, *phases);
+    if (use == Use::kRun && !wants_environments()) order_legs(schedule_.stem.charges, *phases);
     Program program = build_program(problem_, schedule_.stem, std::move(*phases), rates);
     layout::assign_threads(program, problem_.profile.threads, problem_, rates.gang_size());
     layout::place_replicated_values(program);

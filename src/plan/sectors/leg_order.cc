@@ -44,8 +44,8 @@ double pieces_per_entry(const ChargeTable& charges, const SectorLegs& order, con
   return 1 / mean_length(charges, {first.base(), legs.end()});
 }
 
-// There are four kinds of legs: active or not, in each of the two passes. Within a kind they stay in
-// the order in which they will be needed, which also keeps a ket's leg beside its bra's.
+// There are four kinds of legs: active or not, in each of the two passes. Within a kind they stay
+// in the order in which they will be needed, which also keeps a ket's leg beside its bra's.
 SectorLegs best_order(const ChargeTable& charges, const SectorLegs& given, const Side& writer,
                       const Side& reader) {
   constexpr int kKinds = 4;

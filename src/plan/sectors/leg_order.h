@@ -1,10 +1,10 @@
 // Chooses the order in which a tensor's legs are stored between two passes.
 //
-// A pass moves its tiles in pieces that lie together in memory: *stretches* of rows if the last legs
-// are active in it, and *runs* of lanes if they are spectators. Each piece costs a walk through the
-// tables, and wastes parts of two cache lines. So the last legs should have many states, and be of
-// one kind for the pass that writes the tensor, and also for the pass that reads it. In a sweep of a
-// lattice those are usually the legs that both passes touch.
+// A pass moves its tiles in pieces that lie together in memory: *stretches* of rows if the last
+// legs are active in it, and *runs* of lanes if they are spectators. Each piece costs a walk
+// through the tables, and wastes parts of two cache lines. So the last legs should have many
+// states, and be of one kind for the pass that writes the tensor, and also for the pass that reads
+// it. In a sweep of a lattice those are usually the legs that both passes touch.
 #pragma once
 
 #include "plan/sectors/phases.h"

@@ -31,6 +31,10 @@ inline constexpr std::size_t kSweeps = 2, kRepairsOfSweep = 2;
 // of it. A further sweep then gains a few percent at most, which repays its search only in a job of
 // this much work, or about three minutes of a core.
 inline constexpr double kEvenTensors = 8, kEvenShare = 0.25, kWorkToTryAllSweeps = 5e11;
+// A norm of this much work, or about ten seconds of a core, draws up to so many sweeps of its
+// sites, until one beats the orders that have no mirror.
+inline constexpr double kWorkToSeekMirror = 3e10;
+inline constexpr std::uint64_t kMostSweepsOfSites = 4;
 
 // An operand is dense. These bound its elements, the memory and the work of making it, and its
 // leaves.
@@ -96,7 +100,7 @@ inline constexpr std::ptrdiff_t kMostStepsOfSite = 4;
 // that a pass moves; for each state of a step in each block, which stands for building the tables
 // and for the lanes that are left over; and for each slab of a piece.
 inline constexpr double kCostOfStepRow = 3, kCostOfPassRow = 60, kCostOfState = 20;
-// Sums of more than kPlainTerms must be tested for lopsided terms, and some then need care.
+// A sum of more than kPlainTerms is made in stretches, and its tile has fewer steps in a chunk.
 inline constexpr double kCostOfLongSum = 10;
 inline constexpr double kCostOfSlab = 150;
 

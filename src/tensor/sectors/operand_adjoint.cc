@@ -41,8 +41,10 @@ class OperandAdjoint::Worker {
   template <class T>
   void process(const TileLanes& lanes) {
     if (tables_.input.rows(lanes.sector) == 0) return;
-    input_.gather(lanes, read_ + 1);
-    output_.gather(lanes, written_);
+    input_.locate(lanes);
+    input_.gather(read_ + 1);
+    output_.locate(lanes);
+    output_.gather(written_);
     const RowNumber* order = &tables_.output_rows[tables_.output_starts[lanes.sector]];
     for (std::uint32_t i = 0; i < tables_.output.rows(lanes.sector); ++i) places_[order[i]] = i;
 
@@ -50,7 +52,8 @@ class OperandAdjoint::Worker {
     const StepTables::Start start = step_.starts[lanes.sector];
     const RowNumber *sources = step_.sources.data() + start.source, *places = places_ + 1;
     for (auto number = start.product; number < step_.starts[lanes.sector + 1].product; ++number) {
-      const auto [matrix, groups] = step_.products[number];
+      const std::uint32_t matrix = step_.products[number].matrix;
+      const std::uint32_t groups = step_.products[number].groups;
       const ProductShape shape{.rows = step_.matrices[matrix].terms.size(),
                                .inner = std::uint64_t{groups} * lanes.count,
                                .columns = step_.matrices[matrix].columns.size(),

@@ -114,7 +114,8 @@ std::vector<Charge> Storage::totals() const {
 
 std::vector<Charge> Storage::hand(std::uint64_t block) const {
   std::vector<Charge> charges;
-  for (const State& state : own_->hand(block)) charges.push_back(own_->sectors[state.sector].charge);
+  for (const State& state : own_->hand(block))
+    charges.push_back(own_->sectors[state.sector].charge);
   return charges;
 }
 
@@ -204,7 +205,7 @@ Bytes Storage::heap_bytes() const {
   return heap_bytes(piece_legs_) + heap_bytes(slab_legs_) + heap_bytes(own_->states) +
          heap_bytes(others_->states) + heap_bytes(own_->starts) + heap_bytes(others_->starts) +
          heap_bytes(own_->turns) + heap_bytes(others_->turns) + heap_bytes(totals_) +
- heap_bytes(sizes_) + heap_bytes(opposites_) +
+         heap_bytes(sizes_) + heap_bytes(opposites_) +
          (conjugator_ ? conjugator_->heap_bytes() : 0);
 }
 

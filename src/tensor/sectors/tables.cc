@@ -263,7 +263,10 @@ class RowTracker {
         const Charge rest = group_.subtract(tile, block.charge);
         const std::span groups = rest_in.with_charge(rest);
         if (groups.empty()) continue;
-        tables.products.push_back({matrix, static_cast<std::uint32_t>(groups.size())});
+        tables.products.push_back({matrix, static_cast<std::uint32_t>(groups.size()),
+                                   tables.matrices[matrix].first_element,
+                                   static_cast<std::uint16_t>(block.terms.size()),
+                                   static_cast<std::uint16_t>(block.columns.size())});
         for (const std::uint32_t group : groups) {
           for (const std::uint32_t term : block.terms)
             tables.sources[sources++] = rows_[block.in + group + term];
@@ -321,6 +324,7 @@ class RowTracker {
         tables_.picked_rows = std::max<std::uint32_t>(tables_.picked_rows, groups * terms.size());
         tables.matrices.push_back(std::move(matrix));
         tables.packed_elements += terms.size() * columns.size();
+        tables.most_terms = std::max<std::uint32_t>(tables.most_terms, terms.size());
         first_term += terms.size();
         blocks.push_back({group_.add(kept.charge_in, sector.charge), kept.in, kept.out,
                           summed.with_charge(sector.charge), made.with_charge(left)});
@@ -383,7 +387,7 @@ BlockTables PassTables::of_block(std::uint64_t block) const {
 
 Bytes PassTables::block_bytes() const {
   constexpr Bytes kPerPiece = 32;
-  Bytes bytes = 0;
+  Bytes bytes = most_requested_lines() * sizeof(void*);
   for (const Storage* stored : {&stored_input, &stored_output})
     bytes += stored->block_bytes() + stored->pieces() * kPerPiece;
   for (const Walk* walk : {&input, &output}) {
@@ -391,6 +395,10 @@ Bytes PassTables::block_bytes() const {
     bytes += walk->route_bytes();
   }
   return bytes;
+}
+
+std::size_t PassTables::most_requested_lines() const {
+  return kRequestedLinesPerRow * tile_rows;
 }
 
 std::uint64_t PassTables::thread_rows(ElementType element) const {

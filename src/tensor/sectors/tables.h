@@ -28,6 +28,8 @@ struct Matrix {
 
 struct Product {
   std::uint32_t matrix = 0, groups = 0;
+  std::uint32_t first_element = 0;  // These repeat the matrix's, for the kernel.
+  std::uint16_t terms = 0, columns = 0;
 };
 
 struct StepTables {
@@ -37,7 +39,7 @@ struct StepTables {
   };
 
   ProductShape dense;
-  std::uint32_t packed_elements = 0;
+  std::uint32_t packed_elements = 0, most_terms = 0;
   std::vector<Matrix> matrices;
   std::vector<Start> starts;
   std::vector<Product> products;
@@ -84,6 +86,7 @@ struct PassTables {
   Bytes heap_bytes() const;
   // For each block in hand, and for each thread that works on it.
   Bytes block_bytes() const;
+  std::size_t most_requested_lines() const;
   // Two tiles, two chunks and the rows picked for a product, or else a slab.
   std::uint64_t thread_rows(ElementType element) const;
 

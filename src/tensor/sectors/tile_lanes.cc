@@ -63,20 +63,33 @@ void for_each_tile(const PassTables& tables, const BlockTables& block, ElementTy
                    Share share, const std::function<void(const TileLanes&)>& visit) {
   const std::uint32_t width = lanes_of(element);
   Filler filler(tables.lanes, width, visit);
-  std::vector<const Sector*> roots(block.hand.size());
-  for (std::uint32_t sector = 0; sector < tables.sectors.size(); ++sector) {
-    std::uint64_t states = 0;
-    for (std::size_t i = 0; i < roots.size(); ++i) {
-      roots[i] = find_sector(tables.lanes.roots,
-                             tables.group.subtract(tables.sectors[sector], block.hand[i]));
-      if (roots[i]) states += roots[i]->states;
+  const std::size_t hand = block.hand.size();
+  const std::size_t rounds =
+      std::clamp<std::size_t>(tables.output_elements * size_of(element) / kBytesPerRound, 1,
+                              std::max<std::size_t>(hand, 1));
+  std::vector<const Sector*> all_roots(tables.sectors.size() * hand);
+  for (auto root = all_roots.begin(); const Charge sector : tables.sectors) {
+    for (const Charge own : block.hand)
+      *root++ = find_sector(tables.lanes.roots, tables.group.subtract(sector, own));
+  }
+  for (std::size_t round = 0; round < rounds; ++round) {
+    for (std::uint32_t sector = 0; sector < tables.sectors.size(); ++sector) {
+      const std::span roots = std::span(all_roots).subspan(sector * hand, hand);
+      const auto states_before = [&](std::size_t in_hand) {
+        std::uint64_t states = 0;
+        for (const Sector* root : roots.first(in_hand)) states += root ? root->states : 0;
+        return states;
+      };
+      const std::uint64_t states = states_before(hand), tiles = divide_up(states, width);
+      const std::uint64_t turn = (share.task + sector) % share.tasks;
+      const auto start = [&](std::size_t of_round) {
+        const std::uint64_t tile = divide_up(states_before(hand * of_round / rounds), width);
+        const std::uint64_t own =
+            std::clamp(tile, tiles * turn / share.tasks, tiles * (turn + 1) / share.tasks);
+        return std::min(states, own * width);
+      };
+      filler.fill(sector, roots, start(round), start(round + 1));
     }
-    const std::uint64_t tiles = divide_up(states, width);
-    const std::uint64_t turn = (share.task + sector) % share.tasks;
-    const auto start = [&](auto own) {
-      return std::min(states, tiles * own / share.tasks * width);
-    };
-    filler.fill(sector, roots, start(turn), start(turn + 1));
   }
 }
 

@@ -1,6 +1,9 @@
 // Moves one thread's tiles out of a stored tensor, or into it.
 #pragma once
 
+#include <boost/container/static_vector.hpp>
+
+#include "tensor/sectors/line_requests.h"
 #include "tensor/sectors/tile_lanes.h"
 #include "tensor/sectors/tile_moves.h"
 
@@ -13,10 +16,14 @@ class TileMover {
             ElementType element, std::span<const Part> parts,
             std::optional<std::int64_t> exp2 = {});
 
+  // Finds where a tile lies. The other functions then speak of that tile.
+  void locate(const TileLanes& lanes);
+  // Those that moving it will wait for.
+  void list_lines(LineList& lines) const;
   // Returns about the sum of the squares.
-  double gather(const TileLanes& lanes, Row* rows);
+  double gather(Row* rows);
   // `order` has the row for each place.
-  void scatter(const TileLanes& lanes, Row* rows, const RowNumber* order);
+  void scatter(Row* rows, const RowNumber* order);
 
  private:
   // Lanes with the same places.
@@ -27,8 +34,13 @@ class TileMover {
     bool operator==(const Run&) const = default;
   };
 
-  double move(const TileLanes& lanes, const TileMoves::OneWay& kernels, TileCopy copy);
-  void move_stretches(const TileLanes& lanes, const TileMoves::OneWay& kernels, TileCopy copy);
+  void locate_runs();
+  void list_run(const LaneRun& run);
+  bool has_whole_lines() const;
+  double move(const TileMoves::OneWay& kernels, TileCopy copy);
+  const std::byte* address(Place place) const {
+    return pieces_[place.piece].data + place.offset * element_bytes_;
+  }
   const Storage::Slab* slabs_of(std::uint32_t in_hand) const {
     return slabs_.data() + std::size_t{in_hand} * slabs_per_state_;
   }
@@ -39,12 +51,17 @@ class TileMover {
   std::uint32_t slabs_per_state_ = 0;
   std::array<LaneKey, kMostLanes> TileLanes::*keys_;
   const TileMoves& moves_;
-  const SimdKernels& simd_;
   std::uint32_t width_;
-  bool streams_;
+  Bytes element_bytes_;
+  bool may_stream_;
   std::vector<PieceStart> pieces_;
-  Run listed_;  // In:
-  std::vector<Place> places_;
+
+  TileLanes lanes_;
+  bool streams_ = false;
+  boost::container::static_vector<LaneRun, kMostLanes> runs_;
+  // Of all the lanes' stretches, or else of one run, which is `listed_`.
+  std::unique_ptr<Place[]> places_;
+  Run listed_;
 };
 
 }  // namespace harrow::sectors

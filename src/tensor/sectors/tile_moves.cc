@@ -3,8 +3,6 @@
 #include <cstring>
 #include <utility>
 
-#include "tensor/sectors/tunables.h"
-
 // As in simd/simd.cc.
 #define HWY_DISABLED_TARGETS \
   (HWY_SSSE3 | HWY_SSE4 | HWY_SVE | HWY_SVE2 | HWY_SVE_256 | HWY_SVE2_128 | HWY_RVV)
@@ -21,7 +19,15 @@ namespace {
 #include "tensor/simd/summation.inc"
 #include "tensor/simd/vector.inc"
 
-#include "tensor/sectors/short_product.inc"
+template <class T>
+constexpr RealOf<T> kLeastSquared = is_single(kTypeOf<T>) ? 0x1p-60 : 0x1p-500;
+
+// No square underflows.
+template <class T, class V>
+HWY_INLINE V squares_of(V numbers) {
+  const V sizes = summation::sizes(numbers) + kLeastSquared<T>;
+  return sizes * sizes;
+}
 
 template <bool kGather>
 HWY_INLINE std::byte* row_at(const TileCopy& copy, std::size_t place) {
@@ -38,15 +44,11 @@ double move_run(const TileCopy copy, const LaneRun run) {
   const std::size_t beyond = run.lanes * sizeof(T) - kBytes;
   constexpr std::size_t kVectors = kBytes / sizeof(V);
   V squares[kVectors] = {};
-  constexpr RealOf<T> kLeastSquared =
-      is_single(kTypeOf<T>) ? 0x1p-60 : 0x1p-500;  // Or it could underflow.
   for (std::size_t i = 0; i < copy.count; ++i) {
     const PieceStart& piece = copy.pieces[copy.places[i].piece];
     const RealOf<T> excess = piece.scale.excess, most = piece.scale.most;
     std::byte* const stored = piece.data + (copy.places[i].offset + run.shift) * sizeof(T);
     std::byte* const in_tile = row_at<kGather>(copy, i) + run.first * sizeof(T);
-    constexpr int kIntoL2 = 2;
-    __builtin_prefetch(stored + kBytes + beyond + sizeof(Row) - 1, 0, kIntoL2);  // The next tile's.
     const auto move = [&](std::size_t start) __attribute__((always_inline)) {
 #pragma GCC unroll 4
       for (std::size_t done = 0; done < kBytes; done += sizeof(V)) {
@@ -54,8 +56,7 @@ double move_run(const TileCopy copy, const LaneRun run) {
         if constexpr (kGather) {
           const V numbers = load<V>(stored + at) * excess * most;
           store(numbers, in_tile + at);
-          const V sizes = summation::sizes(numbers) + kLeastSquared;
-          squares[done / sizeof(V)] += sizes * sizes;
+          squares[done / sizeof(V)] += squares_of<T>(numbers);
         } else {
           store(load<V>(in_tile + at), stored + at);
         }
@@ -68,6 +69,12 @@ double move_run(const TileCopy copy, const LaneRun run) {
 #pragma GCC unroll 4
   for (const V own : squares) all += own;
   return summation::among<kNumbersIn<V>, true>(all)[0];
+}
+
+// With zeros after its numbers.
+template <class V, std::size_t... kPlaces>
+HWY_INLINE auto widened(V numbers, std::index_sequence<kPlaces...>) {
+  return __builtin_shufflevector(numbers, V(), std::min(kPlaces, kNumbersIn<V>)...);
 }
 
 // One stretch of each lane.
@@ -83,11 +90,14 @@ struct Stretches {
 // true one, which is written after them.
 template <class T, bool kGather, std::size_t kSide = kVectorBytes / sizeof(T)>
 HWY_INLINE void transpose_stretches(const TileCopy& copy, const Stretches<T>& own,
-                                    std::size_t first_row, std::size_t rows) {
+                                    std::size_t first_row, std::size_t rows,
+                                    Vector<RealOf<T>>& all_squares) {
   if constexpr (kSide > 1) {
-    if (rows < kSide) return transpose_stretches<T, kGather, kSide / 2>(copy, own, first_row, rows);
+    if (rows < kSide)
+      return transpose_stretches<T, kGather, kSide / 2>(copy, own, first_row, rows, all_squares);
   }
   using V = Vector<RealOf<T>, kSide * sizeof(T)>;
+  V squares = {};
   for (std::size_t done = 0; done < rows; done += kSide) {
     const std::size_t row = std::min(done, rows - kSide);
     for (std::size_t lane = own.kLanes; lane > 0;) {
@@ -102,11 +112,20 @@ HWY_INLINE void transpose_stretches(const TileCopy& copy, const Stretches<T>& ow
         lines[i] = kGather ? load<V>(in_tensor(i)) * own.excess[lane + i] * own.most[lane + i]
                            : load<V>(in_tile(i));
       }
+      if constexpr (kGather) {
+        V sum = squares_of<T>(lines[0]);
+#pragma GCC unroll 16
+        for (std::size_t i = 1; i < kSide; ++i) sum += squares_of<T>(lines[i]);
+        squares += sum;
+      }
       if constexpr (kSide > 1) transpose(lines);
 #pragma GCC unroll 16
       for (std::size_t i = 1; i <= kSide; ++i)
         store(lines[kSide - i], kGather ? in_tile(kSide - i) : in_tensor(kSide - i));
     }
+  }
+  if constexpr (kGather) {
+    all_squares += widened(squares, std::make_index_sequence<kVectorBytes / sizeof(RealOf<T>)>());
   }
 }
 
@@ -138,30 +157,14 @@ HWY_INLINE void stream_stretches(const TileCopy& copy, const Stretches<T>& own,
 }
 
 template <class T, bool kGather>
-void move_stretches(const TileCopy copy, const std::uint32_t* rows, std::uint32_t lanes) {
+double move_stretches(const TileCopy copy, const std::uint32_t* rows, std::uint32_t lanes) {
   Stretches<T> own;
   const auto address = [&](Place place) {
     return copy.pieces[place.piece].data + place.offset * sizeof(T);
   };
-  // The processor follows a long stretch by itself, but not the jumps between short ones.
-  const auto request = [&](std::size_t i) {
-    const std::size_t bytes = std::min<std::size_t>(rows[i] * sizeof(T), kRequestedBytes);
-    for (std::size_t lane = 0; lane < lanes; ++lane) {
-      const std::byte* const start = address(copy.places[lane * copy.count + i]);
-      for (std::size_t at = 0; at < bytes; at += sizeof(Row)) __builtin_prefetch(start + at);
-      __builtin_prefetch(start + bytes - 1);
-    }
-  };
-  const auto is_whole = [](std::uintptr_t bytes) { return bytes % sizeof(Row) == 0; };
-  const bool streams = !kGather && copy.streams && lanes == own.kLanes &&
-                       std::all_of(rows, rows + copy.count,
-                                   [&](auto count) { return is_whole(count * sizeof(T)); }) &&
-                       std::all_of(copy.places, copy.places + lanes * copy.count, [&](Place place) {
-                         return is_whole(reinterpret_cast<std::uintptr_t>(address(place)));
-                       });
-  if (!streams) request(0);
+  const bool streams = !kGather && copy.streams;
+  Vector<RealOf<T>> squares = {};
   for (std::size_t i = 0, first_row = 0; i < copy.count; first_row += rows[i++]) {
-    if (!streams && i + 1 < copy.count) request(i + 1);
     for (std::size_t lane = 0; lane < own.kLanes; ++lane) {
       const Place place = copy.places[std::min<std::size_t>(lane, lanes - 1) * copy.count + i];
       own.stored[lane] = address(place);
@@ -170,9 +173,10 @@ void move_stretches(const TileCopy copy, const std::uint32_t* rows, std::uint32_
       own.most[lane] = copy.pieces[place.piece].scale.most;
     }
     if (streams) stream_stretches(copy, own, first_row, rows[i]);
-    if (!streams) transpose_stretches<T, kGather>(copy, own, first_row, rows[i]);
+    if (!streams) transpose_stretches<T, kGather>(copy, own, first_row, rows[i], squares);
   }
   if (streams) hwy::FlushStream();
+  return summation::among<kNumbersIn<decltype(squares)>, true>(squares)[0];
 }
 
 void pick(const Row* rows, std::span<const RowNumber> numbers, Row* picked) {
@@ -189,8 +193,7 @@ void pick(const Row* rows, std::span<const RowNumber> numbers, Row* picked) {
 template <class T>
 const TileMoves kMoves{{move_run<T, true>, move_stretches<T, true>},
                        {move_run<T, false>, move_stretches<T, false>},
-                       pick,
-                       list_short_products<T>(std::make_index_sequence<kPlainTerms>())};
+                       pick};
 
 }  // namespace
 

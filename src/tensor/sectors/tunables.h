@@ -30,7 +30,12 @@ inline constexpr std::uint32_t kRowsAtOnce = 192;
 // The different shapes that one run may have in its slices. Planning compiles each.
 inline constexpr std::size_t kMostVariants = 1024;
 
-// So much of a lane's next stretch is requested while the one before is moved.
-inline constexpr std::size_t kRequestedBytes = 512;
+// The lines that the steps of a tile request, for each of its rows. Its input and output need two,
+// and more if their stretches are short.
+inline constexpr std::size_t kRequestedLinesPerRow = 4;
+
+// Tiles of all sectors take turns, each time with so many bytes of the block. Those stay in the
+// cache, so a line with entries of several sectors comes from memory once.
+inline constexpr std::size_t kBytesPerRound = 256 * 1024;
 
 }  // namespace harrow::sectors

@@ -11,8 +11,9 @@ namespace harrow::sectors {
 
 using LaneKey = std::uint64_t;
 
+// It has no default, so that a list of them costs nothing to make.
 struct Place {
-  std::uint32_t offset = 0, piece = 0;
+  std::uint32_t offset, piece;
 };
 
 class Walk {
