@@ -26,15 +26,22 @@ std::optional<Schedule> choose_order(const Network& network, const SsaPath& dens
     return best;
   }
   if (!dense_order.empty()) offer({dense_order});
-  for (std::uint64_t number = 0; number < kSweeps; ++number) {
-    for (const bool by_sites : {true, false}) {
-      if (by_sites && !is_norm) continue;
-      const bool is_mirrored = best && !best->stem.charges.images.empty();
-      if (!is_in_doubt() && (number > 0 || is_mirrored)) return best;
-      const std::size_t repairs = by_sites || is_in_doubt() ? kRepairsOfSweep : 1;
-      offer(sweep_for_sectors(network, options, {by_sites, number, repairs}, deadline));
-    }
+  const auto is_mirrored = [&] { return best && !best->stem.charges.images.empty(); };
+  std::uint64_t sweeps_of_sites = 0;
+  const auto sweep_sites = [&] {
+    offer(
+        sweep_for_sectors(network, options, {true, sweeps_of_sites++, kRepairsOfSweep}, deadline));
+  };
+  for (std::uint64_t number = 0; number < kSweeps && (number == 0 || is_in_doubt()); ++number) {
+    if (is_norm) sweep_sites();
+    if (!is_in_doubt() && (number > 0 || is_mirrored())) break;
+    const std::size_t repairs = is_in_doubt() ? kRepairsOfSweep : 1;
+    offer(sweep_for_sectors(network, options, {false, number, repairs}, deadline));
   }
+  // Only a sweep of whole sites has the mirror, so it mostly wins unless it was drawn badly.
+  while (is_norm && options.environments.empty() && best && best->slicing.empty() &&
+         !is_mirrored() && best->work() > kWorkToSeekMirror && sweeps_of_sites < kMostSweepsOfSites)
+    sweep_sites();
   return best;
 }
 
