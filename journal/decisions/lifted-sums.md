@@ -74,6 +74,16 @@ AVX2 was forced with `hwy::SetSupportedTargetsForTest`. The named jobs are the s
 | four complex matrices of 1,000 | 0.60, 1.3 | 0.53, 1.2 | 2.2, 2.2, 2.2 |
 | the same, with columns from 1e-16 to 1 | 0.96, 5.8 | 1.1, 2.3 | 6.1, 2.0, 2.2 |
 
+Those ratios flatter the short jobs, whose few tries seldom found a quiet moment. The best of five or six tries with AVX-512, at a load of about 45, are the figures to quote:
+
+| jobs | checked over unchecked |
+|---|---|
+| `ground-d4`, `ground-d5`, `overlap-d3`, `quench-d4-cylinder` | 2.5, 2.9, 2.4, 2.0 |
+| `kicked-chain`, `kicked-grid`, `trotter-xx`, `trotter-heisenberg` | 2.0, 2.1, 2.3, 2.8 |
+| plain circuit, random circuit, random state | 2.1, 1.9, 2.1 |
+| in sectors: half-filled circuit, fermions, U(1) | 2.2, 2.3, 2.6 |
+| four complex matrices | 2.4 |
+
 The unchecked times of the real states fell by [an earlier change](quick-checks.md#figures). Lifting's own gain is in the check alone, which is the difference of the two times: 11.4 s became 2.8 s for `ground-d4`.
 
 **The limit.** A check does twice the multiply-adds of a real answer. If those take a share f of the answer's time, checked over unchecked is 2 + f. In a ground state with D = 4, f is about 0.5 with AVX-512 and 0.8 with AVX2, and faster copies raise it.
