@@ -96,7 +96,11 @@ Limits limits_for(const Problem& problem, Rank gang_size, double block, double k
   }
   limits.multiplies_matter = share_of_multiplies(problem, limits.operand) > kMinorShareOfMultiplies;
   limits.product_block = block;
-  if (limits.multiplies_matter) return limits;
+  if (limits.multiplies_matter) {
+    const double shared = std::min(kSharedProductBlocks * block, kMinorProductShare * problem.pool);
+    if (problem.profile.embedded) limits.product_block = std::max(block, shared);
+    return limits;
+  }
   if (gang_size > 1) spare_memory_in_rare_steps(problem, limits);
   limits.window = kLeastWindowBlocks * limits.product_block;
   return limits;

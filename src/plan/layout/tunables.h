@@ -55,7 +55,11 @@ inline constexpr double kMinorShareOfMultiplies = 0.1, kWorkOfSentElement = 80;
 // Their blocks are then at most this share of the pool, or their window and workspace would make
 // the whole job choose small blocks, and so more exchanges.
 inline constexpr double kMinorProductShare = 1.0 / 64;
-// Idle memory then doubles it so many times, while the job still fits this share of its gang.
+// Without a cluster the plan is made for one thread, however many then share a product. Each packs
+// the whole right block, which only many rows repay. So blocks of products are so many times
+// larger.
+inline constexpr double kSharedProductBlocks = 16;
+// Idle memory doubles a window so many times, while the job still fits this share of its gang.
 inline constexpr int kWindowDoublings = 3;
 inline constexpr double kWidenedShareOfGang = 0.5;
 // Copies of a multiply's result, which save traffic, may take this share of the gang's memory.
