@@ -17,12 +17,12 @@ CZ = np.diag([1.0, 1, 1, -1])
 PAULI_Y = np.array([[0, -1j], [1j, 0]])
 
 
-def with_ballast(problem: Problem, length: int = 18) -> Problem:
+def with_ballast(problem: Problem, length: int = 18, wider_by: int = 0) -> Problem:
     """Times a lattice whose value is exactly 1. It is tens of GFlop, unless its sites are split.
 
     They have rank 1 only up to rounding. Neighbours share only the first value of their bond.
     """
-    width = 13 if any(map(np.iscomplexobj, problem.arrays)) else 14
+    width = wider_by + (13 if any(map(np.iscomplexobj, problem.arrays)) else 14)
     arrays, inputs = list(problem.arrays), list(problem.inputs)
     for row, column in np.ndindex(length, width):
         bonds = [("down", r, column) for r in (row - 1, row) if 0 <= r < length - 1]

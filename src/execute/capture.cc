@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "base/hang_detection/tick.h"
 #include "base/hang_detection/watched_thread.h"
+#include "execute/inheritance.h"
 #include "execute/stages.h"
 #include "execute/transfers.h"
 #include "execute/tunables.h"
@@ -55,6 +56,9 @@ Bytes total_bytes(std::span<const RecordRun> runs) {
   return bytes;
 }
 
+// Stands for the id of an inherited value that is not read.
+constexpr ValueId kNoHeir = UINT32_MAX - 1;
+
 // A blocked value of a checkpoint. Within an operation, it may have only the blocks that are done,
 // or only the others.
 struct Blocked {
@@ -81,35 +85,24 @@ struct Blocked {
 // that one from another place or another moment is detected like any other damage.
 class Contents {
  public:
-  Contents(const CaptureScope& scope, const Position& position)
+  Contents(const CaptureScope& scope, const Position& position,
+           const Inheritance* inherited = nullptr)
       : program_(scope.context.program), element_(scope.context.values.element()) {
     const SliceRange range = position.invariant() ? SliceRange{} : scope.task.slices;
-    const std::uint64_t format = program_.is_mirrored() ? kMirroredCaptureFormat : kCaptureFormat;
-    seed_ = checksum(bytes_of(encode(CaptureIdentity{format, position, range, scope.task.run,
-                                                     scope.context.plan.leaf_identity})));
-    std::vector<ValueId> used_up;
-    if (position.within.begun()) {
-      add_unfinished_results(position);
-      used_up = inputs_used_up(scope.context, position.operation);
-    }
-    for (ValueId value : scope.context.values.live_before(position.operation)) {
-      const Value& shape = program_.values[value];
-      if (shape.keeping != Keeping::kSaved) continue;
-      if (shape.blocked()) {
-        blocked.push_back({value, shape});
-        if (std::ranges::count(used_up, value) > 0) blocked.back().done.emplace(position.within);
-      } else {
-        replicated.push_back(value);
-      }
-    }
+    const bool mirrored = inherited ? inherited->mirrored : program_.is_mirrored();
+    seed_ = checksum(
+        bytes_of(encode(CaptureIdentity{mirrored ? kMirroredCaptureFormat : kCaptureFormat,
+                                        inherited ? inherited->taken_at : position, range,
+                                        scope.task.run, scope.context.plan.leaf_identity})));
+    inherited ? add_inherited(scope, position, *inherited) : add_live(scope, position);
     if (position.slice) sum_chunks = scope.sum_layout.chunks_begun(range, *position.slice);
-    for (ValueId value : replicated) head.push_back({1, record_bytes(replicated_bytes(value))});
     head.push_back({sum_chunks.size(), record_bytes(scope.sum_layout.chunk_bytes())});
   }
 
   Checksum record_checksum(std::uint64_t value, std::uint64_t number,
                            const Transport::Buffers& buffers) const {
-    const std::uint64_t identity[] = {value, number};
+    const auto stored = stored_as_.find(value);
+    const std::uint64_t identity[] = {stored == stored_as_.end() ? value : stored->second, number};
     ChecksumStream stream(seed_);
     stream.add(std::as_bytes(std::span(identity)));
     for (std::span<std::byte> buffer : buffers) stream.add(buffer);
@@ -143,6 +136,44 @@ class Contents {
   std::vector<RecordRun> head;  // Of those two, with which the capture of rank 0 begins.
 
  private:
+  void add_live(const CaptureScope& scope, const Position& position) {
+    std::vector<ValueId> used_up;
+    if (position.within.begun()) {
+      add_unfinished_results(position);
+      used_up = inputs_used_up(scope.context, position.operation);
+    }
+    for (ValueId value : scope.context.values.live_before(position.operation)) {
+      const Value& shape = program_.values[value];
+      if (shape.keeping != Keeping::kSaved) continue;
+      if (shape.blocked()) {
+        blocked.push_back({value, shape});
+        if (std::ranges::count(used_up, value) > 0) blocked.back().done.emplace(position.within);
+      } else {
+        replicated.push_back(value);
+      }
+    }
+    for (ValueId value : replicated) head.push_back({1, record_bytes(replicated_bytes(value))});
+  }
+
+  // Its heirs must be all that is live, and be cut alike.
+  void add_inherited(const CaptureScope& scope, const Position& position,
+                     const Inheritance& inherited) {
+    std::vector<ValueId> missing = scope.context.values.live_before(position.operation);
+    for (const auto& [id, stored, heir] : inherited.values) {
+      if (heir && std::erase(missing, *heir) == 0)
+        throw CheckpointDamaged("an inherited checkpoint has a value that is not live");
+      if (heir) stored_as_[*heir] = id;
+      const Value& shape = heir ? program_.values[*heir] : stored;
+      if (shape.blocked()) {
+        blocked.push_back({heir.value_or(kNoHeir), shape});
+      } else {
+        replicated.push_back(heir.value_or(kNoHeir));
+        head.push_back({1, record_bytes(volume(shape.modes) * size_of(element_))});
+      }
+    }
+    if (!missing.empty()) throw CheckpointDamaged("an inherited checkpoint lacks a value");
+  }
+
   // They come first, since a Multiply waits for its result to be spilled or sent.
   void add_unfinished_results(const Position& position) {
     const auto& action = program_.operations[position.operation].action;
@@ -162,6 +193,7 @@ class Contents {
   const Program& program_;
   ElementType element_;
   Checksum seed_;
+  std::map<std::uint64_t, ValueId> stored_as_;
 };
 
 // Replicated values and the sum are changed in place, so they cannot be pinned.
@@ -262,7 +294,7 @@ class Restore {
         wanted_(wanted),
         context_(scope.context),
         checkpoint_(checkpoint),
-        contents_(scope, checkpoint.position()),
+        contents_(scope, checkpoint.position(), checkpoint.inheritance()),
         writers_(checkpoint.block_map()),
         streams_(std::max(kReadersPerStream * context_.bound.large_streams, 1u)) {}
 
@@ -308,10 +340,11 @@ class Restore {
     const Bytes end =
         total_bytes(std::span(contents_.head).first(contents_.head.size() - !scope_.sum));
     reader.seek(0, 0, end);
+    auto record = contents_.head.begin();
     for (Bytes offset = 0; ValueId value : contents_.replicated) {
-      const Bytes size = contents_.replicated_bytes(value);
-      offset += record_bytes(size);
+      offset += record++->size;
       if (wanted_.contains(value)) {
+        const Bytes size = contents_.replicated_bytes(value);
         reader.read(value, 0, buffers_of(context_.values.replicated(value), size));
       } else {
         reader.seek(0, offset, end - offset);
@@ -419,9 +452,10 @@ std::unique_ptr<CaptureImage> take_capture(const CaptureScope& scope, const Posi
 
 Restorer::Restorer(const CaptureScope& scope, Checkpoint& checkpoint)
     : scope_(scope), checkpoint_(checkpoint) {
-  const Contents contents(scope, checkpoint.position());
+  const Contents contents(scope, checkpoint.position(), checkpoint.inheritance());
   for (const Blocked& value : contents.blocked) rest_.insert(value.id);
   rest_.insert(contents.replicated.begin(), contents.replicated.end());
+  rest_.erase(kNoHeir);
 }
 
 void Restorer::restore(std::span<const ValueId> values) {

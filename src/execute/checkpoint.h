@@ -41,12 +41,15 @@ struct Position {
   auto operator<=>(const Position&) const = default;
 };
 
+struct Inheritance;
+
 class Checkpoint {
  public:
   virtual ~Checkpoint() = default;
 
   virtual Position position() const = 0;
-  virtual BlockMap block_map() const = 0;  // Of the gang that took it.
+  virtual BlockMap block_map() const = 0;                             // Of the gang that took it.
+  virtual const Inheritance* inheritance() const { return nullptr; }  // If another plan did.
 
   // Reads bytes of the capture that `rank` wrote. Throws Unavailable or Corrupt.
   using Reader = std::function<void(Rank rank, Bytes offset, std::span<std::byte> into)>;

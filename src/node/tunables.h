@@ -226,4 +226,9 @@ inline constexpr Seconds kCheckpointCollectionAge{16};
 // being downloaded. After this long it is neither.
 inline constexpr Seconds kSurplusCopyAge{600};
 
+// A job that goes on from its checkpoints is laid out for its live nodes, for all but two, and for
+// their pooled memory. Each takes the first program that fits once this time has passed.
+inline constexpr Seconds kTimeToLayOutAgain{20};
+inline constexpr int kMostLayoutsToFollow = 3;
+
 }  // namespace harrow

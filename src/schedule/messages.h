@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "execute/executor.h"
+#include "execute/inheritance.h"
 #include "ledger/jobs/records.h"
 #include "store/capture_store.h"
 #include "wire/call.h"
@@ -26,6 +27,8 @@ inline Epoch coordinator_epoch_of(Epoch gang) {
 
 // A checkpoint, as the ledger holds it.
 struct Manifest {
+  static constexpr std::size_t kFirstFields = 9;
+
   Digest plan;
   CheckpointId id;
   Position position;
@@ -38,6 +41,7 @@ struct Manifest {
   double steps_within = 0;  // As in a Capture.
   // One that repair found too many holders to lack, until it is read again. No drain waits then.
   std::optional<Rank> lost_capture;
+  std::optional<Inheritance> inheritance;  // If it was taken under an earlier plan.
 };
 
 struct JoinRequest {

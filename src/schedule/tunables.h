@@ -271,6 +271,28 @@ inline constexpr Seconds kLateResume{20};
 // Where a checkpoint's shards lie can make a difference of two.
 inline constexpr double kSlowRestoreRatio = 3;
 
+// --- Following the cluster
+
+// So many must live for any job to be planned.
+inline constexpr std::size_t kLeastNodesToFollow = 5;
+// A job that no longer fits waits this long for its nodes, which outlasts a restart of their
+// processes. With a lease and a restore, it then computes again within the promised minute.
+inline constexpr Seconds kPatienceForLostNodes{20};
+// A job looks for a faster plan once its cluster has grown by this factor,
+inline constexpr double kGrowthToFollow = 1.5;
+// and no node has come for this long.
+inline constexpr Seconds kPatienceForNewNodes{10};
+// That plan must take at most this share of the present one's time.
+inline constexpr double kMostTimeOfFasterPlan = 0.75;
+// And if every node helped in full, it must save this many times what the change costs,
+inline constexpr double kGainPerCostOfChange = 3;
+// which is this, beside saving and restoring.
+inline constexpr Seconds kTimeToLayOut{10};
+// The job gives up if its gangs take this long to stop, and again if a planner does.
+inline constexpr Seconds kLongestStopToGrow{120};
+// After this long with no word from a planner, a job's status says so.
+inline constexpr Seconds kLongWaitForPlan{15};
+
 // --- The member
 
 // This many members fetch a job's inputs from its holders, and as many from each member that has

@@ -70,5 +70,9 @@ def needs_a_plan(status: dict) -> bool:
     return "is being planned again" in (status["reason"] or "")
 
 
+def follows_its_cluster(status: dict) -> bool:
+    return "is being planned again, for the" in (status["reason"] or "")
+
+
 def has_ended(job: dict) -> bool:
     return job["state"] in ("done", "failed", "cancelled")

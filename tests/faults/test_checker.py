@@ -287,7 +287,9 @@ NEWCOMER = [other_job(time, id="newcomer") for time in range(22, 90, 10)]
 PAUSED = job(50, state="paused", reason="needs 6 nodes, but 5 are alive")
 NEED = "it is being planned again, since 3 runs have left its accuracy in doubt"
 WAITS_FOR_A_PLAN = job(100, reason=NEED, state="paused")
+FOLLOWS = job(50, reason="it is being planned again, for the 6 nodes that are left", state="paused")
 BREACHES = {
+    "only_a_changed_cluster_changes_a_plan": [story(need=sight(9.5, FOLLOWS))],
     "a_job_that_needs_a_plan_is_paused": [
         story(need=sight(24, status))
         for status in (

@@ -53,7 +53,8 @@ QueueEntry queue_entry_of(const JobRecord& record) {
           .priority = record.priority,
           .accepted_at = record.accepted_at,
           .shape = shape,
-          .demand = {.wanted = wanted, .remaining_work = shape.work}};
+          .demand = {.wanted = wanted, .remaining_work = shape.work},
+          .following = record.submission ? record.submission->following : std::nullopt};
 }
 
 namespace {

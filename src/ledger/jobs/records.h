@@ -12,6 +12,7 @@
 #include "base/element.h"
 #include "base/ids.h"
 #include "base/units.h"
+#include "ledger/jobs/following.h"
 #include "ledger/nodes/membership.h"
 #include "plan/checks.h"
 #include "plan/constraints.h"
@@ -114,6 +115,8 @@ struct StoredSubmission {
   PlanConstraints constraints;  // Of the present plan.
   // Those of the next, if this one leaves the accuracy in doubt. Without them its result is final.
   std::optional<PlanConstraints> if_in_doubt;
+  FormerCluster accepted_by;           // With the nodes that were away.
+  std::optional<Following> following;  // None if the user has chosen the size of its gang.
 
   bool operator==(const StoredSubmission&) const = default;
 };
@@ -123,10 +126,17 @@ struct PlanNeed {
   enum class Cause {
     kDoubt,     // All runs were made, and the result would be inexact.
     kOutdated,  // This release does not run its plan: see migration/older_plans.h.
+    kShrunk,    // It no longer fits its cluster, and wants to keep its work.
+    kStranded,  // Likewise, but it cannot, and begins again.
+    kGrown,     // It could use more nodes than its plan does, and keeps its work.
   };
 
   Cause cause = Cause::kDoubt;
   PlanConstraints constraints;  // All of them, also those that the present plan has.
+  ClusterSize cluster;          // That it follows. It then has the present plan's constraints.
+
+  bool follows_cluster() const { return keeps_work() || cause == Cause::kStranded; }
+  bool keeps_work() const { return cause == Cause::kShrunk || cause == Cause::kGrown; }
 
   bool operator==(const PlanNeed&) const = default;
 };
@@ -229,6 +239,7 @@ struct Progress {
   // The checkpoints that gangs are restoring, each by the gang that took it and its number.
   std::set<std::pair<Epoch, std::uint64_t>> being_read;
   std::optional<PlanNeed> need;  // While there is one, `trouble` says why it is not yet met.
+  FollowingHistory following;
 
   bool operator==(const Progress&) const = default;
 };
@@ -332,11 +343,14 @@ struct Demand {
 
 // Exists from acceptance to the job's end. It is all that the allocator reads of a job.
 struct QueueEntry {
+  static constexpr std::size_t kFirstFields = 5;
+
   std::string owner;
   std::int32_t priority = 0;
   WallTime accepted_at{};
   JobShape shape;
   Demand demand;
+  std::optional<Following> following;  // As in StoredSubmission.
 };
 
 struct Borrowed {
@@ -389,6 +403,7 @@ struct Loan {
   Seconds ran_for{};  // Before `running_since`.
   // It waits for the disk room of a job that is held up, so its turn may never come.
   bool behind_held_up_job = false;
+  ClusterSize offer;  // If a plan for that might serve the job better: see allocator/offers.h.
 
   // The nodes that may be computing for the job: those lent, and those not yet given back.
   std::set<NodeId> nodes_out() const;

@@ -4,6 +4,7 @@
 // computes nothing. The job keeps its plan, its sums and its checkpoints meanwhile. Any node may
 // end the state, with one transaction that either replaces the plan or keeps it. Both end the
 // coordinator's epoch, so nothing that was computed under one plan is committed under another.
+// The coordinator may itself withdraw a need that only follows the cluster.
 #pragma once
 
 #include "ledger/jobs/lifecycle.h"
@@ -22,6 +23,9 @@ struct PlanWanted {
   std::vector<Condition> unchanged;  // They hold while all that is so.
 
   const PlanNeed& need() const { return progress.need.value(); }
+  const PlanConstraints& constraints() const {
+    return need().follows_cluster() ? record.submission.value().constraints : need().constraints;
+  }
 };
 
 // None unless the job needs a plan. Throws Unavailable.
@@ -32,13 +36,18 @@ struct NewPlan {
   StoredPlan stored;  // Of its record, only what describes the plan is used.
   std::optional<PlanConstraints> if_in_doubt;  // As in StoredSubmission.
   Bytes storage = 0;                           // Of its leaves and its plan.
+  std::optional<Following> following;          // As in StoredSubmission.
 };
 
 // The job begins again with `plan`. Its progress and its totals go on from the old plan's.
 Transaction replacing_plan(const PlanWanted& wanted, const NewPlan& plan);
 
+// The job goes on with `plan`, which has the same runs, and keeps its sums. `checkpoints`
+// is what becomes of those: see schedule/passing_on.h.
+Transaction going_on(const PlanWanted& wanted, const NewPlan& plan, Transaction checkpoints);
+
 // No plan meets the need, for this reason. The job goes on with the one that it has, and does not
-// ask again. If it cannot, it fails.
+// ask again unless its cluster changes. If that plan is outdated, it fails.
 Transaction refusing_plan(const PlanWanted& wanted, std::string_view reason);
 
 // For a job of format 8, whose second plan was made at its acceptance. It has no conditions, and

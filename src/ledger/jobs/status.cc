@@ -70,6 +70,8 @@ void describe_unfinished(JobStatus& status, Parts parts) {
     status.state = only_awaits_its_turn ? JobState::kQueued : JobState::kPaused;
     status.reason = loan.reason;
     status.expected_start = loan.expected_start;
+    const std::string& outlook = status.progress.following.outlook;
+    if (loan.paused && !outlook.empty()) status.reason += "; " + outlook;
     if (!status.progress.trouble.empty()) status.reason += "; " + status.progress.trouble;
   } else if (!status.progress.trouble.empty()) {
     status.state = JobState::kPaused;
@@ -80,6 +82,7 @@ void describe_unfinished(JobStatus& status, Parts parts) {
     if (status.reason.empty()) status.reason = status.progress.breaks.complaint();
     if (status.reason.empty()) status.reason = status.progress.unsaved;
     if (status.reason.empty()) status.reason = status.record.disk_warning;
+    if (status.reason.empty()) status.reason = status.progress.following.began_again;
   }
   if (!parts[kClosed]) return;
   status.reason =

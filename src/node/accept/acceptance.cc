@@ -185,6 +185,20 @@ PlannedJob Acceptance::migrate(const JobPlanner::OlderJob& older, const Upload& 
   throw;
 }
 
+PlannedJob Acceptance::lay_out_again(const PlanWanted& wanted, const JobPlanner::OlderJob& running,
+                                     const Upload& request, const Path& folder,
+                                     std::stop_token stop) const try {
+  const Quarantine quarantine(
+      parts_.ledger, config_.id,
+      {.checksum = wanted.record.submission.value().checksum, .caller = {wanted.record.owner}});
+  const auto manifests = schedule::read_manifests(parts_.ledger, wanted.record.id);
+  return planner_.lay_out_again(running, manifests, wanted.need(), request, folder,
+                                std::move(stop));
+} catch (const TooLarge& refusal) {
+  refer_to_larger_node(parts_.ledger, request, config_.memory_cap, refusal);
+  throw;
+}
+
 // A repeated submission shows only here, since contracting it again costs less than asking first.
 JobId Acceptance::commit_instant(NewJob job, const Upload& upload, const Submission& submission,
                                  ReadAhead& ledger, std::stop_token stop) {
@@ -239,7 +253,9 @@ std::optional<PlannedJob> Acceptance::provide_for_doubt(PlannedJob& planned, con
   if (active_format() >= kFormatOfReplanning) {
     job.record.submission = {.checksum = upload.checksum,
                              .by_administrator = upload.caller.administrator,
-                             .if_in_doubt = planned.if_in_doubt};
+                             .if_in_doubt = planned.if_in_doubt,
+                             .accepted_by = planned.cluster,
+                             .following = planned.following};
     job.storage += upload.options.size() + upload.body->size();
     return std::nullopt;
   }

@@ -40,6 +40,8 @@ class Acceptance {
                              schedule::JobFiles& files, const Path& folder, std::stop_token stop);
   PlannedJob migrate(const JobPlanner::OlderJob& older, const Upload& request, const Path& folder,
                      std::stop_token stop) const;
+  PlannedJob lay_out_again(const PlanWanted& wanted, const JobPlanner::OlderJob& running,
+                           const Upload& request, const Path& folder, std::stop_token stop) const;
   void replace_plan(const PlanWanted& wanted, const PlannedJob& planned, std::stop_token stop);
   std::optional<PlannedJob> provide_for_doubt(PlannedJob& planned, const Upload& upload,
                                               Submission submission, std::stop_token stop);

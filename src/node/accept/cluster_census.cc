@@ -76,6 +76,12 @@ Bytes blob_capacity_of(const std::vector<NodeStatus>& nodes) {
   return copies / kBlobCopies;
 }
 
+ClusterProfile gang_profile(const ClusterCensus& census, Rank gang_size) {
+  ClusterProfile profile = profile_with(gang_size, census.live, census.known);
+  profile.rates = census.rates.of_gang(gang_size);
+  return profile;
+}
+
 ClusterCensus take_census(const NodeParts& parts, const NodeId& self, CensusFor job) {
   std::vector<NodeProfile> known, live;
   std::vector<Peer> unlisted;

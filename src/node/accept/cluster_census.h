@@ -37,6 +37,9 @@ struct ClusterCensus {
   Bytes blob_capacity = 0;
 };
 
+// The machines on which a gang of this size would run.
+ClusterProfile gang_profile(const ClusterCensus& census, Rank gang_size);
+
 // A client whose new job is refused can submit it again, but a refusal ends an accepted job's hope
 // of a plan. So that must not come from nodes that are only away: such a job waits while too few
 // live.

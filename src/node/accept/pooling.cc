@@ -164,7 +164,8 @@ std::optional<std::string> spare_nodes_warning(const JobShape& shape, std::vecto
   if (holds(without_largest(caps), shape)) return std::nullopt;
   return fmt::format(
       "it needs {} with up to {} of memory for computing, so {} live nodes may not hold it after "
-      "two failures; it would then pause until nodes return or are added, or you submit it anew",
+      "two failures; it would then pause until nodes return or are added, or a plan for fewer is "
+      "found",
       format_count(shape.min_nodes, "node"), format_bytes(shape.member_bytes), caps.size());
 }
 

@@ -26,8 +26,9 @@ using PlanFor = std::function<Plan(const ClusterProfile&)>;
 Plan plan_for(const ClusterView& cluster, const PlanOptions& options,
               const PlanFor& plan_for_profile);
 
-// A job has one plan for life. If the cluster could not hold `plan` without its two largest nodes,
-// this lays the same order out for the others, and takes that unless it costs far more.
+// A change of plan takes time, and some jobs must then begin again. If the cluster could not hold
+// `plan` without its two largest nodes, this lays the same order out for the others, and takes that
+// unless it costs far more.
 using PlanWith = std::function<Plan(const ClusterProfile&, const PlanOptions&)>;
 Plan with_nodes_to_spare(Plan plan, const ClusterView& cluster, PlanOptions options,
                          const PlanWith& make);

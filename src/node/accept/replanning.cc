@@ -6,6 +6,7 @@
 
 #include "ledger/jobs/keys.h"
 #include "node/accept/acceptance.h"
+#include "node/accept/following.h"
 #include "node/accept/new_files.h"
 
 namespace harrow {
@@ -36,12 +37,15 @@ void Acceptance::plan_again(const Upload& request, std::stop_token stop) {
   const TemporaryFolder folder(parts_.disk.scratch_path().parent_path());
   schedule::JobFiles files(parts_, job, {}, stop);
   try {
-    if (wanted->record.submission) {
+    if (wanted->record.submission && !wanted->need().keeps_work()) {
       replace_plan(*wanted, plan_submission(*wanted, request, files, folder.path(), stop), stop);
     } else {
       const JobPlanner::OlderJob older{files.fetch_plan_file(wanted->plan),
                                        files.fetch_leaves(wanted->plan)};
-      replace_plan(*wanted, migrate(older, request, folder.path(), stop), stop);
+      const PlannedJob planned = wanted->record.submission
+                                     ? lay_out_again(*wanted, older, request, folder.path(), stop)
+                                     : migrate(older, request, folder.path(), stop);
+      replace_plan(*wanted, planned, stop);
     }
   } catch (const Refused& refusal) {
     refuse(refusal);
@@ -66,8 +70,29 @@ PlannedJob Acceptance::plan_submission(const PlanWanted& wanted, const Upload& r
                       .job = request.job};
   PlannedJob planned;
   with_submission(upload, parts_.ledger, stop, [&](const Upload& rest, Submission submission) {
-    submission.constraints = wanted.need().constraints;
-    planned = planner_.prepare(rest, submission, folder, stop);
+    submission.constraints = wanted.constraints();
+    const auto prepare = [&](const JobPlanner::Adjust& adjust) {
+      planned = planner_.prepare(rest, submission, folder, stop, adjust);
+    };
+    if (wanted.need().follows_cluster())
+      return prepare([&](ClusterCensus& census) { keep_to_live_nodes(census, wanted.need()); });
+    // A plan that only the cluster which accepted the job would hold waits for such a cluster.
+    const FormerCluster& former = stored.accepted_by;
+    bool has_shrunk = false, had_larger = false;
+    try {
+      return prepare([&](ClusterCensus& census) {
+        has_shrunk = lacks_some_of(census, former);
+        had_larger = has_shrunk && former.nodes_by_cap.rbegin()->first > census.known.caps.back();
+      });
+    } catch (const Refused&) {
+      if (!has_shrunk) throw;
+    }
+    try {
+      prepare([&](ClusterCensus& census) { count_as_absent(census, former); });
+    } catch (const TooLarge& refusal) {
+      if (!had_larger) throw;
+      throw Unavailable("{}; it waits for a node like those that accepted it", refusal.what());
+    }
   });
   return planned;
 }
@@ -77,12 +102,17 @@ PlannedJob Acceptance::plan_submission(const PlanWanted& wanted, const Upload& r
 void Acceptance::replace_plan(const PlanWanted& wanted, const PlannedJob& planned,
                               std::stop_token stop) {
   const JobRecord& record = planned.job.record;
-  NewPlan plan{{record}, planned.if_in_doubt, planned.storage_of_plan};
+  NewPlan plan{{record}, planned.if_in_doubt, planned.storage_of_plan, planned.following};
   NewFiles files(parts_, wanted.record.id, std::move(stop));
   files.put_plan(planned, plan.stored.leaves, plan.stored.plan);
   const auto replacing = [&](const PlanWanted& now) {
     const Condition holders_stay = files.holders_stay();
-    Transaction change = replacing_plan(now, plan);
+    Transaction change =
+        now.need().keeps_work()
+            ? going_on(now, plan,
+                       schedule::passing_on(parts_.ledger, now.record.id, plan.stored.plan.digest,
+                                            planned.heirs))
+            : replacing_plan(now, plan);
     change.conditions.push_back(holders_stay);
     return change;
   };

@@ -24,6 +24,7 @@ struct Request {
   TreeId node = 0;
   ValueId value = 0;
   Demand::Kind kind = Demand::Kind::kAny;  // The value already has the modes that are demanded.
+  bool makes_pin = false;  // Any other request for a pinned node takes it from that value.
 };
 
 // Where a stem begins: at a leaf, a kept value, a multiply or a sweep's cut.
@@ -111,6 +112,8 @@ class Builder {
         postponed_.push_back(request);
       } else {
         expand(request);
+        if (request.makes_pin && request.kind == Demand::Kind::kExact)
+          program_.values[request.value].piece_modes = tree_.pinned(request.node)->piece_modes;
         add_branches(request);
         for (; !expansion_.empty(); expansion_.pop_back()) {
           waiting.push_front(std::move(expansion_.back()));
@@ -167,8 +170,18 @@ class Builder {
     return cut == cuts_.end() ? std::nullopt : cut->second.value;
   }
 
-  // The stem begins with a value that exists, and must leave it as it is.
-  void expand_from(ValueId input, Stem stem, const Request& request) {
+  // An exchange cannot gather a value in any given order, so a last phase arranges it.
+  void make_pin(TreeId node, ValueId value) {
+    program_.values[value] = *tree_.pinned(node);
+    const bool blocked = program_.values[value].blocked();
+    const ValueId made = blocked ? value : add_value({});
+    expansion_.push_back(
+        Request{node, made, blocked ? Demand::Kind::kExact : Demand::Kind::kBlockModes, true});
+    if (!blocked) expansion_.push_back(Operation{Phase{.input = made, .result = value}});
+  }
+
+  // The stem begins with a value that exists, or else is that `pin`, and must leave it as it is.
+  void expand_from(ValueId input, Stem stem, const Request& request, TreeId pin = kNoNode) {
     const Value cut = program_.values[input];
     const Value& asked = program_.values[request.value];
     // Any phase can cut a replicated value into its own blocks.
@@ -179,7 +192,9 @@ class Builder {
       route.segments.push_back({0, 0, cut.block_modes});
       route.results.push_back({cut.block_modes, cut.modes});
     }
-    add_phases(stem, std::move(route), request_early_operands(stem), input, request.value);
+    const EarlyOperands early = request_early_operands(stem);
+    if (pin != kNoNode) make_pin(pin, input);
+    add_phases(stem, std::move(route), early, input, request.value);
   }
 
   // Appends the tasks for one stem to `expansion_`, in the order in which they are to be done.
@@ -188,8 +203,12 @@ class Builder {
         !made_cut(request.node)) {
       return load_as_asked(request);
     }
-    const Foot foot = find_foot(request.node);
+    const Foot foot = find_foot(request);
     Stem stem = stem_between(foot, request.node);
+    if (takes_pin(request, foot.node)) {
+      if (foot.node == tree_.root()) return make_pin(foot.node, request.value);
+      return expand_from(add_value(*tree_.pinned(foot.node)), std::move(stem), request, foot.node);
+    }
     if (const auto cut = made_cut(foot.node)) return expand_from(*cut, std::move(stem), request);
     const Value& asked = program_.values[request.value];
     Route route = find_route(stem, foot.block_modes, {request.kind, asked.block_modes, asked.modes},
@@ -208,9 +227,15 @@ class Builder {
     add_phases(stem, std::move(route), early, input, request.value);
   }
 
-  Foot find_foot(TreeId top) const {
+  bool takes_pin(const Request& request, TreeId id) const {
+    return tree_.pinned(id) && !(request.makes_pin && id == request.node);
+  }
+
+  Foot find_foot(const Request& request) const {
+    const TreeId top = request.node;
     const auto is_apart = [&](TreeId id) {
-      return kept_[id] || (cuts_.contains(id) && (id != top || made_cut(id)));
+      return kept_[id] || takes_pin(request, id) ||
+             (cuts_.contains(id) && (id != top || made_cut(id)));
     };
     TreeId id = top;
     while (!tree_[id].is_leaf() && !is_apart(id) && !is_fat(id)) id = tree_[id].main;

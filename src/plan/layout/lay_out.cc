@@ -378,6 +378,10 @@ class Search {
 }  // namespace
 }  // namespace layout
 
+LayoutOutcome lay_out(const layout::Problem& problem, const Deadline& deadline) {
+  return layout::Search(problem, deadline).run();
+}
+
 LayoutOutcome lay_out(const Network& network, const SsaPath& path, const Slicing& slicing,
                       const ClusterProfile& profile, const PlanOptions& options,
                       const Deadline& deadline) {

@@ -9,6 +9,7 @@
 #include "plan/deadline.h"
 #include "plan/index_factors.h"
 #include "plan/layout/fit.h"
+#include "plan/layout/problem.h"
 #include "plan/plan.h"
 
 namespace harrow {
@@ -24,5 +25,8 @@ struct LayoutOutcome {
 LayoutOutcome lay_out(const Network& network, const SsaPath& path, const Slicing& slicing,
                       const ClusterProfile& profile, const PlanOptions& options,
                       const Deadline& deadline = {});
+
+// The same, for a tree with one slice, of which some nodes may be pinned.
+LayoutOutcome lay_out(const layout::Problem& problem, const Deadline& deadline);
 
 }  // namespace harrow

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <span>
 #include <vector>
 
@@ -52,6 +53,10 @@ class ModeTree {
   // Of the one step that makes this node; 0 for a leaf.
   double step_multiply_adds(TreeId id) const;
 
+  // The program must make this node in that very layout: see handover/relayout.h.
+  void pin(TreeId id, const Value& value) { pins_.emplace(id, value); }
+  const Value* pinned(TreeId id) const { return pins_.contains(id) ? &pins_.at(id) : nullptr; }
+
   // Too wide to count in 64 bits. Its nodes then have sizes, but no modes.
   bool hopeless() const;
 
@@ -66,6 +71,7 @@ class ModeTree {
   std::vector<Reading> readings_;
   std::vector<Branch> branches_;
   TreeId widest_ = 0;
+  std::map<TreeId, Value> pins_;
 };
 
 // Of the whole job, with slice-invariant steps counted once.

@@ -150,7 +150,9 @@ class Search {
 
   // None unless it is better so.
   std::optional<Plan> with_spared_legs(std::uint32_t blocks) const {
-    if (blocks == 1 || schedule_.order.by_sites) return std::nullopt;
+    const auto is_pinned = [](const PlannedPass& pass) { return pass.pin.has_value(); };
+    if (blocks == 1 || schedule_.order.by_sites || std::ranges::any_of(schedule_.passes, is_pinned))
+      return std::nullopt;
     std::optional<Schedule> best;
     double least = score(blocks, kTrafficExponent).value_or(INFINITY);
     // Fewer states give longer phases, but more padding.
@@ -282,6 +284,15 @@ class Search {
 
 }  // namespace
 }  // namespace sectors
+
+std::optional<Plan> lay_out_schedule(const Network& network, const sectors::Schedule& schedule,
+                                     const ClusterProfile& profile) try {
+  const sectors::Patience patience(sectors::kPatienceOfOneSchedule);
+  const layout::Problem problem(network, schedule.order.path, schedule.slicing, profile, {});
+  return sectors::Search(problem, schedule, patience).run();
+} catch (const TooWideForTiles&) {
+  return std::nullopt;
+}
 
 std::optional<SectorPlan> lay_out_in_sectors(const Network& network, const SsaPath& dense_order,
                                              const ClusterProfile& profile,

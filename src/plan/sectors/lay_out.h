@@ -5,7 +5,7 @@
 // some of whose phases have an entry in Program::sector_phases.
 #pragma once
 
-#include "plan/sectors/orders.h"
+#include "plan/sectors/schedule.h"
 
 namespace harrow {
 
@@ -22,5 +22,9 @@ std::optional<SectorPlan> lay_out_in_sectors(const Network& network, const SsaPa
                                              const ClusterProfile& profile,
                                              const PlanOptions& options, const Deadline& deadline,
                                              Seconds processor_time);
+
+// The same, with its passes as they are. None if it does not fit.
+std::optional<Plan> lay_out_schedule(const Network& network, const sectors::Schedule& schedule,
+                                     const ClusterProfile& profile);
 
 }  // namespace harrow

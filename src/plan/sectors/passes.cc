@@ -368,6 +368,11 @@ std::optional<std::vector<PlannedPass>> plan_passes(const Network& network, cons
   std::vector<PlannedPass> passes{{.steps = {0}}};
   for (Scheduler scheduler(network, stem, sparing); !scheduler.finished();)
     passes.push_back({.steps = scheduler.next_pass(), .spared_legs = scheduler.spared_legs()});
+  return count_passes(network, stem, std::move(passes));
+}
+
+std::optional<std::vector<PlannedPass>> count_passes(const Network& network, const Stem& stem,
+                                                     std::vector<PlannedPass> passes) {
   SectorRunShape run;
   for (PlannedPass& pass : passes) {
     if (!count_slices(stem, network.element, run, pass) || pass.elements == 0) return std::nullopt;

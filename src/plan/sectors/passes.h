@@ -18,6 +18,12 @@ struct LiveLeg {
   std::uint32_t next_pass = 0;
 };
 
+// A tensor that the program must make in that very layout: see handover/relayout.h.
+struct Pin {
+  SectorLegs legs;
+  Cut written_in, read_in;
+};
+
 // The figures are of the whole tensor, with no padding. Sizes are those of the largest slice, and
 // work is the mean.
 struct PlannedPass {
@@ -31,6 +37,7 @@ struct PlannedPass {
   double states = 0;  // Of the legs that it touches, summed over its steps.
   double operand_elements = 0;
   std::size_t spared_legs = 0;
+  std::optional<Pin> pin;  // Of its output.
 };
 
 struct Sparing {
@@ -44,5 +51,9 @@ struct Sparing {
 // tile, or if the charges allow no entry at all.
 std::optional<std::vector<PlannedPass>> plan_passes(const Network& network, const Stem& stem,
                                                     Sparing sparing = {});
+
+// The same, for passes that already have their steps.
+std::optional<std::vector<PlannedPass>> count_passes(const Network& network, const Stem& stem,
+                                                     std::vector<PlannedPass> passes);
 
 }  // namespace harrow::sectors

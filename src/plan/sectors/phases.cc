@@ -36,10 +36,12 @@ class Cutter {
 
   std::optional<std::vector<PlannedPhase>> run() {
     add_phase({}, std::max<std::size_t>(uncut().end, stem_.may_end[0] ? 1 : 2));
+    pass_through_pin();
     while (next_ < passes_.size()) {
       hang_detection::tick();
       const Choice choice = choose();
       add_phase(choice.cut, choice.end);
+      pass_through_pin();
     }
     if (!cut_.legs.empty()) add_phase({}, next_);
     end_phase({});
@@ -48,6 +50,29 @@ class Cutter {
   }
 
  private:
+  // Phases with no steps cannot reorder the legs, so the last pass does.
+  void pass_through_pin() {
+    const std::optional<Pin>& pin = passes_[next_ - 1].pin;
+    if (!pin) return;
+    const std::size_t last = phases_.size() - 1;
+    if (cut_ != pin->written_in) move_to(pin->written_in);
+    move_to(pin->read_in);
+    legs_ = pin->legs;
+    phases_[last].phase.shape.passes.back().order = indices_of(legs_);
+    for (PlannedPhase& moving : std::span(phases_).subspan(last + 1))
+      moving.phase.shape.input.legs = legs_;
+  }
+
+  void move_to(const Cut& cut) {
+    if (cut != cut_ && without(cut.legs, cut_.legs) != cut.legs) {
+      Cut hop{.parts = std::max(cut_.parts, cut.parts)};
+      for_each_cut(without(without(by_lifetime(), cut_.legs), cut.legs),
+                   [&](const SectorLegs& legs) { hop.legs = legs; });
+      add_phase(hop.legs.empty() ? Cut{} : hop, next_);
+    }
+    add_phase(cut, next_);
+  }
+
   // Legs that are cut now cannot be cut otherwise by the same exchange. If they would make by far
   // the best cut, a phase with no steps comes between.
   Choice choose() {
@@ -154,6 +179,7 @@ class Cutter {
   std::size_t last_end() const {
     double states = 0, operands = 0, tape = 0;
     for (std::size_t end = next_; end < passes_.size(); ++end) {
+      if (end > next_ && passes_[end - 1].pin) return end;
       states += passes_[end].states + kTileStates;
       operands += passes_[end].operand_elements;
       if (blocking_.keeps_tapes) {

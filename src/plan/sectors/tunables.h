@@ -104,4 +104,7 @@ inline constexpr double kCostOfStepRow = 3, kCostOfPassRow = 60, kCostOfState = 
 inline constexpr double kCostOfLongSum = 10;
 inline constexpr double kCostOfSlab = 150;
 
+// Processor time for the phases of a job that waits to go on from its checkpoint.
+inline constexpr Seconds kPatienceOfOneSchedule{20};
+
 }  // namespace harrow::sectors

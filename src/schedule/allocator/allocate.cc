@@ -4,6 +4,7 @@
 #include "schedule/allocator/coordinator_places.h"
 #include "schedule/allocator/draining.h"
 #include "schedule/allocator/expected_starts.h"
+#include "schedule/allocator/offers.h"
 #include "schedule/allocator/priority.h"
 #include "schedule/allocator/reasons.h"
 #include "schedule/allocator/shares.h"
@@ -185,6 +186,7 @@ Loans allocate(const Queue& queue, const Loans& before, const Nodes& listed, con
   share_out(jobs, capacity);
   start_admitted(jobs, *pool, live);
   resize(jobs, capacity, *pool);
+  make_offers(jobs, capacity);
   place_coordinators(jobs, capacity, allocator);
   for (Applicant& job : jobs) {
     mention_drains(job, live.size() - capacity.live());

@@ -6,7 +6,8 @@
 //   2. Order the jobs (priority.h).
 //   3. Admit them at the fewest nodes that they need, with backfill and preemption (admission.h).
 //   4. Share out the other nodes (shares.h).
-//   5. Place coordinators, and estimate when the waiting jobs start (expected_starts.h).
+//   5. Tell the jobs for which another plan may be better (offers.h).
+//   6. Place coordinators, and estimate when the waiting jobs start (expected_starts.h).
 //
 // No node is in two loans. A node that is taken back stays `recalled`, and is lent to nobody else,
 // until the job's coordinator says that it has let go, which it must do in time if another job

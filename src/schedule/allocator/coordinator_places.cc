@@ -17,8 +17,8 @@ void depose_coordinator(Loan& loan) {
 
 // On one of the job's own nodes if possible: that spreads coordinators, and a failure that strikes
 // one would have stopped a gang of the job anyway. A job with no nodes needs a coordinator only to
-// stop excluding nodes, or resting, in due time. The newest release is preferred, since it can
-// mend the work of an older one.
+// stop excluding nodes, or resting, in due time, or to ask for a plan. The newest release is
+// preferred, since it can mend the work of an older one.
 void place_coordinators(std::vector<Applicant>& jobs, const Capacity& capacity,
                         const NodeId& allocator) {
   std::map<NodeId, std::size_t> duties;
@@ -29,7 +29,9 @@ void place_coordinators(std::vector<Applicant>& jobs, const Capacity& capacity,
     if (job.loan.coordinator) continue;
     std::vector<NodeRef> candidates;
     for (const Borrowed& borrowed : job.loan.nodes) candidates.push_back(borrowed.node);
-    if (candidates.empty() && job.demand().excluded.empty() && !job.demand().resting) continue;
+    const bool has_business =
+        !job.demand().excluded.empty() || job.demand().resting || job.loan.offer.nodes > 0;
+    if (candidates.empty() && !has_business) continue;
     const auto deposed_at = [&](const NodeRef& node) {
       return job.loan.deposed.contains(node) ? job.loan.deposed.at(node) : 0;
     };

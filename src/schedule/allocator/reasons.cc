@@ -2,11 +2,14 @@
 
 #include <cmath>
 
+#include "schedule/allocator/offers.h"
+
 namespace harrow::schedule {
 namespace {
 
 std::string shortage(const Applicant& job, const Capacity& capacity) {
-  constexpr std::string_view kOrAnew = ", or you can submit it anew, to try a plan for these";
+  const std::string_view or_anew =
+      has_outgrown(job, capacity) ? "" : ", or you can submit it anew, to try a plan for these";
   const JobShape& shape = job.entry->shape;
   if (capacity.disks_matter_to(job) && capacity.usable_by(job) == 0) {
     return fmt::format(
@@ -22,7 +25,7 @@ std::string shortage(const Applicant& job, const Capacity& capacity) {
         "when there are enough{}",
         format_count(shape.min_nodes, "node"), format_bytes(shape.member_bytes),
         capacity.usable_by(job), capacity.live(), std::floor(100 * capacity.fraction_held(job)),
-        kOrAnew);
+        or_anew);
   }
   const std::size_t large_enough = capacity.with_memory_for(job);
   const std::size_t failing = large_enough - capacity.usable_by(job);
@@ -35,7 +38,7 @@ std::string shortage(const Applicant& job, const Capacity& capacity) {
       "it needs {} with {} of memory{} for computing, but only {}; it will go on when there are "
       "enough{}",
       format_count(job.need(), "node"), format_bytes(shape.member_bytes),
-      job.need() > 1 ? " each" : "", present, kOrAnew);
+      job.need() > 1 ? " each" : "", present, or_anew);
 }
 
 std::string waiting_for(const Applicant& job, const std::string& what) {

@@ -95,6 +95,9 @@ class StoredCheckpoint : public Checkpoint {
 
   Position position() const override { return manifest_.position; }
   BlockMap block_map() const override { return BlockMap(manifest_.weights); }
+  const Inheritance* inheritance() const override {
+    return manifest_.inheritance ? &*manifest_.inheritance : nullptr;
+  }
 
   Reader open(Bytes read_ahead) override {
     const std::shared_ptr<SectionReader> reader(

@@ -42,7 +42,11 @@ void Checker::committed(const Transaction& transaction, Revision revision) {
       require(!key.starts_with(job_keys::sums(job->first)), "{} was withdrawn", key);
     }
   }
-  if (progressed) check_totals(*progressed);
+  if (progressed) {
+    const Job& job = jobs_.at(*progressed);
+    require(job.bequeathed.empty(), "job {} has lost a checkpoint with its plan", *progressed);
+    check_totals(*progressed);
+  }
   if (lends) check_loans();
 }
 
@@ -78,6 +82,11 @@ void Checker::see_record(const JobRecord& record, Revision revision) {
   if (plans != job.plans) {
     require(plans == ++job.plans, "job {} has skipped a plan", record.id);
     job.planned_at = revision;
+    if (job.progress.need->keeps_work()) {
+      for (const auto& [key, checkpoint] : job.checkpoints) job.bequeathed.insert(key);
+      job.shape = record.shape.with_further_runs(job.progress.further_runs.size());
+      return;
+    }
     job.committed = job.lost = {};
     job.away_until.clear();
     job.checkpoints.clear();
@@ -93,12 +102,18 @@ void Checker::see_work(const JobId& id, const Put& put, Revision revision) {
   require(!job.end, "{} was written after its job had ended", put.key);
   if (put.key == job_keys::epoch(id)) {
     job.epoch = revision;
+  } else if (put.key == job_keys::plan_hash(id)) {
+    job.plan = Digest::from_hex(put.value);
   } else if (put.key == job_keys::queue(id)) {
     see_demand(id, decode<QueueEntry>(put.value).demand);
   } else if (put.key.starts_with(job_keys::sums(id))) {
     see_sum(id, put);
   } else if (put.key.starts_with(job_keys::checkpoints(id))) {
-    const CheckpointId checkpoint = decode<schedule::Manifest>(put.value).id;
+    const auto manifest = decode<schedule::Manifest>(put.value);
+    const CheckpointId& checkpoint = manifest.id;
+    require(manifest.plan == job.plan, "{} is of another plan", put.key);
+    require(job.bequeathed.erase(put.key) == 0 || job.checkpoints[put.key] == checkpoint,
+            "{} was replaced in a change of plan", put.key);
     require(!discarded_.contains(checkpoint), "{} names shards that were removed", put.key);
     job.checkpoints[put.key] = checkpoint;
   }
@@ -130,6 +145,7 @@ void Checker::see_progress(const JobId& id, const Progress& progress) {
   require(std::ranges::mismatch(before, progress.further_runs).in1 == before.end(),
           "job {} took back a run", id);
   job.shape.runs = job.first_runs + progress.further_runs.size();
+  job.needs += progress.need && !job.progress.need;
   job.progress = progress;
 }
 

@@ -29,10 +29,13 @@ class Checker {
     std::uint64_t slices_committed = 0;
     std::uint32_t plans = 1;
     Revision planned_at = 0;  // Unless it has its first plan. The figures above are of its last.
+    std::uint32_t needs = 0;  // For a plan, that it has had.
+    Digest plan;
     Progress progress;
     Revision epoch = 0;
     std::optional<JobEnd> end;
     std::map<std::string, CheckpointId> checkpoints;  // By key.
+    std::set<std::string> bequeathed;  // Those keys whose manifests still name an earlier plan.
     Loan loan;
     std::set<NodeId> given_back;  // By its coordinator, and not lent again since.
 

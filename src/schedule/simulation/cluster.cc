@@ -76,6 +76,7 @@ JobId Cluster::submit(const std::string& owner, const JobShape& shape, const Nat
   const JobId id{fmt::format("job{}", natures_.size())};
   natures_[id] = nature;
   StoredSubmission submission;
+  submission.following = nature.following;
   if (nature.in_doubt) submission.if_in_doubt = {.exact = true};
   return create_job(ledger_, {{.id = id,
                                .owner = owner,

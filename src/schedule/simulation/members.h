@@ -22,6 +22,10 @@ struct Nature {
   Seconds slow_save{};         // Its last member takes this much longer to save than the others.
   bool in_doubt = false;       // The result of its first plan is inexact.
   std::optional<JobShape> second_plan;  // What a planner then finds, if anything.
+  std::optional<Following> following;
+  bool can_go_on = true;  // A plan for another cluster is found that keeps its work,
+  Rank fewest_nodes = 1;  // but none of any kind for fewer nodes than this.
+  bool planners_are_silent = false;
 };
 
 class Members {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "ledger/jobs/replanning.h"
+#include "schedule/passing_on.h"
 #include "schedule/simulation/cluster.h"
 
 namespace harrow::simulation {
@@ -11,7 +12,26 @@ namespace {
 constexpr double kChanceOfATurn = 0.3;  // At each of the coordinator's ticks.
 constexpr double kMostPlanningSeconds = 3, kMostCommitSeconds = 0.5;
 
-Transaction meeting(const PlanWanted& wanted, const Nature& nature) {
+// It has the same steps, and needs all but two of the nodes.
+Transaction following(Ledger& ledger, const PlanWanted& wanted, const Nature& nature) {
+  const PlanNeed& need = wanted.need();
+  if (need.cluster.nodes < nature.fewest_nodes || (need.keeps_work() && !nature.can_go_on))
+    return refusing_plan(wanted, "simulated");
+  NewPlan plan{
+      {.record = wanted.record, .plan = {.digest = digest(bytes_of(encode(wanted.record)))}}};
+  plan.stored.record.shape.min_nodes = need.cluster.nodes - 2;
+  plan.stored.record.shape.gang_size = need.cluster.nodes;
+  plan.following = {need.cluster.nodes, true};
+  if (!need.keeps_work()) return replacing_plan(wanted, plan);
+  const JobId& job = wanted.record.id;
+  schedule::Heirs heirs;
+  for (const auto& [place, manifest] : schedule::read_manifests(ledger, job))
+    heirs[manifest.id] = {manifest.position, manifest.step, {manifest.position}};
+  return going_on(wanted, plan, schedule::passing_on(ledger, job, plan.stored.plan.digest, heirs));
+}
+
+Transaction meeting(Ledger& ledger, const PlanWanted& wanted, const Nature& nature) {
+  if (wanted.need().follows_cluster()) return following(ledger, wanted, nature);
   if (!nature.second_plan) return refusing_plan(wanted, "");
   return replacing_plan(wanted, {{.record = {.shape = *nature.second_plan},
                                   .plan = {.digest = digest(bytes_of("second"))}}});
@@ -22,7 +42,8 @@ Transaction meeting(const PlanWanted& wanted, const Nature& nature) {
 void Cluster::ask_for_plan(MachineNumber machine, CoordinatorShell& shell) {
   std::optional<schedule::AskForPlan> request;
   shell.handle([&](schedule::Coordinator& it, Seconds) { request = it.plan_request(); });
-  if (!request || !world_.chance(kChanceOfATurn)) return;
+  if (!request || natures_.at(request->job).planners_are_silent || !world_.chance(kChanceOfATurn))
+    return;
   const MachineNumber planner = world_.below(world_.machines.size());
   world_.send(machine, planner, [=, this, job = request->job] {
     world_.on(planner, Seconds{world_.uniform(0, kMostPlanningSeconds)},
@@ -38,7 +59,7 @@ void Cluster::end_need(MachineNumber planner, const JobId& job, MachineNumber as
     handle(asker, job, [](schedule::Coordinator& it, Seconds now) { it.on_plan_reply("", now); });
   };
   world_.on(planner, Seconds{world_.uniform(0, kMostCommitSeconds)},
-            [=, this, change = meeting(*wanted, natures_.at(job))] {
+            [=, this, change = meeting(link, *wanted, natures_.at(job))] {
               world_.commit_from(planner, change);
               world_.send(planner, asker, tell);
             });

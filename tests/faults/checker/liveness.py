@@ -108,7 +108,7 @@ def _rightly_queued(record: Record, job: Job, begin: float, end: float) -> Itera
     """
     started = next((s.returned for s in job.sights if _has_started(s.status)), end)
     room = record.room
-    needed = room.enough_for(job.acceptance["reply"])
+    needed = room.enough_for(_planned(job, begin))
     held: dict[str, int] = {}
     busy: dict[str, int] = {}
     for sight in _sights_of_jobs_ahead(record, job, begin, min(started, end)):
@@ -152,9 +152,7 @@ def _rightly_making_way(record: Record, job: Job, begin: float, end: float) -> I
     for time in said:
         away = victims(record.faults_during(time, time))
         held = sum(_room_due_to(record, other, time, away) for other in others)
-        if held and record.room.without(away) - held < record.room.enough_for(
-            job.acceptance["reply"]
-        ):
+        if held and record.room.without(away) - held < record.room.enough_for(_planned(job, time)):
             yield time
 
 
@@ -190,7 +188,7 @@ def _may_fit(record: Record, job: Job, time: float) -> bool:
     """Among mixed nodes a job may need less room than its largest nodes have. It must then say that
     it waits for no more nodes than are present, and the record must prove that those would do."""
     away = victims([f for f in record.faults_during(time, time) if f.kind in ABSENCES])
-    present, accepted = record.room.without(away), job.acceptance["reply"]
+    present, accepted = record.room.without(away), _planned(job, time)
     if present >= record.room.enough_for(accepted):
         return True
     few_enough = _nodes_waited_for(job, time) <= len(record.nodes) - len(away)
@@ -265,7 +263,13 @@ def _beyond_the_model(record: Record, time: float) -> bool:
 
 def _short_of_nodes(record: Record, job: Job, time: float) -> bool:
     well = record.room.without(victims(record.faults_during(time, time)))
-    return well < record.room.enough_for(job.acceptance["reply"])
+    return well < record.room.enough_for(_planned(job, time))
+
+
+def _planned(job: Job, time: float) -> dict:
+    """The latest status that shows its plan, which may have changed since its acceptance."""
+    whole = [s for s in job.sights if s.returned <= time and s.status.get("plan")]
+    return max(whole, key=lambda s: s.invoked).status if whole else job.acceptance["reply"]
 
 
 def _last_status(job: Job, time: float) -> dict:
@@ -350,9 +354,9 @@ def _when_saved(job: Job, gang: Gang) -> float:
 def pauses_give_their_figures(record: Record) -> Breaches:
     """Once it has been short of running nodes for a while, it must say how many it needs."""
     for job in record.accepted_jobs():
-        needed = job.acceptance["reply"]["plan"]["min_nodes"]
         for sight in (sight for sight in job.sights if sight.status["state"] == "paused"):
             reason = sight.status["reason"] or ""
+            needed = _planned(job, sight.returned)["plan"]["min_nodes"]
             short = len(record.nodes) - len(_long_stopped(record, sight)) < needed
             if not re.search(rf"\b{needed}\b" if short else r"\d", reason):
                 yield sight.returned, f"job {job.id} is paused with the reason {reason!r}"

@@ -7,7 +7,7 @@ import re
 from collections import defaultdict
 from collections.abc import Iterator
 
-from ..api import has_ended, needs_a_plan
+from ..api import follows_its_cluster, has_ended, needs_a_plan
 from .record import Job, Record, Sight, victims
 
 Breaches = Iterator[tuple[float, str]]
@@ -192,14 +192,24 @@ def progress_never_goes_back(record: Record) -> Breaches:
 
 
 def a_job_that_needs_a_plan_is_paused(record: Record) -> Breaches:
-    """It has made all its runs, and holds no gang. A sight in a list has no totals."""
+    """It holds no gang, and one in doubt has made all its runs. A sight in a list has no totals."""
     for job in record.jobs.values():
         for sight in (sight for sight in job.sights if needs_a_plan(sight.status)):
             status = sight.status
             steps_left = status.get("steps_total", status["steps_done"]) - status["steps_done"]
-            if status["state"] != "paused" or steps_left or sight.gangs:
+            is_early = steps_left and not follows_its_cluster(status)
+            if status["state"] != "paused" or is_early or sight.gangs:
                 what = f"{status['state']}, with {steps_left} steps left and gangs {sight.gangs}"
                 yield sight.returned, f"job {job.id} needs a plan, but is {what}"
+
+
+def only_a_changed_cluster_changes_a_plan(record: Record) -> Breaches:
+    """However full it is."""
+    first_strike = min((fault.struck for fault in record.faults), default=math.inf)
+    for job in record.jobs.values():
+        for sight in (sight for sight in job.sights if follows_its_cluster(sight.status)):
+            if sight.returned < first_strike:
+                yield sight.returned, f"job {job.id} follows a cluster that has not changed"
 
 
 def no_answer_is_stale(record: Record) -> Breaches:

@@ -17,6 +17,7 @@ CHECKS = [
     safety.errors_are_bounded_or_measured,
     safety.progress_never_goes_back,
     safety.a_job_that_needs_a_plan_is_paused,
+    safety.only_a_changed_cluster_changes_a_plan,
     safety.no_answer_is_stale,
     safety.tokens_open_only_their_own_jobs,
     safety.drained_nodes_are_left_alone,

@@ -39,13 +39,19 @@ class CoordinatorShell {
   void join() { writer_.join(); }
 
  private:
+  struct Asking {
+    std::atomic<bool> is_under_way = false;
+    std::jthread thread;
+  };
+
   void work(std::stop_token stop);
   bool take_office(std::stop_token stop);
   void write_until_over(std::stop_token stop);
   Healths ask_for_shards(const std::vector<Manifest>& manifests, std::stop_token stop) const;
   void keep_time(std::stop_token stop);
   void look_for_holders(std::stop_token stop);
-  void ask_for_plan(std::stop_token stop);
+  void keep_asking_for_plan(Asking& asking);
+  void ask_for_plan(const AskForPlan& request, std::stop_token stop);
 
   // Gives the coordinator an event, if there is one, and carries out its actions.
   void handle(const std::function<void(Coordinator&, Seconds now)>& event);

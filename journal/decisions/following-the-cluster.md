@@ -1,0 +1,47 @@
+# A running job follows its cluster
+
+## The problem
+
+A job had one plan for life. One that needed seven of nine nodes paused for good when three were lost ([N780](../bugs/N780-plans-without-spare-nodes.md)).
+One that was accepted on 8 nodes kept to 8 when there were 28, at a third of a fresh plan's pace. [A plan could already be replaced](replanning.md), but only by beginning again.
+
+## How one plan reads another's checkpoint
+
+A capture has no index. Its plan says where each record lies, so no other plan can read it.
+
+| design | what it takes | verdict |
+|---|---|---|
+| A residual network, whose leaves are the checkpoint's tensors | A load that reads blocks of a capture in any layout, old numbers for the leaves' random factors, and a plan for each run in the ledger. A run that has not begun, or loses its checkpoint, needs a whole plan as well. Backups and repair must keep a checkpoint that is now an input. | Not built. Nor does a tensor in sectors make a leaf. |
+| Each member reads its new blocks straight from the old captures | A checksum covers a whole piece, and a new block has elements of nearly every old one. So each member would read most of the checkpoint. | Not built: it does not scale. |
+| Split a phase of a fresh plan at the checkpoint's step | Nothing in the layout. | Wrong guess: each layout reorders the steps of a stem, so the old tensor is usually no tensor of the new program at all. |
+| **A whole new program, which passes through the old layout** | The layout must make some tensors of the tree exactly as given. | Built. |
+
+The tree is read back from the old program, so it has the steps in the order in which they really ran (`plan/handover/lineage.h`). Each tensor of a checkpoint that took at least 0.5% of the run is *pinned*.
+The new program brings it into the old layout by ordinary phases without steps, and takes it on from there. Operations are then sorted so that nothing else is live at that place; small operands are simply made again.
+
+So there is still one plan for a job, and it is an ordinary one. `check_plan` and the memory bound hold for it unchanged, and the executor has no new operation. The old layout is turned into the new by the usual exchange, on all members at once.
+A manifest keeps its key and its shards, and only learns the new names of its records. Repair, backups and the collector needed no change, and "the old checkpoint stays until the new plan has one" is the usual rule for checkpoints.
+
+In sectors the steps and the passes are read back too, so no symmetry is sought. Only the cuts are chosen anew.
+
+What it costs: a run that passes a pin makes two to five more exchanges, once. The old blocks must fit the new gang at that one place. And the order of steps stays, so a cluster that only another order or slices would fit makes the job begin again.
+
+The layout is not trusted. The heir of each tensor is found again by a hash of its leaves and by its shape, the live values at its place are compared with the heirs, and every record's checksum is still that of the old position.
+The checks keep their seeds and their leaves, so the sums of finished runs stay valid. A proved bound on rounding becomes the sum of both programs' bounds. A plan with a proof for norms is not handed over, since that proof is of its own program.
+
+## When
+
+| question | chosen | the others, and why not |
+|---|---|---|
+| Who notices? | The allocator offers the cluster in the job's loan, and the coordinator decides. | Commit 17c854bf let the allocator switch to a smaller plan that acceptance had made. That knows no checkpoint, and costs every job a second plan. |
+| When does a job begin again? | Once it has been paused for as long as redoing its work would take. It then loses at most twice what it would if it knew whether the nodes return. | After a fixed 20 s, a restart of a rack would throw away ten hours. The loan's running time was tried first, but the allocator forgets some of that at failures: a job that had run for 47 s began again after 29. |
+| Is a faster plan sought while the job runs? | No. It saves, stops, and is planned. | The plan depends on the checkpoint, which moves on. Laying out takes about a second, so a trial layout beforehand would save little. |
+| What is growth? | 1.5 times the nodes that lived when it was planned, idle, and with no job waiting. | Idle nodes alone would replan the last jobs of every night. |
+| What stops flapping? | No request is repeated for the same cluster, and each stop for more nodes doubles the wait before the next. | A fixed least time between changes bounds their rate, but not their number. |
+
+A job that begins again gives up its old checkpoints with its old plan. Keeping them would help only if it could go back, and going back is the flapping that the long wait is there to avoid.
+
+## What went wrong
+
+The class that makes the new layout was first named like the one that hands over a leaving node's work. The linker took one destructor for both, and the planner's node crashed, and then the next.
+That showed that only planning from a submission was under the quarantine for submissions that crash a node. A new layout now is too.

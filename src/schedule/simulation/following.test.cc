@@ -1,0 +1,255 @@
+// A job follows its cluster, each rule over many seeds:
+//   - one that no longer fits goes on from its checkpoint, or else begins again and says so;
+//   - one whose cluster has grown takes the new nodes, unless other jobs want them;
+//   - a job that needs a plan gets one, or says why not; and
+//   - no fault at any moment of a change breaks a promise, or makes a job flap between plans.
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "ledger/durable_ledger.h"
+#include "ledger/jobs/status.h"
+#include "schedule/simulation/schedules.h"
+#include "schedule/tunables.h"
+
+namespace harrow::simulation {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr std::size_t kNodes = 18, kFewNodes = 6, kNodesLeft = 12;
+constexpr Seconds kForEver{1e4};
+
+struct Scene {
+  explicit Scene(std::uint64_t seed)
+      : cluster({.seed = seed, .nodes = kNodes, .checkpoint_interval = Seconds{5}}) {}
+
+  // It takes `time` for each run, on the nodes that it was planned for.
+  JobId submit(Rank min_nodes, Rank nodes, Seconds time, Nature nature = {}) {
+    const JobShape shape{.slice_steps = 10'000,
+                         .runs = static_cast<std::uint32_t>(1 + world.below(2)),
+                         .min_nodes = min_nodes,
+                         .gang_size = nodes,
+                         .work = nodes * time};
+    nature.steps_per_node_second = shape.slice_steps / shape.work.count();
+    nature.following = {nodes, keeps_work};
+    return cluster.submit("ann", shape, nature);
+  }
+
+  void start_wide(const Nature& nature = {}) {
+    job = submit(kNodes - 2, kNodes, Seconds{200}, nature);
+    pass(Seconds{world.uniform(20, 40)});
+    lose_all_but(kNodesLeft);
+  }
+
+  void start_narrow(const Nature& nature = {}, Seconds time = Seconds{900}) {
+    lose_all_but(kFewNodes);
+    pass(Seconds{15});
+    job = submit(4, kFewNodes, time, nature);
+    pass(Seconds{world.uniform(10, 20)});
+    bring_back();
+  }
+
+  void lose_all_but(std::size_t nodes) {
+    for (MachineNumber machine = nodes; machine < kNodes; ++machine) cluster.kill(machine);
+  }
+  void bring_back() {
+    for (MachineNumber machine = 0; machine < kNodes; ++machine) cluster.restart(machine);
+  }
+
+  void pass(Seconds time) {
+    cluster.run_until([] { return false; }, time);
+  }
+  bool within(double seconds, const std::function<bool()>& condition) {
+    return cluster.run_until(condition, Seconds{seconds});
+  }
+  JobStatus status() { return *read_job_status(cluster.ledger(), job); }
+  const Checker::Job& seen() const { return cluster.checker().jobs().at(job); }
+  bool computes() {
+    const std::vector<GangStatus> gangs = status().gangs;
+    return std::ranges::any_of(gangs, [](const GangStatus& gang) {
+      return gang.current_step > gang.resumed_at.value_or(0);
+    });
+  }
+  std::uint64_t saved_step() {
+    std::uint64_t most = 0;
+    for (const auto& [place, manifest] : schedule::read_manifests(cluster.ledger(), job))
+      most = std::max(most, manifest.step);
+    return most;
+  }
+  void expect_done() {
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.all_ended(); }, kForEver))
+        << status().reason;
+    EXPECT_EQ(status().state, JobState::kDone) << status().reason;
+  }
+
+  Cluster cluster;
+  World& world = cluster.world();
+  bool keeps_work = true;
+  JobId job;
+};
+
+void for_each_scene(std::uint64_t seeds, const std::function<void(Scene&)>& play) {
+  spdlog::set_level(spdlog::level::off);
+  for (std::uint64_t seed = 0; seed < seeds && !testing::Test::HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Scene scene(seed);
+    EXPECT_NO_THROW(play(scene));
+  }
+  spdlog::set_level(spdlog::level::info);
+}
+
+TEST(FollowingTheCluster, AJobThatLosesAThirdOfItsNodesGoesOnFromItsCheckpointWithinAMinute) {
+  for_each_scene(20, [](Scene& scene) {
+    scene.start_wide();
+    const std::uint64_t saved = scene.saved_step();
+    ASSERT_GT(saved, 0);
+    ASSERT_TRUE(scene.within(60, [&] { return scene.seen().plans == 2 && scene.computes(); }));
+    EXPECT_GE(scene.status().gangs.at(0).resumed_at, saved);
+    EXPECT_EQ(scene.status().progress.first_attempt, FirstAttempt());
+    scene.expect_done();
+    EXPECT_EQ(scene.seen().plans, 2);
+  });
+}
+
+TEST(FollowingTheCluster, OneThatCannotKeepItsWorkWaitsAsLongAsThatTookAndSaysThatItBeginsAgain) {
+  for_each_scene(20, [](Scene& scene) {
+    scene.keeps_work = scene.world.chance(0.5);
+    scene.job = scene.submit(kNodes - 2, kNodes, Seconds{200}, {.can_go_on = false});
+    scene.pass(Seconds{100});
+    scene.lose_all_but(kNodesLeft);
+    scene.pass(Seconds{130});  // The nodes that are left would take 150 s.
+    EXPECT_EQ(scene.seen().plans, 1);
+    EXPECT_THAT(scene.status().reason, HasSubstr("it will begin again"));
+    ASSERT_TRUE(scene.within(60, [&] { return scene.seen().plans == 2 && scene.computes(); }));
+    scene.pass(Seconds{70});
+    EXPECT_THAT(scene.status().reason, HasSubstr("it has begun again"));
+    scene.expect_done();
+  });
+}
+
+TEST(FollowingTheCluster, OneThatNoPlanFitsAsksOnceSaysWhyAndKeepsItsWorkForTheNodesReturn) {
+  for_each_scene(20, [](Scene& scene) {
+    scene.start_wide({.fewest_nodes = kNodes - 2});
+    const std::uint64_t saved = scene.saved_step();
+    scene.pass(Seconds{600});
+    EXPECT_EQ(scene.seen().needs, 2);  // To go on, and to begin again.
+    EXPECT_THAT(scene.status().reason, HasSubstr("no plan for these was found"));
+    scene.bring_back();
+    ASSERT_TRUE(scene.within(20, [&] { return scene.computes(); }));
+    EXPECT_GE(scene.status().gangs.at(0).resumed_at, saved);
+  });
+}
+
+TEST(FollowingTheCluster, NodesThatRestartChangeNoPlan) {
+  for_each_scene(20, [](Scene& scene) {
+    scene.start_wide();
+    scene.pass(Seconds{scene.world.uniform(0, 18)});
+    scene.bring_back();
+    scene.expect_done();
+    EXPECT_EQ(scene.seen().needs, 0);
+  });
+}
+
+TEST(FollowingTheCluster, AJobWhoseClusterTriplesTakesAllOfItAndLosesNoStep) {
+  for_each_scene(20, [](Scene& scene) {
+    scene.start_narrow();
+    ASSERT_TRUE(scene.within(45, [&] { return scene.seen().plans == 2; }));
+    std::uint64_t saved = 0;
+    for (const auto& [place, manifest] :
+         schedule::read_manifests(scene.cluster.ledger(), scene.job))
+      saved += manifest.step;
+    EXPECT_GE(saved + 50, scene.status().progress.steps_done);  // A stride of each gang.
+    ASSERT_TRUE(scene.within(20, [&] { return scene.seen().loan.nodes.size() == kNodes; }));
+    scene.expect_done();
+    EXPECT_EQ(scene.seen().plans, 2);
+  });
+}
+
+TEST(FollowingTheCluster, ButNotIfItEndsSoonOrOtherJobsWantTheNodes) {
+  for_each_scene(20, [](Scene& scene) {
+    const bool is_brief = scene.world.chance(0.5);
+    scene.start_narrow({}, Seconds(is_brief ? 50 : 900));
+    for (int other = 0; other < (is_brief ? 0 : 8); ++other) scene.submit(6, 6, Seconds{900});
+    scene.pass(Seconds{600});
+    for (const auto& [id, job] : scene.cluster.checker().jobs()) EXPECT_EQ(job.needs, 0);
+  });
+}
+
+TEST(FollowingTheCluster, AJobThatNeedsAPlanGetsOneOrSaysWhyNot) {
+  for_each_scene(30, [](Scene& scene) {
+    const Nature nature{.in_doubt = true, .planners_are_silent = true};
+    const std::uint64_t cause = scene.world.below(3);
+    if (cause == 0) scene.job = scene.submit(1, 2, Seconds{5}, nature);
+    if (cause == 1) scene.start_wide(nature);
+    if (cause == 2) scene.start_narrow(nature);
+    ASSERT_TRUE(scene.within(90, [&] { return scene.seen().progress.need.has_value(); }));
+    if (scene.world.chance(0.5))
+      scene.cluster.kill(scene.world.number_of(scene.status().coordinator.value().value));
+    EXPECT_TRUE(scene.within(45, [&] { return !scene.seen().progress.trouble.empty(); }));
+    EXPECT_THAT(scene.status().reason, HasSubstr("waiting for a planner"));
+    if (cause == 0) return;
+    // It does not stand still for a plan that it can do without.
+    scene.bring_back();
+    EXPECT_TRUE(scene.within(cause == 1 ? 30 : 150, [&] { return scene.computes(); }));
+    EXPECT_EQ(scene.seen().plans, 1);
+  });
+}
+
+TEST(FollowingTheCluster, AClusterThatShrinksAndGrowsForEverChangesAPlanOnlyAFewTimes) {
+  for_each_scene(5, [](Scene& scene) {
+    scene.start_narrow({}, Seconds{1e5});
+    for (int round = 0; round < 20; ++round) {
+      scene.pass(Seconds{60});
+      scene.lose_all_but(kFewNodes);
+      scene.pass(Seconds{60});
+      scene.bring_back();
+    }
+    EXPECT_THAT(scene.seen().plans, testing::AllOf(testing::Ge(3), testing::Le(7)));
+    EXPECT_EQ(scene.status().progress.first_attempt, FirstAttempt());
+  });
+}
+
+// The checker sees every transaction. A closed cluster is one that takes its last backup, and an
+// upgrade restarts every node in turn.
+TEST(FollowingTheCluster, FaultsAtEachMomentOfAChangeKeepEveryPromise) {
+  for_each_scene(100, [](Scene& scene) {
+    World& world = scene.world;
+    const Nature nature{.further_runs = world.chance(0.2), .can_go_on = world.chance(0.8)};
+    world.chance(0.5) ? scene.start_wide(nature) : scene.start_narrow(nature, Seconds{300});
+    const std::function<bool()> moments[] = {
+        [&] { return scene.seen().loan.offer.nodes > 0; },
+        [&] { return scene.seen().progress.following.stops_to_grow > 0; },
+        [&] { return scene.seen().progress.need.has_value(); },
+        [&] { return scene.seen().plans > 1; },
+        [&] { return scene.seen().plans > 1 && scene.computes(); }};
+    scene.within(60, moments[world.below(std::size(moments))]);
+    world.weather = {world.uniform(0, 0.1), world.uniform(0, 0.2), world.uniform(0, 0.1),
+                     world.uniform(0, 0.3)};
+    const auto coordinator = scene.status().coordinator;
+    for (auto faults = 1 + world.below(3); faults > 0; --faults) {
+      const MachineNumber victim = coordinator && world.chance(0.5)
+                                       ? world.number_of(coordinator->value)
+                                       : world.below(kNodesLeft);
+      strike(scene.cluster, static_cast<Fault>(world.below(kFaults)), victim,
+             world.below(kNodesLeft), Seconds{world.uniform(0.1, 25)});
+      scene.pass(Seconds{world.uniform(0, 2)});
+    }
+    if (world.chance(0.2)) {
+      scene.cluster.ledger().commit({.puts = {{kClosedKey, ""}}});
+      scene.pass(Seconds{world.uniform(0, 40)});
+      scene.cluster.ledger().commit({.deletes = {kClosedKey}});
+    }
+    for (MachineNumber machine = world.chance(0.2) ? 0 : kNodes; machine < kNodesLeft; ++machine) {
+      strike(scene.cluster, Fault::kKill, machine, 0, Seconds{1});
+      scene.pass(Seconds{2});
+    }
+    if (world.chance(0.3)) scene.bring_back();
+    scene.pass(Seconds{20});
+    world.weather = {};
+    scene.expect_done();
+    EXPECT_LE(scene.seen().plans, 4);
+  });
+}
+
+}  // namespace
+}  // namespace harrow::simulation

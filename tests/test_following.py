@@ -1,0 +1,115 @@
+"""A running job follows its cluster, and keeps its work if it can."""
+
+import contextlib
+import os
+import re
+import signal
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+import harrow
+from bench.workloads.physical.night import physical_job
+
+from .support import PATIENCE_SECONDS, assert_right, eventually, request, run_command, strip, submit
+from .test_care import count_alive, kill, restart
+from .test_first_voters import cut_power, running
+
+SLOW = {"max_flops": 6e6, "core_flops": 6e6, "network_rate": 1e8, "disk_rate": 1e8}
+
+
+def logs_of(cluster: harrow.LocalCluster) -> str:
+    return "".join(Path(node["log"]).read_text() for node in cluster.layout["nodes"])
+
+
+def coordinator_of(cluster: harrow.LocalCluster, job: harrow.Job) -> dict:
+    name = eventually(lambda: request(cluster, "GET", f"/v1/jobs/{job.id}").json()["coordinator"])
+    return next(node for node in cluster.layout["nodes"] if node["id"] == name)
+
+
+def saved_step(job: harrow.Job) -> int:
+    return max((gang.checkpoint_step for gang in job.status().gangs), default=0)
+
+
+def most_resumed_from(logs: str, job: harrow.Job) -> int:
+    return max(map(int, re.findall(rf"{job.id}: gang \d+ has resumed from step (\d+)", logs)))
+
+
+@contextlib.contextmanager
+def restored(backup: Path, **options) -> Iterator[harrow.LocalCluster]:
+    with harrow.LocalCluster(**options) as cluster:
+        assert run_command("restore", "--dir", cluster.directory, backup).returncode == 0
+        yield cluster
+
+
+@pytest.mark.filterwarnings("ignore:.*not the promised 60 s")
+def test_a_job_in_sectors_takes_new_nodes_and_a_backup_holds_the_checkpoint_that_it_inherits(
+    tmp_path: Path,
+) -> None:
+    problem = physical_job("trotter-xx", small=True)
+    with harrow.LocalCluster(18, "128MiB", cores=18, checkpoint_seconds=3600, **SLOW) as cluster:
+        client = cluster.client()
+        voters = {node.id for node in client.nodes() if node.voter}
+        others = [node for node in cluster.layout["nodes"] if node["id"] not in voters][3:]
+        for node in others:
+            kill(node)
+        eventually(lambda: count_alive(client) == 8)
+        job = submit(client, problem, symmetry=True, verify=False, planning_seconds=0.5)
+        first = job.status()
+        assert first.plan.gang_size <= 8 and first.slices_total == 1
+        eventually(lambda: job.status().steps_done)
+        for node in others:
+            restart(node)
+
+        eventually(lambda: job.status().plan.gang_size > 8)
+        kill(coordinator_of(cluster, job))
+        inherited = eventually(lambda: saved_step(job))
+        assert job.status().steps_total == first.steps_total
+        flags = ["--dir", cluster.directory, "--save-seconds=0"]
+        assert run_command("backup", *flags, tmp_path).returncode == 0
+
+    with restored(tmp_path, nodes=7, memory="256MiB") as cluster:
+        assert_right(problem, cluster.client().job(job.id).result(PATIENCE_SECONDS))
+        assert most_resumed_from(logs_of(cluster), job) >= inherited
+
+
+def with_flags(node: dict, **flags: object) -> list[str]:
+    words = list(node["command"])
+    for name, value in flags.items():
+        words[words.index("--" + name.replace("_", "-")) + 1] = str(value)
+    return words
+
+
+def test_on_smaller_nodes_a_dense_job_goes_on_and_a_sliced_one_says_that_it_begins_again() -> None:
+    problem = strip(10, 12)
+    options = {"symmetry": False, "planning_seconds": 0.3}
+    with harrow.LocalCluster(7, "512MiB", checkpoint_seconds=1, max_flops=4e8) as cluster:
+        client = cluster.client()
+        whole = submit(client, problem, **options)
+        sliced = submit(client, problem, min_slices=2, verify=False, **options)
+        eventually(lambda: saved_step(whole) > 60 and sliced.status().steps_done)
+        saved, first = saved_step(whole), whole.status()
+        cut_power(cluster)
+        nodes = cluster.layout["nodes"]
+        with running([with_flags(node, memory=64 << 20, max_flops=35e9) for node in nodes]) as ones:
+            eventually(lambda: "it will begin again" in (sliced.status().reason or ""))
+            assert whole.status().state == "paused"
+
+            # Its coordinator falls silent in the middle of the change, and wakes up afterwards.
+            silent = ones[nodes.index(coordinator_of(cluster, whole))]
+            eventually(lambda: f"{whole.id}: it is being planned again" in logs_of(cluster))
+            os.killpg(silent.pid, signal.SIGSTOP)
+            try:
+                eventually(lambda: f"{whole.id}: done" in logs_of(cluster))
+            finally:
+                os.killpg(silent.pid, signal.SIGCONT)
+
+            for job in (whole, sliced):
+                assert_right(problem, job.result(PATIENCE_SECONDS))
+            logs = logs_of(cluster)
+            assert logs.count(f"{whole.id}: planned again") == 1
+            assert re.search(f"{sliced.id}: it is being planned again.* will begin anew", logs)
+            assert not re.search(f"{whole.id}: .* will begin anew", logs)
+            assert most_resumed_from(logs, whole) > saved / 2
+            assert whole.status().steps_total >= first.steps_total
