@@ -622,7 +622,7 @@ components:
         peak_node_bytes: {type: integer, description: Holds for a full gang with equal shares.}
         min_nodes_peak_bytes: {type: integer, description: Holds for every member of any gang.}
         resume_seconds: {type: number}
-        warning: {type: [string, "null"], description: "Says so if the job's checkpoints do not fit the disks, or else if it cannot resume in 60 s. The reply to a submission also says if two failures could leave too few nodes for it."}
+        warning: {type: [string, "null"], description: "Says so if memory has made the job over ten times dearer, or its checkpoints do not fit the disks, or else if it cannot resume in 60 s. The reply to a submission also says if two failures could leave too few nodes for it."}
 
     Stats:
       type: object

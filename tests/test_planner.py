@@ -118,12 +118,3 @@ def test_sycamore_m10_contracts_to_its_listed_value_on_small_nodes(client):
     job = client.submit(arrays, [labels for _, labels, _, _ in tensors], ())
     listed = -2.94692988405e-09 - 2.56950381878e-09j
     assert abs(job.result(PATIENCE_SECONDS).value - listed) < 1e-10 * abs(listed)
-
-
-def test_slices_that_fit_nowhere_are_refused_for_that_reason():
-    problem = strip(10, 200)
-    network = problem.arrays, problem.inputs, problem.output
-    options = {"optimize": problem.ssa_path, "nodes": 6, "memory": "33MiB", "threads": 1}
-    assert harrow.plan(*network, **options).slices == 1
-    with pytest.raises(harrow.Refused, match="was found to fit; one with 1 does"):
-        harrow.plan(*network, **options, min_slices=16)

@@ -58,7 +58,7 @@ def test_a_plan_is_told_that_a_network_is_real_or_sees_it_in_the_file(tmp_path):
 
 
 def test_a_real_network_fits_where_a_complex_one_does_not_and_resumes_from_a_checkpoint():
-    with harrow.LocalCluster(7, "64MiB", checkpoint_seconds=0.2) as cluster:
+    with harrow.LocalCluster(7, "38MiB", checkpoint_seconds=0.2) as cluster:
         client = cluster.client()
         with pytest.raises(harrow.Refused, match="such nodes would fit it"):
             submit(client, strip(11, 40), gang_size=6, planning_seconds=0.2)

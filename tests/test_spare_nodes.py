@@ -5,6 +5,8 @@ import warnings
 import pytest
 
 import harrow
+from bench.workloads.circuit import Grid
+from bench.workloads.standard import Recipe
 
 from .support import strip, submit
 
@@ -13,10 +15,11 @@ NODES = 7
 
 @pytest.fixture(scope="module")
 def accepted():
-    """The plans and warnings of a small job, and of one that only much slicing fits on five."""
+    """The plans and warnings of a small job, and of one that five could hold only at great cost."""
     found = {}
     with harrow.LocalCluster(NODES, "64MiB") as cluster:
-        for name, problem in [("small", strip(4, 4)), ("large", strip(11, 20))]:
+        large = Recipe("deep", Grid(3, 8, 60)).make(seed=0)
+        for name, problem in [("small", strip(4, 4)), ("large", large)]:
             with warnings.catch_warnings(record=True) as caught:
                 warnings.simplefilter("always")
                 job = submit(cluster.client(), problem, planning_seconds=0.3)

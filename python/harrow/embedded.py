@@ -74,7 +74,8 @@ class Plan:
     resume_seconds: float
     seconds: float
     planning_seconds: float
-    warning: str | None  # If its checkpoints do not fit `disk`, or it cannot resume within 60 s.
+    # If memory makes it far dearer, its checkpoints do not fit `disk`, or it resumes too slowly.
+    warning: str | None
     explanation: str = field(repr=False)
 
     def __str__(self) -> str:

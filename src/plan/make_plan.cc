@@ -1,6 +1,7 @@
 // Planning from end to end. The order search (order/search.h) proposes a few finalists, each an
 // order with a slicing. Each is laid out (layout/lay_out.h), which tells its real time and memory,
 // and the fastest is kept. If none fits, or memory has made the best much slower than it could be,
+// orders that are too wide are tried in parts (parts/choices.h). If that does not help,
 // the search begins again with more effort, for as long as the budget lasts.
 #include <cmath>
 #include <optional>
@@ -9,15 +10,19 @@
 #include "base/confinement.h"
 #include "base/error.h"
 #include "plan/checkpoint_places.h"
+#include "plan/geometry.h"
 #include "plan/krylov/plan_krylov.h"
 #include "plan/layout/gang_size.h"
 #include "plan/layout/lay_out.h"
 #include "plan/layout/piece_orders.h"
+#include "plan/layout/tunables.h"
 #include "plan/order/path.h"
 #include "plan/order/search.h"
 #include "plan/order/simplify.h"
 #include "plan/order/slicing.h"
 #include "plan/order/tunables.h"
+#include "plan/parts/choices.h"
+#include "plan/parts/tunables.h"
 #include "plan/plan.h"
 #include "plan/sectors/lay_out.h"
 #include "plan/sectors/tunables.h"
@@ -75,12 +80,19 @@ void check_request(const Network& network, const ClusterProfile& profile,
   if (options.path) check_path(*options.path, network.inputs.size());
 }
 
-// What a job can expect of a busy cluster: the memory of any nodes, but only a share of the cores.
+// What a job can expect of a busy cluster: the memory of any nodes, but only a share of the
+// cores.
 ClusterProfile share_of(ClusterProfile profile, double share) {
   if (share >= 1) return profile;
   const double cores = profile.cores > 0 ? profile.cores : profile.nodes * profile.threads;
   profile.cores = std::max(profile.threads, static_cast<unsigned>(share * cores));
   return profile;
+}
+
+// For an order that is to be laid out in sectors.
+PlanOptions without_parts(PlanOptions options) {
+  options.may_use_parts = false;
+  return options;
 }
 
 class Planner {
@@ -105,6 +117,7 @@ class Planner {
       ++searches_without_gain_;
       take_in(options_.path ? follow_path() : search(searches));
       lay_out_finalists();
+      lay_out_in_parts();
     } while (!options_.path && ++searches < kMostSearches && worth_searching_again(searches));
     if (!found_.nearest) {
       throw Refused("{}: each made a tensor of over 2^{} elements, which no cluster can hold",
@@ -113,18 +126,20 @@ class Planner {
     Plan plan = best_plan();
     if (plan.slices < options_.min_slices) {
       throw Refused(
-          "min_slices is {}, but no plan with between that and {:.3g} slices was found to fit; one "
+          "min_slices is {}, but no plan with between that and {:.3g} slices was found to fit; "
+          "one "
           "with {} does, so lower it",
           options_.min_slices, kMostSlices, plan.slices);
     }
     if (options_.share < 1) size_for_whole_cluster(plan);
     check_not_absurd(plan);
+    warn_if_memory_is_dear(plan);
     return plan;
   }
 
   // The faster of a plan in sectors and a dense one.
   Plan plan_with_symmetry() {
-    RoughPlan rough = harrow::rough_plan(network_, cluster_, options_, stop_);
+    RoughPlan rough = harrow::rough_plan(network_, cluster_, without_parts(options_), stop_);
     if (rough.flops < sectors::kLeastDenseFlops && !options_.insists_on_symmetry) return plan();
     std::optional<Plan> sparse = plan_in_sectors(rough);
     if (!sparse) return plan_densely_or_advise(rough.path);
@@ -150,16 +165,23 @@ class Planner {
   }
 
   RoughPlan rough_plan() const {
-    std::vector<Candidate> finalists = (options_.path ? follow_path() : search(0)).finalists;
+    Findings found = options_.path ? follow_path() : search(0);
+    std::vector<Candidate>& finalists = found.finalists;
     if (finalists.empty()) return {};
     for (Candidate& finalist : finalists) {
       const double excess = finalist.gamble ? scoring_.score(finalist.totals).excess : 0;
       finalist.score.seconds *= std::pow(kGamblePenalty, excess);
     }
     Candidate& best = *std::ranges::min_element(finalists, {}, &Candidate::score);
-    return {std::move(best.path), flops_per_multiply_add(network_.element) * best.totals.work,
-            best.score.excess, Seconds(best.score.seconds),
-            static_cast<Rank>(std::ceil(scoring_.least_gang(best.totals)))};
+    const double to_beat = best.score.excess > 0 ? INFINITY : best.score.seconds;
+    const std::vector<parts::Choice> in_parts = choices_in_parts(found, to_beat);
+    if (!in_parts.empty()) best = candidate_of(in_parts.front());
+    return {std::move(best.path),
+            flops_per_multiply_add(network_.element) * best.totals.work,
+            best.score.excess,
+            Seconds(best.score.seconds),
+            static_cast<Rank>(std::ceil(scoring_.least_gang(best.totals))),
+            !in_parts.empty()};
   }
 
  private:
@@ -191,7 +213,7 @@ class Planner {
     ClusterProfile faster = cluster_;
     faster.rates.flops_per_core *= gain;
     faster.rates.network_bytes_per_node *= gain;
-    RoughPlan found = Planner(network_, faster, options_, stop_).rough_plan();
+    RoughPlan found = Planner(network_, faster, without_parts(options_), stop_).rough_plan();
     found.time *= gain;
     return found;
   }
@@ -227,6 +249,7 @@ class Planner {
     Findings found =
         search_slicings({graph_, scoring_, required_, options_}, path, search_deadline_);
     for (Candidate& finalist : found.finalists) finalist.path = path;
+    for (Candidate& order : found.too_wide) order.path = path;
     found.nearest->path = path;
     return found;
   }
@@ -242,6 +265,7 @@ class Planner {
       one.path = linearize(grouped ? grouped->expand(path) : path);
     };
     std::ranges::for_each(found.finalists, expand);
+    std::ranges::for_each(found.too_wide, expand);
     if (found.nearest) expand(*found.nearest);
     return found;
   }
@@ -254,8 +278,8 @@ class Planner {
         search_deadline_.moved_to(searched + kLayoutShare * kOrdinaryShare * options_.ceiling);
   }
 
-  // A slightly leaner order could spare a refusal, or the slicing of a long network. Only a layout
-  // tells whether one fits, so the search cannot know when it has to go on.
+  // A slightly leaner order could spare a refusal, or the slicing of a long network. Only a
+  // layout tells whether one fits, so the search cannot know when it has to go on.
   bool worth_searching_again(std::size_t searches) const {
     if (search_deadline_.passed()) return false;
     if (found_.hopeless) return search_deadline_.elapsed() < kHopelessBudget / 2;
@@ -303,20 +327,87 @@ class Planner {
       // Slicing further than the search meant to is a last resort.
       plan_ = best_ || finalist.gamble ? lay_out_as_it_is(finalist)
                                        : slice_until_it_fits(finalist, kAbsurdOverhead);
-      if (plan_ && cost_of(*plan_) < least_cost_) {
-        if (cost_of(*plan_) * kProgress < least_cost_) searches_without_gain_ = 0;
-        best_ = finalist;
-        least_cost_ = cost_of(*plan_);
-        best_time_ = plan_->prediction.time;
-        // Where the estimate was far too low, other finalists and other searches may do better.
-        if (options_.objective == Objective::kTime) {
-          const double excused = kWorstEstimate * scoring_.link_optimism();
-          best_->score.seconds = std::max(best_->score.seconds, least_cost_ / excused);
-        }
-      } else {
-        plan_.reset();
-      }
+      keep_if_best(finalist);
     }
+  }
+
+  // The plan in hand, if there is one, is that of `candidate`.
+  void keep_if_best(const Candidate& candidate, double least_gain = 1) {
+    if (!plan_ || cost_of(*plan_) * least_gain >= least_cost_) return plan_.reset();
+    if (cost_of(*plan_) * kProgress < least_cost_) searches_without_gain_ = 0;
+    best_ = candidate;
+    least_cost_ = cost_of(*plan_);
+    best_time_ = plan_->prediction.time;
+    best_is_in_parts_ = has_parts(plan_->program);
+    // Where the estimate was far too low, other finalists and other searches may do better.
+    if (options_.objective == Objective::kTime) {
+      const double excused = kWorstEstimate * scoring_.link_optimism();
+      best_->score.seconds = std::max(best_->score.seconds, least_cost_ / excused);
+    }
+  }
+
+  // Those that promise to be clearly faster than an order of so many seconds.
+  std::vector<parts::Choice> choices_in_parts(const Findings& found, double to_beat) const {
+    if (!parts::are_possible(profile_, options_)) return {};
+    return parts::find_choices(network_, found.too_wide, profile_, options_,
+                               to_beat / parts::kLeastGain);
+  }
+
+  Candidate candidate_of(const parts::Choice& choice) const {
+    Candidate candidate = *choice.order;
+    candidate.totals.work *= choice.stretches.growth;
+    candidate.totals.peak_width = std::log2(choice.stretches.peak);
+    candidate.score = {0, choice.seconds};
+    return candidate;
+  }
+
+  void lay_out_in_parts() {
+    if (best_ && best_->totals.work < parts::kLeastGain * found_.least_work) return;
+    parts::Trials trials(choices_in_parts(found_, best_ ? best_->score.seconds : INFINITY));
+    while (const parts::Choice* choice = trials.next()) {
+      if (best_is_in_parts_ && layout_deadline_.passed()) return;
+      // The search saw only the simplified network, and so may have sliced less than was asked.
+      Candidate order = *choice->order;
+      if (!slice_as_asked(order, 0) || order.totals.slices != choice->order->totals.slices)
+        continue;
+      put_plan_aside();
+      LayoutOutcome outcome = lay_out(network_, order.path, choice->order->slicing, profile_,
+                                      options_, layout_deadline_, choice->stretches.all);
+      trials.note(outcome);
+      if (!outcome.plan) found_.spent += kFailedLayoutTimePerTensor * graph_.size();
+      plan_ = std::move(outcome.plan);
+      keep_if_best(candidate_of(*choice), best_is_in_parts_ ? 1 : parts::kLeastGain);
+    }
+  }
+
+  // With parts, fewer nodes may do than its layout asks for.
+  Shortfall with_least_nodes(Shortfall shortfall) const {
+    if (const auto fewer =
+            parts::nodes_for_parts(network_, found_.too_wide, profile_, options_,
+                                   shortfall.nodes.value_or(layout::kMostNodes), layout_deadline_))
+      shortfall.nodes = fewer;
+    return shortfall;
+  }
+
+  void warn_if_memory_is_dear(Plan& plan) const {
+    if (!options_.may_use_parts || found_.too_wide.empty() || stop_.stop_requested()) return;
+    const Candidate& roomy = *std::ranges::min_element(
+        found_.too_wide, {}, [](const Candidate& one) { return one.totals.work; });
+    if (plan.prediction.flops <= parts::kWarnedOverhead * plan.prediction.unsliced_flops &&
+        (!best_ || best_->totals.work < parts::kLeastGain * roomy.totals.work))
+      return;
+    const layout::ModeTable table(network_, roomy.slicing);
+    const double overhead =
+        plan.prediction.flops / flops_per_multiply_add(network_.element) /
+        multiply_adds(layout::ModeTree(network_, roomy.path, table), table.slices());
+    if (overhead <= parts::kWarnedOverhead) return;
+
+    const std::string encoded = encode(std::exchange(plan, {}));  // To leave the layout its memory.
+    std::string warning;
+    if (LayoutOutcome whole = lay_out_candidate(roomy); !whole.plan)
+      warning = describe_overhead(overhead, with_least_nodes(whole.shortfall), profile_);
+    plan = decode<Plan>(encoded);
+    plan.prediction.memory_warning = std::move(warning);
   }
 
   double cost_of(const Plan& plan) const {
@@ -343,8 +434,8 @@ class Planner {
     return whole;
   }
 
-  // The plan was shaped for a share of a busy cluster. But the other jobs may end, so its gang and
-  // its prediction are for the whole cluster.
+  // The plan was shaped for a share of a busy cluster. But the other jobs may end, so its gang
+  // and its prediction are for the whole cluster.
   void size_for_whole_cluster(Plan& plan) const {
     const CostModel model(plan.program, cluster_);
     if (!options_.gang_size) {
@@ -397,9 +488,9 @@ class Planner {
     });
   }
 
-  // Slices one bit more at a time until a layout fits. After the deadline it takes 2, 4, 8 bits at
-  // once, to need fewer layouts. Gives up once slicing multiplies the work by over `most_overhead`,
-  // unless the job would still be short.
+  // Slices one bit more at a time until a layout fits. After the deadline it takes 2, 4, 8 bits
+  // at once, to need fewer layouts. Gives up once slicing multiplies the work by over
+  // `most_overhead`, unless the job would still be short.
   std::optional<Plan> slice_until_it_fits(Candidate& finalist, double most_overhead) {
     if (finalist.score.excess > 0 && !slice_as_asked(finalist, 1)) return std::nullopt;
     for (double bits = 1;; bits *= layout_deadline_.passed() ? 2 : 1) {
@@ -413,7 +504,8 @@ class Planner {
   }
 
   // Slices until the user's min_slices and max_width hold, and the tree is `narrowing` bits
-  // narrower. The search could not ensure the first two, since it saw only the simplified network.
+  // narrower. The search could not ensure the first two, since it saw only the simplified
+  // network.
   bool slice_as_asked(Candidate& finalist, double narrowing) {
     heed_confinement();
     Tree tree(graph_, scoring_, finalist.path, finalist.slicing);
@@ -440,7 +532,7 @@ class Planner {
     LayoutOutcome whole = lay_out_candidate({found_.nearest->path, required_});
     if (whole.plan) return std::move(*whole.plan);
     throw Refused("{}: {}{} ({})", what_failed("fit"), options_.path ? "" : "in the best one, ",
-                  describe(whole.shortfall, profile_), cost_if_sliced);
+                  describe(with_least_nodes(whole.shortfall), profile_), cost_if_sliced);
   }
 
   void check_not_absurd(const Plan& plan) const {
@@ -450,7 +542,8 @@ class Planner {
         "{:.3g} flops in {} slices would take {:.3g} hours on {}", prediction.flops, plan.slices,
         prediction.time / std::chrono::hours(1), format_count(profile_.nodes, "node"));
     if (is_oversliced(prediction.flops / prediction.unsliced_flops, prediction.time)) {
-      // Throws, unless the job fits unsliced. The user then asked for these slices, and gets them.
+      // Throws, unless the job fits unsliced. The user then asked for these slices, and gets
+      // them.
       whole_plan_or_refusal("slicing is no help: " + cost);
     } else if (prediction.time > kAbsurdTime) {
       throw Refused("{}: it is too much work, since {}", what_failed("end within a year"), cost);
@@ -473,6 +566,7 @@ class Planner {
   std::optional<Candidate> best_;  // Of those that were laid out and fit.
   double least_cost_ = INFINITY;   // By cost_of().
   Seconds best_time_{};            // By its layout.
+  bool best_is_in_parts_ = false;
   std::size_t searches_without_gain_ = 0;
   std::vector<std::pair<Totals, Shortfall>> misses_;  // The layouts that did not fit.
   std::optional<Plan> plan_;                          // Its plan, unless that was put aside,
@@ -521,8 +615,8 @@ void retime(Plan& plan, const ClusterProfile& profile) {
   time_operations(plan.program, model, GangRates(profile, model.element(), plan.gang_size));
   layout::predict_times(plan, model, profile, plan.slices);
   if (plan.checks.first_runs > 1) {
-    // With gangs to spare, the checks run beside the answer. Otherwise the same gangs do them after
-    // the answer, their invariant operations included.
+    // With gangs to spare, the checks run beside the answer. Otherwise the same gangs do them
+    // after the answer, their invariant operations included.
     const Prediction once = plan.prediction;
     const double runs = plan.checks.first_runs, slices = runs * plan.slices;
     if (layout::count_gangs(profile, plan.gang_size, slices) == slices) {

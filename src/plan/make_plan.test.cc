@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "base/hang_detection/tick.h"
 #include "plan/geometry.h"
+#include "plan/layout/lay_out.h"
 #include "plan/plan.h"
 #include "plan/testing/networks.h"
 #include "plan/tunables.h"
@@ -58,11 +59,23 @@ TEST(MakePlan, ARealNetworkFitsHalfTheNodesAndCountsAQuarterOfTheFlops) {
   const Plan complex = make_plan(network, {.nodes = 64, .memory = 64 * MiB}, {});
   network.element = ElementType::kFloat64;
   EXPECT_NE(refusal(peps_norm(Lattice::kSquare, 12, 30), {.nodes = 18, .memory = 64 * MiB},
-                    {.path = complex.path}),
+                    {.path = complex.path, .may_use_parts = false}),
             "accepted");
   const Plan real = make_plan(network, {.nodes = 18, .memory = 64 * MiB}, {.path = complex.path});
   EXPECT_EQ(real.slices, 1u);
   EXPECT_EQ(real.prediction.flops, complex.prediction.flops / 4);
+}
+
+// Slices need caches, and so a little more memory than the whole does.
+TEST(MakePlan, SlicesThatFitNowhereAreRefusedForThatReason) {
+  const Network network = peps_norm(Lattice::kSquare, 10, 200);
+  PlanOptions options{.path = make_plan(network, {}, {}).path, .may_use_parts = false};
+  ClusterProfile profile{.nodes = 6, .memory = 30 * MiB};
+  while (!lay_out(network, *options.path, {}, profile, options).plan) *profile.memory += MiB / 4;
+  EXPECT_EQ(make_plan(network, profile, options).slices, 1u);
+  options.min_slices = 16;
+  EXPECT_THAT(refusal(network, profile, options),
+              ::testing::HasSubstr("was found to fit; one with 1 does"));
 }
 
 // The elements that such a sweep makes add up to more than a double can count exactly.

@@ -168,6 +168,7 @@ struct RoughPlan {
   double excess = INFINITY;  // Bits by which it is too wide for the cluster.
   Seconds time{INFINITY};    // By the search's own estimate, with no layout.
   Rank fewest_nodes = 1;     // Likewise.
+  bool is_in_parts = false;  // Whether it fits only so.
 };
 
 // The best of the search's first round, which takes some hundredths of a second.

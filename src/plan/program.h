@@ -159,7 +159,7 @@ struct Observe {
 // The next two are for steps that run in *parts*, once for each choice of some modes: see
 // parts/stretches.h. A part's number is those modes' digits, row-major.
 
-// Copies one part of a replicated value. The result has its other modes, in their order.
+// Copies one part of a replicated value. The result has its other modes, in any order.
 struct Take {
   ValueId input = 0;
   Modes fixed;

@@ -47,7 +47,9 @@ class Chooser {
     if (plan.path.empty()) return std::nullopt;
     if (merged.purpose == norms::Purpose::kValue && !merged.is_fermionic &&
         is_wanted(leaks || norms::has_unbalanced_bond(given_, leaves, merged, memory))) {
-      offer_parted(merged, plan.path);
+      offer_parted(merged, plan.path, norms::Parting::kAnySite);
+      if (plan.is_in_parts || (!choices_.empty() && choices_.back().plan.is_in_parts))
+        offer_parted(merged, plan.path, norms::Parting::kLevelSites);
     }
     if (is_wanted(leaks)) offer(std::move(merged), std::move(plan));
     if (choices_.empty()) return std::nullopt;
@@ -86,8 +88,8 @@ class Chooser {
     return rough_plan(network, profile_, options, planning_.stop);
   }
 
-  void offer_parted(const RealForm& merged, const SsaPath& path) {
-    std::optional<RealForm> parted = norms::parted_form(given_, merged, path);
+  void offer_parted(const RealForm& merged, const SsaPath& path, norms::Parting parting) {
+    std::optional<RealForm> parted = norms::parted_form(given_, merged, path, parting);
     if (!parted || !fits_planning(*parted)) return;
     RoughPlan plan = estimate(parted->network, parted->path);
     offer(std::move(*parted), std::move(plan));
@@ -118,7 +120,11 @@ class Chooser {
       times.push_back(time_if_laid_out(one.form ? one.form->network : given_, profile_, options,
                                        planning_.stop));
     }
-    if (std::isinf(std::ranges::max(times).count())) return;  // Only a full search can tell.
+    // Only a full search can tell whether a form fits after all. But it seldom does so in parts.
+    for (std::size_t i = 0; i < times.size(); ++i) {
+      if (std::isinf((choices_[i].plan.is_in_parts ? std::ranges::min(times) : times[i]).count()))
+        return;
+    }
     for (std::size_t i = 0; i < times.size(); ++i) choices_[i].plan.time = times[i];
   }
 

@@ -10,6 +10,7 @@
 #include "plan/cost/resuming.h"
 #include "plan/layout/placement.h"
 #include "plan/memory_bound.h"
+#include "plan/parts/count.h"
 #include "schedule/job_shape.h"
 #include "store/capture_store.h"
 #include "wire/gang.h"
@@ -156,6 +157,15 @@ std::string symmetry_text(const Plan& plan) {
           std::exp2(predicted.dense_width - predicted.width)));
 }
 
+std::string parts_text(const Program& program) {
+  const parts::Count count = parts::count_parts(program);
+  if (count.stretches == 0) return "";
+  return line("parts",
+              fmt::format("{} in {} of steps, to save memory", count.parts,
+                          count.stretches == 1 ? "one stretch"
+                                               : fmt::format("{} stretches", count.stretches)));
+}
+
 std::string work_text(const Plan& plan, const Network& network) {
   const Prediction& predicted = plan.prediction;
   const Form form = form_of(plan, network);
@@ -172,6 +182,7 @@ std::string work_text(const Plan& plan, const Network& network) {
                                      format_bytes(std::exp2(predicted.width) *
                                                   size_of(plan.program.element)))) +
          line("flops", fmt::format("{:.3g}", predicted.flops)) + line("slices", slices) +
+         parts_text(plan.program) +
          line("traffic", fmt::format("{} in all, with {} exchanges in a slice",
                                      format_bytes(predicted.bytes_sent), predicted.exchanges));
 }

@@ -7,7 +7,6 @@
 
 #include "network/norms/site_by_site.h"
 #include "network/norms/small_tensor.h"
-#include "network/norms/stretches.h"
 
 namespace harrow::norms {
 namespace {
@@ -223,9 +222,9 @@ class Parter {
 }  // namespace
 
 std::optional<RealForm> parted_form(const Network& given, const RealForm& merged,
-                                    const SsaPath& path) {
+                                    const SsaPath& path, Parting parting) {
   const SsaPath sweeps = site_by_site(merged.network, path);
-  const std::vector<Stretch> stretches = choose_stretches(given, merged, sweeps);
+  const std::vector<Stretch> stretches = choose_stretches(given, merged, sweeps, parting);
   if (stretches.empty()) return std::nullopt;
   return Parter(given, merged).part(stretches, sweeps);
 }

@@ -28,11 +28,12 @@
 #pragma once
 
 #include "network/norms/real_form.h"
+#include "network/norms/stretches.h"
 
 namespace harrow::norms {
 
 // `path` is over the tensors of `merged`. None if all of its sites are best left merged.
 std::optional<RealForm> parted_form(const Network& given, const RealForm& merged,
-                                    const SsaPath& path);
+                                    const SsaPath& path, Parting parting = Parting::kAnySite);
 
 }  // namespace harrow::norms

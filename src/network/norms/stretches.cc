@@ -50,10 +50,12 @@ bool has(const Indices& indices, IndexId index) {
 
 class Chooser {
  public:
-  Chooser(const Network& given, const RealForm& merged)
+  Chooser(const Network& given, const RealForm& merged, Parting parting)
       : given_(given),
         merged_(merged),
         real_(merged.network),
+        parting_(parting),
+        absorbed_at_(real_.inputs.size()),
         uses_(real_.sizes.size()),
         is_bond_(real_.sizes.size()) {
     for (const IndexId index : real_.output) ++uses_[index];
@@ -72,6 +74,7 @@ class Chooser {
       Running first = take(running), second = take(operand);
       Boundary joined = join(first.boundary, second.boundary);
       if (operand < leaves) {
+        absorbed_at_[operand] = product;
         first.steps.push_back(describe(first.boundary, operand, joined));
       } else {
         choose_among(std::exchange(first.steps, {}));
@@ -127,6 +130,8 @@ class Chooser {
   double parted_cost(const Step& step) const {
     const Recipe& recipe = merged_.recipes[step.leaf];
     if (!recipe.site || recipe.link != Link::kNone) return INFINITY;
+    if (parting_ == Parting::kLevelSites && step.elements_before != step.elements_after)
+      return INFINITY;
     Indices present;
     for (std::size_t leg = 0; leg < recipe.legs.size(); ++leg) {
       if (!has(step.incoming, real_.inputs[step.leaf][leg])) continue;
@@ -210,9 +215,11 @@ class Chooser {
       std::erase_if(idle, [&](const auto& bond) { return has(step.incoming, bond.first); });
     }
     if (idle.empty()) return;
-    // A bond of odd size must be padded, and the largest loses least by that.
+    // A bond of odd size must be padded, and the largest loses least by that. Parts fix the
+    // newest bonds, so they can best spare the oldest.
     const auto padding = [&](const auto& bond) {
-      return real_.sizes[bond.first] % 2 / static_cast<double>(real_.sizes[bond.first]);
+      return std::pair(real_.sizes[bond.first] % 2 / static_cast<double>(real_.sizes[bond.first]),
+                       parting_ == Parting::kLevelSites ? absorbed_at_[bond.second] : 0);
     };
     std::tie(stretch.idle_bond, stretch.idle_bond_from) = std::ranges::min(idle, {}, padding);
   }
@@ -220,7 +227,9 @@ class Chooser {
   const Network& given_;
   const RealForm& merged_;
   const Network& real_;
-  std::vector<std::size_t> uses_;  // By index: its axes, and the output's.
+  const Parting parting_;
+  std::vector<TensorId> absorbed_at_;  // By leaf: the product that it went into.
+  std::vector<std::size_t> uses_;      // By index: its axes, and the output's.
   std::vector<bool> is_bond_;
   std::map<TensorId, Running> live_;
   std::vector<Stretch> stretches_;
@@ -233,8 +242,8 @@ bool is_changed_by_class(std::uint64_t size) {
 }
 
 std::vector<Stretch> choose_stretches(const Network& given, const RealForm& merged,
-                                      const SsaPath& path) {
-  return Chooser(given, merged).follow(path);
+                                      const SsaPath& path, Parting parting) {
+  return Chooser(given, merged, parting).follow(path);
 }
 
 }  // namespace harrow::norms

@@ -27,8 +27,13 @@ struct Stretch {
 // Whether the basis of a bond of this size, D^2, is changed faster in two steps than in one.
 bool is_changed_by_class(std::uint64_t size);
 
+// Whether a site that widens or narrows the running tensor may be parted too. If such sites stay
+// merged, the bonds that they make stay as they are, and the steps between can run in parts at no
+// cost: see plan/parts/stretches.h.
+enum class Parting { kAnySite, kLevelSites };
+
 // Those of one running tensor are in the path's order.
 std::vector<Stretch> choose_stretches(const Network& given, const RealForm& merged,
-                                      const SsaPath& path);
+                                      const SsaPath& path, Parting parting);
 
 }  // namespace harrow::norms

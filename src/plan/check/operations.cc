@@ -300,7 +300,7 @@ class Walk {
     require(parts_.has_value(), "a part is out of place");
     const Value &input = use(take.input), &result = make(take.result);
     require(!input.blocked() && !result.blocked() && without(take.fixed, input.modes).empty() &&
-                result.modes == without(input.modes, take.fixed),
+                same_set(result.modes, without(input.modes, take.fixed)),
             "a part is not of its value, or is blocked");
     return 0;
   }

@@ -32,6 +32,7 @@ std::vector<SsaPath> orders_of(const Network& product, const ClusterProfile& pro
   options.path.reset();
   options.gang_size.reset();
   options.ceiling /= 2;
+  options.may_use_parts = false;  // An order that needs them would be of no use here.
   return {make_plan(product, profile, options, stop).path, as_listed(product)};
 } catch (const Refused&) {
   return {as_listed(product)};

@@ -12,6 +12,7 @@
 #include "plan/layout/observing.h"
 #include "plan/layout/route.h"
 #include "plan/layout/tunables.h"
+#include "plan/parts/unroll.h"
 
 namespace harrow::layout {
 namespace {
@@ -27,7 +28,7 @@ struct Request {
   bool makes_pin = false;  // Any other request for a pinned node takes it from that value.
 };
 
-// Where a stem begins: at a leaf, a kept value, a multiply or a sweep's cut.
+// Where a stem begins: at a leaf, a kept value, a multiply, the end of a stretch or a sweep's cut.
 struct Foot {
   TreeId node = 0;
   std::optional<Modes> block_modes;  // If the stem has no say in them.
@@ -203,6 +204,8 @@ class Builder {
         !made_cut(request.node)) {
       return load_as_asked(request);
     }
+    const Stretch* stretch = tree_.stretch_to(request.node);
+    if (stretch && !takes_pin(request, request.node)) return expand(request, *stretch);
     const Foot foot = find_foot(request);
     Stem stem = stem_between(foot, request.node);
     if (takes_pin(request, foot.node)) {
@@ -227,6 +230,41 @@ class Builder {
     add_phases(stem, std::move(route), early, input, request.value);
   }
 
+  // A Join cannot make a fixed mode a block mode, nor a block of one piece. Further phases do.
+  void expand(const Request& request, const Stretch& stretch) {
+    const Demand demand{request.kind, program_.values[request.value].block_modes,
+                        program_.values[request.value].modes};
+    Modes joinable = without(demand.block_modes, stretch.kept);
+    if (demand.kind != Demand::Kind::kExact && joinable == demand.block_modes)
+      return run_in_parts(stretch, demand, request.value);
+    Stem stem{.start = tree_[request.node].modes};
+    for (const Mode mode : without(without(stem.start, stretch.kept), joinable)) {
+      if (elements_of(joinable) < elements_of(demand.block_modes)) joinable.push_back(mode);
+    }
+    const ValueId joined = add_value({});
+    run_in_parts(stretch, {Demand::Kind::kBlockModes, joinable}, joined);
+    add_phases(stem, find_route(stem, joinable, demand, limits_, rates_), {}, joined,
+               request.value);
+  }
+
+  void run_in_parts(const Stretch& stretch, const Demand& demand, ValueId result) {
+    Stem stem = parts::stem_of_part(tree_, stretch);
+    stem.joined = joined_at(stretch.bottom);
+    const Route route = find_route(stem, std::nullopt, demand, limits_, rates_);
+    const EarlyOperands early = request_early_operands(stem);
+    parts::StretchValues values{.input = add_value({route.start_block_modes}), .result = result};
+    expansion_.push_back(Request{stretch.bottom, values.input, Demand::Kind::kBlockModes});
+    for (std::size_t i = 0; i < stem.steps.size(); ++i)
+      values.operands.push_back(early[i] ? *early[i] : request_operand(stem.steps[i].operand));
+    std::ranges::move(parts::unroll(program_, tree_, stretch, stem, route, values),
+                      std::back_inserter(expansion_));
+  }
+
+  Modes joined_at(TreeId id) const {
+    const Stretch* stretch = tree_.stretch_to(id);
+    return stretch ? stretch->kept : Modes();
+  }
+
   bool takes_pin(const Request& request, TreeId id) const {
     return tree_.pinned(id) && !(request.makes_pin && id == request.node);
   }
@@ -234,7 +272,7 @@ class Builder {
   Foot find_foot(const Request& request) const {
     const TreeId top = request.node;
     const auto is_apart = [&](TreeId id) {
-      return kept_[id] || takes_pin(request, id) ||
+      return kept_[id] || takes_pin(request, id) || tree_.stretch_to(id) ||
              (cuts_.contains(id) && (id != top || made_cut(id)));
     };
     TreeId id = top;
@@ -249,7 +287,8 @@ class Builder {
   }
 
   Stem stem_between(const Foot& foot, TreeId top) const {
-    Stem stem{.start = tree_[foot.node].modes};
+    Stem stem{
+        .start = tree_[foot.node].modes, .joined = joined_at(foot.node), .room = tree_.room()};
     for (; top != foot.node; top = tree_[top].main) stem.steps.push_back(step_to(tree_, top));
     if (foot.grid && !foot.grid->split.empty()) {
       stem.start = followed_by(stem.start, foot.grid->split);
@@ -298,8 +337,11 @@ class Builder {
     Request left{tree_[id].main, add_value(std::move(grid.left)), Demand::Kind::kExact};
     Request right{tree_[id].operand, add_value(std::move(grid.right)), Demand::Kind::kExact};
     program_.values[result] = std::move(grid.result);
-    const bool left_first = std::pair(excess(left.node), tree_[left.node].leaves) >=
-                            std::pair(excess(right.node), tree_[right.node].leaves);
+    // Stretches were chosen for the side with more leaves to go first.
+    const auto claim = [&](TreeId side) {
+      return std::pair(tree_.has_stretches() ? 0 : excess(side), tree_[side].leaves);
+    };
+    const bool left_first = claim(left.node) >= claim(right.node);
     expansion_.push_back(left_first ? left : right);
     expansion_.push_back(left_first ? right : left);
     expansion_.push_back(Operation{

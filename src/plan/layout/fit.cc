@@ -25,6 +25,17 @@ std::string describe(const Shortfall& shortfall, const ClusterProfile& profile) 
                      format_bytes(shortfall.node_bytes), format_bytes(shortfall.allowance), remedy);
 }
 
+std::string describe_overhead(double overhead, const Shortfall& shortfall,
+                              const ClusterProfile& profile) {
+  const std::string remedy =
+      shortfall.nodes ? format_count(*shortfall.nodes, "such node") + " would avoid that"
+                      : fmt::format("to avoid that, the nodes would have to hold a tensor of {}",
+                                    format_bytes(shortfall.tensor_bytes));
+  return fmt::format("to fit {} of {} it is sliced, and so takes {:.0f} times the flops; {}",
+                     format_count(profile.nodes, "node"), format_bytes(profile.memory.value()),
+                     overhead, remedy);
+}
+
 double widest_fitting(const ClusterProfile& profile, ElementType element, Rank nodes) {
   const double elements = layout::pool_elements(profile, element) * nodes / layout::kMemorySlack;
   return std::log2(elements);

@@ -23,6 +23,10 @@ bool is_far(const Shortfall& shortfall);
 // The shortfall as a sentence for the user.
 std::string describe(const Shortfall& shortfall, const ClusterProfile& profile);
 
+// For a job that fits, but only at so many times the flops of the order that has this shortfall.
+std::string describe_overhead(double overhead, const Shortfall& shortfall,
+                              const ClusterProfile& profile);
+
 // log2 of the most elements that a slice's largest tensor can have and still be likely to fit
 // `nodes` of the profile's nodes. A guide for slicing; only lay_out() knows.
 double widest_fitting(const ClusterProfile& profile, ElementType element, Rank nodes);

@@ -347,7 +347,7 @@ class Search {
 
   // Periods are no longer than the ranges would have been anyway, and must cost no node more.
   Plan with_reuse(Plan plan) const {
-    if (wants_environments()) return plan;
+    if (wants_environments() || problem_.tree.has_stretches()) return plan;
     const Seconds plain_time = plan.prediction.time;
     const std::uint64_t most_period = plan.slices_per_range / plan.program.slices_at_once;
     if (!reuse_between_slices(plan.program, problem_.network, most_period)) return plan;
@@ -384,12 +384,13 @@ LayoutOutcome lay_out(const layout::Problem& problem, const Deadline& deadline) 
 
 LayoutOutcome lay_out(const Network& network, const SsaPath& path, const Slicing& slicing,
                       const ClusterProfile& profile, const PlanOptions& options,
-                      const Deadline& deadline) {
-  LayoutOutcome result = layout::Search({network, path, slicing, profile, options}, deadline).run();
+                      const Deadline& deadline, std::span<const layout::Stretch> stretches) {
+  LayoutOutcome result =
+      layout::Search({network, path, slicing, profile, options, stretches}, deadline).run();
   if (!result.plan) return result;
   Prediction& prediction = result.plan->prediction;
   prediction.unsliced_flops = prediction.flops;
-  if (result.plan->slices > 1) {
+  if (result.plan->slices > 1 || !stretches.empty()) {
     const layout::ModeTree whole(network, path, layout::ModeTable(network, {}));
     prediction.unsliced_flops =
         flops_per_multiply_add(network.element) * whole[whole.root()].multiply_adds;

@@ -21,10 +21,11 @@ struct LayoutOutcome {
 
 // `path` must be valid and join all the tensors. Of the options only `gang_size` and `share` matter
 // here. Takes about 0.2 s for 4,000 tensors. After the deadline it takes the first program that
-// fits, or gives up if none can.
+// fits, or gives up if none can. The stretches run in parts: see parts/stretches.h.
 LayoutOutcome lay_out(const Network& network, const SsaPath& path, const Slicing& slicing,
                       const ClusterProfile& profile, const PlanOptions& options,
-                      const Deadline& deadline = {});
+                      const Deadline& deadline = {},
+                      std::span<const layout::Stretch> stretches = {});
 
 // The same, for a tree with one slice, of which some nodes may be pinned.
 LayoutOutcome lay_out(const layout::Problem& problem, const Deadline& deadline);

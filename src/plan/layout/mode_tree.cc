@@ -146,12 +146,52 @@ TreeNode ModeTree::join(TreeId first, TreeId second, const Uses& uses, double mu
   node.modes.reserve(uses.size());
   for (const auto& [mode, count] : uses) node.modes.push_back(mode);
   node.elements = elements_of(node.modes);
+  set_peaks(node);
+  return node;
+}
 
+void ModeTree::set_peaks(TreeNode& node, double waiting) const {
+  const TreeNode& main = nodes_[node.main];
+  const TreeNode& operand = nodes_[node.operand];
   const double children = std::min(std::max(main.peak, main.elements + operand.peak),
                                    std::max(operand.peak, operand.elements + main.peak));
-  node.peak = std::max(children, node.elements + operand.elements);
+  node.peak = std::max(children, node.elements + operand.elements + waiting);
   node.nested_peak = std::max({node.peak, main.nested_peak, main.elements + operand.nested_peak});
-  return node;
+}
+
+void ModeTree::run_in_parts(std::span<const Stretch> stretches) {
+  if (stretches.empty()) return;
+  std::vector<double> work(size()), waiting(size());
+  for (TreeId id = 0; id < size(); ++id) work[id] = step_multiply_adds(id);
+  for (const Stretch& stretch : stretches) {
+    stretches_[stretch.top] = stretch;
+    const Modes fixed = stretch.fixed();
+    for (TreeId id = stretch.top; id != stretch.bottom; id = nodes_[id].main) {
+      TreeNode& node = nodes_[id];
+      work[id] *=
+          elements_of(without(without(fixed, nodes_[node.main].modes), nodes_[node.operand].modes));
+      if (id == stretch.top) continue;
+      node.elements = elements_of(without(node.modes, fixed));
+      waiting[id] = stretch.waiting;
+    }
+  }
+  room_ = std::ranges::max(stretches, {}, &Stretch::room).room;
+  widest_ = 0;
+  for (TreeId id = 0; id < size(); ++id) {
+    TreeNode& node = nodes_[id];
+    if (node.elements > nodes_[widest_].elements && node.elements + waiting[id] <= room_)
+      widest_ = id;
+    if (node.is_leaf()) continue;
+    node.multiply_adds =
+        nodes_[node.main].multiply_adds + nodes_[node.operand].multiply_adds + work[id];
+    set_peaks(node, waiting[id]);
+    node.peak = std::min(node.peak, room_);
+  }
+}
+
+const Stretch* ModeTree::stretch_to(TreeId top) const {
+  const auto found = stretches_.find(top);
+  return found == stretches_.end() ? nullptr : &found->second;
 }
 
 double multiply_adds(const ModeTree& tree, double slices) {

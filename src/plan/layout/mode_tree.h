@@ -4,6 +4,7 @@
 // step sums is on both of its children.
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 #include <map>
 #include <span>
@@ -28,6 +29,19 @@ struct TreeNode {
   bool varies = false;  // From slice to slice.
 
   bool is_leaf() const { return main == kNoNode; }
+};
+
+// The steps from `bottom` up to `top`, which run once for each choice of some modes that arise in
+// them. See parts/stretches.h.
+struct Stretch {
+  TreeId bottom = kNoNode;
+  TreeId top = kNoNode;
+  Modes kept;              // The fixed modes that `top` has,
+  Modes summed;            // and the others.
+  double waiting = 0;      // The most elements that it holds beside a part's running tensor.
+  double room = INFINITY;  // For those and that tensor. A wider one must stay inside a phase.
+
+  Modes fixed() const { return followed_by(kept, summed); }
 };
 
 class ModeTree {
@@ -57,6 +71,14 @@ class ModeTree {
   void pin(TreeId id, const Value& value) { pins_.emplace(id, value); }
   const Value* pinned(TreeId id) const { return pins_.contains(id) ? &pins_.at(id) : nullptr; }
 
+  // The nodes within them then have the elements of one part, and the multiply-adds of all. The
+  // peaks and the widest node leave out what must stay inside a phase.
+  void run_in_parts(std::span<const Stretch> stretches);
+  bool has_stretches() const { return !stretches_.empty(); }
+  // The largest room of any, which is meant for the other steps too. Infinite if there is none.
+  double room() const { return room_; }
+  const Stretch* stretch_to(TreeId top) const;  // Null if none ends there.
+
   // Too wide to count in 64 bits. Its nodes then have sizes, but no modes.
   bool hopeless() const;
 
@@ -65,11 +87,14 @@ class ModeTree {
   using Uses = std::vector<std::pair<Mode, std::uint32_t>>;
 
   void add(TreeNode node);
+  void set_peaks(TreeNode& node, double waiting = 0) const;
   TreeNode join(TreeId first, TreeId second, const Uses& uses, double multiply_adds) const;
 
   std::vector<TreeNode> nodes_;
   std::vector<Reading> readings_;
   std::vector<Branch> branches_;
+  std::map<TreeId, Stretch> stretches_;  // By top.
+  double room_ = INFINITY;
   TreeId widest_ = 0;
   std::map<TreeId, Value> pins_;
 };

@@ -17,8 +17,10 @@ NearestMiss::NearestMiss(const Problem& problem) : problem_(problem) {
 }
 
 bool NearestMiss::note(const Program& program) {
-  shortfall_.node_bytes =
-      std::min<double>(shortfall_.node_bytes, bound_memory(program, problem_.most_nodes).total());
+  const double node_bytes = bound_memory(program, problem_.most_nodes).total();
+  const bool is_leanest = node_bytes < shortfall_.node_bytes;
+  if (is_leanest) shortfall_.node_bytes = node_bytes;
+  if (problem_.tree.has_stretches()) return is_leanest;  // More nodes would get other stretches.
   const std::optional<Rank> nodes = fewest_nodes(program, problem_.profile, kMostNodes);
   const Distance distance{nodes.value_or(kMostNodes), bound_memory(program, kMostNodes).total()};
   if (nearest_ && *nearest_ <= distance) return false;

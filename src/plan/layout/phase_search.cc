@@ -178,7 +178,7 @@ class PhaseSearch {
     double operands = 0;
     for (horizon_ = place_; horizon_ < last; ++horizon_) {
       operands += stem_.steps[horizon_].operand_elements();
-      if (horizon_ > place_ && operands > most_operands) break;
+      if (horizon_ > place_ && operands > most_operands && sizes_[horizon_] <= stem_.room) break;
       widest_.push_back(std::max(widest_.back(), sizes_[horizon_ + 1]));
     }
   }
@@ -199,6 +199,8 @@ class PhaseSearch {
   // A replicated tensor can also be cut along the modes that its next operand brings.
   std::vector<LiveMode> find_spectators() const {
     std::vector<LiveMode> spectators = cursor_.live();
+    if (place_ == 0)
+      std::erase_if(spectators, [&](LiveMode live) { return contains(stem_.joined, live.mode); });
     if (replicated()) {
       for (Mode mode : stem_.steps[place_].added) spectators.push_back(cursor_.lifetime(mode));
       std::ranges::stable_sort(spectators, std::greater(), &LiveMode::until);
@@ -283,6 +285,7 @@ class PhaseSearch {
 
   // Offers `end` a way that takes `seconds` in all, and whose last phase starts at this place.
   void arrive(std::uint32_t end, std::span<const Mode> block_modes, double seconds) {
+    if (sizes_[end] > stem_.room) seconds += kPassesForOverflow * rates_.memory(sizes_[end]);
     Ways& known = ways_[end];
     if (known.size() < limits_.ways || seconds < known.back()->seconds) {
       Segment phase{place_, end, Modes(block_modes.begin(), block_modes.end())};

@@ -7,7 +7,8 @@
 namespace harrow::layout {
 
 Problem::Problem(const Network& network, const SsaPath& path, const Slicing& slicing,
-                 const ClusterProfile& cluster, const PlanOptions& options)
+                 const ClusterProfile& cluster, const PlanOptions& options,
+                 std::span<const Stretch> stretches)
     : network(network),
       path(path),
       profile(cluster),
@@ -21,8 +22,9 @@ Problem::Problem(const Network& network, const SsaPath& path, const Slicing& sli
       krylov(options.krylov),
       table(network, slicing),
       tree(network, path, table, options.readings),
-      widest(tree[tree.widest()].elements),
       pool(pool_elements(cluster, network.element)) {
+  tree.run_in_parts(stretches);
+  widest = tree[tree.widest()].elements;
   profile.nodes = std::max(cluster.nodes, fixed_gang.value_or(1));
 }
 

@@ -11,7 +11,8 @@ namespace harrow::layout {
 struct Problem {
   // The network and the path must outlive it.
   Problem(const Network& network, const SsaPath& path, const Slicing& slicing,
-          const ClusterProfile& cluster, const PlanOptions& options);
+          const ClusterProfile& cluster, const PlanOptions& options,
+          std::span<const Stretch> stretches = {});
 
   const Network& network;
   const SsaPath& path;
@@ -27,8 +28,8 @@ struct Problem {
 
   ModeTable table;
   ModeTree tree;
-  double widest;  // Elements of a slice's largest tensor,
-  double pool;    // and roughly of one node's pool.
+  double widest = 0;  // Elements of a slice's largest tensor,
+  double pool;        // and roughly of one node's pool.
 
   mutable RunCosts runs;  // Of all the programs that were built for it.
 };

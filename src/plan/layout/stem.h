@@ -25,6 +25,8 @@ struct StemStep {
 struct Stem {
   Modes start;  // Of the running tensor before the first step.
   std::vector<StemStep> steps;
+  Modes joined;            // Of `start`, if it is made in parts. They cannot be block modes there.
+  double room = INFINITY;  // No phase should end where the running tensor has more elements.
 };
 
 // The step that makes `node` from its main child.

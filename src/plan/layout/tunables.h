@@ -77,6 +77,8 @@ inline constexpr double kSplitRatio = 2, kFineSplitRatio = 16;
 inline constexpr std::size_t kMostPhaseSteps = 96;
 // A phase's operands are all live at once. They may always have this many elements together.
 inline constexpr double kPhaseOperandElements = 0x1p15;
+// A phase that ends where the tensor does not fit counts as so many more passes over it.
+inline constexpr double kPassesForOverflow = 1e4;
 // Steps are ordered so that several in a row touch at most this much: a tile without its lanes.
 inline constexpr double kTileElements = 0x1p12;
 // Steps that widen a tensor are moved only with those that narrow it again, up to so many in all.

@@ -65,6 +65,23 @@ void rank_gamble(std::vector<Candidate>& gambles, const Candidate& entrant, cons
                 std::ranges::min(std::views::iota(std::size_t{1}, gambles.size()), {}, worth));
 }
 
+// Annealing may wear away the narrow places that parts need, so each start keeps its own, and a
+// plain sweep is never dropped for another start.
+void rank_too_wide(std::vector<Candidate>& ranking, const Candidate& entrant, const Tree& tree) {
+  const auto rival = std::ranges::find_if(ranking, [&](const Candidate& old) {
+    return old.start == entrant.start && old.totals.resembles(entrant.totals);
+  });
+  if (rival == ranking.end()) {
+    ranking.push_back(with_tree(entrant, tree));
+  } else if (entrant.score.seconds < rival->score.seconds) {
+    *rival = with_tree(entrant, tree);
+  }
+  if (ranking.size() <= kTooWideOrders) return;
+  ranking.erase(std::ranges::max_element(ranking, {}, [](const Candidate& one) {
+    return std::pair(one.start != Start::kPlainSweep, burden(one));
+  }));
+}
+
 // The most that a search may take by its share of the run's core-seconds.
 Seconds longest_by_core_share(bool is_long, const Budget& budget) {
   if (budget.cluster_share() < 1) return kBusyClusterBudget;
@@ -92,6 +109,7 @@ void Findings::include(Findings earlier) {
     nearest = std::move(earlier.nearest);
   }
   if (finalists.empty()) finalists = std::move(earlier.finalists);
+  if (too_wide.empty()) too_wide = std::move(earlier.too_wide);
   least_work = std::min(least_work, earlier.least_work);
   least_seconds = std::min(least_seconds, earlier.least_seconds);
   leader_seconds = std::min(leader_seconds, earlier.leader_seconds);
@@ -134,6 +152,10 @@ void Contest::note(const Candidate& entrant, const Tree& tree) {
   if (tree.scoring().narrow_enough(entrant.totals)) {
     findings_.least_work = std::min(findings_.least_work, entrant.totals.work);
     findings_.least_seconds = std::min(findings_.least_seconds, entrant.score.seconds);
+    fewest_slices_ = std::min(fewest_slices_, entrant.totals.slices);
+    if (entrant.totals.slices == fewest_slices_ &&
+        entrant.totals.peak_width + kNearlyTooWide > tree.scoring().cluster_width())
+      rank_too_wide(findings_.too_wide, entrant, tree);
   }
   if (entrant.score.excess == 0 && entrant.totals.is_long())
     findings_.long_seconds = std::min(findings_.long_seconds, entrant.score.seconds);

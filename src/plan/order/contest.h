@@ -33,6 +33,9 @@ struct Findings {
   std::vector<Candidate> finalists;
   // The one to describe in a refusal: of the least memory times work.
   std::optional<Candidate> nearest;
+  // A few of different kinds that are sliced no more than was asked, and may not fit unless some of
+  // their steps run in parts.
+  std::vector<Candidate> too_wide;
   // The least of any tree that is sliced as the user asked, whether it fits or not.
   double least_work = INFINITY;
   double least_seconds = INFINITY;
@@ -85,7 +88,8 @@ class Contest {
   std::vector<Candidate> candidates_;  // Best first.
   std::vector<Candidate> gambles_;     // Fastest first, and each needs less memory than the last.
   std::optional<Candidate> plain_;  // Of the plain sweeps that seem sure to fit, the likeliest to.
-  Findings findings_;               // But for the finalists.
+  double fewest_slices_ = INFINITY;
+  Findings findings_;  // But for the finalists.
   std::optional<Score> last_progress_;
   Seconds spent_at_progress_{};
   Seconds least_search_{};  // That the job's length justifies, even without progress.

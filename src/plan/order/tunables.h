@@ -198,6 +198,9 @@ inline constexpr double kMostAversion = 4;
 inline constexpr std::size_t kRepairDivisor = 2;
 // Bits by which annealing may widen a sweep: room for a physical index.
 inline constexpr double kWidening = 2;
+// So many orders are kept to be run in parts, from among those within so many bits of not fitting.
+inline constexpr std::size_t kTooWideOrders = 8;
+inline constexpr double kNearlyTooWide = 1;
 // Annealing iterations between two attempts to trade one sliced index for another.
 inline constexpr std::size_t kIterationsPerTrade = 16;
 

@@ -81,7 +81,8 @@ class Searcher {
         stop_(std::move(stop)),
         deadline_(options.ceiling / 2, stop_) {
     options_.readings.clear();
-    options_.path.reset();  // It is that of an earlier plan of the whole sweep.
+    options_.may_use_parts = false;  // An order that needs them would be of no use here.
+    options_.path.reset();           // It is that of an earlier plan of the whole sweep.
     options_.gang_size.reset();
     options_.ceiling /= 4;
     if (options_.budget) *options_.budget /= kUsualStructures;
