@@ -654,7 +654,7 @@ components:
         exp2: {type: integer}
         error_estimate: {type: [number, "null"], description: Relative. Null if it is infinite.}
         log2_error: {type: [number, "null"], description: "log2 of the same error, not relative. Null if that is 0, or if both are infinite."}
-        assurance: {enum: [bounded, measured, unchecked], description: How the estimate was found (accuracy.md).}
+        assurance: {enum: [bounded, certified, measured, unchecked], description: How the estimate was found (accuracy.md).}
         inexact: {type: boolean, description: "The estimate, or that of one of the problems, exceeds both the job's tolerance and its atol."}
         inexact_cause: {enum: [cancellation, underflow, null]}
         inexact_reason: {type: [string, "null"], description: "The cause and what to do, as a sentence."}

@@ -20,7 +20,7 @@ from .values.numbers import Numbers
 from .values.operands import entries_of, instances_in, is_taken_by_item
 from .values.shared import Shared
 
-ASSURANCES_WEAKEST_FIRST = ("unchecked", "measured", "bounded")
+ASSURANCES_WEAKEST_FIRST = ("unchecked", "measured", "certified", "bounded")
 # What numpy calls for `array * result` and the like, with the method for either side.
 _OPERATORS_BY_UFUNC: dict[Any, tuple[str, str]] = {
     np.add: ("__add__", "__radd__"),

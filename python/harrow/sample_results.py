@@ -14,11 +14,13 @@ from .environments import as_given, element_type
 from .errors import Inexact
 from .network import Structure
 from .problems import CAUSES, reason_of_loss, with_own_verdicts
-from .result import ASSURANCES_WEAKEST_FIRST, Result, Stats
+from .result import Result, Stats
 from .values import plain_calls
 from .values.entries import normalised, quiet
 
-_STRONGEST = len(ASSURANCES_WEAKEST_FIRST) - 1
+# By their numbers in a record. No sample is certified.
+_ASSURANCES = ("unchecked", "measured", "bounded")
+_STRONGEST = len(_ASSURANCES) - 1
 _HEAD = [("assurance", "u1"), ("inexact", "u1"), ("unused", "<u2"), ("runs", "<u4")]
 _OUTPUT_HEAD = [("exp2", "<i8"), ("error_estimate", "<f8"), ("log2_error", "<f8")]
 
@@ -112,7 +114,7 @@ class Results(Sequence[Result]):
             return self._proved(whole._with(stats=stats))
 
         level, cause, _, runs, value, *environments = record.item()
-        assurance = ASSURANCES_WEAKEST_FIRST[level]
+        assurance = _ASSURANCES[level]
         result = _output(value, assurance, Stats(self.stats, runs=runs), labels)
         if environments:
             outputs = [_output(one, assurance, Stats(), None) for one in environments]
@@ -175,6 +177,6 @@ def _as_problems(records: NDArray[np.void], axes: list[int], labels: Any) -> Res
 
     exp2, log2_errors = spread(values["exp2"]), spread(values["log2_error"])
     entries = normalised(spread(values["mantissa"]), exp2, log2_errors - exp2)
-    assurance = ASSURANCES_WEAKEST_FIRST[records["assurance"].min(initial=_STRONGEST)]
+    assurance = _ASSURANCES[records["assurance"].min(initial=_STRONGEST)]
     verdicts = records["inexact"]
     return with_own_verdicts(entries, verdicts, spread(verdicts > 0), axes, assurance, labels)

@@ -3,6 +3,7 @@
 
 #include "base/pages.h"
 #include "execute/accuracy/auditing.h"
+#include "execute/accuracy/exact_values.h"
 #include "execute/array_map.h"
 #include "execute/executor.h"
 #include "execute/values.h"
@@ -24,6 +25,7 @@ struct Context {
         values(program, rank, block_map),
         modes_by_index(program) {
     HARROW_CHECK(block_map.size() == gang_size);
+    if (plan.certificate) exact_values.emplace(plan, setup.leaf_file);
     // Any thread may take any block or slice, so no page has a core that it should be near.
     if (setup.threads > 1) interleave_among_own_numa_nodes(values.pool().whole());
   }
@@ -39,6 +41,7 @@ struct Context {
   const MemoryBound bound{bound_memory(program, block_map.block_share(rank))};
   Values values;
   const ModesByIndex modes_by_index;
+  std::optional<ExactValues> exact_values;
   ExecutionStats stats;
   Auditing auditing = Auditing::kNone;  // Of the run in hand.
   std::optional<bool> on_one_host;      // See is_on_one_host().

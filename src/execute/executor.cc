@@ -94,7 +94,7 @@ class Executor::Member {
   }
 
   void use_leaves(const std::optional<LeafFile>& leaf_file) {
-    HARROW_CHECK(helpers_.empty());
+    HARROW_CHECK(helpers_.empty() && !context_.plan.certificate);
     invariants_.reset();
     loader_.reset();
     if (leaf_file) loader_.emplace(context_, *leaf_file);

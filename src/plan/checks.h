@@ -37,6 +37,7 @@ enum class Assurance {
   kUnchecked,  // There is only the running estimate of tensor/noise.h, which can be far too low.
   kMeasured,   // By further runs with other roundings, with a margin.
   kBounded,    // By a proof that holds in the worst case.
+  kCertified,  // By a proof with odds of 999 in 1,000, over Harrow's own coins: see certificate.h.
 };
 
 // How one *run*, a contraction of the whole network, rounds its numbers.

@@ -6,6 +6,7 @@
 #include "execute/accuracy/accuracy.h"
 #include "execute/accuracy/problems.h"
 #include "execute/accuracy/seed.h"
+#include "prepare/certified_circuits.h"
 #include "prepare/forms.h"
 #include "prepare/narrowing.h"
 #include "prepare/prepare_samples.h"
@@ -73,6 +74,7 @@ PreparedJob prepare_job(Network network, std::optional<LeafFile> leaf_file,
   job.plan.leaf_identity = leaf_file->identity;
   job.plan.checks.problem_axes = problem_axes;
   randomize_checks(job.plan, *leaf_file);
+  if (proves_circuits()) certify_if_cheaper(job, *leaf_file, planning);
   if (!is_exact) narrow_if_faster(job, leaf_file->path, planning);
   suit_checks_to_cluster(job.plan, planning);
   return job;

@@ -67,4 +67,13 @@ inline constexpr Seconds kMostTimeOfProof{2000};  // For those flops, on a very 
 inline constexpr double kWorkOfProvedRun = 1.2;  // With its audits and its proof, over a plain one.
 inline constexpr double kMarginOfProof = 1.25;   // For the error of the value's estimate.
 
+// For certified_circuits.h. With fewer flops, a second run costs less than exact operands do.
+inline constexpr double kLeastFlopsPerTensorToCertify = 3e4;
+// Each entry of a result takes its share of the odds.
+inline constexpr double kMostCertifiedEntries = 4096;
+// Wide tensors lie on the heap, with their packed copies. They get what the plan leaves of a node's
+// memory, within these limits.
+inline constexpr double kBytesPerWideElement = 80;
+inline constexpr Bytes kLeastRoomForWideElements = 1536 * KiB, kMostRoomForWideElements = 256 * MiB;
+
 }  // namespace harrow

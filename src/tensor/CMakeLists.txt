@@ -14,3 +14,4 @@ target_compile_options(harrow_tensor PRIVATE -fno-math-errno -ffp-contract=fast)
 # Wide arithmetic needs each rounding where it is written.
 file(GLOB wide_sources CONFIGURE_DEPENDS wide/*.cc)
 set_source_files_properties(${wide_sources} PROPERTIES COMPILE_OPTIONS -ffp-contract=off)
+set_source_files_properties(correction/sampling.cc PROPERTIES COMPILE_OPTIONS -ffp-contract=off)

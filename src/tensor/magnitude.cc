@@ -116,7 +116,8 @@ RunningErrors running_errors(const Magnitude& magnitude, double largest) {
   RunningErrors errors{.exp2 = magnitude.exp2,
                        .rounding = magnitude.noise * peak,
                        .unbalanced = magnitude.seal != Seal(),
-                       .amplified = Amplification(magnitude.amplification).is_suspect()};
+                       .amplified = Amplification(magnitude.amplification).is_suspect(),
+                       .amplification = magnitude.amplification};
   if (magnitude.lost_log2 != Magnitude().lost_log2) {
     const double lost = std::exp2(double{magnitude.lost_log2}) * std::max(peak, 1.0);
     errors.underflow = std::max(lost, std::numeric_limits<double>::min());

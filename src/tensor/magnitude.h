@@ -46,6 +46,7 @@ struct Magnitude {
   Seal seal;
   RoughDouble noise;  // That of their errors.
   // See amplification.h. Formats before 9 stored other things here, and their jobs ignore it.
+  // The running tensor of a corrected run has its Exposure here: see execute/accuracy/exposure.h.
   std::uint32_t amplification = 0;
   RoughDouble fresh_noise;  // That of the share of the errors that cancellation can still amplify.
   float roundings = 0;      // How many still count, of those that the elements have had.
@@ -98,8 +99,9 @@ struct RunningErrors {
   double underflow = 0;  // Zero only if nothing has underflowed.
   // No estimate, but a bound: on the roundings after the run, which its checks would repeat.
   double unmeasured = 0;
-  bool unbalanced = false;  // Of an audited run: whether it failed an audit or a seal.
-  bool amplified = false;   // See amplification.h.
+  bool unbalanced = false;          // Of an audited run: whether it failed an audit or a seal.
+  bool amplified = false;           // See amplification.h.
+  std::uint32_t amplification = 0;  // The word that tells that.
 };
 
 // `largest` is the largest modulus among the stored elements.

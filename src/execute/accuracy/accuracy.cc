@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "execute/accuracy/auditing.h"
 #include "execute/accuracy/bound.h"
+#include "execute/accuracy/certified.h"
 #include "execute/accuracy/perturbation.h"
 #include "execute/accuracy/problems.h"
 #include "execute/accuracy/proved.h"
@@ -58,12 +59,6 @@ std::complex<long double> inverse_of_leaf_phases(const Plan& plan, std::uint32_t
 bool can_turn(const Plan& plan) {
   return !is_real(plan.program.element) && plan.program.environments.empty() &&
          plan.prediction.flops >= kLeastFlopsToTurn;
-}
-
-bool can_audit(const Plan& plan) {
-  if (!is_auditable(plan.program)) return false;
-  const double work = work_of_audits(plan.program);
-  return work <= kMostWorkOfAudits || work * plan.prediction.flops < kFlopsOfFreeAudits;
 }
 
 LoudRun when_to_be_loud(const Plan& plan, const AccuracyGoal& goal) {
@@ -171,6 +166,8 @@ Conclusion weigh_answer(const Plan& plan, std::uint32_t answer_run,
   };
 
   ResultSummary answer = add_up(answer_run, result_file);
+  // That word was a corrected run's exposure. Its checks have their own.
+  if (plan.certificate && answer_run == 0) answer.running.amplified = false;
   if (is_perturbed(roundings[answer_run])) undo_leaf_factors(plan, answer_run, result_file, answer);
   std::optional<ProblemEvidence> problems;
   if (!plan.checks.problem_axes.empty()) problems.emplace(plan.checks, answer, result_file);
@@ -256,6 +253,12 @@ bool is_unexplained(const Checks& checks, const Conclusion& conclusion) {
 
 }  // namespace
 
+bool can_audit(const Plan& plan) {
+  if (!is_auditable(plan.program)) return false;
+  const double work = work_of_audits(plan.program);
+  return work <= kMostWorkOfAudits || work * plan.prediction.flops < kFlopsOfFreeAudits;
+}
+
 Checks choose_checks(const Plan& plan, const std::optional<LeafFile>& leaf_file,
                      const AccuracyGoal& goal) {
   if (goal.verify == false) {
@@ -339,6 +342,8 @@ Conclusion conclude(const Plan& plan, const std::vector<std::uint32_t>& further_
   Conclusion first = with_answer(answer);
   if (const auto proved = proved_accuracy(plan, first.summary); proved && runs.size() == 1)
     return {std::move(first.summary), *proved};
+  if (const auto certified = certified_accuracy(plan, first.summary); certified && runs.size() == 1)
+    return {std::move(first.summary), *certified};
   // A bounded answer that failed its audit has been enclosed. The upper side takes its place.
   if (plan.checks.assurance == Assurance::kBounded && plan.checks.audited &&
       first.summary.running.unbalanced && std::holds_alternative<Accuracy>(first.verdict)) {

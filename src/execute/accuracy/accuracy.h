@@ -34,6 +34,9 @@
 
 namespace harrow {
 
+// Whether checksums can follow its first run, at a fair cost.
+bool can_audit(const Plan& plan);
+
 // Reads the leaves through. Without them it assumes the usual case, that some are negative.
 Checks choose_checks(const Plan& plan, const std::optional<LeafFile>& leaf_file,
                      const AccuracyGoal& goal);

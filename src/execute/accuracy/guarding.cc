@@ -3,6 +3,7 @@
 #include <cmath>
 #include <map>
 
+#include "execute/accuracy/correcting.h"
 #include "tensor/guards/run_audit.h"
 
 namespace harrow {
@@ -39,6 +40,11 @@ Magnitude unify_sealed(const Context& context, std::span<const Part> parts,
   Magnitude whole = unify(context.values.element(), parts, elements);
   if (is_guarded(context))
     whole.seal += seal_of({parts.front().data, whole}, bytes * parts.size()) - before;
+  if (is_corrected(context)) {
+    Exposure exposure;
+    for (const Part& part : parts) exposure.include(Exposure::of(part.magnitude.amplification));
+    whole.amplification = exposure.word();
+  }
   return whole;
 }
 
@@ -55,6 +61,7 @@ struct PhaseGuard::Guards {
   std::vector<std::optional<TileWeights>> watched;  // By pass.
   std::optional<Fold> output;                       // Unless the last pass is watched.
   std::optional<RunAudit> audit;
+  std::optional<PhaseCorrection> correction;  // It serves only the first run.
 };
 
 PhaseGuard::PhaseGuard(Context& context, const Phase& phase, const RunShape& shape, const Run& run,
@@ -68,7 +75,10 @@ PhaseGuard::PhaseGuard(Context& context, const Phase& phase, const RunShape& sha
     std::optional<TileWeights>& weights = guards_->watched.emplace_back();
     if (const TileModes* modes = run.tile_modes(pass)) weights.emplace(shape.element, *modes);
   }
-  if (!guards_->watched.back())
+  const std::optional<Certificate>& certificate = context.plan.certificate;
+  if (certificate && certificate->phases.contains(phase.result))
+    guards_->correction.emplace(context, phase, guards_->shape, run, stops);
+  if (!guards_->watched.back() || (guards_->correction && guards_->correction->replaces_output()))
     guards_->output.emplace(shape.element, shape.output, shape.output_part_modes, shape.output);
 }
 
@@ -111,29 +121,44 @@ void PhaseGuard::execute(const Run& run, std::span<const Part> input,
   AuditOutcome outcome = AuditOutcome::kPassed;
   std::optional<RunAudit::Execution> audit;
   std::optional<Seal> of_first_time;
-  if (guards.audit && guards.audit->fits(workspace.size())) {
+  std::optional<PhaseCorrection::Execution> correction;
+  if (guards.audit && guards.audit->fits(workspace.size()))
     audit.emplace(*guards.audit, operands, workspace, workers);
-  } else if (!guards.audit) {
-    run.execute(input, operands, output, workspace, workers);
-    Seal& seal = of_first_time.emplace();
-    for (const Part& part : output)
-      seal += seal_of(part, context_.values.bytes(output_elements / output.size()));
-  }
   PassWatch watch;
   const auto before_pass = [&](std::size_t pass, std::span<const Part> tensor) {
     const std::optional<TileWeights>& weights = guards.watched[pass];
     watch = {.weights = weights ? &*weights : nullptr};
     if (pass + 1 == guards.watched.size()) watch.output = {.signs = true, .seals = true};
+    if (correction) correction->before_pass(pass, tensor, watch);
     if (audit) audit->before_pass(pass, tensor, watch);
   };
-  const auto at_stop = [&](std::size_t stop, Part& tensor) {
+  const auto after_pass = [&](std::size_t pass, std::span<Part> tensor) {
+    if (correction) correction->after_pass(pass, tensor);
     if (audit) audit->after_pass(watch);
+  };
+  const auto at_stop = [&](std::size_t stop, Part& tensor) {
+    after_pass(stop, {&tensor, 1});
     before_pass(stop + 1, {&tensor, 1});
   };
-  before_pass(0, input);
-  run.execute(input, operands, output, workspace, workers, before_writing, block,
-              std::cref(at_stop), &watch);
-  if (audit) audit->after_pass(watch);
+  const auto execute_once = [&](const std::function<void()>& when_writing) {
+    correction.reset();
+    if (guards.correction && is_corrected(context_)) {
+      correction.emplace(*guards_->correction, input, block);
+      if (audit) audit->on_gap = [&](auto pass, double gap) { correction->note_gap(pass, gap); };
+      if (guards.audit && !audit) correction->note_no_audit();
+    }
+    before_pass(0, input);
+    run.execute(input, operands, output, workspace, workers, when_writing, block,
+                std::cref(at_stop), &watch);
+    after_pass(guards.watched.size() - 1, output);
+  };
+  if (!guards.audit) {
+    execute_once({});
+    Seal& seal = of_first_time.emplace();
+    for (const Part& part : output)
+      seal += seal_of(part, context_.values.bytes(output_elements / output.size()));
+  }
+  execute_once(before_writing);
 
   const auto [signature, seal] =
       guards.output ? guards.output->sign(output, workers)
@@ -150,6 +175,7 @@ void PhaseGuard::execute(const Run& run, std::span<const Part> input,
   settle(context_, outcome, passed_on);
   const Seal share = (passed_on.seal + seal).shared_among(output.size());
   for (Part& part : output) part.magnitude.seal = share;
+  if (correction) correction->finish(output);
 }
 
 struct ProductGuard::Guards {

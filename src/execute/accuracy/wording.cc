@@ -15,6 +15,7 @@ constexpr double kMostErrorOfManySteps = 1e-6;
 
 std::string_view name_of(Assurance assurance) {
   if (assurance == Assurance::kUnchecked) return "unchecked";
+  if (assurance == Assurance::kCertified) return "certified";
   return assurance == Assurance::kBounded ? "bounded" : "measured";
 }
 

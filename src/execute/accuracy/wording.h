@@ -8,7 +8,7 @@
 
 namespace harrow {
 
-// "unchecked", "measured" or "bounded"; and "cancellation" or "underflow".
+// "unchecked", "measured", "certified" or "bounded"; and "cancellation" or "underflow".
 std::string_view name_of(Assurance assurance);
 std::string_view name_of(Inexactness inexactness);
 

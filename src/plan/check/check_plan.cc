@@ -12,6 +12,7 @@
 #include "plan/geometry.h"
 #include "plan/liveness.h"
 #include "plan/memory_bound.h"
+#include "tensor/correction/sampling.h"
 
 namespace harrow {
 namespace plan_check {
@@ -243,6 +244,35 @@ void check_complex_result(const Plan& plan) {
           "the network cannot give the parts of a complex result");
 }
 
+// That its figures are true cannot be seen without the leaves.
+void check_certificate(const Plan& plan) {
+  const Program& program = plan.program;
+  require(plan.checks.audited && !plan.checks.narrow && plan.slices == 1 && !plan.sampling &&
+              program.element == ElementType::kComplex128 && program.sector_phases.empty() &&
+              program.readings.empty() && std::isfinite(plan.certificate->log2_unit),
+          "the plan cannot have a certificate");
+  const auto& certified = plan.certificate->phases;
+  require(certified.contains(program.result), "the result is not certified");
+  for (const Operation& operation : program.operations) {
+    const auto* const phase = std::get_if<Phase>(&operation.action);
+    require(phase || std::holds_alternative<Load>(operation.action),
+            "a certified plan has more than loads and phases");
+    const auto found = certified.find(result_of(operation));
+    if (found == certified.end()) {
+      require(!makes_blocks(program, operation) && worked_blocks(program, operation).empty(),
+              "a certified plan has blocks in an operand");
+      continue;
+    }
+    require(phase && found->second.size() == steps_with_first_sum(*phase),
+            "a certificate lacks a step");
+    for (const auto& [log2_environment, noise, least_weight] : found->second) {
+      require(std::isfinite(log2_environment) && noise >= 0 && noise <= 1 &&
+                  least_weight >= kLeastWeight && least_weight <= 1,
+              "a certificate has a wrong figure");
+    }
+  }
+}
+
 }  // namespace plan_check
 
 void check_plan(const Plan& plan) {
@@ -267,7 +297,7 @@ void check_plan(const Plan& plan) {
   for (const Operation& operation : program.operations) {
     require(operation.seconds >= 0 && std::isfinite(operation.seconds), "a time is not a number");
   }
-  check_runs(plan.checks, plan.program.element, plan.log2_proved_error.has_value());
+  check_runs(plan.checks, plan.program.element, plan.log2_proved_error || plan.certificate);
   check_environments(plan.network, program);
   check_complex_result(plan);
   check_operations(plan.network, program);
@@ -275,6 +305,7 @@ void check_plan(const Plan& plan) {
   if (program.krylov) check_krylov(plan);
   check_periods(plan.network, program);
   check_places(program);
+  if (plan.certificate) check_certificate(plan);
 }
 
 }  // namespace harrow

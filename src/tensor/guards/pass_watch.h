@@ -35,6 +35,8 @@ struct Sighting {
   WordSum words;
 };
 
+struct PassCorrection;
+
 // What the guards want of one execution of a pass, and what it has found.
 struct PassWatch {
   struct Side {
@@ -50,6 +52,7 @@ struct PassWatch {
   Side input, output;
   const std::byte* shadow = nullptr;  // Doubles for each row of each chunk of the input.
   Magnitude magnitude_of_input;
+  PassCorrection* correction = nullptr;  // In a corrected run: see correction/pass_correction.h.
 };
 
 // One thread's share of that.

@@ -11,6 +11,8 @@ namespace {
 constexpr Bytes kMostOwnRoom = 256 * KiB, kMostKeptShadows = 256 * KiB;
 // A sound node must not be left out, so a failure must be this far beyond any rounding.
 constexpr double kMarginOfGrowthLog2 = 4;
+// A sample's rounding error is enlarged up to so many times: see correction/sampling.h.
+constexpr double kSlackOfCorrection = 512;
 
 }  // namespace
 
@@ -149,8 +151,13 @@ AuditOutcome RunAudit::Execution::finish(const Signature& of_output) {
   return outcome_;
 }
 
-void RunAudit::Execution::compare(const Signature& found) {
+void RunAudit::Execution::compare(Signature found) {
   const auto& [input, seal, of_input, expected] = reading_.value();
+  if (on_gap) {
+    const Signature gap = expected + Signature{-found.sum, found.slack, found.exp2};
+    on_gap(pass_, std::log2(std::abs(gap.sum)) + static_cast<double>(gap.exp2));
+    found.slack *= kSlackOfCorrection;
+  }
   if (agree(expected, found)) return;
   const Audited& pass = audit_.passes_[pass_];
   const double growth =

@@ -43,10 +43,13 @@ class RunAudit {
     AuditOutcome finish(const Signature& of_output);
 
     Seal seal_of_input;
+    // Of a corrected run, whose noise is larger, and which judges the gaps by its own bound. It
+    // gets the base 2 logarithm of how far the two signatures of each pass's output differ.
+    std::function<void(std::size_t pass, double log2_gap)> on_gap;
 
    private:
     void take(const PassAudit::Reading& reading);
-    void compare(const Signature& found);
+    void compare(Signature found);
 
     const RunAudit& audit_;
     std::span<const Part> operands_;

@@ -58,6 +58,13 @@ TileWorker::TileWorker(const TileTables& tables, const PassData& data,
       streams_(tables.streams && std::ranges::all_of(data.output, starts_a_line, &Part::data)) {
   tally.before.resize(operands.size() + 1);
   if (data.watch && data.watch->weights) watcher_.emplace(*data.watch, data.element, tables.form);
+  if (data.watch && data.watch->correction) {
+    corrector_.emplace(*data.watch->correction, data.input.exp2);
+    for (std::size_t i = 0; i < operands.size(); ++i) {
+      corrector_->add_step(tables.steps[i], data.operands[i], operands[i].magnitude.exp2,
+                           operands[i].shared != nullptr);
+    }
+  }
   for (const auto& [begin, end, chunk_rows] : tables.stages) {
     float work = 0;
     for (std::size_t i = begin; i < end; ++i) {
@@ -206,6 +213,7 @@ void TileWorker::apply_step(std::size_t index, std::size_t chunk) {
   if (weighing_) weigh(product, operand.weights + terms, tally.before[index]);
   auto& generated = steps_[index].generated;
   generated ? generated->multiply(product, operand.care) : operand.care.multiply(product);
+  if (corrector_) corrector_->correct(index, tables.first_matrices[chunk], product);
   if (dither_.checks() && (take_underflow_flag() || operand.underflowed)) {
     tally.underflowed = true;
     simd_.add_floor_to_output(product,

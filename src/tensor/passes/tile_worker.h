@@ -5,6 +5,7 @@
 #include <boost/container/static_vector.hpp>
 #include <optional>
 
+#include "tensor/correction/pass_correction.h"
 #include "tensor/generated/generated_product.h"
 #include "tensor/guards/pass_watch.h"
 #include "tensor/passes/care.h"
@@ -104,6 +105,7 @@ class TileWorker {
   const PartAddresses sources_{data_.element, data_.input}, targets_{data_.element, data_.output};
   boost::container::static_vector<Step, kStepsPerPass> steps_;
   std::optional<ChunkWatcher> watcher_;
+  std::optional<ChunkCorrector> corrector_;
   const Dither dither_ = thread_dither();
   Weigh weigh_;
   bool weighing_, streams_;

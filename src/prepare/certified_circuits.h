@@ -1,0 +1,19 @@
+// Gives a deep circuit's plan a certificate, so that one run is enough: docs/proof-for-circuits.md.
+#pragma once
+
+#include "prepare/planning.h"
+
+namespace harrow {
+
+// Whether HARROW_PROVE_CIRCUITS is 1 in this process's environment.
+//
+// A certificate spares a deep circuit its second run (journal/decisions/proof-for-circuits.md has
+// what that gains). It is off because the theorem has not been checked independently, nor the code
+// attacked with 5,000 trials. Turn it on for that work and for timings, and make it the default
+// once both are done.
+bool proves_circuits();
+
+// Leaves the job as it is unless the premises hold, and a typical amplitude would pass.
+void certify_if_cheaper(PreparedJob& job, const LeafFile& leaf_file, const Planning& planning);
+
+}  // namespace harrow

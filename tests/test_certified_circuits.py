@@ -1,0 +1,83 @@
+"""With HARROW_PROVE_CIRCUITS=1, a deep circuit's amplitude is certified after one run."""
+
+from dataclasses import replace
+from functools import partial
+
+import numpy as np
+import pytest
+
+import harrow
+from bench.accuracy import certified
+from bench.accuracy.plain_numpy import in_long_double, sweep_path
+from bench.workloads.disguise import shuffle
+from bench.workloads.physical.night import physical_job
+
+from . import support
+
+contract = partial(support.contract, threads=1, optimize=None)
+
+
+@pytest.fixture(autouse=True)
+def proofs_are_on(monkeypatch):
+    monkeypatch.setenv("HARROW_PROVE_CIRCUITS", "1")
+
+
+def solved(circuit, cache):
+    problem = circuit.problem()
+    reference = in_long_double(problem, sweep_path(len(problem.arrays)), cache)
+    return shuffle(replace(problem, reference=reference), np.random.default_rng(0))
+
+
+def assert_certified(problem, result):
+    assert (result.assurance, result.stats.runs) == ("certified", 1)
+    assert problem.reference.error_of(result.mantissa, result.exp2) < result.error_estimate < 1e-10
+
+
+@pytest.mark.parametrize("family", ["haar", "equal rows", "kicked", "controlled", "qudits"])
+def test_a_shuffled_circuit_is_certified_after_one_run(family, tmp_path):
+    problem = solved(certified.FAMILIES[family](np.random.default_rng(1)), tmp_path)
+    assert_certified(problem, contract(problem))
+
+
+def test_no_bit_of_a_certified_result_depends_on_the_threads():
+    problem = physical_job("kicked-chain", small=True)
+    one, three = contract(problem), contract(problem, threads=3)
+    assert one.assurance == "certified"
+    assert (one.mantissa, one.error_estimate) == (three.mantissa, three.error_estimate)
+
+
+def test_a_proof_is_not_tried_unasked_or_for_a_job_that_must_be_verified(monkeypatch, tmp_path):
+    problem = solved(certified.haar(np.random.default_rng(1)), tmp_path)
+    assert contract(problem, verify=True).assurance == "measured"
+    monkeypatch.delenv("HARROW_PROVE_CIRCUITS")
+    assert contract(problem).assurance == "measured"
+
+
+def test_gates_that_can_enlarge_an_error_get_the_result_that_they_would_have_had(
+    monkeypatch, tmp_path
+):
+    circuit = certified.haar(np.random.default_rng(1))
+    gates = [(matrix * [1, 1, 1, 2], pair) for matrix, pair in circuit.gates]
+    problem = solved(circuit._replace(gates=gates), tmp_path)
+    tried = contract(problem)
+    monkeypatch.delenv("HARROW_PROVE_CIRCUITS")
+    untried = contract(problem)
+    assert tried.assurance == "measured"
+    assert np.array_equal(tried.mantissa, untried.mantissa)
+
+
+def test_an_amplitude_that_is_too_small_keeps_its_run_and_is_measured(tmp_path):
+    circuit = certified.echo(np.random.default_rng(1))
+    problem = solved(circuit._replace(end=[np.array([2e-4, 1j]), *circuit.end[1:]]), tmp_path)
+    result = contract(problem, tolerance=1e-8)
+    assert (result.assurance, result.stats.runs) == ("measured", 2)
+    assert problem.reference.error_of(result.mantissa, result.exp2) < result.error_estimate
+    assert contract(problem, atol=1e-12).assurance == "certified"
+
+
+def test_a_gang_certifies_a_circuit_in_one_run():
+    problem = physical_job("trotter-grid", small=True)
+    with harrow.LocalCluster(5, "256MiB") as cluster, cluster.client() as client:
+        result = support.solve(client, problem, optimize=None, gang_size=3)
+    assert result.stats.bytes_sent > 0
+    assert_certified(problem, result)
