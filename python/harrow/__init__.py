@@ -13,6 +13,7 @@ from .cluster import LocalCluster
 from .embedded import Plan, contract, contract_many, plan
 from .equation import einsum
 from .errors import HarrowError, Inexact, JobFailed, NotFound, Refused, Unauthorized, Unavailable
+from .ncon_labels import ncon
 from .network import Network
 from .observables.correlations import correlations
 from .observables.expectations import expectations
@@ -67,6 +68,7 @@ __all__ = [
     "evolve",
     "expectations",
     "moments",
+    "ncon",
     "plan",
     "sample",
     "transfer",

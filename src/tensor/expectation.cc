@@ -108,8 +108,8 @@ std::uint64_t stride_in(const Modes& layout, Mode mode) {
 }
 
 // Uniform in [-1, 1).
-long double draw(std::uint64_t place) {
-  return static_cast<std::int64_t>(thread_dither().at(place).seed) * 0x1p-63L;
+long double draw(Dither dither, std::uint64_t place) {
+  return static_cast<std::int64_t>(dither.at(place).seed) * 0x1p-63L;
 }
 
 }  // namespace
@@ -165,8 +165,9 @@ double Expectations::add_as(const Matrix& matrix, Part& sum) const {
       norm = std::max(norm, moduli);
     }
   }
-  if (thread_dither().checks())
-    value += kMostError * norm * squares_ * Wide(draw(0), is_real(type_) ? 0 : draw(1));
+  if (const Dither dither = matrix.of_all_blocks; dither.checks())
+    value +=
+        kMostError * norm * squares_ * Wide(draw(dither, 0), is_real(type_) ? 0 : draw(dither, 1));
 
   // The running estimate: an error e of the elements moves the value by norm * e * (2 * rms + e).
   const Magnitude &state = block_.magnitude, &given = matrix.part.magnitude;

@@ -4,11 +4,16 @@
 // Its own error is at most a few dozen roundings of the block's squared norm times the matrix's
 // norm. A check could repeat such an error, so it adds noise as large as that bound. So the value
 // is checked against that scale, and a far smaller one needs an absolute tolerance.
+//
+// The count: a term takes 2 roundings, at most 34 additions and 2 more to join the sums. All the
+// rest is in long doubles. Blocks that are alike have errors that are alike, so all the blocks of
+// one value get the same share of their bound as noise. Independent draws would cancel.
 #pragma once
 
 #include <cstdint>
 #include <span>
 
+#include "tensor/dither.h"
 #include "tensor/magnitude.h"
 #include "tensor/modes.h"
 
@@ -26,6 +31,7 @@ class Expectations {
     std::span<const Mode> rows, columns;  // The columns are modes of the block.
     std::span<const std::uint64_t> row_strides,
         column_strides;  // A diagonal's is with the columns.
+    Dither of_all_blocks;
   };
 
   // Adds the value to `sum`, a single element, and returns the multiply-adds that it took.

@@ -30,14 +30,14 @@ Part whole_block(Values& values, ValueId id, std::uint64_t block) {
 
 // Returns the multiply-adds.
 double add_term(Context& context, const Value& input, const Expectations& expectations,
-                const Observe::Term& term, std::uint64_t block) {
+                const Observe::Term& term, std::uint64_t block, Dither of_all_blocks) {
   const Modes& layout = context.program.values[term.matrix].modes;
   Part matrix = context.values.replicated(term.matrix);
   matrix.data += context.values.bytes(Projection(input.block_modes, layout)(block));
   const Modes rows = without(term.rows, input.block_modes);
   const Modes columns = without(term.columns, input.block_modes);
   return expectations.add(
-      {matrix, rows, columns, strides_in(rows, layout), strides_in(columns, layout)},
+      {matrix, rows, columns, strides_in(rows, layout), strides_in(columns, layout), of_all_blocks},
       context.values.replicated(term.result));
 }
 
@@ -57,6 +57,7 @@ void execute_observe(Context& context, const Observe& observe) {
   const auto elements = static_cast<double>(volume(input.modes));
   const Seconds allowed = allowance_for(multiply_adds_per_block(context.program, observe),
                                         elements * static_cast<double>(results.size() + 2));
+  const Dither of_all_blocks = thread_dither().at(UINT64_MAX);
   std::vector<double> work(results.size());
   for (std::uint64_t block = mine.begin; block < mine.end; ++block) {
     const hang_detection::Allowance allowance(allowed);
@@ -67,7 +68,8 @@ void execute_observe(Context& context, const Observe& observe) {
                                     input.modes);
     context.workers.for_each(results.size(), [&](std::uint64_t term) {
       const DitherScope of_term(term);
-      work[term] = add_term(context, input, expectations, observe.terms[term], block);
+      work[term] = add_term(context, input, expectations, observe.terms[term], block,
+                            of_all_blocks.at(term));
     });
     if (input.blocked() || context.rank == 0) {
       const double of_norm = is_real(values.element()) ? elements : elements / 2;

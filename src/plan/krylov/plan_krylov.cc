@@ -87,6 +87,7 @@ Plan plan_krylov(const Network& row, const ClusterProfile& profile, PlanOptions 
       orders_of(product_network(row, krylov), profile, options, stop);
   const Network own = with_own_indices(row, krylov), product = product_network(own, krylov);
   std::optional<Shortfall> least_short;
+  std::optional<Plan> leanest;
   for (const std::uint32_t vectors : bases) {
     krylov.vectors = vectors;
     std::optional<Plan> best;
@@ -99,8 +100,14 @@ Plan plan_krylov(const Network& row, const ClusterProfile& profile, PlanOptions 
         least_short = outcome.shortfall;
       }
     }
-    if (best) return std::move(*best);
+    if (!best) continue;
+    leanest = std::move(best);
+    // A larger basis is not worth a pause after every failure.
+    if (options.gang_size ||
+        leanest->min_nodes <= std::max<Rank>(1, layout::nodes_without_spares(profile)))
+      break;
   }
+  if (leanest) return std::move(*leanest);
   throw Refused("the search for eigenvalues does not fit, with its {} vectors: {}",
                 krylov.vectors + 2, describe(least_short.value(), profile));
 }
