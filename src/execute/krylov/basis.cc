@@ -112,19 +112,15 @@ void Basis::copy_to(ValueId value, std::uint32_t vector) {
 }
 
 // Gram-Schmidt, again if the first has left too much. What a second shrinks again was only noise.
-Basis::Remainder Basis::orthogonalise(std::uint32_t vector, const Correction& corrected) {
+Basis::Remainder Basis::orthogonalise(std::uint32_t vector) {
   Remainder found = subtract(vector, {}, true);
-  found.left.resize(vector);
   if (vector > 0) {
-    found.overlaps = corrected(found.overlaps);
     const Remainder left = subtract(vector, found.overlaps, true);
     found.norm = left.norm;
     if (norm_of(left.overlaps) > kHarmlessOverlap * left.norm) {
       found.norm = subtract(vector, left.overlaps, false).norm;
       if (found.norm < left.norm / 2) found.norm = 0;
       for (std::uint32_t i = 0; i < vector; ++i) found.overlaps[i] += left.overlaps[i];
-    } else if (left.norm > 0) {
-      for (std::uint32_t i = 0; i < vector; ++i) found.left[i] = left.overlaps[i] / left.norm;
     }
   }
   const double factor = found.norm > 0 ? 1 / found.norm : 0;

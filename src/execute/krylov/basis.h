@@ -26,13 +26,10 @@ class Basis {
 
   struct Remainder {
     std::vector<Complex> overlaps;
-    double norm = 0;            // It is 0 if only roundings remained.
-    std::vector<Complex> left;  // The overlaps that it still has, once it is normalised.
+    double norm = 0;  // It is 0 if only roundings remained.
   };
-  // From overlaps to the multiples that are to be subtracted: see skew.h.
-  using Correction = std::function<std::vector<Complex>(std::span<const Complex>)>;
   // Takes the earlier vectors out of this one, and normalises what remains.
-  Remainder orthogonalise(std::uint32_t vector, const Correction& corrected);
+  Remainder orthogonalise(std::uint32_t vector);
 
   void rotate(const Rotation& rotation);
 

@@ -6,7 +6,6 @@
 
 #include "base/codec.h"
 #include "execute/krylov/basis.h"
-#include "execute/krylov/skew.h"
 #include "execute/transfers.h"
 #include "plan/krylov/product.h"
 #include "plan/liveness.h"
@@ -20,7 +19,6 @@ namespace {
 
 struct State {
   Search search;
-  Skew skew;
   // The search sees the row over 2^exp2, which the first product that is not zero decides.
   std::optional<std::int64_t> exp2;
   double noise = 0;  // The most that the running estimate has given for the norm of a product's.
@@ -56,15 +54,6 @@ T of_rank_0(Context& context, const T& own) {
   return decode<T>(record);
 }
 
-Basis::Remainder orthogonalise(Context& context, Basis& basis, std::uint32_t vector, Skew& skew) {
-  Basis::Remainder found = basis.orthogonalise(vector, [&](std::span<const Complex> overlaps) {
-    return of_rank_0(context,
-                     context.rank == 0 ? skew.corrected(overlaps) : std::vector<Complex>());
-  });
-  if (context.rank == 0) skew.add(found.left);
-  return found;
-}
-
 void give(Context& context, const KrylovStep& step) {
   // A gang that does a run again keeps its invariant values, but must not go on from them.
   State state = context.slice == 0 ? State() : read_state(context, step);
@@ -73,7 +62,7 @@ void give(Context& context, const KrylovStep& step) {
   Basis basis(context, step);
   if (needs_start) {
     basis.draw(next, thread_dither().at(context.plan.checks.seed).seed);
-    const double norm = orthogonalise(context, basis, next, state.skew).norm;
+    const double norm = basis.orthogonalise(next).norm;
     if (context.rank == 0) state.search.start(norm);
     write_state(context, step, state);
   }
@@ -114,7 +103,7 @@ void take(Context& context, const KrylovStep& step) {
   note_errors(context, step, pieces, state.exp2.value_or(0), state);
   basis.copy_from(step.vector, state.exp2.value_or(0), size + 1);
   context.values.release(step.vector);
-  const Basis::Remainder found = orthogonalise(context, basis, size + 1, state.skew);
+  const auto [overlaps, norm] = basis.orthogonalise(size + 1);
 
   Rotation own;
   if (context.rank == 0) {
@@ -126,8 +115,7 @@ void take(Context& context, const KrylovStep& step) {
                                 .is_real = is_real(context.program.element),
                                 .tolerance = context.plan.checks.goal.tolerance,
                                 .is_check = thread_dither().checks()},
-                               found.overlaps, found.norm);
-    state.skew.rotate(own);
+                               overlaps, norm);
     write_state(context, step, state);
   }
   const auto [rotation, is_finished] = of_rank_0(context, std::pair(own, state.search.is_finished));

@@ -109,7 +109,7 @@ void check_row(const Network& row, const Krylov& krylov) {
 Bytes state_bytes(const Krylov& krylov) {
   constexpr Bytes kOtherNumbers = 32;
   const Bytes rows = krylov.vectors + 1;
-  return (2 * rows * rows + krylov.most_products + kOtherNumbers) * sizeof(Complex);
+  return (rows * rows + krylov.most_products + kOtherNumbers) * sizeof(Complex);
 }
 
 Network with_own_indices(Network row, const Krylov& krylov) {

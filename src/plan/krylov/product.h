@@ -31,7 +31,7 @@ constexpr std::uint32_t least_vectors(std::uint32_t eigenvalues) {
 // Throws Refused unless the bonds pair up, and all three counts are within their limits.
 void check_row(const Network& row, const Krylov& krylov);
 
-// The most that the state takes: two small matrices, a root for each product, and some numbers.
+// The most that the state takes: a small matrix, a root for each product, and some numbers.
 Bytes state_bytes(const Krylov& krylov);
 
 // The row with the plan's two further indices.
