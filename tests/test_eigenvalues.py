@@ -186,6 +186,12 @@ def test_a_basis_that_cannot_fit_is_refused() -> None:
         ising(30).eigenvalues(1, memory="1GiB")
 
 
+def test_a_cluster_can_be_planned_for_whose_nodes_each_hold_an_eighth_of_a_vector() -> None:
+    network, options = ising(30).search(3)
+    plan = harrow.plan(network, nodes=512, memory="1GiB", **options)
+    assert 8 * 11 < plan.min_nodes < 256 and plan.min_nodes_peak_bytes < 2**30
+
+
 def test_the_command_gives_them_all(tmp_path: Path) -> None:
     network, saved = tmp_path / "row.npz", tmp_path / "eigenvalues.npy"
     structure = json.dumps({"inputs": [["a", "b"]], "output": [], "size_dict": {"a": 2, "b": 2}})

@@ -81,14 +81,22 @@ With its check, the row of 20 Z takes 20.5 GFlop and 1.9 s. **The aim of 3 evolu
 The same wrong guess as above: an amplitude never forms the state between two steps, so the trunk alone costs 3.1 times as much. The test of the ratio first compared with an amplitude, and failed at 5.2; it now compares with the echo.
 It was not timed against Aer.
 
+## Later repairs
+
+**A job of `evolve` that was fetched by name gave its plain readings,** which are unnormalised. The engine could divide, but the table's shape, the tolerance relative to each term's norm, and a Pauli sum's total would all have had to move there too.
+So the job carries a `legend` of numbers, which the engine copies into the result, and one function of the client serves the caller and whoever fetches the job. `harrow result` refuses to print such a job's last reading.
+
+**An empty list of readings** contracted all the tensors as one network. It is refused. The test of the API had used it to list the option, and now lists the options of sweeps apart.
+
+**The error argument of `tensor/expectation.h`** was checked by counting again. A term meets at most 38 roundings in doubles; long doubles add at most 5 for blocks of 2^27 elements, and the noise covers 56 in each part.
+One step was wrong. Each block drew its own noise, so over B blocks the noise fell by the root of B, while a systematic error does not. All blocks now share one draw. It mattered only below 1e-14 of the scale, and no test shows it.
+A projector on a sector 2^-600 or 2^-900 below the rest, on each of 8 qubits of a gang of 4, gave the right value or `Inexact`, and never a false zero.
+
+[Eigenvalues](eigenvalues.md) were built in another way than was planned here, and [`expectations`](moments.md) now uses these readings.
+
 ## What is still to build
 
 **A faster `Observe`.** It takes about 2 ns for each term and element, with no vector instructions, so 51 terms take more than twice the time of the steps. Diagonal terms could share one array of squares, and its marginals by halving: about 10 N flops for all of them.
 The others should go through a tile while it is in the first cache.
-
-**`expectations` of a circuit** should use these readings where light cones do not pay. It has to compare the two plans' flops. For a job picked up by name to give `evolve`'s table, the result needs a shape, and the engine must divide by the norm.
-
-**Eigenvalues.** A program is a straight list, so a Krylov loop is unrolled: m products, with the overlaps of the vectors as readings, and the small eigenproblem solved after the last. It needs the overlap of two cuts,
-and an operation that adds cuts with replicated coefficients, to keep the basis orthogonal. A check's run then builds another basis, so the eigenvalues must be compared, and not the readings. That also shows a non-normal row's sensitivity, which a residual does not.
 
 **Values while the job runs.** Rank 0 has each reading as it is made, but it is checked only once the second run has passed it. The two runs would have to report their sums with their checkpoints.

@@ -1,13 +1,12 @@
 #include "prepare/prepare_sweep.h"
 
 #include "base/error.h"
-#include "base/version.h"
 
 namespace harrow {
 
 Plan prepare_sweep(const Network& network, const std::optional<LeafFile>& leaf_file,
                    Submission submission, const Planning& planning) {
-  if (active_format() < 9 && !planning.profile_for(1).embedded) {
+  if (!planning.may_use_parts) {  // That is so just while a cluster has a node of format 8.
     throw Refused(
         "readings and eigenvalues need format 9 on every node; submit this job once the upgrade is "
         "done");

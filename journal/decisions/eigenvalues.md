@@ -1,0 +1,99 @@
+# Eigenvalues: a Krylov search whose slices are products
+
+## The problem
+
+scipy could drive a transfer matrix, but the vector passed through the client: 1.2 s for a product of 0.23 s, and the upload quota ended at width 15.
+A program is a straight list, and a Krylov method is a loop of unknown length. And its usual test, a small residual, shows neither that a non-normal row's eigenvalue is right, nor that it is the largest.
+
+## The loop
+
+Only the last was built.
+
+| option | why not |
+|---|---|
+| Unroll m products as a sweep, with overlaps as readings | No restart and no early end. A plan of 1,000 rows of 52 tensors would take seconds to lay out, and tens of MB on each node. |
+| A jump in the program | Every position, checkpoint and measure of progress counts on operations that only advance. |
+| A chain of jobs | The basis would be written and read at each restart, and no check would span them. |
+| **Each slice is one product, and the basis is invariant values** | |
+
+Slices already repeat a list of operations, keep values between the repeats, and have a number in each checkpoint. So the scheduler, the store and the captures did not change. The executor leaves its loop when the search ends.
+The price is that the plan predicts `most_products`, about ten times too many, and that progress jumps to the end.
+
+The product is an ordinary tree. It is laid out twice: once to learn which block modes its first phase wants, and again with those demanded of both ends. The basis has the layout in which the last phase leaves the product, so no pass only reorders.
+
+## Degenerate and overlooked eigenvalues
+
+| option | why not |
+|---|---|
+| One start, and each value counts once | Roundings bring copies in at random, and "equal" needs a threshold. |
+| A block of k starts | About k times the products and a larger basis, and still no evidence that nothing was missed. |
+| A power iteration beside the locked vectors, as the proof | It is rigorous, but for the gap of 0.03 at width 26 takes over 500 products by estimate. |
+| **Start afresh beside the locked vectors, and bound the search's own polynomial** | |
+
+The last is the same proof, with the Ritz values as roots in place of zeros (`execute/krylov/exclusion.h`). It finds further copies on the way. It holds for any matrix, and fails with a chance of 2^-11 for each start.
+
+The first bound on an arc took each root by itself. With thousands of roots it needed thousands of arcs at every step: one search of a random matrix of 300 rows took 65 s. With Taylor's bound, the widest arcs first, and fewer looks as the roots grow, it takes 3.4 s.
+
+## The check
+
+A check is a whole search from perturbed leaves and another start, and the eigenvalues are compared as any outputs are. Two things were added.
+
+- With slow convergence, two runs that stop at one residual would have nearly one error. So a check's residual is 16 times smaller.
+- A check that has not settled an eigenvalue moves it by the row's scale. A flag in the running estimate would not do, since further runs may overrule that.
+
+2,736 eigenvalues of hard matrices of 10 to 90 rows, with tolerances from 1e-3 to 1e-12, small bases and 600 products, were compared with exact values. None was wrong without an alarm.
+
+| kind | right | `Inexact` |
+|---|---|---|
+| four values within 1e-15 to 1e-6 | 315 | 0 |
+| roots of unity | 346 | 16 |
+| triangular | 291 | 47 |
+| falling by up to 10^4 each | 303 | 64 |
+| a Jordan block of 3, with couplings from 1e-14 to 1 | 233 | 100 |
+| a dense ring, with three values 1% outside | 86 | 271 |
+| Hatano-Nelson chains | 42 | 271 |
+| symmetric, in a gauge of up to 2^60 | 47 | 304 |
+
+A random diagonal gauge on each bond would not help the last two. Balancing the bonds would, and is not built.
+
+## Figures
+
+The machine was busy, so times are of the processor unless they are said to be by the clock.
+
+| run | result |
+|---|---|
+| Critical Ising, width 26, three eigenvalues, 4 threads, 12 vectors | Within 8e-15 of Kaufman's logarithms. Two runs, 114 s by the clock, 7.7 GB. |
+| Width 23 on 26 of 32 nodes of 64 MiB, with rank 0 killed | Within 8e-15. The vectors together are at least 12 times a node's cap. The largest node held 51 MiB. |
+| AKLT, widths 4, 6 and 8, five eigenvalues | As scipy's `eigsh`, with the triplet. |
+
+Width 26 was not run through a kill: its checkpoints need over 10 GB of disk. One vector of 8 times a node's memory needs over 100 nodes, and was only planned.
+
+One thread, in ms. A step is a product with its orthogonalisation, and the product's share of it is from `perf`.
+
+| row | a closed job's row | a sweep's row | product | step |
+|---|---|---|---|---|
+| AKLT, width 10 | 139 | 179 | 152 | 181 |
+| random complex vertices, width 20 | 70 | 68 | 80 | 147 |
+| Ising bond matrices, width 22 | 6.6 | 61 | 50 | 192 |
+
+**The aim of 1.3 is met by the product for vertices, and missed for bond matrices,** where a closed job never forms a whole row ([sweeps](sweeps.md)).
+The orthogonalisation waits for memory. For cheap rows, the next gain is to multiply by several rows in each step, and to take the eigenvalues from one further product.
+
+The size of the basis hardly matters for physical rows:
+
+| vectors | 2k + 4 | 2k + 7 | 2k + 10 | 2k + 18 |
+|---|---|---|---|---|
+| Ising, width 20, k = 3 | 3.45 s | 3.53 s | 3.72 s | 4.62 s |
+| AKLT, width 8, k = 5 | 1.82 s | 1.78 s | 1.62 s | 1.78 s |
+
+It does for a spectrum that fills a disc. Of six random matrices of 300 rows, 12 vectors settled four within 4,000 products, and 30 settled all within about 1,000. So small vectors get a larger basis.
+At first the planner took the largest basis that fitted, and asked for all 32 of 32 nodes. It now leaves spare nodes if a smaller basis does.
+
+**A design that lost.** A count of flops suggested that nearly every vector needed a third pass. Correcting the overlaps by the measured V'V - 1 avoids that pass, but saved 2% of the flops and no time: the count was wrong.
+It is the commit "Correct a search's overlaps by the measured skew of its basis".
+
+The small Schur forms are LAPACK's, from the OpenBLAS that is shipped already. A real form keeps a real row's vectors real.
+
+## Not built
+
+Eigenvectors need a rule for their phase and for a degenerate space, or two runs cannot be compared. Sectors of a symmetry would shrink the vectors, and widen the gaps.
