@@ -19,6 +19,7 @@ PROGRAMS = [
     "docs/recipes.md",
     "docs/symmetry.md",
     "docs/sweeps.md",
+    "docs/eigenvalues.md",
 ]
 
 
