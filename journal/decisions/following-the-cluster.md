@@ -29,6 +29,23 @@ What it costs: a run that passes a pin makes two to five more exchanges, once. T
 The layout is not trusted. The heir of each tensor is found again by a hash of its leaves and by its shape, the live values at its place are compared with the heirs, and every record's checksum is still that of the old position.
 The checks keep their seeds and their leaves, so the sums of finished runs stay valid. A proved bound on rounding becomes the sum of both programs' bounds. A plan with a proof for norms is not handed over, since that proof is of its own program.
 
+## With steps in parts
+
+The same order seldom fits a third fewer nodes unless its rows run in parts. So if no plain layout fits, stretches are sought that end at the pinned tensors.
+From a checkpoint in the middle of a stretch, only the stretch's input is kept: a part's value may have all the modes of the tree's tensor, and still be only one term of it. The lineage therefore follows the fixed modes.
+
+A norm of 14 x 40 sites needed 13 of 15 nodes, and was laid out again for 10 at six of its marked places. Two were at the end of a row, and fitted in parts, in 0.3 to 0.4 s of planning, with 169 s predicted against 109 on 15 nodes.
+The other four were in the middle of a row. Their tensor of 16 GiB is more than those ten nodes hold, so no design could read it, and the job would begin again. Keeping the last narrow checkpoint beside the newest would cure that, for a quarter more disk.
+
+## Figures
+
+On one host, with nodes that were held to a fixed rate, under much other load:
+
+| case | before | now |
+|---|---|---|
+| A strip that needs 7 of 9 nodes loses three, one by one | paused for good | It computed again 23 s after the last loss, from its checkpoint, of which planning took 0.4 s. Without parts it began again, under a plan with 128 slices. |
+| A strip is accepted on 8 nodes, and 20 more come | 2.1 steps a second | 6.3, as under a fresh plan. It stood still for under 2 s between its checkpoint and its new plan. |
+
 ## When
 
 | question | chosen | the others, and why not |
@@ -42,6 +59,10 @@ The checks keep their seeds and their leaves, so the sums of finished runs stay 
 A job that begins again gives up its old checkpoints with its old plan. Keeping them would help only if it could go back, and going back is the flapping that the long wait is there to avoid.
 
 ## What went wrong
+
+The first version refused a value whose next phase finishes a multiply's split sum. But a phase without steps may come between the two, so a value's modes are now compared with the tree's.
+
+A later pass that reorders a symmetric tensor's legs moved a pinned one. The search for its heir noticed, and refused every such layout.
 
 The class that makes the new layout was first named like the one that hands over a leaving node's work. The linker took one destructor for both, and the planner's node crashed, and then the next.
 That showed that only planning from a submission was under the quarantine for submissions that crash a node. A new layout now is too.

@@ -45,6 +45,7 @@ class GoingOnTest : public ExecutorTest {
     if (!can_hand_over(plan)) return 0;
     plan.checks = choose_checks(plan, std::nullopt, {.verify = true});
     for (Operation& operation : plan.program.operations) {
+      if (tight_) break;
       operation.checkpoint_after =
           !std::holds_alternative<Load>(operation.action) &&
           (plan.program.operations.size() < 40 || makes_blocks(plan.program, operation) ||
@@ -90,8 +91,10 @@ class GoingOnTest : public ExecutorTest {
     // Slow cores make it worth cutting small tensors.
     ClusterProfile profile{.nodes = static_cast<Rank>(1 + problem.below(40)), .memory = 256 * MiB};
     profile.rates.flops_per_core = 1e4;
+    if (tight_ && !has_parts(old.program)) profile = *tight_;
     ++changes_;
     Plan fresh = decode_plan(encode_plan(going_on.plan_for(profile)));
+    in_parts_ += has_parts(fresh.program);
     for (InheritedCheckpoint& one : checkpoints) {
       Bequest passed = going_on.pass_on({one.at, one.from}, fresh);
       one.at = passed.position;
@@ -108,7 +111,8 @@ class GoingOnTest : public ExecutorTest {
     EXPECT_LE(refusals_.size(), changes_ / 5) << testing::PrintToString(refusals_);
   }
 
-  std::size_t changes_ = 0;
+  std::optional<ClusterProfile> tight_;  // For every other change.
+  std::size_t changes_ = 0, in_parts_ = 0;
   std::vector<std::string> refusals_;
 };
 
@@ -132,6 +136,24 @@ TEST_F(GoingOnTest, SoDoLatticesAndCircuits) {
     const Plan plan = make_plan(network, {.nodes = 3}, {.budget = Seconds(), .gang_size = 3});
     EXPECT_GT(hand_over(problem, plan, 3, 3), 4);
   }
+}
+
+TEST_F(GoingOnTest, AJobInPartsGoesOnWholeAndThenInPartsAgain) {
+  Network network = order::testing::peps_norm(order::testing::Lattice::kSquare, 10, 12);
+  network.element = ElementType::kFloat64;
+  network.labels.resize(network.sizes.size());
+  Problem problem(network);
+  const Plan roomy = make_plan(network, {.nodes = 4}, {.budget = Seconds(), .gang_size = 4});
+  tight_ = {.nodes = 1, .memory = 64 * MiB, .embedded = true};
+  while (!has_parts(GoingOn(roomy).plan_for(*tight_).program)) *tight_->memory -= MiB;
+  Plan plan = GoingOn(roomy).plan_for(*tight_);
+  // Any one place in each of its middle sixths, and so mostly in the middle of a stretch.
+  const std::size_t sixth = plan.program.operations.size() / 6;
+  for (Operation& operation : plan.program.operations) operation.checkpoint_after = false;
+  for (std::size_t first = 2 * sixth; first < 5 * sixth; first += sixth)
+    plan.program.operations[first + problem.below(sixth)].checkpoint_after = true;
+  EXPECT_GT(hand_over(problem, plan, 4, 2), 2);
+  EXPECT_GT(in_parts_, 0);
 }
 
 // Bonds of 2. At each site, half of the bonds have the value 1.

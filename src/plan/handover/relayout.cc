@@ -10,6 +10,8 @@
 #include "plan/layout/lay_out.h"
 #include "plan/layout/piece_orders.h"
 #include "plan/layout/placement.h"
+#include "plan/parts/stretches.h"
+#include "plan/parts/tunables.h"
 #include "plan/sectors/lay_out.h"
 
 namespace harrow {
@@ -25,6 +27,9 @@ constexpr double kLeastShareToKeep = 0.005;
 constexpr double kLeastShareKept = 0.5;
 // So much of a run may be given up with a whole checkpoint.
 constexpr double kNegligibleShare = 0.02;
+
+// Beyond this, a fresh plan with another order may well make up for beginning again.
+constexpr double kMostGrowthByParts = 4;
 
 bool is_packed(const Program& program, ValueId id) {
   const SectorPhase* phase = program.sectors_of(id);
@@ -151,18 +156,38 @@ Plan Relayout::lay_out(const ClusterProfile& profile, const Deadline& deadline) 
   return with_layout(old_, std::move(fresh));
 }
 
-Plan Relayout::lay_out_densely(const ClusterProfile& profile, const Deadline& deadline) const {
+void Relayout::pin_in(layout::ModeTree& tree) const {
   const Program& program = old_.program;
-  layout::Problem problem(old_.network, lineage_.path, {}, profile, {});
-  const auto pin = [&](ValueId id) {
-    problem.tree.pin(lineage_.values[id].node, program.values[id]);
-  };
+  const auto pin = [&](ValueId id) { tree.pin(lineage_.values[id].node, program.values[id]); };
   std::ranges::for_each(kept_values(), pin);
-  if (!problem.tree[problem.tree.root()].modes.empty()) pin(program.result);
-  LayoutOutcome outcome = harrow::lay_out(problem, deadline);
-  if (!outcome.plan)
-    throw Refused("in its present order, {}", describe(outcome.shortfall, profile));
-  return std::move(*outcome.plan);
+  if (!tree[tree.root()].modes.empty()) pin(program.result);
+}
+
+// If it does not fit as it is, ever more of its steps run in parts.
+Plan Relayout::lay_out_densely(const ClusterProfile& profile, const Deadline& deadline) const {
+  const auto attempt = [&](std::span<const layout::Stretch> stretches) {
+    layout::Problem problem(old_.network, lineage_.path, {}, profile, {}, stretches);
+    pin_in(problem.tree);
+    return harrow::lay_out(problem, deadline);
+  };
+  LayoutOutcome whole = attempt({});
+  if (whole.plan) return std::move(*whole.plan);
+
+  layout::ModeTree tree(old_.network, lineage_.path, layout::ModeTable(old_.network, {}));
+  pin_in(tree);
+  const double node = layout::pool_elements(profile, old_.network.element);
+  double room = node * profile.nodes;
+  for (std::size_t layouts = 0; layouts < parts::kMostLayouts && !deadline.passed();) {
+    room *= parts::kLeanerShare;
+    if (!profile.memory || room < parts::kLeastShareOfCluster * node * profile.nodes) break;
+    const auto found = parts::find_stretches(tree, {room, node}, kMostGrowthByParts);
+    if (!found || found->program_bytes > parts::kProgramShareOfMemory * *profile.memory) break;
+    if (found->all.empty()) continue;
+    if (std::optional<Plan> plan = attempt(found->all).plan) return std::move(*plan);
+    room = found->peak;
+    ++layouts;
+  }
+  throw Refused("in its present order, {}", describe(whole.shortfall, profile));
 }
 
 Plan Relayout::lay_out_in_sectors(const ClusterProfile& profile) const {

@@ -43,6 +43,7 @@ class Relayout {
   double seconds_before(std::uint32_t operation) const;
   std::vector<ValueId> whole_tensors_before(std::uint32_t operation) const;
   std::vector<ValueId> kept_values() const;
+  void pin_in(layout::ModeTree& tree) const;
   Plan lay_out_densely(const ClusterProfile& profile, const Deadline& deadline) const;
   Plan lay_out_in_sectors(const ClusterProfile& profile) const;
   ValueId heir_of(ValueId value, const Plan& fresh, const handover::Lineage& its) const;

@@ -56,6 +56,7 @@ class StemSearch {
         lives_.push_back({mode, place, nodes_.size() - 1});
       }
       sizes_.push_back(tree[nodes_[place]].elements);
+      last_pin_.push_back(tree.pinned(nodes_[place]) || place == 0 ? place : last_pin_.back());
     };
     add(tree[nodes_[0]].modes, 0);
     for (std::size_t step = 0; step + 1 < nodes_.size(); ++step) {
@@ -143,7 +144,7 @@ class StemSearch {
     heed_confinement();
     Way& best = ways_[end];
     std::size_t tried = 0;
-    for (std::size_t begin = obstacle; begin-- > 0 && tried < kMostBeginnings;) {
+    for (std::size_t begin = obstacle; begin-- > last_pin_[end - 1] && tried < kMostBeginnings;) {
       if (end - begin > kMostSteps || !holds_operands(begin, end)) return;
       const double before = ways_[begin].extra_work;
       if (!is_narrow(begin) || std::isinf(before)) continue;
@@ -236,6 +237,7 @@ class StemSearch {
   std::vector<double> sizes_;
   std::vector<double> operands_before_{0};
   std::vector<std::size_t> arisen_before_;  // How many lives begin before it.
+  std::vector<std::size_t> last_pin_;       // Up to each place. No stretch passes over one.
   std::vector<Life> lives_;
   std::vector<double> work_;                         // By step.
   std::vector<std::vector<std::size_t>> summed_by_;  // By step: numbers of lives.

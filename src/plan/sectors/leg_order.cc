@@ -98,7 +98,7 @@ void order_legs(const ChargeTable& charges, std::span<PlannedPhase> phases) {
       std::erase_if(writer.lane_order, [&](SectorLeg leg) { return writer.is_active(leg); });
       tensor = after_pass(charges.group, std::move(tensor), pass);
       if (&pass == &shape.passes.back()) {
-        if (next == phases.end()) break;
+        if (next == phases.end() || own->is_pinned) break;
         const SectorRunShape& later = next->phase.shape;
         writer.cut = legs_of(shape.block_cut, shape.output_cut);
         reader = {&later.passes.front(), legs_of(later.input_cut, later.block_cut)};

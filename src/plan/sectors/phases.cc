@@ -58,6 +58,7 @@ class Cutter {
     if (cut_ != pin->written_in) move_to(pin->written_in);
     move_to(pin->read_in);
     legs_ = pin->legs;
+    phases_[last].is_pinned = true;
     phases_[last].phase.shape.passes.back().order = indices_of(legs_);
     for (PlannedPhase& moving : std::span(phases_).subspan(last + 1))
       moving.phase.shape.input.legs = legs_;

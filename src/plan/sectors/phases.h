@@ -19,6 +19,7 @@ struct PlannedPhase {
   SectorPhase phase;  // Its workspace and its tables are estimates.
   std::vector<std::uint32_t> steps;
   std::uint64_t piece_elements = 0;  // Of its output.
+  bool is_pinned = false;            // Its output's legs must keep their order.
 };
 
 // The widest tensor gets so many blocks. Others get fewer if they would be under `small_block`.
