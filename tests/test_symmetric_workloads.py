@@ -6,10 +6,11 @@ from collections import Counter
 import numpy as np
 import pytest
 
+import harrow
 from bench.record_values import amplitude, density_matrix
 from bench.workloads.circuit import Grid
 from bench.workloads.lattice import Lattice
-from bench.workloads.standard import night
+from bench.workloads.standard import night, only
 from bench.workloads.symmetric.circuits import HalfFilled, half_filled_amplitude
 from bench.workloads.symmetric.instance import recorded_value
 from bench.workloads.symmetric.night import symmetric_night
@@ -105,3 +106,11 @@ def test_the_symmetric_night_is_as_specified():
     shares = {group: count / flops.total() for group, count in flops.items()}
     assert shares == pytest.approx({"z2": 0.25, "u1": 0.5, "u1xu1": 0.25}, abs=0.02)
     assert sum(isinstance(recipe.shape, HalfFilled) for recipe in recipes) == 6
+
+
+def test_a_norm_takes_smaller_tiles_before_it_is_sliced() -> None:
+    [recipe] = only(symmetric_night(0, small=True), ["lattice-00"]).recipes
+    problem = recipe.make(0)
+    plan = harrow.plan(problem.arrays, problem.inputs, problem.output, nodes=16, memory="64MiB")
+    assert plan.symmetry == "U(1)"
+    assert plan.slices == 1

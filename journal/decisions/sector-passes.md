@@ -94,6 +94,11 @@ The model no longer flatters the mirror, but it errs by a third either way. A th
 **`ground-d2` had no mirror because its one sweep of sites was drawn badly:** four times too wide, and twice the work of other draws. A large norm now draws up to four.
 That gives `ground-d2` a mirrored layout, but with 80% of the dense flops, on 128 nodes in place of 59, and with no predicted gain. It stays dense. Complex norms in the real form were not tried again.
 
+## Small tiles before slices
+
+No cut can have a leg of the next pass, so large tiles can leave too few states for enough blocks. On 16 nodes, the small U(1) job with D=4 was therefore sliced: 1,460 GFlop and 93 s, checked.
+A job that does not fit now tries tiles of 2^12 states first. That one then fits whole, and takes 110 GFlop and 33 s.
+
 ## What lost
 
 | attempt | result |
@@ -107,8 +112,7 @@ That gives `ground-d2` a mirrored layout, but with 80% of the dense flops, on 12
 
 ## What remains
 
-1. **The tile's size should be searched for each job,** with the blocks. The small U(1) job with D=4 was sliced on 16 nodes, for 1,460 GFlop and 93 s. With tiles of 2^12 states it fitted whole, and took 110 GFlop and 33 s.
-   Z2 gains from them too: its blocks have 18 lanes in a sector, which fill three tiles of 8.
+1. The tile's size should be searched for each job, with the blocks. Z2 gains from small tiles: its blocks have 18 lanes in a sector, which fill three tiles of 8.
 2. Tables are built by every member, for every phase and run: 15% of U(1) with D=5. Sharing them needs bases in a normal form.
 3. A phase's passes could run on a few states of the hand at a time, so that the tensor between them stays in the L2 cache.
 4. Three multiplications for complex sums of 8 terms or more.

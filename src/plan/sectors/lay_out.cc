@@ -282,6 +282,16 @@ class Search {
   const Patience& patience_;
 };
 
+// No cut can have a leg of the next pass, so large tiles may leave too few states for the blocks.
+std::optional<Plan> with_small_tiles(const layout::Problem& problem, const Schedule& schedule,
+                                     const Patience& patience) {
+  auto passes = plan_passes(problem.network, schedule.stem, {}, kSmallTileStates);
+  if (!passes || passes->size() <= schedule.passes.size()) return std::nullopt;
+  const Schedule small{schedule.order, schedule.slicing, schedule.stem, std::move(*passes),
+                       schedule.sweeps_back};
+  return Search(problem, small, patience).run();
+}
+
 }  // namespace
 }  // namespace sectors
 
@@ -312,8 +322,9 @@ std::optional<SectorPlan> lay_out_in_sectors(const Network& network, const SsaPa
   }
   for (; best && best->work() <= kMostSlicingOverhead * work_as_asked;
        best = sliced_further(network, *best, SlicingAim::kWidth, options)) {
-    std::optional<Plan> plan =
-        Search({network, best->order.path, best->slicing, profile, options}, *best, patience).run();
+    const layout::Problem problem(network, best->order.path, best->slicing, profile, options);
+    std::optional<Plan> plan = Search(problem, *best, patience).run();
+    if (!plan && best->slicing.empty()) plan = with_small_tiles(problem, *best, patience);
     if (!plan && patience.is_used_up()) break;
     if (!plan) continue;
     plan->prediction.unsliced_flops = plan->prediction.flops * (unsliced_work / best->work());

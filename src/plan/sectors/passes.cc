@@ -26,7 +26,7 @@ struct Need {
 // It goes by dense sizes alone.
 class Scheduler {
  public:
-  Scheduler(const Network& network, const Stem& stem, Sparing sparing)
+  Scheduler(const Network& network, const Stem& stem, Sparing sparing, double tile_states)
       : last_(network.sizes.size()), sparing_(sparing) {
     double elements = 1, widest = 1;
     for (std::uint32_t step = 0; step < stem.steps.size(); ++step) {
@@ -40,7 +40,7 @@ class Scheduler {
       elements *= task.tile.last / task.tile.first;
       most_elements_ = std::max(most_elements_, elements);
     }
-    tile_states_ = std::min(kTileStates, std::max(widest / kSpectatorStates, std::sqrt(widest)));
+    tile_states_ = std::min(tile_states, std::max(widest / kSpectatorStates, std::sqrt(widest)));
     take(0);
   }
 
@@ -364,9 +364,9 @@ bool count_slices(const Stem& stem, ElementType element, SectorRunShape& run, Pl
 }  // namespace
 
 std::optional<std::vector<PlannedPass>> plan_passes(const Network& network, const Stem& stem,
-                                                    Sparing sparing) {
+                                                    Sparing sparing, double tile_states) {
   std::vector<PlannedPass> passes{{.steps = {0}}};
-  for (Scheduler scheduler(network, stem, sparing); !scheduler.finished();)
+  for (Scheduler scheduler(network, stem, sparing, tile_states); !scheduler.finished();)
     passes.push_back({.steps = scheduler.next_pass(), .spared_legs = scheduler.spared_legs()});
   return count_passes(network, stem, std::move(passes));
 }

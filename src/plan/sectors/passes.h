@@ -9,6 +9,7 @@
 #pragma once
 
 #include "plan/sectors/stem.h"
+#include "plan/sectors/tunables.h"
 
 namespace harrow::sectors {
 
@@ -50,7 +51,8 @@ struct Sparing {
 // The first has only the stem's first step, and is not executed. None if a step is too wide for a
 // tile, or if the charges allow no entry at all.
 std::optional<std::vector<PlannedPass>> plan_passes(const Network& network, const Stem& stem,
-                                                    Sparing sparing = {});
+                                                    Sparing sparing = {},
+                                                    double tile_states = kTileStates);
 
 // The same, for passes that already have their steps.
 std::optional<std::vector<PlannedPass>> count_passes(const Network& network, const Stem& stem,

@@ -53,6 +53,8 @@ inline constexpr double kMostDenseElements = 0x1p60, kMostBlockElements = 0x1p30
 
 // The dense states of the legs that one pass touches, and those that one step may have at worst.
 inline constexpr double kTileStates = 1 << 14, kMostTileStates = 1 << 19;
+// A job that does not fit tries these before it is sliced. They leave more legs for a cut.
+inline constexpr double kSmallTileStates = 1 << 12;
 // A smaller tensor has smaller tiles, so that so many states are left for their lanes.
 inline constexpr double kSpectatorStates = 512;
 // The sum of the former over the steps of a phase, whose tables take two bytes for each.
