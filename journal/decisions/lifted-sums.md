@@ -51,7 +51,7 @@ All but the last two were only reasoned about.
 | Three multiplications, each lifted | Six operations, as for four in pairs. And a - b drops a tiny b. Large matrix products keep them, since their packing already refuses tiny parts. |
 | Lifting every sum | Random states would pay twice the arithmetic. So the screen stays, and now comes before the product. It is skipped if a row has at most three uses, or if the operand alone spans 2^22. Those two limits are from counts of instructions, and were not tuned. |
 | Multiplying the first factor by its share, with no guard | Built first, and wrong: a factor of 2^-1015 lost five digits in a check, and a smaller one all of them. Such an operand is now raised to the check's level. `Dither.ACheckKeepsAllDigitsOfAFirstFactorThatIsNearlySubnormal` failed before. |
-| Judging a kernel by one draw, as two tests did | Equal sums in one call share their noise, which reached 2.9 last places. The tests now take the mean of many checks. |
+| Judging a kernel by one draw, as two tests did | Equal sums in one call share their noise, which reached 2.9 last places. The tests now take the mean of many checks. That shared noise proved to be [a fault](../bugs/Z10-equal-sums-round-alike.md). |
 
 ## Figures
 

@@ -123,7 +123,7 @@ TEST(Dither, ALopsidedColumnOfAMatrixProductGetsCareAndDistantOnesDoNot) {
   });
 }
 
-// Equal sums have equal noise, so it takes many checks to show a bias. Plain sums are 1.9 too low.
+// A few sums are noisy, so it takes many checks to show a bias. Plain sums are 1.9 too low.
 TEST(Dither, ACheckInDoublesDropsNoSmallTermsEvenOfAShortSum) {
   constexpr int kChecks = 100;
   for_every_kernel([](const Kernel& kernel, ElementType type) {
@@ -134,6 +134,27 @@ TEST(Dither, ACheckInDoublesDropsNoSmallTermsEvenOfAShortSum) {
         bias += mean_error_of_small_terms(kernel, type, 16, on_the_left) / kChecks;
       }
       EXPECT_LT(std::abs(bias), 0.5);
+    }
+  });
+}
+
+// Each has one small term, of an eighth of a last place. With one scale for all sums, it would
+// change none of them in seven checks of eight.
+TEST(Dither, EqualSumsShowTheirSmallTermsInEveryCheck) {
+  constexpr Kernel kLarge[] = {{64, 8}, {64, 64}, {32, 600}, {48, 100, true}};
+  for_every_kernel([&](const Kernel& kernel, ElementType type) {
+    if (kernel.rows != 1 || !simd(type).multiply_lifted) return;
+    for (const Kernel& large : kLarge) {
+      int misses = 0;
+      for (int seed = 0; seed < 40; ++seed) {
+        const DitherScope check(Dither{Role::kDoubleCheck}.at(seed));
+        const auto sums_with = [&](double small) {
+          const Entry left = [&](auto, auto term) { return term == 0 ? 1.3 : small; };
+          return product(large, type, 2, left, [](auto, auto) { return 1; });
+        };
+        misses += sums_with(0x1p-55) == sums_with(0x1p-100);
+      }
+      EXPECT_LE(misses, 3) << large.rows << " x " << large.columns;
     }
   });
 }

@@ -15,6 +15,9 @@
 // Each rounding is relative to the sum's own terms. So no gauge makes a lifted sum noisier than a
 // plain one, and zeros stay zero. Terms that cancel leave random digits, and need no dither.
 //
+// Nearly equal sums with one scale would round alike, and all show their small terms or all hide
+// them. So only a few dozen sums are sure to have the same scale.
+//
 // If complex numbers have random phases (Dither::turned), neither real product of a term is tiny
 // beside the other, and both may go into one t.
 #pragma once
@@ -26,24 +29,46 @@
 
 namespace harrow {
 
-// The random numbers of some lifted sums. Sums of any lengths may share them.
+// The random numbers of some lifted sums, of any lengths: a table of the shares 1 / (base + i).
+// Each block of sums draws an offset into it, and each of its lanes reads from the next place.
 class Lift {
  public:
-  explicit Lift(const Dither& dither, std::size_t terms = 0) : scale_(drawn(dither)) {
-    prepare(terms);
+  // So many scales serve about 50,000 equal sums. Among more sums they could all
+  // miss a loss that is above the noise: see journal/bugs/Z10-equal-sums-round-alike.md.
+  static constexpr int kOffsetsLog2 = 5;
+  // A draw multiplies the state by this, and takes the top bits.
+  static constexpr std::uint32_t kMultiplier = 0x2c9277b5;
+  static constexpr int kOffsetShift = 32 - kOffsetsLog2;
+  static constexpr std::size_t kScales = (1 << kOffsetsLog2) + kRowBytes / sizeof(double) - 1;
+
+  // A vector's shares are at `shares + the number of later terms`.
+  struct Block {
+    const double* scales() const { return shares - kScales; }
+
+    const double* shares;
+  };
+
+  explicit Lift(const Dither& dither, std::size_t terms = 0)
+      : base_(drawn(dither)), state_(dither.at(kMostTerms + 1).seed | 1) {
+    if (terms > 0) prepare(terms);
   }
 
   // Sums of so many real terms may then be made.
   void prepare(std::size_t terms) {
-    for (int later = prepared_; later < static_cast<int>(terms); ++later)
-      shares_[later] = 1 / (scale_ + later);
-    if (static_cast<int>(terms) > prepared_) prepared_ = static_cast<int>(terms);
+    const int end = static_cast<int>(kScales + terms) - 1;
+    if (end <= prepared_) return;
+    if (prepared_ == 0) {
+      for (int i = 0; i < static_cast<int>(kScales); ++i) table_[i] = base_ + i;  // Exact.
+    }
+    for (int i = prepared_; i < end; ++i) table_[kScales + i] = 1 / (base_ + i);
+    prepared_ = end;
   }
 
-  // By the number of later terms.
-  const double* shares() const { return shares_.data(); }
-  // Adding a count of terms to it is exact.
-  double scale() const { return scale_; }
+  Block next_block() { return {shares() + ((state_ *= kMultiplier) >> kOffsetShift)}; }
+
+  // For generated kernels, which draw by themselves.
+  const double* shares() const { return table_.data() + kScales; }
+  std::uint32_t state() const { return state_; }
 
  private:
   static constexpr std::size_t kMostTerms = 2 * kMostTileExtent;
@@ -51,13 +76,15 @@ class Lift {
   // Nothing is rounded here, so it has the same bits on every processor.
   static double drawn(const Dither& dither) {
     constexpr double kLastPlace = kLeastLift * 0x1p-52;
-    constexpr auto kChoices = static_cast<std::uint64_t>((kLeastLift - kMostTerms) / kLastPlace);
+    constexpr auto kChoices =
+        static_cast<std::uint64_t>((kLeastLift - kScales - kMostTerms) / kLastPlace);
     return kLeastLift + static_cast<double>(dither.at(kMostTerms).seed % kChoices) * kLastPlace;
   }
 
-  const double scale_;
+  const double base_;
+  std::uint32_t state_;
   int prepared_ = 0;
-  std::array<double, kMostTerms> shares_;
+  std::array<double, 2 * kScales + kMostTerms> table_;  // The scales, and then the shares.
 };
 
 }  // namespace harrow

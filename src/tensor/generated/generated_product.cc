@@ -122,7 +122,7 @@ void GeneratedProduct::run(Variant& variant, const RowProduct& product, const Li
   KernelCall call;
   if (lift) {
     call.shares = lift->shares();
-    call.scale = lift->scale();
+    call.lift_state = lift->state();
   }
   call.input = product.input;
   call.matrix = product.matrix;

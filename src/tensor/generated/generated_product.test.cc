@@ -151,8 +151,7 @@ TEST(GeneratedProduct, GivesThePortableKernelsBitsEvenAsItsCacheOverflows) {
   });
 }
 
-// Without zeros they are the portable kernel's to the bit. Either way they are the plain sums but
-// for rounding.
+// They are the plain sums but for rounding, and so are the portable kernel's.
 TEST(GeneratedProduct, LiftedSumsAreRightInEveryShape) {
   with_every_instruction_set([] {
     Random random(4);
@@ -165,9 +164,8 @@ TEST(GeneratedProduct, LiftedSumsAreRightInEveryShape) {
       GeneratedProduct(type, reformed.product, made.zeros).multiply_lifted(reformed.product);
       simd(type).multiply_plainly(made.product);
       reformed.expect_output(made.output, 2e-15 * (inner + 2));
-      if (made.zeros != Zeros() || inner == 1) continue;
       simd(type).multiply_lifted(made.product);
-      reformed.expect_output(made.output);
+      reformed.expect_output(made.output, 2e-15 * (inner + 2));
     }
   });
 }

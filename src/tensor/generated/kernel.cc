@@ -9,6 +9,7 @@
 #include <cstddef>
 
 #include "tensor/generated/vector_assembler.h"
+#include "tensor/lift.h"
 
 // A member of the KernelCall.
 #define HARROW_FIELD(member) qword[call_ + offsetof(KernelCall, member)]
@@ -295,18 +296,28 @@ class KernelAssembler : VectorAssembler {
         std::ssize(products) * terms > kMostUnrolledTerms && spec_.zeros == Zeros();
     const int unrolled = is_loop ? (terms - 1) % at_once + 1 : terms;
     started_.reset();
-    mov(shares_, HARROW_FIELD(shares));
+    draw_shares();
     some(0, unrolled);
     repeat((terms - unrolled) / at_once, ecx, [&] {
       some(unrolled, unrolled + at_once);
       move(at_once);
     });
     advance(unrolled - terms);
-    broadcast(spare(0), call_ + offsetof(KernelCall, scale));
+    const int moved = (terms - unrolled) * links;
+    load(spare(0), shares_ + (moved - static_cast<int>(Lift::kScales)) * number_bytes());
     for (int c = 0; c < width_; ++c) {
       for (int v = 0; started_[c] && !is_alone_[c] && v < vectors(); ++v)
         times(sum(c, v), sum(c, v), spare(0));
     }
+  }
+
+  // As Lift::next_block().
+  void draw_shares() {
+    imul(rax, HARROW_FIELD(lift_state), static_cast<int>(Lift::kMultiplier));
+    mov(HARROW_FIELD(lift_state), rax);
+    shr(eax, Lift::kOffsetShift);
+    mov(shares_, HARROW_FIELD(shares));
+    lea(shares_, ptr[shares_ + rax * sizeof(double)]);
   }
 
   // One term of the lifted sums. The values stay in registers. A first term takes its share on its
@@ -325,7 +336,7 @@ class KernelAssembler : VectorAssembler {
       if (first >= end) continue;
       const int later = --links_left_[c];
       if (!is_alone_[c] && std::exchange(later_of_share, later) != later)
-        broadcast(share, shares_ + later * number_bytes());
+        load(share, shares_ + later * number_bytes());
       for (int i = first; i < end; ++i) {
         for (int v = 0; !loaded[i] && v < vectors(); ++v)
           load_value(numbers(i, v), products[i].rows, v, k);

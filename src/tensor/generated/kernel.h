@@ -2,7 +2,7 @@
 //
 // Complex rows have their parts apart, so a product is one, three or four real ones, with no
 // shuffle. The kernel works in *turns* of a few groups, and makes their sums for a *block* of
-// columns at a time, in registers. Its numbers are those of simd/block.inc, bit for bit.
+// columns at a time, in registers. Its plain sums are those of simd/block.inc, bit for bit.
 // A lifted kernel always takes four real products, even if the matrix was rewritten for three.
 #pragma once
 
@@ -65,7 +65,7 @@ struct KernelCall {
   const std::byte* const* lines;
   std::uint64_t line_count;
   const double* shares;  // These two are those of a Lift, if the kernel lifts.
-  double scale;
+  std::uint64_t lift_state;
 
   std::uint64_t batch_output, request_sites, turns_left, blocks_left;
   Row shared_sums[32];

@@ -147,7 +147,7 @@ Row* SectorWorker::apply_step(std::size_t index, const Chunk& chunk, Row* const 
     end = kernels.multiply_plainly(call);
   } else if (chunk.summation == Summation::kLifted) {
     const bool each_part_alone = !is_real(operand.type) && !dither_.turned;
-    const Lift lift(tile_dither_.at(place), step.most_terms * (each_part_alone ? 2 : 1));
+    Lift lift(tile_dither_.at(place), step.most_terms * (each_part_alone ? 2 : 1));
     call.lift = &lift;
     end = (dither_.turned ? kernels.multiply_turned : kernels.multiply_lifted)(call);
   } else {

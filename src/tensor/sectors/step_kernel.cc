@@ -31,7 +31,7 @@ struct Strip {
   const std::byte* factors;
   Row* output;
   std::size_t groups, terms, columns, blocks, stretches;
-  const Lift* lift;
+  Lift* lift;
   LineRequests* requests;
 };
 
@@ -54,7 +54,7 @@ void multiply_strip(const Strip& given) {
         if constexpr (kSums == Sums::kPlain) {
           block.write_plain(kHeld ? 1 : left.stretches, output, columns);
         } else {
-          block.write_lifted(*left.lift, output, columns);
+          block.write_lifted(left.lift->next_block(), output, columns);
         }
         block.next_columns();
       } while ((output += kColumns) != end);

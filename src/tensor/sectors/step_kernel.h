@@ -18,7 +18,7 @@ struct StepCall {
   const std::byte* elements = nullptr;  // Of the packed operand.
   Row* output = nullptr;
   Role role = Role::kAnswer;  // It decides on the stretches of long sums.
-  const Lift* lift = nullptr;
+  Lift* lift = nullptr;
   LineRequests* requests = nullptr;
 };
 

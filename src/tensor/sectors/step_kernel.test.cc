@@ -43,7 +43,7 @@ struct Example {
 
   T* lanes(std::size_t row) { return reinterpret_cast<T*>(&rows[row]); }
 
-  std::vector<T> multiply(Row* (*kernel)(const StepCall&), const Lift* lift = nullptr) {
+  std::vector<T> multiply(Row* (*kernel)(const StepCall&), Lift* lift = nullptr) {
     std::vector<Row> output(product.groups * product.columns);
     LineRequests requests;
     const Row* const end = kernel({rows.data(), sources.data(), std::span(&product, 1),
@@ -85,7 +85,7 @@ TYPED_TEST(StepKernelTest, EveryShapeGivesItsSums) {
   with_every_instruction_set([] {
     const StepKernels& kernels = step_kernels(kTypeOf<TypeParam>);
     for (const int terms : {1, 2, 3, 4, 5, 6, 7, 8, 9, 16, 17, 50}) {
-      const Lift lift({.seed = 1}, 2 * terms);
+      Lift lift({.seed = 1}, 2 * terms);
       for (const int columns : {1, 2, 3, 4, 5, 6, 7, 8, 9, 17}) {
         for (const int groups : {1, 5, 7}) {
           SCOPED_TRACE(testing::Message() << groups << " x " << terms << " x " << columns);
@@ -114,11 +114,34 @@ TEST(StepKernel, LiftedSumsKeepSmallTermsOnAverage) {
       for (const auto kernel : {kernels.multiply_lifted, kernels.multiply_turned}) {
         double kept = 0;
         for (std::uint64_t seed = 0; seed < kDraws; ++seed) {
-          const Lift lift({.seed = seed}, 2 * terms);
+          Lift lift({.seed = seed}, 2 * terms);
           kept += (example.multiply(kernel, &lift)[0].real() - 1.5) * 0x1p55 / kDraws;
         }
         EXPECT_NEAR(kept, terms - 1, 0.35 * std::sqrt(terms));
       }
+    }
+  });
+}
+
+// Each has one small term, of an eighth of a last place.
+TEST(StepKernel, EqualSumsShowTheirSmallTermsInEveryCheck) {
+  with_every_instruction_set([] {
+    const StepKernels& kernels = step_kernels(ElementType::kComplex128);
+    if (!lifts({.role = Role::kDoubleCheck}, ElementType::kComplex128)) return;
+    Example<Complex> example(64, 2, 12);
+    std::ranges::fill(example.matrix, 1);
+    for (const auto kernel : {kernels.multiply_lifted, kernels.multiply_turned}) {
+      int misses = 0;
+      for (std::uint64_t seed = 0; seed < 100; ++seed) {
+        const auto sums_with = [&](double small) {
+          for (std::size_t i = 0; i < example.sources.size(); ++i)
+            std::fill_n(example.lanes(example.sources[i]), example.kLanes, i % 2 ? small : 1.3);
+          Lift lift({.seed = seed}, 4);
+          return example.multiply(kernel, &lift);
+        };
+        misses += sums_with(0x1p-55) == sums_with(0);
+      }
+      EXPECT_LE(misses, 5);
     }
   });
 }

@@ -85,26 +85,31 @@ class SumBlock {
     } while (--stretches > 0);
   }
 
-  HWY_INLINE void write_lifted(const Lift& lift, Row* output, std::size_t columns) const {
+  HWY_INLINE void write_lifted(const Lift::Block lift, Row* output, std::size_t columns) const {
     Totals sums;
     if constexpr (kSums == Sums::kTurned) {
-      const double* share = opaque(lift.shares()) + terms_ - 1;
-      take_turned<true>(0, broadcast(*share), sums);
+      const double* share = lift.shares + terms_ - 1;
+      take_turned<true>(0, load_doubles(share), sums);
       for_terms(1, terms_, [&](std::size_t k) HARROW_INLINE_LAMBDA {
-        take_turned<false>(k, broadcast(*--share), sums);
+        take_turned<false>(k, load_doubles(--share), sums);
       });
     } else {
-      const double* share = opaque(lift.shares()) + kParts * terms_ - 1;
+      const double* share = lift.shares + kParts * terms_;
+      // The sums of the imaginary factors change lanes below.
+      const auto next_share = [&](std::size_t part) HARROW_INLINE_LAMBDA {
+        const V own = load_doubles(--share);
+        return part == 0 ? own : swap_parts(own);
+      };
       const auto add_terms = [&](std::size_t first, std::size_t part) HARROW_INLINE_LAMBDA {
         for_terms(first, terms_, [&](std::size_t k) HARROW_INLINE_LAMBDA {
           take(k, part, sums,
-               [own = broadcast(*--share)](V sum, V value, V factor) HARROW_INLINE_LAMBDA {
+               [own = next_share(part)](V sum, V value, V factor) HARROW_INLINE_LAMBDA {
                  return multiply_add(multiply_add(value, factor, sum), own, sum);
                });
         });
       };
       take(0, kParts - 1, sums,
-           [own = broadcast(*share)](V, V value, V factor)
+           [own = next_share(kParts - 1)](V, V value, V factor)
                HARROW_INLINE_LAMBDA { return value * (factor * own); });
       add_terms(1, kParts - 1);
       if constexpr (kParts == 2) {
@@ -115,7 +120,7 @@ class SumBlock {
       }
     }
     for_each(sums, output, columns,
-             [scale = broadcast(lift.scale())](V& sum, std::byte* place)
+             [scale = load_doubles(lift.scales())](V& sum, std::byte* place)
                  HARROW_INLINE_LAMBDA { store(sum * scale, place); });
   }
 

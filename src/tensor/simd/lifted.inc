@@ -1,5 +1,4 @@
-// Part of simd.cc: a check's sums of plain rows, as in tensor/lift.h. Its numbers are those of the
-// generated kernels, unless those leave out zeros.
+// Part of simd.cc: a check's sums of plain rows, as in tensor/lift.h.
 
 // What each term of the matrix brings to a sum.
 enum class Links {
@@ -13,7 +12,7 @@ struct LiftedColumns {
   const double *factors, *shared;
   const RowOffset* offsets;
   std::size_t inner;
-  const Lift& lift;
+  Lift::Block lift;
 };
 
 // Each vector of lanes has its terms one row apart, from `inputs` on.
@@ -23,13 +22,13 @@ HWY_NOINLINE void lift_block(const LiftedColumns& columns, const std::byte* cons
   using V = Vector<double>;
   constexpr std::size_t kParts = kLinks == Links::kOne ? 1 : 2, kAll = kVectors * kColumns;
   const std::size_t inner = columns.inner;
-  const double* share = columns.lift.shares() + (kLinks == Links::kTwo ? 2 : 1) * inner;
+  const double* share = columns.lift.shares + (kLinks == Links::kTwo ? 2 : 1) * inner;
   V signs, sums[kColumns][kVectors];
 #pragma GCC unroll 8
   for (std::size_t place = 0; place < kNumbersIn<V>; ++place) signs[place] = place % 2 ? 1 : -1;
 
   const auto add_term = [&](std::size_t k, auto is_first) HARROW_INLINE_LAMBDA {
-    const V own = broadcast(*--share), second = kLinks == Links::kTwo ? broadcast(*--share) : own;
+    const V own = load_doubles(--share), second = kLinks == Links::kTwo ? load_doubles(--share) : own;
     V values[kVectors], times_i[kVectors], real = {}, imaginary = {};
 #pragma GCC unroll 16
     for (std::size_t i = 0; i < kAll; ++i) {
@@ -56,7 +55,7 @@ HWY_NOINLINE void lift_block(const LiftedColumns& columns, const std::byte* cons
   add_term(0, std::true_type());
   for (std::size_t k = 1; k < inner; ++k) add_term(k, std::false_type());
 
-  const V scale = broadcast(columns.lift.scale());
+  const V scale = load_doubles(columns.lift.scales());
 #pragma GCC unroll 16
   for (std::size_t i = 0; i < kAll; ++i) {
     const std::size_t c = i / kVectors, v = i % kVectors;
@@ -78,7 +77,7 @@ void lift_with(const RowProduct& product) {
   const std::size_t inner = product.inner, columns = product.column_rows.size();
   const std::size_t groups = product.group_rows.size(), vectors = groups * kRowVectors;
   HARROW_CHECK(inner <= kMostTileExtent && product.form.lines == 1);
-  const Lift lift(product.dither, (kLinks == Links::kTwo ? 2 : 1) * inner);
+  Lift lift(product.dither, (kLinks == Links::kTwo ? 2 : 1) * inner);
   const auto* const factors = reinterpret_cast<const double*>(product.matrix);
   const auto* const shared = reinterpret_cast<const double*>(product.shared);
   Requests requests(product.ahead, product.batch_rows.size() * divide_up(vectors, kLiftedVectors) *
@@ -100,7 +99,7 @@ void lift_with(const RowProduct& product) {
         requests.make_some();
         kBlocks[(height - 1) * kLiftedColumns + width - 1](
             {factors + (kLinks == Links::kOne ? 1 : 2) * element, shared ? shared + element : nullptr,
-             &product.column_rows[column], inner, lift},
+             &product.column_rows[column], inner, lift.next_block()},
             inputs, outputs);
       }
     }

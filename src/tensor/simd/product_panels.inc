@@ -69,6 +69,9 @@ HWY_INLINE int spread_of_strip(const Strip& strip, const Dither& dither) {
   return spread;
 }
 
+// One Lift serves only so many sums.
+constexpr std::size_t kPatchesPerLift = 64;
+
 // Multiplies the packed panel by all strips, or only by those that are, or are not, well mixed.
 // Returns whether it left any out.
 // A strip of the left operand stays in the L1 cache while the panel streams past it from the L2.
@@ -77,7 +80,7 @@ bool multiply_strips(const MatrixProduct& product, const Panel& panel, Packed& p
                      Multiplications kind, std::optional<bool> mixed, SumExtent& written) {
   const Dither dither = product.dither.at(panel.first_inner);
   const PatchSpreads spreads = spreads_of_panel<kParts>(panel, packed.panel, kind, dither);
-  Lift lift(dither);
+  std::optional<Lift> lift;
   const bool can_lift = kCanLift && dither.role == Role::kDoubleCheck;
   const std::size_t left_stride = kParts * product.left_length, sum_stride = kParts * product.row_length;
   const Real* left = static_cast<const Real*>(product.left) + kParts * panel.first_inner;
@@ -108,6 +111,8 @@ bool multiply_strips(const MatrixProduct& product, const Panel& panel, Packed& p
                          kParts * panel.depth);
     for (std::size_t column = 0; column < panel.columns; column += kPatchColumns) {
       const std::size_t offset = row * sum_stride + kParts * (panel.first_column + column);
+      const std::uint64_t first_number = product.first_row * sum_stride + offset;
+      if (can_lift && column % (kPatchesPerLift * kPatchColumns) == 0) lift.emplace(dither.at(first_number));
       const Patch patch{.sum = static_cast<Real*>(product.sum) + offset,
                         .row_stride = sum_stride,
                         .rows = rows,
@@ -115,9 +120,9 @@ bool multiply_strips(const MatrixProduct& product, const Panel& panel, Packed& p
                         .scale = Real(product.scale),
                         .sum_scale = Real(panel.first_inner == 0 ? product.sum_scale : 1),
                         .careful = spreads[column / kPatchColumns] > spread_left,
-                        .lift = can_lift ? &lift : nullptr,
+                        .lift = can_lift ? &*lift : nullptr,
                         .dither = dither,
-                        .first_number = product.first_row * sum_stride + offset};
+                        .first_number = first_number};
       const Real* right = packed.panel + packed_parts(kParts) * column * panel.depth;
       multiply_patch<kParts>(kind, packed.strip, right, panel.depth, patch, next_strip, written);
     }

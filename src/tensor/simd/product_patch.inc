@@ -108,10 +108,10 @@ HWY_NOINLINE void multiply_real(const StripPart& left, const Real* right, std::s
 }
 
 // As multiply_real, with the sums of tensor/lift.h.
-template <std::size_t kVectors>
+template <std::size_t kVectors, class Block>
 HWY_NOINLINE void multiply_lifted(const StripPart& left, const Real* right, std::size_t depth,
                                   Sums<kVectors>& result, Lookahead& own_sum, Lookahead& next_strip,
-                                  const Lift& lift) {
+                                  const Block lift) {
   constexpr std::size_t kStepsPerRequest = 4;
   Sums<kVectors> sums;
 #pragma GCC unroll 24
@@ -123,7 +123,7 @@ HWY_NOINLINE void multiply_lifted(const StripPart& left, const Real* right, std:
       own_sum.request_line();
       next_strip.request_line();
     }
-    const Vector share = hn::Set(kTag, lift.shares()[depth - 1 - k]);
+    const Vector share = hn::LoadU(kTag, lift.shares + (depth - 1 - k));
 #pragma GCC unroll 24
     for (std::size_t i = 0; i < kPatchRows * kVectors; ++i) {
       const std::size_t row = i / kVectors, v = i % kVectors;
@@ -132,7 +132,7 @@ HWY_NOINLINE void multiply_lifted(const StripPart& left, const Real* right, std:
       sum = hn::MulAdd(hn::MulAdd(value, hn::Set(kTag, left[row][k]), sum), share, sum);
     }
   }
-  const Vector scale = hn::Set(kTag, lift.scale());
+  const Vector scale = hn::LoadU(kTag, lift.scales());
 #pragma GCC unroll 24
   for (std::size_t i = 0; i < kPatchRows * kVectors; ++i) {
     result[i / kVectors][i % kVectors] = sums[i / kVectors][i % kVectors] * scale;
@@ -254,10 +254,12 @@ HWY_INLINE void multiply_patch(Multiplications kind, const StripPart* strip, con
   Sums<kVectors> products[4];
   for (std::size_t i = 0; i < all.size(); ++i) {
     const Real* const part = right + all[i].second * depth * kVectors * kWidth;
-    if (kCanLift && patch.careful && patch.lift) {
-      patch.lift->prepare(depth);
-      multiply_lifted<kVectors>(strip[all[i].first], part, depth, products[i], own_sum, next_strip,
-                                *patch.lift);
+    if (patch.careful && patch.lift) {
+      if constexpr (kCanLift) {
+        patch.lift->prepare(depth);
+        multiply_lifted<kVectors>(strip[all[i].first], part, depth, products[i], own_sum,
+                                  next_strip, patch.lift->next_block());
+      }
     } else if (patch.careful) {
       multiply_carefully<kVectors>(strip[all[i].first], part, depth, products[i],
                                    patch.dither.at(i + 1).at(patch.first_number));

@@ -113,6 +113,10 @@ HWY_INLINE void stream(V vector, std::byte* memory) {
 
 #undef HARROW_INTRINSIC
 
+HWY_INLINE Vector<double> load_doubles(const double* first) {
+  return load<Vector<double>>(reinterpret_cast<const std::byte*>(first));
+}
+
 // Left to itself, the compiler would load the vector again for each use.
 template <class V>
 HWY_INLINE V in_register(V vector) {
